@@ -1,0 +1,107 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Genesis defines a chain. It must not be changed once in use.
+type Genesis struct {
+	ChainID     uint64      `json:"chainId"`
+	Block0      Block0      `json:"block0"`
+	Sequencers  []Sequencer `json:"sequencers"`
+	FinalityKey Bytes       `json:"finalityKey"`
+}
+
+// Block0 is the part of the first block that the rest of the genesis leaves open.
+type Block0 struct {
+	TimeMs uint64 `json:"time"`
+}
+
+// Sequencer is the key that signs from a height until the next entry's.
+type Sequencer struct {
+	FromHeight uint64 `json:"fromHeight"`
+	PublicKey  Bytes  `json:"publicKey"`
+}
+
+// ParseGenesis reads and validates a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	g := new(Genesis)
+	if err := decoder.Decode(g); err != nil {
+		return nil, fmt.Errorf("malformed genesis: %w", err)
+	}
+	if decoder.More() {
+		return nil, errors.New("malformed genesis: text follows the JSON object")
+	}
+	if err := g.Validate(); err != nil {
+		return nil, fmt.Errorf("malformed genesis: %w", err)
+	}
+	return g, nil
+}
+
+// Validate checks that every height has exactly one well-formed key.
+func (g *Genesis) Validate() error {
+	switch {
+	case g.ChainID == 0:
+		return errors.New("chainId is missing or zero")
+	case len(g.FinalityKey) != ed25519.PublicKeySize:
+		return errors.New("finalityKey must be a 32-byte Ed25519 public key")
+	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > 1:
+		return errors.New("sequencers must start with a key for height 1")
+	}
+	for i, s := range g.Sequencers {
+		if len(s.PublicKey) != ed25519.PublicKeySize {
+			return fmt.Errorf("sequencers[%d].publicKey must be a 32-byte Ed25519 public key", i)
+		}
+		if i > 0 && s.FromHeight <= g.Sequencers[i-1].FromHeight {
+			return fmt.Errorf("sequencers[%d].fromHeight must be above the one before", i)
+		}
+	}
+	return nil
+}
+
+// Block builds block 0: empty, unsigned and weightless. In place of a parent
+// it commits to the founding keys, so its hash identifies the network, and
+// stays the same when a later sequencer key is appended.
+func (g *Genesis) Block() *Block {
+	diff := NewDiff(nil)
+	body := NewBody(nil, diff)
+	fields := Fields{
+		ChainID:  g.ChainID,
+		Parent:   sha256.Sum256(slices.Concat(g.Sequencers[0].PublicKey, g.FinalityKey)),
+		TimeMs:   g.Block0.TimeMs,
+		BodyHash: body.hash,
+		BodyLen:  uint32(len(body.raw)),
+		DiffHash: diff.hash,
+	}
+	return &Block{fields.unsigned(), body, diff}
+}
+
+// VerifyHeader returns ErrMismatch unless the sequencer of the header's height
+// signed it for this chain. Block 0 is not signed and never passes.
+func (g *Genesis) VerifyHeader(h *Header) error {
+	i := len(g.Sequencers) - 1
+	for i > 0 && g.Sequencers[i].FromHeight > h.Height {
+		i--
+	}
+	if h.ChainID != g.ChainID || h.Height == 0 || !signedBy(&g.Sequencers[i].PublicKey, h.hash, h.signature[:], &h.signer) {
+		return fmt.Errorf("header %s: %w", h.Ref(), ErrMismatch)
+	}
+	return nil
+}
+
+// VerifyCertificate returns ErrMismatch unless the finality key signed it for
+// this chain.
+func (g *Genesis) VerifyCertificate(c *Certificate) error {
+	if c.ChainID != g.ChainID || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
+		return fmt.Errorf("certificate for %s: %w", c.Block, ErrMismatch)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+// Package machine is the boundary between policy and the world.
+//
+// Every policy of a node is a plain state machine. It runs on one goroutine,
+// never blocks, and learns the time, draws random numbers and acts only through
+// an Env. A node supplies an Env made of sockets and goroutines, and the
+// simulator one made of a seeded event queue, so both run the same code.
+//
+// Given the same events a policy must act the same way. In particular it never
+// lets the order of a map decide anything.
+package machine
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Peer is one connection. The Env makes it, and its pointer is the handle that
+// all policies share. A node that connects again is a new Peer.
+type Peer struct {
+	ID       wire.PeerID
+	Remote   netip.AddrPort // as observed, not as claimed
+	Outbound bool
+	TCP      bool // not QUIC
+
+	// The peer set keeps these up to date; other policies only read them.
+
+	RTT    time.Duration // least recent round trip; known before Part.Joined
+	Group  uint64        // network group of Remote
+	Random bool          // holds an outbound slot that only chance can win
+}
+
+// Env is all that a policy can see and do. None of its methods blocks or calls
+// back before it returns; callbacks run later, on the policies' goroutine.
+type Env interface {
+	// Now is the local clock, which may be wrong but whose intervals are not.
+	Now() time.Time
+	// After calls f once d has passed, unless the timer is stopped first.
+	After(d time.Duration, f func()) Timer
+	Rand() *rand.Rand
+
+	// Dial connects to an address. On success Machine.Connected is called
+	// first, and then done.
+	Dial(to wire.Address, done func(*Peer, error))
+	// Close ends a connection, after a brief chance for queued control
+	// messages to leave. Machine.Disconnected follows.
+	Close(p *Peer)
+	// Send queues a message in its lane. It does nothing if p has gone. A peer
+	// that lets a lane's queue pass its bound is disconnected.
+	Send(p *Peer, m wire.Message)
+	// Recall drops the matching messages that have not begun to leave.
+	Recall(p *Peer, lane wire.Lane, match func(wire.Message) bool)
+	// Queued counts the bytes in a lane that the transport has not taken yet.
+	Queued(p *Peer, lane wire.Lane) int
+
+	// Do runs job.Run on another goroutine, and then done, which may be nil.
+	Do(job Job, done func())
+}
+
+// Timer is a pending call of Env.After.
+type Timer interface{ Stop() }
+
+// Job is work that is too slow for the policies' goroutine.
+type Job struct {
+	Queue Queue
+	Cost  Cost
+	// Run must touch nothing that the policies use until done is called.
+	Run func()
+}
+
+// Queue says what a job waits behind.
+type Queue uint8
+
+const (
+	Compute Queue = iota // in parallel, one for each core
+	Read                 // a few in parallel: reads of saved data
+	Save                 // one at a time, in order: writes to the block store
+	Apply                // one at a time, in order: changes to the state
+	Chore                // one at a time, in order: upkeep that nothing waits for
+	Queues               // how many there are
+)
+
+// Cost counts what a job does, so that the simulator can charge time for it.
+type Cost struct {
+	Signatures  int // verified
+	CodedBytes  int // payload encoded into chunks, or decoded from them
+	ReadBytes   int
+	SavedBytes  int
+	Fsyncs      int
+	StateWrites int // applied and root-checked, or undone
+}
+
+// Machine is a whole node, as its Env drives it.
+type Machine interface {
+	// Connected reports an authenticated connection. There is at most one for
+	// each peer id at a time.
+	Connected(p *Peer)
+	Received(p *Peer, m wire.Message)
+	// Garbled reports bytes that are not a message. The connection is closed.
+	Garbled(p *Peer, err error)
+	Disconnected(p *Peer)
+}
+
+// Part is a policy that talks to the peers that the peer set has admitted.
+type Part interface {
+	Joined(p *Peer)
+	// Received gets the messages from p, between Joined and Left, and ignores
+	// kinds that are not its own.
+	Received(p *Peer, m wire.Message)
+	Left(p *Peer)
+}
+
+// Judge keeps the one reputation that a peer has across all policies. None of
+// its methods calls back into a Part before it returns.
+type Judge interface {
+	// Served credits p with verified bytes that the node needed.
+	Served(p *Peer, bytes int)
+	// Failed lowers p's score for being slow, silent or withholding. An honest
+	// peer can fail, so this never leads to a ban. Reason is a constant phrase.
+	Failed(p *Peer, reason string)
+	// Lied bans p, for a bounded time, for what no honest node ever sends.
+	Lied(p *Peer, reason string)
+	// Score is in [-1, 1], and 0 for a stranger.
+	Score(p *Peer) float64
+}

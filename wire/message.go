@@ -1,0 +1,116 @@
+// Package wire defines the messages that peers exchange, and their encoding.
+// It does no I/O of its own.
+//
+// A message is one byte of Kind followed by its fields in protobuf encoding.
+// Every field has a limit, enforced while decoding, so no count chosen by a
+// peer drives an allocation. A message is immutable once sent or received.
+package wire
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+)
+
+// PeerID is a node's Ed25519 public key.
+type PeerID [32]byte
+
+// Short is the prefix that stands for the id in logs.
+func (id PeerID) Short() string { return hex.EncodeToString(id[:4]) }
+
+// Address says where a node listens: QUIC and TCP share the port.
+type Address struct {
+	ID PeerID
+	At netip.AddrPort
+}
+
+// Lane is one of the ordered streams that a connection has in each direction.
+// Messages in different lanes may overtake each other.
+type Lane uint8
+
+const (
+	Control Lane = iota // small messages that must not wait behind data
+	Live                // new headers and their chunks
+	Bulk                // answers to requests for saved data
+	Lanes               // how many there are
+)
+
+// Kind tells messages apart: 1 to 15 are about peers, 16 to 31 about new
+// blocks, 32 to 63 about saved ones. The lab uses 128 and above.
+type Kind uint8
+
+// Message is anything that can be sent to a peer.
+type Message interface {
+	Kind() Kind
+	// Fields lists the fields to c, in rising order of number.
+	Fields(c *Codec)
+}
+
+// Spec describes one kind of message.
+type Spec struct {
+	Name     string
+	Lane     Lane
+	MaxBytes int // of the encoding
+	New      func() Message
+}
+
+var specs [256]Spec
+
+// Register makes a kind of message known. It is for use during initialisation.
+func Register(s Spec) {
+	kind := s.New().Kind()
+	if specs[kind].New != nil {
+		panic(fmt.Sprintf("wire: %s and %s share kind %d", s.Name, specs[kind].Name, kind))
+	}
+	specs[kind] = s
+}
+
+// Spec describes the kind. Its New is nil if the kind is unknown.
+func (k Kind) Spec() Spec { return specs[k] }
+
+// Lane is where messages of this kind travel.
+func (k Kind) Lane() Lane { return specs[k].Lane }
+
+func (k Kind) String() string {
+	if specs[k].New == nil {
+		return fmt.Sprintf("kind-%d", uint8(k))
+	}
+	return specs[k].Name
+}
+
+// ErrUnknownKind marks a message of a later version, which is to be skipped.
+var ErrUnknownKind = errors.New("unknown kind of message")
+
+// Size is the length of m's encoding.
+func Size(m Message) int {
+	c := Codec{mode: sizing}
+	m.Fields(&c)
+	return 1 + c.size
+}
+
+// Append appends m's encoding to b.
+func Append(b []byte, m Message) []byte {
+	c := Codec{mode: encoding, buf: append(b, byte(m.Kind()))}
+	m.Fields(&c)
+	return c.buf
+}
+
+// Decode reads one message, which takes ownership of b.
+func Decode(b []byte) (Message, error) {
+	if len(b) == 0 {
+		return nil, errors.New("empty message")
+	}
+	spec := specs[b[0]]
+	if spec.New == nil {
+		return nil, ErrUnknownKind
+	}
+	if len(b) > spec.MaxBytes {
+		return nil, fmt.Errorf("%s: %d bytes, above the limit of %d", spec.Name, len(b), spec.MaxBytes)
+	}
+	m := spec.New()
+	if err := decodeFields(b[1:], m.Fields); err != nil {
+		return nil, fmt.Errorf("%s: %w", spec.Name, err)
+	}
+	return m, nil
+}
