@@ -1,0 +1,87 @@
+package record
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Node is what was seen of one node.
+type Node struct {
+	Index            int
+	Group, Region    string
+	UpMbit, DownMbit float64
+	NAT              bool
+	Hostile          bool // left out of every figure
+	Sequencer        bool // the node to which the sequencer hands its blocks
+	Archive          bool
+	Host             int
+
+	Steps    []Step
+	Counts   []Count
+	Progress []Progress // only while it catches up
+}
+
+// State is what a node is doing, as seen from outside.
+type State uint8
+
+const (
+	Down State = iota // not started, killed or without power
+	Syncing
+	Unwinding
+	Live
+	Halted
+	Paused
+)
+
+var stateNames = [...]string{"down", "syncing", "unwinding", "live", "halted", "paused"}
+
+func (s State) String() string { return stateNames[s] }
+
+// StateNamed reads the state of tessel_status. An unknown name is Halted.
+func StateNamed(name string) State {
+	for s, known := range stateNames {
+		if known == name {
+			return State(s)
+		}
+	}
+	return Halted
+}
+
+// Step is a change of a node's state or head. A Live step means that the node
+// answers state queries at that head from then on.
+type Step struct {
+	At     time.Duration
+	Head   BlockID
+	Height uint32
+	State  State
+}
+
+// Observe notes the node's state and head, unless neither changed. A start is
+// noted as Syncing, and a stop as Down, with whatever head is known.
+func (n *Node) Observe(at time.Duration, state State, head chain.Ref) {
+	step := Step{at, IDOf(head.Hash), uint32(head.Height), state}
+	if len(n.Steps) > 0 {
+		if last := n.Steps[len(n.Steps)-1]; last.State == state && last.Head == step.Head {
+			return
+		}
+	}
+	n.Steps = append(n.Steps, step)
+}
+
+// Count is a reading of counters that start with the run and never go back,
+// not even at a restart. Values between readings are interpolated, so take
+// them just before each signing, or at least at From, To and End.
+type Count struct {
+	At      time.Duration
+	In, Out int64 // bytes at the IP layer
+	// Asked counts the queries sent while the node had been live since its
+	// last start, and Answered those of them that got an answer.
+	Asked, Answered uint32
+}
+
+// Progress is the height that each stage has saved.
+type Progress struct {
+	At                           time.Duration
+	Headers, Bodies, Diffs, Head uint32
+}
