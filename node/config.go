@@ -1,0 +1,129 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+// Defaults for the fields of Config that are left zero.
+const (
+	DefaultListen      = "/ip4/0.0.0.0/udp/7340/quic-v1"
+	DefaultHistory     = 43_200 // a day of blocks
+	DefaultMaxHeadAge  = time.Minute
+	DefaultMemoryBytes = 1 << 30
+)
+
+// AllHistory, as Config.History, makes the node an archive.
+const AllHistory = math.MaxUint64
+
+// Config says how to run a node. Only Genesis and DataDir are required.
+type Config struct {
+	Genesis *chain.Genesis
+	// DataDir is made if it is missing. It holds the node's identity too.
+	DataDir string
+
+	// Listen is a multiaddr with an IP address and a UDP or TCP port. The node
+	// takes that port for both QUIC and TCP, and dials from that address. Port
+	// 0 picks a free one.
+	Listen string
+	// Bootstrap are multiaddrs, ending in /p2p/ID, of nodes to ask for others.
+	Bootstrap []string
+	// Pinned are multiaddrs of nodes to stay connected to at all times.
+	Pinned []string
+	// Hidden makes the node talk to its pinned peers only, and ask them not to
+	// pass its address on. It is meant for a sequencer's node.
+	Hidden bool
+	// AllowNet, unless empty, is the only addresses that the node talks to.
+	AllowNet []netip.Prefix
+	// GroupFile names a file that maps prefixes to network groups.
+	GroupFile string
+	// PortMapping asks the router, by UPnP or NAT-PMP, to forward the port.
+	PortMapping bool
+	// NoUDP uses TCP alone.
+	NoUDP bool
+	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
+	UploadBytesPerSecond int
+
+	// Checkpoint is a block that the operator declares final.
+	Checkpoint *chain.Ref
+	// History is how many recent blocks to keep, or AllHistory.
+	History uint64
+	// MaxHeadAge is the age at which the head counts as stale.
+	MaxHeadAge time.Duration
+	// AllowStaleStart lets the node go live on a chain that has stopped.
+	AllowStaleStart bool
+	// MemoryBytes is the budget for caches and for catching up.
+	MemoryBytes int
+	// Rule is an embedder's own validity rule.
+	Rule chain.Rule
+
+	// RPC is the HOST:PORT for JSON-RPC, health, metrics and the status page.
+	// Empty serves none.
+	RPC string
+	// RPCOrigins are the web origins that may call the RPC, besides its own.
+	RPCOrigins []string
+	// AdminSocket is the path of the Unix socket for admin methods. Empty
+	// serves none.
+	AdminSocket string
+
+	// Log receives the node's log. Nil discards it.
+	Log *slog.Logger
+
+	// Key is the identity. Nil uses the one in DataDir, made on first start.
+	Key ed25519.PrivateKey
+
+	Seams Seams
+}
+
+// Seams replace what the node takes from the world. The lab brings faults,
+// emulated links and adversaries in through them. A nil one changes nothing.
+type Seams struct {
+	// FS carries all disk access.
+	FS vfs.FS
+	// ListenUDP opens the one socket through which all QUIC packets pass.
+	ListenUDP func(at netip.AddrPort) (net.PacketConn, error)
+	// Machine makes the machine that the network drives. It may call honest,
+	// at most once, with env or a wrapper of it, and wrap what that returns.
+	Machine func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine
+}
+
+func (c *Config) setDefaults() error {
+	switch {
+	case c.Genesis == nil:
+		return errors.New("no genesis was given")
+	case c.DataDir == "":
+		return errors.New("no data directory was given")
+	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.UploadBytesPerSecond < 0:
+		return errors.New("the head age, the memory budget and the upload cap cannot be negative")
+	case c.Hidden && len(c.Pinned) == 0:
+		return errors.New("a hidden node needs at least one pinned peer")
+	}
+	if err := c.Genesis.Validate(); err != nil {
+		return fmt.Errorf("malformed genesis: %w", err)
+	}
+	orDefault(&c.Listen, DefaultListen)
+	orDefault(&c.History, DefaultHistory)
+	orDefault(&c.MaxHeadAge, DefaultMaxHeadAge)
+	orDefault(&c.MemoryBytes, DefaultMemoryBytes)
+	orDefault(&c.Log, slog.New(slog.DiscardHandler))
+	orDefault[vfs.FS](&c.Seams.FS, vfs.Default)
+	return nil
+}
+
+func orDefault[T comparable](v *T, fallback T) {
+	var zero T
+	if *v == zero {
+		*v = fallback
+	}
+}
