@@ -1,0 +1,57 @@
+package seal_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/seal"
+)
+
+var network = refchain.NewNetwork(1)
+
+func draft(writes ...chain.Write) seal.Draft {
+	diff := chain.NewDiff(writes)
+	return seal.Draft{Parent: network.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff}
+}
+
+func TestASealedBlockExtendsItsParent(t *testing.T) {
+	sequencer := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return time.UnixMilli(42) }}
+	d := draft(chain.Write{Key: []byte("k"), Value: []byte("v")})
+	d.AddWeight = 3
+	block, err := sequencer.Seal(d)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := network.Genesis.VerifyHeader(block.Header); err != nil {
+		t.Error(err)
+	}
+	if h := block.Header; h.Height != 1 || h.Weight != 3 || h.TimeMs != 42 || h.Parent != d.Parent.Hash() {
+		t.Errorf("sealed %+v", h.Fields)
+	}
+}
+
+func TestAnInvalidDraftIsNotSealed(t *testing.T) {
+	twice := chain.Write{Key: []byte("k"), Value: []byte("v")}
+	if _, err := (seal.Sequencer{Key: network.SequencerKey}).Seal(draft(twice, twice)); !errors.Is(err, chain.ErrInvalid) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestFinalityOnlyMovesUp(t *testing.T) {
+	watcher := seal.Watcher{ChainID: refchain.ChainID, Key: network.FinalityKey}
+	final := chain.Ref{Height: 5, Hash: chain.Hash{1}}
+	for range 2 {
+		certificate, err := watcher.Finalize(final)
+		if err != nil || network.Genesis.VerifyCertificate(certificate) != nil {
+			t.Fatalf("no good certificate: %v", err)
+		}
+	}
+	for _, conflict := range []chain.Ref{{Height: 5, Hash: chain.Hash{2}}, {Height: 4}} {
+		if _, err := watcher.Finalize(conflict); err == nil {
+			t.Errorf("signed %s after %s", conflict, final)
+		}
+	}
+}
