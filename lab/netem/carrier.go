@@ -1,0 +1,89 @@
+package netem
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A carrier datagram is the emulated source (IPv4 address and port), the
+// sender's clock in nanoseconds or zero if the receiver does not share it, and
+// then packets: each behind its length and the microseconds until it arrives.
+const (
+	bundleHeaderBytes = 4 + 2 + 8
+	packetHeaderBytes = 2 + 4
+
+	// MaxCarrierMTU suits loopback.
+	MaxCarrierMTU = 60000
+	// bundleWait is how long a packet may wait for company. It is well under
+	// the delay of any path on which it is used, so it adds nothing to it.
+	bundleWait = 3 * time.Millisecond
+)
+
+type packet struct {
+	at   int64 // when it next moves
+	from netip.AddrPort
+	buf  *[MTU - HeaderBytes]byte
+	len  int
+}
+
+var buffers = sync.Pool{New: func() any { return new([MTU - HeaderBytes]byte) }}
+
+func newPacket(at int64, from netip.AddrPort, payload []byte) packet {
+	buf := buffers.Get().(*[MTU - HeaderBytes]byte)
+	return packet{at, from, buf, copy(buf[:], payload)}
+}
+
+func (p packet) free() { buffers.Put(p.buf) }
+
+func appendBundle(b []byte, from netip.AddrPort, now int64, sameClock bool, packets []packet) []byte {
+	be, ip := binary.BigEndian, from.Addr().As4()
+	b = be.AppendUint16(append(b, ip[:]...), from.Port())
+	if sameClock {
+		b = be.AppendUint64(b, uint64(now))
+	} else {
+		b = be.AppendUint64(b, 0)
+	}
+	for _, p := range packets {
+		b = be.AppendUint16(b, uint16(p.len))
+		b = be.AppendUint32(b, uint32(max(p.at-now, 0)/1000))
+		b = append(b, p.buf[:p.len]...)
+	}
+	return b
+}
+
+// splitBundle yields a datagram's packets, as far as it is well formed.
+func splitBundle(b []byte, now int64, yield func(packet)) {
+	if len(b) < bundleHeaderBytes {
+		return
+	}
+	be := binary.BigEndian
+	from := netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), be.Uint16(b[4:]))
+	if sent := int64(be.Uint64(b[6:])); sent != 0 {
+		now = sent
+	}
+	for b = b[bundleHeaderBytes:]; len(b) >= packetHeaderBytes; {
+		n, wait := int(be.Uint16(b)), int64(be.Uint32(b[2:]))*1000
+		if b = b[packetHeaderBytes:]; n > len(b) {
+			return
+		}
+		yield(newPacket(now+wait, from, b[:n]))
+		b = b[n:]
+	}
+}
+
+// inFlight orders packets by arrival, and those that arrive together by the
+// order in which they came. Most come nearly in order, so it is a sorted slice.
+type inFlight struct{ packets []packet }
+
+// add reports whether p is now the first to arrive.
+func (q *inFlight) add(p packet) bool {
+	q.packets = append(q.packets, p)
+	i := len(q.packets) - 1
+	for ; i > 0 && q.packets[i-1].at > p.at; i-- {
+		q.packets[i] = q.packets[i-1]
+	}
+	q.packets[i] = p
+	return i == 0
+}
