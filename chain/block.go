@@ -83,9 +83,12 @@ func (d *Diff) Len() int {
 
 // Writes yields the writes, which point into the diff's bytes. It stops at the
 // first one that is malformed.
-func (d *Diff) Writes() iter.Seq[Write] {
+func (d *Diff) Writes() iter.Seq[Write] { return WritesOf(d.raw) }
+
+// WritesOf is Diff.Writes for bytes whose hash is of no interest.
+func WritesOf(raw []byte) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
-		for rest := d.raw; len(rest) >= WriteOverheadBytes; {
+		for rest := raw; len(rest) >= WriteOverheadBytes; {
 			keyLen, valueLen := uint32(binary.BigEndian.Uint16(rest)), binary.BigEndian.Uint32(rest[2:])
 			rest = rest[WriteOverheadBytes:]
 			end := keyLen + valueLen
