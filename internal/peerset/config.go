@@ -1,0 +1,34 @@
+package peerset
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/addrbook"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Config is what an operator decides about a node's peers.
+type Config struct {
+	Self       wire.PeerID
+	Network    chain.Hash // of block 0
+	ListenPort uint16     // 0 if the node accepts no connections
+
+	Bootstraps []wire.Address
+	Pins       []wire.Address   // always connected, never evicted
+	Hidden     bool             // talk to Pins alone, and ask not to be spoken of
+	AllowNets  []netip.Prefix   // if any, nothing outside them is dialled
+	Groups     *addrbook.Groups // nil for /16 and /32
+
+	Store Store        // nil keeps nothing across restarts
+	Log   *slog.Logger // nil logs nothing
+}
+
+// Store holds the address book, the anchors and the bans across restarts.
+type Store interface {
+	// Load returns what was last saved, or nil. New calls it, once.
+	Load() ([]byte, error)
+	// Save replaces it, atomically and durably. It runs as a machine.Chore.
+	Save([]byte) error
+}

@@ -1,0 +1,64 @@
+package peerset
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Reachability says whether other nodes can dial this one.
+type Reachability string
+
+const (
+	ReachUnknown Reachability = "unknown"
+	Reachable    Reachability = "reachable"
+	Unreachable  Reachability = "unreachable"
+)
+
+// Status is a snapshot for operators. It shares no memory with the Set.
+type Status struct {
+	Counters
+	Peers        []PeerStatus
+	Bans         []Ban
+	Reachability Reachability
+	Observed     netip.Addr    // this node's address as its outbound peers see it
+	ClockOffset  time.Duration // local clock minus the median of outbound peers' clocks
+	Searching    bool          // the tip is stale, and better peers are being sought
+	LastFailure  string        // why the latest dial or hello failed
+}
+
+// Counters are cheap to read. Those from Dials on only grow.
+type Counters struct {
+	Inbound, Outbound            int // peers that have joined
+	NewAddresses, TriedAddresses int
+
+	Dials, DialFailures uint64
+	Joins, Leaves       uint64
+	Evictions, Refusals uint64
+	OtherNetwork        uint64 // hellos that named a different genesis
+	Scouts              uint64 // nodes tried because the tip was stale
+	Banned              uint64
+}
+
+// PeerStatus describes one peer.
+type PeerStatus struct {
+	ID          wire.PeerID
+	Remote      netip.AddrPort
+	Outbound    bool
+	TCP         bool
+	Slot        string // random, near, history, scout, pinned or inbound
+	Group       string
+	RTT         time.Duration
+	Age         time.Duration
+	Score       float64
+	ServedBytes uint64
+	Reasons     []string // for the score, in words
+}
+
+// Ban describes one ban.
+type Ban struct {
+	ID     wire.PeerID
+	Reason string
+	Until  time.Time
+}

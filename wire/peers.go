@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Kinds of the messages that open, keep and end a connection.
+const (
+	KindHello Kind = 1 + iota
+	KindPing
+	KindPong
+	KindGetAddresses
+	KindAddresses
+	KindGoodbye
+)
+
+// MaxAddresses is the most that one message may list.
+const MaxAddresses = 64
+
+func init() {
+	Register(Spec{"hello", Control, 512, func() Message { return new(Hello) }})
+	Register(Spec{"ping", Control, 64, func() Message { return new(Ping) }})
+	Register(Spec{"pong", Control, 64, func() Message { return new(Pong) }})
+	Register(Spec{"get-addresses", Control, 64, func() Message { return new(GetAddresses) }})
+	Register(Spec{"addresses", Control, 8192, func() Message { return new(Addresses) }})
+	Register(Spec{"goodbye", Control, 64, func() Message { return new(Goodbye) }})
+}
+
+// Purpose is why a node dialled.
+type Purpose uint8
+
+const (
+	ForVisit   Purpose = iota // to test an address or to ask for others, and leave
+	ForRandom                 // drawn by chance
+	ForNear                   // stays if the round trip is short
+	ForHistory                // stays while it needs saved data
+	ForScout                  // its tip is stale, and it stays if ours is better
+	ForPin                    // its operator said so
+)
+
+// Hello opens a connection. The dialler sends one, the listener answers with
+// its own, and the dialler stays by answering that with a Pong.
+type Hello struct {
+	Network    chain.Hash     // of block 0
+	Nonce      uint64         // to be echoed, so that a round trip cannot seem shorter than it is
+	Echo       uint64         // the dialler's nonce, from the listener
+	Purpose    Purpose        // from the dialler
+	ListenPort uint16         // 0 if the sender is not to be dialled or spoken of
+	Observed   netip.AddrPort // where the sender sees the receiver
+	TimeMs     uint64         // the sender's clock
+	Weight     uint64         // of the sender's head: a hint, never trusted
+	DialBack   bool           // the dialler would like to learn whether it is reachable
+}
+
+func (*Hello) Kind() Kind { return KindHello }
+
+func (m *Hello) Fields(c *Codec) {
+	c.Fixed(1, m.Network[:])
+	Uint(c, 2, &m.Nonce)
+	Uint(c, 3, &m.Echo)
+	Uint(c, 4, &m.Purpose)
+	Uint(c, 5, &m.ListenPort)
+	Optional(c, 6, &m.Observed, endpointFormat)
+	Uint(c, 7, &m.TimeMs)
+	Uint(c, 8, &m.Weight)
+	c.Bool(9, &m.DialBack)
+}
+
+// Ping asks for a Pong.
+type Ping struct{ Nonce uint64 }
+
+func (*Ping) Kind() Kind        { return KindPing }
+func (m *Ping) Fields(c *Codec) { Uint(c, 1, &m.Nonce) }
+
+// Pong answers a Ping, or a listener's Hello.
+type Pong struct {
+	Echo       uint64
+	ListenPort uint16 // as in Hello, brought up to date
+}
+
+func (*Pong) Kind() Kind { return KindPong }
+
+func (m *Pong) Fields(c *Codec) {
+	Uint(c, 1, &m.Echo)
+	Uint(c, 2, &m.ListenPort)
+}
+
+// GetAddresses asks for Addresses: a random sample of the nodes that the
+// receiver has met, or with Near those of its peers that are about as far from
+// it as the sender is, and so may be close to the sender.
+type GetAddresses struct{ Near bool }
+
+func (*GetAddresses) Kind() Kind        { return KindGetAddresses }
+func (m *GetAddresses) Fields(c *Codec) { c.Bool(1, &m.Near) }
+
+// Addresses answers GetAddresses. It is ignored at any other time.
+type Addresses struct {
+	Near bool
+	List []Address
+}
+
+func (*Addresses) Kind() Kind { return KindAddresses }
+
+func (m *Addresses) Fields(c *Codec) {
+	c.Bool(1, &m.Near)
+	Repeated(c, 2, &m.List, MaxAddresses, AddressFormat)
+}
+
+// Goodbye says why the sender is closing the connection.
+type Goodbye struct{ Reason Farewell }
+
+func (*Goodbye) Kind() Kind        { return KindGoodbye }
+func (m *Goodbye) Fields(c *Codec) { Uint(c, 1, &m.Reason) }
+
+// Farewell is a reason for Goodbye.
+type Farewell uint8
+
+const (
+	ByeDone Farewell = iota
+	ByeFull
+	ByeOtherNetwork
+	ByeBanned
+	ByeSilent
+	ByeReplaced
+	ByeFlooding
+	ByePrivate
+	ByeStopping
+)
+
+var farewells = [...]string{"no longer needed", "no room", "different genesis", "banned", "silent",
+	"replaced", "too many messages", "only pinned peers are accepted", "shutting down"}
+
+func (f Farewell) String() string {
+	if int(f) < len(farewells) {
+		return farewells[f]
+	}
+	return fmt.Sprintf("reason %d", uint8(f))
+}
+
+// endpointFormat is 4 or 16 bytes of IP address and a big-endian port.
+var endpointFormat = Format[netip.AddrPort]{
+	Size:   func(at netip.AddrPort) int { return at.Addr().BitLen()/8 + 2 },
+	Encode: func(at netip.AddrPort) []byte { return appendEndpoint(nil, at) },
+	Decode: decodeEndpoint,
+}
+
+// AddressFormat is 32 bytes of peer id, 4 or 16 of IP address, and a
+// big-endian port.
+var AddressFormat = Format[Address]{
+	Size:   func(a Address) int { return len(a.ID) + endpointFormat.Size(a.At) },
+	Encode: func(a Address) []byte { return appendEndpoint(a.ID[:], a.At) },
+	Decode: func(b []byte) (a Address, err error) {
+		a.At, err = decodeEndpoint(b[copy(a.ID[:], b):])
+		return a, err
+	},
+}
+
+func appendEndpoint(b []byte, at netip.AddrPort) []byte {
+	return append(append(b, at.Addr().AsSlice()...), byte(at.Port()>>8), byte(at.Port()))
+}
+
+func decodeEndpoint(b []byte) (netip.AddrPort, error) {
+	n := max(len(b)-2, 0)
+	ip, ok := netip.AddrFromSlice(b[:n])
+	if !ok {
+		return netip.AddrPort{}, errors.New("malformed address")
+	}
+	return netip.AddrPortFrom(ip.Unmap(), uint16(b[n])<<8|uint16(b[n+1])), nil
+}
