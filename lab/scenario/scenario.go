@@ -1,0 +1,281 @@
+// Package scenario reads the YAML files that describe an experiment, and turns
+// one into a seeded plan that every backend carries out alike.
+//
+// Whatever a file leaves out is the reference network and the reference chain,
+// so most files are a few lines. docs/lab.md is the reference page.
+//
+// Time zero is the end of the warm-up. Nodes start, and the sequencer signs,
+// from -Warmup; block i of the measured ones is signed at i*Interval.
+package scenario
+
+import "time"
+
+// Scenario is one experiment, with every default filled in.
+type Scenario struct {
+	Name  string `yaml:"name"`
+	About string `yaml:"about"`
+
+	Warmup time.Duration `yaml:"warmup"`
+	Blocks int           `yaml:"blocks"` // the measured time is Blocks*Chain.Interval
+	Settle time.Duration `yaml:"settle"` // unmeasured time at the end, for the last blocks to arrive
+	Relay  Relay         `yaml:"relay"`
+	// Storage tells the simulator what keeps a node's data. Real processes
+	// always use the real stores.
+	Storage Storage `yaml:"storage"`
+
+	Nodes   []Group `yaml:"nodes"`
+	Network Network `yaml:"network"`
+	Chain   Chain   `yaml:"chain"`
+	Queries Queries `yaml:"queries"`
+	Events  []Event `yaml:"events"`
+	Limits  []Limit `yaml:"limits"`
+}
+
+// Duration is the length of the measured time.
+func (s *Scenario) Duration() time.Duration { return time.Duration(s.Blocks) * s.Chain.Interval }
+
+// Relay is how new blocks spread.
+type Relay string
+
+const (
+	Tessel    Relay = "tessel"    // the node's own
+	GossipSub Relay = "gossipsub" // whole blocks on stock GossipSub, the comparison
+)
+
+// Storage is what keeps a simulated node's blocks and state.
+type Storage string
+
+const (
+	Modelled Storage = "model" // shared pointers, charged at measured cost
+	Real     Storage = "real"  // the real stores, on a crashable in-memory disk
+)
+
+// Role is what the nodes of a group are for.
+type Role string
+
+const (
+	Full      Role = "full"
+	Sequencer Role = "sequencer" // a full node to which the sequencer hands its blocks
+	Hostile   Role = "hostile"
+)
+
+// Group is a number of like nodes. A file without a sequencer group gets one,
+// which is added to the nodes that it lists.
+type Group struct {
+	Name  string `yaml:"name"`
+	Count int    `yaml:"count"`
+	Role  Role   `yaml:"role"`
+	// Bootstraps is how many of the group's nodes are bootstrap addresses. If
+	// no group has any, three reachable honest nodes are.
+	Bootstraps int `yaml:"bootstraps"`
+	// BootstrapFrom replaces those addresses, for this group, with as many
+	// nodes of each named group.
+	BootstrapFrom map[string]int `yaml:"bootstrap_from"`
+
+	Region     string  `yaml:"region"`      // default: by the network's shares
+	Links      []Link  `yaml:"links"`       // default: the network's
+	NAT        float64 `yaml:"nat"`         // share that cannot be dialled
+	BlockedUDP float64 `yaml:"blocked_udp"` // share that has only TCP
+	Subnets    Subnets `yaml:"subnets"`
+	Identities int     `yaml:"identities"` // nodes that share each address
+
+	History Retention `yaml:"history"`
+	// Data is what the nodes hold of Chain.History when they first start.
+	Data   Data `yaml:"data"`
+	Behind int  `yaml:"behind"` // with Data "all": except the last so many blocks
+	// Checkpoint is the height given as --checkpoint, if not zero.
+	Checkpoint uint64 `yaml:"checkpoint"`
+	// Offline nodes wait for a start event.
+	Offline bool `yaml:"offline"`
+
+	Cores  int           `yaml:"cores"`
+	Memory Bytes         `yaml:"memory"` // zero: no limit
+	Fsync  time.Duration `yaml:"fsync"`  // added to each fsync
+
+	Attack Attack `yaml:"attack"`
+}
+
+// Data is a node's starting data.
+type Data string
+
+const (
+	AllData Data = "all"
+	NoData  Data = "none"
+)
+
+// Link is one kind of access link.
+type Link struct {
+	Share  float64       `yaml:"share"` // relative to the others in its list; default 1
+	Down   Rate          `yaml:"down"`
+	Up     Rate          `yaml:"up"`     // default: Down
+	Loss   float64       `yaml:"loss"`   // each way, on top of the network's
+	Jitter time.Duration `yaml:"jitter"` // each way, on top of the network's
+}
+
+// Attack is what hostile nodes do. With no behaviour they relay honestly.
+type Attack struct {
+	Behaviours []Behaviour `yaml:"behaviours"`
+	// Victims are the nodes that the behaviours aim at; by default, everyone.
+	Victims Target        `yaml:"victims"`
+	Delay   time.Duration `yaml:"delay"` // for delay
+	Rate    Rate          `yaml:"rate"`  // for drip and flood
+}
+
+// Behaviour is one way of being hostile.
+type Behaviour string
+
+const (
+	RelayHonestly    Behaviour = "relay"
+	Withhold         Behaviour = "withhold"
+	AnnounceWithhold Behaviour = "announce-withhold"
+	Delay            Behaviour = "delay"
+	Drip             Behaviour = "drip"
+	Corrupt          Behaviour = "corrupt"
+	Replay           Behaviour = "replay"
+	FalseTip         Behaviour = "false-tip"
+	FalseCapacity    Behaviour = "false-capacity"
+	OrphanedBranch   Behaviour = "orphaned-branch"
+	PoisonAddresses  Behaviour = "poison-addresses"
+	FillSlots        Behaviour = "fill-slots"
+	ChurnSlots       Behaviour = "churn-slots"
+	Flood            Behaviour = "flood"
+	RotateIdentity   Behaviour = "rotate-identity"
+)
+
+// Behaviours lists them all.
+var Behaviours = []Behaviour{
+	RelayHonestly, Withhold, AnnounceWithhold, Delay, Drip, Corrupt, Replay, FalseTip,
+	FalseCapacity, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Flood, RotateIdentity,
+}
+
+// Network is the map and what happens to packets on it.
+type Network struct {
+	Regions []Region `yaml:"regions"`
+	Links   []Link   `yaml:"links"`
+
+	Loss      float64       `yaml:"loss"`       // share of packets, end to end
+	LossBurst float64       `yaml:"loss_burst"` // mean packets lost in a row; Loss stays the total
+	Jitter    time.Duration `yaml:"jitter"`     // one-way delay is longer by up to this
+	Reorder   float64       `yaml:"reorder"`    // share of packets held back by ReorderDelay
+	// Queue is how long a link's queue may get before it drops packets.
+	Queue time.Duration `yaml:"queue"`
+}
+
+// ReorderDelay is how long a reordered packet is held back.
+const ReorderDelay = 10 * time.Millisecond
+
+// Region is one row of the round-trip matrix.
+type Region struct {
+	Name  string  `yaml:"name"`
+	Share float64 `yaml:"share"`
+	// RTTMs has the round trips to this region itself and to each later one.
+	RTTMs []float64 `yaml:"rtt_ms"`
+}
+
+// RTT is the round trip between two regions, given by index.
+func (n *Network) RTT(a, b int) time.Duration {
+	a, b = min(a, b), max(a, b)
+	return time.Duration(n.Regions[a].RTTMs[b-a] * float64(time.Millisecond))
+}
+
+// Chain is what the sequencer signs.
+type Chain struct {
+	Interval time.Duration `yaml:"interval"`
+	// History is signed before the run begins.
+	History []Era `yaml:"history"`
+	// Eras are signed from time zero, in turn and over again. The warm-up has
+	// blocks of the first era.
+	Eras []Era `yaml:"eras"`
+
+	KeySkew     float64 `yaml:"key_skew"` // Zipf exponent of overwrites, above 1
+	MinValue    int     `yaml:"min_value"`
+	MaxValue    int     `yaml:"max_value"`
+	Overwrites  float64 `yaml:"overwrites"` // share of writes
+	Deletes     float64 `yaml:"deletes"`    // share of writes
+	MaxWeight   uint64  `yaml:"max_weight"` // each block adds from 1 to this
+	FinalityLag uint64  `yaml:"finality_lag"`
+}
+
+// Era is a run of blocks of one size, or of a random mix of sizes.
+type Era struct {
+	Blocks int `yaml:"blocks"`
+	Size   `yaml:",inline"`
+	Mix    []Size `yaml:"mix"`
+}
+
+// Size describes a block. With neither Bytes nor Kind it is a full block.
+type Size struct {
+	Kind   BlockKind `yaml:"kind"`
+	Bytes  Bytes     `yaml:"bytes"`  // body and diff together; for history blocks, the mean
+	Writes int       `yaml:"writes"` // default: in proportion to a full block's
+	Share  float64   `yaml:"share"`  // in a mix
+}
+
+// BlockKind names a block of the reference chain.
+type BlockKind string
+
+const (
+	FullBlock    BlockKind = "full"
+	HistoryBlock BlockKind = "history" // varies in bursts about its mean
+	EmptyBlock   BlockKind = "empty"   // one write
+)
+
+// HistoryBlocks is the height of the chain when the run begins.
+func (c *Chain) HistoryBlocks() (n int) {
+	for _, era := range c.History {
+		n += era.Blocks
+	}
+	return n
+}
+
+// Queries is the load that clients put on every honest node.
+type Queries struct {
+	PerSecond float64 `yaml:"per_second"`
+	Absent    float64 `yaml:"absent"` // share for keys that do not exist
+	Proofs    float64 `yaml:"proofs"` // share that asks for a proof
+}
+
+// Limit is a figure that a run must reach. Every run must also have no broken
+// promise, no missing pair and no honest peer banned.
+type Limit struct {
+	// Metric is the figure's path in the report, and has the report's unit.
+	Metric string   `yaml:"metric"`
+	Max    *float64 `yaml:"max"`
+	Min    *float64 `yaml:"min"`
+	// LinkTimes, for time_to_tip_s, adds to Max so many times the payload that
+	// the node needed over its downlink's rate, or over the slowest one's in
+	// the group if SlowestLink is set, or over LinkRate if that is.
+	LinkTimes   float64 `yaml:"link_times"`
+	SlowestLink bool    `yaml:"slowest_link"`
+	LinkRate    Rate    `yaml:"link_rate"`
+
+	Group string `yaml:"group"` // default: every honest node
+	// From and To select what was signed or seen in [From, To), counted from
+	// time zero or from when the named Event first happened. A To of zero is
+	// the end. Outside selects the rest of the measured time instead.
+	From    time.Duration `yaml:"from"`
+	To      time.Duration `yaml:"to"`
+	Event   string        `yaml:"event"`
+	Outside bool          `yaml:"outside"`
+	Blocks  BlockFilter   `yaml:"blocks"`
+}
+
+// Metrics lists what a limit can name.
+var Metrics = []string{
+	"tip_lag_ms.p50", "tip_lag_ms.p99", "tip_lag_ms.max", "tip_lag_ms.worst_node_p99",
+	"copies.mean", "copies.max", "sequencer_upload_copies", "answered_share",
+	"time_to_tip_s.p50", "time_to_tip_s.max", "reorg_recovery_s", "archive_egress_copies",
+	"saved_bytes_requested_again", "longest_eclipse_s",
+}
+
+// BlockFilter narrows a limit to some blocks.
+type BlockFilter string
+
+const (
+	SmallBlocks     BlockFilter = "small"      // of at most SmallBlockBytes
+	LargeBlocks     BlockFilter = "large"      // the others
+	FirstAfterQuiet BlockFilter = "first-full" // large, with a small parent
+)
+
+// SmallBlockBytes is the payload up to which a block counts as small.
+const SmallBlockBytes = 16 << 10

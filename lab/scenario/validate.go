@@ -1,0 +1,177 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// faults collects everything that is wrong with a scenario, so that its author
+// hears it all at once.
+type faults struct {
+	s     *Scenario
+	where string
+	list  []error
+}
+
+func (f *faults) need(ok bool, format string, args ...any) {
+	if !ok {
+		f.list = append(f.list, fmt.Errorf("%s: %s", f.where, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (f *faults) share(key string, v float64) {
+	f.need(v >= 0 && v <= 1, "%s must be from 0 to 1", key)
+}
+
+func oneOf[T ~string](f *faults, key string, v T, allowed ...T) {
+	f.need(slices.Contains(allowed, v), "%s is %q, not one of %q", key, v, allowed)
+}
+
+func (f *faults) groupName(name string) {
+	f.need(name == "" || f.s.Group(name) != nil, "there is no group %q", name)
+}
+
+func (f *faults) regionName(name string) {
+	f.need(name == "" || f.s.region(name) >= 0, "there is no region %q", name)
+}
+
+func (s *Scenario) validate() error {
+	f := &faults{s: s, where: "scenario"}
+	f.need(s.Blocks > 0 && s.Warmup >= 0 && s.Settle >= 0, "blocks must be positive, and warmup and settle not negative")
+	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
+	oneOf(f, "storage", s.Storage, Modelled, Real)
+	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
+	f.share("queries.absent", s.Queries.Absent)
+	f.share("queries.proofs", s.Queries.Proofs)
+	f.network(&s.Network)
+	f.chain(&s.Chain)
+	for i := range s.Nodes {
+		f.group(&s.Nodes[i])
+	}
+	for i := range s.Events {
+		f.where = fmt.Sprintf("event %d (%s)", i+1, s.Events[i].Name)
+		f.event(&s.Events[i])
+	}
+	for i := range s.Limits {
+		f.where = fmt.Sprintf("limit %d", i+1)
+		f.limit(&s.Limits[i])
+	}
+	return errors.Join(f.list...)
+}
+
+func (f *faults) network(n *Network) {
+	f.where = "network"
+	for i, r := range n.Regions {
+		want := len(n.Regions) - i
+		f.need(len(r.RTTMs) == want, "region %q needs %d round trips: to itself and to each later region", r.Name, want)
+		f.need(!slices.ContainsFunc(r.RTTMs, func(ms float64) bool { return !(ms >= 0.1) }), "region %q has a round trip under 0.1 ms", r.Name)
+		f.need(r.Share > 0, "region %q needs a share", r.Name)
+	}
+	f.links(n.Links)
+	f.share("loss", n.Loss)
+	f.share("reorder", n.Reorder)
+	f.need(n.LossBurst >= 1, "loss_burst must be at least 1")
+	f.need(n.Queue > 0 && n.Jitter >= 0, "queue must be positive and jitter not negative")
+}
+
+func (f *faults) links(links []Link) {
+	f.need(len(links) > 0, "links is empty")
+	for _, l := range links {
+		f.need(l.Down > 0 && l.Share > 0 && l.Jitter >= 0, "every link needs a down rate, and nothing negative")
+		f.share("a link's loss", l.Loss)
+	}
+}
+
+func (f *faults) chain(c *Chain) {
+	f.where = "chain"
+	f.need(c.Interval > 0 && len(c.Eras) > 0 && c.MaxWeight > 0, "interval, eras and max_weight must not be zero")
+	f.need(c.KeySkew > 1, "key_skew must be above 1")
+	f.need(0 < c.MinValue && c.MinValue <= c.MaxValue && c.MaxValue <= chain.MaxValueBytes, "values have from 1 to %d bytes", chain.MaxValueBytes)
+	f.share("overwrites", c.Overwrites)
+	f.share("deletes", c.Deletes)
+	f.share("overwrites + deletes", c.Overwrites+c.Deletes)
+	for _, era := range slices.Concat(c.History, c.Eras) {
+		f.need(era.Blocks > 0, "an era has no blocks")
+		for _, z := range append([]Size{era.Size}, era.Mix...) {
+			oneOf(f, "kind", z.Kind, "", FullBlock, HistoryBlock, EmptyBlock)
+			f.need(z.Bytes <= chain.MaxPayloadBytes && z.Writes > 0 && z.Share > 0, "a block has at most 1MiB, and nothing negative")
+		}
+	}
+}
+
+func (f *faults) group(g *Group) {
+	f.where = fmt.Sprintf("group %q", g.Name)
+	f.need(f.s.Group(g.Name) == g, "another group has this name")
+	f.need(g.Count > 0 && g.Identities > 0 && g.Cores > 0, "count, identities and cores must be positive")
+	f.need(g.Bootstraps >= 0 && g.Bootstraps <= g.Count, "bootstraps must be from 0 to count")
+	oneOf(f, "role", g.Role, Full, Sequencer, Hostile)
+	oneOf(f, "data", g.Data, AllData, NoData)
+	f.regionName(g.Region)
+	f.links(g.Links)
+	f.share("nat", g.NAT)
+	f.share("blocked_udp", g.BlockedUDP)
+	history := f.s.Chain.HistoryBlocks()
+	f.need(g.Behind >= 0 && g.Behind <= history && g.Checkpoint <= uint64(history), "behind and checkpoint must be within the %d blocks of chain.history", history)
+	f.need(g.Role == Hostile || len(g.Attack.Behaviours) == 0, "only a hostile group has an attack")
+	for _, name := range slices.Sorted(maps.Keys(g.BootstrapFrom)) {
+		f.groupName(name)
+		f.need(g.BootstrapFrom[name] > 0, "bootstrap_from needs positive counts")
+	}
+	f.attack(&g.Attack)
+}
+
+func (f *faults) attack(a *Attack) {
+	for _, b := range a.Behaviours {
+		oneOf(f, "behaviour", b, Behaviours...)
+	}
+	f.target(a.Victims)
+}
+
+func (f *faults) target(t Target) {
+	f.groupName(t.Group)
+	f.regionName(t.Region)
+	f.share("share", t.Share)
+	f.need(t.Count >= 0 && (t.Count == 0 || t.Share == 0), "give a positive count or a share, not both")
+}
+
+func (f *faults) event(e *Event) {
+	oneOf(f, "do", e.Do, slices.Concat(nodeActions, chainActions)...)
+	f.need(e.At >= -f.s.Warmup, "it comes before the warm-up begins")
+	f.need(e.Every >= 0 && e.For >= 0 && e.AfterSigning >= 0 && e.Age >= 0 && e.RTT >= 0 && e.Depth >= 0 && e.Length >= 0, "only at, until and skew can be negative")
+	f.share("progress", e.Progress)
+	f.share("loss", e.Loss)
+	f.need((e.Progress > 0) == (e.Of != ""), "progress and of go together")
+	f.groupName(e.Of)
+	f.target(e.Target)
+	f.target(e.Others)
+	f.attack(&e.Attack)
+	switch e.Do {
+	case Reorg:
+		oneOf(f, "fork", e.Fork, "", AtFinality, BelowFinality)
+		f.need(e.Depth > 0 != (e.Fork != ""), "a reorg needs either a depth or a fork")
+	case BadBlock, BadBranch:
+		oneOf(f, "defect", e.Defect, Defects...)
+	case Reach:
+		f.need(e.Others != Target{}, "reach needs others")
+	case CrossTraffic:
+		f.need(e.Rate > 0, "cross-traffic needs a rate")
+	case OldDisk:
+		f.need(e.Age > 0 && e.Progress == 0 && !e.Busiest, "old-disk needs an age, and a time and targets that are known ahead")
+	case SwitchAttack:
+		g := f.s.Group(e.Group)
+		f.need(g != nil && g.Role == Hostile, "attack needs a hostile group")
+	}
+}
+
+func (f *faults) limit(l *Limit) {
+	oneOf(f, "metric", l.Metric, Metrics...)
+	oneOf(f, "blocks", l.Blocks, "", SmallBlocks, LargeBlocks, FirstAfterQuiet)
+	f.need(l.Max != nil || l.Min != nil, "it needs a max or a min")
+	f.groupName(l.Group)
+	known := slices.ContainsFunc(f.s.Events, func(e Event) bool { return e.Name == l.Event })
+	f.need(l.Event == "" || known, "there is no event %q", l.Event)
+}
