@@ -1,0 +1,27 @@
+package blockstore
+
+import (
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Progress is what a node has learnt that the blocks themselves do not show.
+// The store only keeps it. The zero Progress is that of a new node.
+type Progress struct {
+	// Final is the runs of saved headers that are known to be final, lowest
+	// first. A node in step with its peers has one, from block 0.
+	Final       []Run
+	Certificate *chain.Certificate // the highest; may be nil
+	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
+	Checkpoint  chain.Ref          // the one from which the state was, or is being, fetched
+	Base        chain.Ref          // the block at which it was complete
+	// Kept is the payloads that may be promised to peers.
+	Kept Retention
+}
+
+// Run is a stretch of final headers, each the parent of the next. A final block
+// whose header has not arrived is a run of none, with First one above Last.
+type Run struct {
+	First, Last uint64
+	Parent      chain.Hash // of the block at First-1
+	Hash        chain.Hash // of the block at Last
+}
