@@ -1,0 +1,231 @@
+// Package api holds the parameters, results and errors of a node's JSON-RPC.
+// docs/rpc.md is the reference, and package client makes the calls.
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// State is what a node is doing. Only a live node answers state queries.
+type State string
+
+// The states of a node.
+const (
+	Syncing   State = "syncing"
+	Unwinding State = "unwinding"
+	Live      State = "live"
+	Halted    State = "halted"
+)
+
+// Status is the result of tessel_status.
+type Status struct {
+	State     State      `json:"state"`
+	Reason    string     `json:"reason,omitempty"` // why the node is not live
+	Stale     bool       `json:"stale"`
+	Head      chain.Ref  `json:"head"`
+	Finalized chain.Ref  `json:"finalized"`
+	Base      chain.Ref  `json:"base"`
+	Saved     Saved      `json:"saved"`
+	Peers     PeerCounts `json:"peers"`
+	Addresses []string   `json:"addresses"`
+}
+
+// Saved is the height that each stage has durably reached.
+type Saved struct {
+	Headers uint64 `json:"headers"`
+	Bodies  uint64 `json:"bodies"`
+	Diffs   uint64 `json:"diffs"`
+}
+
+// PeerCounts are a node's connections.
+type PeerCounts struct {
+	Inbound  int `json:"inbound"`
+	Outbound int `json:"outbound"`
+}
+
+// BlockID selects a block. At most one field is set; none selects the head.
+type BlockID struct {
+	Height    *uint64
+	Hash      *chain.Hash
+	Finalized bool
+}
+
+// The blocks that have names.
+var (
+	Latest    = BlockID{}
+	Finalized = BlockID{Finalized: true}
+)
+
+// AtHeight selects the canonical block of a height.
+func AtHeight(height uint64) BlockID { return BlockID{Height: &height} }
+
+// AtHash selects a block by its hash.
+func AtHash(hash chain.Hash) BlockID { return BlockID{Hash: &hash} }
+
+// ParseBlockID reads what String wrote.
+func ParseBlockID(s string) (BlockID, error) {
+	var hash chain.Hash
+	if s == "latest" || s == "finalized" {
+		return BlockID{Finalized: s == "finalized"}, nil
+	} else if height, err := strconv.ParseUint(s, 10, 64); err == nil {
+		return AtHeight(height), nil
+	} else if hash.UnmarshalText([]byte(s)) == nil {
+		return AtHash(hash), nil
+	}
+	return BlockID{}, errors.New(`a block is a height, a 32-byte hash, "latest" or "finalized"`)
+}
+
+func (id BlockID) String() string {
+	switch {
+	case id.Height != nil:
+		return strconv.FormatUint(*id.Height, 10)
+	case id.Hash != nil:
+		return id.Hash.String()
+	case id.Finalized:
+		return "finalized"
+	}
+	return "latest"
+}
+
+// MarshalJSON writes a height as a number, and the rest as strings.
+func (id BlockID) MarshalJSON() ([]byte, error) {
+	if id.Height != nil {
+		return []byte(id.String()), nil
+	}
+	return []byte(`"` + id.String() + `"`), nil
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote, and null as the head.
+func (id *BlockID) UnmarshalJSON(data []byte) (err error) {
+	if string(data) == "null" {
+		*id = Latest
+		return nil
+	}
+	*id, err = ParseBlockID(string(bytes.Trim(data, `"`)))
+	return err
+}
+
+// Header is the result of tessel_getHeader. Raw and Signature are the signed
+// header; the other fields repeat parts of it.
+type Header struct {
+	Height    uint64      `json:"height"`
+	Hash      chain.Hash  `json:"hash"`
+	Parent    chain.Hash  `json:"parent"`
+	TimeMs    uint64      `json:"time"`
+	Weight    uint64      `json:"weight"`
+	StateRoot chain.Hash  `json:"stateRoot"`
+	Raw       chain.Bytes `json:"raw"`
+	Signature chain.Bytes `json:"signature"`
+}
+
+// HeaderOf describes a header.
+func HeaderOf(h *chain.Header) Header {
+	return Header{h.Height, h.Hash(), h.Parent, h.TimeMs, h.Weight, h.StateRoot, h.Raw(), h.Signature()}
+}
+
+// Decode reads the signed header. It does not check the signature.
+func (h Header) Decode() (*chain.Header, error) {
+	return chain.DecodeHeader(slices.Concat(h.Raw, h.Signature))
+}
+
+// Block is the result of tessel_getBlock.
+type Block struct {
+	Header       Header        `json:"header"`
+	Transactions []chain.Bytes `json:"transactions"`
+	Diff         []Write       `json:"diff"`
+}
+
+// Write is one entry of a diff. A nil Value deletes the key.
+type Write struct {
+	Key   chain.Bytes  `json:"key"`
+	Value *chain.Bytes `json:"value"`
+}
+
+// OrNull makes nil bytes appear as null in JSON.
+func OrNull(b []byte) *chain.Bytes {
+	if b == nil {
+		return nil
+	}
+	return (*chain.Bytes)(&b)
+}
+
+// BlockOf describes a block.
+func BlockOf(b *chain.Block) Block {
+	out := Block{HeaderOf(b.Header), []chain.Bytes{}, make([]Write, 0, b.Diff.Len())}
+	for tx := range b.Body.Transactions() {
+		out.Transactions = append(out.Transactions, tx)
+	}
+	for w := range b.Diff.Writes() {
+		out.Diff = append(out.Diff, Write{w.Key, OrNull(w.Value)})
+	}
+	return out
+}
+
+// Decode rebuilds the block. It does not check it.
+func (b Block) Decode() (*chain.Block, error) {
+	header, err := b.Header.Decode()
+	if err != nil {
+		return nil, err
+	}
+	transactions, writes := make([][]byte, len(b.Transactions)), make([]chain.Write, len(b.Diff))
+	for i, tx := range b.Transactions {
+		transactions[i] = tx
+	}
+	for i, w := range b.Diff {
+		if writes[i].Key = w.Key; w.Value != nil {
+			writes[i].Value = *w.Value
+		}
+	}
+	diff := chain.NewDiff(writes)
+	return &chain.Block{Header: header, Body: chain.NewBody(transactions, diff), Diff: diff}, nil
+}
+
+// PackBlock returns a block as a signer submits it: header, body, diff.
+func PackBlock(b *chain.Block) []byte {
+	return slices.Concat(b.Header.Encode(), b.Body.Bytes(), b.Diff.Bytes())
+}
+
+// UnpackBlock takes ownership of what PackBlock wrote. It does not check the block.
+func UnpackBlock(packed []byte) (*chain.Block, error) {
+	header, err := chain.DecodeHeader(packed[:min(len(packed), chain.HeaderBytes)])
+	if err != nil {
+		return nil, err
+	}
+	payload, split := packed[chain.HeaderBytes:], header.BodyLen
+	if len(payload) != header.PayloadBytes() {
+		return nil, fmt.Errorf("%d bytes follow a header that declares %d", len(payload), header.PayloadBytes())
+	}
+	return &chain.Block{Header: header, Body: chain.BodyOf(payload[:split:split]), Diff: chain.DiffOf(payload[split:])}, nil
+}
+
+// Query is the parameters of tessel_getState.
+type Query struct {
+	Keys     []chain.Bytes `json:"keys"`
+	Block    BlockID       `json:"block,omitzero"`
+	Proof    bool          `json:"proof,omitzero"`
+	MaxAgeMs *uint64       `json:"maxAgeMs,omitzero"`
+}
+
+// Answer is the result of tessel_getState. Values and Proofs follow the order
+// of the keys. A proof is an encoded ICS-23 CommitmentProof.
+type Answer struct {
+	Height    uint64         `json:"height"`
+	Hash      chain.Hash     `json:"hash"`
+	StateRoot chain.Hash     `json:"stateRoot"`
+	Stale     bool           `json:"stale"`
+	Values    []*chain.Bytes `json:"values"`
+	Proofs    []chain.Bytes  `json:"proofs,omitzero"`
+}
+
+// HeadEvent is one notification of the topic "heads".
+type HeadEvent struct {
+	Type string `json:"type"` // "head", or "reorg" if blocks were removed
+	Header
+	Removed []chain.Ref `json:"removed,omitzero"`
+}

@@ -1,0 +1,166 @@
+// Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket to callers who
+// may be hostile. It knows nothing of Tessel's methods.
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+// Method answers a call. An error that is not an *api.Error counts as internal.
+type Method func(ctx context.Context, params jsontext.Value) (any, error)
+
+// Methods are found by name.
+type Methods map[string]Method
+
+// None is the parameters of a method that takes none.
+type None struct{}
+
+// Typed makes a Method of a function whose parameters are a struct's fields.
+// A name that the struct lacks is an error, so a typo never goes unnoticed.
+func Typed[P, R any](f func(context.Context, P) (R, error)) Method {
+	return func(ctx context.Context, raw jsontext.Value) (any, error) {
+		var params P
+		if raw.Kind() == '{' {
+			if err := json.Unmarshal(raw, &params, json.RejectUnknownMembers(true)); err != nil {
+				return nil, api.ErrInvalidParams.With("%s", explain(err))
+			}
+		} else if rest := bytes.Trim(raw, "[] \t\r\n"); len(rest) > 0 && raw.Kind() != 'n' {
+			return nil, api.ErrInvalidParams.With("give them by name, in an object")
+		}
+		return f(ctx, params)
+	}
+}
+
+// explain words a decoding error for someone who has never seen our Go types.
+func explain(err error) string {
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return fmt.Sprintf("%.200s", err)
+	}
+	where := strings.TrimPrefix(string(semantic.JSONPointer), "/")
+	switch {
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Sprintf("unknown name %.80q", where)
+	case semantic.Err != nil:
+		return fmt.Sprintf("%.80s: %.200s", where, semantic.Err)
+	}
+	return fmt.Sprintf("%.80s has the wrong type", where)
+}
+
+type request struct {
+	Version string         `json:"jsonrpc"`
+	ID      jsontext.Value `json:"id"`
+	Method  string         `json:"method"`
+	Params  jsontext.Value `json:"params"`
+}
+
+// answer writes the reply to one message, or nothing if it needs none.
+func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
+	if message.Kind() != '[' {
+		s.answerOne(ctx, out, message)
+		return
+	}
+	calls, err := splitBatch(message)
+	if err != nil {
+		writeReply(out, nil, nil, err)
+		return
+	}
+	out.WriteByte('[')
+	for _, call := range calls {
+		before := out.Len()
+		if s.answerOne(ctx, out, call); out.Len() > before {
+			out.WriteByte(',')
+		}
+	}
+	if out.Truncate(out.Len() - 1); out.Len() > 0 {
+		out.WriteByte(']')
+	}
+}
+
+func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
+	if !message.IsValid() {
+		return nil, api.ErrParse
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(message))
+	for _, err = decoder.ReadToken(); err == nil && decoder.PeekKind() != ']'; {
+		if len(calls) == MaxBatchCalls {
+			return nil, api.ErrLimit.With("a batch holds at most %d calls", MaxBatchCalls)
+		}
+		var call jsontext.Value
+		call, err = decoder.ReadValue()
+		calls = append(calls, call.Clone())
+	}
+	if len(calls) == 0 {
+		return nil, api.ErrInvalidRequest.With("the batch is empty")
+	}
+	return calls, err
+}
+
+func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
+	var call request
+	if err := json.Unmarshal(message, &call); err != nil {
+		if message.IsValid() {
+			writeReply(out, nil, nil, api.ErrInvalidRequest)
+		} else {
+			writeReply(out, nil, nil, api.ErrParse)
+		}
+		return
+	}
+	if call.ID != nil && !strings.ContainsRune(`"0n`, rune(call.ID.Kind())) || len(call.ID) > maxIDBytes {
+		writeReply(out, nil, nil, api.ErrInvalidRequest.With("an id is a number or a short string"))
+		return
+	}
+	if call.Version != "2.0" || call.Method == "" {
+		writeReply(out, call.ID, nil, api.ErrInvalidRequest.With(`it needs "jsonrpc":"2.0" and a method`))
+		return
+	}
+
+	var result any
+	var err error
+	if method := s.methods[call.Method]; method == nil {
+		err = api.ErrNoMethod.With("%.80q", call.Method)
+	} else if out.Len() > maxReplyBytes {
+		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
+	} else {
+		result, err = method(ctx, call.Params)
+	}
+	if call.ID != nil {
+		writeReply(out, call.ID, result, err)
+	}
+}
+
+func writeReply(out *bytes.Buffer, id jsontext.Value, result any, err error) {
+	if id == nil {
+		id = jsontext.Value("null")
+	}
+	out.WriteString(`{"jsonrpc":"2.0","id":`)
+	out.Write(id)
+	if start := out.Len(); err == nil {
+		out.WriteString(`,"result":`)
+		if err = json.MarshalWrite(out, result, jsontext.AllowInvalidUTF8(true)); err != nil {
+			out.Truncate(start)
+		}
+	}
+	if err != nil {
+		out.WriteString(`,"error":`)
+		_ = json.MarshalWrite(out, ErrorOf(err), jsontext.AllowInvalidUTF8(true)) // a number and a string always encode
+	}
+	out.WriteByte('}')
+}
+
+// ErrorOf returns a method's error as its caller will see it.
+func ErrorOf(err error) *api.Error {
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return &api.Error{Code: known.Code, Message: err.Error()}
+	}
+	return api.ErrInternal.With("%v", err)
+}
