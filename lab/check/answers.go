@@ -1,0 +1,181 @@
+package check
+
+import (
+	"time"
+
+	ics23 "github.com/cosmos/ics23/go"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/record"
+)
+
+// The figures of promise 3.
+const (
+	mayLagBlocks = 3                // that a live node may have left to apply
+	mayRefuseFor = 10 * time.Second // without verified block data
+)
+
+// liveness is what the node has shown since its last start.
+type liveness struct {
+	lastLive    *block        // nil until it first answers
+	dataAt      time.Duration // when it last showed new block data, or was live
+	behindSince time.Duration // since when it has been live and far behind; zero if not
+	behindDiffs uint64        // what it had saved then
+}
+
+// Answer is a result of tessel_getState, with the request that it answers.
+type Answer struct {
+	AskedAt   time.Duration
+	Latest    bool // asked for at the head, not at a given block
+	Keys      [][]byte
+	Block     chain.Ref
+	StateRoot chain.Hash
+	Stale     bool
+	Values    [][]byte // nil for an absent key
+	Proofs    [][]byte // encoded ICS-23 commitment proofs, if they were asked for
+}
+
+// Answer judges an answer to a state query.
+func (n *Node) Answer(at time.Duration, a Answer) {
+	unproved := firstUnproved(a) // slow, so outside the lock
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	n.c.checked["answers"]++
+	n.c.checked["proofs"] += int64(len(a.Proofs))
+	b := n.goodBlock(at, a.Block, "the block of an answer,")
+	if b == nil {
+		return
+	}
+	promise := 3
+	if n.reorged {
+		promise = 4
+	}
+	switch {
+	case a.StateRoot != b.root:
+		n.broke(promise, at, "an answer gives %s the root %s", b.Ref, a.StateRoot)
+	case len(a.Values) != len(a.Keys):
+		n.broke(3, at, "an answer has %d values for %d keys", len(a.Values), len(a.Keys))
+	case unproved >= 0:
+		n.broke(promise, at, "the proof for key %x at %s fails", a.Keys[unproved], b.Ref)
+	case n.c.chain.state != nil:
+		for i, key := range a.Keys {
+			if valueHash(a.Values[i]) != n.c.chain.state.valueAt(key, b) {
+				n.broke(promise, at, "key %x at %s has the wrong value (%d bytes)", key, b.Ref, len(a.Values[i]))
+			}
+		}
+	}
+	if a.Latest && a.AskedAt >= n.startedAt {
+		n.checkStale(at, a, b)
+		n.answersAt(a.AskedAt, at, b)
+	}
+	if a.AskedAt >= n.since {
+		n.markSaved(at, b, allStages)
+	}
+}
+
+func firstUnproved(a Answer) int {
+	if a.Proofs == nil {
+		return -1
+	}
+	for i, key := range a.Keys {
+		var proof ics23.CommitmentProof
+		if i >= len(a.Proofs) || i >= len(a.Values) {
+			return i
+		}
+		if a.StateRoot == (chain.Hash{}) && a.Values[i] == nil {
+			continue // ICS-23 cannot prove that a tree is empty, and its root already does
+		}
+		if proof.Unmarshal(a.Proofs[i]) != nil ||
+			a.Values[i] == nil && !ics23.VerifyNonMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key) ||
+			a.Values[i] != nil && !ics23.VerifyMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key, a.Values[i]) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (n *Node) checkStale(at time.Duration, a Answer, b *block) {
+	doubt := n.c.cfg.Slack + n.skew
+	if b.signedAt == longAgo {
+		return
+	}
+	if age := a.AskedAt - b.signedAt; !a.Stale && age > n.cfg.MaxHeadAge+doubt {
+		n.broke(3, at, "an answer at %s, signed %.0f s before, is not marked stale", b.Ref, age.Seconds())
+	} else if age := at - b.signedAt; a.Stale && age < n.cfg.MaxHeadAge-doubt {
+		n.broke(3, at, "an answer at %s, signed %.0f s before, is marked stale", b.Ref, age.Seconds())
+	}
+}
+
+// answersAt notes that at some moment between two times the node was live with
+// the given head.
+func (n *Node) answersAt(from, to time.Duration, head *block) {
+	if n.lastLive == nil && !n.cfg.AllowStaleStart && head.signedAt < n.startedAt-n.skew-time.Millisecond {
+		n.broke(3, to, "live at %s, which was signed before it started", head.Ref)
+	}
+	if n.lastLive == nil || head.beats(n.lastLive) || n.c.chain.excluded(n.lastLive) {
+		n.lastLive = head
+	}
+	switch old := n.answered; {
+	case old == head:
+	case old == nil || head.beats(old) || n.c.chain.excluded(old) || n.c.chain.conflict:
+		n.reorged = n.reorged || old != nil && !head.extends(old)
+		n.answered, n.answeredAt = head, to
+	case from <= n.answeredAt: // the two observations may have crossed
+	case n.answeredAt <= n.startedAt:
+		n.broke(2, to, "live at %s after a restart, though it had answered at %s", head.Ref, old.Ref)
+	default:
+		n.broke(5, to, "its head went from %s to %s, which fork choice does not prefer", old.Ref, head.Ref)
+	}
+}
+
+// checkState judges whether the node may be in the state that it reports.
+func (n *Node) checkState(at time.Duration, s Status, head *block) {
+	t := n.c.chain
+	if s.State != record.Live || s.Headers <= head.Height+mayLagBlocks {
+		n.behindSince = 0
+	}
+	switch s.State {
+	case record.Live:
+		n.dataAt = at
+		n.answersAt(at-s.Took, at, head)
+		n.checkNotFetching(at, s)
+	case record.Halted:
+		if !t.conflict && (n.cfg.Checkpoint == nil || n.checkpoint() != nil && !n.checkpoint().invalid && !t.excluded(n.checkpoint())) {
+			n.broke(5, at, "halted, though no certificates conflict")
+		}
+	case record.Syncing:
+		if n.lastLive == nil {
+			return
+		}
+		if n.status.State == record.Live {
+			if n.dataAt = at; !t.hasFarBetter(n.head) {
+				n.broke(3, at, "refuses queries at %s, though nothing signed is more than %d blocks better", head.Ref, mayLagBlocks)
+			}
+		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
+			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
+		}
+	}
+}
+
+// checkNotFetching catches a node that answers while blocks stream in for a
+// chain that is far ahead of its head.
+func (n *Node) checkNotFetching(at time.Duration, s Status) {
+	switch {
+	case s.Headers <= s.Head.Height+mayLagBlocks:
+	case n.behindSince == 0 || s.Diffs == n.behindDiffs:
+		n.behindSince, n.behindDiffs = at, s.Diffs
+	case at-n.behindSince > n.c.cfg.Slack:
+		n.broke(3, at, "live at %s while it fetches a chain of height %d", s.Head, s.Headers)
+	}
+}
+
+// hasFarBetter reports whether a signed chain, valid or not, could make a node
+// with the given head refuse queries.
+func (t *blockTree) hasFarBetter(head *block) bool {
+	for _, l := range t.lines {
+		if tip := l.tip(); tip.beats(head) && tip.Height-commonAncestor(tip, head).Height > mayLagBlocks {
+			return true
+		}
+	}
+	return t.excluded(head)
+}

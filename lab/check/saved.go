@@ -1,0 +1,220 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// mayStayUnsaved is promise 2's bound on work that is downloaded but not saved.
+const mayStayUnsaved = 2 * time.Second
+
+// stages is a set of the parts of a block.
+type stages uint8
+
+const (
+	headers stages = 1 << iota
+	bodies
+	diffs
+	allStages = headers | bodies | diffs
+)
+
+// disk is what the node has shown to be durable. It outlives a restart.
+type disk struct {
+	since      time.Duration // when the disk was last replaced
+	marks      []mark
+	base       uint64
+	final      *block
+	finalAt    time.Duration
+	answered   *block // the best head at which it was live
+	answeredAt time.Duration
+	reorged    bool
+
+	asked   map[uint64][]wire.Want // open requests for payloads, by id
+	arrived map[part]time.Duration // answers to them that no mark covers yet
+	sweptAt time.Duration
+}
+
+// mark says that some stages of a block and of its ancestors were saved.
+type mark struct {
+	at     time.Duration
+	tip    *block
+	stages stages
+}
+
+type part struct {
+	block *block
+	stage stages
+}
+
+func (m mark) covers(b *block, s stages) bool { return m.stages&s == s && m.tip.extends(b) }
+
+func (n *Node) saved(b *block, s stages, before time.Duration) bool {
+	return slices.ContainsFunc(n.marks, func(m mark) bool { return m.at < before && m.covers(b, s) })
+}
+
+// markSaved keeps marks that a newer one covers for a while, because requests
+// may be reported late, and are judged by what was saved when they were sent.
+func (n *Node) markSaved(at time.Duration, b *block, s stages) {
+	if b == nil || n.saved(b, s, never) {
+		return
+	}
+	n.marks = append(n.marks, mark{at, b, s})
+	for i := len(n.marks) - 2; i >= 0; i-- {
+		old := n.marks[i]
+		if slices.ContainsFunc(n.marks[i+1:], func(m mark) bool { return m.at < at-n.c.cfg.Slack && m.covers(old.tip, old.stages) }) ||
+			n.c.chain.excluded(old.tip) && old.tip.Height < n.c.chain.final.Height {
+			n.marks = slices.Delete(n.marks, i, i+1)
+		}
+	}
+}
+
+// checkSaved reads the saved heights. They do not say on which branch they
+// are, so they are credited only up to where no branch differs.
+func (n *Node) checkSaved(at time.Duration, s Status, head *block) {
+	n.base = max(n.base, s.Base.Height)
+	n.markSaved(at, head, allStages)
+	for i, height := range [...]uint64{s.Headers, s.Bodies, s.Diffs} {
+		stage := stages(1 << i)
+		for _, m := range n.marks {
+			if m.stages&stage != 0 && m.tip.Height > max(height, n.base) && m.at < at-s.Took && !n.c.chain.mayLeave(m.tip, height) {
+				n.broke(2, at, "its saved %s end at %d, though it had saved %s", stage, height, m.tip.Ref)
+			}
+		}
+		if height > head.Height {
+			n.markSaved(at, n.c.chain.only(height), stage)
+		}
+	}
+	if len(n.arrived) > 0 && at-n.sweptAt > mayStayUnsaved {
+		n.sweptAt = at
+		maps.DeleteFunc(n.arrived, func(p part, _ time.Duration) bool { return n.saved(p.block, p.stage, at) })
+	}
+}
+
+func (s stages) String() string {
+	return map[stages]string{headers: "headers", bodies: "bodies", diffs: "diffs"}[s]
+}
+
+// mayLeave reports whether a node that had saved b could rightly count its
+// saved blocks, on a chain that it now prefers, up to the given height only.
+func (t *blockTree) mayLeave(b *block, height uint64) bool {
+	return b.invalid || t.excluded(b) || slices.ContainsFunc(t.lines, func(l *line) bool {
+		return l.tip().conflicts(b) && l.tip().beats(b) && commonAncestor(l.tip(), b).Height <= height
+	})
+}
+
+// Concerns reports whether Sent or Received has any use for messages of a kind.
+func Concerns(kind wire.Kind) bool {
+	switch kind {
+	case wire.KindGetHeaders, wire.KindGetPayloads, wire.KindCancel, wire.KindRefusal, wire.KindPayloads, wire.KindSnapshot:
+		return true
+	}
+	return false
+}
+
+// Sent judges a message that the node sent to a peer.
+func (n *Node) Sent(at time.Duration, m wire.Message) {
+	if !Concerns(m.Kind()) {
+		return
+	}
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	switch m := m.(type) {
+	case *wire.Cancel:
+		delete(n.asked, m.ID)
+	case *wire.GetHeaders:
+		n.c.checked["requests"]++
+		tip := n.c.chain.byHash[m.Tip.Hash]
+		for height := m.First; tip != nil && height < m.First+uint64(m.Count) && height <= tip.Height; height++ {
+			n.requested(at, tip.at(height), headers, chain.HeaderBytes)
+		}
+	case *wire.GetPayloads:
+		n.c.checked["requests"]++
+		if n.asked == nil {
+			n.asked, n.arrived = make(map[uint64][]wire.Want), make(map[part]time.Duration)
+		}
+		n.asked[m.ID] = m.Wants
+		for _, w := range m.Wants {
+			b := n.c.chain.byHash[w.Block.Hash]
+			if b != nil && w.Body {
+				n.requested(at, b, bodies, int(b.bodyLen))
+			}
+			if b != nil && w.Diff {
+				n.requested(at, b, diffs, int(b.diffLen))
+			}
+		}
+	}
+}
+
+func (n *Node) requested(at time.Duration, b *block, stage stages, bytes int) {
+	if at < n.since || n.mayHaveDiscarded(b) {
+		return
+	}
+	if n.saved(b, stage, at) {
+		n.c.again += int64(bytes)
+		n.broke(2, at, "it requested saved %s again, from %s", stage, b.Ref)
+	} else if arrived, ok := n.arrived[part{b, stage}]; ok && at-arrived > mayStayUnsaved+n.c.cfg.Slack {
+		n.c.again += int64(bytes)
+		n.broke(2, at, "it requested %s again that had arrived %.1f s before, from %s", stage, (at - arrived).Seconds(), b.Ref)
+	}
+}
+
+func (n *Node) mayHaveDiscarded(b *block) bool {
+	pruned := n.final != nil && b.Height <= n.final.Height && slices.ContainsFunc(n.marks, func(m mark) bool {
+		return m.tip.Height >= b.Height && m.tip.Height-b.Height >= n.cfg.History
+	})
+	return pruned || b.Height <= n.base || b.invalid || n.c.chain.excluded(b)
+}
+
+// Received notes a message from an honest peer.
+func (n *Node) Received(at time.Duration, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Payloads:
+		n.Delivered(at, m.ID, len(m.Bodies), len(m.Diffs))
+	case *wire.Refusal:
+		n.Delivered(at, m.ID, 0, 0)
+	case *wire.Snapshot:
+		n.c.mu.Lock()
+		defer n.c.mu.Unlock()
+		n.progressAt = at
+	}
+}
+
+// Delivered is Received for an answer with so many bodies and diffs, for a
+// caller that does not have the message itself.
+func (n *Node) Delivered(at time.Duration, id uint64, nBodies, nDiffs int) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	for _, w := range n.asked[id] {
+		b := n.c.chain.byHash[w.Block.Hash]
+		if w.Body && nBodies > 0 {
+			nBodies--
+			n.arrive(at, part{b, bodies})
+		}
+		if w.Diff && nDiffs > 0 {
+			nDiffs--
+			n.arrive(at, part{b, diffs})
+		}
+	}
+	delete(n.asked, id)
+}
+
+func (n *Node) arrive(at time.Duration, p part) {
+	n.dataAt = max(n.dataAt, at)
+	if _, again := n.arrived[p]; !again && p.block != nil && n.running {
+		n.arrived[p], n.progressAt = at, max(n.progressAt, at)
+	}
+}
+
+// forgetUnsaved excuses what arrived too shortly before a stop to be saved.
+func (n *Node) forgetUnsaved(stop time.Duration) {
+	clear(n.asked)
+	for p, at := range n.arrived {
+		if stop-at <= mayStayUnsaved+n.c.cfg.Slack {
+			delete(n.arrived, p)
+		}
+	}
+}
