@@ -44,14 +44,14 @@ type Config struct {
 	// Hidden makes the node talk to its pinned peers only, and ask them not to
 	// pass its address on. It is meant for a sequencer's node.
 	Hidden bool
-	// AllowNet, unless empty, is the only addresses that the node talks to.
+	// AllowNet, unless empty, is the only addresses that the node dials.
 	AllowNet []netip.Prefix
 	// GroupFile names a file that maps prefixes to network groups.
 	GroupFile string
 	// PortMapping asks the router, by UPnP or NAT-PMP, to forward the port.
 	PortMapping bool
-	// NoUDP uses TCP alone.
-	NoUDP bool
+	// NoUDP uses TCP alone, and NoTCP QUIC alone.
+	NoUDP, NoTCP bool
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
 

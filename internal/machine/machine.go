@@ -10,6 +10,7 @@
 package machine
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -58,6 +59,11 @@ type Env interface {
 	// Do runs job.Run on another goroutine, and then done, which may be nil.
 	Do(job Job, done func())
 }
+
+// ErrConnected is how a dial fails when there is a connection to that id
+// already, perhaps because the peer dialled at the same moment. It says nothing
+// against the address.
+var ErrConnected = errors.New("already connected")
 
 // Timer is a pending call of Env.After.
 type Timer interface{ Stop() }

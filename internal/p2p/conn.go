@@ -1,0 +1,151 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// conn is a session that the machine has been told of.
+type conn struct {
+	*session
+	network *Network
+	peer    *machine.Peer
+	since   time.Time
+	lanes   [wire.Lanes]lane
+
+	// ctx ends when the session is to be closed, which ends its goroutines.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// These belong to the turn.
+	closing bool // nothing more is sent or delivered
+	gone    bool // the machine has been told so
+}
+
+var (
+	errReplaced  = errors.New("replaced by a newer connection")
+	errSlow      = errors.New("the peer does not read what it is sent")
+	errClosed    = errors.New("closed by this node")
+	errGoodbye   = errors.New("closed by the peer")
+	errLaneTwice = errors.New("a lane was opened twice")
+)
+
+func (n *Network) accept(s *session) { n.adopt(s, false, func(*machine.Peer, error) {}) }
+
+// adopt hands a session to the machine, or closes it.
+func (n *Network) adopt(s *session, outbound bool, done func(*machine.Peer, error)) {
+	adopted := false
+	n.Call(func() {
+		old := n.byID[s.id]
+		switch {
+		case s.id == n.self.ID:
+			done(nil, errSelf)
+			return
+		case old != nil && old.outranks(outbound):
+			done(nil, machine.ErrConnected)
+			return
+		case old != nil:
+			old.cancel(errReplaced)
+			old.forget()
+		}
+		adopted = true
+		p := n.newConn(s, outbound).peer
+		n.machine.Connected(p)
+		done(p, nil)
+	})
+	if !adopted {
+		s.close()
+	}
+}
+
+// outranks decides between c and a new connection to the same peer, in a way
+// that both ends agree on. Of two that crossed, the one dialled by the lower id
+// stays. Otherwise the peer has lost c, and the new one stays.
+func (c *conn) outranks(newIsOutbound bool) bool {
+	if c.closing || c.peer.Outbound == newIsOutbound || time.Since(c.since) > crossingWindow {
+		return false
+	}
+	selfIsLower := bytes.Compare(c.network.self.ID[:], c.id[:]) < 0
+	return c.peer.Outbound == selfIsLower
+}
+
+func (n *Network) newConn(s *session, outbound bool) *conn {
+	c := &conn{
+		session: s,
+		network: n,
+		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
+		since:   time.Now(),
+	}
+	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
+	n.conns[c.peer], n.byID[s.id] = c, c
+	n.gate.connections.Add(1)
+	for id := range wire.Lanes {
+		l := &c.lanes[id]
+		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
+		n.routines.Go(func() {
+			if err := l.write(); err != nil {
+				c.cancel(err)
+			}
+		})
+	}
+	n.routines.Go(c.acceptStreams)
+	n.routines.Go(c.reap)
+	return c
+}
+
+func (c *conn) reap() {
+	<-c.ctx.Done()
+	c.close()
+	n := c.network
+	n.gate.connections.Add(-1)
+	n.Call(c.forget)
+}
+
+// forget tells the machine, once, that c has gone.
+func (c *conn) forget() {
+	if c.gone {
+		return
+	}
+	n := c.network
+	c.closing, c.gone = true, true
+	delete(n.conns, c.peer)
+	delete(n.byID, c.id)
+	in, out := c.wireBytes()
+	n.traffic.closedIn += in
+	n.traffic.closedOut += out
+	n.cfg.Log.Debug("connection ended", "peer", c.id.Short(), "remote", c.remote, "cause", context.Cause(c.ctx))
+	n.machine.Disconnected(c.peer)
+}
+
+// Close implements machine.Env. The end of the control lane tells the peer
+// that it has had everything, and it closes the session.
+func (n *Network) Close(p *machine.Peer) {
+	c := n.conns[p]
+	if c == nil || c.closing {
+		return
+	}
+	c.abandon()
+	for id := range wire.Lanes {
+		c.lanes[id].finish()
+	}
+	n.After(lingerTimeout, func() { c.cancel(errClosed) })
+}
+
+// abandon stops all traffic with the machine, and tells it so as the turn ends.
+func (c *conn) abandon() {
+	c.closing = true
+	c.network.soon = append(c.network.soon, c.forget)
+}
+
+// open finds the connection that p stands for, unless it is closing.
+func (n *Network) open(p *machine.Peer) *conn {
+	if c := n.conns[p]; c != nil && !c.closing {
+		return c
+	}
+	return nil
+}

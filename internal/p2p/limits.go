@@ -1,0 +1,80 @@
+package p2p
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// What strangers can make the node hold before the machine has a say.
+const (
+	// maxConnections is far above the peer set's slots. The rest is for
+	// newcomers that it has yet to judge and for those that are saying goodbye.
+	maxConnections = 512
+	// maxHandshakes bounds the inbound handshakes under way on each transport.
+	maxHandshakes = 256
+	// maxSourceHandshakes keeps one source from taking all of those, and still
+	// lets a rack of nodes behind one address start together.
+	maxSourceHandshakes = 32
+	// A handshake costs about a millisecond of CPU, so one source can take 2%
+	// of a core at most.
+	sourceHandshakesPerSecond = 20
+	sourceHandshakeBurst      = 64
+	// Past this many, a QUIC client must first show that its address is its
+	// own. That costs it a round trip, and the node no state.
+	unverifiedHandshakesPerSecond = 32
+	handshakeTimeout              = 5 * time.Second
+)
+
+// Dialling.
+const (
+	// quicPatience covers the longest path on Earth with two packets lost.
+	quicPatience = 2500 * time.Millisecond
+	// quicImpatience is used once UDP seems blocked. It still covers that path,
+	// so peers that refuse QUIC cannot push the node's other dials onto TCP.
+	quicImpatience = 700 * time.Millisecond
+	udpMissLimit   = 2
+	// crossingWindow is how close two opposite connections must be to count as
+	// one simultaneous dial. A later one means that the peer has lost the first.
+	crossingWindow = 3 * time.Second
+)
+
+// What one connection can make the node hold or do.
+const (
+	// maxStreams leaves room beside the lanes for what other libp2p clients
+	// open unasked, such as identify and ping, which are declined.
+	maxStreams       = 8
+	streamsPerSecond = 4
+	// laneMessagesPerSecond is above a gigabit of chunks. A flood of tiny
+	// messages is read no faster, so it cannot crowd others out of their turns.
+	laneMessagesPerSecond = 10_000
+	// maxUnknownBytes bounds a message of a later version, which is skipped.
+	maxUnknownBytes = 4 << 20
+
+	// A window starts above a full block, so that none ever waits for credit.
+	initialStreamWindow     = 1280 << 10
+	initialConnectionWindow = 1536 << 10
+	// maxWindow fills a gigabit at 100 ms, with room to double.
+	maxWindow = 24 << 20
+	// windowBudget bounds the growth of all windows of a transport together.
+	windowBudget = 128 << 20
+
+	// A connection is probed only after keepAlive without a packet, which is
+	// within the 30 s for which home routers remember a UDP flow.
+	keepAlive   = 14 * time.Second
+	idleTimeout = 30 * time.Second
+	// A peer that takes less than writePiece in writeTimeout (9 kbit/s) is not
+	// reading.
+	writePiece   = 64 << 10
+	writeTimeout = time.Minute
+	// lingerTimeout is how long a goodbye has to arrive.
+	lingerTimeout = time.Second
+)
+
+// maxQueuedBytes bounds what waits in each lane for a peer that reads slowly.
+// Policies watch Env.Queued and stay well below it.
+var maxQueuedBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Live: 8 << 20, wire.Bulk: 16 << 20}
+
+// queueEntryBytes is charged for each waiting message on top of its encoding,
+// so that the bounds above hold for memory when the messages are tiny.
+const queueEntryBytes = 64

@@ -1,0 +1,211 @@
+package p2p
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/quic-go/quic-go"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// quicTransport is libp2p's QUIC, set up here because libp2p's own transport
+// fixes the windows and hides stream priorities.
+type quicTransport struct {
+	socket     net.PacketConn
+	transport  *quic.Transport
+	listener   *quic.Listener
+	identity   *libp2ptls.Identity
+	config     *quic.Config
+	handshakes int // guarded by the gate
+	windows    budget
+
+	mu    sync.Mutex
+	grown map[*quic.Conn]int64 // what each session has taken from windows
+}
+
+// leaveKey finds, in a connection's context, its way out of the gate.
+type leaveKey struct{}
+
+func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error) {
+	identity, err := libp2ptls.NewIdentity(key)
+	if err != nil {
+		return nil, err
+	}
+	t := &quicTransport{identity: identity, grown: map[*quic.Conn]int64{}}
+	if cfg.ListenUDP != nil {
+		t.socket, err = cfg.ListenUDP(cfg.Listen)
+	} else {
+		t.socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(cfg.Listen))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// With a lasting key, a node that has crashed can end its old connections
+	// at their first packet, and peers need not wait for a timeout.
+	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
+	t.transport = &quic.Transport{
+		Conn:                t.socket,
+		StatelessResetKey:   &resetKey,
+		VerifySourceAddress: func(net.Addr) bool { return !g.unverified.Allow() },
+		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+			leave, ok := g.enter(addrPortOf(client.RemoteAddr).Addr(), client.AddrVerified, &t.handshakes)
+			if !ok {
+				return nil, errors.New("too many handshakes")
+			}
+			context.AfterFunc(ctx, leave)
+			return context.WithValue(ctx, leaveKey{}, leave), nil
+		},
+	}
+	t.config = t.newConfig()
+	if t.listener, err = t.transport.Listen(t.serverTLS(), t.config); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *quicTransport) newConfig() *quic.Config {
+	return &quic.Config{
+		Versions:                       []quic.Version{quic.Version1},
+		HandshakeIdleTimeout:           handshakeTimeout / 2, // the whole may take twice this
+		MaxIdleTimeout:                 idleTimeout,
+		KeepAlivePeriod:                keepAlive,
+		MaxIncomingStreams:             maxStreams,
+		MaxIncomingUniStreams:          -1,
+		InitialStreamReceiveWindow:     initialStreamWindow,
+		InitialConnectionReceiveWindow: initialConnectionWindow,
+		MaxStreamReceiveWindow:         maxWindow,
+		MaxConnectionReceiveWindow:     maxWindow + initialConnectionWindow,
+		AllowConnectionWindowIncrease:  t.grow,
+	}
+}
+
+func (t *quicTransport) serverTLS() *tls.Config {
+	return &tls.Config{
+		SessionTicketsDisabled: true,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			config, _ := t.identity.ConfigForPeer("") // good for one handshake only
+			return config, nil
+		},
+	}
+}
+
+func (t *quicTransport) grow(c *quic.Conn, bytes uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, open := t.grown[c]; !open || !t.windows.take(int64(bytes)) {
+		return false
+	}
+	t.grown[c] += int64(bytes)
+	return true
+}
+
+func (t *quicTransport) serve(ctx context.Context, accept func(*session)) {
+	for {
+		c, err := t.listener.Accept(ctx)
+		if err != nil {
+			return
+		}
+		c.Context().Value(leaveKey{}).(func())()
+		if s, err := t.session(c); err == nil {
+			accept(s)
+		}
+	}
+}
+
+func (t *quicTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
+	config, _ := t.identity.ConfigForPeer(LibP2PID(to.ID))
+	c, err := t.transport.Dial(ctx, net.UDPAddrFromAddrPort(to.At), config, t.config)
+	if err != nil {
+		return nil, err
+	}
+	return t.session(c)
+}
+
+// answered reports whether a dial failed on something that the other end said,
+// which TCP would not change.
+func answered(err error) bool {
+	_, ok := errors.AsType[*quic.TransportError](err)
+	return ok
+}
+
+func (t *quicTransport) session(c *quic.Conn) (*session, error) {
+	s := &session{muxer: quicMuxer{c, t}, remote: addrPortOf(c.RemoteAddr()), rtt: c.ConnectionStats().MinRTT}
+	key, err := libp2ptls.PubKeyFromCertChain(c.ConnectionState().TLS.PeerCertificates)
+	if err == nil {
+		s.id, err = idOfKey(key)
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.grown[c] = 0
+	return s, nil
+}
+
+func (t *quicTransport) close() {
+	if t != nil {
+		t.transport.Close()
+		t.socket.Close()
+	}
+}
+
+type quicMuxer struct {
+	conn      *quic.Conn
+	transport *quicTransport
+}
+
+func (m quicMuxer) open(ctx context.Context, lane wire.Lane) (Stream, error) {
+	s, err := m.conn.OpenStreamSync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.SetPriority(int8(lane), false)
+	return quicStream{s}, nil
+}
+
+func (m quicMuxer) accept() (Stream, error) {
+	s, err := m.conn.AcceptStream(context.Background())
+	return quicStream{s}, err
+}
+
+func (m quicMuxer) wireBytes() (in, out uint64) {
+	headers := uint64(20 + 8)
+	if addrPortOf(m.conn.RemoteAddr()).Addr().Is6() {
+		headers = 40 + 8
+	}
+	s := m.conn.ConnectionStats()
+	return s.BytesReceived + headers*s.PacketsReceived, s.BytesSent + headers*s.PacketsSent
+}
+
+func (m quicMuxer) close() {
+	m.conn.CloseWithError(0, "")
+	t := m.transport
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.windows.give(t.grown[m.conn])
+	delete(t.grown, m.conn)
+}
+
+type quicStream struct{ *quic.Stream }
+
+func (s quicStream) CloseWrite() error { return s.Close() }
+
+func (s quicStream) Reset() error {
+	s.CancelRead(0)
+	s.CancelWrite(0)
+	return nil
+}
+
+// reachable reports whether a socket bound to from can send to to.
+func reachable(from, to netip.Addr) bool { return from.IsUnspecified() || from.Is4() == to.Is4() }

@@ -1,0 +1,149 @@
+package p2p
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// readBufferBytes holds a packet's worth of small messages. Large ones bypass it.
+const readBufferBytes = 2 << 10
+
+// garbled marks bytes that are not a message, as opposed to a failed stream.
+type garbled struct{ error }
+
+func (c *conn) acceptStreams() {
+	pace := rate.NewLimiter(streamsPerSecond, maxStreams)
+	for pace.Wait(c.ctx) == nil {
+		s, err := c.accept()
+		if err != nil {
+			c.cancel(err)
+			return
+		}
+		c.network.routines.Go(func() { c.serveStream(s) })
+	}
+}
+
+func (c *conn) serveStream(s Stream) {
+	s.SetDeadline(time.Now().Add(idleTimeout))
+	protocol, _, err := c.network.protocols.Negotiate(brief{resettable{s}, io.LimitReader(s, maxProposalBytes)})
+	if err != nil {
+		s.Reset()
+		return
+	}
+	s.SetDeadline(time.Time{})
+	i := slices.Index(laneProtocols[:], protocol)
+	if i < 0 {
+		c.serveGuest(protocol, s)
+		return
+	}
+	err = garbled{errLaneTwice}
+	if !c.lanes[i].reading.Swap(true) {
+		err = c.read(wire.Lane(i), bufio.NewReaderSize(s, readBufferBytes))
+	}
+	if g, ok := err.(garbled); ok {
+		c.network.Call(func() {
+			if !c.closing {
+				c.network.machine.Garbled(c.peer, g.error)
+				c.network.Close(c.peer)
+			}
+		})
+	} else if err != io.EOF {
+		c.cancel(err)
+	} else if wire.Lane(i) == wire.Control {
+		c.cancel(errGoodbye)
+	}
+}
+
+// maxProposalBytes cuts off a peer that proposes one protocol after another.
+const maxProposalBytes = 1 << 10
+
+// brief is a stream of which only so much is read.
+type brief struct {
+	io.WriteCloser
+	io.Reader
+}
+
+// read delivers a lane's messages. They are decoded, and so hashed, here and
+// not during the machine's turn.
+func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
+	n := c.network
+	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
+	for {
+		m, err := n.readFrame(lane, r)
+		if err != nil {
+			return err
+		}
+		if m != nil {
+			n.Call(func() {
+				if !c.closing {
+					n.machine.Received(c.peer, m)
+				}
+			})
+		}
+		if !pace.Allow() {
+			// Waiting for many at once costs one timer, not one for each.
+			if err := pace.WaitN(c.ctx, pace.Burst()/2); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readFrame returns no message for a kind that it does not know. It allocates
+// nothing until the length has passed the limit of the kind.
+func (n *Network) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) {
+	size, err := readLength(r)
+	if err != nil {
+		return nil, err
+	}
+	first, err := r.Peek(1)
+	if err != nil {
+		return nil, err
+	}
+	kind := wire.Kind(first[0])
+	spec := kind.Spec()
+	switch {
+	case spec.New == nil && size <= maxUnknownBytes:
+		n.traffic.received[otherKind].add(size)
+		_, err := r.Discard(size)
+		return nil, err
+	case size > spec.MaxBytes:
+		return nil, garbled{fmt.Errorf("%s: %d bytes, above its limit", kind, size)}
+	case spec.Lane != lane:
+		return nil, garbled{fmt.Errorf("%s: in the wrong lane", kind)}
+	}
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, err
+	}
+	n.traffic.received[kind].add(size)
+	m, err := wire.Decode(frame)
+	if err != nil {
+		return nil, garbled{err}
+	}
+	return m, nil
+}
+
+// readLength reads a varint of at most four bytes that is not zero.
+func readLength(r io.ByteReader) (size int, err error) {
+	for shift := 0; shift < 28; shift += 7 {
+		b, err := r.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		if size |= int(b&0x7f) << shift; b < 0x80 && size > 0 {
+			return size, nil
+		} else if b < 0x80 {
+			break
+		}
+	}
+	return 0, garbled{errors.New("a frame's length is zero or absurd")}
+}

@@ -1,0 +1,202 @@
+package p2p
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+var laneProtocols = [wire.Lanes]string{
+	wire.Control: "/tessel/control/1",
+	wire.Live:    "/tessel/live/1",
+	wire.Bulk:    "/tessel/bulk/1",
+}
+
+// batchBytes is how much a writer takes before it stops adding messages. Small
+// ones then share packets, and a chunk stays recallable until its own turn.
+const batchBytes = 4 << 10
+
+// lane is the queue of one outgoing stream.
+type lane struct {
+	conn    *conn
+	id      wire.Lane
+	woken   chan struct{}
+	reading atomic.Bool // whether the peer has opened its side
+
+	mu       sync.Mutex
+	waiting  []outgoing
+	bytes    int // waiting or being written
+	finished bool
+}
+
+type outgoing struct {
+	message wire.Message
+	size    int
+}
+
+// Send implements machine.Env.
+func (n *Network) Send(p *machine.Peer, m wire.Message) {
+	c := n.open(p)
+	if c == nil {
+		return
+	}
+	l, size := &c.lanes[m.Kind().Lane()], wire.Size(m)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes+size+queueEntryBytes*len(l.waiting) > maxQueuedBytes[l.id] {
+		c.cancel(errSlow)
+		c.abandon()
+		return
+	}
+	if len(l.waiting) == 0 {
+		n.written = append(n.written, l)
+	}
+	l.waiting = append(l.waiting, outgoing{m, size})
+	l.bytes += size
+}
+
+// Recall implements machine.Env.
+func (n *Network) Recall(p *machine.Peer, id wire.Lane, match func(wire.Message) bool) {
+	if c := n.open(p); c != nil {
+		c.lanes[id].drop(match)
+	}
+}
+
+// Queued implements machine.Env.
+func (n *Network) Queued(p *machine.Peer, id wire.Lane) int {
+	c := n.open(p)
+	if c == nil {
+		return 0
+	}
+	l := &c.lanes[id]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
+}
+
+func (l *lane) drop(match func(wire.Message) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.DeleteFunc(l.waiting, func(o outgoing) bool {
+		if !match(o.message) {
+			return false
+		}
+		l.bytes -= o.size
+		return true
+	})
+}
+
+// finish ends the lane. Only control messages are still worth sending.
+func (l *lane) finish() {
+	l.drop(func(wire.Message) bool { return l.id != wire.Control })
+	l.mu.Lock()
+	l.finished = true
+	l.mu.Unlock()
+	l.wake()
+}
+
+func (l *lane) wake() {
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+// write feeds the lane's stream until the lane is finished or fails.
+func (l *lane) write() error {
+	c := l.conn
+	s, err := c.openStream(l.id, laneProtocols[l.id])
+	if err != nil {
+		return err
+	}
+	var batch []outgoing
+	for {
+		var finished bool
+		if batch, finished = l.next(batch); len(batch) > 0 {
+			if err := c.network.writeFrames(s, batch); err != nil {
+				return err
+			}
+			continue
+		} else if finished {
+			return s.CloseWrite()
+		}
+		select {
+		case <-l.woken:
+		case <-c.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// next trades a batch that has been written for the one that follows it.
+func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, o := range written {
+		l.bytes -= o.size
+	}
+	clear(written)
+	count := 0
+	for size := 0; count < len(l.waiting) && size < batchBytes; count++ {
+		size += l.waiting[count].size
+	}
+	batch = append(written[:0], l.waiting[:count]...)
+	clear(l.waiting[:count])
+	if count == len(l.waiting) {
+		l.waiting = l.waiting[:0]
+	} else {
+		l.waiting = l.waiting[count:]
+	}
+	return batch, l.finished
+}
+
+func (n *Network) writeFrames(s Stream, batch []outgoing) error {
+	size := 0
+	for _, o := range batch {
+		size += binary.MaxVarintLen32 + o.size
+	}
+	frames := pool.Get(size)[:0]
+	defer pool.Put(frames)
+	for _, o := range batch {
+		frames = wire.Append(binary.AppendUvarint(frames, uint64(o.size)), o.message)
+		n.traffic.sent[o.message.Kind()].add(o.size)
+	}
+	for piece := range slices.Chunk(frames, writePiece) {
+		s.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := s.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openStream proposes a protocol and does not wait for the answer, which would
+// cost a round trip. A peer that declines resets the stream.
+func (c *conn) openStream(priority wire.Lane, protocol string) (Stream, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	s, err := c.open(ctx, priority)
+	if err != nil {
+		return nil, err
+	}
+	s.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err = s.Write(proposal(protocol))
+	return s, err
+}
+
+// proposal is multistream-select's opening, and also its acceptance.
+func proposal(protocol string) (b []byte) {
+	for _, line := range []string{multistream.ProtocolID, protocol} {
+		b = append(append(binary.AppendUvarint(b, uint64(len(line)+1)), line...), '\n')
+	}
+	return b
+}

@@ -1,0 +1,63 @@
+package p2p
+
+import (
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// otherKind counts what has no kind that this node knows.
+const otherKind wire.Kind = 0
+
+// Traffic is all that has been exchanged with peers since the start.
+type Traffic struct {
+	// WireIn and WireOut count QUIC's packets whole, with their IP headers, and
+	// TCP's payload.
+	WireIn, WireOut uint64
+	// Received and Sent are by the name of the kind, or "other".
+	Received, Sent map[string]Count
+	// Refused counts the handshakes that were turned away for load.
+	Refused uint64
+}
+
+// Count is of messages and their encodings.
+type Count struct{ Messages, Bytes uint64 }
+
+type meter struct {
+	received, sent      [256]counter
+	closedIn, closedOut uint64 // wire bytes of past connections; belong to the turn
+}
+
+type counter struct{ messages, bytes atomic.Uint64 }
+
+func (c *counter) add(bytes int) {
+	c.messages.Add(1)
+	c.bytes.Add(uint64(bytes))
+}
+
+// Traffic takes a turn, so it is not for use within one.
+func (n *Network) Traffic() Traffic {
+	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent), Refused: n.gate.refused.Load()}
+	n.Call(func() {
+		t.WireIn, t.WireOut = n.traffic.closedIn, n.traffic.closedOut
+		for _, c := range n.conns {
+			in, out := c.wireBytes()
+			t.WireIn, t.WireOut = t.WireIn+in, t.WireOut+out
+		}
+	})
+	return t
+}
+
+func byName(counters *[256]counter) map[string]Count {
+	counts := map[string]Count{}
+	for kind := range counters {
+		name := "other"
+		if wire.Kind(kind) != otherKind {
+			name = wire.Kind(kind).String()
+		}
+		if bytes := counters[kind].bytes.Load(); bytes > 0 {
+			counts[name] = Count{counters[kind].messages.Load(), bytes}
+		}
+	}
+	return counts
+}
