@@ -227,5 +227,6 @@ type Answer struct {
 type HeadEvent struct {
 	Type string `json:"type"` // "head", or "reorg" if blocks were removed
 	Header
-	Removed []chain.Ref `json:"removed,omitzero"`
+	Removed []chain.Ref `json:"removed,omitzero"` // lowest first
+	Added   []chain.Ref `json:"added,omitzero"`   // in their place, ending in the head
 }

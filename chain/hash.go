@@ -7,10 +7,10 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"strings"
 )
 
 // Hash is a SHA-256 digest.
@@ -45,11 +45,11 @@ func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0
 
 // UnmarshalText reads 0x hex.
 func (b *Bytes) UnmarshalText(text []byte) error {
-	digits, ok := strings.CutPrefix(string(text), "0x")
+	digits, ok := bytes.CutPrefix(text, []byte("0x"))
 	if !ok {
 		return fmt.Errorf("bytes are written as hex that starts with 0x")
 	}
-	decoded, err := hex.DecodeString(digits)
+	decoded, err := hex.AppendDecode([]byte{}, digits)
 	if err != nil {
 		return fmt.Errorf("bad hex: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
 )
 
 // Draft is a block before it is signed.
@@ -66,6 +67,9 @@ func (d Draft) Fields() chain.Fields {
 		DiffHash:  d.Diff.Hash(),
 		DiffLen:   uint32(len(d.Diff.Bytes())),
 		StateRoot: d.StateRoot,
+	}
+	if !d.Uncoded && int(fields.BodyLen)+int(fields.DiffLen) <= chain.MaxPayloadBytes {
+		fields.ChunkRoot = coding.Encode(d.Body, d.Diff).Root()
 	}
 	return fields
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -27,6 +28,9 @@ func TestASealedBlockExtendsItsParent(t *testing.T) {
 	}
 	if err := network.Genesis.VerifyHeader(block.Header); err != nil {
 		t.Error(err)
+	}
+	if block.Header.ChunkRoot != coding.Encode(d.Body, d.Diff).Root() {
+		t.Error("the header does not commit to the block's chunks")
 	}
 	if h := block.Header; h.Height != 1 || h.Weight != 3 || h.TimeMs != 42 || h.Parent != d.Parent.Hash() {
 		t.Errorf("sealed %+v", h.Fields)

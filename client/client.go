@@ -1,0 +1,164 @@
+// Package client calls a Tessel node over JSON-RPC.
+//
+// A Client reports what the node says. A Verifier believes only what the
+// chain's genesis lets it check, and so can use a node that it does not trust.
+//
+// A node's refusals are *api.Error values: test them with errors.Is against
+// api.ErrNotLive, api.ErrUnknown and the rest.
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// maxReplyBytes is above anything that an honest node sends for one call.
+	maxReplyBytes = 32 << 20
+	// idleConnections lets that many goroutines call at once without redialling.
+	idleConnections = 128
+	// idleTimeout is below the node's, so that we hang up first and never send
+	// a call on a connection that is being closed.
+	idleTimeout = 30 * time.Second
+)
+
+// Client calls one node. It is safe for concurrent use.
+type Client struct {
+	url  string
+	http *http.Client
+}
+
+// New returns a client of the node at a URL, or at HOST:PORT. It connects when
+// it is first used.
+func New(address string) *Client {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleTimeout}
+	return &Client{strings.TrimSuffix(address, "/"), &http.Client{Transport: transport}}
+}
+
+// NewAdmin returns a client of a node's admin socket.
+func NewAdmin(socket string) *Client {
+	c := New("localhost")
+	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}
+	return c
+}
+
+// Close hangs up idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+type request struct {
+	Version string `json:"jsonrpc"`
+	ID      int    `json:"id"`
+	Method  string `json:"method"`
+	Params  any    `json:"params,omitzero"`
+}
+
+type reply struct {
+	Result jsontext.Value `json:"result"`
+	Error  *api.Error     `json:"error"`
+}
+
+// Call calls any method. Params and result may be nil.
+func (c *Client) Call(ctx context.Context, method string, params, result any) error {
+	call, err := json.Marshal(request{"2.0", 1, method, params})
+	if err != nil {
+		return err
+	}
+	status, body, err := c.post(ctx, "/", "application/json", call)
+	if err != nil {
+		return err
+	}
+	var r reply
+	switch {
+	case json.Unmarshal(body, &r) != nil:
+		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
+	case r.Error != nil:
+		return r.Error
+	case result == nil:
+		return nil
+	}
+	return json.Unmarshal(r.Result, result)
+}
+
+func (c *Client) post(ctx context.Context, path, contentType string, body []byte) (status int, _ []byte, _ error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	req.Header.Set("Content-Type", contentType)
+	resp, err := c.http.Do(req)
+	if wrapped, ok := err.(*url.Error); ok {
+		return 0, nil, wrapped.Err // it names the address already
+	}
+	defer resp.Body.Close()
+	body, err = io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+	return resp.StatusCode, body, err
+}
+
+func call[R any](ctx context.Context, c *Client, method string, params any) (result R, err error) {
+	err = c.Call(ctx, method, params, &result)
+	return result, err
+}
+
+// Status says what the node is doing.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return call[api.Status](ctx, c, "tessel_status", nil)
+}
+
+// Header fetches a header.
+func (c *Client) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	header, err := call[api.Header](ctx, c, "tessel_getHeader", map[string]any{"block": at})
+	if err != nil {
+		return nil, err
+	}
+	return header.Decode()
+}
+
+// Block fetches a block.
+func (c *Client) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
+	block, err := call[api.Block](ctx, c, "tessel_getBlock", map[string]any{"block": at})
+	if err != nil {
+		return nil, err
+	}
+	return block.Decode()
+}
+
+// State queries the state.
+func (c *Client) State(ctx context.Context, q api.Query) (api.Answer, error) {
+	return call[api.Answer](ctx, c, "tessel_getState", q)
+}
+
+// SubmitBlock hands the node a sealed block to publish, by the quickest way.
+func (c *Client) SubmitBlock(ctx context.Context, b *chain.Block) error {
+	status, body, err := c.post(ctx, "/block", "application/octet-stream", api.PackBlock(b))
+	if err != nil || status == http.StatusNoContent {
+		return err
+	}
+	refused := new(api.Error)
+	if json.Unmarshal(body, refused) != nil {
+		return fmt.Errorf("%s did not take the block: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
+	}
+	return refused
+}
+
+// SubmitCertificate hands the node a finality certificate to publish.
+func (c *Client) SubmitCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	return c.Call(ctx, "tessel_submitCertificate", map[string]any{"certificate": chain.Bytes(certificate.Encode())}, nil)
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// ErrUnverified means that a node's answer does not follow from what the
+// sequencer signed.
+var ErrUnverified = errors.New("the node's answer does not verify")
+
+// Verifier checks a node's answers against the sequencer's signature.
+//
+// That shows a value to be the one in a block that the sequencer signed. It
+// cannot show that no heavier branch has replaced the block, nor that the block
+// is the newest or is final: ask by hash, or set MaxAge.
+type Verifier struct {
+	Client  *Client
+	Genesis *chain.Genesis
+	// MaxAge, if set, refuses values from a block that is older by our clock.
+	MaxAge time.Duration
+}
+
+// Proved is values, nil for an absent key, with the header that commits to them.
+type Proved struct {
+	Header *chain.Header
+	Values [][]byte
+}
+
+// Header fetches a header, and checks its signature and that it is the one asked for.
+func (v Verifier) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	header, err := v.Client.Header(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return header, v.checkHeader(header, at)
+}
+
+// Block fetches a block, and checks it against its signed header.
+func (v Verifier) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
+	block, err := v.Client.Block(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	if err := block.Check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
+	}
+	return block, v.checkHeader(block.Header, at)
+}
+
+func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
+	if at.Height != nil && *at.Height != h.Height || at.Hash != nil && *at.Hash != h.Hash() {
+		return fmt.Errorf("%w: asked for block %s and got %s", ErrUnverified, at, h.Ref())
+	}
+	if h.Height == 0 && h.Hash() == v.Genesis.Block().Header.Hash() {
+		return nil
+	}
+	if err := v.Genesis.VerifyHeader(h); err != nil {
+		return fmt.Errorf("%w: %w (is the genesis this node's?)", ErrUnverified, err)
+	}
+	return nil
+}
+
+// Get reads keys at a block, and checks the proof of each value and absence.
+func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Proved, error) {
+	query := api.Query{Block: at, Proof: true}
+	for _, key := range keys {
+		query.Keys = append(query.Keys, key)
+	}
+	answer, err := v.Client.State(ctx, query)
+	if err != nil {
+		return Proved{}, err
+	}
+	if len(answer.Values) != len(keys) || len(answer.Proofs) != len(keys) {
+		return Proved{}, fmt.Errorf("%w: it lacks a value or a proof", ErrUnverified)
+	}
+	header, err := v.Header(ctx, api.AtHash(answer.Hash))
+	if err == nil {
+		err = v.checkHeader(header, at)
+	}
+	if err != nil {
+		return Proved{}, err
+	}
+	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); v.MaxAge > 0 && age > v.MaxAge {
+		return Proved{}, api.ErrTooOld.With("block %s is %s old", header.Ref(), age.Round(time.Millisecond))
+	}
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		if answer.Values[i] != nil {
+			values[i] = *answer.Values[i]
+		}
+		if err := proof.Verify(header.StateRoot, key, values[i], answer.Proofs[i]); err != nil {
+			return Proved{}, fmt.Errorf("%w: key %#x: %w", ErrUnverified, key, err)
+		}
+	}
+	return Proved{header, values}, nil
+}

@@ -1,0 +1,138 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const (
+	// MaxKeys bounds one query. With the largest values that is 64 MiB, so
+	// only wideQueries of those with more than narrowKeys run at once.
+	MaxKeys     = 1024
+	narrowKeys  = 8
+	wideQueries = 2
+	// maxAnswerBytes bounds an answer's values and proofs, before they double as hex.
+	maxAnswerBytes = 8 << 20
+)
+
+func (s *Server) methods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"tessel_status":            jsonrpc.Typed(s.status),
+		"tessel_getHeader":         jsonrpc.Typed(s.getHeader),
+		"tessel_getBlock":          jsonrpc.Typed(s.getBlock),
+		"tessel_getState":          jsonrpc.Typed(s.getState),
+		"tessel_subscribe":         jsonrpc.Typed(s.subscribe),
+		"tessel_unsubscribe":       jsonrpc.Typed(unsubscribe),
+		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
+		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+	}
+}
+
+func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {
+	now := s.cfg.Chain.Status()
+	return api.Status{
+		State:     api.State(now.Mode),
+		Reason:    now.Reason,
+		Stale:     now.Stale,
+		Head:      now.Head.Ref(),
+		Finalized: now.Finalized.Ref(),
+		Base:      now.Base,
+		Saved:     api.Saved(now.Saved),
+		Peers:     s.cfg.Backend.PeerCounts(),
+		Addresses: s.cfg.Backend.Addresses(),
+	}, nil
+}
+
+type blockParams struct {
+	Block api.BlockID `json:"block"`
+}
+
+func (s *Server) getHeader(_ context.Context, p blockParams) (api.Header, error) {
+	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	if err != nil {
+		return api.Header{}, refusal(err)
+	}
+	return api.HeaderOf(header), nil
+}
+
+func (s *Server) getBlock(_ context.Context, p blockParams) (api.Block, error) {
+	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
+	if err != nil {
+		return api.Block{}, refusal(err)
+	}
+	return api.BlockOf(block), nil
+}
+
+func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error) {
+	keys, err := checkedKeys(q.Keys)
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) > narrowKeys {
+		select {
+		case s.wide <- struct{}{}:
+			defer func() { <-s.wide }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys, q.Proof)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	if now := uint64(time.Now().UnixMilli()); q.MaxAgeMs != nil && now > found.Header.TimeMs {
+		if age := now - found.Header.TimeMs; age > *q.MaxAgeMs {
+			return nil, api.ErrTooOld.With("block %s is %d ms old", found.Header.Ref(), age)
+		}
+	}
+	return answerOf(found)
+}
+
+func checkedKeys(given []chain.Bytes) ([][]byte, error) {
+	if given == nil {
+		return nil, api.ErrInvalidParams.With(`"keys" is missing`)
+	}
+	if len(given) > MaxKeys {
+		return nil, api.ErrLimit.With("a query has at most %d keys", MaxKeys)
+	}
+	keys := make([][]byte, len(given))
+	for i, key := range given {
+		if len(key) == 0 || len(key) > chain.MaxKeyBytes {
+			return nil, api.ErrInvalidParams.With("keys/%d: a key has 1 to %d bytes", i, chain.MaxKeyBytes)
+		}
+		keys[i] = key
+	}
+	return keys, nil
+}
+
+func answerOf(found stages.Answer) (*api.Answer, error) {
+	h, size := found.Header, 0
+	answer := &api.Answer{Height: h.Height, Hash: h.Hash(), StateRoot: h.StateRoot, Stale: found.Stale}
+	for _, value := range found.Values {
+		answer.Values, size = append(answer.Values, api.OrNull(value)), size+len(value)
+	}
+	for _, proof := range found.Proofs {
+		answer.Proofs, size = append(answer.Proofs, proof), size+len(proof)
+	}
+	if size > maxAnswerBytes {
+		return nil, api.ErrLimit.With("the answer would hold over %d bytes; ask for fewer keys", maxAnswerBytes)
+	}
+	return answer, nil
+}
+
+// refusal gives an error of the stages its code.
+func refusal(err error) error {
+	switch {
+	case errors.Is(err, stages.ErrNotLive):
+		return &api.Error{Code: api.ErrNotLive.Code, Message: err.Error()}
+	case errors.Is(err, stages.ErrUnknown):
+		return &api.Error{Code: api.ErrUnknown.Code, Message: err.Error()}
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/jsonrpc"
+)
+
+// uploadsAtOnce bounds the memory that POST /block holds. A signer sends one
+// block at a time.
+const uploadsAtOnce = 16
+
+type submitParams struct {
+	Block jsontext.Value `json:"block"`
+}
+
+// submitBlock takes a block packed as hex, or as tessel_getBlock returns it.
+func (s *Server) submitBlock(ctx context.Context, p submitParams) (chain.Ref, error) {
+	block, err := decodeBlock(p.Block)
+	if err != nil {
+		return chain.Ref{}, api.ErrInvalidParams.With("block: %.200s", err)
+	}
+	return block.Header.Ref(), rejection(s.cfg.Backend.SubmitBlock(ctx, block))
+}
+
+func decodeBlock(raw jsontext.Value) (*chain.Block, error) {
+	if raw.Kind() == '{' {
+		var spelt api.Block
+		if err := json.Unmarshal(raw, &spelt); err != nil {
+			return nil, err
+		}
+		return spelt.Decode()
+	}
+	if raw.Kind() == '"' {
+		raw = raw[1 : len(raw)-1] // hex needs no escapes, so this spares a pass over 2 MB
+	}
+	var packed chain.Bytes
+	if err := packed.UnmarshalText(raw); err != nil {
+		return nil, err
+	}
+	return api.UnpackBlock(packed)
+}
+
+type certificateParams struct {
+	Certificate chain.Bytes `json:"certificate"`
+}
+
+func (s *Server) submitCertificate(ctx context.Context, p certificateParams) (chain.Ref, error) {
+	certificate, err := chain.DecodeCertificate(p.Certificate)
+	if err != nil {
+		return chain.Ref{}, api.ErrInvalidParams.With("certificate: %v", err)
+	}
+	return certificate.Block, rejection(s.cfg.Backend.SubmitCertificate(ctx, certificate))
+}
+
+func rejection(err error) error {
+	if err != nil {
+		return api.ErrRejected.With("%v", err)
+	}
+	return nil
+}
+
+// blockUploads is tessel_submitBlock without JSON or hex. Every millisecond
+// between signing and publishing is lag for every node in the network.
+func (s *Server) blockUploads() http.Handler {
+	slots := make(chan struct{}, uploadsAtOnce)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var err error = api.ErrLimit.With("too many blocks are being uploaded")
+		select {
+		case slots <- struct{}{}:
+			err = s.uploadBlock(r)
+			<-slots
+		default:
+		}
+		if err != nil {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusBadRequest)
+			_ = json.MarshalWrite(w, jsonrpc.ErrorOf(err))
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+func (s *Server) uploadBlock(r *http.Request) error {
+	if most := int64(chain.HeaderBytes + chain.MaxPayloadBytes); r.ContentLength < 0 || r.ContentLength > most {
+		return api.ErrLimit.With("a block needs a Content-Length of at most %d", most)
+	}
+	packed := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, packed); err != nil {
+		return err
+	}
+	block, err := api.UnpackBlock(packed)
+	if err != nil {
+		return api.ErrInvalidParams.With("%v", err)
+	}
+	return rejection(s.cfg.Backend.SubmitBlock(r.Context(), block))
+}
