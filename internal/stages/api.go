@@ -204,3 +204,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) { return nil, ErrUnknown
 func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	return Answer{}, ErrNotLive
 }
+
+// Stop interrupts a long replay so that the node can stop. Any goroutine may
+// call it. Close the store and the state once the Env's jobs have ended.
+func (s *Stages) Stop() {}

@@ -1,10 +1,13 @@
 package stages
 
 import (
+	"context"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // Store keeps what the node has, on every branch. Commit is called by one
@@ -28,29 +31,31 @@ type Store interface {
 }
 
 // State is the keys and values at one block, with the means to go back as far
-// as the last final one. Saved diffs are its write-ahead log: after a crash it
-// may come back at any block at which it has been since Durable.
+// as the last final one. OnDisk is the real one; methods without a comment are
+// those of state.Store.
 //
-// Read is called by any number of goroutines at any time, and the rest by one
-// at a time.
+// Read, Export, Durable and WindowBytes are called by any goroutine at any
+// time, and the rest by one at a time.
 type State interface {
-	// Head is the block that the state is at. Its hash is ignored at height 0.
 	Head() chain.Ref
-	// Apply moves forward over consecutive blocks, checking the root of each,
-	// and says how many passed. If the next one's root is wrong the error wraps
-	// chain.ErrInvalid; any other error is the node's own. Blocks that are final
-	// need no undo, and all before them are then final too.
-	Apply(headers []*chain.Header, diffs []*chain.Diff, final bool) (int, error)
-	// Unwind goes back to a height that is no lower than the last final one.
+	Apply(ctx context.Context, blocks state.Blocks) error
+	// Switch replaces the blocks above a height with others, all or nothing.
+	Switch(ctx context.Context, height uint64, blocks state.Blocks) error
 	Unwind(height uint64) error
-	// Finalize lets go of the undo for the blocks up to a height.
-	Finalize(height uint64) error
-	// Durable is a height whose diff, and all below, no recovery will need.
-	Durable() uint64
-	// Read answers at a block from the last final one to the head, with nil for
-	// an absent key, and with ICS-23 proofs if asked. It never answers from any
-	// other block.
+	Finalize(height uint64)
+	Durable() chain.Ref
+	WindowBytes() int
+	// Reset empties a state that has failed with state.ErrCorrupt.
+	Reset() error
+
+	// Read answers at a block, with nil for an absent key and with proofs if
+	// asked, or fails with state.ErrNotRetained. So does Export.
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
+	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
+
+	Import(chunks ...*proof.Chunk) error
+	Importing() (state.Progress, bool)
+	FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error
 }
 
 // Config is what an operator or embedder decides. Only Genesis is required.
@@ -66,11 +71,11 @@ type Config struct {
 	MaxHeadAge      time.Duration // default 60 s
 	AllowStaleStart bool
 	Rule            chain.Rule
-	// MemoryBytes bounds the payloads held in memory between arriving and being
-	// applied, and so the size of a replay window. Default 256 MiB.
+	// MemoryBytes bounds the payloads that wait in memory to be saved. Default
+	// 64 MiB.
 	MemoryBytes int
 	// WindowBytes bounds how far ahead of the head payloads are asked for. They
-	// wait on disk. Default 1 GiB.
+	// wait on disk. Default four of the state's windows, and at least 256 MiB.
 	WindowBytes int
 	// WindowHeaders bounds, within a small factor, the headers held in memory
 	// during catch-up. Default 65,536.
