@@ -1,0 +1,159 @@
+// Package core joins a node's policies into one machine.Machine. A real node
+// and the simulator run it unchanged, each with an Env of its own.
+//
+// The peer set takes the Env's events and passes on the peers that it admits.
+// New blocks arrive by propagation and missed ones by fetching. Both hand them
+// to the stages, which alone move the head.
+package core
+
+import (
+	"log/slog"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Config is the policies' settings and what they keep their data in.
+type Config struct {
+	Peers  peerset.Config // New fills in Network and Log
+	Stages stages.Config
+	Store  stages.Store
+	State  stages.State
+	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
+	UploadBytesPerSecond int
+	// Propagation makes the policy that spreads new blocks. All else in the Core
+	// is ready when it is called.
+	Propagation func(*Core) Propagation
+	// Passed, if set, hears of each step that a block takes, possibly twice.
+	Passed func(Step, *chain.Header)
+	Log    *slog.Logger // nil logs nothing
+}
+
+// Propagation spreads new blocks. It reports what it receives to
+// Core.Announced and Core.OfferBlock.
+type Propagation interface {
+	machine.Part
+	// Publish spreads a block that this node's signer has made.
+	Publish(*chain.Block)
+	// Relaying reports whether a block is on its way, and so need not be fetched.
+	Relaying(chain.Hash) bool
+}
+
+// Step is a point on a block's way to the head.
+type Step string
+
+// The steps, in order. Only blocks that come by propagation take the first two.
+const (
+	HeaderSeen Step = "header_seen"
+	Complete   Step = "complete"
+	Saved      Step = "saved"
+	Answerable Step = "answerable"
+)
+
+// Core is a whole node, less its sockets and disks.
+type Core struct {
+	machine.Machine
+
+	Env         machine.Env
+	Genesis     *chain.Genesis
+	Log         *slog.Logger
+	Peers       *peerset.Set
+	Stages      *stages.Stages
+	Propagation Propagation
+
+	passed func(Step, *chain.Header)
+}
+
+// New recovers what was saved and starts the policies.
+func New(env machine.Env, cfg Config) (*Core, error) {
+	c := &Core{Env: env, Genesis: cfg.Stages.Genesis, Log: cfg.Log, passed: cfg.Passed}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	if c.passed == nil {
+		c.passed = func(Step, *chain.Header) {}
+	}
+	var err error
+	if c.Stages, err = stages.New(env, cfg.Store, cfg.State, c.Log, cfg.Stages); err != nil {
+		return nil, err
+	}
+	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
+	c.Peers = peerset.New(env, cfg.Peers)
+	c.Machine = c.Peers
+	c.Propagation = cfg.Propagation(c)
+
+	c.Stages.Listen(stages.Listener{
+		Head:  c.headChanged,
+		Saved: func(h *chain.Header) { c.passed(Saved, h) },
+	})
+	c.Peers.HeadChanged(c.Stages.Head())
+	c.Peers.Start(parts{c.Propagation})
+	return c, nil
+}
+
+func (c *Core) headChanged(change stages.HeadChange) {
+	c.Peers.HeadChanged(change.Head)
+	for _, h := range change.Added {
+		c.passed(Answerable, h)
+	}
+}
+
+// Announced takes a header that p has sent, whose signature has been checked.
+func (c *Core) Announced(p *machine.Peer, h *chain.Header) {
+	c.passed(HeaderSeen, h)
+	c.Stages.OfferHeaders(h)
+}
+
+// OfferBlock takes a block that propagation has completed, whose signature has
+// been checked. It answers as stages.Stages.OfferBlock does.
+func (c *Core) OfferBlock(b *chain.Block) (int, error) {
+	c.passed(Complete, b.Header)
+	return c.Stages.OfferBlock(b)
+}
+
+// SubmitBlock publishes and adopts a block from this node's signer. It checks
+// only that the block is what was signed.
+func (c *Core) SubmitBlock(b *chain.Block) error {
+	if err := c.Genesis.VerifyHeader(b.Header); err != nil {
+		return err
+	}
+	c.passed(HeaderSeen, b.Header)
+	if _, err := c.OfferBlock(b); err != nil {
+		return err
+	}
+	c.Propagation.Publish(b)
+	return nil
+}
+
+// SubmitCertificate publishes and adopts a certificate from this node's signer.
+func (c *Core) SubmitCertificate(cert *chain.Certificate) error {
+	if err := c.Genesis.VerifyCertificate(cert); err != nil {
+		return err
+	}
+	c.Stages.OfferCertificate(cert)
+	return nil
+}
+
+// parts gives every event to each of its members.
+type parts []machine.Part
+
+func (all parts) Joined(p *machine.Peer) {
+	for _, part := range all {
+		part.Joined(p)
+	}
+}
+
+func (all parts) Received(p *machine.Peer, m wire.Message) {
+	for _, part := range all {
+		part.Received(p, m)
+	}
+}
+
+func (all parts) Left(p *machine.Peer) {
+	for _, part := range all {
+		part.Left(p)
+	}
+}
