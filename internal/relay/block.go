@@ -1,0 +1,160 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// block is the state of one block on its way through this node.
+type block struct {
+	header     *chain.Header
+	seen       time.Time
+	chunkBytes int
+	own        bool // published here
+	crowded    bool // another block shared the links, so its times teach nothing
+
+	chunks   coding.Encoding
+	have     coding.Set
+	arrived  [coding.Total]millis // for those in have
+	progress millis               // when the last new chunk came
+
+	done    bool // no more chunks are needed
+	doneAt  millis
+	rebuilt bool // doneAt is when the last needed chunk came
+
+	exchanges []*exchange // by the link's slot
+	children  []*exchange // those that are pushed to, in order of sending
+	supplies  []supply    // the subscriptions, earliest first
+	sends     []send      // what was uploaded, in order
+
+	repair
+}
+
+// exchange is what has passed between this node and one neighbour for a block.
+type exchange struct {
+	link  *link
+	block *block
+
+	introduced bool       // one has announced the header to the other
+	has        coding.Set // what it is known to hold
+	need       wire.Need
+	doneAt     millis // when it said Done
+
+	push   coding.Set // its subscriptions when the block began
+	queued coding.Set // chunks ever queued for it
+	queue  []uint8    // of those, the ones still waiting
+	told   coding.Set // what it was last told that this node holds
+
+	got      coding.Set
+	receipts []byte
+	offered  bool
+
+	pulls
+}
+
+func (r *Relay) find(hash chain.Hash) *block {
+	for _, b := range slices.Backward(r.blocks) {
+		if b.header.Hash() == hash {
+			return b
+		}
+	}
+	return nil
+}
+
+func (r *Relay) age(b *block) millis { return millisOf(r.env.Now().Sub(b.seen)) }
+
+// with returns the exchange with a neighbour, which may have joined in mid-block.
+func (b *block) with(l *link) *exchange {
+	for len(b.exchanges) <= l.slot {
+		b.exchanges = append(b.exchanges, nil)
+	}
+	if x := b.exchanges[l.slot]; x == nil || x.link != l {
+		b.exchanges[l.slot] = &exchange{link: l, block: b}
+	}
+	return b.exchanges[l.slot]
+}
+
+// others yields the exchanges with those who are still connected.
+func (b *block) others(yield func(*exchange) bool) {
+	for _, x := range b.exchanges {
+		if x != nil && !x.link.gone && !yield(x) {
+			return
+		}
+	}
+}
+
+// coded reports whether the header promises chunks that can exist.
+func (b *block) coded() bool {
+	return b.header.ChunkRoot != chain.Hash{} && b.chunkBytes <= coding.MaxChunkBytes
+}
+
+// begin takes up a verified header and floods it. From is nil for a block that
+// is published here. Subscriptions are fixed for the block at this moment.
+func (r *Relay) begin(h *chain.Header, from *link) *block {
+	b := &block{header: h, seen: r.env.Now(), chunkBytes: coding.ChunkBytes(h.PayloadBytes()), own: from == nil}
+	if n := len(r.blocks); n > 0 && r.age(r.blocks[n-1]) < crowdedWithin {
+		b.crowded, r.blocks[n-1].crowded = true, true
+	}
+	if len(r.blocks) == maxBlocks {
+		r.retire(r.blocks[0])
+	}
+	r.blocks = append(r.blocks, b)
+	r.past.add(h)
+	r.env.After(keepBlock, func() { r.retire(b) })
+
+	announce := &wire.Announce{Header: h}
+	for l := range r.neighbours {
+		x := b.with(l)
+		if x.introduced = true; l != from {
+			r.env.Send(l.peer, announce)
+		}
+		if x.push = l.child.stripes; !x.push.Empty() {
+			b.children = append(b.children, x)
+		}
+	}
+	slices.SortStableFunc(b.children, sendOrder)
+	return b
+}
+
+// retire forgets a block.
+func (r *Relay) retire(b *block) {
+	if i := slices.Index(r.blocks, b); i >= 0 {
+		r.finish(b, b.have)
+		r.blocks = slices.Delete(r.blocks, i, i+1)
+		for x := range b.others {
+			x.queue = nil
+		}
+	}
+}
+
+func stop(t *machine.Timer) {
+	if *t != nil {
+		(*t).Stop()
+		*t = nil
+	}
+}
+
+// history remembers which headers were relayed, so that none is flooded twice.
+type history struct {
+	hashes   [rememberedHeaders]chain.Hash
+	next     int
+	newestMs uint64
+}
+
+func (p *history) add(h *chain.Header) {
+	p.hashes[p.next], p.next = h.Hash(), (p.next+1)%len(p.hashes)
+	p.newestMs = max(p.newestMs, h.TimeMs)
+}
+
+// isNews reports whether a header is worth relaying: anyone can replay nine
+// million old ones. Age is reckoned from the newest signed time or the local
+// clock, whichever is earlier, so that neither alone can make news look old.
+func (p *history) isNews(h *chain.Header, now time.Time) bool {
+	reference := min(p.newestMs, uint64(max(0, now.UnixMilli())))
+	return (h.TimeMs >= reference || reference-h.TimeMs <= newsWithinMs) && !slices.Contains(p.hashes[:], h.Hash())
+}

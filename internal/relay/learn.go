@@ -1,0 +1,248 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// recent holds the last three samples. Their median ignores one lost packet,
+// and still follows a real change within two blocks.
+type recent [3]millis
+
+func (s *recent) add(sample millis, first bool) {
+	if first {
+		*s = recent{sample, sample, sample}
+	}
+	*s = recent{s[1], s[2], sample}
+}
+
+func (s *recent) median() millis { return max(min(s[0], s[1]), min(max(s[0], s[1]), s[2])) }
+
+// timing is what a node has learnt about its own part in recent blocks.
+type timing struct {
+	trained    bool
+	ready      [coding.Total]recent // when each stripe is here
+	done       recent               // when all are
+	perByte    millis               // at which chunks come in
+	queued     millis               // the usual wait at the downlink
+	chunkBytes float32              // the largest lately
+	offeredAt  time.Time
+	round      int
+	planTimer  machine.Timer
+}
+
+// parent is a neighbour's standing as a supplier.
+type parent struct {
+	offer    *wire.Offer
+	offset   recent // from this node seeing a header to the neighbour's seeing it, plus the flight here
+	lateness millis // by which its chunks miss its offers
+	proven   int    // stripes that it has shown it will deliver
+	strikes  float32
+
+	stripes coding.Set // subscribed and granted
+	asked   coding.Set // subscribed, and awaiting the grant
+	askedAt time.Time
+	serial  uint32
+	awaited uint32 // the serial that asked last for more
+	spare   int
+}
+
+// rate is the uplink that it claims, in bytes a millisecond.
+func (p *parent) rate() float32 {
+	if p.offer == nil {
+		return assumedUplink
+	}
+	return min(max(float32(p.offer.UploadKbps)/8, minUplink), maxUplink)
+}
+
+// queueing is how long its uplink takes for all the stripes that it pushes.
+func (p *parent) queueing(chunkBytes int) millis {
+	if p.offer == nil {
+		return 0
+	}
+	return millis(float32(int(p.offer.Load)*chunkBytes) / p.rate())
+}
+
+// ready is when, by its offer, a stripe could begin to arrive from it.
+func (l *link) ready(stripe int) millis {
+	p := &l.parent
+	if len(p.offer.Ready) == 0 || p.offer.Ready[stripe] == wire.Never {
+		return never
+	}
+	return p.offset.median() + millis(p.offer.Ready[stripe])*millis(p.offer.UnitMs)
+}
+
+// perChunk is the time that each chunk takes on the connection. A congestion
+// window limits it far sooner than either end's link.
+func (l *link) perChunk(chunkBytes int) millis {
+	return millis(chunkBytes) * max(millisOf(l.peer.RTT)/windowBytes, millis(1/l.parent.rate()))
+}
+
+// penalty is what its record adds to any time that it offers.
+func (l *link) penalty() millis {
+	return l.parent.lateness + millis(l.parent.strikes)*strikePenalty
+}
+
+// settle learns from a block once its stragglers have come, makes offers, and
+// plans when the neighbours' offers are in.
+func (r *Relay) settle(b *block) {
+	t := &r.timing
+	if !b.crowded && b.coded() {
+		// Small blocks meet no queues. Trees fitted to them would lead the next
+		// large one through thin uplinks, so they teach only who is withholding.
+		t.chunkBytes = max(float32(b.chunkBytes), t.chunkBytes*sizeMemory)
+		telling := float32(b.chunkBytes) >= t.chunkBytes/4
+		r.judgeParents(b, telling)
+		if telling {
+			r.learnTimes(b)
+		}
+	}
+	if r.env.Now().Sub(t.offeredAt) < leastRound || !t.trained {
+		return
+	}
+	t.offeredAt = r.env.Now()
+	t.round++
+	r.shed(nil, coding.Set{})
+	r.makeOffers(b)
+	stop(&t.planTimer)
+	t.planTimer = r.env.After(planAfter, func() {
+		t.planTimer = nil
+		r.measureUplink(b)
+		r.plan()
+	})
+}
+
+func (r *Relay) learnTimes(b *block) {
+	t := &r.timing
+	all, first := max(b.doneAt, b.progress), b.doneAt
+	if b.rebuilt {
+		all = min(all, b.doneAt+slack)
+	}
+	for i := range t.ready {
+		at := all
+		if b.have.Has(i) {
+			at = min(at, b.arrived[i])
+		}
+		t.ready[i].add(at, !t.trained)
+		first = min(first, at)
+	}
+	t.done.add(all, !t.trained)
+	if middle := len(b.supplies) / 2; middle > 0 {
+		t.queued = b.sharedLateness(middle)
+	}
+	t.perByte = (b.doneAt - first) / millis(coding.Needed*b.chunkBytes)
+	t.trained = true
+}
+
+// judgeParents compares what came with what was offered. Chunks expected at
+// about the same time meet the same queue at this node's own downlink, so only
+// lateness beyond that of their quicker fellows counts against a parent.
+func (r *Relay) judgeParents(b *block, telling bool) {
+	type tally struct {
+		excess                millis
+		count, came, withheld int
+	}
+	tallies := make([]tally, len(b.exchanges))
+	for i, s := range b.supplies {
+		if s.from.link.gone {
+			continue
+		}
+		t := &tallies[s.from.link.slot]
+		if s.came {
+			t.excess += min(max(s.cameAt-s.expected-b.sharedLateness(i), -maxExcuse), maxExcess)
+			t.came++
+			t.count++
+		} else if missedBy := b.doneAt - s.expected; missedBy > 0 {
+			t.excess += min(missedBy+slack, maxExcess)
+			t.count++
+			if missedBy > withheldAfter {
+				t.withheld++
+			}
+		}
+	}
+	for x := range b.others {
+		p, t := &x.link.parent, tallies[x.link.slot]
+		p.strikes *= forgiveness
+		if t.count == 0 {
+			p.lateness *= forgiveness
+		} else if telling {
+			p.lateness += (max(0, t.excess/millis(t.count)) - p.lateness) * latenessGain
+		}
+		if x.overdue && !x.waiting().Empty() {
+			t.withheld += x.waiting().Len()
+		}
+		if t.withheld > x.got.Len() {
+			p.strikes, p.proven = p.strikes+1, 0
+			r.judge.Failed(x.link.peer, "did not deliver chunks that it offered")
+		} else {
+			p.proven = max(p.proven, min(x.got.Len(), p.proven+provenGrowth))
+		}
+	}
+}
+
+// sharedLateness is the lower quartile of lateness around the i-th supply.
+func (b *block) sharedLateness(i int) millis {
+	const around = 6
+	late := make([]millis, 0, 2*around+1)
+	for _, s := range b.supplies[max(0, i-around):min(len(b.supplies), i+around+1)] {
+		if s.came {
+			late = append(late, s.cameAt-s.expected)
+		}
+	}
+	if len(late) == 0 {
+		return 0
+	}
+	slices.Sort(late)
+	return max(0, late[len(late)/4])
+}
+
+func (r *Relay) makeOffers(b *block) {
+	t := &r.timing
+	unit := min(max(1, int(t.done.median())/(wire.Never-1)+1), 255)
+	ready := make([]byte, coding.Total)
+	for i := range ready {
+		ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
+	}
+	load, greediest := r.load(), r.greediest()
+	free := r.budget() - load
+	for l := range r.neighbours {
+		x := b.with(l)
+		// Most neighbours neither give nor take, and need only an occasional word.
+		if x.got.Empty() && l.child.stripes.Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
+			continue
+		}
+		l.child.offers++
+		r.env.Send(l.peer, &wire.Offer{
+			Block:      b.header.Hash(),
+			ElapsedMs:  uint32(r.age(b)),
+			UnitMs:     uint8(unit),
+			Ready:      ready,
+			UploadKbps: uint32(r.uplink.rate * 8),
+			Load:       uint16(load),
+			Spare:      uint16(spare(l, free, greediest)),
+			Receipts:   x.receipts,
+		})
+	}
+}
+
+func (r *Relay) onOffer(l *link, m *wire.Offer) {
+	b := r.find(m.Block)
+	if b == nil {
+		return
+	}
+	x := b.with(l)
+	if x.offered {
+		return
+	}
+	x.offered = true
+	p := &l.parent
+	// This node would have seen the header sooner had the neighbour's copy been
+	// sooner, so the offset is never negative, whatever is claimed.
+	p.offset.add(max(0, r.age(b)-millis(m.ElapsedMs)), p.offer == nil)
+	p.offer, p.spare = m, int(m.Spare)
+	r.noteReceipts(x, m)
+}

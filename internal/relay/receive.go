@@ -1,0 +1,187 @@
+package relay
+
+import (
+	"encoding/binary"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
+	h := m.Header
+	if b := r.find(h.Hash()); b != nil {
+		b.with(l).introduced = true
+		r.config.Announced(l.peer, b.header)
+		return
+	}
+	now := r.env.Now()
+	l.headerCredit = min(headerBurst, l.headerCredit+now.Sub(l.creditAt).Seconds()*headersPerSecond)
+	if l.creditAt = now; l.headerCredit < 1 {
+		return
+	}
+	l.headerCredit--
+	if r.config.Genesis.VerifyHeader(h) != nil {
+		r.judge.Lied(l.peer, "announced a header with a bad signature")
+		return
+	}
+	if h.Height > r.ledger.Finalized().Height && r.past.isNews(h, now) {
+		r.source.active = false
+		b := r.begin(h, l)
+		r.ledger.OfferHeaders(h)
+		r.expect(b)
+		r.review(b)
+	}
+	r.config.Announced(l.peer, h)
+}
+
+func (r *Relay) onChunk(l *link, m *wire.Chunk) {
+	b := r.find(m.Block)
+	if b == nil {
+		return
+	}
+	if m.Chunk.Root() != b.header.ChunkRoot {
+		r.judge.Lied(l.peer, "sent a chunk with a bad proof")
+		return
+	}
+	x, i, now := b.with(l), m.Chunk.Index(), r.age(b)
+	if x.got.Has(i) {
+		r.judge.Failed(l.peer, "sent a chunk twice")
+		return
+	}
+	x.got.Add(i)
+	x.has.Add(i)
+	x.receipts = binary.BigEndian.AppendUint16(append(x.receipts, byte(i)), uint16(min(now, 65535)))
+	b.noteArrival(x, i, now)
+
+	if b.done || b.have.Has(i) {
+		r.counters.Surplus++
+	} else {
+		r.counters.Useful++
+		r.judge.Served(l.peer, len(m.Chunk.Data()))
+	}
+	if b.have.Has(i) {
+		return
+	}
+	r.hold(b, m.Chunk, now)
+	r.drain()
+	switch {
+	case b.done:
+	case b.have.Len() == coding.Needed:
+		r.rebuild(b)
+	case x.pulled.Has(i):
+		r.review(b) // the neighbour has room for another pull
+	}
+}
+
+// hold keeps an authentic chunk and queues it for its subscribers.
+func (r *Relay) hold(b *block, c *coding.Chunk, now millis) {
+	i := c.Index()
+	b.chunks[i], b.arrived[i], b.progress = c, now, now
+	b.have.Add(i)
+	for _, x := range b.children {
+		if x.push.Has(i) {
+			r.enqueue(x, i)
+		}
+	}
+	r.scheduleNews(b)
+}
+
+// rebuild decodes a block for the ledger, and then encodes it again for the
+// neighbours. The payload's own hashes vouch for it, so the ledger does not
+// wait for the second step.
+func (r *Relay) rebuild(b *block) {
+	b.rebuilt = true
+	r.finish(b, coding.Everything())
+	chunks := b.chunks
+	var whole *chain.Block
+	var err error
+	decode := func() { whole, err = r.config.Codec.Decode(b.header, &chunks) }
+	r.env.Do(codingJob(b.header, decode), func() {
+		if err != nil {
+			r.inconsistent(b)
+			return
+		}
+		r.counters.Blocks++
+		if _, err := r.ledger.OfferBlock(whole); err != nil {
+			r.log.Error("a rebuilt block was refused", "block", b.header.Ref(), "err", err)
+		}
+		r.encode(whole, func(e *coding.Encoding) { r.holdAll(b, e) })
+	})
+}
+
+func (r *Relay) encode(whole *chain.Block, done func(*coding.Encoding)) {
+	var e *coding.Encoding
+	r.env.Do(codingJob(whole.Header, func() { e = r.config.Codec.Encode(whole) }), func() { done(e) })
+}
+
+func codingJob(h *chain.Header, run func()) machine.Job {
+	return machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: h.PayloadBytes()}, Run: run}
+}
+
+// holdAll supplies the chunks that never came, if the encoding is the signed one.
+func (r *Relay) holdAll(b *block, e *coding.Encoding) {
+	if e.Root() != b.header.ChunkRoot {
+		r.inconsistent(b)
+		return
+	}
+	now, missing := r.age(b), coding.Everything().Without(b.have)
+	for i := range missing.All() {
+		r.hold(b, e[i], now)
+	}
+	b.chunks = *e // lets go of the received copies
+	for x := range b.others {
+		r.enqueueAll(x, x.early)
+	}
+	r.drain()
+}
+
+// inconsistent takes back the promise of all chunks. No relay is to blame.
+func (r *Relay) inconsistent(b *block) {
+	r.counters.Inconsistent++
+	r.log.Warn("the sequencer signed chunks that do not encode its block", "block", b.header.Ref())
+	b.rebuilt = false
+	for x := range b.others {
+		r.tell(x, b.have, wire.Done)
+	}
+}
+
+// finish tells every neighbour to stop sending, and what it may pull.
+func (r *Relay) finish(b *block, holds coding.Set) {
+	if b.done {
+		return
+	}
+	b.done, b.doneAt = true, r.age(b)
+	stop(&b.reviewTimer)
+	stop(&b.newsTimer)
+	for x := range b.others {
+		// A neighbour that is done and pushes nothing has no use for the news.
+		if x.need != wire.Done || !x.link.parent.stripes.Without(x.got).Empty() || !x.pulled.Without(x.got).Empty() {
+			r.tell(x, holds, wire.Done)
+		}
+	}
+	r.env.After(settleAfter, func() { r.settle(b) })
+}
+
+// Saved tells the relay that the ledger has a block, by whatever way.
+func (r *Relay) Saved(h *chain.Header) {
+	if b := r.find(h.Hash()); b != nil {
+		r.finish(b, b.have)
+	}
+}
+
+// Relaying reports whether a block is coming fast enough that fetching it by
+// hash would only duplicate it. Dripping chunks prolongs this to a few seconds
+// at most.
+func (r *Relay) Relaying(hash chain.Hash) bool {
+	b := r.find(hash)
+	if b == nil || !b.coded() {
+		return false
+	}
+	now := r.age(b)
+	if b.done {
+		return b.rebuilt && now < b.doneAt+patience
+	}
+	return now < b.progress+patience && now < patience+millis(b.have.Len())*patiencePerChunk
+}

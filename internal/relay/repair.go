@@ -1,0 +1,319 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// repair is a block's state for noticing late chunks and replacing them.
+type repair struct {
+	reviewTimer machine.Timer
+	newsTimer   machine.Timer
+	watchers    int // neighbours that said Short
+
+	short      bool
+	shortSince millis
+	recent     [8]arrival // the last chunks that came as expected
+	arrivals   int
+}
+
+type arrival struct{ at, lateness millis }
+
+// pulls is an exchange's state for repair.
+type pulls struct {
+	pulled    coding.Set // asked of it
+	pullDue   millis     // when the next of those should be at this node's door
+	restUntil millis     // it declined, and is not asked before this
+	overdue   bool       // it has let a chunk run late
+	watching  bool       // it was told that this node is Short
+	early     coding.Set // what it pulled before the block was encoded again
+}
+
+// supply is one subscription's part in a block.
+type supply struct {
+	from     *exchange
+	stripe   int
+	expected millis // at this node's door, by the parent's offer
+	came     bool
+	cameAt   millis
+}
+
+// expect predicts when each subscribed chunk reaches the downlink.
+func (r *Relay) expect(b *block) {
+	for stripe, l := range r.parents {
+		if l != nil {
+			b.supplies = append(b.supplies, supply{from: b.with(l), stripe: stripe, expected: l.ready(stripe)})
+		}
+	}
+	byExpected := func(a, b supply) int { return cmp.Compare(a.expected, b.expected) }
+	slices.SortStableFunc(b.supplies, byExpected)
+	busyUntil := make([]millis, len(r.links))
+	for i := range b.supplies {
+		s := &b.supplies[i]
+		l := s.from.link
+		each := l.perChunk(b.chunkBytes)
+		start := max(s.expected, busyUntil[l.slot])
+		busyUntil[l.slot] = start + each
+		s.expected = start + each*firstChunkShare + l.parent.queueing(b.chunkBytes)*expectedQueueShare
+	}
+	slices.SortStableFunc(b.supplies, byExpected)
+}
+
+func (b *block) noteArrival(x *exchange, stripe int, now millis) {
+	lateness := millis(0)
+	if x.pulled.Has(stripe) {
+		lateness = now - x.pullDue
+		x.pullDue = max(x.pullDue, now+x.link.perChunk(b.chunkBytes))
+	} else if i := slices.IndexFunc(b.supplies, func(s supply) bool { return s.stripe == stripe && s.from == x }); i >= 0 {
+		s := &b.supplies[i]
+		s.came, s.cameAt, lateness = true, now, now-s.expected
+	}
+	b.recent[b.arrivals%len(b.recent)] = arrival{now, lateness}
+	b.arrivals++
+}
+
+// doorTime is the time up to which chunks that reached this node's downlink
+// have also come through it. While the downlink is the bottleneck every chunk
+// is late, and asking for more would only lengthen the queue.
+func (r *Relay) doorTime(b *block, now millis) millis {
+	window := flowingWithin + 4*r.timing.perByte*millis(b.chunkBytes)
+	queued, flowing := now, 0
+	for _, a := range b.recent[:min(b.arrivals, len(b.recent))] {
+		if a.at >= now-window {
+			queued = min(queued, max(0, a.lateness))
+			flowing++
+		}
+	}
+	if flowing < 3 {
+		return now
+	}
+	return now - queued
+}
+
+// coming lists the missing chunks that are still on time, and notes who is not.
+func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
+	door := r.doorTime(b, now)
+	for _, s := range b.supplies {
+		x := s.from
+		if b.have.Has(s.stripe) || x.link.gone {
+			continue
+		}
+		due := s.expected + min(x.link.parent.lateness, maxExcuse)
+		if x.need == wire.Done {
+			due = min(due, x.doneAt+millis(x.link.parent.stripes.Len())*x.link.perChunk(b.chunkBytes))
+		}
+		if door <= due+slack {
+			coming.Add(s.stripe)
+		} else {
+			overdue.Add(s.stripe)
+			x.overdue = x.overdue || x.has.Has(s.stripe)
+		}
+	}
+	for x := range b.others {
+		if waiting := x.waiting(); waiting.Empty() {
+			continue
+		} else if door <= x.pullDue+slack+millisOf(x.link.peer.RTT)/4 {
+			coming = coming.Or(waiting)
+		} else {
+			overdue, x.overdue = overdue.Or(waiting), true
+		}
+	}
+	return coming.Without(b.have), overdue
+}
+
+func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.got) }
+
+// review makes sure that enough chunks are on their way.
+func (r *Relay) review(b *block) {
+	if b.done {
+		return
+	}
+	if body, diff := r.ledger.Needs(b.header); !body && !diff {
+		r.finish(b, b.have)
+		return
+	}
+	if !b.coded() {
+		return
+	}
+	now := r.age(b)
+	coming, overdue := r.coming(b, now)
+	if deficit := coding.Needed - b.have.Len() - coming.Len(); deficit > 0 {
+		if unfilled := r.pull(b, now, deficit+pullMargin, coming, overdue); unfilled > pullMargin {
+			r.askForNews(b, now)
+		}
+	}
+	if b.reviewTimer == nil {
+		wait := max(reviewEvery, (now-b.progress)/8)
+		b.reviewTimer = r.env.After(wait.duration(), func() {
+			b.reviewTimer = nil
+			r.review(b)
+		})
+	}
+}
+
+// pull asks for chunks from those who can deliver soonest, and returns how many
+// it found nobody to ask for.
+func (r *Relay) pull(b *block, now millis, count int, coming, overdue coding.Set) int {
+	wanted := coding.Everything().Without(b.have).Without(coming)
+	var asks []*wire.Pull
+	var asked []*exchange
+	for ; count > 0; count-- {
+		x := r.bestToPull(b, now, wanted)
+		if x == nil {
+			break
+		}
+		// An overdue chunk may yet come, and then a different one is worth more.
+		choice := x.has.And(wanted).Without(x.pulled)
+		if fresh := choice.Without(overdue); !fresh.Empty() {
+			choice = fresh
+		}
+		i := r.pick(choice)
+		wanted.Remove(i)
+		if x.waiting().Empty() {
+			x.pullDue = now + millisOf(x.link.peer.RTT) + x.link.perChunk(b.chunkBytes) + x.link.parent.queueing(b.chunkBytes)*expectedQueueShare
+		}
+		x.pulled.Add(i)
+		r.counters.Pulled++
+		n := slices.Index(asked, x)
+		if n < 0 {
+			n, asked, asks = len(asked), append(asked, x), append(asks, &wire.Pull{Block: b.header.Hash()})
+		}
+		asks[n].Chunks.Add(i)
+	}
+	for n, x := range asked {
+		r.env.Send(x.link.peer, asks[n])
+	}
+	return count
+}
+
+func (r *Relay) bestToPull(b *block, now millis, wanted coding.Set) (best *exchange) {
+	var least millis
+	for x := range b.others {
+		if x.has.And(wanted).Without(x.pulled).Empty() || now < x.restUntil {
+			continue
+		}
+		// The window opens as a neighbour delivers, so one that only promises
+		// holds up few chunks, and one that is all there is fills its path.
+		l, waiting := x.link, x.waiting().Len()
+		window := pullWindow*coding.MaxChunkBytes/b.chunkBytes + x.got.Len()
+		if l.parent.proven == 0 && x.got.Empty() {
+			window = strangerPullWindow
+		}
+		if waiting >= window || waiting > 0 && x.overdue && now > x.pullDue+slack {
+			continue
+		}
+		cost := millisOf(l.peer.RTT) + millis(waiting+1)*l.perChunk(b.chunkBytes) + l.parent.queueing(b.chunkBytes)*expectedQueueShare + l.penalty()
+		if x.overdue {
+			cost += overduePenalty
+		}
+		if best == nil || cost < least {
+			best, least = x, cost
+		}
+	}
+	return best
+}
+
+// pick draws from a set, so that neighbours pull different chunks and can swap.
+func (r *Relay) pick(s coding.Set) int {
+	n := r.env.Rand().IntN(s.Len())
+	for i := range s.All() {
+		if n--; n < 0 {
+			return i
+		}
+	}
+	panic("unreachable")
+}
+
+// askForNews asks neighbours to report the chunks that they get: the near ones
+// at first, and the further ones as the wait grows longer than their answers.
+func (r *Relay) askForNews(b *block, now millis) {
+	if !b.short {
+		b.short, b.shortSince = true, now
+		r.counters.Short++
+	}
+	for x := range b.others {
+		if !x.watching && x.need != wire.Done && millisOf(x.link.peer.RTT) <= nearRTT+2*(now-b.shortSince) {
+			x.watching = true
+			r.tell(x, b.have, wire.Short)
+		}
+	}
+}
+
+func (r *Relay) tell(x *exchange, holds coding.Set, need wire.Need) {
+	x.told = holds
+	r.introduce(x)
+	r.env.Send(x.link.peer, &wire.Have{Block: x.block.header.Hash(), Chunks: holds, Need: need})
+}
+
+func (r *Relay) introduce(x *exchange) {
+	if !x.introduced {
+		x.introduced = true
+		r.env.Send(x.link.peer, &wire.Announce{Header: x.block.header})
+	}
+}
+
+// scheduleNews reports new chunks to those who are short, a few at a time.
+func (r *Relay) scheduleNews(b *block) {
+	if b.watchers == 0 || b.done || b.newsTimer != nil {
+		return
+	}
+	b.newsTimer = r.env.After(newsEvery, func() {
+		b.newsTimer = nil
+		for x := range b.others {
+			r.sendNews(x)
+		}
+	})
+}
+
+func (r *Relay) sendNews(x *exchange) {
+	b := x.block
+	if x.need != wire.Short || b.done || b.have.Without(x.told).Without(x.has).Without(x.queued).Empty() {
+		return
+	}
+	need := wire.Receiving
+	if x.watching {
+		need = wire.Short
+	}
+	r.tell(x, b.have, need)
+}
+
+func (r *Relay) onHave(l *link, m *wire.Have) {
+	b := r.find(m.Block)
+	if b == nil {
+		return
+	}
+	x := b.with(l)
+	x.has = m.Chunks.Or(x.got)
+	switch {
+	case x.need == wire.Done || x.need == m.Need:
+	case m.Need == wire.Done:
+		x.need, x.doneAt = wire.Done, r.age(b)
+		r.withdraw(x)
+		r.config.Announced(l.peer, b.header)
+	case m.Need == wire.Short:
+		x.need = wire.Short
+		b.watchers++
+		if r.sendNews(x); b.done && x.told.Empty() {
+			r.tell(x, b.have, wire.Done)
+		}
+	}
+	if b.short {
+		r.review(b)
+	}
+}
+
+func (r *Relay) onDecline(l *link, m *wire.Decline) {
+	if b := r.find(m.Block); b != nil {
+		x := b.with(l)
+		if x.waiting().And(m.Chunks).Empty() {
+			return
+		}
+		x.pulled = x.pulled.Without(m.Chunks)
+		x.restUntil = r.age(b) + restAfterDecline
+		r.review(b)
+	}
+}
