@@ -1,0 +1,120 @@
+package simnet
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// crossing is how close in time two connections between one pair of nodes
+	// must be to count as dialled at once, and not as one replacing the other.
+	crossing = 2 * time.Second
+	// tcpRoundTrips are those that TCP and Noise need beyond QUIC's one.
+	tcpRoundTrips = 2
+)
+
+var (
+	errTimeout   = errors.New("no answer")
+	errWrongPeer = errors.New("another node has that address")
+)
+
+func (p *process) Dial(to wire.Address, done func(*machine.Peer, error)) {
+	if to.ID == p.id || p.connectedTo(to.ID) != nil {
+		p.After(0, func() { done(nil, machine.ErrConnected) })
+		return
+	}
+	h := p.host
+	h.now = h.Now()
+	far := h.net.listeners[to.At]
+	if far == nil || far == h || far.Node.NAT {
+		h.Traffic.Sent += signalBytes[hello]
+		p.After(dialTimeout, func() { done(nil, errTimeout) })
+		return
+	}
+	c := p.newConn(far, machine.Peer{ID: to.ID, Remote: to.At, Outbound: true, TCP: h.Node.BlockedUDP || far.Node.BlockedUDP})
+	c.dialled = done
+	p.After(dialTimeout, func() { c.fail(errTimeout) })
+	if c.peer.TCP {
+		p.After(tcpRoundTrips*2*c.delay, func() { c.signal(hello) })
+	} else {
+		c.signal(hello)
+	}
+}
+
+func (p *process) connectedTo(id wire.PeerID) *conn {
+	if i := slices.IndexFunc(p.conns, func(c *conn) bool { return c.peer.ID == id }); i >= 0 {
+		return p.conns[i]
+	}
+	return nil
+}
+
+// fail ends a dial that is still in progress.
+func (c *conn) fail(err error) {
+	if done := c.dialled; done != nil {
+		c.dialled, c.state = nil, closed
+		done(nil, err)
+	}
+}
+
+// answer is the listener's reply to a hello.
+func (p *process) answer(dialler *conn) {
+	from := dialler.process
+	remote := from.at
+	if from.host.Node.NAT || dialler.peer.TCP {
+		remote = netip.AddrPortFrom(remote.Addr(), uint16(32768+p.host.rand.IntN(28000)))
+	}
+	c := p.newConn(from.host, machine.Peer{ID: from.id, Remote: remote, TCP: dialler.peer.TCP})
+	c.far = dialler
+	c.signal(welcome)
+}
+
+// welcomed is the dialler's last step.
+func (c *conn) welcomed(far *conn) {
+	c.far = far
+	if far.process.id != c.peer.ID {
+		c.fail(errWrongPeer)
+		return
+	}
+	c.signal(finished)
+	if !c.establish() {
+		c.fail(machine.ErrConnected)
+	} else if done := c.dialled; c.process.alive() {
+		c.dialled = nil
+		done(&c.peer, nil)
+	}
+}
+
+// establish hands a connection to the machine, unless it loses to another with
+// the same node. Of two that crossed, both ends keep the lower id's.
+func (c *conn) establish() bool {
+	p, now := c.process, c.host.now
+	if old := p.connectedTo(c.peer.ID); old != nil {
+		crossed := old.state == open && old.peer.Outbound != c.peer.Outbound && now-old.since < crossing
+		if crossed && old.peer.Outbound == (bytes.Compare(p.id[:], c.peer.ID[:]) < 0) {
+			c.signal(goodbye)
+			c.state = closed
+			return false
+		}
+		old.signal(goodbye)
+		p.forget(old)
+	}
+	if !p.alive() {
+		return false
+	}
+	c.peer.RTT = now - c.since
+	if c.peer.TCP {
+		c.peer.RTT = 2 * c.delay
+	}
+	c.state, c.since, c.heard = open, now, now
+	c.rtt.sample(min(c.peer.RTT, 2*c.delay+c.host.net.paths.Queue))
+	p.conns, p.byPeer[&c.peer] = append(p.conns, c), c
+	p.machine.Connected(&c.peer)
+	return true
+}

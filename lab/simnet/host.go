@@ -1,0 +1,152 @@
+package simnet
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Host is one machine, on which at most one process runs at a time.
+type Host struct {
+	// Other hosts read these while they run.
+	Node   *scenario.Node
+	shard  *shard
+	region int
+	loss   float64
+	jitter time.Duration
+	_      [24]byte // keeps them on a cache line that is not written
+
+	net       *Network
+	slot      int // in shard.hosts
+	now       time.Duration
+	agenda    agenda
+	rand      *rand.Rand
+	up, down  link
+	stackFree time.Duration // when the network stack has handled what has arrived
+	process   *process
+	unsent    []*conn // that the current event gave something to send
+	paused    bool
+	held      []event // what came due while paused
+
+	id wire.PeerID
+	at netip.AddrPort
+
+	// Skew is how far ahead the clock is for the next process that starts.
+	Skew time.Duration
+	// Tap, if set, sees every message that the host's machine sends.
+	Tap func(to *machine.Peer, m wire.Message)
+	// Settled, if set, is called after the machine has handled anything.
+	Settled func()
+	Traffic Traffic
+}
+
+// Now is the true time on this host. Unlike Network.Now, it moves during a run.
+func (h *Host) Now() time.Duration { return max(h.now, h.net.now) }
+
+// Running reports whether the host has a process, even a paused one.
+func (h *Host) Running() bool { return h.process != nil }
+
+// Start runs the machine that build makes, in place of any that is running.
+func (h *Host) Start(build func(machine.Env) machine.Machine) {
+	h.Kill()
+	h.now = h.Now()
+	p := &process{
+		host: h, id: h.id, at: h.at, zero: Epoch.Add(h.Skew),
+		rand:   rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
+		byPeer: make(map[*machine.Peer]*conn),
+	}
+	h.process = p
+	p.After(time.Duration(h.rand.Int64N(int64(sweepEvery))), p.sweep)
+	p.machine = build(p)
+	h.settle()
+}
+
+// Call runs f as the machine's goroutine would, as soon as the host runs again.
+func (h *Host) Call(f func()) {
+	if h.process != nil {
+		h.now = h.Now()
+		h.process.After(0, f)
+	}
+}
+
+// Kill ends the process without a word to its peers. Jobs that had not finished
+// never ran. A machine may kill its own host.
+func (h *Host) Kill() {
+	if h.process == nil {
+		return
+	}
+	for _, c := range h.process.conns {
+		c.state = closed
+	}
+	h.process, h.paused, h.held = nil, false, nil
+}
+
+// Pause freezes the process: it handles nothing, and acknowledges nothing.
+func (h *Host) Pause() { h.paused = h.process != nil }
+
+// Paused reports whether the process is frozen.
+func (h *Host) Paused() bool { return h.paused }
+
+// Resume lets a paused process catch up with what it missed.
+func (h *Host) Resume() {
+	for _, ev := range h.held {
+		h.schedule(h.Now(), ev)
+	}
+	h.paused, h.held = false, nil
+}
+
+// Move gives the host a new address. Its process must be started again.
+func (h *Host) Move(to netip.AddrPort) {
+	h.Kill()
+	delete(h.net.listeners, h.at)
+	h.at, h.net.listeners[to] = to, h
+}
+
+// Rename gives the host's next process a new identity.
+func (h *Host) Rename(id wire.PeerID) { h.id = id }
+
+// SetLink changes the host's access link.
+func (h *Host) SetLink(l scenario.Link) {
+	h.up.setRate(l.Up)
+	h.down.setRate(l.Down)
+	h.loss, h.jitter = l.Loss, l.Jitter
+}
+
+func (h *Host) schedule(at time.Duration, ev event) {
+	h.agenda.push(at, ev)
+	if s := h.shard; at < s.next[h.slot] {
+		s.next[h.slot], s.earliest = at, min(s.earliest, at)
+	}
+}
+
+// run handles the events before end, and returns the time of the next one.
+func (h *Host) run(end time.Duration) time.Duration {
+	for h.agenda.first() < end {
+		next := h.agenda.pop()
+		h.now = next.at
+		h.shard.handled++
+		if h.paused {
+			h.held = append(h.held, next.event)
+			continue
+		}
+		next.event.fire(h)
+	}
+	return h.agenda.first()
+}
+
+// settle follows every call into the machine. Sending only now lets the
+// messages of one call share packets, as they do behind a real writer.
+func (h *Host) settle() {
+	if h.Settled != nil && h.process != nil {
+		h.Settled()
+	}
+	for _, c := range h.unsent {
+		c.unsent = false
+		c.pump()
+	}
+	h.unsent = h.unsent[:0]
+}

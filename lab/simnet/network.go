@@ -1,0 +1,264 @@
+// Package simnet runs state machines on a simulated network, in virtual time.
+//
+// Each host has an uplink and a downlink that all its connections share, with
+// tail-drop queues, and cores and a disk that its jobs wait for. Connections
+// behave like quic-go's. Messages pass by pointer and are charged their encoded
+// size. The unit of work is a train: packets that leave a connection together.
+//
+// No packet arrives sooner than the least one-way delay, so within a window of
+// that length hosts cannot affect each other, and they run in parallel. The
+// outcome depends on the seed and never on the number of workers, provided that
+// machines share nothing that they change.
+//
+// Everything but a machine's Env is for use between calls of RunUntil.
+package simnet
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Epoch is what a right clock reads at time zero.
+var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Options are what a plan leaves open. The zero value is fine.
+type Options struct {
+	Workers int   // default: GOMAXPROCS
+	Costs   Costs // default: Measured
+	// Reencode passes every message through its encoding, which is slow.
+	Reencode bool
+}
+
+// Network is a set of hosts and the paths between them.
+type Network struct {
+	Hosts []*Host // one for each node of the plan
+
+	options   Options
+	paths     scenario.Network
+	delay     [][]time.Duration // one way, between regions
+	lookahead time.Duration
+	listeners map[netip.AddrPort]*Host
+	rules     []*Rule
+
+	shards []*shard
+	now    time.Duration
+	side   int // which of the two sets of outboxes is being filled
+	busy   bool
+}
+
+const (
+	maxShards     = 64 // one bit each in shard.mail
+	hostsPerShard = 16
+	// parallelEvents is how much work a window needs to repay waking workers.
+	parallelEvents = 128
+)
+
+// New builds a host for each node of a plan, with nothing running on it. The
+// clock stands at the beginning of the warm-up.
+func New(plan *scenario.Plan, options Options) *Network {
+	options.Workers = cmp.Or(options.Workers, runtime.GOMAXPROCS(0))
+	options.Costs = cmp.Or(options.Costs, Measured)
+	n := &Network{
+		options: options, paths: plan.Network, lookahead: never, now: -plan.Warmup,
+		listeners: make(map[netip.AddrPort]*Host),
+	}
+	for a := range plan.Network.Regions {
+		row := make([]time.Duration, len(plan.Network.Regions))
+		for b := range row {
+			row[b] = plan.Network.RTT(a, b) / 2
+		}
+		n.delay, n.lookahead = append(n.delay, row), min(n.lookahead, slices.Min(row))
+	}
+	for i := range min(maxShards, 1+len(plan.Nodes)/hostsPerShard) {
+		n.shards = append(n.shards, &shard{index: i, earliest: never})
+	}
+	seeds := plan.Rand("simnet")
+	for i := range plan.Nodes {
+		n.add(&plan.Nodes[i], rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())))
+	}
+	return n
+}
+
+func (n *Network) add(node *scenario.Node, r *rand.Rand) {
+	s := n.shards[node.Index%len(n.shards)]
+	h := &Host{Node: node, net: n, shard: s, slot: len(s.hosts), region: node.Region, rand: r, now: n.now, id: node.ID()}
+	h.up.free, h.down.free, h.stackFree = n.now, n.now, n.now
+	h.SetLink(node.Link)
+	h.Move(AddressOf(node.Subnet, node.Host, node.Identity))
+	s.hosts, s.next = append(s.hosts, h), append(s.next, never)
+	n.Hosts = append(n.Hosts, h)
+}
+
+// AddressOf numbers the simulated Internet: subnets are the /16s from 11.0.0.0
+// up, which stay ordinary public addresses for the first 22,000.
+func AddressOf(subnet, host, identity int) netip.AddrPort {
+	host++
+	ip := [4]byte{byte(11 + subnet>>8), byte(subnet), byte(host >> 8), byte(host)}
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(7400+identity))
+}
+
+// Now is the virtual time.
+func (n *Network) Now() time.Duration { return n.now }
+
+// Events counts the events that have been handled.
+func (n *Network) Events() (total int64) {
+	for _, s := range n.shards {
+		total += s.handled
+	}
+	return total
+}
+
+// RunUntil handles everything that happens before a time.
+func (n *Network) RunUntil(until time.Duration) {
+	for {
+		start := never
+		for _, s := range n.shards {
+			start = min(start, s.earliest)
+		}
+		if start >= until {
+			n.now = max(n.now, until)
+			return
+		}
+		n.window(min(start+n.lookahead, until))
+	}
+}
+
+func (n *Network) window(end time.Duration) {
+	before := n.Events()
+	n.side ^= 1
+	var claimed atomic.Int32
+	work := func() {
+		for i := int(claimed.Add(1)); i <= len(n.shards); i = int(claimed.Add(1)) {
+			n.shards[i-1].run(n, end)
+		}
+	}
+	var workers sync.WaitGroup
+	if n.busy {
+		for range min(n.options.Workers, len(n.shards)) - 1 {
+			workers.Go(work)
+		}
+	}
+	work()
+	workers.Wait()
+	n.busy = n.Events()-before >= parallelEvents
+}
+
+// shard is a fixed set of hosts that one worker runs at a time.
+type shard struct {
+	index    int
+	hosts    []*Host
+	next     []time.Duration // for each host, its first event
+	earliest time.Duration   // of those, and of the trains in the outboxes
+	handled  int64
+
+	// Trains for other hosts wait in outbox, by their shard, until the next
+	// window. Mail has a bit for each shard that holds some for this one.
+	outbox [2][maxShards][]*train
+	mail   [2]atomic.Uint64
+
+	trains  pool[train]
+	parcels pool[parcel]
+}
+
+func (s *shard) run(n *Network, end time.Duration) {
+	filled := n.side ^ 1
+	for mail := s.mail[filled].Swap(0); mail != 0; mail &= mail - 1 {
+		box := &n.shards[bits.TrailingZeros64(mail)].outbox[filled][s.index]
+		for _, t := range *box {
+			t.host.schedule(t.head, t)
+		}
+		*box = (*box)[:0]
+	}
+	s.earliest = never
+	earliest := never
+	for i, next := range s.next {
+		if next < end {
+			next = s.hosts[i].run(end)
+			s.next[i] = next
+		}
+		earliest = min(earliest, next)
+	}
+	s.earliest = min(s.earliest, earliest)
+}
+
+func (s *shard) post(n *Network, t *train) {
+	to := t.host.shard
+	box := &s.outbox[n.side][to.index]
+	if len(*box) == 0 {
+		to.mail[n.side].Or(1 << s.index)
+	}
+	*box = append(*box, t)
+	s.earliest = min(s.earliest, t.head)
+}
+
+// pool recycles the small objects of which every message needs a few.
+type pool[T any] struct{ free []*T }
+
+// maxPooled keeps a shard that receives more than it sends from hoarding.
+const maxPooled = 1 << 15
+
+func (p *pool[T]) get() *T {
+	if len(p.free) == 0 {
+		return new(T)
+	}
+	v := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	return v
+}
+
+func (p *pool[T]) put(v *T) {
+	if len(p.free) < maxPooled {
+		*v = *new(T)
+		p.free = append(p.free, v)
+	}
+}
+
+// Rule changes the paths from some hosts to others, in that direction.
+type Rule struct {
+	From, To []bool // by host index
+	Block    bool
+	Delay    time.Duration
+	Loss     float64
+	Rate     scenario.Rate // of each pair's path, if not zero
+}
+
+// AddRule puts a rule in force, until the function that it returns is called.
+func (n *Network) AddRule(r Rule) (remove func()) {
+	n.rules = append(n.rules, &r)
+	return func() { n.rules = slices.DeleteFunc(n.rules, func(other *Rule) bool { return other == &r }) }
+}
+
+// Traffic counts a host's bytes at the IP layer.
+type Traffic struct {
+	Sent, Received int64
+	// The arrays count whole messages by their kind. The rest of the totals
+	// is the transport's: headers, acks, handshakes and retransmissions.
+	SentByKind, ReceivedByKind [256]int64
+	// Dropped counts the packets that the host's two queues had no room for.
+	Dropped int64
+}
+
+// Transport is the part of Received that is not messages.
+func (t *Traffic) Transport() int64 {
+	rest := t.Received
+	for _, n := range t.ReceivedByKind {
+		rest -= n
+	}
+	return rest
+}
+
+// Address is where a host can be dialled, unless it is behind NAT.
+func (h *Host) Address() wire.Address { return wire.Address{ID: h.id, At: h.at} }

@@ -1,0 +1,149 @@
+package simnet
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// maxQueued is, for each lane, the backlog at which a node disconnects a peer.
+var maxQueued = [wire.Lanes]int{1 << 20, 8 << 20, 16 << 20}
+
+// process is one life of a node, and the machine.Env of its machine.
+type process struct {
+	host    *Host
+	machine machine.Machine
+	id      wire.PeerID
+	at      netip.AddrPort
+	zero    time.Time // what its clock reads at time zero
+	rand    *rand.Rand
+
+	conns  []*conn // the open ones
+	byPeer map[*machine.Peer]*conn
+
+	// One message often goes to many peers in a row.
+	sized     wire.Message
+	sizedSize int
+
+	queues  [machine.Queues]jobQueue
+	working int // jobs in progress, in all queues
+}
+
+func (p *process) alive() bool { return p.host.process == p }
+
+func (p *process) Now() time.Time { return p.zero.Add(p.host.Now()) }
+
+func (p *process) Rand() *rand.Rand { return p.rand }
+
+func (p *process) After(d time.Duration, f func()) machine.Timer {
+	t := &timer{p, f}
+	p.host.schedule(p.host.Now()+min(max(d, 0), never/2), t)
+	return t
+}
+
+type timer struct {
+	process *process
+	f       func()
+}
+
+func (t *timer) Stop() { t.f = nil }
+
+func (t *timer) fire(h *Host) {
+	if t.f != nil && t.process == h.process {
+		t.f()
+		h.settle()
+	}
+}
+
+func (p *process) Send(to *machine.Peer, m wire.Message) {
+	c := p.byPeer[to]
+	if c == nil || c.state != open {
+		return
+	}
+	h := p.host
+	if h.Tap != nil {
+		h.Tap(to, m)
+	}
+	if m != p.sized {
+		p.sized, p.sizedSize = m, wire.Size(m)
+	}
+	kind, size := m.Kind(), p.sizedSize
+	next := h.shard.parcels.get()
+	next.message, next.kind = m, kind
+	next.size = int32(size + (bits.Len(uint(size))+6)/7) // behind its length
+	if size > kind.Spec().MaxBytes {
+		next.garbled = fmt.Errorf("%s: %d bytes, above the limit", kind, size)
+	} else if h.net.options.Reencode {
+		next.message, next.garbled = wire.Decode(wire.Append(nil, m))
+	}
+	lane := &c.out[kind.Lane()]
+	lane.add(next)
+	c.relist(kind.Lane())
+	if lane.queued > maxQueued[kind.Lane()] {
+		p.Close(to)
+	} else if !c.unsent {
+		c.unsent, h.unsent = true, append(h.unsent, c)
+	}
+}
+
+func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Message) bool) {
+	if c := p.byPeer[to]; c != nil {
+		c.out[lane].recall(match)
+		c.relist(lane)
+	}
+}
+
+func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
+	if c := p.byPeer[to]; c != nil {
+		return c.out[lane].queued
+	}
+	return 0
+}
+
+func (p *process) Close(peer *machine.Peer) {
+	if c := p.byPeer[peer]; c != nil && c.state == open {
+		c.pump()
+		c.signal(goodbye)
+		c.state = closed
+		p.After(0, func() { p.forget(c) })
+	}
+}
+
+// forget tells the machine, once, that a connection has ended.
+func (p *process) forget(c *conn) {
+	c.state = closed
+	if p.byPeer[&c.peer] == nil || !p.alive() {
+		return
+	}
+	delete(p.byPeer, &c.peer)
+	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
+	p.machine.Disconnected(&c.peer)
+}
+
+// The transport's own timers, as the node sets them.
+const (
+	keepAlive   = 15 * time.Second
+	idleTimeout = 30 * time.Second
+	sweepEvery  = 2 * time.Second
+)
+
+// sweep pings quiet connections and ends those whose peer has fallen silent.
+func (p *process) sweep() {
+	for i := len(p.conns) - 1; i >= 0 && p.alive(); i-- {
+		c := p.conns[i]
+		switch quiet := p.host.now - c.heard; {
+		case quiet >= idleTimeout:
+			p.forget(c)
+		case quiet >= keepAlive && len(c.flight) == 0 && c.state == open:
+			c.launch(span{})
+			c.arm()
+		}
+	}
+	p.After(sweepEvery, p.sweep)
+}

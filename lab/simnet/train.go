@@ -1,0 +1,242 @@
+package simnet
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+type trainKind uint8
+
+const (
+	data trainKind = iota
+	ack
+	hello // the three steps of a handshake
+	welcome
+	finished
+	goodbye // a close, or the reset with which a node answers a stranger's packet
+)
+
+// signalBytes are the sizes of the trains that carry no lane. The last two of a
+// handshake stand also for what follows it: identify, and probes of the MTU.
+var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodbye: 70}
+
+// handshakeRetry is what a lost packet costs a handshake.
+const handshakeRetry = 200 * time.Millisecond
+
+// train is a run of packets on their way. A train of data turns round at its
+// destination, and comes back as the acks for it.
+type train struct {
+	host     *Host // where it is going
+	to, from *conn
+	span
+	first      int64         // packet number
+	mask       uint64        // the packets that have got this far
+	head, tail time.Duration // when its first and last packets reach the downlink
+	spread     time.Duration // for acks: from the first packet's arrival to the last's
+	bytes      int32
+	kind       trainKind
+	queued     bool // it is in the downlink's queue
+	savedAck   bool // it carries an ack that has been counted as a packet of its own
+}
+
+// link is one direction of an access link: a queue that drains at a fixed rate.
+type link struct {
+	nsPerByte float64
+	free      time.Duration
+}
+
+func (l *link) setRate(r scenario.Rate) { l.nsPerByte = 8e9 / float64(r) }
+
+func (l *link) time(bytes int) time.Duration { return time.Duration(float64(bytes) * l.nsPerByte) }
+
+// pass queues a train that comes at a time, drops the packets for which there
+// is no room, and returns when the first of the others starts to cross.
+func (l *link) pass(t *train, at, depth time.Duration) (start time.Duration, dropped int) {
+	start = max(at, l.free)
+	if room := depth - (start - at); t.kind == data && l.time(int(t.bytes)) > room+(t.tail-t.head) {
+		fit := int(max(0, room+t.tail-t.head) / l.time(packetBytes))
+		for dropped = 0; bits.OnesCount64(t.mask) > fit; dropped++ {
+			t.mask &^= 1 << (bits.Len64(t.mask) - 1)
+		}
+		t.bytes = int32(t.weigh(t.mask))
+	}
+	l.free = start + l.time(int(t.bytes))
+	return start, dropped
+}
+
+func (c *conn) newTrain(kind trainKind) *train {
+	t := c.host.shard.trains.get()
+	t.kind, t.host, t.to, t.from = kind, c.farHost, c.far, c
+	return t
+}
+
+func (c *conn) signal(kind trainKind) { c.transmit(c.newTrain(kind), int(signalBytes[kind])) }
+
+// transmit takes a train through the uplink and across the network.
+func (c *conn) transmit(t *train, bytes int) {
+	h, far, n := c.host, c.farHost, c.host.net
+	t.bytes, t.head, t.tail, t.queued = int32(bytes), 0, 0, false
+	start, dropped := h.up.pass(t, h.now, n.paths.Queue)
+	h.Traffic.Sent += int64(t.bytes)
+	h.Traffic.Dropped += int64(dropped)
+	if t.savedAck {
+		h.Traffic.Sent -= ackBytes - ackFrameBytes
+	}
+	t.head, t.tail = start+h.up.time(min(int(t.bytes), packetBytes)), h.up.free
+
+	path := Rule{Delay: c.delay, Loss: n.paths.Loss + h.loss + far.loss}
+	if len(n.rules) > 0 {
+		c.applyRules(t, &path)
+	}
+	if jitter := n.paths.Jitter + h.jitter + far.jitter; jitter > 0 {
+		path.Delay += time.Duration(h.rand.Int64N(int64(jitter)))
+	}
+	if reorder := n.paths.Reorder; reorder > 0 && t.kind == data && h.rand.Float64() < reorder*float64(t.packets()) {
+		path.Delay += scenario.ReorderDelay
+	}
+	switch {
+	case t.kind == data && path.Loss > 0:
+		c.lose(t, path.Loss)
+	case (t.kind == hello || t.kind == welcome) && h.rand.Float64() < 2*path.Loss:
+		path.Delay += handshakeRetry
+	}
+	if path.Block || path.Loss >= 1 || t.kind == data && t.mask == 0 {
+		h.shard.trains.put(t)
+		return
+	}
+	t.head = max(t.head+path.Delay, c.lastArrival)
+	t.tail = max(t.tail+path.Delay, t.head)
+	c.lastArrival = t.tail
+	h.shard.post(n, t)
+}
+
+func (c *conn) applyRules(t *train, path *Rule) {
+	h := c.host
+	for _, r := range h.net.rules {
+		if !r.From[h.Node.Index] || !r.To[c.farHost.Node.Index] {
+			continue
+		}
+		path.Block, path.Delay, path.Loss = path.Block || r.Block, path.Delay+r.Delay, path.Loss+r.Loss
+		if r.Rate > 0 {
+			narrow := link{free: c.pathFree}
+			narrow.setRate(r.Rate)
+			t.head, _ = narrow.pass(t, t.head, h.net.paths.Queue)
+			t.tail, c.pathFree = max(t.tail, narrow.free), narrow.free
+		}
+	}
+}
+
+// lose drops packets at random, in bursts of the network's mean length. Acks are
+// never lost by chance, since the next one repeats what they say.
+func (c *conn) lose(t *train, loss float64) {
+	r, burst, packets := c.host.rand, c.host.net.paths.LossBurst, t.packets()
+	chance := loss / burst
+	for i := 0; i < packets; i++ {
+		if c.lossRun == 0 {
+			gap := r.ExpFloat64() / chance
+			if gap >= float64(packets-i) {
+				break
+			}
+			i += int(gap)
+			for c.lossRun = 1; burst > 1 && r.Float64()*burst > 1; {
+				c.lossRun++
+			}
+		}
+		c.lossRun--
+		t.mask &^= 1 << i
+	}
+	t.bytes = int32(t.weigh(t.mask))
+}
+
+// ackFrameBytes is what an ack adds to a packet that is leaving anyway.
+const ackFrameBytes = 10
+
+// fire is called twice: as the train reaches the downlink, and once it is through.
+func (t *train) fire(h *Host) {
+	if t.queued {
+		t.land(h)
+		return
+	}
+	start, dropped := h.down.pass(t, h.now, h.net.paths.Queue)
+	h.Traffic.Received += int64(t.bytes)
+	h.Traffic.Dropped += int64(dropped)
+	if t.savedAck {
+		h.Traffic.Received -= ackBytes - ackFrameBytes
+	}
+	if t.kind == data && t.mask == 0 {
+		h.shard.trains.put(t)
+		return
+	}
+	t.queued = true
+	through := max(h.down.free, t.tail)
+	if t.kind == ack {
+		h.schedule(through, t)
+		return
+	}
+	costs := &h.net.options.Costs
+	h.stackFree = max(h.stackFree, h.now) + costs.Packet*time.Duration(bits.OnesCount64(t.mask))
+	t.spread = through - start
+	h.schedule(max(through, h.stackFree)+costs.Wakeup, t)
+}
+
+func (t *train) land(h *Host) {
+	c := t.to
+	switch {
+	case h.process == nil:
+	case t.kind == hello:
+		h.process.answer(t.from)
+	case c.state == closed || c.process != h.process:
+		if t.kind == data && c.process.at == h.at {
+			c.signal(goodbye)
+		}
+	case t.kind == ack:
+		c.heard = h.now
+		c.acknowledged(t)
+	case t.kind == welcome:
+		c.welcomed(t.from)
+		h.settle()
+	case t.kind == goodbye:
+		c.fail(machine.ErrConnected)
+		h.process.forget(c)
+		h.settle()
+	default:
+		if c.state == opening && c.establish() {
+			h.settle()
+		}
+		if t.kind == data && c.state == open {
+			c.receive(t)
+			return
+		}
+	}
+	h.shard.trains.put(t)
+}
+
+// receive takes in a train of data, and sends it back as its acks.
+func (c *conn) receive(t *train) {
+	h, lane := c.host, t.lane
+	in := &c.in[lane]
+	c.heard = h.now
+	before := in.have
+	for mask := t.mask; mask != 0 && t.size > 0; {
+		first := bits.TrailingZeros64(mask)
+		run := bits.TrailingZeros64(^(mask >> first))
+		in.add(t.slice(first, run))
+		mask &^= lowBits(first + run)
+	}
+	// Every second packet is acknowledged, and an odd one after a wait, unless
+	// another packet comes or goes first. That ack is counted now.
+	packets, counted := bits.OnesCount64(t.mask), 0
+	if h.now < c.ackDue {
+		packets, counted = packets+1, 1
+	}
+	c.ackDue = h.now + maxAckDelay*time.Duration(packets%2)
+	t.kind, t.host, t.to, t.from, t.savedAck = ack, c.farHost, c.far, c, false
+	c.transmit(t, ((packets+1)/2-counted)*ackBytes)
+	if in.have > before {
+		c.deliver(lane)
+		h.settle()
+	}
+}
