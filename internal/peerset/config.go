@@ -23,6 +23,8 @@ type Config struct {
 
 	Store Store        // nil keeps nothing across restarts
 	Log   *slog.Logger // nil logs nothing
+	// OnBan, if not nil, hears of each peer that is banned for lying.
+	OnBan func(id wire.PeerID, reason string)
 }
 
 // Store holds the address book, the anchors and the bans across restarts.

@@ -1,65 +1,311 @@
 // Package peerset decides whom a node is connected to.
+//
+// Peers can cost a node time but never truth, so the aim is that at least one
+// honest peer is always connected, and that enough are close and useful for
+// blocks to arrive fast. Each kind of slot serves one of those aims:
+//
+//   - Random slots (outbound.go) are drawn from the address book, one for each
+//     network group. Nothing a peer does can win it one.
+//   - Near slots (near.go) go to short round trips and good service. An attacker
+//     that is fast and close can win them all, and gains only speed to take away.
+//   - Scouts (escape.go) are drawn while the tip is stale, and stay if they
+//     deliver. They displace nobody otherwise, so a halted chain moves no slot.
+//   - Inbound slots (inbound.go) always admit a newcomer. Whom it displaces is
+//     decided by a lottery that dialling more often does not improve.
+//   - History slots and pins are chosen by the download and by the operator.
 package peerset
 
 import (
+	"log/slog"
+	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/reputation"
 	"github.com/tessel-network/tessel/wire"
 )
 
 // Set is a machine.Machine that takes every raw event of the Env, and passes
 // on to one machine.Part the peers that it admits and their messages. It is
 // also the machine.Judge.
-type Set struct{ part machine.Part }
+type Set struct {
+	env    machine.Env
+	cfg    Config
+	part   machine.Part
+	book   *addrbook.Book
+	memory reputation.Memory
+
+	conns    map[*machine.Peer]*conn
+	byID     map[wire.PeerID]*conn
+	greeting []*conn // oldest first
+	peers    []*conn // that have joined and are not being closed, oldest first
+	dials    []*dial
+
+	pins      []pin
+	anchors   []wire.Address // still to be dialled
+	discovery discovery
+	near      nearSearch
+	tip       tipWatch
+	reach     reach
+	saving    saving
+
+	started, ticked time.Time
+	reviewAt        time.Time
+	rotateAt        time.Time
+	timer           machine.Timer
+	running         bool
+
+	dialling, dialBacks, lines allowance
+	counters                   Counters
+	lastFailure                string
+}
+
+type phase uint8
+
+const (
+	awaitHello phase = iota
+	awaitPong        // the listener has answered
+	visiting         // the dialler only waits for addresses
+	joined
+	closing
+)
+
+// conn is the set's side of a machine.Peer.
+type conn struct {
+	*machine.Peer
+	phase     phase
+	purpose   wire.Purpose // the dialler's
+	dial      *dial        // nil if inbound
+	announced bool         // the Part knows it
+	port      uint16       // where it says that it listens
+	since     time.Time    // of the phase
+	record    reputation.Record
+	sighting  sighting
+
+	heard     time.Time
+	nonce     uint64 // awaiting its echo, or 0
+	pinged    time.Time
+	measureAt time.Time
+	trips     [4]time.Duration // the latest round trips
+
+	early      []wire.Message
+	earlyBytes int
+
+	askedFar, askedNear bool // and not yet answered
+	hintedAt            time.Time
+
+	messages, chatter, answers allowance
+}
+
+// holds reports whether c was dialled for a slot of this kind.
+func (c *conn) holds(p wire.Purpose) bool { return c.dial != nil && c.purpose == p }
 
 // New loads the saved book. The set does nothing until Start.
-func New(env machine.Env, cfg Config) *Set { return &Set{} }
+func New(env machine.Env, cfg Config) *Set {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Set{
+		env: env, cfg: cfg,
+		book:  addrbook.New(cfg.Groups, env.Rand()),
+		conns: make(map[*machine.Peer]*conn),
+		byID:  make(map[wire.PeerID]*conn),
+	}
+	for _, a := range cfg.Pins {
+		s.pins = append(s.pins, pin{Address: a})
+	}
+	s.load()
+	return s
+}
 
 // Start begins dialling. Admitted peers and their messages go to part.
-func (s *Set) Start(part machine.Part) { s.part = part }
+func (s *Set) Start(part machine.Part) {
+	now := s.env.Now()
+	s.part, s.running, s.started, s.ticked = part, true, now, now
+	s.tip.freshAt, s.tip.scoutAt = now, now.Add(s.jitter(feelEvery))
+	s.rotateAt = now.Add(s.jitter(rotateEvery))
+	s.discovery.bootstrap = s.env.Rand().IntN(max(len(s.cfg.Bootstraps), 1))
+	s.timer = s.env.After(0, s.tick)
+}
 
 // Stop saves the book and says goodbye. Done, if not nil, follows the save.
-func (s *Set) Stop(done func()) {}
+func (s *Set) Stop(done func()) {
+	s.save(done)
+	if s.running {
+		s.running = false
+		s.timer.Stop()
+	}
+	for _, c := range slices.Concat(s.greeting, s.peers) {
+		s.drop(c, wire.ByeStopping)
+	}
+}
 
-func (s *Set) Connected(p *machine.Peer)                { s.part.Joined(p) }
-func (s *Set) Received(p *machine.Peer, m wire.Message) { s.part.Received(p, m) }
-func (s *Set) Garbled(p *machine.Peer, err error)       {}
-func (s *Set) Disconnected(p *machine.Peer)             { s.part.Left(p) }
+func (s *Set) tick() {
+	now := s.env.Now()
+	paused := now.Sub(s.ticked) > 4*tickEvery
+	s.ticked = now
+	s.timer = s.env.After(tickEvery, s.tick)
+	s.expireGreetings(now)
+	s.checkPulses(now, paused)
+	s.dialPins(now)
+	if !s.cfg.Hidden {
+		s.discover(now)
+		s.scout(now)
+		s.review(now)
+		s.fill(now)
+	}
+	s.saveIfDue(now)
+}
 
-func (s *Set) Served(p *machine.Peer, bytes int)     {}
-func (s *Set) Failed(p *machine.Peer, reason string) {}
-func (s *Set) Lied(p *machine.Peer, reason string)   {}
-func (s *Set) Score(p *machine.Peer) float64         { return 0 }
+// Connected implements machine.Machine.
+func (s *Set) Connected(p *machine.Peer) {
+	now := s.env.Now()
+	p.Group = s.cfg.Groups.Of(p.Remote.Addr())
+	c := &conn{Peer: p, since: now, heard: now, record: s.memory.Open(now, p.Remote.Addr())}
+	s.conns[p], s.byID[p.ID] = c, c
+	s.greeting = append(s.greeting, c)
+	if why, refused := s.refuses(now, c); refused {
+		s.counters.Refusals++
+		s.drop(c, why)
+	} else if !p.Outbound {
+		s.boundGreetings(c)
+	}
+}
 
-// HeadChanged reports the applied head: once at the start, then at each change.
-func (s *Set) HeadChanged(h *chain.Header) {}
+// Received implements machine.Machine.
+func (s *Set) Received(p *machine.Peer, m wire.Message) {
+	c := s.conns[p]
+	if c == nil || c.phase == closing {
+		return
+	}
+	// The time of the last tick is exact enough, and this is the hot path.
+	c.heard = s.ticked
+	own := m.Kind() < 16
+	switch {
+	case own && !c.chatter.take(s.ticked, chatterPerSecond, chatterBurst),
+		!c.messages.take(s.ticked, messagesPerSecond, messageBurst) && !s.pinned(c.ID):
+		s.Failed(p, "sent too many messages")
+		s.drop(c, wire.ByeFlooding)
+	case own:
+		s.handle(c, m)
+	case c.phase == joined:
+		s.part.Received(p, m)
+	default:
+		c.early = append(c.early, m)
+		if c.earlyBytes += wire.Size(m); c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly {
+			s.drop(c, wire.ByeFlooding)
+		}
+	}
+}
 
-// Borrow connects to a holder of saved data in a history slot; the peer arrives
-// through Part.Joined. It reports false if it did not dial.
-func (s *Set) Borrow(a wire.Address) bool { return false }
+func (s *Set) handle(c *conn, m wire.Message) {
+	now := s.env.Now()
+	switch m := m.(type) {
+	case *wire.Hello:
+		s.onHello(now, c, m)
+	case *wire.Ping:
+		if c.phase == joined {
+			s.env.Send(c.Peer, &wire.Pong{Echo: m.Nonce, ListenPort: s.advertisedPort()})
+		}
+	case *wire.Pong:
+		s.onPong(now, c, m)
+	case *wire.GetAddresses:
+		s.onGetAddresses(now, c, m)
+	case *wire.Addresses:
+		s.onAddresses(now, c, m)
+	case *wire.Goodbye:
+		s.onGoodbye(c, m)
+	}
+}
 
-// BorrowAny is Borrow for an address drawn at random.
-func (s *Set) BorrowAny() bool { return false }
+// Garbled implements machine.Machine.
+func (s *Set) Garbled(p *machine.Peer, err error) { s.Lied(p, "sent bytes that are not a message") }
 
-// Release ends the connection to p if it holds a history slot.
-func (s *Set) Release(p *machine.Peer) {}
+// Disconnected implements machine.Machine.
+func (s *Set) Disconnected(p *machine.Peer) {
+	c := s.conns[p]
+	if c == nil {
+		return
+	}
+	s.retire(c)
+	if c.announced {
+		s.counters.Leaves++
+		s.part.Left(p)
+	}
+	s.memory.Close(s.env.Now(), p.Remote.Addr(), &c.record)
+	delete(s.conns, p)
+	if s.byID[p.ID] == c {
+		delete(s.byID, p.ID)
+	}
+}
 
-// AddressOf is where others may dial p, if they may.
-func (s *Set) AddressOf(p *machine.Peer) (wire.Address, bool) { return wire.Address{}, false }
+// drop closes a connection. The Part hears of it when the Env confirms, so
+// that no call into the set ever calls back.
+func (s *Set) drop(c *conn, why wire.Farewell) {
+	if c.phase != closing {
+		s.env.Send(c.Peer, &wire.Goodbye{Reason: why})
+		s.hangUp(c)
+	}
+}
 
-// Add pins a peer until Remove or the next restart, and lifts any ban on it.
-func (s *Set) Add(a wire.Address) error { return nil }
+func (s *Set) hangUp(c *conn) {
+	s.retire(c)
+	s.env.Close(c.Peer)
+}
 
-// Remove unpins and disconnects a peer, and reports whether it was either.
-func (s *Set) Remove(id wire.PeerID) bool { return false }
+// retire frees whatever slot c holds.
+func (s *Set) retire(c *conn) {
+	if c.dial != nil && c.phase == awaitHello {
+		s.dialFailed(c.dial, "no hello")
+	}
+	s.greeting, s.peers = without(s.greeting, c), without(s.peers, c)
+	c.phase, c.early = closing, nil
+}
 
-// Ban disconnects a peer and refuses it for d. A d of 0 lifts a ban.
-func (s *Set) Ban(id wire.PeerID, d time.Duration) {}
+func without[T comparable](list []T, v T) []T {
+	if i := slices.Index(list, v); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
 
-// Counters is the cheap part of Status.
-func (s *Set) Counters() Counters { return Counters{} }
+// holders lists the peers in one kind of outbound slot, oldest first.
+func (s *Set) holders(p wire.Purpose) []*conn {
+	return s.peersThat(func(c *conn) bool { return c.holds(p) })
+}
 
-// Status describes the peers and what is known of this node's reachability.
-func (s *Set) Status() Status { return Status{} }
+func (s *Set) peersThat(match func(*conn) bool) []*conn {
+	var list []*conn
+	for _, c := range s.peers {
+		if match(c) {
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
+func (s *Set) count(match func(*conn) bool) (n int) {
+	for _, c := range s.peers {
+		if match(c) {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Set) held(p wire.Purpose) int {
+	return s.count(func(c *conn) bool { return c.holds(p) })
+}
+
+// jitter spreads d by half either way, so that nodes do not act in step.
+func (s *Set) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(s.env.Rand().Int64N(int64(d)+1))
+}
+
+// log is for events that peers can cause, and so is rationed.
+func (s *Set) log(msg string, args ...any) {
+	if s.lines.take(s.ticked, linesPerSecond, lineBurst) {
+		s.cfg.Log.Info(msg, args...)
+	}
+}

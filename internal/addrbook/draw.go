@@ -1,0 +1,170 @@
+package addrbook
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// lineageWeight is how many members of a lineage count: one full answer.
+	lineageWeight = wire.MaxAddresses
+	// callerWeight discounts nodes that chose us, as attackers do at will.
+	callerWeight = 0.25
+	// firstRetry is the wait between dials of one address. It doubles with each
+	// failure.
+	firstRetry = 2 * time.Second
+)
+
+// Query says what Draw may return.
+type Query struct {
+	Now time.Time
+	// Patience caps the wait before an address that failed is drawn again.
+	Patience time.Duration
+	// Accept rules out addresses, such as those already connected.
+	Accept func(wire.Address) bool
+	// BestOf, if above 1, draws so many and keeps the one with the highest
+	// Affinity for Self.
+	BestOf int
+	Self   netip.Addr
+}
+
+// Draw picks an address by chance. It fails only if none is acceptable.
+func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
+	u := b.fillUrn(func(e *entry) float32 {
+		since := q.Now.Sub(time.Unix(int64(e.dialled), 0))
+		if since >= 0 && since < min(firstRetry<<e.failures, q.Patience) {
+			return 0
+		}
+		n := float32(b.lineages[e.lineage])
+		weight := b.promise(e) * min(n, lineageWeight) / n
+		if e.lineage == Callers {
+			weight *= callerWeight
+		}
+		return weight
+	})
+	defer urns.Put(u)
+	for left := max(q.BestOf, 1); left > 0; {
+		i, more := u.take(b.rand.Float64())
+		if !more {
+			break
+		}
+		if a := b.entries[i].address(); q.Accept(a) {
+			if !ok || Affinity(q.Self, a.At.Addr()) > Affinity(q.Self, best.At.Addr()) {
+				best, ok = a, true
+			}
+			left--
+		}
+	}
+	return best, ok
+}
+
+// Share samples up to n addresses that are known at first hand.
+func (b *Book) Share(n int, accept func(wire.Address) bool) []wire.Address {
+	u := b.fillUrn(func(e *entry) float32 {
+		if e.standing == heard || e.failures > 0 {
+			return 0
+		}
+		return 1
+	})
+	defer urns.Put(u)
+	var list []wire.Address
+	for len(list) < n {
+		i, more := u.take(b.rand.Float64())
+		if !more {
+			break
+		}
+		if a := b.entries[i].address(); accept(a) {
+			list = append(list, a)
+		}
+	}
+	return list
+}
+
+// promise estimates the chance that e answers.
+func (b *Book) promise(e *entry) float32 {
+	// Having answered earns no more than good hearsay. The nodes that are up
+	// and answer fastest may be the attacker's.
+	p := float32(0.5)
+	if e.standing == heard {
+		p = min(p, b.sources[e.source].trust())
+	}
+	return p / float32(uint(1)<<(2*min(e.failures, 4)))
+}
+
+// urn draws weighted indexes without replacement. It is a binary tree of sums
+// whose leaves are the second half of the slice.
+type urn struct{ sums []float64 }
+
+var urns = sync.Pool{New: func() any { return new(urn) }}
+
+// fillUrn weighs the entries, and scales down the groups that have more than
+// GroupWeight of them in the draw.
+func (b *Book) fillUrn(weigh func(*entry) float32) *urn {
+	u, n := urns.Get().(*urn), len(b.entries)
+	u.sums = slices.Grow(u.sums[:0], 2*n)[:2*n]
+	for first, end := 0, 0; first < n; first = end {
+		end = b.endOfGroup(first, b.entries[first].group)
+		leaves, members := u.sums[n+first:n+end], 0.0
+		for i := range leaves {
+			if leaves[i] = float64(weigh(&b.entries[first+i])); leaves[i] > 0 {
+				members++
+			}
+		}
+		for i := 0; members > GroupWeight && i < len(leaves); i++ {
+			leaves[i] *= GroupWeight / members
+		}
+	}
+	for i := n - 1; i > 0; i-- {
+		u.sums[i] = u.sums[2*i] + u.sums[2*i+1]
+	}
+	return u
+}
+
+// take removes the index that x, in [0, 1), selects.
+func (u *urn) take(x float64) (int, bool) {
+	n, i := len(u.sums)/2, 1
+	if n == 0 || u.sums[1] == 0 {
+		return 0, false
+	}
+	for x *= u.sums[1]; i < n; {
+		if i *= 2; x >= u.sums[i] && u.sums[i+1] > 0 {
+			x -= u.sums[i]
+			i++
+		}
+	}
+	u.sums[i] = 0
+	for j := i / 2; j > 0; j /= 2 {
+		u.sums[j] = u.sums[2*j] + u.sums[2*j+1]
+	}
+	return i - n, true
+}
+
+// Affinity is a public, symmetric lottery number for a pair of IP addresses.
+// Diallers seek high ones and full listeners keep them. An honest node needs
+// only a few connections and can pick its best pairs, whereas an attacker that
+// dials everyone has a high number with only a few. A network group holds just
+// GroupWeight tickets, so its other addresses are no help in finding a better one.
+func Affinity(a, b netip.Addr) uint64 {
+	return mix(ticket(a) + ticket(b))
+}
+
+func ticket(ip netip.Addr) uint64 {
+	return mix(DefaultGroup(ip)*GroupWeight + hashIP(ip)%GroupWeight)
+}
+
+func hashIP(ip netip.Addr) uint64 {
+	b := ip.As16()
+	return mix(mix(binary.BigEndian.Uint64(b[:8])) + binary.BigEndian.Uint64(b[8:]))
+}
+
+// mix is the finaliser of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

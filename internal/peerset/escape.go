@@ -1,0 +1,151 @@
+package peerset
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// A node cannot tell an eclipse from a halted sequencer, so it does what is
+// cheap in both: it says hello to random nodes, quickly at first, and gives a
+// trial only to one that claims a heavier head.
+const (
+	// minStaleAfter and two and a half block intervals must both have passed.
+	minStaleAfter = 4 * time.Second
+	maxInterval   = 30 * time.Second
+	// The gap between scouts is the time spent stale over scoutPace, which
+	// comes to 80 of them in the first minute and 55 in the next nine.
+	scoutPace = 24
+	// feelEvery is the gap while the tip is fresh. Such scouts test the book.
+	feelEvery = 45 * time.Second
+	// minTrial grows with the time spent stale, for the sake of slow peers.
+	minTrial = 3 * time.Second
+	// oldHead is an age that no ordinary delay or clock error explains.
+	oldHead = 15 * time.Second
+)
+
+// tipWatch decides whether the head is keeping up. It compares the age of each
+// head with that of earlier ones, so a wrong local clock does not matter, and
+// an attacker cannot keep a node quiet by releasing blocks ever later.
+type tipWatch struct {
+	weight, height uint64
+	signed         time.Time     // the head
+	interval       time.Duration // between blocks, as signed
+	usualAge       time.Duration // the least recent age of a head on arrival
+	changedAt      time.Time
+	freshAt        time.Time
+	scoutAt        time.Time
+	searching      bool
+}
+
+func (t *tipWatch) staleAfter() time.Duration { return max(minStaleAfter, t.interval*5/2) }
+
+func (t *tipWatch) staleFor(now time.Time) time.Duration {
+	return now.Sub(t.freshAt) - t.staleAfter()
+}
+
+func (t *tipWatch) stale(now time.Time) bool { return t.staleFor(now) > 0 }
+
+// HeadChanged reports the applied head: once at the start, then at each change.
+func (s *Set) HeadChanged(h *chain.Header) {
+	t, now := &s.tip, s.env.Now()
+	signed := time.UnixMilli(int64(h.TimeMs))
+	age := now.Sub(signed)
+	if t.changedAt.IsZero() {
+		t.usualAge = age
+	} else if h.Height == t.height+1 && t.height > 0 {
+		t.interval += (min(max(signed.Sub(t.signed), 0), maxInterval, 2*t.staleAfter()) - t.interval) / 8
+	}
+	// The usual age creeps up, so that a clock that was stepped is forgiven.
+	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
+	if age < t.usualAge+t.staleAfter() && h.Weight != t.weight {
+		t.freshAt = now
+	}
+	t.weight, t.height, t.signed, t.changedAt = h.Weight, h.Height, signed, now
+}
+
+func (s *Set) scout(now time.Time) {
+	t := &s.tip
+	s.judgeScouts(now)
+	if stale := t.stale(now); stale != t.searching {
+		t.searching, t.scoutAt = stale, now
+		if stale {
+			s.log("no fresh head: looking for better peers", "height", t.height, "peers", len(s.peers))
+		} else {
+			t.scoutAt = now.Add(s.jitter(feelEvery))
+		}
+	}
+	// A scout that does not answer has told us nothing, and is made up for.
+	for _, d := range s.dials {
+		if age := now.Sub(d.began); t.searching && d.purpose == wire.ForScout && age >= hedgeAfter && age < hedgeAfter+tickEvery {
+			s.sendScout(now)
+		}
+	}
+	for ; !now.Before(t.scoutAt); t.scoutAt = t.scoutAt.Add(s.scoutGap(now)) {
+		if !s.sendScout(now) {
+			t.scoutAt = now
+		}
+	}
+}
+
+func (s *Set) scoutGap(now time.Time) time.Duration {
+	if !s.tip.searching {
+		return s.jitter(feelEvery)
+	}
+	return min(max(s.tip.staleFor(now)/scoutPace, tickEvery/2), feelEvery)
+}
+
+func (s *Set) sendScout(now time.Time) bool {
+	if s.held(wire.ForScout) >= scoutSlots || s.pending(now, wire.ForScout) >= scoutSlots {
+		return false
+	}
+	a, ok := s.draw(now, s.env.Rand().IntN(2) == 0 && s.reach.self.IsValid(), func(wire.Address) bool { return true })
+	d := &dial{to: a, purpose: wire.ForScout, dialBack: !s.reach.called && !s.tip.searching}
+	if !ok || !s.start(now, d) {
+		return false
+	}
+	if s.tip.searching {
+		s.counters.Scouts++
+	}
+	return true
+}
+
+func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
+	behind := s.tip.stale(now) || now.Sub(s.tip.signed) > oldHead
+	return behind && m.Weight > s.tip.weight && s.held(wire.ForScout) < scoutSlots
+}
+
+// judgeScouts ends trials. A scout that has delivered takes the near slot of a
+// peer that has delivered less.
+func (s *Set) judgeScouts(now time.Time) {
+	trial := min(max(s.tip.staleFor(now)/4, minTrial), starvedTimeout)
+	for _, c := range s.holders(wire.ForScout) {
+		if now.Sub(c.since) < trial+4*c.RTT {
+			continue
+		}
+		if c.record.Total() > 0 && s.vacateNearSlot(c) {
+			c.purpose = wire.ForNear
+		} else {
+			s.drop(c, wire.ByeDone)
+		}
+	}
+}
+
+func (s *Set) vacateNearSlot(scout *conn) bool {
+	holders := s.holders(wire.ForNear)
+	if len(holders) < NearSlots {
+		return true
+	}
+	least := holders[0]
+	for _, c := range holders {
+		if c.record.Recent(s.ticked) < least.record.Recent(s.ticked) {
+			least = c
+		}
+	}
+	if least.record.Recent(s.ticked) >= scout.record.Recent(s.ticked) {
+		return false
+	}
+	s.drop(least, wire.ByeReplaced)
+	return true
+}

@@ -1,0 +1,101 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/addrbook"
+	"github.com/tessel-network/tessel/internal/reputation"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// refuses says why a connection is closed before any hello.
+func (s *Set) refuses(now time.Time, c *conn) (wire.Farewell, bool) {
+	switch {
+	case !s.running:
+		return wire.ByeStopping, true
+	case s.memory.Banned(now, c.ID):
+		return wire.ByeBanned, true
+	case s.pinned(c.ID):
+		return 0, false
+	case s.cfg.Hidden || c.ID == s.cfg.Self:
+		return wire.ByePrivate, true
+	}
+	return wire.ByeBanned, !c.Outbound && s.memory.Shunned(now, c.Remote.Addr())
+}
+
+// boundGreetings makes room for a caller's hello at the cost of its own host's
+// oldest, or else of the oldest of all.
+func (s *Set) boundGreetings(newcomer *conn) {
+	var oldest, oldestOfHost *conn
+	host, sameHost := reputation.Host(newcomer.Remote.Addr()), 0
+	for _, c := range slices.Backward(s.greeting) {
+		if c.Outbound {
+			continue
+		}
+		if oldest = c; c.Group == newcomer.Group && reputation.Host(c.Remote.Addr()) == host {
+			oldestOfHost = c
+			sameHost++
+		}
+	}
+	if sameHost > maxGreetingPerHost {
+		s.drop(oldestOfHost, wire.ByeFull)
+	} else if len(s.greeting) > maxGreeting {
+		s.drop(oldest, wire.ByeFull)
+	}
+}
+
+func (s *Set) callers() []*conn {
+	return s.peersThat(func(c *conn) bool { return c.dial == nil && !s.pinned(c.ID) })
+}
+
+// nearInboundFull reports whether enough callers have come for nearness. Those
+// that have long been useless do not count, or idlers could keep others out.
+func (s *Set) nearInboundFull(now time.Time) bool {
+	return nearInbound <= s.count(func(c *conn) bool {
+		return c.dial == nil && c.purpose == wire.ForNear && (now.Sub(c.since) < probation || s.score(c) > 0)
+	})
+}
+
+// makeRoom evicts an inbound peer if all the slots are taken.
+func (s *Set) makeRoom(now time.Time, newcomer *conn) {
+	if callers := s.callers(); len(callers) >= InboundSlots && !s.pinned(newcomer.ID) {
+		s.counters.Evictions++
+		s.drop(s.victim(now, callers), wire.ByeFull)
+	}
+}
+
+// victim picks among inbound peers, given oldest first. To take every slot an
+// attacker must be the oldest and the most useful, and also win the lottery.
+func (s *Set) victim(now time.Time, callers []*conn) *conn {
+	if worst := s.worst(callers); s.poor(worst) {
+		return worst
+	}
+	if crowd := largestGroup(callers); len(crowd) > crowdedGroup {
+		// The youngest of the least useful.
+		slices.Reverse(crowd)
+		return s.worst(crowd)
+	}
+	callers = callers[protectOldest : len(callers)-protectNewest]
+	slices.SortStableFunc(callers, func(a, b *conn) int {
+		return cmp.Compare(b.record.Recent(now), a.record.Recent(now))
+	})
+	for n := 0; n < protectUseful && callers[0].record.Recent(now) > 0; n++ {
+		callers = callers[1:]
+	}
+	return slices.MinFunc(callers, func(a, b *conn) int {
+		return cmp.Compare(addrbook.Affinity(s.reach.self, a.Remote.Addr()), addrbook.Affinity(s.reach.self, b.Remote.Addr()))
+	})
+}
+
+func largestGroup(list []*conn) []*conn {
+	sizes := make(map[uint64]int, len(list))
+	largest := list[0].Group
+	for _, c := range list {
+		if sizes[c.Group]++; sizes[c.Group] > sizes[largest] {
+			largest = c.Group
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(c *conn) bool { return c.Group != largest })
+}

@@ -1,0 +1,117 @@
+package peerset
+
+import "time"
+
+// Slots.
+const (
+	// RandomSlots are filled by chance alone. If 46% of the nodes that answer
+	// are hostile, all 16 are for one node in 250,000.
+	RandomSlots = 16
+	// affineSlots of them take the best Affinity among affineDraws draws, which
+	// keeps them open at nodes whose inbound slots are under siege. The others
+	// are safe from an attacker who picks addresses to suit one victim.
+	affineSlots = 10
+	affineDraws = 24
+	// tenuredSlots of them, the oldest, are kept whatever their score, so that
+	// no way of making honest peers look bad can empty them.
+	tenuredSlots = 8
+	// NearSlots go to peers with a short round trip that prove useful.
+	NearSlots = 12
+	// HistorySlots go to holders of saved data, for as long as they serve it.
+	HistorySlots = 8
+	// scoutSlots hold peers on trial while the tip is stale.
+	scoutSlots = 12
+	// InboundSlots leaves room to spare when half of all nodes are behind NAT,
+	// and the rest take twice RandomSlots+NearSlots on average.
+	InboundSlots = 96
+	// nearInbound stops a popular node from being everyone's near peer.
+	nearInbound = 3 * NearSlots
+	// anchorCount random peers are dialled first after a restart, so that
+	// forcing a restart does not give an attacker a fresh draw.
+	anchorCount = 4
+)
+
+// What protects an inbound peer from eviction. More than half of InboundSlots
+// remain, to be decided by Affinity.
+const (
+	protectUseful = 20
+	protectOldest = 12
+	protectNewest = 8
+	// crowdedGroup is how many inbound peers a group has before it pays first.
+	crowdedGroup = 4
+)
+
+// What peers can make a node hold, compute, send or log.
+const (
+	// maxGreeting bounds connections that have not joined. It lets a bootstrap
+	// take a thousand visits a second.
+	maxGreeting        = 512
+	maxGreetingPerHost = 16
+	// maxEarlyBytes and maxEarly bound what overtakes the end of a hello.
+	maxEarlyBytes = 256 << 10
+	maxEarly      = 64
+	// A peer that sends more messages than this is dropped. Relaying a whole
+	// block takes about a hundred.
+	messagesPerSecond = 1000
+	messageBurst      = 8000
+	// The same for pings and the rest of this package's messages.
+	chatterPerSecond = 2
+	chatterBurst     = 32
+	// Requests for addresses beyond this go unanswered.
+	answersPerSecond = 0.2
+	answerBurst      = 4
+	// Dials, whatever prompts them.
+	dialsPerSecond = 24
+	dialBurst      = 64
+	maxDials       = 96
+	// Dials that other nodes ask for, to learn whether they are reachable.
+	dialBacksPerSecond = 0.5
+	dialBackBurst      = 4
+	// Log lines about peers.
+	linesPerSecond = 0.2
+	lineBurst      = 20
+)
+
+// Times.
+const (
+	tickEvery = 500 * time.Millisecond
+	// hedgeAfter is when a dial stops holding its slot. It is longer than a
+	// handshake with the far side of the world, so haste wins no slot.
+	hedgeAfter   = 1500 * time.Millisecond
+	helloTimeout = 10 * time.Second
+	// pongTimeout, plus four round trips, is how long a silent peer has.
+	pongTimeout = 3 * time.Second
+	// starvedTimeout replaces both while the tip is stale, when a very slow
+	// peer may be the only honest one.
+	starvedTimeout = 30 * time.Second
+	measureEvery   = 90 * time.Second
+	historyIdle    = time.Minute
+	// rotateEvery is the mean time between redraws of one random slot, by which
+	// new nodes get inbound peers and old ones lose their excess.
+	rotateEvery = 10 * time.Minute
+	saveEvery   = 2 * time.Minute
+	// An address that fails waits at most this long to be drawn again.
+	patience        = 5 * time.Minute
+	starvedPatience = 4 * time.Second
+)
+
+// poorScore is where a peer starts to lose its slot: after two failures with
+// nothing to its credit, or three with.
+const poorScore = -0.4
+
+// allowance is a token bucket that starts full.
+type allowance struct {
+	used float64
+	at   time.Time
+}
+
+func (a *allowance) take(now time.Time, perSecond, burst float64) bool {
+	if now.After(a.at) {
+		a.used, a.at = max(a.used-now.Sub(a.at).Seconds()*perSecond, 0), now
+	}
+	if a.used+1 > burst {
+		return false
+	}
+	a.used++
+	return true
+}

@@ -1,0 +1,177 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// The search for near peers needs no map. Two nodes that are close together
+// are equally far from any third, so a node asks a peer for those of its peers
+// that are as far from it as the asker is, dials them, and measures.
+const (
+	maxHints = 8
+	// farHints are taken from a distant peer, whose ring is mostly elsewhere.
+	farHints = 3
+	// nearDials is how many hints are tested at once.
+	nearDials = 4
+	// giveUpAfter fruitless tests in a row, the search slows to searchEvery.
+	giveUpAfter = 16
+	searchEvery = 45 * time.Second
+	// nearPerGroup stops one subnet from taking the near slots of its region.
+	nearPerGroup = 2
+	// probation is how long a new peer has to become useful.
+	probation = 30 * time.Second
+	// idleSwapEvery bounds the replacing of near peers that do no harm, since
+	// each may have subscriptions of its own here.
+	idleSwapEvery = 3 * time.Minute
+)
+
+type nearSearch struct {
+	hints  []wire.Address // the most promising last
+	tested []uint32       // the latest, by the start of their ids
+	misses int
+	asks   int
+	askAt  time.Time
+	swapAt time.Time
+}
+
+// nearer reports whether a is enough of a gain on b to be worth a reconnection.
+func nearer(a, b time.Duration) bool { return a+5*time.Millisecond < b*7/10 }
+
+func byRTT(a, b *conn) int { return cmp.Compare(a.RTT, b.RTT) }
+
+func (s *Set) searchNear(now time.Time) {
+	n := &s.near
+	if len(s.peers) == 0 {
+		return
+	}
+	for len(n.hints) > 0 && s.pending(now, wire.ForNear) < nearDials {
+		a := n.hints[len(n.hints)-1]
+		n.hints = n.hints[:len(n.hints)-1]
+		if s.worthTesting(now, a) && s.start(now, &dial{to: a, purpose: wire.ForNear}) {
+			n.tested = append(n.tested[max(len(n.tested)-127, 0):], fingerprint(a.ID))
+		}
+	}
+	if len(n.hints) == 0 && !now.Before(n.askAt) {
+		s.askNear(now)
+	}
+}
+
+func fingerprint(id wire.PeerID) uint32 {
+	return uint32(id[0])<<24 | uint32(id[1])<<16 | uint32(id[2])<<8 | uint32(id[3])
+}
+
+func (s *Set) worthTesting(now time.Time, a wire.Address) bool {
+	if slices.Contains(s.near.tested, fingerprint(a.ID)) || s.doubted(now, a) || s.pinned(a.ID) {
+		return false
+	}
+	group := s.cfg.Groups.Of(a.At.Addr())
+	return nearPerGroup > s.count(func(c *conn) bool { return c.holds(wire.ForNear) && c.Group == group })
+}
+
+// askNear asks, in turn, the nearest peer, which refines, and a random one,
+// which finds other regions and which an attacker cannot arrange to be.
+func (s *Set) askNear(now time.Time) {
+	n := &s.near
+	sources := s.peersThat(func(c *conn) bool { return now.Sub(c.hintedAt) > probation && s.score(c) >= 0 })
+	if len(sources) == 0 {
+		return
+	}
+	c := slices.MinFunc(sources, byRTT)
+	if n.asks++; n.asks%2 == 0 {
+		random := slices.DeleteFunc(sources, func(c *conn) bool { return !c.Random })
+		if len(random) > 0 {
+			c = random[s.env.Rand().IntN(len(random))]
+		}
+	}
+	c.askedNear, c.hintedAt = true, now
+	s.env.Send(c.Peer, &wire.GetAddresses{Near: true})
+	wait := tickEvery / 2
+	// An answer with nothing new in it is a miss too, or a small network would
+	// never stop asking.
+	if n.misses++; n.misses > giveUpAfter {
+		wait = s.jitter(searchEvery)
+		if s.held(wire.ForNear) < NearSlots {
+			wait = s.jitter(min(time.Duration(n.misses-giveUpAfter)*tickEvery, searchEvery))
+			n.tested = n.tested[min(len(n.tested), 4):]
+		}
+	}
+	n.askAt = now.Add(wait)
+}
+
+func (s *Set) hinted(from *conn, list []wire.Address) {
+	limit := maxHints
+	if nearer(slices.MinFunc(s.peers, byRTT).RTT, from.RTT) || s.near.misses > giveUpAfter && s.held(wire.ForNear) >= NearSlots {
+		limit = farHints
+	}
+	for _, a := range list {
+		if limit > 0 && len(s.near.hints) < 2*maxHints && s.byID[a.ID] == nil && s.allowed(a) && plausible(a, from.Remote.Addr()) {
+			s.near.hints = append(s.near.hints, a)
+			limit--
+		}
+	}
+}
+
+// ringmates samples the peers that are about as far away as asker.
+func (s *Set) ringmates(asker *conn) []wire.Address {
+	ring := s.peersThat(func(c *conn) bool { return c != asker && c.port != 0 && s.score(c) > poorScore/2 })
+	s.env.Rand().Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })
+	// Gaps within the noise count as equal, so that the same few are not always named.
+	step := asker.RTT/8 + 3*time.Millisecond
+	slices.SortStableFunc(ring, func(a, b *conn) int {
+		return cmp.Compare((a.RTT-asker.RTT).Abs()/step, (b.RTT-asker.RTT).Abs()/step)
+	})
+	var list []wire.Address
+	for _, c := range ring {
+		if len(list) == maxHints || len(list) >= farHints && nearer(min(c.RTT, asker.RTT), max(c.RTT, asker.RTT)) {
+			break
+		}
+		if a, ok := s.Address(c.Peer); ok && plausible(a, asker.Remote.Addr()) {
+			list = append(list, a)
+		}
+	}
+	return list
+}
+
+// claimNearSlot gives c an empty slot, or that of a peer that is clearly farther.
+func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
+	holders := s.holders(wire.ForNear)
+	if len(holders) >= NearSlots {
+		farthest := slices.MaxFunc(slices.DeleteFunc(holders, s.mainstay), byRTT)
+		if !nearer(c.RTT, farthest.RTT) {
+			s.near.misses++
+			return false
+		}
+		s.drop(farthest, wire.ByeReplaced)
+	}
+	s.near.misses = 0
+	s.near.askAt = now
+	return true
+}
+
+// reviewNear drops near peers that fail, and now and then one that is of no use.
+func (s *Set) reviewNear(now time.Time) {
+	holders := s.holders(wire.ForNear)
+	if len(holders) < NearSlots && s.near.askAt.Sub(now) > 2*time.Second && s.near.misses <= 2*giveUpAfter {
+		s.near.askAt = now
+	}
+	if len(holders) == 0 || !s.spoiltForChoice() || s.tip.stale(now) {
+		return
+	}
+	for _, c := range holders {
+		if s.poor(c) {
+			s.drop(c, wire.ByeReplaced)
+			s.near.misses = 0
+		}
+	}
+	if now.Before(s.near.swapAt) || s.held(wire.ForNear) < NearSlots {
+		return
+	}
+	s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
+	if c := s.worst(holders); now.Sub(c.since) > probation && now.Sub(c.record.LastServed()) > probation {
+		s.drop(c, wire.ByeReplaced)
+	}
+}
