@@ -5,38 +5,206 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
 
-	"github.com/tessel-network/tessel/chain"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/gossip"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/state"
 )
 
-var errNotWired = errors.New("the node is not wired yet")
+// ErrStopped is the answer of a node that has been closed or has failed.
+var ErrStopped = errors.New("the node has stopped")
 
 // Node is a running full node. Its methods are safe for concurrent use.
-type Node struct{ done chan struct{} }
+type Node struct {
+	cfg      Config
+	network  *p2p.Network
+	core     *core.Core // touched only within network.Call; nil if Seams.Machine made none
+	metrics  *prometheus.Registry
+	rpcURL   string
+	listened []string // the addresses, less any mapped one
 
-// Start opens the data directory and the ports, and returns once the node listens.
+	ctx     context.Context // ends when the node must stop
+	fail    context.CancelCauseFunc
+	closers []func() error // of what has been opened, in order
+	closing sync.Once
+	err     error
+}
+
+// Start opens the data directory and the ports, recovers what was saved, and
+// returns once the node listens. If it fails it leaves nothing open.
 func Start(cfg Config) (*Node, error) {
 	if err := cfg.setDefaults(); err != nil {
 		return nil, err
 	}
-	return nil, errNotWired
+	n := &Node{cfg: cfg, metrics: prometheus.NewRegistry()}
+	n.ctx, n.fail = context.WithCancelCause(context.Background())
+	if err := n.open(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
 }
 
-// Addresses are the multiaddrs, QUIC first, at which others can reach the node.
-func (n *Node) Addresses() []string { return nil }
+func (n *Node) open() error {
+	cfg := &n.cfg
+	listen, err := p2p.ParseListen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+	policies, err := cfg.policies()
+	if err != nil {
+		return err
+	}
+	if err := n.openDisk(&policies); err != nil {
+		return err
+	}
+	var rpcPort net.Listener
+	if cfg.RPC != "" {
+		if rpcPort, err = rpc.Listen(cfg.RPC); err != nil {
+			return err
+		}
+		n.rpcURL = rpc.URL(rpcPort)
+		n.onClose(func() { rpcPort.Close() })
+	}
+	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP,
+		PortMapping: cfg.PortMapping, ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.network.Shutdown)
+	n.listened = cfg.multiaddrs(n.network.Self().ID, endpoints(n.network.Self().At)...)
+	if err := n.startPolicies(policies); err != nil || n.core == nil {
+		return err
+	}
+	// Until then, the head may be lower than one that was reported before a crash.
+	select {
+	case <-n.core.Stages.View().Recovered():
+	case <-n.ctx.Done():
+		return context.Cause(n.ctx)
+	}
+	if rpcPort != nil {
+		n.serve(rpcPort)
+	}
+	return nil
+}
+
+// openDisk opens the block store first: it takes the lock, and checks that the
+// directory is this chain's.
+func (n *Node) openDisk(policies *core.Config) error {
+	cfg, fs := &n.cfg, n.cfg.Seams.FS
+	genesis := cfg.Genesis.Block().Header.Ref()
+	if err := makeDir(fs, cfg.DataDir); err != nil {
+		return fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)
+	}
+	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, blocksDir), Genesis: genesis.Hash, Log: cfg.Log})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, store.Close)
+	if cfg.Key == nil {
+		if cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}); err != nil {
+			return err
+		}
+	}
+	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, stateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes()})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, tree.Close)
+	policies.Store, policies.State = store, tree
+	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
+	return nil
+}
+
+func (n *Node) startPolicies(policies core.Config) (err error) {
+	self := n.network.Self()
+	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
+	policies.Stages.Slice = stages.SliceFor(self.ID)
+	policies.Passed = newStepTimes(n.metrics).observe
+	policies.Propagation = n.propagation
+	honest := func(env machine.Env) machine.Machine {
+		if n.core, err = core.New(env, policies); err != nil {
+			return absent{env}
+		}
+		n.core.Stages.Listen(stages.Listener{Fatal: n.fail})
+		return n.core
+	}
+	n.network.Start(func(env machine.Env) machine.Machine {
+		if wrap := n.cfg.Seams.Machine; wrap != nil {
+			return wrap(env, honest)
+		}
+		return honest(env)
+	})
+	if n.core != nil {
+		n.onClose(n.stopPolicies)
+	}
+	return err
+}
+
+func (n *Node) propagation(c *core.Core) core.Propagation {
+	mesh, err := gossip.New(n.network, c)
+	if err != nil {
+		panic(err) // its options are constants
+	}
+	return mesh
+}
+
+// stopPolicies saves the address book and says goodbye.
+func (n *Node) stopPolicies() {
+	saved := make(chan struct{})
+	n.network.Call(func() {
+		n.core.Stages.Stop()
+		n.core.Peers.Stop(func() { close(saved) })
+	})
+	<-saved
+	if closer, ok := n.core.Propagation.(io.Closer); ok {
+		closer.Close()
+	}
+}
+
+func (n *Node) serve(port net.Listener) {
+	server := rpc.Serve(port, rpc.Config{Chain: n.core.Stages.View(), Backend: n, Origins: n.cfg.RPCOrigins, Metrics: n.metrics, Log: n.cfg.Log})
+	n.onClose(server.Close)
+	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged}) })
+}
+
+func (n *Node) onClose(f func()) {
+	n.closers = append(n.closers, func() error { f(); return nil })
+}
 
 // RPCURL is where the node serves JSON-RPC, or empty.
-func (n *Node) RPCURL() string { return "" }
-
-// SubmitBlock publishes a block that the caller has signed.
-func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error { return errNotWired }
-
-// SubmitCertificate publishes a finality certificate.
-func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error { return errNotWired }
+func (n *Node) RPCURL() string { return n.rpcURL }
 
 // Done is closed when the node must stop, because of Close or of a failure
 // such as a full disk. Close then says why.
-func (n *Node) Done() <-chan struct{} { return n.done }
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
-// Close stops the node, waits for it, and returns the failure that stopped it, if any.
-func (n *Node) Close() error { return nil }
+// Close stops the node, waits for it, and returns the failure that stopped it,
+// if any.
+func (n *Node) Close() error {
+	n.closing.Do(func() {
+		n.fail(ErrStopped)
+		if cause := context.Cause(n.ctx); cause != ErrStopped {
+			n.err = cause
+		}
+		for _, closer := range slices.Backward(n.closers) {
+			// What follows from the first failure would only bury it.
+			if err := closer(); n.err == nil {
+				n.err = err
+			}
+		}
+	})
+	return n.err
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// What a data directory holds.
+const (
+	blocksDir = "blocks"
+	stateDir  = "state"
+	keyFile   = "node.key"
+	peersFile = "peers"
+)
+
+// makeDir makes a directory whose name survives a power cut.
+func makeDir(fs vfs.FS, dir string) error {
+	if info, err := fs.Stat(dir); err == nil && !info.IsDir() {
+		return errors.New("it is not a directory")
+	} else if err == nil || fs.PathDir(dir) == dir {
+		return nil
+	}
+	parent := fs.PathDir(dir)
+	if err := makeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// file is a small private file that is replaced whole.
+type file struct {
+	fs        vfs.FS
+	dir, name string
+}
+
+func (f file) path() string { return f.fs.PathJoin(f.dir, f.name) }
+
+// Load returns nil if the file does not exist.
+func (f file) Load() ([]byte, error) {
+	r, err := f.fs.Open(f.path())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}
+
+// Save leaves either the old content or the new, whenever the power is cut.
+func (f file) Save(data []byte) error {
+	next := f.path() + ".new"
+	w, err := f.fs.Create(next, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if fd := w.Fd(); fd != vfs.InvalidFd {
+		_ = syscall.Fchmod(int(fd), 0o600) // some file systems have no modes
+	}
+	_, err = w.Write(bytes.Clone(data)) // a vfs.File may scribble on what it is given
+	if err := errors.Join(err, w.Sync(), w.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(next, f.path()); err != nil {
+		return err
+	}
+	return syncDir(f.fs, f.dir)
+}
+
+// loadKey reads the node's identity, and makes one on the first start.
+func loadKey(f file) (ed25519.PrivateKey, error) {
+	text, err := f.Load()
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the node's identity: %w", err)
+	}
+	if text == nil {
+		_, key, _ := ed25519.GenerateKey(nil)
+		text, _ = chain.Bytes(key.Seed()).MarshalText()
+		if err := f.Save(append(text, '\n')); err != nil {
+			return nil, fmt.Errorf("cannot save the node's identity: %w", err)
+		}
+		return key, nil
+	}
+	var seed chain.Bytes
+	if seed.UnmarshalText(bytes.TrimSpace(text)) != nil || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s is damaged; remove it, and the node will take a new identity", f.path())
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
