@@ -17,6 +17,9 @@ type Node struct {
 	Archive          bool
 	Host             int
 
+	// Served is the size of all that it sent in the bulk lane.
+	Served int64
+
 	Steps    []Step
 	Counts   []Count
 	Progress []Progress // only while it catches up

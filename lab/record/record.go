@@ -24,9 +24,10 @@ type Run struct {
 	From, To, End time.Duration
 
 	// History is the last block that existed before the run, and HistoryBytes
-	// the payload up to it.
+	// the payload up to it. StateBytes is the size of the state there.
 	History      chain.Ref
 	HistoryBytes int64
+	StateBytes   int64
 
 	Blocks []Block // signed during the run, in the order of signing
 	Nodes  []*Node
@@ -94,9 +95,9 @@ type Host struct {
 	Index int
 	Cores int
 	// CPU is the busy share of all cores, and Waiting the share of time in
-	// which some task wanted a core and had none, for each second of the run.
+	// which some task wanted a core and had none, for each measured second.
 	CPU, Waiting []float32
-	// NodeCPU is what the node processes used in all.
+	// NodeCPU is what the node processes used in the measured time.
 	NodeCPU time.Duration
 	// Clocks compares this host's clock with others'.
 	Clocks []ClockSample
