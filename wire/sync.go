@@ -1,11 +1,6 @@
 package wire
 
-import (
-	"errors"
-	"net/netip"
-
-	"github.com/tessel-network/tessel/chain"
-)
+import "github.com/tessel-network/tessel/chain"
 
 // Kinds of message about saved data. Every request carries an id of the
 // asker's choice and gets exactly one reply: its answer, or a Refusal.
@@ -14,8 +9,6 @@ const (
 	KindFinality
 	KindRefusal
 	KindCancel
-	KindGetAncestor
-	KindAncestor
 	KindGetHeaders
 	KindHeaders
 	KindGetPayloads
@@ -29,7 +22,6 @@ const (
 // Limits of the messages about saved data.
 const (
 	MaxSpans   = 32   // a window of download has holes; more than this are left unsaid
-	MaxLocator = 64   // 32 blocks one by one, then doubling steps past any real chain
 	MaxHeaders = 2048 // about 570 KB
 	MaxWants   = 2048 // so that near-empty blocks need no more requests than their headers
 	MaxHolders = 8
@@ -37,7 +29,7 @@ const (
 	// that one block can have, so that every block fits.
 	MaxAnswerBytes = chain.MaxPayloadBytes
 	// MaxSnapshotBytes bounds one chunk of state with its proof.
-	MaxSnapshotBytes = 2 << 20
+	MaxSnapshotBytes = 1<<20 + 4<<10
 
 	// entryBytes is more than the tags, lengths and numbers of any list entry,
 	// and of the fields around any list.
@@ -49,10 +41,8 @@ func init() {
 	for _, s := range []Spec{
 		{"status", Control, chain.HeaderBytes + chain.CertificateBytes + (MaxSpans+4)*entryBytes, func() Message { return new(Status) }},
 		{"finality", Control, chain.CertificateBytes + entryBytes, func() Message { return new(Finality) }},
-		{"refusal", Control, entryBytes, func() Message { return new(Refusal) }},
+		{"refusal", Control, 2 * entryBytes, func() Message { return new(Refusal) }},
 		{"cancel", Control, entryBytes, func() Message { return new(Cancel) }},
-		{"get-ancestor", Control, (MaxLocator + 2) * refBytes, func() Message { return new(GetAncestor) }},
-		{"ancestor", Control, entryBytes, func() Message { return new(Ancestor) }},
 		{"get-headers", Control, 2 * refBytes, func() Message { return new(GetHeaders) }},
 		{"headers", Bulk, MaxHeaders * (chain.HeaderBytes + entryBytes), func() Message { return new(Headers) }},
 		{"get-payloads", Control, MaxWants * refBytes, func() Message { return new(GetPayloads) }},
@@ -135,6 +125,7 @@ type Refusal struct {
 	ID      uint64
 	Why     Why
 	RetryMs uint32
+	Fresh   uint64 // with Shared: the next height that no peer has just been sent
 }
 
 func (*Refusal) Kind() Kind { return KindRefusal }
@@ -143,6 +134,7 @@ func (m *Refusal) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
 	Uint(c, 2, &m.Why)
 	Uint(c, 3, &m.RetryMs)
+	Uint(c, 4, &m.Fresh)
 }
 
 // Cancel withdraws a request. Its answer may already be on the way.
@@ -152,36 +144,6 @@ func (*Cancel) Kind() Kind { return KindCancel }
 
 func (m *Cancel) Fields(c *Codec) { Uint(c, 1, &m.ID) }
 
-// GetAncestor asks where the chain that ends in Tip leaves the asker's.
-type GetAncestor struct {
-	ID      uint64
-	Tip     chain.Ref
-	Locator []chain.Ref // blocks of the asker's chain, highest first
-}
-
-func (*GetAncestor) Kind() Kind { return KindGetAncestor }
-
-func (m *GetAncestor) Fields(c *Codec) {
-	Uint(c, 1, &m.ID)
-	Optional(c, 2, &m.Tip, blockRefFormat)
-	Repeated(c, 3, &m.Locator, MaxLocator, blockRefFormat)
-}
-
-// Ancestor answers GetAncestor.
-type Ancestor struct {
-	ID uint64
-	// Index is that of the first locator entry on Tip's chain, or the length of
-	// the locator if none is.
-	Index uint32
-}
-
-func (*Ancestor) Kind() Kind { return KindAncestor }
-
-func (m *Ancestor) Fields(c *Codec) {
-	Uint(c, 1, &m.ID)
-	Uint(c, 2, &m.Index)
-}
-
 // GetHeaders asks for Count headers from height First, on the chain that ends
 // in Tip. A node that does not know Tip answers from its best chain.
 type GetHeaders struct {
@@ -189,6 +151,9 @@ type GetHeaders struct {
 	Tip   chain.Ref
 	First uint64
 	Count uint32
+	// Probe marks a search for a common ancestor, which may overshoot into
+	// headers that the asker has. The answer is the same.
+	Probe bool
 }
 
 func (*GetHeaders) Kind() Kind { return KindGetHeaders }
@@ -198,6 +163,7 @@ func (m *GetHeaders) Fields(c *Codec) {
 	Optional(c, 2, &m.Tip, blockRefFormat)
 	Uint(c, 3, &m.First)
 	Uint(c, 4, &m.Count)
+	c.Bool(5, &m.Probe)
 }
 
 // Headers answers GetHeaders with one or more of the first headers asked for,
@@ -276,18 +242,8 @@ type Holder struct {
 }
 
 var holderFormat = Nested(func(h *Holder, c *Codec) {
-	ip, port := h.Address.At.Addr().AsSlice(), h.Address.At.Port()
-	c.Fixed(1, h.Address.ID[:])
-	c.Bytes(2, &ip, 16)
-	Uint(c, 3, &port)
-	c.Bool(4, &h.Archive)
-	if c.Decoding() {
-		addr, ok := netip.AddrFromSlice(ip)
-		if !ok {
-			c.Fail(errors.New("an IP address has 4 or 16 bytes"))
-		}
-		h.Address.At = netip.AddrPortFrom(addr.Unmap(), port)
-	}
+	Optional(c, 1, &h.Address, AddressFormat)
+	c.Bool(2, &h.Archive)
 })
 
 // Holders answers GetHolders.
@@ -303,13 +259,13 @@ func (m *Holders) Fields(c *Codec) {
 	Repeated(c, 2, &m.Holders, MaxHolders, holderFormat)
 }
 
-// GetSnapshot asks for the state under the first Bits bits of Path, at a final
+// GetSnapshot asks for the state under the first Len bits of Path, at a final
 // block of the receiver's choice that is no lower than MinHeight.
 type GetSnapshot struct {
 	ID        uint64
 	MinHeight uint64
-	Path      chain.Hash
-	Bits      uint16
+	Path      uint64
+	Len       uint8
 }
 
 func (*GetSnapshot) Kind() Kind { return KindGetSnapshot }
@@ -317,15 +273,14 @@ func (*GetSnapshot) Kind() Kind { return KindGetSnapshot }
 func (m *GetSnapshot) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
 	Uint(c, 2, &m.MinHeight)
-	c.Fixed(3, m.Path[:])
-	Uint(c, 4, &m.Bits)
+	Uint(c, 3, &m.Path)
+	Uint(c, 4, &m.Len)
 }
 
-// Snapshot answers GetSnapshot with a chunk of the state at Block, which
-// proves itself against that block's state root.
+// Snapshot answers GetSnapshot with an encoded proof.Chunk, for the prefix that
+// was asked for or a leftmost part of it.
 type Snapshot struct {
 	ID    uint64
-	Block chain.Ref
 	Chunk []byte
 }
 
@@ -333,6 +288,5 @@ func (*Snapshot) Kind() Kind { return KindSnapshot }
 
 func (m *Snapshot) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
-	Optional(c, 2, &m.Block, blockRefFormat)
-	c.Bytes(3, &m.Chunk, MaxSnapshotBytes)
+	c.Bytes(2, &m.Chunk, MaxSnapshotBytes)
 }
