@@ -1,0 +1,212 @@
+// Package fetch downloads whatever the stages lack, from whoever has it: the
+// headers, bodies and diffs of a long catch-up, a snapshot, or one block that
+// the relay lost. It also tells peers what this node holds, and passes on
+// finality certificates.
+//
+// The rules, each with the most that a hostile peer can gain:
+//
+//   - Only the stages say what is missing, and only signed headers make
+//     something missing. What a peer claims to hold decides whom to ask, so a
+//     false claim costs one request.
+//   - Work goes to the peer that should finish it first, by its measured rate,
+//     and one request at a time goes to a peer drawn at random. Being fast
+//     cannot keep an honest peer from being found.
+//   - A request that is overdue, or that holds up idle peers, is given to
+//     another peer as well. Withholding costs the node one timeout, and gets
+//     the peer no further work until it replies, and then a growing rest.
+//   - No request is ever given up. An answer is used however late it comes, so
+//     the slowest honest peer is still enough.
+//   - Only bytes that contradict a signature are a lie. "Not here", "busy",
+//     silence and another branch never lead to a ban.
+package fetch
+
+import (
+	"iter"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Ledger says what is missing and takes what arrives. *stages.Stages is one.
+type Ledger interface {
+	Status() stages.Status
+	Best() *chain.Header
+	Certificate() *chain.Certificate
+	Header(block chain.Ref) *chain.Header
+	Held() (headers wire.Span, blocks []wire.Span)
+	Busy() bool
+
+	MissingHeaders() []stages.Gap
+	MissingPayloads() iter.Seq[stages.Need]
+	Needs(h *chain.Header) (body, diff bool)
+
+	OfferHeaders(headers ...*chain.Header) int
+	OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Diff) (int, error)
+	OfferCertificate(c *chain.Certificate) bool
+}
+
+// Peers keeps reputations, and lends connections to holders of saved data.
+// *peerset.Set is one.
+type Peers interface {
+	machine.Judge
+	Borrow(a wire.Address) bool
+	BorrowAny() bool
+	Release(p *machine.Peer)
+	AddressOf(p *machine.Peer) (wire.Address, bool)
+}
+
+// Config is what a Fetcher is told. Only Genesis is required.
+type Config struct {
+	Genesis *chain.Genesis
+	// Archive says that this node keeps all history.
+	Archive bool
+	// Relaying reports that the relay is still making progress on a block,
+	// which is then left alone.
+	Relaying func(chain.Hash) bool
+}
+
+// Fetcher is a machine.Part.
+type Fetcher struct {
+	env    machine.Env
+	ledger Ledger
+	peers  Peers
+	log    *slog.Logger
+	config Config
+
+	sources []*source // in the order of joining
+
+	lastID   uint64
+	requests []*request            // that await a reply, oldest first
+	asked    map[chain.Hash]asking // blocks in requests that are not overdue
+	intake   meter                 // all useful bytes
+	shared   meter                 // useful bytes from peers that are not archives
+
+	plannedAt  time.Time
+	surveyedAt time.Time // when a plan last looked at the whole window
+	planning   alarm
+	probeDepth uint64 // headers that the next probe asks for
+
+	telling  telling
+	finality finality
+	search   search
+	counters Counters
+}
+
+// New makes a Fetcher. Its Changed must be called whenever the ledger changes.
+func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
+	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth}
+	f.planning = alarm{env: env, ring: f.plan}
+	f.telling.alarm = alarm{env: env, ring: f.tell}
+	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}
+	f.telling.movedAt = env.Now()
+	env.After(quietPoll, f.pollIfQuiet)
+	return f
+}
+
+// Joined starts the exchange of status with a new peer.
+func (f *Fetcher) Joined(p *machine.Peer) {
+	s := &source{peer: p, usefulAt: f.env.Now()}
+	f.sources = append(f.sources, s)
+	f.sendStatus(s, f.holdings(), false)
+}
+
+// Left gives a peer's work to others.
+func (f *Fetcher) Left(p *machine.Peer) {
+	s := f.source(p)
+	if s == nil {
+		return
+	}
+	f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
+	s.gone = true
+	for len(s.requests) > 0 {
+		f.retire(s.requests[0])
+		f.wake()
+	}
+}
+
+// Received takes statuses, certificates and the replies to requests.
+func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
+	if kind := m.Kind(); kind < wire.KindStatus || kind > wire.KindSnapshot {
+		return
+	}
+	s := f.source(p)
+	if s == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Status:
+		f.takeStatus(s, m)
+	case *wire.Finality:
+		f.takeCertificate(s, m.Certificate)
+	case *wire.Refusal:
+		f.takeRefusal(s, m)
+	case *wire.Headers:
+		f.takeHeaders(s, m)
+	case *wire.Payloads:
+		f.takePayloads(s, m)
+	case *wire.Holders:
+		f.takeHolders(s, m)
+	}
+}
+
+// Announced takes a header that p has sent, whose signature has been checked.
+func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
+	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
+		s.best = h
+	}
+	if f.ledger.Header(h.Ref()) == nil {
+		f.ledger.OfferHeaders(h)
+	}
+}
+
+// Completed is Announced for a block that p says it holds whole.
+func (f *Fetcher) Completed(p *machine.Peer, h *chain.Header) {
+	if s := f.source(p); s != nil {
+		s.whole = h
+	}
+	f.Announced(p, h)
+}
+
+// Changed reports that the ledger has changed.
+func (f *Fetcher) Changed() {
+	f.noteCertificate()
+	f.noteHoldings()
+	f.wake()
+}
+
+func (f *Fetcher) source(p *machine.Peer) *source {
+	for _, s := range f.sources {
+		if s.peer == p {
+			return s
+		}
+	}
+	return nil
+}
+
+// alarm is a timer that rings once, at the earliest time that it was set for.
+type alarm struct {
+	env   machine.Env
+	ring  func()
+	timer machine.Timer
+	at    time.Time
+}
+
+func (a *alarm) within(d time.Duration) {
+	at := a.env.Now().Add(d)
+	if a.timer != nil {
+		if !at.Before(a.at) {
+			return
+		}
+		a.timer.Stop()
+	}
+	a.at = at
+	a.timer = a.env.After(d, func() {
+		a.timer = nil
+		a.ring()
+	})
+}

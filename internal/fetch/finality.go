@@ -1,0 +1,60 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// finality spreads certificates lazily. Each one makes those before it moot, so
+// a node that misses one loses nothing, and flooding one with every block would
+// cost more than all other control traffic together.
+type finality struct {
+	alarm  alarm
+	latest *chain.Certificate
+	burst  int // peers that the next round goes to
+}
+
+func (f *Fetcher) takeCertificate(s *source, c *chain.Certificate) {
+	s.certified = max(s.certified, c.Block.Height)
+	// A lower certificate is checked too unless the block that it names is
+	// known: it may be the proof that the finality key has contradicted itself.
+	if have := f.ledger.Certificate(); have != nil && (c.Block == have.Block ||
+		c.Block.Height < have.Block.Height && c.Block.Height < f.ledger.Status().Finalized.Height && f.ledger.Header(c.Block) != nil) {
+		return
+	}
+	s.unverifiedCertificate = c
+	f.verifyClaims(s)
+}
+
+func (f *Fetcher) noteCertificate() {
+	if c := f.ledger.Certificate(); c != f.finality.latest {
+		f.finality.latest, f.finality.burst = c, certificateFanout
+		f.finality.alarm.within(time.Duration(f.env.Rand().Int64N(int64(certificateGap / 4))))
+	}
+}
+
+// spreadCertificate sends the certificate to peers that are not known to have
+// it, drawn at random. It goes on until there are none.
+func (f *Fetcher) spreadCertificate() {
+	c := f.finality.latest
+	for range max(f.finality.burst, 1) {
+		var drawn *source
+		behind := 0
+		for _, s := range f.sources {
+			if s.certified < c.Block.Height {
+				if behind++; f.env.Rand().IntN(behind) == 0 {
+					drawn = s
+				}
+			}
+		}
+		if drawn == nil {
+			return
+		}
+		drawn.certified = c.Block.Height
+		f.env.Send(drawn.peer, &wire.Finality{Certificate: c})
+	}
+	f.finality.burst = 0
+	f.finality.alarm.within(certificateGap)
+}

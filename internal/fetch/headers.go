@@ -1,0 +1,169 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// planHeaders shares out the gaps. Each header is signed, so stretches can come
+// from different peers in any order and be checked before they attach.
+func (r *round) planHeaders() {
+	gaps := r.ledger.MissingHeaders()
+	if !slices.ContainsFunc(gaps, func(g stages.Gap) bool { return g.Forked }) {
+		r.probeDepth = firstProbeDepth
+	}
+	for _, gap := range gaps {
+		r.missing = true
+		if gap.Forked {
+			// The fork is somewhere below: walk down to it in growing steps.
+			gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
+		}
+		for r.available() && r.askHeaders(gap) {
+		}
+		if urgent := gap.Last; r.unheld.height == 0 {
+			if gap.Rising {
+				urgent = gap.First
+			}
+			if !r.expects(func(s *source) bool { return s.claimsHeader(urgent) }) {
+				r.unheld = lack{"headers", urgent}
+			}
+		}
+	}
+}
+
+// askHeaders asks for the most urgent stretch of a gap that is not asked for.
+func (r *round) askHeaders(gap stages.Gap) bool {
+	span, ok := r.unasked(gap)
+	if !ok {
+		return false
+	}
+	urgent := span.Last
+	if gap.Rising {
+		urgent = span.First
+	}
+	count := min(span.Last-span.First+1, wire.MaxHeaders)
+	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *source) fit {
+		switch {
+		case !s.claimsHeader(urgent):
+			return unfit
+		case s.best == nil || s.best.Height < urgent:
+			return doubtful
+		case gap.Tip.Height-urgent < wire.MaxHeaders && s.best.Height < gap.Tip.Height:
+			return doubtful // this near the tip it may be on another branch
+		case s.archive:
+			return spare
+		}
+		return suited
+	})
+	if s == nil {
+		return false
+	}
+	count = min(count, uint64(s.requestBytes()/chain.HeaderBytes))
+	if gap.Rising {
+		span.Last = span.First + count - 1
+	} else {
+		span.First = max(span.Last-count+1, min(s.headers.First, span.Last))
+	}
+	count = span.Last - span.First + 1
+	q := &request{source: s, headers: span, bytes: int(count) * chain.HeaderBytes}
+	r.assign(q)
+	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
+	if gap.Forked {
+		r.probeDepth = min(2*r.probeDepth, wire.MaxHeaders)
+	}
+	return !gap.Forked
+}
+
+// unasked finds the most urgent stretch of a gap that no request covers.
+func (r *round) unasked(gap stages.Gap) (wire.Span, bool) {
+	var open []wire.Span
+	for _, q := range r.requests {
+		if !q.overdue && q.headers.Last >= gap.First && q.headers.First <= gap.Last {
+			open = append(open, q.headers)
+		}
+	}
+	if gap.Forked && len(open) > 0 {
+		return wire.Span{}, false // one probe at a time
+	}
+	slices.SortFunc(open, func(a, b wire.Span) int { return cmp.Compare(a.First, b.First) })
+	var found wire.Span
+	next := gap.First
+	for _, span := range append(open, wire.Span{First: gap.Last + 1, Last: gap.Last + 1}) {
+		if span.First > next {
+			if found = (wire.Span{First: next, Last: span.First - 1}); gap.Rising {
+				break
+			}
+		}
+		next = max(next, span.Last+1)
+	}
+	return found, found.Last > 0
+}
+
+func (f *Fetcher) missesHeaders(span wire.Span) bool {
+	return slices.ContainsFunc(f.ledger.MissingHeaders(), func(g stages.Gap) bool {
+		return span.Last >= g.First && span.First <= g.Last
+	})
+}
+
+func (f *Fetcher) takeHeaders(s *source, m *wire.Headers) {
+	r := f.replied(s, m.ID)
+	if r == nil || r.headers.Last == 0 {
+		return
+	}
+	if !answers(m.Headers, r.headers) {
+		f.retire(r)
+		f.lied(s, "sent headers that were not asked for")
+		f.wake()
+		return
+	}
+	f.arrived(r, len(m.Headers)*chain.HeaderBytes)
+	f.verifyHeaders(m.Headers, func(signed bool) {
+		f.retire(r)
+		f.wake()
+		if !signed {
+			f.lied(s, "sent a header with a bad signature")
+		} else if kept := f.ledger.OfferHeaders(m.Headers...); kept > 0 {
+			f.credit(s, kept*chain.HeaderBytes)
+		}
+		// Another branch, or a few headers at a time, must not earn more work.
+		if f.missesHeaders(r.headers) {
+			s.strike(f.env.Now())
+		}
+	})
+}
+
+// answers reports whether headers are a chain that begins a span.
+func answers(headers []*chain.Header, span wire.Span) bool {
+	if len(headers) == 0 || uint64(len(headers)) > span.Last-span.First+1 {
+		return false
+	}
+	for i, h := range headers {
+		if h.Height != span.First+uint64(i) || i > 0 && h.Parent != headers[i-1].Hash() {
+			return false
+		}
+	}
+	return true
+}
+
+// verifyHeaders checks every signature, on all cores.
+func (f *Fetcher) verifyHeaders(headers []*chain.Header, done func(signed bool)) {
+	genesis := f.config.Genesis
+	jobs, signed := 0, true
+	for batch := range slices.Chunk(headers, verifyBatch) {
+		jobs++
+		var forged bool
+		f.env.Do(machine.Job{Queue: machine.Compute, Cost: machine.Cost{Signatures: len(batch)}, Run: func() {
+			forged = slices.ContainsFunc(batch, func(h *chain.Header) bool { return genesis.VerifyHeader(h) != nil })
+		}}, func() {
+			signed = signed && !forged
+			if jobs--; jobs == 0 {
+				done(signed)
+			}
+		})
+	}
+}

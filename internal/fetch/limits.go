@@ -1,0 +1,111 @@
+package fetch
+
+import "time"
+
+// Sizes of requests, and how many are open at once.
+const (
+	// requestTime is how long a peer should take to send one answer: long enough
+	// to dwarf a request's overhead, short enough to be cheap to ask twice.
+	requestTime     = 250 * time.Millisecond
+	minRequestBytes = 64 << 10
+	// pipelineTime, on top of two round trips, is the work that waits at a peer,
+	// so that its connection never idles between answers.
+	pipelineTime = 500 * time.Millisecond
+	// maxRequests a peer covers 1 Gbit/s over a 250 ms path, and is within what
+	// a server queues.
+	maxRequests = 48
+
+	// budgetTime is how much of the node's own intake is asked for at once. More
+	// would only queue in its downlink, in front of new blocks.
+	budgetTime = 2 * time.Second
+	// minBudgetBytes starts a dozen full blocks side by side: one lossy
+	// connection carries only a few Mbit/s.
+	minBudgetBytes = 12 << 20
+	// maxBudgetBytes bounds the memory that answers can take before they are saved.
+	maxBudgetBytes = 96 << 20
+
+	// strangerRate, in bytes a second, is assumed until a peer has delivered. It
+	// is low so that a stream of new identities cannot win the urgent work.
+	strangerRate = 256 << 10
+)
+
+// Patience.
+const (
+	// A request is overdue after overdueFactor times its expected duration,
+	// within these bounds. That frees its work for others and loses nothing.
+	overdueFactor = 3
+	minOverdue    = time.Second
+	maxOverdue    = 10 * time.Second
+	// strangerOverdue allows a full block through a new, distant connection.
+	strangerOverdue = 4 * time.Second
+	// tipHedge is how long a node at the tip waits before it asks a further peer
+	// for a block: less than the time between blocks, or a backlog would grow.
+	tipHedge = 1200 * time.Millisecond
+	// maxCopies bounds the peers that are asked for a block and not yet overdue.
+	maxCopies = 2
+	// silence is how long an overdue request keeps further work from its peer.
+	silence = time.Minute
+
+	// A peer rests after each failure in a row, twice as long as the time before.
+	// The longest rest is the most that past failures can delay a sole source.
+	firstRest = 200 * time.Millisecond
+	maxRest   = 8 * time.Second
+)
+
+// Planning.
+const (
+	// planGap lets one plan cover many events, and is small beside pipelineTime.
+	planGap = 20 * time.Millisecond
+	// planTick is how often deadlines and rests are looked at while work is open.
+	planTick = 200 * time.Millisecond
+	// maxSkipped ends a plan among blocks that nobody can be asked for. Once in
+	// surveyGap a plan goes on to the end, so that they cannot hide other work.
+	maxSkipped = 256
+	surveyGap  = time.Second
+)
+
+// Headers.
+const (
+	// firstProbeDepth finds the usual fork in one round trip, for 4 KB.
+	firstProbeDepth = 16
+	// verifyBatch signatures take about 15 ms, so all cores share one answer.
+	verifyBatch = 256
+)
+
+// Status and certificates.
+const (
+	// statusGap bounds how often a peer is sent a status, however often it polls.
+	statusGap = 400 * time.Millisecond
+	// followerGap is the same for a peer at the tip, which has no use for news of
+	// a catch-up unless this node is its only honest peer.
+	followerGap = 8 * time.Second
+	// quietPoll is how long the best header may stand still before a few peers
+	// are asked for theirs: a few blocks, and two small messages each.
+	quietPoll  = 6 * time.Second
+	quietPeers = 3
+	// followingSlack is how far behind its best header a node still follows.
+	followingSlack = 3
+
+	// A new certificate goes to certificateFanout peers, and then to one more in
+	// each certificateGap until all have had one. That is about 1.5 KB a block.
+	certificateFanout = 3
+	certificateGap    = 500 * time.Millisecond
+)
+
+// Archives and the search for holders.
+const (
+	// patience is how long other peers get to pass on what an archive has shared.
+	patience = 4 * time.Second
+	// starvingRate, in bytes a second, is the least that those peers must supply
+	// to keep the node from insisting. It is above the chain's own growth.
+	starvingRate = 768 << 10
+	// searchGap and searchFanout cover 400 nodes' holdings a second.
+	searchGap    = time.Second
+	searchFanout = 8
+	// maxSearchGap is how rarely a search that keeps failing is repeated.
+	maxSearchGap = 8 * time.Second
+	// stuckAfter is how long the download may stand still before it says why.
+	stuckAfter = 10 * time.Second
+	// lendTime is how long a borrowed connection is kept once it is of no use.
+	lendTime = 30 * time.Second
+)

@@ -1,0 +1,216 @@
+package fetch
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// wantBytes is about what a block adds to a request and its answer, so that
+// near-empty blocks are not counted as free.
+const wantBytes = 48
+
+// maxHedges bounds the blocks at the front of the window that one plan
+// considers for a second peer.
+const maxHedges = 64
+
+func needBytes(n stages.Need) int {
+	bytes := wantBytes
+	if n.Body {
+		bytes += int(n.Header.BodyLen)
+	}
+	if n.Diff {
+		bytes += int(n.Header.DiffLen)
+	}
+	return bytes
+}
+
+// planPayloads shares out the missing bodies and diffs, in runs of consecutive
+// blocks. If peers are left idle, it asks them for what is late elsewhere.
+func (r *round) planPayloads() {
+	var (
+		run     *request      // being filled
+		waiting []stages.Need // the most urgent that are asked for
+		barren  wire.Span     // heights that no ready peer claims
+		skipped int
+	)
+	survey := r.now.Sub(r.surveyedAt) >= surveyGap
+	for need := range r.ledger.MissingPayloads() {
+		h := need.Header
+		r.missing = true
+		if _, ok := r.asked[h.Hash()]; ok {
+			if len(waiting) < maxHedges {
+				waiting = append(waiting, need)
+			}
+			continue
+		}
+		if r.config.Relaying != nil && r.config.Relaying(h.Hash()) {
+			continue
+		}
+		if run != nil && r.extend(run, need) {
+			continue
+		}
+		r.askPayloads(run)
+		if run = nil; !barren.Has(h.Height) {
+			if r.available() {
+				run = r.start(need)
+			}
+			if run != nil {
+				continue
+			}
+			if r.noteUnheld(h); len(r.ready) == 0 {
+				return
+			}
+			barren = r.barrenFrom(h.Height)
+		}
+		if skipped++; skipped > maxSkipped {
+			if !survey {
+				break
+			}
+			r.surveyedAt = r.now
+		}
+	}
+	r.askPayloads(run)
+	r.hedge(waiting)
+}
+
+// offers is the lowest height, from the given one up, to ask s for.
+func (r *round) offers(s *source, height uint64) uint64 {
+	if r.now.Sub(s.sharedAt) < patience && !r.insisting(r.now) {
+		height = max(height, s.fresh)
+	}
+	return s.nextBlock(height)
+}
+
+func (r *round) fitFor(s *source, h *chain.Header) fit {
+	switch {
+	case s.completed(h):
+		return suited
+	case r.offers(s, h.Height) != h.Height:
+		return unfit
+	case !s.shown(h):
+		return doubtful
+	case s.archive:
+		return spare
+	}
+	return suited
+}
+
+func (r *round) barrenFrom(height uint64) wire.Span {
+	next := uint64(math.MaxUint64)
+	for _, s := range r.ready {
+		next = min(next, r.offers(s, height))
+		if s.whole != nil && s.whole.Height > height {
+			next = min(next, s.whole.Height)
+		}
+	}
+	return wire.Span{First: height, Last: next - 1}
+}
+
+func (r *round) noteUnheld(h *chain.Header) {
+	if r.unheld.height == 0 && !r.expects(func(s *source) bool { return r.fitFor(s, h) != unfit }) {
+		r.unheld = lack{"blocks", h.Height}
+	}
+}
+
+func (r *round) start(need stages.Need) *request {
+	bytes := needBytes(need)
+	s := r.choose(bytes, func(s *source) fit { return r.fitFor(s, need.Header) })
+	if s == nil {
+		return nil
+	}
+	return &request{source: s, needs: []stages.Need{need}, bytes: bytes}
+}
+
+func (r *round) extend(run *request, need stages.Need) bool {
+	bytes := run.bytes + needBytes(need)
+	if bytes > run.source.requestBytes() || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
+		return false
+	}
+	run.needs, run.bytes = append(run.needs, need), bytes
+	return true
+}
+
+func (r *round) askPayloads(q *request) {
+	if q == nil {
+		return
+	}
+	r.assign(q)
+	m := &wire.GetPayloads{ID: q.id, Wants: make([]wire.Want, len(q.needs)), Insist: r.insisting(r.now)}
+	for i, need := range q.needs {
+		m.Wants[i] = wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
+	}
+	r.env.Send(q.source.peer, m)
+}
+
+// hedge asks an idle peer for a block as well, once that peer could have sent it
+// twice over in the time that it has been awaited.
+func (r *round) hedge(waiting []stages.Need) {
+	for _, need := range waiting {
+		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
+		age := r.now.Sub(a.since)
+		if a.copies >= maxCopies || age < tipHedge || !r.available() {
+			continue
+		}
+		s := r.choose(bytes, func(s *source) fit {
+			if len(s.requests) > 0 || !r.telling.following && age < 2*s.expected(max(bytes, s.requestBytes()))+tipHedge {
+				return unfit
+			}
+			return r.fitFor(s, need.Header)
+		})
+		if s == nil {
+			continue
+		}
+		q := &request{source: s, needs: []stages.Need{need}, bytes: bytes}
+		for _, next := range waiting[slices.Index(waiting, need)+1:] {
+			if r.asked[next.Header.Hash()] != a || !r.extend(q, next) {
+				break
+			}
+		}
+		r.counters.Hedges++
+		r.askPayloads(q)
+	}
+}
+
+func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
+	r := f.replied(s, m.ID)
+	if r == nil || len(r.needs) == 0 {
+		return
+	}
+	defer f.wake()
+	f.retire(r)
+	bodies, diffs := m.Bodies, m.Diffs
+	count, bytes, kept := 0, 0, 0
+	for _, need := range r.needs {
+		if need.Body && len(bodies) == 0 || need.Diff && len(diffs) == 0 {
+			break
+		}
+		var body *chain.Body
+		var diff *chain.Diff
+		if need.Body {
+			body, bodies = bodies[0], bodies[1:]
+		}
+		if need.Diff {
+			diff, diffs = diffs[0], diffs[1:]
+		}
+		n, err := f.ledger.OfferPayload(need.Header, body, diff)
+		if err != nil {
+			f.lied(s, "sent bytes that miss the hash asked for")
+			return
+		}
+		count, bytes = count+1, bytes+needBytes(need)
+		if n > 0 {
+			kept += n + wantBytes
+		}
+	}
+	if count == 0 || len(bodies)+len(diffs) > 0 {
+		f.lied(s, "sent payloads that were not asked for")
+		return
+	}
+	if f.arrived(r, bytes); kept > 0 {
+		f.credit(s, kept)
+	}
+}

@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// round is one plan: a single pass that gives out work, most urgent first.
+type round struct {
+	*Fetcher
+	now    time.Time
+	status stages.Status
+
+	ready     []*source // those that can take more; filled in on first use
+	listed    bool
+	budget    int  // bytes that may be open at once
+	proven    int  // bytes open at peers that have delivered before
+	strangers int  // and at the others
+	exploring bool // a request to a peer drawn at random is open
+
+	missing bool // something is, whether or not it has been asked for
+	unheld  lack // the most urgent thing that no peer can be expected to supply
+}
+
+// wake plans soon, and no more often than planGap.
+func (f *Fetcher) wake() {
+	f.planning.within(max(0, planGap-f.env.Now().Sub(f.plannedAt)))
+}
+
+func (f *Fetcher) plan() {
+	now := f.env.Now()
+	f.plannedAt = now
+	f.review(now)
+
+	r := round{Fetcher: f, now: now, status: f.ledger.Status()}
+	switch {
+	case r.status.Mode == stages.Halted:
+	case f.ledger.Busy():
+		r.missing, f.search.progressAt = true, now
+	default:
+		r.planHeaders()
+		r.planPayloads()
+	}
+	r.seek()
+	if r.missing || len(f.requests) > 0 {
+		f.planning.within(planTick)
+	}
+}
+
+// available reports whether any peer can be given work.
+func (r *round) available() bool {
+	if r.listed {
+		return len(r.ready) > 0
+	}
+	r.listed = true
+	r.budget = int(min(max(r.intake.rate(r.now)*budgetTime.Seconds(), minBudgetBytes), maxBudgetBytes))
+	for _, q := range r.requests {
+		if !q.overdue {
+			r.count(q)
+		}
+	}
+	for _, s := range r.sources {
+		if s.ready(r.now) {
+			r.ready = append(r.ready, s)
+		}
+	}
+	r.dropSpent()
+	return len(r.ready) > 0
+}
+
+func (r *round) count(q *request) {
+	switch {
+	case q.exploring:
+		r.exploring = true
+	case q.source.proven():
+		r.proven += q.bytes
+	default:
+		r.strangers += q.bytes
+	}
+}
+
+// affords keeps strangers within what proven peers leave of the budget, and
+// never the other way round: sitting on requests cannot starve a good peer.
+func (r *round) affords(s *source) bool {
+	if s.proven() {
+		return r.proven < r.budget
+	}
+	return r.proven+r.strangers < r.budget
+}
+
+func (r *round) dropSpent() {
+	if r.exploring {
+		r.ready = slices.DeleteFunc(r.ready, func(s *source) bool { return !r.affords(s) })
+	}
+}
+
+// assign opens a request, which the caller then sends.
+func (r *round) assign(q *request) {
+	q.exploring = !r.affords(q.source)
+	r.open(q)
+	r.count(q)
+	if !q.source.ready(r.now) {
+		r.ready = slices.DeleteFunc(r.ready, func(s *source) bool { return s == q.source })
+	}
+	r.dropSpent()
+}
+
+// fit says how well a peer suits a piece of work.
+type fit uint8
+
+const (
+	unfit    fit = iota
+	doubtful     // it may well not have the data
+	spare        // it is an archive
+	suited
+)
+
+// choose returns the peer that should finish a piece of work first. When the
+// budget is spent, it draws one at random, for the request that explores.
+func (r *round) choose(bytes int, fits func(*source) fit) *source {
+	var best, drawn *source
+	var bestCost float64
+	others := 0
+	for _, s := range r.ready {
+		fit := fits(s)
+		if fit == unfit {
+			continue
+		}
+		if !r.affords(s) {
+			if others++; r.env.Rand().IntN(others) == 0 {
+				drawn = s
+			}
+		} else if cost := r.cost(s, bytes, fit); best == nil || cost < bestCost {
+			best, bestCost = s, cost
+		}
+	}
+	if best == nil {
+		return drawn
+	}
+	return best
+}
+
+// cost is the expected time in seconds, stretched by every reason to prefer
+// another peer, and by chance, so that equal nodes do not all pick the same one.
+func (r *round) cost(s *source, bytes int, fit fit) float64 {
+	cost := s.expected(bytes).Seconds() * (1 + 0.25*r.env.Rand().Float64())
+	cost *= float64(1+s.strikes) * (1 - 0.5*r.peers.Score(s.peer))
+	switch fit {
+	case doubtful:
+		return 4*cost + 1
+	case spare:
+		return 2*cost + 1
+	}
+	return cost
+}

@@ -1,0 +1,203 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// request is open from when it is sent until its answer has been handed to the
+// ledger, it is refused, or its peer leaves.
+type request struct {
+	id     uint64
+	source *source
+	bytes  int // expected
+
+	// What it asks for: one of these.
+	headers wire.Span
+	needs   []stages.Need
+
+	sentAt    time.Time
+	dueAt     time.Time
+	exploring bool // its peer was drawn at random
+	overdue   bool // its work is open to others
+	cancelled bool
+	answered  bool // and the answer is being checked
+}
+
+// asking is the state of one block that has been asked for.
+type asking struct {
+	copies int
+	since  time.Time // the latest request
+}
+
+// open records a request, which the caller then sends.
+func (f *Fetcher) open(r *request) {
+	s, now := r.source, f.env.Now()
+	limit := maxOverdue
+	if !s.proven() {
+		limit = strangerOverdue
+	}
+	f.lastID++
+	r.id, r.sentAt = f.lastID, now
+	r.dueAt = now.Add(min(minOverdue+overdueFactor*s.expected(r.bytes), limit+2*s.peer.RTT))
+	s.requests = append(s.requests, r)
+	s.openBytes += r.bytes
+	f.requests = append(f.requests, r)
+	f.counters.Requests++
+
+	if f.asked == nil {
+		f.asked = make(map[chain.Hash]asking)
+	}
+	for _, need := range r.needs {
+		f.asked[need.Header.Hash()] = asking{f.asked[need.Header.Hash()].copies + 1, now}
+	}
+}
+
+// release opens a request's work to other peers.
+func (f *Fetcher) release(r *request) {
+	if r.overdue {
+		return
+	}
+	r.overdue = true
+	for _, need := range r.needs {
+		key := need.Header.Hash()
+		if a := f.asked[key]; a.copies > 1 {
+			f.asked[key] = asking{a.copies - 1, a.since}
+		} else {
+			delete(f.asked, key)
+		}
+	}
+}
+
+// retire forgets a request. It may be called more than once.
+func (f *Fetcher) retire(r *request) {
+	s := r.source
+	i := slices.Index(s.requests, r)
+	if i < 0 {
+		return
+	}
+	f.release(r)
+	s.requests = slices.Delete(s.requests, i, i+1)
+	s.openBytes -= r.bytes
+	i = slices.Index(f.requests, r)
+	if f.requests = slices.Delete(f.requests, i, i+1); len(f.requests) == 0 {
+		f.asked = nil // a map never shrinks
+	}
+}
+
+// replied finds the request that a reply is for. A reply to none is ignored:
+// it may be an honest one to a request that has been forgotten.
+func (f *Fetcher) replied(s *source, id uint64) *request {
+	for _, r := range s.requests {
+		if r.id == id && !r.answered {
+			return r
+		}
+	}
+	return nil
+}
+
+// arrived measures the peer by an answer, whether or not it is still of use.
+func (f *Fetcher) arrived(r *request, bytes int) {
+	s, now := r.source, f.env.Now()
+	r.answered = true
+	// An answer that follows another had the connection to itself since then.
+	// Half a round trip is left in for one that does not, against wild samples.
+	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
+	s.repliedAt = now
+	f.counters.BytesReceived += uint64(bytes)
+}
+
+// credit records bytes that the ledger needed.
+func (f *Fetcher) credit(s *source, bytes int) {
+	now := f.env.Now()
+	s.strikes, s.usefulAt, f.search.progressAt = 0, now, now
+	f.intake.add(now, bytes)
+	if !s.archive {
+		f.shared.add(now, bytes)
+	}
+	f.counters.BytesKept += uint64(bytes)
+	if !s.gone {
+		f.peers.Served(s.peer, bytes)
+	}
+}
+
+func (f *Fetcher) lied(s *source, reason string) {
+	f.counters.Lies++
+	s.restUntil = f.env.Now().Add(silence) // until the peer set has closed it
+	f.peers.Lied(s.peer, reason)
+}
+
+func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
+	r := f.replied(s, m.ID)
+	if r == nil {
+		return
+	}
+	now, late := f.env.Now(), r.overdue
+	f.retire(r)
+	f.counters.Refusals++
+	switch {
+	case r.cancelled && !late:
+		// It lost a race. Without a rest it could lose every one.
+		s.strike(now)
+	case m.Why == wire.Shared && s.archive && len(r.needs) > 0 && !f.insisting(now):
+		f.takeShared(s, r, m)
+	case m.Why == wire.Busy:
+		s.strike(now)
+		s.restUntil = later(s.restUntil, now.Add(min(time.Duration(m.RetryMs)*time.Millisecond, maxRest)))
+	default:
+		s.strike(now)
+		f.poll(s) // its claim was out of date
+	}
+	f.wake()
+}
+
+// review releases the requests that are overdue, withdraws those whose work is
+// done, and forgets those that will never be answered.
+func (f *Fetcher) review(now time.Time) {
+	for i := 0; i < len(f.requests); i++ {
+		r := f.requests[i]
+		s := r.source
+		switch {
+		case r.answered:
+		case r.overdue && now.Sub(r.sentAt) > silence && (r.cancelled || len(s.requests) > 2):
+			f.retire(r)
+			i--
+		case !r.cancelled && f.useless(r):
+			r.cancelled = true
+			f.counters.Cancels++
+			f.env.Send(s.peer, &wire.Cancel{ID: r.id})
+		case !r.overdue && now.After(r.dueAt):
+			f.release(r)
+			f.counters.Timeouts++
+			if !now.Before(s.restUntil) {
+				f.peers.Failed(s.peer, "did not answer a request in time")
+			}
+			s.strike(now)
+			s.seconds *= 2 // whatever it did before, it is slower now
+		}
+	}
+}
+
+// useless reports that the ledger no longer needs anything that r asks for.
+func (f *Fetcher) useless(r *request) bool {
+	if len(r.needs) == 0 {
+		return r.overdue && !f.missesHeaders(r.headers)
+	}
+	for _, need := range r.needs {
+		if body, diff := f.ledger.Needs(need.Header); body && need.Body || diff && need.Diff {
+			return false
+		}
+	}
+	return true
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,161 @@
+package fetch
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// source is what is known about one peer.
+type source struct {
+	peer *machine.Peer
+	gone bool
+
+	// What it has shown and claimed.
+	best      *chain.Header // verified
+	whole     *chain.Header // the last block that it said it has completed
+	headers   wire.Span
+	blocks    []wire.Span
+	following bool
+	archive   bool
+	certified uint64 // it has a certificate at least this high
+
+	// What it has sent that awaits a check of its signature, one of each at a time.
+	unverifiedBest        *chain.Header
+	unverifiedCertificate *chain.Certificate
+	verifying             bool
+
+	// What it has been told.
+	toldBest    *chain.Header
+	toldVersion uint64
+	toldAt      time.Time
+	owed        bool // it has polled
+	polledAt    time.Time
+
+	// How it serves.
+	requests  []*request // oldest first
+	openBytes int
+	bytes     float64 // delivered in seconds; both decay
+	seconds   float64
+	repliedAt time.Time
+	usefulAt  time.Time
+	strikes   int // failures in a row
+	restUntil time.Time
+	sharedAt  time.Time // when it last refused what it had shared, below fresh
+	fresh     uint64
+	searchID  uint64 // of the open GetHolders
+}
+
+// nextBlock is the lowest height from the given one up that s claims whole.
+func (s *source) nextBlock(height uint64) uint64 {
+	for _, span := range s.blocks {
+		if height <= span.Last {
+			return max(height, span.First)
+		}
+	}
+	if !s.following {
+		return math.MaxUint64
+	}
+	if len(s.blocks) == 0 {
+		return max(height, s.headers.Last+1)
+	}
+	return height
+}
+
+func (s *source) claimsBlock(h *chain.Header) bool {
+	return s.nextBlock(h.Height) == h.Height || s.completed(h)
+}
+
+func (s *source) completed(h *chain.Header) bool { return s.whole != nil && s.whole.Hash() == h.Hash() }
+
+// claimsHeader also counts what s has announced, whose ancestors it should have.
+func (s *source) claimsHeader(height uint64) bool {
+	if height > s.headers.Last {
+		return s.following || s.best != nil && s.best.Height >= height
+	}
+	return s.headers.Has(height)
+}
+
+// shown reports whether s has sent a header that is at least as good as h. If
+// not, it may be behind or on another branch, whatever it claims.
+func (s *source) shown(h *chain.Header) bool { return s.best != nil && !h.Beats(s.best) }
+
+func (s *source) proven() bool { return s.bytes >= minRequestBytes/2 }
+
+// rate is in bytes a second.
+func (s *source) rate() float64 {
+	if !s.proven() {
+		return strangerRate
+	}
+	return s.bytes / s.seconds
+}
+
+// measure takes the time for which the connection worked on one answer. Small
+// answers tell of latency and not of rate, so they weigh little.
+func (s *source) measure(bytes int, took time.Duration) {
+	keep := 1 - 0.25*min(1, float64(bytes)/minRequestBytes)
+	s.bytes = s.bytes*keep + float64(bytes)
+	s.seconds = s.seconds*keep + max(took, time.Millisecond).Seconds()
+}
+
+// expected is how long s should take to answer a further request.
+func (s *source) expected(bytes int) time.Duration {
+	return s.peer.RTT + time.Duration(float64(s.openBytes+bytes)/s.rate()*float64(time.Second))
+}
+
+func (s *source) requestBytes() int {
+	return int(min(max(s.rate()*requestTime.Seconds(), minRequestBytes), wire.MaxAnswerBytes))
+}
+
+// silent reports that s has let a request go overdue and has not replied yet.
+func (s *source) silent(now time.Time) bool {
+	for _, r := range s.requests {
+		if r.overdue && now.Sub(r.sentAt) < silence {
+			return true
+		}
+	}
+	return false
+}
+
+// ready reports whether s can be given more work.
+func (s *source) ready(now time.Time) bool {
+	if now.Before(s.restUntil) || s.silent(now) {
+		return false
+	}
+	switch {
+	case len(s.requests) == 0 || s.requests[len(s.requests)-1].overdue:
+		return true
+	case !s.proven() || s.strikes > 0 || len(s.requests) >= maxRequests:
+		return false
+	}
+	waiting := s.openBytes - s.requests[0].bytes
+	return float64(waiting) < s.rate()*(2*s.peer.RTT+pipelineTime).Seconds()
+}
+
+// strike makes s rest. The refusals of a whole pipeline count as one.
+func (s *source) strike(now time.Time) {
+	if now.Before(s.restUntil) {
+		return
+	}
+	s.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))
+	s.strikes++
+}
+
+// meter is a rate in bytes a second, over about the last two seconds.
+type meter struct {
+	level float64
+	at    time.Time
+}
+
+const meterSeconds = 2
+
+func (m *meter) rate(now time.Time) float64 {
+	return m.level * math.Exp(-now.Sub(m.at).Seconds()/meterSeconds)
+}
+
+func (m *meter) add(now time.Time, bytes int) {
+	m.level, m.at = m.rate(now)+float64(bytes)/meterSeconds, now
+}

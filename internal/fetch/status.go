@@ -1,0 +1,167 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// telling is the state of this node's own claims. A node at the tip says so
+// once, and its peers infer the rest; only one that is behind sends news.
+type telling struct {
+	alarm     alarm
+	following bool
+	flipped   bool // following has changed since peers were told
+	headers   wire.Span
+	blocks    []wire.Span
+	version   uint64 // counts the changes of headers and blocks
+	best      *chain.Header
+	movedAt   time.Time // when best changed
+}
+
+// noteHoldings decides whether a change in the ledger is worth telling.
+func (f *Fetcher) noteHoldings() {
+	t, status := &f.telling, f.ledger.Status()
+	if best := f.ledger.Best(); best != t.best {
+		t.best, t.movedAt = best, f.env.Now()
+	}
+	following := status.Mode == stages.Live && t.best.Height <= status.Head.Height+followingSlack
+	if following != t.following {
+		t.following, t.flipped = following, !t.flipped
+		t.alarm.within(0)
+	} else if !following {
+		t.alarm.within(statusGap)
+	}
+}
+
+// holdings is the part of a status that is the same for every peer.
+func (f *Fetcher) holdings() wire.Status {
+	t := &f.telling
+	headers, blocks := f.ledger.Held()
+	if headers != t.headers || !slices.Equal(blocks, t.blocks) {
+		t.headers, t.blocks = headers, slices.Clone(blocks)
+		t.version++
+	}
+	return wire.Status{Headers: headers, Blocks: t.blocks, Following: t.following, Archive: f.config.Archive}
+}
+
+// tell sends a status to each peer that is due one.
+func (f *Fetcher) tell() {
+	t, now, holdings := &f.telling, f.env.Now(), f.holdings()
+	for _, s := range f.sources {
+		gap, news := statusGap, !t.following && s.toldVersion != t.version
+		if s.following && !s.owed {
+			gap = followerGap
+			news = news && !s.shown(t.best)
+		}
+		if wait := gap - now.Sub(s.toldAt); t.flipped || (news || s.owed) && wait <= 0 {
+			// On leaving the tip, what peers could be assumed to hold is no
+			// longer enough, so they are asked.
+			f.sendStatus(s, holdings, t.flipped && !t.following)
+		} else if news || s.owed {
+			t.alarm.within(max(wait, statusGap/4))
+		}
+	}
+	t.flipped = false
+}
+
+func (f *Fetcher) sendStatus(s *source, m wire.Status, poll bool) {
+	if best := f.ledger.Best(); best != nil && best.Height > 0 && best != s.toldBest {
+		m.Best, s.toldBest = best, best
+	}
+	if c := f.ledger.Certificate(); c != nil && c.Block.Height > s.certified {
+		m.Certificate, s.certified = c, c.Block.Height
+	}
+	m.Poll = poll
+	s.toldVersion, s.toldAt, s.owed = f.telling.version, f.env.Now(), false
+	f.env.Send(s.peer, &m)
+}
+
+// poll asks a peer for its status.
+func (f *Fetcher) poll(s *source) {
+	if now := f.env.Now(); now.Sub(s.polledAt) >= quietPoll {
+		s.polledAt = now
+		f.sendStatus(s, f.holdings(), true)
+	}
+}
+
+// pollIfQuiet is the net under all announcements: a node that hears of no new
+// header goes round its peers, so one honest peer reveals the tip in the end.
+func (f *Fetcher) pollIfQuiet() {
+	f.env.After(quietPoll, f.pollIfQuiet)
+	f.releaseIdle()
+	if f.env.Now().Sub(f.telling.movedAt) < quietPoll {
+		return
+	}
+	order := slices.Clone(f.sources)
+	slices.SortStableFunc(order, func(a, b *source) int { return a.polledAt.Compare(b.polledAt) })
+	for _, s := range order[:min(len(order), quietPeers)] {
+		f.poll(s)
+	}
+}
+
+func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
+	last := uint64(0)
+	for _, span := range m.Blocks {
+		if span.First <= last || span.Last < span.First {
+			f.lied(s, "sent a malformed status")
+			return
+		}
+		last = span.Last
+	}
+	if s.following && !m.Following && !f.telling.following || m.Poll {
+		s.owed = true
+		f.telling.alarm.within(0)
+	}
+	s.headers, s.blocks, s.following, s.archive = m.Headers, m.Blocks, m.Following, m.Archive
+	if m.Certificate != nil {
+		f.takeCertificate(s, m.Certificate)
+	}
+	if m.Best != nil {
+		if known := f.ledger.Header(m.Best.Ref()); known != nil {
+			s.best = known
+		} else {
+			s.unverifiedBest = m.Best
+			f.verifyClaims(s)
+		}
+	}
+	f.wake()
+}
+
+// verifyClaims checks the signatures on a peer's latest header and certificate.
+// A peer has one such job at a time, however many it sends.
+func (f *Fetcher) verifyClaims(s *source) {
+	h, c := s.unverifiedBest, s.unverifiedCertificate
+	if s.verifying || s.gone || h == nil && c == nil {
+		return
+	}
+	s.verifying, s.unverifiedBest, s.unverifiedCertificate = true, nil, nil
+	cost := machine.Cost{Signatures: 1}
+	if h != nil && c != nil {
+		cost.Signatures++
+	}
+	genesis, forged := f.config.Genesis, false
+	f.env.Do(machine.Job{Queue: machine.Compute, Cost: cost, Run: func() {
+		forged = h != nil && genesis.VerifyHeader(h) != nil || c != nil && genesis.VerifyCertificate(c) != nil
+	}}, func() {
+		if forged {
+			f.lied(s, "sent a header or certificate with a bad signature")
+			return
+		}
+		if c != nil {
+			f.ledger.OfferCertificate(c)
+		}
+		if h != nil {
+			if s.best = h; h.Beats(f.ledger.Best()) {
+				f.ledger.OfferHeaders(h)
+			}
+		}
+		s.verifying = false
+		f.verifyClaims(s)
+		f.wake()
+	})
+}

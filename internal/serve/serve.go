@@ -1,0 +1,224 @@
+// Package serve answers peers' requests for saved data.
+//
+// The rules, each with the most that a hostile peer can gain:
+//
+//   - Network groups take turns by bytes, so a thousand identities in one
+//     subnet get one share.
+//   - An answer is read only once the peer has taken most of the last. One that
+//     never reads holds about one answer of memory.
+//   - Every queue is bounded, and "busy" is the reply beyond that.
+//   - History waits while a new block is on its way through this node, and keeps
+//     within the operator's cap.
+//   - An archive sends an old block once, and refers later askers to the peers
+//     that have it. An asker may insist, so this can delay it but never stop it.
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// maxQueued requests a peer is more than a fetcher keeps open.
+	maxQueued = 64
+	// maxQueuedWants bounds a peer's queue to about 800 KB, and maxTotalWants all
+	// of them to 25 MB. A peer's first request is always taken.
+	maxQueuedWants = 8 * wire.MaxWants
+	maxTotalWants  = 256 * wire.MaxWants
+	// busyAfter is the wait at the front of a peer's queue beyond which it is
+	// better off asking elsewhere, and the time after which it may ask again.
+	busyAfter = 2 * time.Second
+	// holdersGap bounds how often a peer can have the peer list searched.
+	holdersGap = 500 * time.Millisecond
+)
+
+// Ledger reads saved data. *stages.Stages is one.
+type Ledger interface {
+	Head() *chain.Header
+	Best() *chain.Header
+	Finalized() *chain.Header
+	ReadHeaders(tip chain.Ref, first uint64, count int, done func([]*chain.Header))
+	ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff))
+}
+
+// Directory knows what this node's peers hold. *fetch.Fetcher is one.
+type Directory interface {
+	Holders(height uint64, asker *machine.Peer) []wire.Holder
+}
+
+// Config is what an operator decides.
+type Config struct {
+	// UploadBytesPerSec caps the answers to all peers together. Zero is no cap.
+	UploadBytesPerSec int
+	// Archive says that this node keeps all history.
+	Archive bool
+}
+
+// Counters count since the start.
+type Counters struct {
+	Answers, BytesSent               uint64
+	NotHeld, Busy, Cancelled, Shared uint64
+}
+
+// Server is a machine.Part.
+type Server struct {
+	env       machine.Env
+	ledger    Ledger
+	directory Directory
+	config    Config
+
+	clients []*client // the peers that have asked for something, in that order
+	wants   int       // in all queues
+	reading int       // answers being read
+	turn    uint64    // the bytes that the group last served had had
+	timer   machine.Timer
+
+	pace     pace
+	sent     recent
+	counters Counters
+}
+
+// client is a peer that has asked for something.
+type client struct {
+	peer      *machine.Peer
+	group     *group
+	queue     []*job
+	wants     int
+	reading   []*job
+	served    uint64 // when it last had a turn, counted in answers
+	holdersAt time.Time
+	gone      bool
+}
+
+type group struct{ bytes uint64 }
+
+type job struct {
+	id        uint64
+	request   wire.Message
+	wants     int
+	at        time.Time
+	cancelled bool
+}
+
+// New makes a Server.
+func New(env machine.Env, ledger Ledger, directory Directory, config Config) *Server {
+	return &Server{env: env, ledger: ledger, directory: directory, config: config}
+}
+
+// Counters counts what has been served and refused.
+func (s *Server) Counters() Counters { return s.counters }
+
+// Joined does nothing: a peer costs no memory until it asks.
+func (s *Server) Joined(*machine.Peer) {}
+
+// Left drops a peer's requests.
+func (s *Server) Left(p *machine.Peer) {
+	if i := slices.IndexFunc(s.clients, func(c *client) bool { return c.peer == p }); i >= 0 {
+		s.clients[i].gone = true
+		s.wants -= s.clients[i].wants
+		s.clients = slices.Delete(s.clients, i, i+1)
+	}
+}
+
+// Received takes requests.
+func (s *Server) Received(p *machine.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.GetHeaders:
+		s.enqueue(s.client(p), &job{id: m.ID, request: m})
+	case *wire.GetPayloads:
+		s.enqueue(s.client(p), &job{id: m.ID, request: m, wants: len(m.Wants)})
+	case *wire.GetSnapshot:
+		s.enqueue(s.client(p), &job{id: m.ID, request: m})
+	case *wire.Cancel:
+		s.cancel(s.client(p), m.ID)
+	case *wire.GetHolders:
+		c, now := s.client(p), s.env.Now()
+		if now.Sub(c.holdersAt) < holdersGap {
+			s.refuse(c, m.ID, wire.Busy)
+			return
+		}
+		c.holdersAt = now
+		s.env.Send(p, &wire.Holders{ID: m.ID, Holders: s.directory.Holders(m.Height, p)})
+	}
+}
+
+func (s *Server) client(p *machine.Peer) *client {
+	var g *group
+	for _, c := range s.clients {
+		if c.peer == p {
+			return c
+		}
+		if c.peer.Group == p.Group {
+			g = c.group
+		}
+	}
+	if g == nil {
+		g = new(group)
+	}
+	c := &client{peer: p, group: g}
+	s.clients = append(s.clients, c)
+	return c
+}
+
+func (s *Server) enqueue(c *client, j *job) {
+	j.at = s.env.Now()
+	if len(c.queue) > 0 && (len(c.queue) >= maxQueued || c.wants+j.wants > maxQueuedWants ||
+		s.wants+j.wants > maxTotalWants || j.at.Sub(c.queue[0].at) > busyAfter) {
+		s.refuse(c, j.id, wire.Busy)
+		return
+	}
+	c.queue = append(c.queue, j)
+	c.wants += j.wants
+	s.wants += j.wants
+	s.pump()
+}
+
+func (s *Server) dequeue(c *client, i int) *job {
+	j := c.queue[i]
+	c.queue = slices.Delete(c.queue, i, i+1)
+	c.wants -= j.wants
+	s.wants -= j.wants
+	return j
+}
+
+func (s *Server) cancel(c *client, id uint64) {
+	isIt := func(j *job) bool { return j.id == id }
+	if i := slices.IndexFunc(c.queue, isIt); i >= 0 {
+		s.dequeue(c, i)
+		s.refuse(c, id, wire.Cancelled)
+		return
+	}
+	if i := slices.IndexFunc(c.reading, isIt); i >= 0 {
+		c.reading[i].cancelled = true
+		return
+	}
+	recalled := false
+	s.env.Recall(c.peer, wire.Bulk, func(m wire.Message) bool {
+		answer, ok := m.(*wire.Payloads)
+		if ok = ok && answer.ID == id; ok {
+			recalled = true
+		}
+		return ok
+	})
+	if recalled {
+		s.refuse(c, id, wire.Cancelled)
+	}
+}
+
+func (s *Server) refuse(c *client, id uint64, why wire.Why) {
+	m := &wire.Refusal{ID: id, Why: why}
+	switch why {
+	case wire.Busy:
+		m.RetryMs = uint32(busyAfter.Milliseconds() / 4)
+		s.counters.Busy++
+	case wire.Cancelled:
+		s.counters.Cancelled++
+	default:
+		s.counters.NotHeld++
+	}
+	s.env.Send(c.peer, m)
+}

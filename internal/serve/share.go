@@ -1,0 +1,106 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// An archive remembers what it has sent for between one and two of these:
+	// longer than the slowest member of a herd trails the fastest.
+	shareTime = 10 * time.Minute
+	// maxSentSpans bounds that memory. What does not fit is simply sent again.
+	maxSentSpans = 1024
+)
+
+// refer refuses a request for final blocks that this archive has just sent to
+// another peer, and reports whether it did.
+func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
+	if !s.config.Archive || len(m.Wants) == 0 {
+		return false
+	}
+	first, last := m.Wants[0].Block.Height, m.Wants[len(m.Wants)-1].Block.Height
+	if first > last || last > s.ledger.Finalized().Height {
+		return false
+	}
+	s.sent.age(s.env.Now())
+	if fresh := s.sent.fresh(first); fresh > first && !m.Insist {
+		s.counters.Shared++
+		s.env.Send(c.peer, &wire.Refusal{ID: m.ID, Why: wire.Shared, Fresh: fresh})
+		return true
+	}
+	for _, want := range m.Wants {
+		if h := want.Block.Height; first <= h && h <= last {
+			s.sent.current.add(h)
+		}
+	}
+	return false
+}
+
+// recent is the heights that were sent in this period and the one before.
+type recent struct {
+	current, previous spans
+	since             time.Time
+}
+
+func (r *recent) age(now time.Time) {
+	switch age := now.Sub(r.since); {
+	case age >= 2*shareTime:
+		*r = recent{since: now}
+	case age >= shareTime:
+		*r = recent{previous: r.current, since: now}
+	}
+}
+
+// fresh is the first height, from the given one up, that has not been sent.
+func (r *recent) fresh(height uint64) uint64 {
+	for {
+		next := r.previous.after(r.current.after(height))
+		if next == height {
+			return height
+		}
+		height = next
+	}
+}
+
+// spans is a set of heights, as rising spans that do not touch.
+type spans []wire.Span
+
+// find returns the first span that ends at or above a height.
+func (s spans) find(height uint64) int {
+	i, _ := slices.BinarySearchFunc(s, height, func(span wire.Span, height uint64) int {
+		if span.Last < height {
+			return -1
+		}
+		return 1
+	})
+	return i
+}
+
+// after is the first height, from the given one up, that is not in the set.
+func (s spans) after(height uint64) uint64 {
+	if i := s.find(height); i < len(s) && s[i].Has(height) {
+		return s[i].Last + 1
+	}
+	return height
+}
+
+func (set *spans) add(height uint64) {
+	s := *set
+	i := s.find(height)
+	joinsLower, joinsUpper := i > 0 && s[i-1].Last+1 == height, i < len(s) && s[i].First == height+1
+	switch {
+	case height == 0 || i < len(s) && s[i].Has(height):
+	case joinsLower && joinsUpper:
+		s[i-1].Last = s[i].Last
+		*set = slices.Delete(s, i, i+1)
+	case joinsLower:
+		s[i-1].Last = height
+	case joinsUpper:
+		s[i].First = height
+	case len(s) < maxSentSpans:
+		*set = slices.Insert(s, i, wire.Span{First: height, Last: height})
+	}
+}

@@ -1,0 +1,149 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// maxReading answers at once keep a disk busy, and bound their memory.
+	maxReading = 4
+	// laneBytes may wait in a peer's lane: 1 Gbit/s for longer than pumpTick.
+	// Once all lanes together have totalLaneBytes, only empty ones are filled.
+	laneBytes      = 2 << 20
+	totalLaneBytes = 16 << 20
+	// The transport does not say when it has drained a lane, so it is polled:
+	// quickly at first, and less often while nothing moves.
+	pumpTick    = 10 * time.Millisecond
+	maxPumpTick = 80 * time.Millisecond
+	// jobBytes is charged for every request, so that refusals take turns too.
+	jobBytes = 4 << 10
+)
+
+// pump starts answers for as long as there is a peer that may have one.
+func (s *Server) pump() {
+	now := s.env.Now()
+	for s.reading < maxReading {
+		c := s.next(now)
+		if c == nil {
+			break
+		}
+		s.pace.tick = pumpTick
+		s.start(c, s.dequeue(c, 0))
+	}
+	if s.timer == nil && slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.queue) > 0 }) {
+		s.pace.tick = min(max(s.pace.tick*5/4, pumpTick), maxPumpTick)
+		s.timer = s.env.After(s.pace.tick, func() {
+			s.timer = nil
+			s.pump()
+		})
+	}
+}
+
+// next picks, from the group that has had least, the peer that has waited longest.
+func (s *Server) next(now time.Time) *client {
+	if !s.pace.allows(now, s.config.UploadBytesPerSec) {
+		return nil
+	}
+	yielding := s.pace.yielding(now, s.ledger.Head(), s.ledger.Best())
+	total := 0
+	for _, c := range s.clients {
+		total += s.env.Queued(c.peer, wire.Bulk)
+	}
+	var best *client
+	for _, c := range s.clients {
+		if len(c.queue) == 0 || yielding && !s.urgent(c.queue[0]) {
+			continue
+		}
+		held := s.env.Queued(c.peer, wire.Bulk) + len(c.reading)*wire.MaxAnswerBytes
+		if held > 0 && (held >= laneBytes || total >= totalLaneBytes) {
+			continue
+		}
+		// A group cannot save up turns while it asks for nothing.
+		c.group.bytes = max(c.group.bytes, s.turn)
+		if best == nil || c.group.bytes < best.group.bytes || c.group.bytes == best.group.bytes && c.served < best.served {
+			best = c
+		}
+	}
+	return best
+}
+
+// urgent reports whether a request is about the tip rather than history.
+func (s *Server) urgent(j *job) bool {
+	var height uint64
+	switch m := j.request.(type) {
+	case *wire.GetHeaders:
+		height = m.First
+	case *wire.GetPayloads:
+		if len(m.Wants) > 0 {
+			height = m.Wants[0].Block.Height
+		}
+	default:
+		return false
+	}
+	return height+liveBlocks > s.ledger.Best().Height
+}
+
+func (s *Server) start(c *client, j *job) {
+	s.turn = c.group.bytes
+	c.served = s.counters.Answers + 1
+	if m, ok := j.request.(*wire.GetPayloads); ok && s.refer(c, m) {
+		c.group.bytes += jobBytes
+		return
+	}
+	// The size is not known until the data is read, so the most is charged now.
+	c.group.bytes += jobBytes + wire.MaxAnswerBytes
+	s.pace.debt += wire.MaxAnswerBytes
+	c.reading = append(c.reading, j)
+	s.reading++
+	s.read(j.request, func(answer wire.Message) { s.finish(c, j, answer) })
+}
+
+// read passes done the answer to a request, or nil if the data is not held.
+func (s *Server) read(request wire.Message, done func(wire.Message)) {
+	switch m := request.(type) {
+	case *wire.GetHeaders:
+		s.ledger.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
+			if len(headers) == 0 || headers[0].Height == 0 {
+				done(nil)
+				return
+			}
+			done(&wire.Headers{ID: m.ID, Headers: headers})
+		})
+	case *wire.GetPayloads:
+		s.ledger.ReadPayloads(m.Wants, wire.MaxAnswerBytes, func(bodies []*chain.Body, diffs []*chain.Diff) {
+			if len(bodies)+len(diffs) == 0 {
+				done(nil)
+				return
+			}
+			done(&wire.Payloads{ID: m.ID, Bodies: bodies, Diffs: diffs})
+		})
+	default:
+		s.env.After(0, func() { done(nil) })
+	}
+}
+
+func (s *Server) finish(c *client, j *job, answer wire.Message) {
+	s.reading--
+	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
+	size := 0
+	switch {
+	case c.gone:
+	case answer == nil:
+		s.refuse(c, j.id, wire.NotHeld)
+	case j.cancelled:
+		size = wire.Size(answer) // it has cost the read
+		s.refuse(c, j.id, wire.Cancelled)
+	default:
+		size = wire.Size(answer)
+		s.counters.Answers++
+		s.counters.BytesSent += uint64(size)
+		s.env.Send(c.peer, answer)
+	}
+	c.group.bytes = c.group.bytes + uint64(size) - wire.MaxAnswerBytes
+	s.pace.debt += float64(size - wire.MaxAnswerBytes)
+	s.pump()
+}
