@@ -35,7 +35,7 @@ func Reference() *Scenario {
 		},
 		Chain: Chain{
 			Interval: 2 * time.Second, Eras: []Era{{}},
-			KeySkew: 1.1, MinValue: 32, MaxValue: 160, Overwrites: 0.33, Deletes: 0.02,
+			KeySkew: 0.99, MinValue: 32, MaxValue: 160, Overwrites: 0.33, Deletes: 0.02,
 			MaxWeight: 1, FinalityLag: 900,
 		},
 		Queries: Queries{Absent: 0.1, Proofs: 0.1},

@@ -187,7 +187,7 @@ type Chain struct {
 	// blocks of the first era.
 	Eras []Era `yaml:"eras"`
 
-	KeySkew     float64 `yaml:"key_skew"` // Zipf exponent of overwrites, above 1
+	KeySkew     float64 `yaml:"key_skew"` // Zipf exponent of overwrites and queries
 	MinValue    int     `yaml:"min_value"`
 	MaxValue    int     `yaml:"max_value"`
 	Overwrites  float64 `yaml:"overwrites"` // share of writes

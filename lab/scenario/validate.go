@@ -89,7 +89,7 @@ func (f *faults) links(links []Link) {
 func (f *faults) chain(c *Chain) {
 	f.where = "chain"
 	f.need(c.Interval > 0 && len(c.Eras) > 0 && c.MaxWeight > 0, "interval, eras and max_weight must not be zero")
-	f.need(c.KeySkew > 1, "key_skew must be above 1")
+	f.need(c.KeySkew >= 0, "key_skew is negative")
 	f.need(0 < c.MinValue && c.MinValue <= c.MaxValue && c.MaxValue <= chain.MaxValueBytes, "values have from 1 to %d bytes", chain.MaxValueBytes)
 	f.share("overwrites", c.Overwrites)
 	f.share("deletes", c.Deletes)

@@ -1,0 +1,148 @@
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// Do carries out an event that concerns the chain, and ignores any other. A
+// reorg that is deeper than finality allows stops at the finalized block.
+func (s *Signer) Do(e *scenario.Event, at time.Duration) Output {
+	height, final := s.tip.Header.Height, s.final.Header.Height
+	depth := min(uint64(e.Depth), height-final)
+	switch {
+	case e.Do == scenario.HaltSequencer:
+		s.halted++
+	case e.Do == scenario.HaltFinality:
+		s.finalityHalted++
+	case e.Do == scenario.FlipBack && s.abandoned != nil && s.abandoned.ancestor(final) == s.final:
+		return s.adopt(s.branch(s.abandoned, 1, at, ""))
+	case e.Do == scenario.Reorg && e.Fork == scenario.BelowFinality && final > 0:
+		_, out := s.branch(s.final.parent, cmp.Or(e.Length, int(height-final)+2), at, "")
+		return out
+	case e.Do == scenario.Reorg:
+		if e.Fork != "" {
+			depth = height - final
+		}
+		return s.adopt(s.branch(s.tip.ancestor(height-depth), cmp.Or(e.Length, int(depth)+1), at, ""))
+	case e.Defect == scenario.Equivocation && height > final:
+		return s.equivocate(at)
+	case e.Do == scenario.BadBlock || e.Do == scenario.BadBranch:
+		length := 1
+		if e.Do == scenario.BadBranch {
+			length = cmp.Or(e.Length, max(int(depth)+1, 3))
+		}
+		tip, out := s.branch(s.tip.ancestor(height-depth), length, at, e.Defect)
+		if !out.Blocks[length/2].Defective {
+			return s.adopt(tip, out)
+		}
+		return out
+	}
+	return Output{}
+}
+
+// Undo ends a halt.
+func (s *Signer) Undo(e *scenario.Event) {
+	switch e.Do {
+	case scenario.HaltSequencer:
+		s.halted--
+	case scenario.HaltFinality:
+		s.finalityHalted--
+	}
+}
+
+func (s *Signer) adopt(tip *link, out Output) Output {
+	if tip.ancestor(s.tip.Header.Height) != s.tip {
+		s.abandoned = s.tip
+	}
+	s.tip = tip
+	return out
+}
+
+// branch signs blocks that together outweigh the tip. The middle one has the
+// defect, if there is one, and those after it are as if it had not.
+func (s *Signer) branch(from *link, length int, at time.Duration, defect scenario.Defect) (*link, Output) {
+	var out Output
+	s.forks++
+	w, bulk := from.after.Fork(s.forks), length > 1 || from != s.tip
+	for i := range length {
+		var weight uint64
+		var flaw scenario.Defect
+		if i == length-1 {
+			weight = s.tip.Header.Weight + 1
+		}
+		if i == length/2 {
+			flaw = defect
+		}
+		var signed Signed
+		from, signed = s.extend(from, w, at, weight, flaw)
+		w, signed.Bulk = from.after, bulk
+		out.Blocks = append(out.Blocks, signed)
+	}
+	return from, out
+}
+
+// equivocate signs a rival of the tip, and goes on from whichever nodes prefer.
+func (s *Signer) equivocate(at time.Duration) Output {
+	s.forks++
+	parent := s.tip.parent
+	rival, signed := s.extend(parent, parent.after.Fork(s.forks), at, s.tip.Header.Weight, "")
+	out := Output{Blocks: []Signed{signed}}
+	if rival.Header.Beats(s.tip.Header) {
+		return s.adopt(rival, out)
+	}
+	return out
+}
+
+// extend signs one block, of at least a weight.
+func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, weight uint64, defect scenario.Defect) (*link, Signed) {
+	size := scenario.SizeOf(s.plan.Chain.Eras, int(at/s.plan.Chain.Interval), s.rand.Float64())
+	payload := w.NextPayload(shapeOf(size))
+	if defect == scenario.DuplicateKey {
+		twice := chain.Write{Key: []byte("twice"), Value: []byte{1}}
+		payload = refchain.Payload{Writes: []chain.Write{twice, twice}}
+	}
+	l := &link{Block: new(chain.Block), parent: parent, after: w}
+	l.Body, l.Diff = payload.Encode()
+	if defect == scenario.WrongCount {
+		raw := bytes.Clone(l.Body.Bytes())
+		binary.BigEndian.PutUint32(raw[len(chain.Hash{}):], uint32(l.Diff.Len()+1))
+		l.Body = chain.BodyOf(raw)
+	}
+	chunks := coding.Encode(l.Body, l.Diff)
+	f, key := s.fields(l, at), s.SequencerKey
+	f.ChunkRoot, f.Weight = chunks.Root(), max(f.Weight, weight)
+	switch defect {
+	case scenario.WrongRoot:
+		f.StateRoot[0] ^= 1
+	case scenario.NoWeight:
+		f.Weight = parent.Header.Weight
+	case scenario.BadSignature:
+		key = s.FinalityKey
+	case scenario.WrongChunks:
+		chunks = garble(chunks)
+		f.ChunkRoot = chunks.Root()
+	}
+	l.Header = f.Sign(key)
+	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation
+	return l, Signed{Block: l.Block, Chunks: chunks, Defective: !harmless}
+}
+
+// garble commits to chunks of which one in eight is wrong, so that some sets of
+// them give the block and others do not.
+func garble(chunks *coding.Encoding) *coding.Encoding {
+	var shards [coding.Total][]byte
+	for i, c := range chunks {
+		if shards[i] = bytes.Clone(c.Data()); i%8 == 7 {
+			shards[i][0] ^= 1
+		}
+	}
+	return coding.Commit(&shards)
+}

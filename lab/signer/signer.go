@@ -1,0 +1,213 @@
+// Package signer plays the sequencer and the settlement watcher of a scenario.
+//
+// What it signs depends only on the plan and on the calls that it gets, never
+// on a clock, so several hosts can each run a copy and agree on every hash.
+package signer
+
+import (
+	"iter"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// Roots computes state roots along one branch at a time.
+type Roots interface {
+	// Push applies a diff, and returns the root after it.
+	Push(*chain.Diff) chain.Hash
+	// Pop undoes the last Push that has not been undone.
+	Pop()
+	// Forget says that no more than so many Pops will come without a Push.
+	Forget(keep int)
+}
+
+// Output is what to hand to the sequencer's node, in this order.
+type Output struct {
+	Blocks      []Signed
+	Certificate *chain.Certificate // may be nil
+}
+
+// Signed is a new block.
+type Signed struct {
+	*chain.Block
+	Chunks    *coding.Encoding
+	Bulk      bool // part of a branch that was signed at once
+	Defective bool // breaks a rule by itself
+}
+
+// Signer holds the keys and the recent blocks of every branch.
+type Signer struct {
+	refchain.Network
+
+	plan  *scenario.Plan
+	zero  time.Time
+	rand  *rand.Rand
+	roots Roots
+
+	tip, final  *link
+	rooted      *link // where roots stands
+	abandoned   *link
+	certificate *chain.Certificate
+	forks       uint64
+
+	halted, finalityHalted int // events in force
+}
+
+// link is a block in its branch. Parents are cut off a little below finality.
+type link struct {
+	*chain.Block
+	parent *link
+	after  refchain.Workload
+}
+
+// keptBelowFinality lets a branch fork below the finalized block, and a node
+// that was down for a few blocks be handed them even when finality is instant.
+const keptBelowFinality = 64
+
+// New starts at genesis. Zero is the wall-clock time of the plan's time zero.
+func New(plan *scenario.Plan, roots Roots, zero time.Time) *Signer {
+	c := plan.Chain
+	s := &Signer{Network: refchain.NewNetwork(plan.Seed), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots}
+	s.tip = &link{Block: s.Genesis.Block(), after: refchain.New(plan.Seed, refchain.Params{
+		CreateShare: 1 - c.Overwrites - c.Deletes, DeleteShare: c.Deletes, Skew: c.KeySkew,
+		MinValueBytes: c.MinValue, MaxValueBytes: c.MaxValue,
+	})}
+	s.final, s.rooted = s.tip, s.tip
+	return s
+}
+
+// Tip is the head of the chain that the signer builds on.
+func (s *Signer) Tip() *chain.Header { return s.tip.Header }
+
+// Certificate is the highest so far, or nil.
+func (s *Signer) Certificate() *chain.Certificate { return s.certificate }
+
+// Workload stands at the tip, and draws queries.
+func (s *Signer) Workload() refchain.Workload { return s.tip.after }
+
+func shapeOf(z scenario.Size) refchain.Shape {
+	if z.Kind == scenario.HistoryBlock {
+		return refchain.Shape{Writes: z.Writes, BodyBytes: int(z.Bytes) * 25 / 76, Bursty: true}
+	}
+	return refchain.Shape{Writes: z.Writes, Bytes: int(z.Bytes)}
+}
+
+// History signs the plan's history, which ends as the warm-up begins. Its
+// blocks have no chunks. It must be run to its end before anything else.
+func (s *Signer) History() iter.Seq[*chain.Block] {
+	const batch = 256
+	return func(yield func(*chain.Block) bool) {
+		total := s.plan.Chain.HistoryBlocks()
+		for first := 0; first < total; first += batch {
+			for i, l := range s.draftHistory(first, min(batch, total-first)) {
+				at := -s.plan.Warmup - time.Duration(total-first-i)*s.plan.Chain.Interval
+				l.parent = s.tip
+				l.Header = s.fields(l, at).Sign(s.SequencerKey)
+				if s.tip = l; !yield(l.Block) {
+					return
+				}
+			}
+			s.finalize()
+		}
+	}
+}
+
+// draftHistory makes the payloads of the next blocks, on every core.
+func (s *Signer) draftHistory(first, count int) []*link {
+	links := make([]*link, count)
+	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	var making sync.WaitGroup
+	w := s.tip.after
+	for i := range links {
+		shape := shapeOf(scenario.SizeOf(s.plan.Chain.History, first+i, s.rand.Float64()))
+		l := &link{Block: new(chain.Block), after: w}
+		links[i] = l
+		w.Skip(shape)
+		cores <- struct{}{}
+		making.Go(func() {
+			l.Body, l.Diff = l.after.Next(shape)
+			<-cores
+		})
+	}
+	making.Wait()
+	return links
+}
+
+// Next signs the block that is due at a time, unless the sequencer is halted.
+func (s *Signer) Next(at time.Duration) Output {
+	if s.halted > 0 {
+		return Output{}
+	}
+	var signed Signed
+	s.tip, signed = s.extend(s.tip, s.tip.after, at, 0, "")
+	return Output{[]Signed{signed}, s.finalize()}
+}
+
+// fields describes a link whose parent and payload are set, and moves the roots to it.
+func (s *Signer) fields(l *link, at time.Duration) *chain.Fields {
+	s.rootAt(l.parent)
+	s.rooted = l
+	parent := l.parent.Header
+	return &chain.Fields{
+		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parent.Hash(),
+		TimeMs: uint64(s.zero.Add(at).UnixMilli()), Weight: parent.Weight + 1 + s.rand.Uint64N(s.plan.Chain.MaxWeight),
+		BodyHash: l.Body.Hash(), BodyLen: uint32(len(l.Body.Bytes())),
+		DiffHash: l.Diff.Hash(), DiffLen: uint32(len(l.Diff.Bytes())),
+		StateRoot: s.roots.Push(l.Diff),
+	}
+}
+
+func (s *Signer) rootAt(to *link) {
+	var path []*link
+	for s.rooted != to {
+		if s.rooted.Header.Height >= to.Header.Height {
+			s.roots.Pop()
+			s.rooted = s.rooted.parent
+		} else {
+			path, to = append(path, to), to.parent
+		}
+	}
+	for _, l := range slices.Backward(path) {
+		s.roots.Push(l.Diff)
+		s.rooted = l
+	}
+}
+
+// ancestor returns l's ancestor at a height, or the lowest that is still kept.
+func (l *link) ancestor(height uint64) *link {
+	for l.Header.Height > height && l.parent != nil {
+		l = l.parent
+	}
+	return l
+}
+
+func (s *Signer) finalize() *chain.Certificate {
+	height, lag := s.tip.Header.Height, s.plan.Chain.FinalityLag
+	if s.finalityHalted > 0 || height <= s.final.Header.Height+lag {
+		return nil
+	}
+	s.final = s.tip.ancestor(height - lag)
+	s.certificate = chain.SignCertificate(s.Genesis.ChainID, s.final.Header.Ref(), s.FinalityKey)
+	s.rootAt(s.tip)
+	oldest := s.final.ancestor(s.final.Header.Height - min(s.final.Header.Height, keptBelowFinality))
+	oldest.parent = nil
+	s.roots.Forget(int(height - oldest.Header.Height))
+	return s.certificate
+}
+
+// Unheld lists, lowest first, the blocks of the tip's chain above the highest
+// one that a node holds: what to hand again to a node that was down.
+func (s *Signer) Unheld(holds func(chain.Ref) bool) (blocks []*chain.Block) {
+	for l := s.tip; l != nil && l.Header.Height > 0 && !holds(l.Header.Ref()); l = l.parent {
+		blocks = append(blocks, l.Block)
+	}
+	slices.Reverse(blocks)
+	return blocks
+}
