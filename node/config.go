@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/machine"
 )
 
@@ -96,6 +97,8 @@ type Seams struct {
 	// Machine makes the machine that the network drives. It may call honest,
 	// at most once, with env or a wrapper of it, and wrap what that returns.
 	Machine func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine
+	// Methods are served on the RPC port beside the node's own.
+	Methods jsonrpc.Methods
 }
 
 func (c *Config) setDefaults() error {

@@ -175,7 +175,8 @@ func (n *Node) stopPolicies() {
 }
 
 func (n *Node) serve(port net.Listener) {
-	server := rpc.Serve(port, rpc.Config{Chain: n.core.Stages.View(), Backend: n, Origins: n.cfg.RPCOrigins, Metrics: n.metrics, Log: n.cfg.Log})
+	server := rpc.Serve(port, rpc.Config{Chain: n.core.Stages.View(), Backend: n, Origins: n.cfg.RPCOrigins,
+		More: n.cfg.Seams.Methods, Metrics: n.metrics, Log: n.cfg.Log})
 	n.onClose(server.Close)
 	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged}) })
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -22,7 +23,7 @@ const (
 )
 
 func (s *Server) methods() jsonrpc.Methods {
-	return jsonrpc.Methods{
+	methods := jsonrpc.Methods{
 		"tessel_status":            jsonrpc.Typed(s.status),
 		"tessel_getHeader":         jsonrpc.Typed(s.getHeader),
 		"tessel_getBlock":          jsonrpc.Typed(s.getBlock),
@@ -32,6 +33,8 @@ func (s *Server) methods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
 	}
+	maps.Copy(methods, s.cfg.More)
+	return methods
 }
 
 func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {

@@ -41,7 +41,8 @@ type Backend interface {
 type Config struct {
 	Chain   Chain
 	Backend Backend
-	Origins []string // web origins that may call, besides the node's own
+	Origins []string        // web origins that may call, besides the node's own
+	More    jsonrpc.Methods // served beside the node's own
 	// Metrics is served at /metrics, with the RPC's and the process's added.
 	// Nil serves those alone.
 	Metrics *prometheus.Registry

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/devnet"
+)
+
+type devnetCommand struct {
+	Nodes       int           `default:"8" help:"How many node processes to start. The first is an archive."`
+	Dir         string        `default:"devnet" help:"Where to keep the network. One that is there already carries on."`
+	Fresh       bool          `help:"Discard the network that is in the directory."`
+	History     uint64        `placeholder:"BLOCKS" help:"First generate this many blocks of history, of about 76 kB each."`
+	BlockBytes  int           `default:"65536" help:"The size of each new block, up to 1048576."`
+	Interval    time.Duration `default:"2s" help:"The time between blocks."`
+	FinalityLag uint64        `default:"900" help:"How many blocks finality trails the tip by."`
+	Seed        uint64        `default:"1" help:"Decides the keys and the contents of the blocks."`
+}
+
+func (*devnetCommand) Help() string {
+	return "Nothing leaves this machine. Ctrl-C stops everything; a node that you kill stays down, " +
+		"and DIR/devnet.json has the command that starts it again."
+}
+
+func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
+	const leastBytes = chain.BodyOverheadBytes + chain.TransactionOverheadBytes
+	switch {
+	case c.Nodes < 1 || c.Nodes > devnet.MaxNodes:
+		return fmt.Errorf("--nodes must be from 1 to %d", devnet.MaxNodes)
+	case c.BlockBytes < leastBytes || c.BlockBytes > chain.MaxPayloadBytes:
+		return fmt.Errorf("--block-bytes must be from %d to %d", leastBytes, chain.MaxPayloadBytes)
+	case c.Interval < time.Millisecond:
+		return fmt.Errorf("--interval must be at least 1ms")
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return devnet.Run(ctx, devnet.Config{
+		Nodes:       c.Nodes,
+		Dir:         c.Dir,
+		Fresh:       c.Fresh,
+		History:     c.History,
+		BlockBytes:  c.BlockBytes,
+		Interval:    c.Interval,
+		FinalityLag: c.FinalityLag,
+		Seed:        c.Seed,
+		Program:     program,
+		Out:         out,
+	})
+}

@@ -1,0 +1,69 @@
+// Command tessel runs a Tessel node or a development network, and looks after
+// a node that is running.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tessel-network/tessel/internal/version"
+)
+
+// commands is the whole command line.
+type commands struct {
+	Node   nodeCommand   `cmd:"" group:"Run" help:"Run a full node."`
+	Devnet devnetCommand `cmd:"" group:"Run" help:"Run a sequencer and a network of nodes on this machine."`
+	Config configCommand `cmd:"" group:"Run" help:"Print the settings that a node would run with."`
+
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+// errReported fails a command that has said why already.
+var errReported = errors.New("failed")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // so that a second signal kills at once
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	if err := run(ctx, args, os.Stdout); err != nil {
+		if !errors.Is(err, errReported) {
+			fmt.Fprintln(os.Stderr, "tessel:", err)
+		}
+		os.Exit(1)
+	}
+}
+
+// run gives a command's Run method its choice of the context, the output, the
+// parsed command line and the sources of its settings.
+func run(ctx context.Context, args []string, out io.Writer) error {
+	sources := new(sources)
+	parser := kong.Must(new(commands),
+		kong.Name("tessel"),
+		kong.Description("A full node for the Tessel chain. To try one out, run: tessel devnet"),
+		kong.Vars{"version": "tessel " + version.String()},
+		defaults,
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
+		kong.Writers(out, os.Stderr),
+		kong.Resolvers(sources),
+		kong.Bind(sources),
+		kong.BindFor(ctx),
+		kong.BindFor(out),
+	)
+	command, err := parser.Parse(args)
+	if sources.err != nil {
+		return sources.err
+	} else if err != nil {
+		return fmt.Errorf("%w (see --help)", err)
+	}
+	return command.Run()
+}

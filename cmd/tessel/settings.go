@@ -1,0 +1,201 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/node"
+)
+
+var defaults = kong.Vars{
+	"datadir":      "~/.tessel",
+	"rpc":          "127.0.0.1:7341",
+	"listen":       node.DefaultListen,
+	"history":      strconv.Itoa(node.DefaultHistory),
+	"max_head_age": node.DefaultMaxHeadAge.String(),
+	"memory":       byteSize(node.DefaultMemoryBytes).String(),
+}
+
+// settingsFile makes a command read the variables and the file that a node
+// reads, for those of its flags that a node has too.
+type settingsFile struct {
+	Config string `short:"c" placeholder:"FILE" help:"Read settings from a TOML file."`
+}
+
+// settings are all that an operator can tell a node.
+type settings struct {
+	settingsFile
+
+	Genesis         string        `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
+	Datadir         string        `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
+	Checkpoint      checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
+	History         history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
+	MaxHeadAge      time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
+	AllowStaleStart bool          `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
+	Memory          byteSize      `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
+
+	Listen      string   `group:"Peers" default:"${listen}" placeholder:"MULTIADDR" help:"Where to accept peers, on both UDP and TCP (default ${default})."`
+	Bootstrap   []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to ask for others. Repeat the flag, or use commas."`
+	Pin         []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to stay connected to at all times."`
+	Hidden      bool     `group:"Peers" help:"Talk to pinned nodes only, and ask them to keep this address to themselves."`
+	AllowNet    []cidr   `group:"Peers" placeholder:"CIDR" help:"Dial nothing outside these ranges."`
+	GroupFile   string   `group:"Peers" type:"path" placeholder:"FILE" help:"Lines of 'PREFIX GROUP' that say which addresses belong together."`
+	PortMapping bool     `group:"Peers" help:"Ask the router to forward the port, by UPnP or NAT-PMP."`
+	NoUDP       bool     `group:"Peers" name:"no-udp" help:"Use TCP alone."`
+	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
+
+	RPC         string   `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
+	RPCOrigin   []string `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, or '*' for all."`
+	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
+
+	LogFormat string     `group:"Log" enum:"text,json" default:"text" help:"text or json."`
+	LogLevel  slog.Level `group:"Log" default:"info" help:"debug, info, warn or error."`
+}
+
+func (s *settings) nodeConfig() (node.Config, error) {
+	if s.MaxHeadAge <= 0 {
+		return node.Config{}, errors.New("--max-head-age must be above zero")
+	}
+	genesis, err := readGenesis(s.Genesis)
+	cfg := node.Config{
+		Genesis:              genesis,
+		DataDir:              s.Datadir,
+		Checkpoint:           s.Checkpoint.block,
+		History:              uint64(s.History),
+		MaxHeadAge:           s.MaxHeadAge,
+		AllowStaleStart:      s.AllowStaleStart,
+		MemoryBytes:          int(s.Memory),
+		Listen:               s.Listen,
+		Bootstrap:            s.Bootstrap,
+		Pinned:               s.Pin,
+		Hidden:               s.Hidden,
+		GroupFile:            s.GroupFile,
+		PortMapping:          s.PortMapping,
+		NoUDP:                s.NoUDP,
+		UploadBytesPerSecond: int(s.UploadLimit),
+		RPCOrigins:           s.RPCOrigin,
+		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
+	}
+	if s.RPC != "off" {
+		cfg.RPC = s.RPC
+	}
+	for _, allowed := range s.AllowNet {
+		cfg.AllowNet = append(cfg.AllowNet, allowed.Prefix)
+	}
+	return cfg, err
+}
+
+func adminSocket(given, datadir string) string {
+	if given != "" {
+		return given
+	}
+	return filepath.Join(datadir, "admin.sock")
+}
+
+func readGenesis(path string) (*chain.Genesis, error) {
+	if path == "" {
+		return nil, errors.New("no genesis was given: name the chain's file with --genesis, or try `tessel devnet`")
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the genesis: %w", err)
+	}
+	genesis, err := chain.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// Each type below reads a setting with UnmarshalText, and String writes it back.
+
+type checkpoint struct{ block *chain.Ref }
+
+func (c *checkpoint) UnmarshalText(text []byte) error {
+	height, hash, _ := strings.Cut(string(text), ":")
+	var block chain.Ref
+	var err error
+	if block.Height, err = strconv.ParseUint(height, 10, 64); err == nil {
+		err = block.Hash.UnmarshalText([]byte("0x" + strings.TrimPrefix(hash, "0x")))
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a height, a colon and a 32-byte hash in hex", text)
+	}
+	c.block = &block
+	return nil
+}
+
+func (c checkpoint) String() string {
+	if c.block == nil {
+		return ""
+	}
+	return fmt.Sprintf("%d:%s", c.block.Height, c.block.Hash)
+}
+
+type history uint64
+
+func (h *history) UnmarshalText(text []byte) error {
+	blocks, err := strconv.ParseUint(string(text), 10, 64)
+	if string(text) == "all" {
+		blocks = node.AllHistory
+	} else if err != nil || blocks == 0 {
+		return fmt.Errorf("%q is neither all nor a number of blocks from 1 up", text)
+	}
+	*h = history(blocks)
+	return nil
+}
+
+func (h history) String() string {
+	if h == node.AllHistory {
+		return "all"
+	}
+	return strconv.FormatUint(uint64(h), 10)
+}
+
+type cidr struct{ netip.Prefix }
+
+func (c *cidr) UnmarshalText(text []byte) (err error) {
+	if c.Prefix, err = netip.ParsePrefix(string(text)); err != nil {
+		return fmt.Errorf("%q is not a range such as 10.0.0.0/8", text)
+	}
+	return nil
+}
+
+type byteSize int
+
+var sizeUnits = []struct {
+	name  string
+	bytes int
+}{{"GiB", 1 << 30}, {"GB", 1e9}, {"MiB", 1 << 20}, {"MB", 1e6}, {"KiB", 1 << 10}, {"kB", 1e3}, {"B", 1}, {"", 1}}
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	for _, unit := range sizeUnits {
+		number, ok := strings.CutSuffix(strings.ToLower(string(text)), strings.ToLower(unit.name))
+		size, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+		if size *= float64(unit.bytes); ok && err == nil && size >= 0 && size < math.MaxInt {
+			*b = byteSize(size)
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a size such as 500MB or 2GiB", text)
+}
+
+func (b byteSize) String() string {
+	for _, unit := range sizeUnits {
+		if b > 0 && int(b)%unit.bytes == 0 {
+			return fmt.Sprintf("%d%s", int(b)/unit.bytes, unit.name)
+		}
+	}
+	return "0"
+}

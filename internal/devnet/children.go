@@ -1,0 +1,139 @@
+package devnet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tessel-network/tessel/client"
+)
+
+const (
+	bootstrapNodes = 3
+	// nodeMemory lets many nodes share a machine.
+	nodeMemory = "256MiB"
+	// stopTimeout is how long nodes get to flush before they are killed, which
+	// loses nothing but time at the next start.
+	stopTimeout = 8 * time.Second
+	pollTimeout = time.Second
+)
+
+// child is one node process.
+type child struct {
+	Node
+	name    string
+	log     string
+	client  *client.Client
+	process *os.Process
+	exited  chan struct{}
+	address string // known once it listens
+}
+
+// startChildren starts the bootstrap nodes one by one, since each must know
+// the addresses of those before, and then the rest together.
+func (d *devnet) startChildren(ctx context.Context) error {
+	for i := range d.Nodes {
+		bootstrap := d.bootstraps()
+		if i < bootstrapNodes {
+			bootstrap = append(bootstrap, d.own.Addresses()[0])
+		}
+		c, err := d.startChild(i, bootstrap)
+		if err != nil {
+			return err
+		}
+		if d.children = append(d.children, c); i < bootstrapNodes {
+			if err := c.awaitListening(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	for _, c := range d.children {
+		if err := c.awaitListening(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *devnet) bootstraps() (addresses []string) {
+	for _, c := range d.children[:min(len(d.children), bootstrapNodes)] {
+		addresses = append(addresses, c.address)
+	}
+	return addresses
+}
+
+func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
+	c := &child{name: fmt.Sprintf("node%d", i), exited: make(chan struct{}), client: client.New(d.ports.rpc(i))}
+	c.RPC, c.Datadir = "http://"+d.ports.rpc(i), d.dir.path("nodes", c.name)
+	c.Command = []string{d.Program, "node", "--genesis", d.dir.path("genesis.json"), "--datadir", c.Datadir,
+		"--listen", d.ports.listen(i), "--rpc", d.ports.rpc(i), "--allow-net", loopback, "--memory", nodeMemory}
+	for _, address := range bootstrap {
+		c.Command = append(c.Command, "--bootstrap", address)
+	}
+	if i == 0 {
+		c.Command = append(c.Command, "--history", "all")
+	}
+
+	log, err := d.dir.openLog(c.name)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(c.Command[0], c.Command[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, endWithParent()
+	// Settings meant for the operator's real node must not reach these.
+	command.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TESSEL_") })
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("starting %s: %w", c.name, err)
+	}
+	c.log, c.process, c.PID = log.Name(), command.Process, command.Process.Pid
+	go func() { // stopChildren waits for it
+		_ = command.Wait() // its log says why
+		close(c.exited)
+	}()
+	return c, nil
+}
+
+func (c *child) awaitListening(ctx context.Context) error {
+	for c.address == "" {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.exited:
+			log, _ := os.ReadFile(c.log)
+			log = bytes.TrimSpace(log)
+			return fmt.Errorf("%s did not start; %s ends: %s", c.name, c.log, log[bytes.LastIndexByte(log, '\n')+1:])
+		case <-time.After(20 * time.Millisecond):
+		}
+		poll, cancel := context.WithTimeout(ctx, pollTimeout)
+		if status, err := c.client.Status(poll); err == nil && len(status.Addresses) > 0 {
+			c.address = status.Addresses[0]
+		}
+		cancel()
+	}
+	return nil
+}
+
+func (d *devnet) stopChildren() {
+	deadline, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	for _, c := range d.children {
+		c.client.Close()
+		_ = c.process.Signal(syscall.SIGTERM) // fails only if it has gone already
+		_ = c.process.Signal(syscall.SIGCONT) // someone may have paused it
+	}
+	for _, c := range d.children {
+		select {
+		case <-c.exited:
+		case <-deadline.Done():
+			_ = c.process.Kill()
+			<-c.exited
+		}
+	}
+}

@@ -1,0 +1,52 @@
+// Package units writes quantities for people to read.
+package units
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// Bytes writes a size with three or so digits.
+func Bytes[N ~int | ~int64 | ~uint64 | ~float64](n N) string {
+	size, unit := float64(n), 0
+	for ; size >= 999.5 && unit < 4; unit++ {
+		size /= 1000
+	}
+	return fmt.Sprintf("%.3g %s", size, [...]string{"B", "kB", "MB", "GB", "TB"}[unit])
+}
+
+// Count writes a number with its thousands set apart.
+func Count[N ~int | ~uint64](n N) string {
+	s := strconv.FormatUint(uint64(n), 10)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}
+
+// Duration writes a time in at most two units.
+func Duration(d time.Duration) string {
+	if d < 0 {
+		return "-" + Duration(-d)
+	}
+	switch seconds := int64(d.Round(time.Second).Seconds()); {
+	case d < time.Second:
+		return fmt.Sprintf("%d ms", d.Milliseconds())
+	case d < 10*time.Second:
+		return fmt.Sprintf("%.1f s", d.Seconds())
+	case seconds < 120:
+		return fmt.Sprintf("%d s", seconds)
+	case seconds < 3600:
+		return fmt.Sprintf("%d min %d s", seconds/60, seconds%60)
+	case seconds < 48*3600:
+		return fmt.Sprintf("%d h %d min", seconds/3600, seconds%3600/60)
+	default:
+		return fmt.Sprintf("%d days", seconds/86400)
+	}
+}
+
+// Ms is Duration for milliseconds.
+func Ms[N ~int64 | ~uint64 | ~float64](ms N) string {
+	return Duration(time.Duration(float64(ms) * float64(time.Millisecond)))
+}
