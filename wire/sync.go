@@ -281,6 +281,7 @@ func (m *GetSnapshot) Fields(c *Codec) {
 // was asked for or a leftmost part of it.
 type Snapshot struct {
 	ID    uint64
+	Block chain.Ref // at which the chunk was cut
 	Chunk []byte
 }
 
@@ -288,5 +289,6 @@ func (*Snapshot) Kind() Kind { return KindSnapshot }
 
 func (m *Snapshot) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
-	c.Bytes(2, &m.Chunk, MaxSnapshotBytes)
+	Optional(c, 2, &m.Block, blockRefFormat)
+	c.Bytes(3, &m.Chunk, MaxSnapshotBytes)
 }

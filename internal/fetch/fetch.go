@@ -29,6 +29,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -43,10 +44,12 @@ type Ledger interface {
 
 	MissingHeaders() []stages.Gap
 	MissingPayloads() iter.Seq[stages.Need]
+	MissingState() (minHeight uint64, prefixes []proof.Prefix)
 	Needs(h *chain.Header) (body, diff bool)
 
 	OfferHeaders(headers ...*chain.Header) int
 	OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Diff) (int, error)
+	OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error))
 	OfferCertificate(c *chain.Certificate) bool
 }
 
@@ -54,10 +57,8 @@ type Ledger interface {
 // *peerset.Set is one.
 type Peers interface {
 	machine.Judge
-	Borrow(a wire.Address) bool
-	BorrowAny() bool
-	Release(p *machine.Peer)
-	AddressOf(p *machine.Peer) (wire.Address, bool)
+	Seek(a wire.Address)
+	Address(p *machine.Peer) (wire.Address, bool)
 }
 
 // Config is what a Fetcher is told. Only Genesis is required.
@@ -89,7 +90,8 @@ type Fetcher struct {
 	plannedAt  time.Time
 	surveyedAt time.Time // when a plan last looked at the whole window
 	planning   alarm
-	probeDepth uint64 // headers that the next probe asks for
+	probeDepth uint64  // headers that the next probe asks for
+	stateBytes float64 // the size of the snapshot, judged by its last chunk
 
 	telling  telling
 	finality finality
@@ -110,7 +112,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
-	s := &source{peer: p, usefulAt: f.env.Now()}
+	s := &source{peer: p}
 	f.sources = append(f.sources, s)
 	f.sendStatus(s, f.holdings(), false)
 }
@@ -151,6 +153,8 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 		f.takePayloads(s, m)
 	case *wire.Holders:
 		f.takeHolders(s, m)
+	case *wire.Snapshot:
+		f.takeSnapshot(s, m)
 	}
 }
 
@@ -162,14 +166,6 @@ func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
 	if f.ledger.Header(h.Ref()) == nil {
 		f.ledger.OfferHeaders(h)
 	}
-}
-
-// Completed is Announced for a block that p says it holds whole.
-func (f *Fetcher) Completed(p *machine.Peer, h *chain.Header) {
-	if s := f.source(p); s != nil {
-		s.whole = h
-	}
-	f.Announced(p, h)
 }
 
 // Changed reports that the ledger has changed.

@@ -106,6 +106,4 @@ const (
 	maxSearchGap = 8 * time.Second
 	// stuckAfter is how long the download may stand still before it says why.
 	stuckAfter = 10 * time.Second
-	// lendTime is how long a borrowed connection is kept once it is of no use.
-	lendTime = 30 * time.Second
 )

@@ -87,8 +87,6 @@ func (r *round) offers(s *source, height uint64) uint64 {
 
 func (r *round) fitFor(s *source, h *chain.Header) fit {
 	switch {
-	case s.completed(h):
-		return suited
 	case r.offers(s, h.Height) != h.Height:
 		return unfit
 	case !s.shown(h):
@@ -103,9 +101,6 @@ func (r *round) barrenFrom(height uint64) wire.Span {
 	next := uint64(math.MaxUint64)
 	for _, s := range r.ready {
 		next = min(next, r.offers(s, height))
-		if s.whole != nil && s.whole.Height > height {
-			next = min(next, s.whole.Height)
-		}
 	}
 	return wire.Span{First: height, Last: next - 1}
 }

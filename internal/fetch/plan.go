@@ -42,6 +42,7 @@ func (f *Fetcher) plan() {
 	default:
 		r.planHeaders()
 		r.planPayloads()
+		r.planState()
 	}
 	r.seek()
 	if r.missing || len(f.requests) > 0 {

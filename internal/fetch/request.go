@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -19,6 +20,7 @@ type request struct {
 	// What it asks for: one of these.
 	headers wire.Span
 	needs   []stages.Need
+	prefix  *proof.Prefix
 
 	sentAt    time.Time
 	dueAt     time.Time
@@ -114,7 +116,7 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 // credit records bytes that the ledger needed.
 func (f *Fetcher) credit(s *source, bytes int) {
 	now := f.env.Now()
-	s.strikes, s.usefulAt, f.search.progressAt = 0, now, now
+	s.strikes, f.search.progressAt = 0, now
 	f.intake.add(now, bytes)
 	if !s.archive {
 		f.shared.add(now, bytes)
@@ -184,6 +186,9 @@ func (f *Fetcher) review(now time.Time) {
 
 // useless reports that the ledger no longer needs anything that r asks for.
 func (f *Fetcher) useless(r *request) bool {
+	if r.prefix != nil {
+		return r.overdue && !f.missesState(*r.prefix)
+	}
 	if len(r.needs) == 0 {
 		return r.overdue && !f.missesHeaders(r.headers)
 	}

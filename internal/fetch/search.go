@@ -67,7 +67,6 @@ func (r *round) seek() {
 		s.gap = searchGap
 	} else {
 		s.gap = min(max(2*s.gap, searchGap), maxSearchGap)
-		r.peers.BorrowAny() // the neighbourhood may know of none
 	}
 	s.nextAt, s.dials = r.now.Add(s.gap), searchFanout/2
 	r.counters.Searches++
@@ -97,25 +96,13 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 	}
 	for _, archive := range []bool{false, true} {
 		for _, h := range m.Holders {
-			if h.Archive == archive && f.peers.Borrow(h.Address) {
+			connected := func(s *source) bool { return s.peer.ID == h.Address.ID }
+			if h.Archive == archive && !slices.ContainsFunc(f.sources, connected) {
+				f.peers.Seek(h.Address)
 				f.search.dials--
 				return
 			}
 		}
-	}
-}
-
-// releaseIdle gives back the borrowed connections that are of no more use.
-func (f *Fetcher) releaseIdle() {
-	now := f.env.Now()
-	var idle []*machine.Peer
-	for _, s := range f.sources {
-		if len(s.requests) == 0 && now.Sub(s.usefulAt) > lendTime && s.peer.Outbound && !s.peer.Random {
-			idle = append(idle, s.peer)
-		}
-	}
-	for _, p := range idle {
-		f.peers.Release(p)
 	}
 }
 
@@ -127,7 +114,7 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 		if s.peer == asker || s.nextBlock(height) != height || s.strikes >= 2 {
 			continue
 		}
-		if address, ok := f.peers.AddressOf(s.peer); ok {
+		if address, ok := f.peers.Address(s.peer); ok {
 			if holders = append(holders, wire.Holder{Address: address, Archive: s.archive}); len(holders) == wire.MaxHolders {
 				break
 			}

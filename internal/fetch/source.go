@@ -16,7 +16,6 @@ type source struct {
 
 	// What it has shown and claimed.
 	best      *chain.Header // verified
-	whole     *chain.Header // the last block that it said it has completed
 	headers   wire.Span
 	blocks    []wire.Span
 	following bool
@@ -41,7 +40,6 @@ type source struct {
 	bytes     float64 // delivered in seconds; both decay
 	seconds   float64
 	repliedAt time.Time
-	usefulAt  time.Time
 	strikes   int // failures in a row
 	restUntil time.Time
 	sharedAt  time.Time // when it last refused what it had shared, below fresh
@@ -64,12 +62,6 @@ func (s *source) nextBlock(height uint64) uint64 {
 	}
 	return height
 }
-
-func (s *source) claimsBlock(h *chain.Header) bool {
-	return s.nextBlock(h.Height) == h.Height || s.completed(h)
-}
-
-func (s *source) completed(h *chain.Header) bool { return s.whole != nil && s.whole.Hash() == h.Hash() }
 
 // claimsHeader also counts what s has announced, whose ancestors it should have.
 func (s *source) claimsHeader(height uint64) bool {

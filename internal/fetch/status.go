@@ -93,7 +93,6 @@ func (f *Fetcher) poll(s *source) {
 // header goes round its peers, so one honest peer reveals the tip in the end.
 func (f *Fetcher) pollIfQuiet() {
 	f.env.After(quietPoll, f.pollIfQuiet)
-	f.releaseIdle()
 	if f.env.Now().Sub(f.telling.movedAt) < quietPoll {
 		return
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -43,6 +44,7 @@ type Ledger interface {
 	Finalized() *chain.Header
 	ReadHeaders(tip chain.Ref, first uint64, count int, done func([]*chain.Header))
 	ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff))
+	ReadChunk(minHeight uint64, prefix proof.Prefix, done func(chain.Ref, *proof.Chunk))
 }
 
 // Directory knows what this node's peers hold. *fetch.Fetcher is one.
@@ -132,6 +134,10 @@ func (s *Server) Received(p *machine.Peer, m wire.Message) {
 	case *wire.GetPayloads:
 		s.enqueue(s.client(p), &job{id: m.ID, request: m, wants: len(m.Wants)})
 	case *wire.GetSnapshot:
+		if !prefixOf(m).Valid() {
+			s.refuse(s.client(p), m.ID, wire.NotHeld)
+			return
+		}
 		s.enqueue(s.client(p), &job{id: m.ID, request: m})
 	case *wire.Cancel:
 		s.cancel(s.client(p), m.ID)
@@ -145,6 +151,8 @@ func (s *Server) Received(p *machine.Peer, m wire.Message) {
 		s.env.Send(p, &wire.Holders{ID: m.ID, Holders: s.directory.Holders(m.Height, p)})
 	}
 }
+
+func prefixOf(m *wire.GetSnapshot) proof.Prefix { return proof.Prefix{Bits: m.Path, Len: m.Len} }
 
 func (s *Server) client(p *machine.Peer) *client {
 	var g *group

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -121,8 +122,14 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 			}
 			done(&wire.Payloads{ID: m.ID, Bodies: bodies, Diffs: diffs})
 		})
-	default:
-		s.env.After(0, func() { done(nil) })
+	case *wire.GetSnapshot:
+		s.ledger.ReadChunk(m.MinHeight, prefixOf(m), func(at chain.Ref, chunk *proof.Chunk) {
+			if chunk == nil {
+				done(nil)
+				return
+			}
+			done(&wire.Snapshot{ID: m.ID, Block: at, Chunk: chunk.Encode()})
+		})
 	}
 }
 

@@ -1,0 +1,105 @@
+package fetch
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// planState shares out the missing parts of a snapshot. Paths are hashes, so
+// the state is spread evenly, and one chunk tells how finely to cut the rest.
+func (r *round) planState() {
+	minHeight, missing := r.ledger.MissingState()
+	for _, prefix := range missing {
+		r.missing = true
+		for r.available() {
+			if _, ok := r.uncovered(prefix, 0); !ok {
+				break
+			}
+			s := r.choose(minRequestBytes, stateFit)
+			if s == nil {
+				return
+			}
+			// Aim at under a request's size, or a little bad luck would split it.
+			depth := math.Ceil(math.Log2(max(1, r.stateBytes/(0.8*float64(s.requestBytes())))))
+			part, _ := r.uncovered(prefix, uint8(min(depth, proof.MaxPrefixBits)))
+			q := &request{source: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
+			r.assign(q)
+			r.env.Send(s.peer, &wire.GetSnapshot{ID: q.id, MinHeight: minHeight, Path: part.Bits, Len: part.Len})
+		}
+	}
+}
+
+// stateFit needs no claim, as every node at the tip has the final state.
+func stateFit(s *source) fit {
+	switch {
+	case !s.following:
+		return doubtful
+	case s.archive:
+		return spare
+	}
+	return suited
+}
+
+// uncovered finds the leftmost subtree of p, at the given depth or deeper, that
+// no request touches.
+func (r *round) uncovered(p proof.Prefix, depth uint8) (proof.Prefix, bool) {
+	touched := false
+	for _, q := range r.requests {
+		if q.prefix == nil || q.overdue {
+			continue
+		}
+		if q.prefix.Covers(p) {
+			return p, false
+		}
+		touched = touched || p.Covers(*q.prefix)
+	}
+	if !touched {
+		return proof.Prefix{Bits: p.Bits, Len: max(p.Len, depth)}, true
+	}
+	if part, ok := r.uncovered(p.Child(0), depth); ok {
+		return part, true
+	}
+	return r.uncovered(p.Child(1), depth)
+}
+
+func (f *Fetcher) missesState(p proof.Prefix) bool {
+	_, missing := f.ledger.MissingState()
+	return slices.ContainsFunc(missing, func(q proof.Prefix) bool { return p.Covers(q) || q.Covers(p) })
+}
+
+func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
+	r := f.replied(s, m.ID)
+	if r == nil || r.prefix == nil {
+		return
+	}
+	chunk, err := proof.DecodeChunk(m.Chunk)
+	if err != nil || !r.prefix.Covers(chunk.Prefix) || chunk.Prefix.Bits != r.prefix.Bits {
+		f.retire(r)
+		f.lied(s, "sent state that was not asked for")
+		f.wake()
+		return
+	}
+	f.arrived(r, len(m.Chunk))
+	f.ledger.OfferChunk(m.Block, chunk, func(err error) {
+		f.retire(r)
+		f.wake()
+		switch {
+		case errors.Is(err, chain.ErrMismatch):
+			f.lied(s, "sent state that its root does not prove")
+		case err != nil:
+			s.strike(f.env.Now()) // its final block may be newer than this node's
+		case chunk.Prefix != *r.prefix && len(chunk.Entries) < minRequestBytes:
+			s.strike(f.env.Now()) // slivers would make the download endless
+		default:
+			f.credit(s, len(m.Chunk))
+			if len(chunk.Entries) >= minRequestBytes/4 {
+				f.stateBytes = math.Ldexp(float64(len(chunk.Entries)), int(chunk.Prefix.Len))
+			}
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+const (
+	// flushBlocks is how far the durable head may trail, as the real one does.
+	flushBlocks = 16
+	// windowBytes is about what the real state asks for in its default memory.
+	windowBytes = 32 << 20
+)
+
+var errNoSnapshots = errors.New("the model of the state has no keys to make a snapshot of")
+
+// State is a stages.State. One goroutine at a time may use it.
+type State struct {
+	chain         *Chain
+	head, durable *block
+	final         uint64
+}
+
+// PowerCut takes the state back to what was durable.
+func (s *State) PowerCut() { s.head = s.durable }
+
+// Clone copies what is durable, to bring a node back later with an old disk.
+func (s *State) Clone() *State { return &State{s.chain, s.durable, s.durable, s.final} }
+
+// Head is the last block applied.
+func (s *State) Head() chain.Ref { return s.head.Header.Ref() }
+
+// Durable is the head after a power cut.
+func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
+
+// WindowBytes is how many bytes of final diffs one Apply should be given.
+func (s *State) WindowBytes() int { return windowBytes }
+
+// Finalize gives up reading and unwinding below a height.
+func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
+
+// Reset empties the state.
+func (s *State) Reset() error {
+	s.head, s.durable, s.final = s.chain.genesis, s.chain.genesis, 0
+	return nil
+}
+
+// Apply moves the head over blocks, up to one with a wrong root.
+func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
+	s.head, err = s.replay(ctx, s.head, blocks)
+	s.flush()
+	return err
+}
+
+// Switch replaces the blocks above a height with others, all or nothing.
+func (s *State) Switch(ctx context.Context, height uint64, blocks state.Blocks) error {
+	from, err := s.retained(height)
+	if err != nil {
+		return err
+	}
+	head, err := s.replay(ctx, from, blocks)
+	if err == nil {
+		s.head = head
+		s.flush()
+	}
+	return err
+}
+
+// Unwind moves the head back to one of its ancestors.
+func (s *State) Unwind(height uint64) error {
+	b, err := s.retained(height)
+	if err == nil {
+		s.head = b
+	}
+	return err
+}
+
+func (s *State) flush() {
+	if durable := s.durable.Header.Height; s.head.Header.Height >= durable+flushBlocks || s.final > durable {
+		s.durable = s.head
+	}
+}
+
+func (s *State) replay(ctx context.Context, at *block, blocks state.Blocks) (*block, error) {
+	for next, err := range blocks {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return at, err
+		}
+		s.chain.mu.RLock()
+		b := s.chain.byHash[next.Ref.Hash]
+		wrongRoot := b != nil && b.wrongRoot
+		s.chain.mu.RUnlock()
+		switch {
+		case b == nil || b.Header.Parent != at.Header.Hash() || next.Diff.Hash() != b.Header.DiffHash:
+			return at, fmt.Errorf("block %s is unsaved, or does not follow %s", next.Ref, at.Header.Ref())
+		case wrongRoot:
+			return at, &state.WrongRootError{Block: next.Ref, Signed: next.Root}
+		}
+		at = b
+	}
+	return at, nil
+}
+
+func (s *State) retained(height uint64) (*block, error) {
+	if top := s.head.Header.Height; height > top || height < min(s.final, top) {
+		return nil, state.ErrNotRetained
+	}
+	s.chain.mu.RLock()
+	defer s.chain.mu.RUnlock()
+	return s.chain.ancestor(s.head, height), nil
+}
+
+// Read finds every key absent, at any block that the real state could read at.
+func (s *State) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+	if b, err := s.retained(at.Height); err != nil || b.Header.Hash() != at.Hash {
+		return nil, nil, state.ErrNotRetained
+	}
+	if prove {
+		proofs = make([][]byte, len(keys))
+	}
+	return make([][]byte, len(keys)), proofs, nil
+}
+
+// Export always fails.
+func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
+	return nil, state.ErrNotRetained
+}
+
+// Import always fails.
+func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
+
+// Importing reports that no import is under way.
+func (s *State) Importing() (state.Progress, bool) { return state.Progress{}, false }
+
+// FinishImport always fails.
+func (s *State) FinishImport(context.Context, state.Blocks, chain.Ref, chain.Hash) error {
+	return errNoSnapshots
+}

@@ -1,0 +1,164 @@
+package model
+
+import (
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+)
+
+// Store is a stages.Store. A commit is durable at once and as a whole, so a
+// power cut changes nothing in it. One goroutine at a time may use it.
+type Store struct {
+	chain    *Chain
+	parts    []blockstore.Parts // by block index
+	top      uint64             // the highest height ever saved
+	tidied   uint64             // payloads below it have been dropped
+	progress blockstore.Progress
+}
+
+// Start is what a node has on its disk when it first starts.
+type Start struct {
+	// Head is the last block applied. It and its ancestors must have been added
+	// to the Chain. Nil is an empty disk.
+	Head *chain.Header
+	// Certificate is for Head or one of its ancestors, or nil.
+	Certificate *chain.Certificate
+	// History and Slice say which payloads are held, as in stages.Config.
+	History uint64
+	Slice   blockstore.Slice
+}
+
+// NewDisk makes one node's store and state.
+func (c *Chain) NewDisk(start Start) (*Store, *State) {
+	store := &Store{chain: c}
+	state := &State{chain: c, head: c.genesis, durable: c.genesis}
+	if start.Head == nil || start.Head.Height == 0 {
+		return store, state
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	head := c.byHash[start.Head.Hash()]
+	state.head, state.durable = head, head
+
+	if cert := start.Certificate; cert != nil {
+		final := cert.Block
+		state.final = final.Height
+		store.progress.Certificate = cert
+		store.progress.Final = []blockstore.Run{{First: 0, Last: final.Height, Hash: final.Hash}}
+		if start.History > 0 && head.Header.Height > start.History {
+			from := min(head.Header.Height-start.History+1, final.Height)
+			store.progress.Kept = blockstore.Retention{From: from, Slice: start.Slice}
+			store.tidied = from
+		}
+	}
+	for b := head; b != c.genesis; b = c.byHash[b.Header.Parent] {
+		if store.progress.Kept.Keeps(b.Header.Height) {
+			store.add(b, blockstore.Whole)
+		} else {
+			store.add(b, blockstore.Header)
+		}
+	}
+	return store, state
+}
+
+// Clone copies the store, to bring a node back later with an old disk.
+func (s *Store) Clone() *Store {
+	clone := *s
+	clone.parts = append([]blockstore.Parts(nil), s.parts...)
+	return &clone
+}
+
+func (s *Store) add(b *block, parts blockstore.Parts) {
+	if short := b.index + 1 - len(s.parts); short > 0 {
+		s.parts = append(s.parts, make([]blockstore.Parts, short)...)
+	}
+	s.parts[b.index] |= parts
+	s.top = max(s.top, b.Header.Height)
+}
+
+func (s *Store) held(b *block) blockstore.Parts {
+	if b == nil || b.index >= len(s.parts) {
+		return 0
+	}
+	return s.parts[b.index]
+}
+
+// Progress is the last that was committed.
+func (s *Store) Progress() blockstore.Progress { return s.progress }
+
+// Entries lists the saved headers from one height to another, lowest first.
+func (s *Store) Entries(first, last uint64) ([]blockstore.Entry, error) {
+	s.chain.mu.RLock()
+	defer s.chain.mu.RUnlock()
+	var entries []blockstore.Entry
+	for height := first; height <= min(last, s.top); height++ {
+		for _, b := range s.chain.byHeight[height] {
+			if parts := s.held(b); parts.Has(blockstore.Header) {
+				entries = append(entries, blockstore.Entry{Header: b.Header, Parts: parts})
+			}
+		}
+	}
+	return entries, nil
+}
+
+func (s *Store) find(hash chain.Hash, parts blockstore.Parts) (chain.Block, error) {
+	s.chain.mu.RLock()
+	defer s.chain.mu.RUnlock()
+	if b := s.chain.byHash[hash]; s.held(b).Has(parts) {
+		return b.Block, nil
+	}
+	return chain.Block{}, blockstore.ErrNotFound
+}
+
+// Find looks up the height of a saved header.
+func (s *Store) Find(hash chain.Hash) (uint64, error) {
+	b, err := s.find(hash, blockstore.Header)
+	if err != nil {
+		return 0, err
+	}
+	return b.Header.Height, nil
+}
+
+// Body reads a saved body.
+func (s *Store) Body(block chain.Ref) (*chain.Body, error) {
+	b, err := s.find(block.Hash, blockstore.Body)
+	return b.Body, err
+}
+
+// Diff reads a saved diff.
+func (s *Store) Diff(block chain.Ref) (*chain.Diff, error) {
+	b, err := s.find(block.Hash, blockstore.Diff)
+	return b.Diff, err
+}
+
+// Commit saves a batch.
+func (s *Store) Commit(batch *blockstore.Batch) error {
+	for _, put := range batch.Puts {
+		s.add(s.chain.intern(chain.Block{Header: put.Header, Body: put.Body, Diff: put.Diff}), put.Parts)
+	}
+	s.chain.mu.RLock()
+	defer s.chain.mu.RUnlock()
+	for _, ref := range batch.Discards {
+		if b := s.chain.byHash[ref.Hash]; s.held(b) != 0 {
+			s.parts[b.index] = 0
+		}
+	}
+	if batch.Progress != nil {
+		s.progress = *batch.Progress
+		s.progress.Final = append([]blockstore.Run(nil), s.progress.Final...)
+	}
+	return nil
+}
+
+// Tidy drops the payloads that keep does not name.
+func (s *Store) Tidy(keep blockstore.Retention) error {
+	s.chain.mu.RLock()
+	defer s.chain.mu.RUnlock()
+	for ; s.tidied < min(keep.From, s.top+1); s.tidied++ {
+		for _, b := range s.chain.byHeight[s.tidied] {
+			if s.held(b) != 0 && !keep.Keeps(s.tidied) {
+				s.parts[b.index] &^= blockstore.Payload
+			}
+		}
+	}
+	return nil
+}
