@@ -10,8 +10,10 @@ import (
 	"log/slog"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/fetch"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/serve"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -63,6 +65,8 @@ type Core struct {
 	Peers       *peerset.Set
 	Stages      *stages.Stages
 	Propagation Propagation
+	Fetcher     *fetch.Fetcher
+	Server      *serve.Server
 
 	passed func(Step, *chain.Header)
 }
@@ -83,14 +87,22 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers
+	archive := cfg.Stages.History == 0
+	c.Fetcher = fetch.New(env, c.Stages, c.Peers, c.Log, fetch.Config{
+		Genesis:  c.Genesis,
+		Archive:  archive,
+		Relaying: func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
+	})
+	c.Server = serve.New(env, c.Stages, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
 	c.Propagation = cfg.Propagation(c)
 
 	c.Stages.Listen(stages.Listener{
-		Head:  c.headChanged,
-		Saved: func(h *chain.Header) { c.passed(Saved, h) },
+		Head:    c.headChanged,
+		Changed: c.Fetcher.Changed,
+		Saved:   func(h *chain.Header) { c.passed(Saved, h) },
 	})
 	c.Peers.HeadChanged(c.Stages.Head())
-	c.Peers.Start(parts{c.Propagation})
+	c.Peers.Start(parts{c.Propagation, c.Fetcher, c.Server})
 	return c, nil
 }
 
@@ -104,7 +116,7 @@ func (c *Core) headChanged(change stages.HeadChange) {
 // Announced takes a header that p has sent, whose signature has been checked.
 func (c *Core) Announced(p *machine.Peer, h *chain.Header) {
 	c.passed(HeaderSeen, h)
-	c.Stages.OfferHeaders(h)
+	c.Fetcher.Announced(p, h)
 }
 
 // OfferBlock takes a block that propagation has completed, whose signature has

@@ -107,6 +107,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}
 	f.telling.movedAt = env.Now()
 	env.After(quietPoll, f.pollIfQuiet)
+	f.Changed()
 	return f
 }
 
