@@ -13,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/p2p"
 )
 
 // Defaults for the fields of Config that are left zero.
@@ -97,6 +99,9 @@ type Seams struct {
 	// Machine makes the machine that the network drives. It may call honest,
 	// at most once, with env or a wrapper of it, and wrap what that returns.
 	Machine func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine
+	// Policies has the last word on the policies' settings, and so can replace
+	// propagation. One that is an io.Closer is closed when the node stops.
+	Policies func(*core.Config, *p2p.Network)
 	// Methods are served on the RPC port beside the node's own.
 	Methods jsonrpc.Methods
 }

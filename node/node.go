@@ -133,7 +133,10 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
 	policies.Passed = newStepTimes(n.metrics).observe
-	policies.Propagation = n.propagation
+	policies.Propagation = gossip.Over(n.network)
+	if adjust := n.cfg.Seams.Policies; adjust != nil {
+		adjust(&policies, n.network)
+	}
 	honest := func(env machine.Env) machine.Machine {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
@@ -151,14 +154,6 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		n.onClose(n.stopPolicies)
 	}
 	return err
-}
-
-func (n *Node) propagation(c *core.Core) core.Propagation {
-	mesh, err := gossip.New(n.network, c)
-	if err != nil {
-		panic(err) // its options are constants
-	}
-	return mesh
 }
 
 // stopPolicies saves the address book and says goodbye.

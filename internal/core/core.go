@@ -27,7 +27,7 @@ type Config struct {
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
 	// Propagation makes the policy that spreads new blocks. All else in the Core
-	// is ready when it is called.
+	// is ready when it is called. Nil is Relay(nil).
 	Propagation func(*Core) Propagation
 	// Passed, if set, hears of each step that a block takes, possibly twice.
 	Passed func(Step, *chain.Header)
@@ -79,6 +79,9 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	}
 	if c.passed == nil {
 		c.passed = func(Step, *chain.Header) {}
+	}
+	if cfg.Propagation == nil {
+		cfg.Propagation = Relay(nil)
 	}
 	var err error
 	if c.Stages, err = stages.New(env, cfg.Store, cfg.State, c.Log, cfg.Stages); err != nil {

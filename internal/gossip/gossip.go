@@ -48,17 +48,18 @@ type Mesh struct {
 	running sync.WaitGroup
 }
 
-// New joins the topic. It is called within a turn, and Close outside of one.
-func New(network *p2p.Network, c *core.Core) (*Mesh, error) {
-	ctx, stop := context.WithCancel(context.Background())
-	m := &Mesh{core: c, network: network, outbox: make(chan *chain.Block, queueMessages), stop: stop}
-	if err := m.join(ctx); err != nil {
-		stop()
-		return nil, err
+// Over is a value for core.Config.Propagation. Close the Mesh outside of a turn.
+func Over(network *p2p.Network) func(*core.Core) core.Propagation {
+	return func(c *core.Core) core.Propagation {
+		ctx, stop := context.WithCancel(context.Background())
+		m := &Mesh{core: c, network: network, outbox: make(chan *chain.Block, queueMessages), stop: stop}
+		if err := m.join(ctx); err != nil {
+			panic(err) // only for bad options, and ours are constants
+		}
+		m.running.Go(func() { m.publish(ctx) })
+		m.copyScores()
+		return m
 	}
-	m.running.Go(func() { m.publish(ctx) })
-	m.copyScores()
-	return m, nil
 }
 
 func (m *Mesh) join(ctx context.Context) (err error) {
