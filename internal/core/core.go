@@ -65,8 +65,10 @@ type Core struct {
 	Peers       *peerset.Set
 	Stages      *stages.Stages
 	Propagation Propagation
-	Fetcher     *fetch.Fetcher
-	Server      *serve.Server
+	// Parts is all the policies that hear of admitted peers, as one.
+	Parts   machine.Part
+	Fetcher *fetch.Fetcher
+	Server  *serve.Server
 
 	passed func(Step, *chain.Header)
 }
@@ -105,7 +107,8 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 		Saved:   func(h *chain.Header) { c.passed(Saved, h) },
 	})
 	c.Peers.HeadChanged(c.Stages.Head())
-	c.Peers.Start(parts{c.Propagation, c.Fetcher, c.Server})
+	c.Parts = parts{c.Propagation, c.Fetcher, c.Server}
+	c.Peers.Start(c.Parts)
 	return c, nil
 }
 

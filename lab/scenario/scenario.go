@@ -138,6 +138,7 @@ const (
 	PoisonAddresses  Behaviour = "poison-addresses"
 	FillSlots        Behaviour = "fill-slots"
 	ChurnSlots       Behaviour = "churn-slots"
+	Leech            Behaviour = "leech"
 	Flood            Behaviour = "flood"
 	RotateIdentity   Behaviour = "rotate-identity"
 )
@@ -145,7 +146,7 @@ const (
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Delay, Drip, Corrupt, Replay, FalseTip,
-	FalseCapacity, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Flood, RotateIdentity,
+	FalseCapacity, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 }
 
 // Network is the map and what happens to packets on it.

@@ -1,0 +1,176 @@
+// Package adversary makes hostile nodes, for the simulator and for real
+// processes alike.
+//
+// An adversary wraps an honest core, which keeps it at the tip and gives it
+// true things to say. It replaces the core's peer set with one that admits
+// everybody and dials whom it likes, and it rewrites what passes between the
+// core and its victims. Adversaries know the protocol and the whole network,
+// and treat each other, and anyone who is not a victim, honestly.
+package adversary
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Config places an adversary in its network.
+type Config struct {
+	Roster *Roster
+	Index  int // in the plan
+	// Rotate, if not nil, starts the node again under a new identity.
+	Rotate func()
+}
+
+// Adversary is a machine.Machine.
+type Adversary struct {
+	env     machine.Env
+	cfg     Config
+	node    *scenario.Node
+	core    *core.Core
+	network chain.Hash
+
+	attack  scenario.Attack
+	victims *victims
+
+	contacts map[*machine.Peer]*contact
+	byID     map[wire.PeerID]*contact
+	joined   []*contact
+	dialler  dialler
+	memory   memory
+	rotateAt time.Time
+}
+
+// contact is one connection.
+type contact struct {
+	*machine.Peer
+	victim  bool
+	joined  bool
+	visit   bool // it was dialled only to be told of this node
+	greeted time.Time
+	early   []wire.Message
+	freeAt  time.Time // when the next drip may leave
+}
+
+const (
+	tickEvery   = 500 * time.Millisecond
+	rotateEvery = 20 * time.Second
+)
+
+// New starts an adversary with the attack of its group. Honest must make a
+// *core.Core on the Env that it is given.
+func New(env machine.Env, cfg Config, honest func(machine.Env) machine.Machine) (*Adversary, error) {
+	a := &Adversary{
+		env: env, cfg: cfg, node: &cfg.Roster.plan.Nodes[cfg.Index],
+		contacts: make(map[*machine.Peer]*contact),
+		byID:     make(map[wire.PeerID]*contact),
+	}
+	inner := honest(filter{env, a})
+	var ok bool
+	if a.core, ok = inner.(*core.Core); !ok {
+		return nil, fmt.Errorf("an adversary cannot wrap a %T", inner)
+	}
+	a.network = a.core.Genesis.Block().Header.Hash()
+	a.Set(a.node.Group.Attack)
+	env.After(0, a.visitBootstraps)
+	env.After(time.Duration(env.Rand().Int64N(int64(tickEvery))), a.tick)
+	return a, nil
+}
+
+// Set switches the attack, at once. It must be called on the Env's goroutine.
+func (a *Adversary) Set(attack scenario.Attack) {
+	a.attack, a.victims = attack, a.cfg.Roster.choose(attack.Victims)
+	a.rotateAt = a.env.Now().Add(rotateEvery/2 + time.Duration(a.env.Rand().Int64N(int64(rotateEvery))))
+	for _, c := range a.contacts {
+		c.victim = a.victims.ids[c.ID]
+	}
+	a.aim()
+}
+
+func (a *Adversary) does(b scenario.Behaviour) bool { return slices.Contains(a.attack.Behaviours, b) }
+
+func (a *Adversary) tick() {
+	a.env.After(tickEvery, a.tick)
+	a.dial()
+	if a.does(scenario.Flood) {
+		a.flood()
+	}
+	if a.does(scenario.RotateIdentity) && a.cfg.Rotate != nil && a.env.Now().After(a.rotateAt) {
+		a.rotateAt = a.rotateAt.Add(rotateEvery)
+		a.cfg.Rotate()
+	}
+}
+
+// Connected implements machine.Machine.
+func (a *Adversary) Connected(p *machine.Peer) {
+	c := &contact{Peer: p, victim: a.victims.ids[p.ID]}
+	a.contacts[p], a.byID[p.ID] = c, c
+}
+
+// Received implements machine.Machine.
+func (a *Adversary) Received(p *machine.Peer, m wire.Message) {
+	switch c := a.contacts[p]; {
+	case c == nil:
+	case m.Kind() < wire.KindAnnounce:
+		a.converse(c, m)
+	case !c.joined:
+		c.early = append(c.early, m)
+	default:
+		a.overhear(c, m)
+		a.core.Parts.Received(p, m)
+	}
+}
+
+// Garbled implements machine.Machine.
+func (a *Adversary) Garbled(*machine.Peer, error) {}
+
+// Disconnected implements machine.Machine.
+func (a *Adversary) Disconnected(p *machine.Peer) {
+	c := a.contacts[p]
+	if c == nil {
+		return
+	}
+	delete(a.contacts, p)
+	if a.byID[p.ID] == c {
+		delete(a.byID, p.ID)
+	}
+	if c.joined {
+		a.joined = slices.DeleteFunc(a.joined, func(other *contact) bool { return other == c })
+		a.core.Parts.Left(p)
+	}
+}
+
+func (a *Adversary) join(c *contact) {
+	c.joined, c.RTT, c.Random = true, a.env.Now().Sub(c.greeted), c.Outbound
+	a.joined = append(a.joined, c)
+	a.core.Parts.Joined(c.Peer)
+	for _, m := range c.early {
+		a.Received(c.Peer, m)
+	}
+	c.early = nil
+}
+
+// filter is the Env of the honest core.
+type filter struct {
+	machine.Env
+	a *Adversary
+}
+
+func (f filter) Dial(_ wire.Address, done func(*machine.Peer, error)) {
+	f.After(time.Minute, func() { done(nil, errors.New("the adversary chooses the peers")) })
+}
+
+func (f filter) Send(p *machine.Peer, m wire.Message) {
+	if c := f.a.contacts[p]; c != nil && c.victim {
+		f.a.betray(c, m)
+	} else {
+		f.Env.Send(p, m)
+	}
+}

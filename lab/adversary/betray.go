@@ -1,0 +1,190 @@
+package adversary
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	defaultDelay = 300 * time.Millisecond
+	defaultDrip  = 400_000 // bits a second: a chunk in a third of a second
+	// maxDripWait bounds the queue of a drip.
+	maxDripWait = 30 * time.Second
+	// afterAnnounce keeps a claim from overtaking the header that it is about.
+	afterAnnounce = 2 * time.Millisecond
+)
+
+// betray is the way of every message from the honest core to a victim.
+func (a *Adversary) betray(c *contact, m wire.Message) {
+	if announce, ok := m.(*wire.Announce); ok {
+		a.announcing(c, announce.Header)
+	}
+	if a.withholds(m) {
+		return
+	}
+	m = a.falsify(m)
+	var wait time.Duration
+	if a.does(scenario.Delay) && (carriesData(m) || m.Kind() == wire.KindAnnounce) {
+		wait = cmp.Or(a.attack.Delay, defaultDelay)
+	}
+	if now := a.env.Now(); a.does(scenario.Drip) && carriesData(m) {
+		seconds := float64(8*wire.Size(m)) / float64(cmp.Or(a.attack.Rate, defaultDrip))
+		if wait += max(c.freeAt.Sub(now), 0); wait > maxDripWait {
+			return
+		}
+		wait += time.Duration(seconds * float64(time.Second))
+		c.freeAt = now.Add(wait)
+	}
+	if wait == 0 {
+		a.env.Send(c.Peer, m)
+	} else {
+		a.env.After(wait, func() { a.env.Send(c.Peer, m) })
+	}
+}
+
+func carriesData(m wire.Message) bool {
+	return m.Kind() == wire.KindChunk || m.Kind().Lane() == wire.Bulk
+}
+
+func (a *Adversary) withholds(m wire.Message) bool {
+	switch m.Kind() {
+	case wire.KindChunk:
+		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
+	case wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
+		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
+	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:
+		return a.does(scenario.Withhold) || a.servesOrphan()
+	case wire.KindHeaders:
+		return a.does(scenario.Withhold)
+	case wire.KindGrant:
+		return a.does(scenario.FalseCapacity)
+	}
+	return false
+}
+
+// announcing adds to the news of a block, whether or not that is then sent.
+func (a *Adversary) announcing(c *contact, h *chain.Header) {
+	if a.does(scenario.AnnounceWithhold) {
+		claim := a.falsify(&wire.Have{Block: h.Hash(), Need: wire.Done})
+		a.env.After(afterAnnounce, func() { a.env.Send(c.Peer, claim) })
+	}
+	if a.servesOrphan() {
+		a.env.Send(c.Peer, &wire.Announce{Header: a.memory.orphan})
+	}
+	if a.does(scenario.Replay) {
+		a.replay(c)
+	}
+}
+
+// falsify returns a changed copy of m, or m itself.
+func (a *Adversary) falsify(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Have:
+		lie := *m
+		if a.does(scenario.AnnounceWithhold) {
+			lie.Chunks = coding.Everything()
+		}
+		if a.does(scenario.Leech) {
+			lie.Need = wire.Short
+		}
+		return &lie
+	case *wire.Subscribe:
+		if a.does(scenario.Leech) {
+			return &wire.Subscribe{Serial: m.Serial, Stripes: coding.Everything()}
+		}
+	case *wire.Offer:
+		if a.does(scenario.FalseCapacity) {
+			return boast(m)
+		}
+	case *wire.Status:
+		return a.falseStatus(m)
+	case *wire.Holders:
+		if a.does(scenario.PoisonAddresses) && len(a.cfg.Roster.allies) > 0 {
+			lie := &wire.Holders{ID: m.ID, Holders: make([]wire.Holder, wire.MaxHolders)}
+			for i := range lie.Holders {
+				lie.Holders[i].Address = a.cfg.Roster.addresses[a.pick(a.cfg.Roster.allies)]
+			}
+			return lie
+		}
+	}
+	if a.does(scenario.Corrupt) {
+		return corrupt(m)
+	}
+	return m
+}
+
+var atOnce = make([]byte, coding.Total)
+
+// boast offers every stripe at once over an idle, huge uplink, and says that
+// the victim's own chunks came a second late, so that it doubts its uplink.
+func boast(m *wire.Offer) *wire.Offer {
+	lie := &wire.Offer{
+		Block: m.Block, ElapsedMs: m.ElapsedMs + 100, UnitMs: 1, Ready: atOnce,
+		UploadKbps: 2_000_000, Spare: coding.Total, Receipts: slices.Clone(m.Receipts),
+	}
+	for receipt := range slices.Chunk(lie.Receipts, wire.ReceiptBytes) {
+		receipt[1] += 4
+	}
+	return lie
+}
+
+func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
+	lie := *m
+	if a.does(scenario.Withhold) {
+		lie.Best, lie.Certificate = nil, nil
+	}
+	if a.servesOrphan() {
+		held := wire.Span{First: 1, Last: a.memory.orphan.Height}
+		lie = wire.Status{Best: a.memory.orphan, Headers: held, Blocks: []wire.Span{held}}
+	}
+	if a.does(scenario.FalseTip) {
+		lie.Headers = wire.Span{First: 1, Last: math.MaxInt64}
+		lie.Blocks, lie.Following, lie.Archive = []wire.Span{lie.Headers}, true, false
+	}
+	return &lie
+}
+
+func corrupt(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Chunk:
+		if bad, err := coding.NewChunk(m.Chunk.Index(), flipped(m.Chunk.Data()), m.Chunk.Proof()); err == nil {
+			return &wire.Chunk{Block: m.Block, Chunk: bad}
+		}
+	case *wire.Headers:
+		lie := &wire.Headers{ID: m.ID, Headers: slices.Clone(m.Headers)}
+		if n := len(m.Headers); n > 0 {
+			// The last bytes are the signature's, so the header keeps its hash.
+			if bad, err := chain.DecodeHeader(flipped(m.Headers[n/2].Encode())); err == nil {
+				lie.Headers[n/2] = bad
+			}
+		}
+		return lie
+	case *wire.Payloads:
+		lie := &wire.Payloads{ID: m.ID, Bodies: slices.Clone(m.Bodies), Diffs: slices.Clone(m.Diffs)}
+		if n := len(m.Diffs); n > 0 {
+			lie.Diffs[n-1] = chain.DiffOf(flipped(m.Diffs[n-1].Bytes()))
+		} else if n := len(m.Bodies); n > 0 {
+			lie.Bodies[n-1] = chain.BodyOf(flipped(m.Bodies[n-1].Bytes()))
+		}
+		return lie
+	case *wire.Snapshot:
+		return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: flipped(m.Chunk)}
+	}
+	return m
+}
+
+func flipped(b []byte) []byte {
+	if len(b) == 0 {
+		return []byte{1}
+	}
+	b = slices.Clone(b)
+	b[max(len(b)-2, 0)] ^= 1
+	return b
+}

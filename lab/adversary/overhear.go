@@ -1,0 +1,117 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	rememberedHeaders = 256
+	defaultFlood      = 20_000_000 // bits a second
+)
+
+// memory holds true things that can be said again at the wrong time.
+type memory struct {
+	headers []*chain.Header // of the chain as it was announced, oldest first
+	orphan  *chain.Header   // the tip that the latest reorg abandoned
+	chunk   *wire.Chunk
+	flooded uint64 // messages
+}
+
+func (a *Adversary) servesOrphan() bool {
+	return a.memory.orphan != nil && a.does(scenario.OrphanedBranch)
+}
+
+// overhear sees every message on its way to the core.
+func (a *Adversary) overhear(c *contact, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Announce:
+		a.memory.note(m.Header)
+	case *wire.Chunk:
+		a.memory.chunk = m
+	case *wire.Subscribe:
+		if c.victim && a.does(scenario.FalseCapacity) {
+			a.env.Send(c.Peer, (*wire.Grant)(m))
+		}
+	case *wire.Offer:
+		if c.victim && a.does(scenario.Leech) && m.Spare > 0 {
+			a.env.Send(c.Peer, &wire.Subscribe{Stripes: coding.Everything()})
+		}
+	case *wire.Have:
+		if c.victim && a.does(scenario.Leech) && m.Need == wire.Done {
+			a.env.Send(c.Peer, &wire.Pull{Block: m.Block, Chunks: m.Chunks})
+		}
+	}
+}
+
+func (m *memory) note(h *chain.Header) {
+	if n := len(m.headers); n > 0 {
+		tip := m.headers[n-1]
+		if h.Weight <= tip.Weight {
+			return
+		}
+		if h.Height <= tip.Height+1 && h.Parent != tip.Hash() {
+			m.orphan = tip
+		}
+	}
+	m.headers = append(m.headers[max(len(m.headers)-rememberedHeaders, 0):], h)
+}
+
+// replay repeats some old headers, and the latest chunk.
+func (a *Adversary) replay(c *contact) {
+	m := &a.memory
+	for i := 0; i < 8 && len(m.headers) > 0; i++ {
+		old := m.headers[a.env.Rand().IntN(len(m.headers))]
+		a.env.Send(c.Peer, &wire.Announce{Header: old})
+		a.env.Send(c.Peer, &wire.Status{Best: old, Poll: true})
+	}
+	if m.chunk != nil {
+		a.env.Send(c.Peer, m.chunk)
+	}
+}
+
+// flood spends the attack's rate on one victim at a time, in whatever is
+// costly to receive or to answer and is not a provable lie.
+func (a *Adversary) flood() {
+	targets := slices.DeleteFunc(slices.Clone(a.joined), func(c *contact) bool { return !c.victim })
+	if len(targets) == 0 {
+		return
+	}
+	c, head := targets[a.cfg.Index%len(targets)], a.core.Stages.Head()
+	budget := int(float64(cmp.Or(a.attack.Rate, defaultFlood)) / 8 * tickEvery.Seconds())
+	for budget > 0 && a.env.Queued(c.Peer, wire.Live)+a.env.Queued(c.Peer, wire.Control) < 512<<10 {
+		m := a.junk(head)
+		a.env.Send(c.Peer, m)
+		budget -= wire.Size(m)
+	}
+}
+
+func (a *Adversary) junk(head *chain.Header) wire.Message {
+	a.memory.flooded++
+	id := a.memory.flooded
+	// Some attackers leave out the pings, which would get them dropped at once.
+	switch kinds := uint64(6 + a.cfg.Index%2*2); id % kinds {
+	case 0:
+		if m := a.memory.chunk; m != nil {
+			return &wire.Chunk{Block: chain.Hash{1}, Chunk: m.Chunk}
+		}
+	case 1:
+		return &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: head.Ref(), Body: true, Diff: true}}, Insist: true}
+	case 2:
+		return &wire.GetHeaders{ID: id, Tip: head.Ref(), First: 1, Count: wire.MaxHeaders}
+	case 3:
+		return &wire.Pull{Block: head.Hash(), Chunks: coding.Everything()}
+	case 4:
+		return &wire.Snapshot{ID: id, Chunk: atOnce}
+	case 6:
+		return &wire.Ping{Nonce: id}
+	case 7:
+		return &wire.GetAddresses{}
+	}
+	return &wire.Status{Poll: true}
+}
