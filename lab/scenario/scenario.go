@@ -80,6 +80,8 @@ type Group struct {
 	Identities int     `yaml:"identities"` // nodes that share each address
 
 	History Retention `yaml:"history"`
+	// NoSlice nodes keep no share of the history that is older than that.
+	NoSlice bool `yaml:"no_slice"`
 	// Data is what the nodes hold of Chain.History when they first start.
 	Data   Data `yaml:"data"`
 	Behind int  `yaml:"behind"` // with Data "all": except the last so many blocks

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -101,6 +102,18 @@ func TestErasRepeat(t *testing.T) {
 	for i, want := range []Bytes{2000, 2000, 1 << 20, 2000} {
 		if got := SizeOf(eras, i, 0).Bytes; got != want {
 			t.Errorf("block %d has %d bytes, want %d", i, got, want)
+		}
+	}
+}
+
+func TestEveryShippedScenarioLoads(t *testing.T) {
+	paths, _ := filepath.Glob("../../scenarios/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios were found")
+	}
+	for _, path := range paths {
+		if _, err := Load(path); err != nil {
+			t.Error(err)
 		}
 	}
 }

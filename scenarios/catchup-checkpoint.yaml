@@ -1,0 +1,16 @@
+about: One node fetches 3 GB of state from a checkpoint while the tip moves.
+warmup: 10s
+blocks: 200
+network:
+  regions: [{name: anywhere, share: 1, rtt_ms: [90]}]
+  loss: 0
+nodes:
+  - {name: archives, count: 4, bootstraps: 3, history: all, links: [{down: 1Gbit}]}
+  - {name: newcomer, offline: true, data: none, cores: 4, memory: 1.5GB, links: [{down: 100Mbit}], checkpoint: 89000}
+chain:
+  history: [{blocks: 90000, kind: history}]
+  eras: [{kind: history}]
+events:
+  - {do: start, at: 0s, group: newcomer}
+limits:
+  - {metric: time_to_tip_s.max, max: 0, link_times: 1.3, group: newcomer}

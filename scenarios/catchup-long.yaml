@@ -1,0 +1,16 @@
+about: One node replays as many blocks as the full history has, nearly empty.
+warmup: 10s
+blocks: 360
+network:
+  regions: [{name: anywhere, share: 1, rtt_ms: [90]}]
+  loss: 0
+nodes:
+  - {name: archives, count: 4, bootstraps: 3, history: all, links: [{down: 1Gbit}]}
+  - {name: newcomer, offline: true, data: none, cores: 4, memory: 1.5GB, links: [{down: 1Gbit}]}
+chain:
+  history: [{blocks: 9000000, kind: empty}]
+  eras: [{kind: empty}]
+events:
+  - {do: start, at: 0s, group: newcomer}
+limits:
+  - {metric: time_to_tip_s.max, max: 600, group: newcomer}

@@ -1,0 +1,8 @@
+about: Quiet runs of small blocks, each followed by full ones. The warm-up is quiet too.
+blocks: 90
+nodes: [{count: 3999}]
+chain:
+  eras: [{blocks: 20, bytes: 2KB}, {blocks: 10, kind: full}]
+limits:
+  - {metric: tip_lag_ms.p99, max: 350, blocks: small}
+  - {metric: tip_lag_ms.p99, max: 800, blocks: first-full}
