@@ -1,0 +1,248 @@
+package serve
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	topHeight  = 10_000
+	blockBytes = 500_000
+)
+
+var body = chain.BodyOf(make([]byte, blockBytes))
+
+// bench is a server's Env, Ledger and Directory. It holds a body at every height
+// up to topHeight, and its peers take at once whatever they are sent.
+type bench struct {
+	machine.Env
+	*Server
+	now        time.Time
+	timers     []timer
+	head, best *chain.Header
+	deaf       *machine.Peer // never reads
+	unread     []wire.Message
+	replies    map[*machine.Peer][]wire.Message
+	lastID     uint64
+}
+
+type timer struct {
+	at time.Time
+	f  func()
+}
+
+func (timer) Stop() {}
+
+func newBench(config Config) *bench {
+	head := &chain.Header{Fields: chain.Fields{Height: topHeight, Parent: chain.Hash{1}}}
+	b := &bench{now: time.Unix(1e9, 0), head: head, best: head, replies: map[*machine.Peer][]wire.Message{}}
+	b.Server = New(b, b, b, config)
+	return b
+}
+
+func (b *bench) run(d time.Duration) {
+	for end := b.now.Add(d); b.now.Before(end); {
+		b.now = b.now.Add(time.Millisecond)
+		timers := b.timers
+		b.timers = nil
+		for _, t := range timers {
+			if t.at.After(b.now) {
+				b.timers = append(b.timers, t)
+			} else {
+				t.f()
+			}
+		}
+	}
+}
+
+func (b *bench) ask(p *machine.Peer, height uint64, insist bool) uint64 {
+	b.lastID++
+	b.Received(p, &wire.GetPayloads{ID: b.lastID, Wants: []wire.Want{{Block: chain.Ref{Height: height}, Body: true}}, Insist: insist})
+	return b.lastID
+}
+
+func (b *bench) answers(peers ...*machine.Peer) (n int) {
+	for _, p := range peers {
+		for _, m := range b.replies[p] {
+			if m.Kind() == wire.KindPayloads {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func (b *bench) Now() time.Time { return b.now }
+
+func (b *bench) After(d time.Duration, f func()) machine.Timer {
+	b.timers = append(b.timers, timer{b.now.Add(d), f})
+	return timer{}
+}
+
+func (b *bench) Send(p *machine.Peer, m wire.Message) {
+	if p == b.deaf && m.Kind().Lane() == wire.Bulk {
+		b.unread = append(b.unread, m)
+	} else {
+		b.replies[p] = append(b.replies[p], m)
+	}
+}
+
+func (b *bench) Queued(p *machine.Peer, _ wire.Lane) int {
+	if p == b.deaf {
+		return len(b.unread) * blockBytes
+	}
+	return 0
+}
+
+func (b *bench) Recall(p *machine.Peer, _ wire.Lane, match func(wire.Message) bool) {
+	if p == b.deaf {
+		b.unread = slices.DeleteFunc(b.unread, match)
+	}
+}
+
+func (b *bench) Head() *chain.Header                         { return b.head }
+func (b *bench) Best() *chain.Header                         { return b.best }
+func (b *bench) Holders(uint64, *machine.Peer) []wire.Holder { return nil }
+
+func (b *bench) Finalized() *chain.Header {
+	return &chain.Header{Fields: chain.Fields{Height: topHeight - 900}}
+}
+
+func (b *bench) ReadHeaders(_ chain.Ref, _ uint64, _ int, done func([]*chain.Header)) {
+	b.After(0, func() { done(nil) })
+}
+
+func (b *bench) ReadChunk(_ uint64, _ proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+	b.After(0, func() { done(chain.Ref{}, nil) })
+}
+
+func (b *bench) ReadPayloads(wants []wire.Want, _ int, done func([]*chain.Body, []*chain.Diff)) {
+	b.After(0, func() {
+		if len(wants) == 0 || wants[0].Block.Height > topHeight {
+			done(nil, nil)
+		} else {
+			done([]*chain.Body{body}, nil)
+		}
+	})
+}
+
+func TestACappedServerGivesEachGroupOneShare(t *testing.T) {
+	b := newBench(Config{UploadBytesPerSec: 10 * blockBytes})
+	lone := &machine.Peer{Group: 1}
+	var crowd []*machine.Peer
+	for range 20 {
+		crowd = append(crowd, &machine.Peer{Group: 2})
+	}
+	for range 100 {
+		for _, p := range append(crowd, lone) {
+			b.ask(p, 1, false)
+		}
+		b.run(100 * time.Millisecond)
+	}
+	if one, many := b.answers(lone), b.answers(crowd...); one < 45 || many < 45 || one+many > 103 {
+		t.Errorf("in 10 s at 10 blocks a second, one peer got %d and a group of 20 got %d", one, many)
+	}
+	for i, p := range crowd {
+		if b.answers(p) == 0 {
+			t.Errorf("peer %d of the crowded group got nothing", i)
+		}
+	}
+}
+
+func TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody(t *testing.T) {
+	b := newBench(Config{})
+	b.deaf = &machine.Peer{Group: 1}
+	for range 2000 {
+		b.ask(b.deaf, 1, false)
+		b.run(time.Millisecond)
+	}
+	if held := len(b.unread) * blockBytes; held > laneBytes+wire.MaxAnswerBytes || b.wants > maxQueued {
+		t.Errorf("%d bytes of answers and %d requests wait for it", held, b.wants)
+	}
+	other := &machine.Peer{Group: 1}
+	b.ask(other, 1, false)
+	if b.run(2 * time.Millisecond); b.answers(other) != 1 {
+		t.Error("another peer was kept waiting")
+	}
+}
+
+func TestHistoryWaitsForANewBlockButNotForLong(t *testing.T) {
+	b := newBench(Config{})
+	b.best = &chain.Header{Fields: chain.Fields{Height: topHeight + 1, Parent: b.head.Hash()}}
+	behind, near := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
+	b.ask(behind, 1, false)
+	b.ask(near, topHeight, false)
+	if b.run(maxYield / 2); b.answers(behind) != 0 || b.answers(near) != 1 {
+		t.Errorf("while a block is on its way: %d old blocks and %d new sent", b.answers(behind), b.answers(near))
+	}
+	if b.run(maxYield); b.answers(behind) != 1 {
+		t.Error("a block that never arrives stops history for good")
+	}
+}
+
+func TestAnArchiveRefersRepeatsUnlessTheAskerInsists(t *testing.T) {
+	b := newBench(Config{Archive: true})
+	first, second := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
+	for _, height := range []uint64{7, 5, 6, topHeight} {
+		b.ask(first, height, false)
+	}
+	b.run(time.Second)
+	id := b.ask(second, 5, false)
+	if m, ok := b.replies[second][0].(*wire.Refusal); !ok || *m != (wire.Refusal{ID: id, Why: wire.Shared, Fresh: 8}) {
+		t.Errorf("a repeat got %+v", b.replies[second][0])
+	}
+	b.ask(second, 5, true)
+	b.ask(second, topHeight, false) // not final, so never referred
+	b.run(time.Second)
+	b.now = b.now.Add(2 * shareTime)
+	b.ask(second, 6, false)
+	if b.run(time.Second); b.answers(second) != 3 {
+		t.Errorf("got %d of the 3 blocks that were due", b.answers(second))
+	}
+}
+
+func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBench(Config{Archive: rapid.Bool().Draw(t, "archive"), UploadBytesPerSec: rapid.IntRange(0, 1).Draw(t, "capped") * 100 * blockBytes})
+		peers := []*machine.Peer{{Group: 1}, {Group: 1}, {Group: 2}}
+		b.deaf = peers[0]
+		peer := func(t *rapid.T) *machine.Peer { return rapid.SampledFrom(peers).Draw(t, "peer") }
+		next := func() uint64 { b.lastID++; return b.lastID }
+		t.Repeat(map[string]func(*rapid.T){
+			"payloads": func(t *rapid.T) { b.ask(peer(t), rapid.Uint64Range(0, topHeight+5).Draw(t, "height"), false) },
+			"headers":  func(t *rapid.T) { b.Received(peer(t), &wire.GetHeaders{ID: next()}) },
+			"snapshot": func(t *rapid.T) {
+				b.Received(peer(t), &wire.GetSnapshot{ID: next(), Len: rapid.Uint8().Draw(t, "len")})
+			},
+			"cancel": func(t *rapid.T) { b.Received(peer(t), &wire.Cancel{ID: rapid.Uint64Max(b.lastID).Draw(t, "id")}) },
+			"wait":   func(t *rapid.T) { b.run(time.Duration(rapid.IntRange(1, 20).Draw(t, "ms")) * time.Millisecond) },
+		})
+		b.deaf = nil
+		b.run(3 * time.Second)
+		replies := make([]int, b.lastID+1)
+		for _, m := range slices.Concat(b.unread, b.replies[peers[0]], b.replies[peers[1]], b.replies[peers[2]]) {
+			switch m := m.(type) {
+			case *wire.Payloads:
+				replies[m.ID]++
+			case *wire.Refusal:
+				replies[m.ID]++
+			}
+		}
+		for id, n := range replies[1:] {
+			if n != 1 {
+				t.Fatalf("request %d got %d replies", id+1, n)
+			}
+		}
+		if b.wants != 0 || b.reading != 0 || len(b.timers) != 0 {
+			t.Fatalf("idle, with %d wants, %d reads and %d timers", b.wants, b.reading, len(b.timers))
+		}
+	})
+}
