@@ -1,0 +1,182 @@
+package fetch_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/model"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const kb = 1 << 10
+
+func TestCatchUpUsesEveryPeerAndFetchesEachByteOnce(t *testing.T) {
+	w := newWorld(t, 5)
+	blocks := w.grow(nil, 600, 50*kb)
+	n := w.holder(nil)
+	for range 4 {
+		n.dial(w.holder(tip(blocks)))
+	}
+	w.reach(tip(blocks), 10*time.Second, n)
+	if got := n.received(wire.KindPayloads); got > 600*52*kb {
+		t.Errorf("received %d bytes of a chain of %d", got, 600*50*kb)
+	}
+	for i, holder := range w.nodes[1:] {
+		if holder.sent(wire.KindPayloads) < 1000*kb {
+			t.Errorf("peer %d sent only %d bytes", i, holder.sent(wire.KindPayloads))
+		}
+	}
+}
+
+func TestNothingSavedIsRequestedAfterPowerCuts(t *testing.T) {
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 600, 50*kb)
+	n := w.holder(nil)
+	holders := []*node{w.holder(tip(blocks)), w.holder(tip(blocks))}
+	for range 4 {
+		n.dial(holders...)
+		w.run(600 * time.Millisecond)
+		n.boot()
+	}
+	if len(n.saved) == 0 || len(n.saved) == len(blocks) {
+		t.Fatalf("the cuts did not fall within the download: %d blocks saved", len(n.saved))
+	}
+	n.dial(holders...)
+	w.reach(tip(blocks), time.Minute, n)
+}
+
+func TestAReorgAndItsFlipBackFetchOnlyNewBlocks(t *testing.T) {
+	w := newWorld(t, 2)
+	first := w.grow(nil, 200, 10*kb)
+	n, source := w.holder(tip(first)), w.holder(tip(first))
+	n.dial(source)
+	w.run(time.Second)
+
+	rival := w.grow(first[149].Header, 51, 10*kb)
+	source.publish(rival, n)
+	w.reach(tip(rival), 2*time.Second, n)
+	back := w.grow(tip(first), 2, 10*kb)
+	source.publish(back, n)
+	w.reach(tip(back), 2*time.Second, n)
+	if got := n.received(wire.KindPayloads); got > 54*10*kb {
+		t.Errorf("received %d bytes for 53 new blocks of 10 KB", got)
+	}
+}
+
+func TestABlockIsLeftToTheRelayUntilItGivesUp(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 5, kb)
+	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(source)
+	w.run(time.Second)
+
+	n.relaying = true
+	next := w.grow(tip(blocks), 1, kb)
+	source.publish(next, n)
+	if w.run(3 * time.Second); n.sent(wire.KindGetPayloads) > 0 {
+		t.Fatal("asked for a block that the relay was still receiving")
+	}
+	n.relaying = false
+	w.reach(tip(next), 500*time.Millisecond, n)
+}
+
+func TestABlockThatNobodyAnnouncedIsFoundByPolling(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 5, kb)
+	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(source)
+	w.run(time.Second)
+	next := w.grow(tip(blocks), 1, kb)
+	source.publish(next)
+	w.reach(tip(next), 15*time.Second, n)
+}
+
+func TestNodesAtTheTipExchangeNoStatus(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 5, kb)
+	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(source)
+	w.run(time.Second)
+	before := n.sent(wire.KindStatus) + n.received(wire.KindStatus)
+	for range 20 {
+		blocks = w.grow(tip(blocks), 1, kb)
+		source.publish(blocks, n)
+		w.run(2 * time.Second)
+	}
+	w.reach(tip(blocks), 0, n)
+	if after := n.sent(wire.KindStatus) + n.received(wire.KindStatus); after != before {
+		t.Errorf("20 blocks cost %d bytes of status", after-before)
+	}
+}
+
+func TestACertificateReachesEveryNodeAndThenGoesQuiet(t *testing.T) {
+	w := newWorld(t, 16)
+	blocks := w.grow(nil, 20, kb)
+	hub := w.holder(tip(blocks))
+	for range 15 {
+		hub.dial(w.holder(tip(blocks)))
+	}
+	w.run(time.Second)
+	hub.host.Call(func() { hub.stages.OfferCertificate(w.certify(blocks[9])) })
+	w.run(30 * time.Second)
+	for i, n := range w.nodes[1:] {
+		if got := n.stages.Finalized().Height; got != 10 {
+			t.Errorf("node %d has finalized %d", i, got)
+		}
+		if n.sent(wire.KindFinality) > 0 || n.received(wire.KindFinality) > 2*int64(chain.CertificateBytes) {
+			t.Errorf("node %d was sent the certificate twice, or sent it back", i)
+		}
+	}
+}
+
+func TestTheHolderOfOldHistoryIsFoundThroughANeighbour(t *testing.T) {
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 300, kb)
+	start := model.Start{Head: tip(blocks), Certificate: w.certify(blocks[279]), History: 50}
+	n, pruned := w.holder(nil), w.add(start)
+	n.dial(pruned)
+	w.run(15 * time.Second)
+	if why := n.fetcher.Status().Stuck; !strings.Contains(why, "blocks at height 1;") {
+		t.Errorf("with no holder of block 1, the reason given is %q", why)
+	}
+
+	start.History = 0
+	pruned.dial(w.add(start))
+	w.reach(tip(blocks), 15*time.Second, n)
+	if why := n.fetcher.Status().Stuck; why != "" {
+		t.Errorf("at the tip, but stuck: %s", why)
+	}
+}
+
+func TestAHerdFeedsItselfFromOneCopy(t *testing.T) {
+	w := newWorld(t, 9)
+	blocks := w.grow(nil, 1500, 40*kb)
+	archive := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[1498])})
+	for range 8 {
+		others := w.nodes
+		w.holder(nil).dial(others...)
+	}
+	w.reach(tip(blocks), 30*time.Second, w.nodes[1:]...)
+	if copies := float64(archive.sent(wire.KindPayloads)) / (1500 * 40 * kb); copies > 1.5 {
+		t.Errorf("the archive sent %.1f copies to 8 nodes", copies)
+	}
+}
+
+func TestAnArchiveThatHasSharedStillServesANodeWithNoOtherSource(t *testing.T) {
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 300, 40*kb)
+	archive := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[298])})
+	first := w.holder(nil)
+	first.dial(archive)
+	w.reach(tip(blocks), 15*time.Second, first)
+	first.host.Kill()
+
+	second := w.holder(nil)
+	second.dial(archive)
+	w.reach(tip(blocks), 20*time.Second, second)
+	if archive.server.Counters().Shared == 0 {
+		t.Error("the archive never referred the second node")
+	}
+}
