@@ -1,0 +1,222 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/units"
+)
+
+const (
+	// settleTime is how long a node may take to find a peer and a fresh block
+	// before the lack of them means something.
+	settleTime = 8 * time.Second
+	// fewOutbound is where chance alone could make all of a node's picks hostile.
+	fewOutbound = 4
+	// A clock that is off by wrongClock spoils figures for lag. By a part of
+	// --max-head-age, it makes the node misjudge its head.
+	wrongClock = 2 * time.Second
+	// lowDiskBytes is about an hour of full blocks.
+	lowDiskBytes = 4 << 30
+	// fullDiskBytes may not last through one compaction.
+	fullDiskBytes = 256 << 20
+	// slowSave is half of the whole lag that the network aims for. Batches are
+	// far larger in catch-up.
+	slowSave        = 250 * time.Millisecond
+	slowSaveSyncing = 2 * time.Second
+	// slowLagMs is a block's interval: beyond it the node is never at the tip.
+	slowLagMs = 2000
+	// leastForecast is how many blocks show how fast catching up fills the disk.
+	leastForecast = 2000
+)
+
+// evidence is all that a diagnosis rests on.
+type evidence struct {
+	Facts
+	Sample
+	first    Sample // at the start
+	lag      *api.Lag
+	saveTime time.Duration
+}
+
+// diagnose lists what is wrong, causes before their effects.
+func diagnose(e evidence) []api.Finding {
+	findings := []api.Finding{}
+	for _, check := range []func(evidence) *api.Finding{
+		halted, diskSpace, clock, lonely, stuck, noNewBlocks, invalidBlock, slowDisk, lagging, damage, unreachable,
+	} {
+		if f := check(e); f != nil {
+			findings = append(findings, *f)
+		}
+	}
+	return findings
+}
+
+func finding(severity api.Severity, code, summary, advice string) *api.Finding {
+	return &api.Finding{Code: code, Severity: severity, Summary: summary, Advice: advice}
+}
+
+func (e evidence) peers() int { return e.Peers.Inbound + e.Peers.Outbound }
+
+func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
+
+func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
+
+func halted(e evidence) *api.Finding {
+	if e.Chain.Mode != stages.Halted {
+		return nil
+	}
+	return finding(api.Problem, "halted", "The node has halted: "+e.Chain.Reason+".",
+		"If you gave a --checkpoint, check it against a source that you trust. "+
+			"Otherwise the chain's own signers disagree: keep the data directory as evidence, and tell them.")
+}
+
+// DiskSpace judges free space alone, which needs no running node.
+func DiskSpace(d Disk) *api.Finding {
+	const advice = "Free some space, or keep fewer blocks with --history. On a full disk the node stops cleanly and loses nothing."
+	switch {
+	case d.TotalBytes == 0 || d.FreeBytes >= lowDiskBytes:
+		return nil
+	case d.FreeBytes < fullDiskBytes:
+		return finding(api.Problem, "disk-full", fmt.Sprintf("The disk is all but full: %s is free.", units.Bytes(d.FreeBytes)), advice)
+	}
+	return finding(api.Warning, "disk-low", fmt.Sprintf("The disk is filling up: %s is free.", units.Bytes(d.FreeBytes)), advice)
+}
+
+func diskSpace(e evidence) *api.Finding {
+	done, left := minus(e.Chain.Head.Height, e.first.Chain.Head.Height), minus(e.Chain.Target.Height, e.Chain.Head.Height)
+	if f := DiskSpace(e.Disk); f != nil || done < leastForecast || e.Disk.TotalBytes == 0 || e.Chain.Base != e.first.Chain.Base {
+		return f
+	}
+	need := float64(minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes)) / float64(done) * float64(left)
+	if need <= float64(e.Disk.FreeBytes) {
+		return nil
+	}
+	return finding(api.Warning, "disk-too-small",
+		fmt.Sprintf("At this rate catching up needs %s more of the disk, and %s is free.", units.Bytes(need), units.Bytes(e.Disk.FreeBytes)),
+		"Move the data directory to a larger disk, or keep fewer blocks with --history.")
+}
+
+func clock(e evidence) *api.Finding {
+	const advice = "Set the clock, and keep it right with NTP (timedatectl set-ntp true). The node needs it to tell a fresh head from a stale one."
+	offset, than := e.Peers.ClockOffset, "its peers'"
+	if future := time.UnixMilli(int64(e.Chain.Head.TimeMs)).Sub(e.At); !e.clockIsOff() && future >= wrongClock {
+		offset, than = -future, "the sequencer's"
+	}
+	if offset.Abs() < wrongClock {
+		return nil
+	}
+	severity, direction := api.Warning, "ahead of"
+	if offset.Abs() >= e.MaxHeadAge/2 {
+		severity = api.Problem
+	}
+	if offset < 0 {
+		direction = "behind"
+	}
+	return finding(severity, "wrong-clock", fmt.Sprintf("This machine's clock is %s %s %s.", units.Duration(offset.Abs()), direction, than), advice)
+}
+
+func lonely(e evidence) (f *api.Finding) {
+	known := e.Peers.NewAddresses + e.Peers.TriedAddresses
+	switch {
+	case e.peers() > 0:
+		if e.Hidden || !e.settled() || e.Peers.Outbound >= fewOutbound || known <= 2*e.peers()+fewOutbound {
+			return nil
+		}
+		f = finding(api.Warning, "few-peers",
+			fmt.Sprintf("The node knows %d addresses, but has connected to only %d of its own choosing.", known, e.Peers.Outbound),
+			"Let it make outbound UDP and TCP connections to any port. With few, it is easier to surround.")
+	case e.Peers.OtherNetwork > 0 && e.Peers.Joins == 0:
+		f = finding(api.Problem, "wrong-genesis",
+			fmt.Sprintf("Every node that answered is on another chain. This node's block 0 is %s.", e.Genesis.Hash().Short()),
+			"Check that --genesis and --bootstrap are for the same network.")
+	case e.Contacts == 0 && known == 0:
+		f = finding(api.Problem, "no-bootstrap", "The node has no peers, and knows of nobody to ask.",
+			"Give it --bootstrap with the address of any node of the network. The first node of a new network need only wait for others.")
+	case !e.settled():
+		return nil
+	case e.Peers.Dials == 0:
+		f = finding(api.Problem, "nothing-to-dial", "The node has no peers, and may not dial any address that it knows.",
+			"Check that the addresses in --bootstrap and --pin resolve, lie inside --allow-net, and are not this node's own.")
+	default:
+		f = finding(api.Problem, "no-peers", fmt.Sprintf("The node has no peers: %d of %d dials have failed.", e.Peers.DialFailures, e.Peers.Dials),
+			"Check that the --bootstrap nodes are up, that their addresses and ids are right, and that a firewall lets UDP or TCP out.")
+	}
+	if e.Peers.LastFailure != "" {
+		f.Detail = "The last failure: " + e.Peers.LastFailure
+	}
+	return f
+}
+
+func stuck(e evidence) *api.Finding {
+	if e.Fetch.Stuck == "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+		return nil
+	}
+	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",
+		"The node keeps searching. Point it at an archive with `tessel peers add`, or start from a recent --checkpoint. "+
+			"If you gave a checkpoint, check that it is this chain's.")
+}
+
+func noNewBlocks(e evidence) *api.Finding {
+	waiting := e.Chain.Mode == stages.Syncing && e.Chain.Target.Height <= e.Chain.Head.Height
+	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || e.Chain.Target.Height > e.Chain.Head.Height+1 {
+		return nil
+	}
+	age := e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+	if age < settleTime || !waiting && age < e.MaxHeadAge {
+		return nil
+	}
+	advice := "The sequencer has probably stopped. If it has not, this node is cut off, and is searching for better peers."
+	if waiting {
+		advice += " To answer queries on a chain that has stopped, start with --allow-stale-start."
+	}
+	return finding(api.Problem, "no-new-blocks",
+		fmt.Sprintf("The newest block that any of %d peers has shown is %s old.", e.peers(), units.Duration(age)), advice)
+}
+
+func invalidBlock(e evidence) *api.Finding {
+	if e.Chain.Counters.BlocksInvalid == 0 || e.Chain.Mode == stages.Live && !e.Chain.Stale {
+		return nil
+	}
+	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
+		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator.")
+}
+
+func slowDisk(e evidence) *api.Finding {
+	if e.saveTime < slowSave || e.Chain.Mode != stages.Live && e.saveTime < slowSaveSyncing {
+		return nil
+	}
+	return finding(api.Warning, "slow-disk", fmt.Sprintf("The disk is slow: saving takes %s.", units.Duration(e.saveTime)),
+		"Every block is saved before it is answered from. Use a local SSD, and see what else is writing to it.")
+}
+
+func lagging(e evidence) *api.Finding {
+	if e.lag == nil || e.lag.Blocks < 30 || e.lag.Median < slowLagMs || e.clockIsOff() || e.Chain.Mode != stages.Live {
+		return nil
+	}
+	return finding(api.Warning, "lagging", fmt.Sprintf("Blocks are answered from %s after they are signed.", units.Ms(e.lag.Median)),
+		"The status page shows which step is slow. Before the block is complete, it is the link; after, the disk or the processor.")
+}
+
+func damage(e evidence) *api.Finding {
+	if e.Chain.Counters.Damaged == 0 {
+		return nil
+	}
+	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have failed their checksums.", e.Chain.Counters.Damaged),
+		"The node fetches them again and never serves them, but the disk may be failing. `tessel db check` reads everything.")
+}
+
+func unreachable(e evidence) *api.Finding {
+	if e.Peers.Reachability != peerset.Unreachable || e.Hidden {
+		return nil
+	}
+	f := finding(api.Warning, "unreachable", "Other nodes cannot connect to this one. It takes full part over its own connections.",
+		fmt.Sprintf("To help the network, open UDP and TCP port %d in the firewall and the router, or try --port-mapping.", e.Port))
+	if e.Peers.Observed.IsValid() {
+		f.Detail = fmt.Sprintf("Peers see this node at %s.", e.Peers.Observed)
+	}
+	return f
+}
