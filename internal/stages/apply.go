@@ -1,0 +1,259 @@
+package stages
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+const (
+	// tipBlocks is the most that a node may be behind and still be at the tip.
+	tipBlocks = 3
+	// maxBatch bounds the blocks above finality that are applied between two
+	// moves of the head, and so how long a reorg can be kept waiting.
+	maxBatch = 32
+	// gatherTime is how long replay waits for a window to fill. A window costs
+	// much the same whatever its size; if replay is the slowest stage, windows
+	// grow by themselves.
+	gatherTime = 2 * time.Second
+)
+
+type applier struct {
+	busy          bool // a job is changing the state
+	warm          []loose
+	unchecked     []loose
+	checkingBytes int
+	gather        machine.Timer
+	gathered      bool
+	// The state on disk may be on a branch that left the chain at forkHeight,
+	// until it has been written at a height above forkUntil.
+	forkHeight, forkUntil uint64
+}
+
+// moveOn publishes what has been applied, and starts on what comes next.
+func (s *Stages) moveOn() {
+	if s.applier.busy || !s.footing.found {
+		return
+	}
+	if s.at.Dead() {
+		s.unwind()
+		return
+	}
+	if s.at != s.head && (s.head.Dead() || s.at.Beats(s.head.Header)) && !s.moveHead() {
+		return
+	}
+	s.settle()
+	target := s.tree.BestReady()
+	switch fork := s.tree.Fork(s.at, target); {
+	case !target.Beats(s.at.Header):
+	case fork != s.at:
+		s.switchTo(fork, target)
+	case s.durable.Final[0].Last > s.at.Height+tipBlocks:
+		s.replay(target)
+	default:
+		s.extend(target)
+	}
+}
+
+// extend applies blocks above finality. Those in memory are applied while they
+// are being saved, so the tip waits for the slower of the two and not their sum.
+func (s *Stages) extend(target *node) {
+	count := min(target.Height-s.at.Height, maxBatch)
+	if count <= tipBlocks {
+		count = 1
+	}
+	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
+	if len(path) > 0 {
+		s.change(path, s.tree.Root().Height, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
+	}
+}
+
+// replay applies a window of final blocks, which need no undo.
+func (s *Stages) replay(target *node) {
+	a := &s.applier
+	final, window := s.durable.Final[0].Last, int64(s.state.WindowBytes())
+	end := s.tree.Ancestor(target, min(target.Height, final))
+	full := end.Height == final || end == s.tree.Best() || end.Height-s.at.Height >= uint64(s.config.WindowHeaders/2) ||
+		end.BytesSince(s.at) >= min(2*window, s.windowBytes()/2)
+	if !full && !a.gathered && s.footing.recovered {
+		if a.gather == nil {
+			a.gather = s.after(gatherTime, func() { a.gather, a.gathered = nil, true })
+		}
+		return
+	}
+	if !s.isUsable(s.tree.Ancestor(end, s.at.Height+1), false) {
+		return
+	}
+	path := s.usable(forkchoice.Path(s.at, end), false)
+	var diffBytes int64
+	if i := slices.IndexFunc(path, func(n *node) bool { diffBytes += int64(n.DiffLen); return diffBytes >= window }); i >= 0 {
+		path = path[:i+1]
+	}
+	if a.gathered = false; a.gather != nil {
+		a.gather.Stop()
+		a.gather = nil
+	}
+	s.change(path, path[len(path)-1].Height, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
+}
+
+// switchTo validates a rival branch, out of the readers' sight, as far as the
+// first block that wins. If any block fails, the state has not moved.
+func (s *Stages) switchTo(fork, target *node) {
+	path := forkchoice.Path(fork, target)
+	path = path[:1+slices.IndexFunc(path, func(n *node) bool { return n.Beats(s.at.Header) })]
+	if len(s.usable(path, false)) == len(path) {
+		s.leaving(fork)
+		height := fork.Height
+		s.change(path, s.tree.Root().Height, func(blocks state.Blocks) error { return s.state.Switch(s.ctx, height, blocks) })
+	}
+}
+
+// usable is the leading part of a path that can be applied now.
+func (s *Stages) usable(path []*node, unsaved bool) []*node {
+	if i := slices.IndexFunc(path, func(n *node) bool { return !s.isUsable(n, unsaved) }); i >= 0 {
+		return path[:i]
+	}
+	return path
+}
+
+func (s *Stages) isUsable(n *node, unsaved bool) bool {
+	return !n.Notes.checking && (n.Notes.saved.Has(blockstore.Whole) || unsaved && s.warm(n) != nil)
+}
+
+// change moves the state along a path, having told it what is final.
+func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) error) {
+	blocks, cost := s.source(path)
+	s.applier.busy = true
+	var reached chain.Ref
+	var err error
+	s.do(machine.Apply, cost, func() {
+		s.state.Finalize(final)
+		err = move(blocks)
+		reached = s.state.Head()
+	}, func() {
+		s.applier.busy = false
+		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
+			s.at = path[i]
+			for _, n := range path[:i+1] {
+				n.Notes.checked = true
+				s.counters.BlocksApplied++
+				s.counters.WritesApplied += uint64(n.Notes.writes)
+			}
+		}
+		s.applyFailed(err)
+	})
+}
+
+// applyFailed finds who is to blame for an error from the state, if there is one.
+func (s *Stages) applyFailed(err error) {
+	var wrong *state.WrongRootError
+	var invalid *invalidBlock
+	switch {
+	case errors.As(err, &wrong):
+		invalid = &invalidBlock{wrong.Block, wrong}
+	case !errors.As(err, &invalid):
+		s.survive(err)
+		return
+	}
+	if n := s.tree.Get(invalid.block); n != nil {
+		s.reject(n, invalid.error)
+	}
+}
+
+// unwind leaves a branch that finality has ruled out, even for a lighter one.
+func (s *Stages) unwind() {
+	to, cost := s.at, machine.Cost{}
+	for ; to.Dead(); to = to.Previous() {
+		cost.StateWrites += int(to.Notes.writes)
+	}
+	s.leaving(to)
+	s.liveness.expelled = s.finalTop().Height
+	s.applier.busy = true
+	height := to.Height
+	var err error
+	s.do(machine.Apply, cost, func() { err = s.state.Unwind(height) }, func() {
+		if s.applier.busy = false; err == nil {
+			s.at = to
+		} else {
+			s.survive(fmt.Errorf("unwinding to height %d: %w", height, err))
+		}
+	})
+}
+
+// leaving notes that the state is about to leave its branch.
+func (s *Stages) leaving(fork *node) {
+	a := &s.applier
+	if a.forkUntil == 0 || fork.Height < a.forkHeight {
+		a.forkHeight = fork.Height
+	}
+	a.forkUntil = max(a.forkUntil, s.at.Height)
+}
+
+// replayFloor is the height above which a recovery could need the diffs.
+func (s *Stages) replayFloor() uint64 {
+	a, durable := &s.applier, s.state.Durable().Height
+	if s.snapshot != nil {
+		return s.progress.Kept.From
+	}
+	if durable > a.forkUntil {
+		a.forkUntil = 0
+	}
+	if a.forkUntil > 0 {
+		return min(durable, a.forkHeight)
+	}
+	return durable
+}
+
+// moveHead publishes the block that the state is at, once its chain is saved.
+func (s *Stages) moveHead() bool {
+	fork := s.tree.Fork(s.head, s.at)
+	added := forkchoice.Path(fork, s.at)
+	if slices.ContainsFunc(added, func(n *node) bool { return !n.Notes.saved.Has(blockstore.Whole) }) {
+		return false
+	}
+	keep := len(s.recent) - int(s.head.Height-fork.Height)
+	change := HeadChange{Head: s.at.Header}
+	if fork != s.head {
+		change.Removed, s.recent = slices.Clip(s.recent[keep:]), slices.Clone(s.recent[:keep])
+		s.counters.Reorgs++
+		s.counters.BlocksUnwound += uint64(len(change.Removed))
+		s.log.Info("reorg", "removed", len(change.Removed), "from", s.head.Ref(), "to", s.at.Ref())
+	}
+	for _, n := range added {
+		s.recent = append(s.recent, n.Header)
+	}
+	change.Added = slices.Clip(s.recent[keep:])
+	s.head, s.wanting.gapsKnown = s.at, false
+	s.applier.warm = slices.DeleteFunc(s.applier.warm, func(l loose) bool {
+		return l.node.Height <= s.head.Height && (l.node.Dead() || l.node.Notes.saved.Has(blockstore.Whole))
+	})
+	s.tellHead(change)
+	return true
+}
+
+func (s *Stages) tellHead(change HeadChange) {
+	s.tell(func(l Listener) {
+		if l.Head != nil {
+			l.Head(change)
+		}
+	})
+}
+
+// settle moves the root up to the highest block that is final and applied.
+func (s *Stages) settle() {
+	root := s.tree.Root()
+	if height := min(s.durable.Final[0].Last, s.head.Height, s.at.Height); height > root.Height {
+		if n := s.tree.Ancestor(s.head, height); n.Ready() {
+			s.tree.Advance(n)
+			s.recent = s.recent[height-root.Height:]
+		}
+	}
+	s.retain()
+}

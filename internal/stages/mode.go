@@ -1,0 +1,170 @@
+package stages
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+// dataPatience is how long a node refuses queries for a heavier chain that sends
+// no block data. It is the most that a withheld chain can cost.
+const dataPatience = 10 * time.Second
+
+// Mode says whether a node answers queries, and if not, why.
+type Mode string
+
+const (
+	Syncing   Mode = "syncing"
+	Unwinding Mode = "unwinding"
+	Live      Mode = "live"
+	Halted    Mode = "halted"
+)
+
+type liveness struct {
+	start    time.Time
+	started  bool   // the node has been live since its start
+	expelled uint64 // the height of a certificate that took the head away
+	// A refusal lasts while the node is behind and lastData is recent.
+	behind   bool
+	lastData time.Time
+	timer    machine.Timer
+	// withheld is the first block that was missing when patience last ran out.
+	// While it still is, headers above it start no new refusal.
+	withheld *node
+}
+
+// heaviest is the best signed header that is not known to be ruled out.
+func (s *Stages) heaviest() *chain.Header {
+	top := s.tree.Heaviest().Header
+	if s.far != nil && (!s.far.Beats(top) || !s.isNew(s.far)) {
+		s.far = nil
+	}
+	if s.far != nil {
+		return s.far
+	}
+	return top
+}
+
+// distant reports whether a tip beats the head, and needs more than tipBlocks
+// applied. For a fragment that is known only from a lower bound.
+func (s *Stages) distant(tip *node) bool {
+	if !tip.Beats(s.head.Header) {
+		return false
+	}
+	if tip.Attached() {
+		return tip.Height-s.tree.Fork(s.head, tip).Height > tipBlocks
+	}
+	return tip.Height > s.head.Height+tipBlocks || s.tree.Ancestor(tip, tip.Height-min(tip.Height, tipBlocks-1)) != nil
+}
+
+func (s *Stages) isBehind() bool {
+	return s.distant(s.tree.Heaviest()) || s.distant(s.tree.Best()) || s.head.Height < s.liveness.expelled ||
+		max(s.heaviest().Height, s.finalTop().Height) > s.head.Height+tipBlocks
+}
+
+// fed notes verified block data. It renews a refusal only if it belongs to a
+// chain that is the cause of one.
+func (s *Stages) fed(n *node) {
+	onBest := s.tree.OnBest(n)
+	s.wanting.fed = s.wanting.fed || onBest
+	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.head.Height < s.liveness.expelled) {
+		s.liveness.lastData, s.liveness.behind = s.env.Now(), true
+	}
+}
+
+// fetching reports whether queries wait for a heavier chain.
+func (s *Stages) fetching() bool {
+	l, now := &s.liveness, s.env.Now()
+	behind := s.isBehind()
+	if behind && !l.behind && !s.stillWithheld() {
+		l.lastData = now
+	}
+	if l.behind = behind; !behind {
+		return false
+	}
+	if s.distant(s.tree.BestReady()) {
+		l.lastData = now // the data is here, and being applied
+	}
+	left := dataPatience - now.Sub(l.lastData)
+	if left > 0 && l.timer == nil {
+		l.timer = s.after(left, func() {
+			if l.timer = nil; l.behind && s.env.Now().Sub(l.lastData) >= dataPatience {
+				l.withheld = firstMissing(s.tree.Heaviest())
+			}
+		})
+	}
+	return left > 0
+}
+
+func firstMissing(n *node) *node {
+	for p := n.Previous(); p != nil && !p.Ready(); p = p.Previous() {
+		n = p
+	}
+	return n
+}
+
+func (s *Stages) stillWithheld() bool {
+	w, tip := s.liveness.withheld, s.tree.Heaviest()
+	if w == nil || w.Dead() || w.Ready() {
+		s.liveness.withheld = nil
+		return false
+	}
+	return !tip.Attached() && tip.Height > w.Height && !w.Attached() || s.tree.Ancestor(tip, w.Height) == w
+}
+
+// mode decides whether queries may be answered.
+func (s *Stages) mode() (Mode, string) {
+	switch {
+	case s.failed != nil:
+		return Halted, s.failed.Error()
+	case s.halt != "":
+		return Halted, s.halt
+	case s.snapshot != nil:
+		return Syncing, s.snapshotReason()
+	case !s.footing.found && s.mending.headers != nil:
+		return Syncing, fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", s.mending.headers.Tip)
+	case !s.footing.found || !s.footing.recovered:
+		return Syncing, "replaying saved blocks"
+	case s.head.Dead() || s.tree.Ancestor(s.at, s.head.Height) != s.head:
+		return Unwinding, "leaving a branch that finality has ruled out"
+	case s.fetching():
+		return Syncing, "fetching a heavier chain"
+	}
+	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
+		signed := time.UnixMilli(int64(s.head.TimeMs))
+		switch {
+		case s.heaviest().Beats(s.head.Header) || s.finalTop().Height > s.head.Height:
+			return Syncing, "waiting for peers to send the blocks of a heavier chain"
+		case s.head.Height == 0 || signed.Before(l.start.Truncate(time.Millisecond)) || isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge):
+			return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
+		}
+		l.started = true
+	}
+	return Live, ""
+}
+
+func (s *Stages) snapshotReason() string {
+	switch _, missing := s.MissingState(); {
+	case len(s.snapshot.Missing) == 0:
+		return "rolling the fetched state forward"
+	case len(missing) == 0 && !s.snapshot.begun:
+		return "linking the checkpoint to the latest certificate"
+	}
+	return "fetching the state"
+}
+
+func isStale(h *chain.Header, now time.Time, maxAge time.Duration) bool {
+	return now.Sub(time.UnixMilli(int64(min(h.TimeMs, 1<<53)))) > maxAge
+}
+
+// watchAge wakes the listeners when the head grows stale, and takes up any
+// damage that readers have found while nothing else was happening.
+func (s *Stages) watchAge() {
+	wait := s.config.MaxHeadAge
+	if left := wait - s.env.Now().Sub(time.UnixMilli(int64(s.head.TimeMs))); left >= 0 {
+		wait = min(wait, left+time.Millisecond)
+	}
+	s.after(wait, s.watchAge)
+}

@@ -1,0 +1,230 @@
+package stages
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// The store and the state are never written in step. The store is the truth, and
+// after a crash the state may be behind it, on a branch that has lost, or on a
+// block whose fsync never ended. Recovery takes the state back to a block that
+// the store vouches for; the ordinary path then replays the rest.
+
+type footing struct {
+	found     bool // the state is at s.at
+	unwind    bool // it is at a block that the store cannot vouch for
+	reset     bool // it is corrupt
+	recovered bool
+}
+
+// rooted reports whether the tree's root is the block to build on.
+func (s *Stages) rooted() bool { return s.footing.found || s.snapshot != nil && s.snapshot.begun }
+
+func (s *Stages) recover() error {
+	s.progress = s.resumeProgress(s.store.Progress())
+	s.durable = s.progress
+	s.durable.Final = slices.Clone(s.progress.Final)
+	for i, run := range s.progress.Final {
+		last := uint64(math.MaxUint64)
+		if i+1 < len(s.progress.Final) {
+			last = s.progress.Final[i+1].First - 1
+		}
+		entries, err := s.store.Entries(run.Last+1, last)
+		if err != nil {
+			return fmt.Errorf("reading saved headers: %w", err)
+		}
+		for _, e := range entries {
+			s.add(e)
+		}
+	}
+	for s.needsFooting() && s.failed == nil {
+		run, done := s.survey()
+		run()
+		done()
+	}
+	s.link()
+	if s.config.Checkpoint != (chain.Ref{}) {
+		s.finalize(s.config.Checkpoint, nil)
+	}
+	conflict := s.progress.Conflict
+	s.progress.Conflict = nil // until it proves to conflict still
+	for _, c := range []*chain.Certificate{s.progress.Certificate, conflict} {
+		if c != nil {
+			s.finalize(c.Block, c)
+		}
+	}
+	return s.failed
+}
+
+// resumeProgress fits saved progress to the configuration. A checkpoint that was
+// mistyped can be replaced for as long as nothing has been built on it.
+func (s *Stages) resumeProgress(p blockstore.Progress) blockstore.Progress {
+	p.Final = slices.Clone(p.Final)
+	old, checkpoint := p.Checkpoint, s.config.Checkpoint
+	_, importing := s.state.Importing()
+	blank := s.state.Head().Height == 0 && !importing && p.Base == chain.Ref{}
+	switch {
+	case len(p.Final) == 0, blank && old != checkpoint && p.Final[0].First == p.Final[0].Last:
+		first := blockstore.Run{Hash: s.genesis.Header.Hash()}
+		if blank && checkpoint.Height > 0 {
+			first = blockstore.Run{First: checkpoint.Height, Last: checkpoint.Height, Hash: checkpoint.Hash}
+		}
+		p.Final = append([]blockstore.Run{first}, slices.DeleteFunc(p.Final[min(1, len(p.Final)):], func(r blockstore.Run) bool {
+			return r.First <= first.Last
+		})...)
+		s.saver.progressed = first.First > 0
+	case old != checkpoint:
+		p.Final = append(p.Final[:1], slices.DeleteFunc(p.Final[1:], func(r blockstore.Run) bool {
+			return r.Last == old.Height && r.Hash == old.Hash
+		})...)
+	}
+	if p.Checkpoint = checkpoint; p.Kept.From <= 1 {
+		p.Kept.Slice = s.config.Slice // once anything is pruned, it is too late to choose another
+	}
+	return p
+}
+
+func (s *Stages) needsFooting() bool {
+	return (!s.footing.found && s.snapshot == nil || s.footing.reset) && !s.applier.busy && !s.mending.busy()
+}
+
+func (s *Stages) findFooting() {
+	if s.needsFooting() {
+		run, done := s.survey()
+		s.do(machine.Apply, machine.Cost{}, run, done)
+	}
+}
+
+// ground is what a survey finds.
+type ground struct {
+	root     *chain.Header // the highest final block at or below the state's head
+	at       chain.Ref
+	snapshot bool // replay cannot go on from there
+	imported state.Progress
+}
+
+// survey is one attempt to find a footing.
+func (s *Stages) survey() (run, done func()) {
+	f, progress := s.footing, s.durable
+	s.footing.found, s.footing.unwind, s.footing.reset = false, false, false
+	s.applier.busy, s.snapshot = true, nil
+	var g ground
+	var err error
+	run = func() {
+		switch {
+		case f.reset:
+			err = s.state.Reset()
+		case f.unwind:
+			if err = s.state.Unwind(s.state.Head().Height - 1); errors.Is(err, state.ErrNotRetained) {
+				err = s.state.Reset()
+			}
+		}
+		if err == nil {
+			g, err = s.readGround(progress)
+		}
+	}
+	return run, func() {
+		if s.applier.busy = false; s.survive(err) {
+			s.stand(g)
+		}
+	}
+}
+
+// readGround runs in a job.
+func (s *Stages) readGround(p blockstore.Progress) (g ground, err error) {
+	run := p.Final[0]
+	g.at = s.state.Head()
+	height := min(g.at.Height, run.Last)
+	if g.imported, g.snapshot = s.state.Importing(); g.snapshot {
+		height = min(g.imported.Lowest, run.Last)
+	} else if height < max(run.First, p.Base.Height) || s.prunedAbove(p, height) {
+		g.snapshot, g.imported = true, state.Progress{}
+		_, err = s.readFinalHeader(run, run.First) // a checkpoint's own header is fetched as if lost
+		return g, err
+	}
+	g.root, err = s.readFinalHeader(run, height)
+	return g, err
+}
+
+// prunedAbove reports whether the block after a height has been pruned.
+func (s *Stages) prunedAbove(p blockstore.Progress, height uint64) bool {
+	for _, next := range []uint64{height + 1, height + 1 + p.Kept.Slice.Blocks} { // the first may be in the slice
+		if next < p.Kept.From {
+			line, err := readFinal(s.store, p.Final[0], next, next)
+			if err == nil && !line[0].Parts.Has(blockstore.Diff) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Stages) readFinalHeader(run blockstore.Run, height uint64) (*chain.Header, error) {
+	if height == 0 {
+		return s.genesis.Header, nil
+	}
+	line, err := readFinal(s.store, run, height, height)
+	if err != nil {
+		return nil, err
+	}
+	return line[0].Header, nil
+}
+
+// stand builds on what a survey has found, or asks for another.
+func (s *Stages) stand(g ground) {
+	if g.root != nil {
+		s.reroot(g.root)
+	}
+	if g.snapshot {
+		s.beginSnapshot(g)
+		return
+	}
+	at := s.tree.Root()
+	if g.at.Height > 0 {
+		if at = s.tree.Get(g.at); at == nil || !at.Ready() {
+			s.footing.unwind = true
+			return
+		}
+	}
+	s.recent = make([]*chain.Header, at.Height-g.root.Height+1)
+	for n := at; n != nil; n = n.Previous() {
+		s.recent[n.Height-g.root.Height] = n.Header
+	}
+	s.at, s.head, s.footing.found = at, at, true
+	if s.progress.Final[0].First > 0 && s.progress.Base == (chain.Ref{}) {
+		s.setBase(g.root) // the crash fell between finishing a snapshot and saying so
+	}
+}
+
+// reroot makes a final block the root and, for now, the head.
+func (s *Stages) reroot(h *chain.Header) {
+	if s.tree.Root().Ref() != h.Ref() {
+		s.tree.Reroot(h)
+	}
+	root := s.tree.Root()
+	root.Notes = notes{held: blockstore.Whole, saved: blockstore.Whole, final: true}
+	s.at, s.head, s.recent = root, root, []*chain.Header{h}
+	s.wanting.gapsKnown = false
+}
+
+// noteRecovered says so the first time that nothing is left to replay.
+func (s *Stages) noteRecovered() {
+	if !s.applier.busy && !s.finality.loading {
+		s.markRecovered()
+	}
+}
+
+func (s *Stages) markRecovered() {
+	if !s.footing.recovered {
+		s.footing.recovered = true
+		s.publish()
+		close(s.view.recovered)
+	}
+}

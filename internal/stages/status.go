@@ -1,0 +1,87 @@
+package stages
+
+import (
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+)
+
+// Status is a consistent picture of the stages.
+type Status struct {
+	Mode      Mode
+	Reason    string // for an operator; empty when live
+	Stale     bool   // the head is older than MaxHeadAge
+	Head      *chain.Header
+	Finalized *chain.Header
+	Base      chain.Ref
+	Target    chain.Ref // the best signed header known, attached or not
+	Certified chain.Ref // the highest certificate's block
+	// Saved is the height up to which each stage is durable without a gap, on
+	// the best chain.
+	Saved struct{ Headers, Bodies, Diffs uint64 }
+	// HeadersMissing estimates those between the start and Target. It falls
+	// while Saved.Headers stands still, as history is linked from the top down.
+	HeadersMissing uint64
+	// Snapshot says that the state is being fetched, and SnapshotShare how much
+	// of it has been, from 0 to 1.
+	Snapshot      bool
+	SnapshotShare float64
+	Counters      Counters
+}
+
+// Counters count since the start.
+type Counters struct {
+	HeadersSaved, PayloadBytesSaved, Commits         uint64
+	BlocksApplied, WritesApplied, StateBytesImported uint64
+	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
+}
+
+// published is all that the View knows. It never changes.
+type published struct {
+	Status
+	found  bool            // there is a state, at Head
+	recent []*chain.Header // from Finalized to Head
+	final  blockstore.Run
+	kept   blockstore.Retention
+}
+
+func (s *Stages) publish() {
+	p := &published{found: s.footing.found, recent: s.recent, final: s.durable.Final[0], kept: s.progress.Kept}
+	p.Mode, p.Reason = s.mode()
+	p.Base, p.Counters = s.progress.Base, s.counters
+	if !p.found {
+		p.recent, p.Base = []*chain.Header{s.genesis.Header}, chain.Ref{}
+	}
+	if p.Base.Height == 0 {
+		p.Base = s.genesis.Header.Ref()
+	}
+	p.Finalized, p.Head = p.recent[0], p.recent[len(p.recent)-1]
+	if p.Target = s.heaviest().Ref(); s.finalTop().Height > p.Target.Height {
+		p.Target = s.finalTop()
+	}
+	if c := s.durable.Certificate; c != nil {
+		p.Certified = c.Block
+	}
+	to := &s.saver.savedUpTo
+	if s.rooted() {
+		p.Saved.Headers = s.savedHeight(&to.headers, blockstore.Header)
+		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
+		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
+	}
+	if s.rooted() || s.snapshot != nil {
+		p.Saved.Headers = max(p.Saved.Headers, p.final.Last)
+	}
+	p.HeadersMissing = s.headersMissing(p.Target.Height)
+	if p.Snapshot = s.snapshot != nil; p.Snapshot {
+		p.SnapshotShare = s.snapshot.stateShare()
+	}
+	s.view.latest.Store(p)
+}
+
+func (s *Stages) headersMissing(target uint64) uint64 {
+	runs := s.progress.Final
+	held := max(s.tree.Best().Height, runs[0].Last)
+	for _, run := range runs[1:] {
+		held += run.Last + 1 - run.First
+	}
+	return target - min(target, held)
+}

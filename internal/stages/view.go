@@ -1,0 +1,172 @@
+package stages
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// Reasons for which a View refuses.
+var (
+	ErrNotLive = errors.New("not live")
+	ErrUnknown = errors.New("unknown or not retained")
+)
+
+// Selector names a block on the head's chain. Its zero value is the head.
+type Selector struct {
+	Height    *uint64
+	Hash      *chain.Hash
+	Finalized bool
+}
+
+// Answer is the result of a state query.
+type Answer struct {
+	Header *chain.Header // the block that the answer is from
+	Stale  bool
+	Values [][]byte // nil for an absent key
+	Proofs [][]byte
+}
+
+// View answers from what the stages last published, and so only about blocks
+// that have passed every check. It is safe for concurrent use, and its methods
+// may block on the disk.
+type View struct {
+	store      Store
+	state      State
+	genesis    *chain.Block
+	now        func() time.Time
+	maxHeadAge time.Duration
+	recovered  chan struct{}
+
+	latest atomic.Pointer[published]
+	damage atomic.Pointer[error] // found by a reader, for the stages to mend
+}
+
+// Status describes the stages.
+func (v *View) Status() Status {
+	status := v.latest.Load().Status
+	status.Stale = isStale(status.Head, v.now(), v.maxHeadAge)
+	return status
+}
+
+// Recovered is closed once the head is back where the saved blocks allow. Until
+// then it may be lower than one that was reported before a crash.
+func (v *View) Recovered() <-chan struct{} { return v.recovered }
+
+// recentAt finds a block from the finalized one to the head, or returns nil.
+func (p *published) recentAt(at Selector) *chain.Header {
+	switch {
+	case at.Height != nil:
+		if *at.Height < p.Finalized.Height || *at.Height > p.Head.Height {
+			return nil
+		}
+		return p.recent[*at.Height-p.Finalized.Height]
+	case at.Hash != nil:
+		for _, h := range slices.Backward(p.recent) {
+			if h.Hash() == *at.Hash {
+				return h
+			}
+		}
+		return nil
+	case at.Finalized:
+		return p.Finalized
+	}
+	return p.Head
+}
+
+// Header finds a header, or fails with ErrUnknown.
+func (v *View) Header(at Selector) (*chain.Header, error) { return v.header(v.latest.Load(), at) }
+
+func (v *View) header(p *published, at Selector) (*chain.Header, error) {
+	if h := p.recentAt(at); h != nil {
+		return h, nil
+	}
+	var height uint64
+	var err error
+	if at.Height != nil {
+		height = *at.Height
+	} else if *at.Hash != v.genesis.Header.Hash() {
+		if height, err = v.store.Find(*at.Hash); err != nil {
+			return nil, v.unknown(err)
+		}
+	}
+	if height == 0 {
+		return v.genesis.Header, nil
+	}
+	if height < p.final.First || height >= p.Finalized.Height {
+		return nil, ErrUnknown
+	}
+	line, err := readFinal(v.store, p.final, height, height)
+	if err != nil {
+		return nil, v.unknown(err)
+	}
+	if at.Height == nil && line[0].Header.Hash() != *at.Hash {
+		return nil, ErrUnknown
+	}
+	return line[0].Header, nil
+}
+
+// Block finds a block, or fails with ErrUnknown.
+func (v *View) Block(at Selector) (*chain.Block, error) {
+	p := v.latest.Load()
+	h, err := v.header(p, at)
+	switch {
+	case err != nil:
+		return nil, err
+	case h.Height == 0:
+		return v.genesis, nil
+	case h.Height <= p.Base.Height || !p.kept.Keeps(h.Height):
+		return nil, ErrUnknown
+	}
+	b, err := readBlock(v.store, h, blockstore.Payload)
+	if err != nil {
+		return nil, v.unknown(err)
+	}
+	return b, nil
+}
+
+// unknown words an error from the store for a client.
+func (v *View) unknown(err error) error {
+	if isDamage(err) {
+		v.damage.Store(&err)
+	} else if !isGone(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %v", ErrUnknown, err)
+}
+
+// State answers a query, or fails with ErrNotLive or ErrUnknown.
+func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
+	for {
+		p := v.latest.Load()
+		if p.Mode != Live {
+			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
+		}
+		h := p.recentAt(at)
+		if h == nil {
+			return Answer{}, ErrUnknown
+		}
+		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
+		switch {
+		case err == nil:
+			return Answer{h, isStale(p.Head, v.now(), v.maxHeadAge), values, proofs}, nil
+		case errors.Is(err, state.ErrCorrupt):
+			v.damage.Store(&err)
+			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)
+		case !errors.Is(err, state.ErrNotRetained):
+			return Answer{}, err
+		case v.latest.Load() != p:
+			// The block was replaced or finalized under the reader.
+		case at.Height == nil && at.Hash == nil:
+			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, Unwinding)
+		default:
+			return Answer{}, ErrUnknown
+		}
+	}
+}
