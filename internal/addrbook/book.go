@@ -72,6 +72,7 @@ type entry struct {
 	lineage  Lineage
 	standing standing
 	failures uint8 // since it last answered
+	named    uint8 // how often it has been shared
 }
 
 func (e *entry) address() wire.Address {

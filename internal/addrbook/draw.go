@@ -64,10 +64,17 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 }
 
 // Share samples up to n addresses that are known at first hand.
-func (b *Book) Share(n int, accept func(wire.Address) bool) []wire.Address {
+//
+// When a whole network starts at once, a uniform sample of those met so far
+// would make the first few everyone's peers, so inTurn favours those that have
+// been named least. It must not stay on: an attacker can always be new.
+func (b *Book) Share(n int, inTurn bool, accept func(wire.Address) bool) []wire.Address {
 	u := b.fillUrn(func(e *entry) float32 {
 		if e.standing == heard || e.failures > 0 {
 			return 0
+		}
+		if x := 16 / (16 + float32(e.named)); inTurn {
+			return x * x * x * x
 		}
 		return 1
 	})
@@ -80,6 +87,7 @@ func (b *Book) Share(n int, accept func(wire.Address) bool) []wire.Address {
 		}
 		if a := b.entries[i].address(); accept(a) {
 			list = append(list, a)
+			b.entries[i].named = min(b.entries[i].named, 254) + 1
 		}
 	}
 	return list

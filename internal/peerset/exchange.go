@@ -13,6 +13,8 @@ const (
 	enoughAddresses = 512
 	// askEvery keeps a full book fresh, for about 3 KB each time.
 	askEvery = time.Minute
+	// launch is how long after its start a node shares addresses in turn.
+	launch = time.Minute
 	// bootstrapGap separates the first visits, one to each bootstrap.
 	bootstrapGap = time.Second
 	// bootstrapWhenStale is how long a stale node leaves the bootstraps alone.
@@ -104,7 +106,7 @@ func (s *Set) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses) {
 	if m.Near {
 		answer.List = s.ringmates(c)
 	} else {
-		answer.List = s.book.Share(wire.MaxAddresses, func(a wire.Address) bool {
+		answer.List = s.book.Share(wire.MaxAddresses, now.Sub(s.started) < launch, func(a wire.Address) bool {
 			return a.ID != c.ID && !s.memory.Banned(now, a.ID) && plausible(a, c.Remote.Addr())
 		})
 	}

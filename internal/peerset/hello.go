@@ -8,11 +8,15 @@ import (
 )
 
 func (s *Set) sendHello(now time.Time, c *conn, echo uint64) {
+	purpose := c.purpose
+	if purpose == wire.ForNear && s.near.insist {
+		purpose = wire.ForRandom
+	}
 	s.env.Send(c.Peer, &wire.Hello{
 		Network:    s.cfg.Network,
 		Nonce:      s.newNonce(now, c),
 		Echo:       echo,
-		Purpose:    c.purpose,
+		Purpose:    purpose,
 		ListenPort: s.portFor(c),
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/internal/reputation"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -84,9 +83,7 @@ func (s *Set) victim(now time.Time, callers []*conn) *conn {
 	for n := 0; n < protectUseful && callers[0].record.Recent(now) > 0; n++ {
 		callers = callers[1:]
 	}
-	return slices.MinFunc(callers, func(a, b *conn) int {
-		return cmp.Compare(addrbook.Affinity(s.reach.self, a.Remote.Addr()), addrbook.Affinity(s.reach.self, b.Remote.Addr()))
-	})
+	return slices.MinFunc(callers, func(a, b *conn) int { return cmp.Compare(s.affinity(a), s.affinity(b)) })
 }
 
 func largestGroup(list []*conn) []*conn {

@@ -25,7 +25,7 @@ const (
 	// and the rest take twice RandomSlots+NearSlots on average.
 	InboundSlots = 96
 	// nearInbound stops a popular node from being everyone's near peer.
-	nearInbound = 3 * NearSlots
+	nearInbound = 5 * NearSlots / 2
 	// anchorCount random peers are dialled first after a restart, so that
 	// forcing a restart does not give an attacker a fresh draw.
 	anchorCount = 4

@@ -34,6 +34,9 @@ type nearSearch struct {
 	tested []uint32       // the latest, by the start of their ids
 	misses int
 	asks   int
+	// insist is set once a near peer has failed. Attackers may be keeping the
+	// honest ones full, so the node stops saying that nearness is all it wants.
+	insist bool
 	askAt  time.Time
 	swapAt time.Time
 }
@@ -164,7 +167,7 @@ func (s *Set) reviewNear(now time.Time) {
 	for _, c := range holders {
 		if s.poor(c) {
 			s.drop(c, wire.ByeReplaced)
-			s.near.misses = 0
+			s.near.misses, s.near.insist = 0, true
 		}
 	}
 	if now.Before(s.near.swapAt) || s.held(wire.ForNear) < NearSlots {

@@ -167,7 +167,7 @@ func (s *Set) doubted(now time.Time, a wire.Address) bool {
 }
 
 func (s *Set) draw(now time.Time, affine bool, accept func(wire.Address) bool) (wire.Address, bool) {
-	q := addrbook.Query{Now: now, Patience: patience, Self: s.reach.self,
+	q := addrbook.Query{Now: now, Patience: patience, Self: s.likelySelf(),
 		Accept: func(a wire.Address) bool { return s.free(now, a) && !s.pinned(a.ID) && accept(a) }}
 	if affine {
 		q.BestOf = affineDraws
@@ -184,6 +184,7 @@ func (s *Set) review(now time.Time) {
 		return
 	}
 	s.reviewAt = now.Add(2 * time.Second)
+	s.countSightings()
 	s.reviewHistory(now)
 	s.reviewNear(now)
 	random := s.holders(wire.ForRandom)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 // reach is what a node has learned about its own address.
 type reach struct {
 	self   netip.Addr // as most outbound peers see it
+	rival  netip.Addr // as the next most do: the truth, if those are lying
+	close  bool       // the vote between the two
 	called bool       // another node has dialled this one
 	asks   int        // for a dial back
 }
@@ -35,12 +38,47 @@ func (s *Set) sighted(now time.Time, c *conn, m *wire.Hello) {
 	if c.dial.dialBack {
 		s.reach.asks++
 	}
-	votes := func(ip netip.Addr) int {
-		return s.count(func(c *conn) bool { return c.Random && c.sighting.ip == ip })
+	if ip := c.sighting.ip; !s.reach.self.IsValid() {
+		s.reach.self, s.reach.rival = ip, ip
 	}
-	if ip := c.sighting.ip; ip.IsValid() && ip != s.reach.self && votes(ip) >= votes(s.reach.self) {
-		s.reach.self = ip
+}
+
+// countSightings finds the two addresses that random peers most often report.
+// A peer that serves has more of a say.
+func (s *Set) countSightings() {
+	type candidate struct {
+		ip    netip.Addr
+		votes int
 	}
+	var list []candidate
+	for _, c := range s.holders(wire.ForRandom) {
+		i := slices.IndexFunc(list, func(x candidate) bool { return x.ip == c.sighting.ip })
+		if i < 0 {
+			i, list = len(list), append(list, candidate{ip: c.sighting.ip})
+		}
+		if list[i].votes++; s.score(c) > 0 {
+			list[i].votes += 3
+		}
+	}
+	if len(list) == 0 {
+		return
+	}
+	slices.SortStableFunc(list, func(a, b candidate) int { return b.votes - a.votes })
+	first, second := list[0], list[min(1, len(list)-1)]
+	s.reach.self, s.reach.rival, s.reach.close = first.ip, second.ip, 3*second.votes > first.votes
+}
+
+// likelySelf is the address that listeners will probably see.
+func (s *Set) likelySelf() netip.Addr {
+	if s.reach.close && s.env.Rand().IntN(2) == 0 {
+		return s.reach.rival
+	}
+	return s.reach.self
+}
+
+// affinity is a caller's lottery number, by whichever address serves it better.
+func (s *Set) affinity(c *conn) uint64 {
+	return max(addrbook.Affinity(s.reach.self, c.Remote.Addr()), addrbook.Affinity(s.reach.rival, c.Remote.Addr()))
 }
 
 func (s *Set) reachability() Reachability {

@@ -54,6 +54,7 @@ type Set struct {
 	reviewAt        time.Time
 	rotateAt        time.Time
 	timer           machine.Timer
+	ticks           int
 	running         bool
 
 	dialling, dialBacks, lines allowance
@@ -147,7 +148,9 @@ func (s *Set) tick() {
 	s.ticked = now
 	s.timer = s.env.After(tickEvery, s.tick)
 	s.expireGreetings(now)
-	s.checkPulses(now, paused)
+	if s.ticks++; paused || s.ticks%2 == 0 {
+		s.checkPulses(now, paused)
+	}
 	s.dialPins(now)
 	if !s.cfg.Hidden {
 		s.discover(now)

@@ -61,8 +61,9 @@ func (a *Adversary) aim() {
 	})
 	share := siegeFactor * peerset.InboundSlots / float64(r.hostileCount())
 	count := max(int(math.Ceil(share*float64(len(targets)))), 8)
-	for _, node := range targets[:min(count, len(targets))] {
-		d.wanted = append(d.wanted, want{node: node, purpose: wire.ForRandom})
+	for i, node := range targets[:min(count, len(targets))] {
+		// Claiming to come for nearness uses up the room that victims keep for that.
+		d.wanted = append(d.wanted, want{node: node, purpose: []wire.Purpose{wire.ForRandom, wire.ForNear}[i%2]})
 	}
 	if sequencer := r.plan.Sequencer; slices.Contains(targets, sequencer) {
 		d.wanted = append(d.wanted, want{node: sequencer, purpose: wire.ForRandom})
@@ -82,7 +83,7 @@ func (a *Adversary) dial() {
 	for tried, dialled := 0, 0; tried < len(d.wanted) && dialled < dialsPerTick; tried++ {
 		d.next = (d.next + 1) % len(d.wanted)
 		if w := &d.wanted[d.next]; now.After(w.dialAt) && a.call(w.node, w.purpose) {
-			w.dialAt = now.Add(redialAfter)
+			w.dialAt, w.purpose = now.Add(redialAfter), wire.ForRandom
 			dialled++
 		}
 	}
