@@ -85,6 +85,8 @@ type Fetcher struct {
 	requests []*request            // that await a reply, oldest first
 	asked    map[chain.Hash]asking // blocks in requests that are not overdue
 	intake   meter                 // all useful bytes
+	floor    int                   // the least budget, in bytes
+	letdowns int                   // timeouts since the last answer
 	shared   meter                 // useful bytes from peers that are not archives
 
 	plannedAt  time.Time
@@ -101,7 +103,7 @@ type Fetcher struct {
 
 // New makes a Fetcher. Its Changed must be called whenever the ledger changes.
 func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
-	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth}
+	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}

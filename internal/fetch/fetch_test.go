@@ -21,7 +21,7 @@ func TestCatchUpUsesEveryPeerAndFetchesEachByteOnce(t *testing.T) {
 	}
 	w.reach(tip(blocks), 10*time.Second, n)
 	if got := n.received(wire.KindPayloads); got > 600*52*kb {
-		t.Errorf("received %d bytes of a chain of %d", got, 600*50*kb)
+		t.Errorf("received %d bytes of a chain of %d; %+v", got, 600*50*kb, n.fetcher.Status())
 	}
 	for i, holder := range w.nodes[1:] {
 		if holder.sent(wire.KindPayloads) < 1000*kb {

@@ -23,8 +23,7 @@ func (r *round) planHeaders() {
 			// The fork is somewhere below: walk down to it in growing steps.
 			gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
 		}
-		for r.available() && r.askHeaders(gap) {
-		}
+		r.shareOut(gap)
 		if urgent := gap.Last; r.unheld.height == 0 {
 			if gap.Rising {
 				urgent = gap.First
@@ -36,12 +35,22 @@ func (r *round) planHeaders() {
 	}
 }
 
-// askHeaders asks for the most urgent stretch of a gap that is not asked for.
-func (r *round) askHeaders(gap stages.Gap) bool {
-	span, ok := r.unasked(gap)
-	if !ok {
-		return false
+func (r *round) shareOut(gap stages.Gap) {
+	for {
+		span, ok := r.unasked(gap)
+		if !ok || !r.available() || !r.askHeaders(gap, span) {
+			return
+		}
+		for ; r.copies > 0 && r.askHeaders(gap, span); r.copies-- {
+		}
+		if gap.Forked {
+			r.probeDepth = min(2*r.probeDepth, wire.MaxHeaders)
+		}
 	}
+}
+
+// askHeaders asks one peer for the most urgent end of a stretch of a gap.
+func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 	urgent := span.Last
 	if gap.Rising {
 		urgent = span.First
@@ -49,7 +58,7 @@ func (r *round) askHeaders(gap stages.Gap) bool {
 	count := min(span.Last-span.First+1, wire.MaxHeaders)
 	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *source) fit {
 		switch {
-		case !s.claimsHeader(urgent):
+		case !s.claimsHeader(urgent) || slices.ContainsFunc(s.requests, func(q *request) bool { return !q.overdue && q.headers.Has(urgent) }):
 			return unfit
 		case s.best == nil || s.best.Height < urgent:
 			return doubtful
@@ -73,10 +82,7 @@ func (r *round) askHeaders(gap stages.Gap) bool {
 	q := &request{source: s, headers: span, bytes: int(count) * chain.HeaderBytes}
 	r.assign(q)
 	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
-	if gap.Forked {
-		r.probeDepth = min(2*r.probeDepth, wire.MaxHeaders)
-	}
-	return !gap.Forked
+	return true
 }
 
 // unasked finds the most urgent stretch of a gap that no request covers.

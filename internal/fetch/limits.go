@@ -18,9 +18,11 @@ const (
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.
 	budgetTime = 2 * time.Second
-	// minBudgetBytes starts a dozen full blocks side by side: one lossy
-	// connection carries only a few Mbit/s.
-	minBudgetBytes = 12 << 20
+	// firstBudgetBytes starts a dozen full blocks side by side: one lossy
+	// connection carries only a few Mbit/s. If answers then take too long, the
+	// link is thin, and the budget may sink to minBudgetBytes.
+	firstBudgetBytes = 12 << 20
+	minBudgetBytes   = 2 << 20
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 96 << 20
 
@@ -43,6 +45,9 @@ const (
 	tipHedge = 1200 * time.Millisecond
 	// maxCopies bounds the peers that are asked for a block and not yet overdue.
 	maxCopies = 2
+	// maxFanout bounds the peers that are asked at once for the most urgent thing
+	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
+	maxFanout = 16
 	// silence is how long an overdue request keeps further work from its peer.
 	silence = time.Minute
 

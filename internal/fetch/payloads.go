@@ -139,19 +139,37 @@ func (r *round) askPayloads(q *request) {
 		m.Wants[i] = wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
 	}
 	r.env.Send(q.source.peer, m)
+
+	// Copies of a full block are dear, and a long download tries many peers at
+	// once in any case.
+	if need := q.needs[0]; r.copies > 0 && r.status.Target.Height <= r.status.Head.Height+followingSlack {
+		r.copies /= 2
+		if s := r.choose(needBytes(need), r.idleFit(need.Header)); s != nil {
+			r.askPayloads(&request{source: s, needs: q.needs[:1], bytes: needBytes(need)})
+		}
+	}
+}
+
+func (r *round) idleFit(h *chain.Header) func(*source) fit {
+	return func(s *source) fit {
+		if len(s.requests) > 0 {
+			return unfit
+		}
+		return r.fitFor(s, h)
+	}
 }
 
 // hedge asks an idle peer for a block as well, once that peer could have sent it
-// twice over in the time that it has been awaited.
+// twice over in the time that the first has sent nothing.
 func (r *round) hedge(waiting []stages.Need) {
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
-		age := r.now.Sub(a.since)
+		age := r.now.Sub(later(a.latest.sentAt, a.latest.source.repliedAt))
 		if a.copies >= maxCopies || age < tipHedge || !r.available() {
 			continue
 		}
 		s := r.choose(bytes, func(s *source) fit {
-			if len(s.requests) > 0 || !r.telling.following && age < 2*s.expected(max(bytes, s.requestBytes()))+tipHedge {
+			if s == a.latest.source || len(s.requests) > 0 || !r.telling.following && age < 2*s.expected(max(bytes, s.requestBytes()))+tipHedge {
 				return unfit
 			}
 			return r.fitFor(s, need.Header)

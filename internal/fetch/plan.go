@@ -20,6 +20,8 @@ type round struct {
 	strangers int  // and at the others
 	exploring bool // a request to a peer drawn at random is open
 
+	copies int // further copies that the most urgent request may have
+
 	missing bool // something is, whether or not it has been asked for
 	unheld  lack // the most urgent thing that no peer can be expected to supply
 }
@@ -34,7 +36,7 @@ func (f *Fetcher) plan() {
 	f.plannedAt = now
 	f.review(now)
 
-	r := round{Fetcher: f, now: now, status: f.ledger.Status()}
+	r := round{Fetcher: f, now: now, status: f.ledger.Status(), copies: f.fanout() - 1}
 	switch {
 	case r.status.Mode == stages.Halted:
 	case f.ledger.Busy():
@@ -56,7 +58,7 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	r.budget = int(min(max(r.intake.rate(r.now)*budgetTime.Seconds(), minBudgetBytes), maxBudgetBytes))
+	r.budget = int(min(max(r.intake.rate(r.now)*budgetTime.Seconds(), float64(r.floor)), maxBudgetBytes))
 	for _, q := range r.requests {
 		if !q.overdue {
 			r.count(q)
@@ -107,6 +109,10 @@ func (r *round) assign(q *request) {
 	}
 	r.dropSpent()
 }
+
+// fanout is how many peers to ask for the most urgent thing. It doubles with
+// each round of timeouts, so that peers cannot take turns at withholding.
+func (f *Fetcher) fanout() int { return min(1+f.letdowns, maxFanout) }
 
 // fit says how well a peer suits a piece of work.
 type fit uint8

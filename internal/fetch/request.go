@@ -33,7 +33,7 @@ type request struct {
 // asking is the state of one block that has been asked for.
 type asking struct {
 	copies int
-	since  time.Time // the latest request
+	latest *request
 }
 
 // open records a request, which the caller then sends.
@@ -55,7 +55,7 @@ func (f *Fetcher) open(r *request) {
 		f.asked = make(map[chain.Hash]asking)
 	}
 	for _, need := range r.needs {
-		f.asked[need.Header.Hash()] = asking{f.asked[need.Header.Hash()].copies + 1, now}
+		f.asked[need.Header.Hash()] = asking{f.asked[need.Header.Hash()].copies + 1, r}
 	}
 }
 
@@ -68,7 +68,7 @@ func (f *Fetcher) release(r *request) {
 	for _, need := range r.needs {
 		key := need.Header.Hash()
 		if a := f.asked[key]; a.copies > 1 {
-			f.asked[key] = asking{a.copies - 1, a.since}
+			f.asked[key] = asking{a.copies - 1, a.latest}
 		} else {
 			delete(f.asked, key)
 		}
@@ -109,7 +109,12 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
-	s.repliedAt = now
+	s.repliedAt, f.letdowns = now, 0
+	if took := now.Sub(r.sentAt); took > 2*budgetTime {
+		f.floor = max(f.floor-bytes, minBudgetBytes)
+	} else if took < budgetTime {
+		f.floor = min(f.floor+bytes, firstBudgetBytes)
+	}
 	f.counters.BytesReceived += uint64(bytes)
 }
 
@@ -175,6 +180,7 @@ func (f *Fetcher) review(now time.Time) {
 		case !r.overdue && now.After(r.dueAt):
 			f.release(r)
 			f.counters.Timeouts++
+			f.letdowns++
 			if !now.Before(s.restUntil) {
 				f.peers.Failed(s.peer, "did not answer a request in time")
 			}
