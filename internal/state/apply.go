@@ -1,0 +1,248 @@
+package state
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// maxWindowBlocks bounds the timelines near the root, which have a moment
+	// for every block.
+	maxWindowBlocks = 1 << 15
+	// windowWritesPerBucket keeps the first windows of a chain small. A bucket
+	// is one task however many writes it gets.
+	windowWritesPerBucket = 256
+	windowBytesPerBlock   = 256
+)
+
+// Half of the memory budget is for pages, and half for a window.
+func (s *Store) pageBudgetBytes() int { return s.options.MemoryBytes / 2 }
+
+// WindowBytes is how many bytes of final diffs one Apply should be given, if
+// that many are saved. It does not hold on to them.
+func (s *Store) WindowBytes() int {
+	head, _, _ := s.current()
+	// Pages take twice their size while a window replaces them.
+	pages := min(int(head.buckets)*refMemoryBytes, s.pageBudgetBytes())
+	return max(s.options.MemoryBytes-2*pages, s.options.MemoryBytes/2) * 3 / 4
+}
+
+// line is a chain of versions that blocks extend: the head's, or a branch's.
+type line interface {
+	// advance replaces the line's last version with what step makes of it. Step
+	// may return a version together with an error.
+	advance(step func(v *version, cleanBytes int64) (*version, error), diffBytes int) error
+}
+
+// Apply applies the blocks that follow the head and checks every root. On any
+// error the head is the last good block; at a *WrongRootError, its parent.
+func (s *Store) Apply(ctx context.Context, blocks Blocks) error { return s.applyTo(ctx, s, blocks) }
+
+func (s *Store) applyTo(ctx context.Context, l line, blocks Blocks) error {
+	_, final, _ := s.current()
+	return s.inWindows(ctx, blocks, final, func(window []Block, diffBytes int) error {
+		return l.advance(func(v *version, cleanBytes int64) (*version, error) {
+			return s.checked(v, window, window[0].Ref.Height > final, cleanBytes)
+		}, diffBytes)
+	})
+}
+
+// inWindows gathers the blocks up to a height into windows as large as memory
+// allows, and passes on those above it one by one.
+func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, apply func(window []Block, diffBytes int) error) error {
+	var window []Block
+	diffBytes, writes := 0, 0
+	flush := func() (err error) {
+		if len(window) > 0 {
+			err = apply(window, diffBytes)
+		}
+		window, diffBytes, writes = nil, 0, 0
+		return err
+	}
+	for b, err := range blocks {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil || b.Ref.Height > final {
+			if flushErr := flush(); flushErr != nil {
+				return flushErr
+			}
+		}
+		if err != nil {
+			return err
+		}
+		window, diffBytes, writes = append(window, b), diffBytes+len(b.Diff.Bytes()), writes+b.Diff.Len()
+		if b.Ref.Height >= final || s.windowFull(len(window), writes, diffBytes) {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return flush()
+}
+
+func (s *Store) windowFull(blocks, writes, diffBytes int) bool {
+	head, _, _ := s.current()
+	return blocks >= maxWindowBlocks || int64(writes) >= (head.buckets+16)*windowWritesPerBucket ||
+		diffBytes+writes*windowBytesPerWrite+blocks*windowBytesPerBlock >= s.WindowBytes()*3/2
+}
+
+// checked returns the version after the last block of a window whose root, and
+// all before it, are right.
+func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes int64) (*version, error) {
+	if v.importing != nil {
+		return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", window[0].Ref)
+	}
+	diffs := make([]*chain.Diff, len(window))
+	for i, b := range window {
+		if want := v.block.Height + 1 + uint64(i); b.Ref.Height != want {
+			return nil, fmt.Errorf("block %s was given to the state in place of height %d", b.Ref, want)
+		}
+		diffs[i] = b.Diff
+	}
+	next, roots, err := s.extend(v, diffs, keepUndo, cleanBytes)
+	if err != nil {
+		return nil, err
+	}
+	for i, b := range window {
+		if roots[i] == b.Root {
+			continue
+		}
+		if next = nil; i > 0 {
+			if next, err = s.checked(v, window[:i], keepUndo, 0); err != nil {
+				return next, err
+			}
+		}
+		return next, &WrongRootError{b.Ref, b.Root, roots[i]}
+	}
+	next.name(window[len(window)-1].Ref, keepUndo)
+	return next, nil
+}
+
+// name says which block a version that extend made is at.
+func (v *version) name(block chain.Ref, keptUndo bool) {
+	if v.block = block; !keptUndo {
+		v.oldest = block.Height
+	}
+}
+
+// extend applies diffs to a version, and returns the root after each.
+func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []chain.Hash, error) {
+	u, back := s.newUpdate(v), v.back
+	if u.keepUndo = keepUndo; keepUndo {
+		var err error
+		if back, err = v.plant(s.undo); err != nil {
+			return nil, nil, err
+		}
+	}
+	u.clean(v, cleanBytes)
+	next, roots, err := s.derive(v, u, u.load(diffs))
+	if err == nil {
+		next.back = back
+	}
+	return next, roots, err
+}
+
+func (s *Store) newUpdate(v *version) *update {
+	u := &update{disk: &s.disk, window: new(window), resident: residencyFor(v.buckets, s.pageBudgetBytes())}
+	if v.importing != nil {
+		u.resident = importResidency
+	}
+	return u
+}
+
+func (u *update) load(diffs []*chain.Diff) (handles []handle) {
+	raw, counts := make([][]byte, len(diffs)), make([]int, len(diffs))
+	for i, d := range diffs {
+		raw[i], counts[i] = d.Bytes(), d.Len()
+	}
+	u.window, handles = newWindow(raw, counts, u.workers)
+	return handles
+}
+
+// sweep prepares the update to read about so much besides what it writes to.
+func (u *update) sweep(v *version, bytes int64) {
+	if bytes > maxTaskBytes {
+		u.sweepDepth = bits.Len64(uint64(v.liveBytes / maxTaskBytes))
+	}
+}
+
+// derive runs an update, and returns a copy of the version with the new tree.
+func (s *Store) derive(v *version, u *update, handles []handle) (*version, []chain.Hash, error) {
+	next, before, undoBefore := *v, s.tree.end.Load(), s.undo.end.Load()
+	root, roots, err := u.run(v.root, handles)
+	if err != nil {
+		return nil, nil, err
+	}
+	next.root, next.treeEnd, next.undoEnd = root, s.tree.end.Load(), s.undo.end.Load()
+	next.buckets += u.buckets.Load()
+	next.liveBytes += u.liveBytes.Load()
+	written := int64(next.treeEnd - before)
+	if len(handles) > 0 || u.rewindTo != 0 {
+		s.owe(&next, written-u.movedBytes.Load())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsavedBytes += written + int64(next.undoEnd-undoBefore) + int64(len(roots))*blockWorkBytes
+	return &next, roots, nil
+}
+
+// RootAfter is the root that a diff would lead to from the head.
+func (s *Store) RootAfter(diff *chain.Diff) (chain.Hash, error) {
+	v, p, err := s.retain(Latest)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	defer s.release(p)
+	u := s.newUpdate(v)
+	u.dry = true
+	_, roots, err := u.run(v.root, u.load([]*chain.Diff{diff}))
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	return roots[0], nil
+}
+
+// Produce is Apply for a sequencer, which has diffs and needs their roots. It
+// calls seal with each root in order, to learn the block that was made of it.
+func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i int, root chain.Hash) (chain.Ref, error)) error {
+	head, final, _ := s.current()
+	drafts := func(yield func(Block, error) bool) {
+		for i, diff := range diffs {
+			if !yield(Block{Ref: chain.Ref{Height: head.block.Height + 1 + uint64(i)}, Diff: diff}, nil) {
+				return
+			}
+		}
+	}
+	done := 0
+	return s.inWindows(ctx, drafts, final, func(window []Block, diffBytes int) error {
+		return s.advance(func(v *version, cleanBytes int64) (*version, error) {
+			keepUndo := window[0].Ref.Height > final
+			next, roots, err := s.extend(v, diffs[done:done+len(window)], keepUndo, cleanBytes)
+			for i := 0; err == nil && i < len(roots); i, done = i+1, done+1 {
+				next.block, err = seal(done, roots[i])
+			}
+			if err != nil {
+				return nil, err
+			}
+			next.name(next.block, keepUndo)
+			return next, nil
+		}, diffBytes)
+	})
+}
+
+func (s *Store) advance(step func(*version, int64) (*version, error), diffBytes int) error {
+	s.writing.Lock()
+	v, _, err := s.current()
+	if err == nil {
+		if v, err = step(v, s.overdueBytes(diffBytes)); v != nil {
+			s.publish(v)
+		}
+	}
+	s.writing.Unlock()
+	s.keepUp()
+	return err
+}

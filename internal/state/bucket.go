@@ -1,0 +1,178 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// A bucket stores the hash of each of its groups, the subtrees groupBits
+	// below it, so that a write rehashes about three neighbours and not twenty.
+	groupBits = 3
+	groups    = 1 << groupBits
+
+	// maxPatches bounds the reads that one bucket costs.
+	maxPatches = 4
+
+	// bucketOverheadBytes is a typical bucket's record without its entries,
+	// together with its ref.
+	bucketOverheadBytes = frameBytes + bucketHeaderBytes + groups*33 + refBytes
+	bucketHeaderBytes   = 8 + 4 + 1 + 1 + 1 // older record, size, count, groups present, groups of one key
+)
+
+// entry is a key and its value. In a patch or an undo record a nil value
+// stands for absence.
+type entry struct{ key, value []byte }
+
+// size is what the entry takes in a bucket, where an absent one takes nothing.
+func (e entry) size() int {
+	if e.value == nil {
+		return 0
+	}
+	return e.encodedSize()
+}
+
+func (e entry) encodedSize() int {
+	return 1 + (bits.Len(uint(len(e.value))|1)+6)/7 + len(e.key) + len(e.value)
+}
+
+func appendEntry(b []byte, e entry) []byte {
+	b = binary.AppendUvarint(append(b, byte(len(e.key)-1)), uint64(len(e.value)))
+	return append(append(b, e.key...), e.value...)
+}
+
+func cutEntry(b []byte) (e entry, rest []byte) {
+	valueLen, n := binary.Uvarint(b[1:])
+	key, value := 1+n, 1+n+int(b[0])+1
+	end := value + int(valueLen)
+	if e.key = b[key:value]; valueLen > 0 {
+		e.value = b[value:end]
+	}
+	return e, b[end:]
+}
+
+// findEntry looks for a key among encoded entries.
+func findEntry(run, key []byte) (value []byte, found bool) {
+	for len(run) > 0 {
+		var e entry
+		if e, run = cutEntry(run); bytes.Equal(e.key, key) {
+			return e.value, true
+		}
+	}
+	return nil, false
+}
+
+// bucketHeader opens a bucket's record. For each group present there follow
+// its hash, the length of its entries as a uvarint, and the entries. A record
+// that names an older one is a patch, and holds only what changed.
+type bucketHeader struct {
+	older          address
+	size, count    int // of the whole bucket's entries
+	present, alone uint8
+}
+
+func (h bucketHeader) append(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint64(b, uint64(h.older)), uint32(h.size))
+	return append(b, byte(h.count), h.present, h.alone)
+}
+
+func cutBucketHeader(b []byte) (h bucketHeader, rest []byte) {
+	return bucketHeader{address(le.Uint64(b)), int(le.Uint32(b[8:])), int(b[12]), b[13], b[14]}, b[bucketHeaderBytes:]
+}
+
+func cutGroup(b []byte) (hash *chain.Hash, run, rest []byte) {
+	size, n := binary.Uvarint(b[32:])
+	return (*chain.Hash)(b), b[32+n:][:size], b[32+n+int(size):]
+}
+
+// bucket is a subtree of a few dozen entries as read from the log. It points
+// into the scratch space that it was read to.
+type bucket struct {
+	size, count int
+	records     int
+	groups      [groups]group
+}
+
+type group struct {
+	hash    *chain.Hash // nil if no record has the group
+	keys    population
+	patched bool
+	runs    [maxPatches + 1][]byte // encoded entries from each record, newest first
+}
+
+func (b *bucket) load(tree *log, at address, space *scratch) error {
+	for *b = (bucket{}); at != 0; b.records++ {
+		record, err := tree.read(at, space)
+		if err != nil {
+			return err
+		}
+		h, rest := cutBucketHeader(record)
+		if at = h.older; b.records == 0 {
+			b.size, b.count = h.size, h.count
+		}
+		for left := h.present; left != 0; left &= left - 1 {
+			i := bits.TrailingZeros8(left)
+			g := &b.groups[i]
+			var hash *chain.Hash
+			if hash, g.runs[b.records], rest = cutGroup(rest); g.hash != nil {
+				continue
+			}
+			g.hash, g.patched = hash, h.older != 0
+			if h.alone>>i&1 == 1 {
+				g.keys = one
+			} else if *hash != (chain.Hash{}) {
+				g.keys = many
+			}
+		}
+	}
+	return nil
+}
+
+// entries appends the group's entries, in no order.
+func (g *group) entries(all []entry) []entry {
+	start := len(all)
+	for i := range g.runs {
+		newer := all[start:]
+		for run := g.runs[i]; len(run) > 0; {
+			var e entry
+			if e, run = cutEntry(run); !hasKey(newer, e.key) {
+				all = append(all, e)
+			}
+		}
+	}
+	if !g.patched {
+		return all
+	}
+	return all[:start+len(slices.DeleteFunc(all[start:], func(e entry) bool { return e.value == nil }))]
+}
+
+func hasKey(entries []entry, key []byte) bool {
+	return slices.ContainsFunc(entries, func(e entry) bool { return bytes.Equal(e.key, key) })
+}
+
+// lookUp reads only as many of a bucket's records as it takes to find a key.
+func lookUp(tree *log, r *ref, path *chain.Hash, key []byte, space *scratch) ([]byte, error) {
+	wanted := bitsAt(path, int(r.depth), groupBits)
+	for at := r.at; at != 0; {
+		record, err := tree.read(at, space)
+		if err != nil {
+			return nil, err
+		}
+		h, rest := cutBucketHeader(record)
+		if at = h.older; h.present>>wanted&1 == 0 {
+			continue
+		}
+		var run []byte
+		for range bits.OnesCount8(h.present << (groups - 1 - wanted)) {
+			_, run, rest = cutGroup(rest)
+		}
+		if value, found := findEntry(run, key); found {
+			return value, nil
+		}
+	}
+	return nil, nil
+}

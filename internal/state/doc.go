@@ -1,0 +1,29 @@
+// Package state keeps the authenticated state on disk.
+//
+// One goroutine at a time changes a Store; View, Head, Oldest, Durable and
+// Stats may be called by any number at once, and never wait for it. Nothing
+// that changes the state syncs: saved diffs are its write-ahead log. After a
+// crash, Open returns the state at some earlier head, which may be on a branch
+// that has since lost, and the caller unwinds and replays from there.
+//
+// # How it is stored
+//
+// The bottom of the binary tree is cut into buckets of a few dozen entries
+// (bucket.go), and the rest into pages of four levels (page.go). Nothing is
+// changed in place. A write appends a small patch to its bucket's records in
+// the tree's log (log.go) and copies the pages above it, so a version of the
+// state is just a root: readers and rival branches each hold their own, and
+// moving the head swaps a pointer.
+//
+// The pages that fit the memory budget stay there and reach the disk only in a
+// checkpoint (checkpoint.go). Space comes back by rewriting whatever still
+// lives at the old end of the log (upkeep.go). A second log holds what blocks
+// above finality overwrote (undo.go), for reading the past and for unwinding.
+//
+// # How it is changed
+//
+// One kind of pass does everything (update.go, task.go, rewrite.go). Given a
+// window of blocks it visits each bucket once, replays the bucket's own
+// timeline, and merges timelines upward (circuit.go), which yields the root
+// after every block. The tip is a window of one.
+package state

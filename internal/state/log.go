@@ -1,0 +1,225 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// eraBits divides a log into eras of 1 MiB, the unit in which the tree
+	// remembers how old its records are. Segments start on an era.
+	eraBits = 20
+	// segmentsPerLog keeps the open files few and the space that waits for a
+	// whole segment to empty under 2%.
+	segmentsPerLog = 64
+)
+
+// log is one address space of records, kept as segment files that are named
+// for their first offset. It grows at one end and is trimmed at the other.
+type log struct {
+	fs              vfs.FS
+	dir, suffix     string
+	minSegmentBytes uint64
+
+	segments atomic.Pointer[[]*segment] // by offset; replaced, never changed
+	end      atomic.Uint64
+
+	mu     sync.Mutex // orders appends, and changes to segments
+	open   *segment   // takes the appends; never one from before a restart
+	failed error
+}
+
+type segment struct {
+	start  uint64
+	file   vfs.File
+	size   atomic.Uint64
+	synced uint64 // belongs to whoever calls sync
+}
+
+// openLog opens the segments below end and removes the others, which were
+// written after the last checkpoint.
+func openLog(fs vfs.FS, dir, suffix string, end, minSegmentBytes uint64) (*log, error) {
+	l := &log{fs: fs, dir: dir, suffix: suffix, minSegmentBytes: minSegmentBytes}
+	l.segments.Store(new([]*segment))
+	l.end.Store(max(end, 1))
+	names, err := fs.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		digits, ours := strings.CutSuffix(name, suffix)
+		start, parseErr := strconv.ParseUint(digits, 16, 64)
+		switch {
+		case err != nil || !ours || parseErr != nil:
+		case start >= end:
+			err = fs.Remove(l.path(start))
+		default:
+			err = l.reopen(start)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
+}
+
+func (l *log) path(start uint64) string {
+	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", start, l.suffix))
+}
+
+func (l *log) reopen(start uint64) error {
+	file, err := l.fs.Open(l.path(start))
+	if err != nil {
+		return err
+	}
+	s := l.add(start, file)
+	info, err := file.Stat()
+	if err == nil {
+		s.synced = uint64(info.Size())
+		s.size.Store(s.synced)
+	}
+	return err
+}
+
+func (l *log) add(start uint64, file vfs.File) *segment {
+	s := &segment{start: start, file: file}
+	all := append(slices.Clone(*l.segments.Load()), s)
+	l.segments.Store(&all)
+	return s
+}
+
+// append writes records, without syncing, and returns the offset of the first.
+// After one failure the file's length is unknown, so every later append fails.
+func (l *log) append(r *records) (base uint64, err error) {
+	if len(r.b) == 0 {
+		return 0, nil
+	}
+	r.sum()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failed == nil {
+		l.failed = l.makeRoom()
+	}
+	if l.failed != nil {
+		return 0, l.failed
+	}
+	base = l.end.Load()
+	r.place(base)
+	if _, err := l.open.file.Write(r.b); err != nil {
+		l.failed = fmt.Errorf("writing the state: %w", err)
+		return 0, l.failed
+	}
+	l.open.size.Add(uint64(len(r.b)))
+	l.end.Add(uint64(len(r.b)))
+	return base, nil
+}
+
+func (l *log) makeRoom() error {
+	end := l.end.Load()
+	if l.open != nil && l.open.size.Load() < max(l.minSegmentBytes, (end-(*l.segments.Load())[0].start)/segmentsPerLog) {
+		return nil
+	}
+	start := (end>>eraBits + 1) << eraBits
+	file, err := l.fs.Create(l.path(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("writing the state: %w", err)
+	}
+	l.open = l.add(start, file)
+	l.end.Store(start)
+	return nil
+}
+
+// read returns the contents of a record, once they have passed their checksum.
+func (l *log) read(a address, space *scratch) ([]byte, error) {
+	all, offset := *l.segments.Load(), a.offset()
+	i := sort.Search(len(all), func(i int) bool { return all[i].start > offset }) - 1
+	if i < 0 {
+		return nil, corrupt("the %s file with offset %x is missing", l.suffix, offset)
+	}
+	s := all[i]
+	record, err := s.readUpTo(space.take(a.sizeHint()), offset)
+	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
+		record, err = s.readUpTo(space.take(recordSize(record)), offset)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the state: %w", err)
+	}
+	if len(record) >= frameBytes {
+		if size := recordSize(record); plausible(size) && size <= len(record) && intact(record[:size], offset) {
+			return record[frameBytes:size], nil
+		}
+	}
+	return nil, corrupt("bad record at byte %d of %s", offset-s.start, l.path(s.start))
+}
+
+func (s *segment) readUpTo(b []byte, offset uint64) ([]byte, error) {
+	n, err := s.file.ReadAt(b, int64(offset-s.start))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return b[:n], err
+}
+
+// sync makes every append so far durable, but for the directory's entries.
+// Calls of sync, writeBack and trim must not overlap.
+func (l *log) sync() error {
+	for _, s := range *l.segments.Load() {
+		if size := s.size.Load(); size > s.synced {
+			if err := s.file.SyncData(); err != nil {
+				return err
+			}
+			s.synced = size
+		}
+	}
+	return nil
+}
+
+// writeBack starts unsynced bytes on their way. Left to pile up until a
+// checkpoint, they would hold up the fsync of some block.
+func (l *log) writeBack() error {
+	for _, s := range *l.segments.Load() {
+		if size := s.size.Load(); size > s.synced {
+			if _, err := s.file.SyncTo(int64(size)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// trim removes the segments that lie wholly below an offset, except the last.
+func (l *log) trim(floor uint64) (err error) {
+	l.mu.Lock()
+	all, n := *l.segments.Load(), 0
+	for n+1 < len(all) && all[n+1].start <= floor {
+		n++
+	}
+	kept := slices.Clone(all[n:])
+	l.segments.Store(&kept)
+	l.mu.Unlock()
+	for _, s := range all[:n] {
+		err = errors.Join(err, s.file.Close(), l.fs.Remove(l.path(s.start)))
+	}
+	return err
+}
+
+func (l *log) diskBytes() (total int64) {
+	for _, s := range *l.segments.Load() {
+		total += int64(s.size.Load())
+	}
+	return total
+}
+
+func (l *log) close() (err error) {
+	for _, s := range *l.segments.Swap(new([]*segment)) {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}

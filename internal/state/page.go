@@ -1,0 +1,162 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// pageBits is how many levels of the binary tree a page spans. A change
+	// copies the page and hashes all its levels, so more would cost the tip
+	// time, and fewer would cost memory.
+	pageBits  = 4
+	pageSlots = 1 << pageBits
+
+	refBytes        = 3 + 32 + 8 + 8 + 4 // on disk
+	refMemoryBytes  = 64
+	pageMemoryBytes = 32 // besides its refs
+
+	noEra = math.MaxUint32
+)
+
+// population is as much as hashing needs to know of the keys in a subtree.
+type population uint8
+
+const (
+	none population = iota
+	one
+	many
+)
+
+func (p population) plus(q population) population { return min(p+q, many) }
+
+// ref stands for a subtree: a bucket of entries, or a page of further refs.
+type ref struct {
+	hash   chain.Hash
+	page   *page   // the page, if it is held in memory
+	at     address // otherwise its record, or the bucket's newest; zero for an empty bucket
+	undo   address // the newest undo record of a block that wrote to the subtree
+	era    uint32  // of the oldest record that the subtree needs
+	depth  uint8
+	keys   population
+	isPage bool
+}
+
+var emptyTree = ref{era: noEra}
+
+func eraOf(a address) uint32 { return uint32(a.offset() >> eraBits) }
+
+// page is the refs that tile a subtree, from left to right. They lie 1 to
+// pageBits levels below it, and only those at the bottom can be pages. Once a
+// version of the tree holds a page, it never changes.
+type page struct{ refs []ref }
+
+// slots is how many of a page's slots a ref covers.
+func (r *ref) slots() int { return 1 << (-r.depth % pageBits) }
+
+// halves splits two or more refs that tile a subtree between its children.
+func halves(refs []ref, depth int) (left, right []ref) {
+	n := 0
+	for want := pageSlots / 2 >> (depth % pageBits); want > 0; n++ {
+		want -= refs[n].slots()
+	}
+	return refs[:n], refs[n:]
+}
+
+func appendRef(b []byte, r *ref) []byte {
+	isPage := byte(0)
+	if r.isPage {
+		isPage = 1
+	}
+	b = append(append(b, r.depth, byte(r.keys), isPage), r.hash[:]...)
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(b, uint64(r.at)), uint64(r.undo)), r.era)
+}
+
+func decodeRef(b []byte) ref {
+	return ref{
+		depth: b[0], keys: population(b[1]), isPage: b[2] == 1, hash: chain.Hash(b[3:]),
+		at: address(le.Uint64(b[35:])), undo: address(le.Uint64(b[43:])), era: le.Uint32(b[51:]),
+	}
+}
+
+func (p *page) encode(out *records) address {
+	out.begin()
+	for i := range p.refs {
+		out.b = appendRef(out.b, &p.refs[i])
+	}
+	return out.end()
+}
+
+func decodePage(b []byte) *page {
+	p := &page{make([]ref, len(b)/refBytes)}
+	for i := range p.refs {
+		p.refs[i] = decodeRef(b[i*refBytes:])
+	}
+	return p
+}
+
+// open returns the refs of a page, from memory or from the log.
+func (r *ref) open(tree *log, space *scratch) ([]ref, error) {
+	if r.page != nil {
+		return r.page.refs, nil
+	}
+	b, err := tree.read(r.at, space)
+	if err != nil {
+		return nil, err
+	}
+	return decodePage(b).refs, nil
+}
+
+// position names a subtree. The path's bits from depth on are zero.
+type position struct {
+	path  chain.Hash
+	depth int
+}
+
+func (p position) child(side int) position {
+	p.path[p.depth>>3] |= byte(side) << (7 - p.depth&7)
+	p.depth++
+	return p
+}
+
+func (p position) holds(path *chain.Hash) bool {
+	whole := p.depth >> 3
+	return bytes.Equal(p.path[:whole], path[:whole]) && (p.path[whole]^path[whole])>>(8-p.depth&7) == 0
+}
+
+// bitsAt returns up to 8 bits of a path. Nothing lies deep enough to run off
+// its end, short of a near collision in SHA-256.
+func bitsAt(path *chain.Hash, depth, n int) int {
+	return int(binary.BigEndian.Uint16(path[depth>>3:])<<(depth&7)) >> (16 - n)
+}
+
+// residency says which pages are held in memory: all above a depth, and a share
+// of those at it. Hashed keys make all pages of a level equally hot, so there
+// is nothing for a cache to learn.
+type residency struct {
+	depth int
+	share float64
+}
+
+// residencyFor fills a budget from the top of a tree with so many buckets.
+func residencyFor(buckets int64, budgetBytes int) residency {
+	left := float64(budgetBytes)
+	for depth := 0; ; depth += pageBits {
+		pages := math.Ldexp(1, depth)
+		// Half of a level's pages exist when it has 1.5 buckets for each.
+		refs := min(pages*pageSlots, float64(buckets), 2*max(0, float64(buckets)-pages))
+		cost := refs*refMemoryBytes + min(pages, refs/2)*pageMemoryBytes
+		if cost > left || refs == 0 {
+			return residency{depth, min(1, left/max(cost, 1))}
+		}
+		left -= cost
+	}
+}
+
+func (r residency) holds(p position) bool {
+	return p.depth < r.depth ||
+		p.depth == r.depth && float64(binary.BigEndian.Uint32(p.path[:])) < r.share*(1<<32)
+}

@@ -1,0 +1,168 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Export returns the chunk for a prefix or, if that would have more than
+// maxBytes of entries, for its largest leftmost part that does not. A chunk of
+// one entry is never too large.
+func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
+	if !prefix.Valid() {
+		return nil, fmt.Errorf("malformed prefix %s", prefix)
+	}
+	w := v.walker()
+	defer w.close()
+	c, n, path := &proof.Chunk{Height: v.Block.Height, Prefix: prefix}, w.root(), prefix.First()
+	for n.at.depth < int(prefix.Len) && w.unfold(n).keys == many {
+		side := proof.Bit(&path, n.at.depth)
+		c.Siblings, n = append(c.Siblings, n.children[1-side].hash), n.children[side]
+	}
+	w.exportLeftmost(c, n, min(maxBytes, proof.MaxChunkBytes))
+	if w.err == nil && (c.Prefix.Len > proof.MaxPrefixBits || len(c.Entries) > proof.MaxChunkBytes) {
+		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)
+	}
+	return c, w.err
+}
+
+// exportLeftmost adds a subtree to an empty chunk, or narrows the chunk to the
+// part that fits. It says whether all of it did.
+func (w *walker) exportLeftmost(c *proof.Chunk, n *node, maxBytes int) bool {
+	if w.unfold(n).keys != many {
+		w.export(c, n, proof.MaxChunkBytes)
+		return true
+	}
+	prefix, siblings := c.Prefix, len(c.Siblings)
+	c.Prefix, c.Siblings = proof.Prefix{Bits: prefix.Bits, Len: prefix.Len + 1}, append(c.Siblings, n.children[1].hash)
+	if !w.exportLeftmost(c, n.children[0], maxBytes) {
+		return false
+	}
+	if left := len(c.Entries); !w.export(c, n.children[1], maxBytes) {
+		c.Entries = c.Entries[:left]
+		return false
+	}
+	c.Prefix, c.Siblings = prefix, c.Siblings[:siblings]
+	return true
+}
+
+// export adds a subtree's entries, and stops as soon as they do not fit.
+func (w *walker) export(c *proof.Chunk, n *node, maxBytes int) bool {
+	if w.unfold(n).entries == nil && n.keys != none {
+		return w.export(c, n.children[0], maxBytes) && w.export(c, n.children[1], maxBytes)
+	}
+	for _, e := range n.entries {
+		c.Entries = proof.AppendEntry(c.Entries, e.key, e.value)
+	}
+	return len(c.Entries) <= maxBytes
+}
+
+// Progress is how far the import of a snapshot has come.
+type Progress struct {
+	Missing         []proof.Prefix // in path order; empty once all is here
+	Lowest, Highest uint64         // the heights of the chunks so far
+}
+
+// importResidency keeps checkpoints small enough to follow every import. It
+// costs nothing, because chunks never come back to a page.
+var importResidency = residency{depth: 2 * pageBits}
+
+// Importing reports on an unfinished import, which survives a restart.
+func (s *Store) Importing() (p Progress, ok bool) {
+	head, _, _ := s.current()
+	if head.importing == nil {
+		return Progress{}, false
+	}
+	p = *head.importing
+	p.Missing = slices.Clone(p.Missing)
+	return p, true
+}
+
+// Import adds chunks that have passed Verify at final heights, in any order.
+// The first replaces whatever state there was; until FinishImport there are no
+// views. Chunks are durable within about a second, or after a Flush.
+func (s *Store) Import(chunks ...*proof.Chunk) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	entries, counts := make([][]byte, len(chunks)), make([]int, len(chunks))
+	for i, c := range chunks {
+		entries[i] = c.Entries
+		for range c.Writes() {
+			counts[i]++
+		}
+	}
+	return s.advance(func(v *version, _ int64) (*version, error) {
+		if v.importing == nil {
+			v = emptyVersion(s.options.Genesis)
+			v.importing = &Progress{[]proof.Prefix{{}}, chunks[0].Height, chunks[0].Height}
+		}
+		u := s.newUpdate(v)
+		var handles []handle
+		u.window, handles = newWindow(entries, counts, s.workers)
+		next, _, err := s.derive(v, u, handles)
+		if err == nil {
+			next.importing = v.importing.with(chunks)
+		}
+		return next, err
+	}, 0)
+}
+
+func (p Progress) with(chunks []*proof.Chunk) *Progress {
+	for _, c := range chunks {
+		missing := make([]proof.Prefix, 0, len(p.Missing)+1)
+		for _, m := range p.Missing {
+			missing = append(missing, m.Without(c.Prefix)...)
+		}
+		p = Progress{missing, min(p.Lowest, c.Height), max(p.Highest, c.Height)}
+	}
+	return &p
+}
+
+// FinishImport rolls every chunk forward with the blocks from Lowest+1 up to
+// base, which is at or above Highest, and checks the whole state against root.
+// The base is then the head, durably. After an error it can be tried again.
+//
+// Writes do not depend on what they overwrite, so a chunk comes to no harm from
+// the blocks that it already reflects.
+func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref, root chain.Hash) error {
+	p, ok := s.Importing()
+	if !ok || len(p.Missing) > 0 || base.Height < p.Highest {
+		return errors.New("the snapshot is not complete up to its base")
+	}
+	err := s.advance(func(v *version, _ int64) (*version, error) {
+		height := p.Lowest
+		err := s.inWindows(ctx, blocks, base.Height, func(window []Block, _ int) (err error) {
+			diffs := make([]*chain.Diff, len(window))
+			for i, b := range window {
+				if height++; b.Ref.Height != height {
+					return fmt.Errorf("block %s was given to the snapshot in place of height %d", b.Ref, height)
+				}
+				diffs[i] = b.Diff
+			}
+			v, _, err = s.extend(v, diffs, false, 0)
+			return err
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case height != base.Height:
+			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to its base %s", height, base)
+		case v.root.hash != root:
+			return nil, &WrongRootError{base, root, v.root.hash}
+		}
+		done := *v
+		done.importing = nil
+		done.name(base, false)
+		return &done, nil
+	}, 0)
+	if err != nil {
+		return err
+	}
+	return s.Flush()
+}

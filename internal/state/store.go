@@ -1,0 +1,258 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const defaultMemoryBytes = 192 << 20
+
+// limits shape the tree and its files.
+type limits struct {
+	// A bucket splits above either of these. Smaller buckets need more memory
+	// for their refs, and larger ones more reading and hashing for each write.
+	bucketEntries, bucketBytes int
+	patches                    int // at most maxPatches
+	segmentBytes               uint64
+	// spareBytes of garbage are never cleaned, and checkpoints are at least
+	// checkpointBytes of writing apart, so that a small state is left in peace.
+	spareBytes, checkpointBytes int64
+}
+
+var defaultLimits = limits{
+	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches,
+	segmentBytes: 8<<20 - 256<<10, spareBytes: 16 << 20, checkpointBytes: 32 << 20,
+}
+
+func (l *limits) overfull(size, count int) bool {
+	return count > l.bucketEntries || size > l.bucketBytes && count > 1
+}
+
+// disk is what an update needs of the store.
+type disk struct {
+	tree, undo *log
+	limits     limits
+	workers    int
+}
+
+// version is the state at one block. It never changes.
+type version struct {
+	landmark
+	oldest             uint64 // undo reaches no lower
+	buckets, liveBytes int64
+	importing          *Progress
+	// The ends of the logs when the version was made. It needs nothing beyond
+	// them, and its descendants write nothing before them.
+	treeEnd, undoEnd uint64
+}
+
+// pin is the lowest offset in each log that somebody may still read.
+type pin struct{ tree, undo uint64 }
+
+// Store is the state.
+type Store struct {
+	disk
+	options Options
+
+	// writing is held while a new head is made, by the caller or the cleaner.
+	writing   sync.Mutex
+	debtBytes int64 // how much of the log is due for cleaning
+
+	// saving is held during a checkpoint.
+	saving sync.Mutex
+
+	mu           sync.Mutex
+	head, saved  *version
+	final        uint64
+	undoFloor    uint64      // no retained height needs the undo log below this
+	switches     int         // counts branches committed; each has marks of its own
+	pins         map[pin]int // of views and branches
+	unsavedBytes int64       // stands for the work that a crash would cost
+	savedBytes   int64       // the size of the last checkpoint
+	failed       error
+
+	background
+}
+
+// Open opens or creates the state in a directory.
+func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
+
+func open(o Options, l limits) (*Store, error) {
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
+	s := &Store{options: o, pins: map[pin]int{}}
+	s.limits, s.workers = l, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("opening the state: %w", err)
+	}
+	s.startUpkeep()
+	return s, nil
+}
+
+func (s *Store) load() error {
+	fs, dir := s.options.FS, s.options.Dir
+	if err := fs.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	// After a crash without a power cut, the checkpoint in view may be one
+	// whose rename is not yet durable.
+	if err := errors.Join(syncDir(fs, fs.PathDir(dir)), syncDir(fs, dir)); err != nil {
+		return err
+	}
+	c, size, err := loadCheckpoint(fs, dir)
+	if err != nil {
+		return err
+	}
+	if c == nil {
+		c = emptyVersion(s.options.Genesis)
+	}
+	if s.tree, err = openLog(fs, dir, ".tree", c.treeEnd, s.limits.segmentBytes); err != nil {
+		return err
+	}
+	if s.undo, err = openLog(fs, dir, ".undo", c.undoEnd, s.limits.segmentBytes); err != nil {
+		return errors.Join(err, s.tree.close())
+	}
+	s.head, s.savedBytes = c, size
+	s.saved = withoutTree(s.head)
+	return nil
+}
+
+func emptyVersion(block chain.Ref) *version {
+	return &version{landmark: landmark{block: block, root: emptyTree}, oldest: block.Height, buckets: 1}
+}
+
+// withoutTree lets a version be remembered without keeping its pages alive.
+func withoutTree(v *version) *version {
+	bare := *v
+	bare.root.page = nil
+	return &bare
+}
+
+// Reset empties the state in a directory that is not open.
+func Reset(fs vfs.FS, dir string) error {
+	// Without a checkpoint, Open removes every segment.
+	if err := fs.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := fs.RemoveAll(fs.PathJoin(dir, checkpointName)); err != nil {
+		return err
+	}
+	return syncDir(fs, dir)
+}
+
+// Close flushes and closes. Views that are still open then fail.
+func (s *Store) Close() error {
+	s.stopUpkeep()
+	err := s.Flush()
+	s.fail(errClosed)
+	return errors.Join(err, s.tree.close(), s.undo.close())
+}
+
+var errClosed = errors.New("the state is closed")
+
+// fail makes the first failure of upkeep the answer to every later change.
+func (s *Store) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = cmp.Or(s.failed, err)
+}
+
+func (s *Store) current() (head *version, final uint64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.head, s.final, s.failed
+}
+
+func (s *Store) publish(v *version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.head = v
+}
+
+// Head is the last block applied.
+func (s *Store) Head() chain.Ref {
+	head, _, _ := s.current()
+	return head.block
+}
+
+// Oldest is the lowest height that can be read or unwound to.
+func (s *Store) Oldest() uint64 {
+	head, final, _ := s.current()
+	return head.oldestGiven(final)
+}
+
+func (v *version) oldestGiven(final uint64) uint64 { return max(v.oldest, min(final, v.block.Height)) }
+
+// Durable is the head that Open would return after a power cut now. Keep the
+// diffs above it.
+func (s *Store) Durable() chain.Ref {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.saved.block
+}
+
+// Finalize gives up reading and unwinding below a height, which may be above
+// the head. Blocks up to it are then applied in windows, many times faster.
+// The head must be on the final chain, or an ancestor of the final block.
+func (s *Store) Finalize(height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.final = max(s.final, height)
+}
+
+// retain returns the head, if a height is retained in it, and keeps both
+// readable until release.
+func (s *Store) retain(height uint64) (*version, pin, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v := s.head
+	switch {
+	case s.failed == errClosed:
+		return nil, pin{}, errClosed
+	case v.importing != nil:
+		return nil, pin{}, fmt.Errorf("%w: a snapshot is being imported", ErrNotRetained)
+	case height != Latest && (height > v.block.Height || height < v.oldestGiven(s.final)):
+		return nil, pin{}, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, v.oldestGiven(s.final), v.block.Height)
+	}
+	p := pin{v.treeFloor(), s.undoFloor}
+	s.pins[p]++
+	return v, p, nil
+}
+
+// treeFloor is the lowest offset that a version, or any made from it, can need.
+func (v *version) treeFloor() uint64 { return min(uint64(v.root.era)<<eraBits, v.treeEnd) }
+
+func (s *Store) release(p pin) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pins[p]--; s.pins[p] == 0 {
+		delete(s.pins, p)
+	}
+}
+
+// Stats are a store's sizes.
+type Stats struct {
+	DiskBytes    int64 // all files
+	UndoBytes    int64 // of those, undo
+	LiveBytes    int64 // what the head would take without garbage
+	MemoryBytes  int64 // pages in memory at the last checkpoint
+	WrittenBytes int64 // to the logs, since the state was empty
+}
+
+// Stats reports the store's sizes.
+func (s *Store) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	undo := s.undo.diskBytes()
+	return Stats{
+		DiskBytes: s.tree.diskBytes() + undo + s.savedBytes, UndoBytes: undo, LiveBytes: s.head.liveBytes,
+		MemoryBytes:  s.savedBytes * refMemoryBytes / refBytes,
+		WrittenBytes: int64(s.tree.end.Load() + s.undo.end.Load()),
+	}
+}

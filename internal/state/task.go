@@ -1,0 +1,284 @@
+package state
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// task is one goroutine's share of an update. It walks a subtree from left to
+// right, leaving for each part a timeline on one stack and new refs on another.
+// Those are drafts until finish has done the hashing and the writing.
+type task struct {
+	*update
+	timelines
+	drafts []draft
+	placed []placement // drafts that have their place in a page; children first
+
+	space       scratch
+	out, undone records // for the tree's log and the undo log
+	holes       []hole
+
+	// Reused from one bucket to the next.
+	old     bucket
+	writes  []write
+	reverse []write
+	items   []item
+	entries []entry
+
+	buckets, liveBytes, movedBytes int64
+}
+
+// draft is a ref that may lack its hash, and whose addresses may be relative
+// to the task's records.
+type draft struct {
+	ref
+	cell    cell
+	pending pending
+}
+
+// pending is what finish still has to do to a draft.
+type pending uint8
+
+const (
+	needsHash pending = 1 << iota
+	needsAddress
+	needsUndoAddress
+	needsEra      // of a new page, from its refs
+	needsEviction // a new page that does not stay in memory
+)
+
+type placement struct {
+	ref     *ref
+	cell    cell
+	pending pending
+}
+
+// hole is where a hash belongs in the task's records.
+type hole struct {
+	offset int
+	cell   cell
+}
+
+var tasks = sync.Pool{New: func() any { return new(task) }}
+
+func newTask(u *update) *task {
+	t := tasks.Get().(*task)
+	t.update = u
+	t.timelines.reset()
+	t.space.reset()
+	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
+	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
+	return t
+}
+
+// release drops what would keep an old tree or window alive.
+func (t *task) release() {
+	clear(t.writes)
+	clear(t.placed)
+	clear(t.drafts[:cap(t.drafts)])
+	t.update, t.writes, t.placed, t.drafts = nil, t.writes[:0], t.placed[:0], t.drafts[:0]
+	tasks.Put(t)
+}
+
+// visit updates the subtree that refs tile.
+func (t *task) visit(refs []ref, at position, writes []write) error {
+	if len(refs) > 1 {
+		left, right := halves(refs, at.depth)
+		mid := 0
+		for mid < len(writes) && proof.Bit(&writes[mid].path, at.depth) == 0 {
+			mid++
+		}
+		if err := t.visit(left, at.child(0), writes[:mid]); err != nil {
+			return err
+		}
+		if err := t.visit(right, at.child(1), writes[mid:]); err != nil {
+			return err
+		}
+		t.merge()
+		return nil
+	}
+	old := &refs[0]
+	if len(writes) == 0 && !t.sweeps(old) {
+		t.push(t.known(&old.hash, old.keys), old.keys)
+		t.drafts = append(t.drafts, draft{ref: *old})
+		return nil
+	}
+	if !old.isPage {
+		return t.visitBucket(old, at, writes)
+	}
+	inner, err := old.open(t.tree, &t.space)
+	if err != nil {
+		return err
+	}
+	first, written := len(t.drafts), 0
+	for i := 0; t.keepUndo && i < len(writes); i++ {
+		written |= 1 << bitsAt(&writes[i].path, at.depth, pageBits)
+	}
+	if err := t.visit(inner, at, writes); err != nil {
+		return err
+	}
+	return t.replacePage(old, inner, at, first, written)
+}
+
+// adopt stacks what another task made.
+func (t *task) adopt(o outcome) {
+	t.starts = append(t.starts, len(t.moments))
+	for i := range o.history {
+		s := &o.history[i]
+		t.moments = append(t.moments, moment{s.block, t.known(&s.hash, s.keys), s.keys})
+	}
+	for _, r := range o.refs {
+		t.drafts = append(t.drafts, draft{ref: r})
+	}
+}
+
+// replacePage makes the drafts from first on into the successor of a page.
+// written has a bit for each slot that needs undo.
+func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written int) (err error) {
+	t.top()[0].hash = t.known(&old.hash, old.keys)
+	d := draft{ref: ref{undo: old.undo}}
+	if written != 0 {
+		d.undo, d.pending = appendPageUndo(&t.undone, old.undo, oldRefs, written), needsUndoAddress
+	} else if t.rewinds(old) {
+		d.undo, err = walkUndo(t.undo, old.undo, t.rewindTo, &t.space, func([]byte) {})
+	}
+	t.makePage(d, at, first)
+	return err
+}
+
+func (t *task) makePage(d draft, at position, first int) {
+	if !t.dry {
+		d.page, d.isPage = &page{t.place(t.drafts[first:])}, true
+	}
+	if d.pending |= needsEra; !t.resident.holds(at) {
+		d.pending |= needsEviction
+	}
+	t.drafts = t.drafts[:first]
+	t.addDraft(d, at)
+}
+
+// addDraft stacks the ref of the subtree whose timeline is on top.
+func (t *task) addDraft(d draft, at position) {
+	latest := t.latest()
+	d.depth, d.keys, d.cell = uint8(at.depth), latest.keys, latest.hash
+	d.pending |= needsHash
+	t.drafts = append(t.drafts, d)
+}
+
+// place gives drafts their lasting place in memory.
+func (t *task) place(drafts []draft) []ref {
+	refs := make([]ref, len(drafts))
+	for i := range drafts {
+		d := &drafts[i]
+		if refs[i] = d.ref; d.pending != 0 && !t.dry {
+			t.want(d.cell)
+			t.placed = append(t.placed, placement{&refs[i], d.cell, d.pending})
+		}
+	}
+	return refs
+}
+
+// finish hashes, writes, and completes the drafts.
+func (t *task) finish() (outcome, error) {
+	out := outcome{t.place(t.drafts), make([]snapshot, len(t.moments))}
+	for _, m := range t.moments {
+		t.want(m.hash)
+	}
+	t.compute()
+	for i, m := range t.moments {
+		out.history[i] = snapshot{t.hashes[m.hash], m.block, m.keys}
+	}
+	if t.dry {
+		return out, nil
+	}
+	for _, h := range t.holes {
+		copy(t.out.b[h.offset:], t.hashes[h.cell][:])
+	}
+	base, err := t.tree.append(&t.out)
+	if err != nil {
+		return out, err
+	}
+	undoBase, err := t.undo.append(&t.undone)
+	if err != nil {
+		return out, err
+	}
+	t.update.buckets.Add(t.buckets)
+	t.update.liveBytes.Add(t.liveBytes)
+	t.update.movedBytes.Add(t.movedBytes)
+	return out, t.evict(t.complete(base, undoBase))
+}
+
+// complete fills in the placed refs, and returns those of pages to evict.
+func (t *task) complete(base, undoBase uint64) (leaving []*ref) {
+	for _, p := range t.placed {
+		r := p.ref
+		r.hash = t.hashes[p.cell]
+		if p.pending&needsAddress != 0 {
+			r.at = r.at.from(base)
+			r.era = min(r.era, eraOf(r.at))
+		}
+		if p.pending&needsUndoAddress != 0 {
+			r.undo = r.undo.from(undoBase)
+		}
+		if p.pending&needsEra != 0 {
+			// An evicted page's own record will lie beyond the log's present end.
+			r.era = noEra
+			if p.pending&needsEviction != 0 {
+				r.era = uint32(t.tree.end.Load() >> eraBits)
+			}
+			for i := range r.page.refs {
+				r.era = min(r.era, r.page.refs[i].era)
+			}
+		}
+		if p.pending&needsEviction != 0 {
+			leaving = append(leaving, r)
+		}
+	}
+	return leaving
+}
+
+// evict moves pages from memory to the log, the deepest first because a page
+// holds the addresses of those below it.
+func (t *task) evict(leaving []*ref) error {
+	slices.SortStableFunc(leaving, func(a, b *ref) int { return int(b.depth) - int(a.depth) })
+	for len(leaving) > 0 {
+		n := 1
+		for n < len(leaving) && leaving[n].depth == leaving[0].depth {
+			n++
+		}
+		if err := t.evictLevel(leaving[:n]); err != nil {
+			return err
+		}
+		leaving = leaving[n:]
+	}
+	return nil
+}
+
+func (t *task) evictLevel(level []*ref) error {
+	// Pages below may still be in memory from when the tree was smaller. Older
+	// versions share them, so they leave as copies.
+	var stragglers []*ref
+	for _, r := range level {
+		for i := range r.page.refs {
+			if below := &r.page.refs[i]; below.page != nil {
+				below.page = &page{slices.Clone(below.page.refs)}
+				stragglers = append(stragglers, below)
+			}
+		}
+	}
+	if err := t.evict(stragglers); err != nil {
+		return err
+	}
+	t.out.b = t.out.b[:0]
+	for _, r := range level {
+		r.at, r.page = r.page.encode(&t.out), nil
+	}
+	base, err := t.tree.append(&t.out)
+	for _, r := range level {
+		r.at = r.at.from(base)
+		r.era = min(r.era, eraOf(r.at))
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package state
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// A task takes as many writes as keep its hashes in a core's own cache,
+	// and no fewer than pay for starting a goroutine.
+	maxTaskWrites = 512
+	minTaskWrites = 64
+	// maxTaskBytes bounds, roughly, what a task holds before it writes.
+	maxTaskBytes = 1 << 20
+	// tasksPerWorker keeps the cores busy when tasks are uneven, and several
+	// reads in flight for each when the state does not fit in memory.
+	tasksPerWorker = 8
+)
+
+// update is one pass over the tree that makes a new tree beside the old one.
+// It visits the subtrees that the window writes to, those with records to move
+// out of old eras, and those with blocks to undo.
+type update struct {
+	*disk
+	window   *window
+	resident residency
+
+	keepUndo   bool    // write undo records; the window is then one block
+	dry        bool    // only compute the roots
+	cleanBelow uint32  // an era
+	rewindTo   address // a block's mark, or zero
+
+	// sweepDepth is where subtrees become small enough for one task, if the
+	// update visits much that the window does not.
+	sweepDepth int
+	taskWrites int
+	running    chan struct{}
+
+	buckets, liveBytes atomic.Int64 // what the new tree has more of
+	movedBytes         atomic.Int64 // written only to clean
+}
+
+// outcome is a subtree after an update.
+type outcome struct {
+	refs    []ref
+	history []snapshot
+}
+
+// snapshot is a moment whose hash has been computed.
+type snapshot struct {
+	hash  chain.Hash
+	block int32
+	keys  population
+}
+
+// run returns the new tree, and its root after each block of the window.
+func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
+	u.taskWrites = maxTaskWrites
+	if n := len(handles); n > 0 {
+		u.taskWrites = min(maxTaskWrites, max(minTaskWrites, n/(u.workers*tasksPerWorker/2)), 1+maxTaskBytes*n/u.window.bytes)
+	}
+	if u.workers > 1 {
+		u.running = make(chan struct{}, u.workers*tasksPerWorker)
+	}
+	out, err := u.subtree([]ref{root}, position{}, handles)
+	if err != nil {
+		return ref{}, nil, err
+	}
+	roots, history := make([]chain.Hash, len(u.window.diffs)), out.history
+	for i := range roots {
+		if len(history) > 1 && history[1].block == int32(i) {
+			history = history[1:]
+		}
+		roots[i] = history[0].hash
+	}
+	return out.refs[0], roots, nil
+}
+
+// sweeps says whether the update visits a subtree even without writes to it.
+func (u *update) sweeps(r *ref) bool { return r.era < u.cleanBelow || u.rewinds(r) }
+
+func (u *update) rewinds(r *ref) bool { return u.rewindTo != 0 && r.undo >= u.rewindTo }
+
+func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
+	if len(refs) == 1 && !refs[0].isPage || depth+pageBits > handleBits {
+		return false
+	}
+	for i := 0; depth < u.sweepDepth && i < len(refs); i++ {
+		if u.sweeps(&refs[i]) {
+			return true
+		}
+	}
+	return writes > u.taskWrites
+}
+
+// subtree updates the subtree that refs tile: as one task if that is little
+// work, and otherwise by halves.
+func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, error) {
+	if !u.worthSplitting(refs, at.depth, len(handles)) {
+		t := newTask(u)
+		defer t.release()
+		t.writes = u.window.gather(t.writes, handles)
+		if err := t.visit(refs, at, t.writes); err != nil {
+			return outcome{}, err
+		}
+		return t.finish()
+	}
+	inner := refs
+	if len(refs) == 1 {
+		var err error
+		if inner, err = refs[0].open(u.tree, new(scratch)); err != nil {
+			return outcome{}, err
+		}
+	}
+	left, right, err := u.both(inner, at, handles)
+	if err != nil {
+		return outcome{}, err
+	}
+	t := newTask(u)
+	defer t.release()
+	t.adopt(left)
+	t.adopt(right)
+	t.merge()
+	if len(refs) == 1 {
+		written := 0
+		for i := 0; u.keepUndo && i < len(handles); i++ {
+			written |= 1 << handles[i].bitsAt(at.depth, pageBits)
+		}
+		if err := t.replacePage(&refs[0], inner, at, 0, written); err != nil {
+			return outcome{}, err
+		}
+	}
+	return t.finish()
+}
+
+// both updates the two halves of a subtree, at once if there is room.
+func (u *update) both(refs []ref, at position, handles []handle) (left, right outcome, err error) {
+	leftRefs, rightRefs := halves(refs, at.depth)
+	leftHandles, rightHandles := partition(handles, at.depth)
+	select {
+	case u.running <- struct{}{}:
+		done := make(chan error)
+		go func() {
+			var err error
+			right, err = u.subtree(rightRefs, at.child(1), rightHandles)
+			<-u.running
+			done <- err
+		}()
+		left, err = u.subtree(leftRefs, at.child(0), leftHandles)
+		if other := <-done; err == nil || errors.Is(other, ErrCorrupt) {
+			err = other
+		}
+	default:
+		if left, err = u.subtree(leftRefs, at.child(0), leftHandles); err == nil {
+			right, err = u.subtree(rightRefs, at.child(1), rightHandles)
+		}
+	}
+	return left, right, err
+}

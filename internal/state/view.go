@@ -1,0 +1,107 @@
+package state
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// View is the state at one block, whatever happens to the head meanwhile. It
+// is for one goroutine at a time.
+type View struct {
+	Block chain.Ref
+	Root  chain.Hash
+
+	store     *Store
+	now, then ref // the root of the head that the view looks back from, and its own
+	mark      address
+	pin       pin
+}
+
+// Latest is the height that stands for the head in View.
+const Latest = ^uint64(0)
+
+// View opens the state at a height from Oldest to Head. Close it soon: until
+// then the disk space that it needs cannot be given back.
+func (s *Store) View(height uint64) (*View, error) {
+	v, p, err := s.retain(height)
+	if err != nil {
+		return nil, err
+	}
+	then, mark, err := v.ancestor(s.undo, height)
+	if err != nil {
+		s.release(p)
+		return nil, err
+	}
+	return &View{then.block, then.root.hash, s, v.root, then.root, mark, p}, nil
+}
+
+// Close releases the view.
+func (v *View) Close() {
+	if v.store != nil {
+		v.store.release(v.pin)
+		v.store = nil
+	}
+}
+
+var spaces = sync.Pool{New: func() any { return new(scratch) }}
+
+// Get returns a key's value, or nil if it is absent.
+func (v *View) Get(key []byte) ([]byte, error) {
+	space := spaces.Get().(*scratch)
+	defer spaces.Put(space)
+	space.reset()
+	path, r := proof.PathOf(key), &v.now
+	for r.isPage {
+		refs, err := r.open(v.store.tree, space)
+		if err != nil {
+			return nil, err
+		}
+		slot := bitsAt(&path, int(r.depth), pageBits)
+		if len(refs) == pageSlots {
+			r = &refs[slot]
+			continue
+		}
+		for ; slot >= refs[0].slots(); refs = refs[1:] {
+			slot -= refs[0].slots()
+		}
+		r = &refs[0]
+	}
+	// The first block after the view's to write the key recorded the answer.
+	var value []byte
+	overwritten := false
+	_, err := walkUndo(v.store.undo, r.undo, v.mark, space, func(body []byte) {
+		if before, found := findEntry(body, key); found {
+			value, overwritten = bytes.Clone(before), true
+		}
+		space.reset()
+	})
+	if overwritten || err != nil {
+		return value, err
+	}
+	value, err = lookUp(v.store.tree, r, &path, key, space)
+	return bytes.Clone(value), err
+}
+
+// Prove is Get with an encoded ICS-23 proof, for proof.Verify.
+func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
+	w := v.walker()
+	defer w.close()
+	path := proof.PathOf(key)
+	found := w.nearest(w.root(), &path, 0, nil)
+	if w.err != nil {
+		return nil, nil, w.err
+	}
+	if found != nil && bytes.Equal(found.Key, key) {
+		encoded, err = proof.Presence(found)
+		return bytes.Clone(found.Value), encoded, err
+	}
+	next := w.nearest(w.root(), &path, 1, nil)
+	if w.err != nil {
+		return nil, nil, w.err
+	}
+	encoded, err = proof.Absence(key, found, next)
+	return nil, encoded, err
+}

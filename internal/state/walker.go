@@ -1,0 +1,213 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// walker unfolds, as far as it is asked to, the binary tree of a view. After an
+// error every subtree that it has yet to unfold looks empty.
+type walker struct {
+	*View
+	space *scratch
+	top   *node
+	err   error
+}
+
+// node is a subtree at the view's block.
+type node struct {
+	at   position
+	hash chain.Hash
+	keys population
+
+	// Above the buckets, these tile the subtree now and at the view's block.
+	now, then []ref
+	// Within one, these are its contents, by path.
+	leaves  []proof.Leaf
+	entries []entry
+
+	children [2]*node
+}
+
+func (v *View) walker() *walker {
+	w := &walker{View: v, space: spaces.Get().(*scratch)}
+	w.space.reset()
+	return w
+}
+
+func (w *walker) close() { spaces.Put(w.space) }
+
+func (w *walker) root() *node {
+	if w.top == nil {
+		w.top = aboveBuckets(position{}, []ref{w.now}, []ref{w.then})
+	}
+	return w.top
+}
+
+func aboveBuckets(at position, now, then []ref) *node {
+	n := &node{at: at, now: now, then: then}
+	if len(then) == 1 {
+		n.hash, n.keys = then[0].hash, then[0].keys
+		return n
+	}
+	nowLeft, nowRight := halves(now, at.depth)
+	left, right := halves(then, at.depth)
+	n.join(aboveBuckets(at.child(0), nowLeft, left), aboveBuckets(at.child(1), nowRight, right))
+	return n
+}
+
+func withinBucket(at position, leaves []proof.Leaf, entries []entry) *node {
+	n := &node{at: at, leaves: leaves, entries: entries}
+	if len(leaves) == 1 {
+		n.hash, n.keys = leaves[0].Hash, one
+	} else if len(leaves) > 1 {
+		mid := sort.Search(len(leaves), func(i int) bool { return proof.Bit(&leaves[i].Path, at.depth) == 1 })
+		n.join(withinBucket(at.child(0), leaves[:mid], entries[:mid]), withinBucket(at.child(1), leaves[mid:], entries[mid:]))
+	}
+	return n
+}
+
+func (n *node) join(left, right *node) {
+	n.children, n.keys = [2]*node{left, right}, left.keys.plus(right.keys)
+	switch {
+	case n.keys == many:
+		n.hash = proof.InnerHash(left.hash, right.hash)
+	case left.keys == one:
+		n.hash = left.hash
+	default:
+		n.hash = right.hash
+	}
+}
+
+// unfold reads a node that is just a ref, and checks what it finds against the
+// ref's hash. The node then has children or entries, unless it is empty.
+func (w *walker) unfold(n *node) *node {
+	if len(n.then) != 1 {
+		return n
+	}
+	full := &node{}
+	switch {
+	case w.err != nil || n.keys == none:
+	case n.then[0].isPage:
+		var now, then []ref
+		if now, w.err = n.now[0].open(w.store.tree, w.space); w.err == nil {
+			then, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark, w.space)
+		}
+		if w.err == nil {
+			full = aboveBuckets(n.at, now, then)
+		}
+	default:
+		entries := w.contents(n.now, n.at)
+		leaves := make([]proof.Leaf, len(entries))
+		for i, e := range entries {
+			leaves[i] = proof.LeafOf(e.key, e.value)
+		}
+		full = withinBucket(n.at, leaves, entries)
+	}
+	if w.err == nil && full.hash != n.hash {
+		w.err, full = corrupt("a subtree at block %s does not have its recorded hash", w.Block), &node{}
+	}
+	*n = *full
+	return n
+}
+
+// contents returns, by path, the entries that a subtree had at the view's block.
+func (w *walker) contents(now []ref, at position) []entry {
+	var entries []entry
+	before, seen := map[string][]byte{}, map[address]bool{}
+	var undone []undoRecord
+	w.eachBucket(now, func(r *ref) {
+		var b bucket
+		if w.err = b.load(w.store.tree, r.at, w.space); w.err != nil {
+			return
+		}
+		for g := range b.groups {
+			entries = b.groups[g].entries(entries)
+		}
+		// Buckets that were once one share the older part of their lists.
+		for next := r.undo; w.err == nil && next >= w.mark && !seen[next]; {
+			this := next
+			seen[this] = true
+			next, w.err = walkUndo(w.store.undo, this, this, w.space, func(body []byte) { undone = append(undone, undoRecord{this, body}) })
+		}
+	})
+	sort.Slice(undone, func(i, j int) bool { return undone[i].at > undone[j].at })
+	for _, u := range undone {
+		overlayEntries(before, u.body)
+	}
+	entries = slices.DeleteFunc(entries, func(e entry) bool { _, changed := before[string(e.key)]; return changed })
+	for key, value := range before {
+		if value != nil {
+			entries = append(entries, entry{[]byte(key), value})
+		}
+	}
+	return byPath(entries, at)
+}
+
+type undoRecord struct {
+	at   address
+	body []byte
+}
+
+// byPath sorts the entries that lie in a subtree, and drops the others.
+func byPath(entries []entry, at position) []entry {
+	writes := make([]write, 0, len(entries))
+	for _, e := range entries {
+		if path := proof.PathOf(e.key); at.holds(&path) {
+			writes = append(writes, write{path: path, entry: e})
+		}
+	}
+	slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.path[:], b.path[:]) })
+	for i := range writes {
+		entries[i] = writes[i].entry
+	}
+	return entries[:len(writes)]
+}
+
+func (w *walker) eachBucket(refs []ref, visit func(*ref)) {
+	for i := 0; w.err == nil && i < len(refs); i++ {
+		if !refs[i].isPage {
+			visit(&refs[i])
+		} else if inner, err := refs[i].open(w.store.tree, w.space); err != nil {
+			w.err = err
+		} else {
+			w.eachBucket(inner, visit)
+		}
+	}
+}
+
+// only returns the entry of a subtree that has one key.
+func (w *walker) only(n *node) (entry, bool) {
+	for w.unfold(n).keys == one {
+		if len(n.entries) == 1 {
+			return n.entries[0], true
+		}
+		n = n.children[n.children[1].keys]
+	}
+	return entry{}, false
+}
+
+// nearest finds the key at a path or else the closest to it on one side, 0 for
+// the left, with the siblings on the way. It returns nil if there is none.
+func (w *walker) nearest(n *node, path *chain.Hash, side int, siblings []chain.Hash) *proof.Branch {
+	if w.unfold(n).keys != many {
+		e, ok := w.only(n)
+		if at := proof.PathOf(e.key); !ok || bytes.Compare(at[:], path[:]) == 1-2*side {
+			return nil
+		}
+		return &proof.Branch{Key: e.key, Value: e.value, Siblings: siblings}
+	}
+	first := 1 - side
+	if n.at.holds(path) {
+		first = proof.Bit(path, n.at.depth)
+	}
+	found := w.nearest(n.children[first], path, side, append(siblings, n.children[1-first].hash))
+	if found == nil && first != side {
+		found = w.nearest(n.children[side], path, side, append(siblings, n.children[first].hash))
+	}
+	return found
+}

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/batchhash"
+)
+
+// windowBytesPerWrite is the memory that a window takes besides its diffs.
+const windowBytesPerWrite = 40 + 8
+
+// window is the writes of consecutive blocks, indexed by path.
+type window struct {
+	diffs  [][]byte
+	bytes  int
+	places []place // in block order
+}
+
+// place finds one write in a window.
+type place struct {
+	path          chain.Hash
+	block, offset uint32
+}
+
+// handle is the first 32 bits of a write's path above its index in places, so
+// that handles sort by path, nearly, and then by block.
+type handle uint64
+
+const handleBits = 32
+
+func (h handle) bitsAt(depth, n int) int { return int(h << depth >> (64 - n)) }
+
+// write is one write at hand.
+type write struct {
+	path  chain.Hash
+	block int32
+	entry
+}
+
+// newWindow indexes diffs, of which diff i has counts[i] writes.
+func newWindow(diffs [][]byte, counts []int, workers int) (*window, []handle) {
+	w, total := &window{diffs: diffs}, 0
+	for i, diff := range diffs {
+		w.bytes += len(diff)
+		total += counts[i]
+	}
+	w.places = make([]place, total)
+	handles := make([]handle, total)
+	var wg sync.WaitGroup
+	from, first, next := 0, 0, 0
+	for i := range diffs {
+		if next += counts[i]; i == len(diffs)-1 {
+			w.index(handles, from, i+1, first)
+		} else if next-first > max(total/workers, 4096) {
+			blocks, place := from, first
+			wg.Go(func() { w.index(handles, blocks, i+1, place) })
+			from, first = i+1, next
+		}
+	}
+	wg.Wait()
+	return w, handles
+}
+
+// index fills in the places and handles of some blocks, from the first on.
+func (w *window) index(handles []handle, from, to, first int) {
+	var batch batchhash.Batch
+	next := first
+	for block := from; block < to; block++ {
+		offset := 0
+		for change := range chain.WritesOf(w.diffs[block]) {
+			p := &w.places[next]
+			p.block, p.offset = uint32(block), uint32(offset)
+			batch.Add((*[32]byte)(&p.path), change.Key)
+			offset += chain.WriteOverheadBytes + len(change.Key) + len(change.Value)
+			next++
+		}
+	}
+	batch.Flush()
+	for i := first; i < next; i++ {
+		handles[i] = handle(binary.BigEndian.Uint32(w.places[i].path[:]))<<handleBits | handle(i)
+	}
+}
+
+// partition moves the handles that turn left at a depth to the front.
+func partition(handles []handle, depth int) (left, right []handle) {
+	n := 0
+	for i, h := range handles {
+		handles[i], handles[n] = handles[n], h
+		n += 1 - h.bitsAt(depth, 1)
+	}
+	return handles[:n], handles[n:]
+}
+
+// gather appends the writes that handles stand for, by path and then by block.
+func (w *window) gather(writes []write, handles []handle) []write {
+	slices.Sort(handles)
+	sorted := true
+	for i, h := range handles {
+		p := &w.places[uint32(h)]
+		for change := range chain.WritesOf(w.diffs[p.block][p.offset:]) {
+			writes = append(writes, write{p.path, int32(p.block), entry{change.Key, change.Value}})
+			break
+		}
+		if i > 0 && h>>handleBits == handles[i-1]>>handleBits && p.path != writes[len(writes)-2].path {
+			sorted = false
+		}
+	}
+	if !sorted {
+		sortWrites(writes)
+	}
+	return writes
+}
+
+func sortWrites(writes []write) {
+	slices.SortStableFunc(writes, func(a, b write) int { return bytes.Compare(a.path[:], b.path[:]) })
+}
