@@ -132,7 +132,7 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 	}
 	l.Header = f.Sign(key)
 	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation
-	return l, Signed{Block: l.Block, Chunks: chunks, Defective: !harmless}
+	return l, Signed{Block: l.Block, Chunks: chunks, Garbled: defect == scenario.WrongChunks, Defective: !harmless}
 }
 
 // garble commits to chunks of which one in eight is wrong, so that some sets of

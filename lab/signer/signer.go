@@ -39,6 +39,7 @@ type Signed struct {
 	*chain.Block
 	Chunks    *coding.Encoding
 	Bulk      bool // part of a branch that was signed at once
+	Garbled   bool // its chunks are not its payload's
 	Defective bool // breaks a rule by itself
 }
 

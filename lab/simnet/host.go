@@ -150,3 +150,14 @@ func (h *Host) settle() {
 	}
 	h.unsent = h.unsent[:0]
 }
+
+// Working returns the jobs that have begun and not ended. None of their effects
+// exists yet, so whoever cuts the power may run a part of them first.
+func (h *Host) Working() (runs []func()) {
+	for _, e := range h.agenda.heap {
+		if j, ok := e.event.(*job); ok && j.process == h.process && j.Run != nil {
+			runs = append(runs, j.Run)
+		}
+	}
+	return runs
+}

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -262,3 +263,6 @@ func (t *Traffic) Transport() int64 {
 
 // Address is where a host can be dialled, unless it is behind NAT.
 func (h *Host) Address() wire.Address { return wire.Address{ID: h.id, At: h.at} }
+
+// Far returns the host at the other end of one of the machine's connections.
+func (h *Host) Far(p *machine.Peer) *Host { return h.process.byPeer[p].farHost }

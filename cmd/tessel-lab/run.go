@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/report"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/simnet"
+)
+
+type runCommand struct {
+	planFlags
+	Backend string `enum:"sim" default:"sim" help:"What runs the nodes: ${enum}."`
+	Report  string `placeholder:"FILE.json" help:"Write the report here, and a page of plots beside it."`
+	Record  string `placeholder:"FILE" help:"Write the raw record here."`
+
+	logFlags `group:"Simulator"`
+	Workers  int    `group:"Simulator" help:"Cores to use; all by default. The outcome is the same."`
+	Profile  string `group:"Simulator" placeholder:"FILE" help:"Write a CPU profile."`
+}
+
+// planFlags name an experiment.
+type planFlags struct {
+	Scenario string `arg:"" type:"existingfile" help:"The scenario's YAML file."`
+	Seed     uint64 `default:"1" help:"Decides placement, events and the chain."`
+
+	Nodes  int           `group:"Variations" help:"Scale the large groups to about so many nodes in all."`
+	Blocks int           `group:"Variations" help:"Measure so many blocks."`
+	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
+	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
+}
+
+// plan names a varied scenario after its variations, so that its report cannot
+// pass for the original's.
+func (f *planFlags) plan() (*scenario.Plan, error) {
+	s, err := scenario.Load(f.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	vary := func(flag string, value any) { s.Name += fmt.Sprintf(" --%s %v", flag, value) }
+	if f.Nodes > 0 {
+		s.Scale(f.Nodes)
+		vary("nodes", f.Nodes)
+	}
+	if f.Blocks > 0 {
+		s.Blocks = f.Blocks
+		vary("blocks", f.Blocks)
+	}
+	if f.Warmup > 0 {
+		for i := range s.Events {
+			if e := &s.Events[i]; e.At == -s.Warmup || e.At < -f.Warmup {
+				e.At = -f.Warmup
+			}
+		}
+		s.Warmup = f.Warmup
+		vary("warmup", f.Warmup)
+	}
+	if f.Relay != "" {
+		s.Relay = scenario.Relay(f.Relay)
+		vary("relay", f.Relay)
+	}
+	if err := s.Complete(); err != nil {
+		return nil, err
+	}
+	return s.Plan(f.Seed), nil
+}
+
+type logFlags struct {
+	Log []int `placeholder:"NODE" help:"Print the debug logs of these nodes; --log=-1 is all."`
+}
+
+func (f *logFlags) handler(node int) slog.Handler {
+	if !slices.Contains(f.Log, node) && !slices.Contains(f.Log, -1) {
+		return nil
+	}
+	return slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})
+}
+
+func (c *runCommand) Run(ctx context.Context, out io.Writer) error {
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	run, err := c.simulate(ctx, plan)
+	if err != nil {
+		return err
+	}
+	run.Commit = version.String()
+	if c.Record != "" {
+		if err := run.Write(c.Record); err != nil {
+			return err
+		}
+	}
+	return judge(run, plan.Scenario, c.Report, out)
+}
+
+// judge prints a record's report, writes it if there is a path, and says why
+// the run failed.
+func judge(run *record.Run, s *scenario.Scenario, path string, out io.Writer) error {
+	r := report.New(run, s)
+	r.WriteTable(out)
+	if path != "" {
+		if err := r.WriteFiles(path); err != nil {
+			return err
+		}
+	}
+	return r.Err()
+}
+
+// progressEvery is how often a long run says how far it has come.
+const progressEvery = 20 * time.Second
+
+func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
+	if c.Profile != "" {
+		f, err := os.Create(c.Profile)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		if err := pprof.StartCPUProfile(f); err != nil {
+			return nil, err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	said := time.Now()
+	progress := func(at time.Duration, _ []*core.Core) {
+		if time.Since(said) >= progressEvery {
+			said = time.Now()
+			fmt.Fprintf(os.Stderr, "simulated %v of %v\n", at+plan.Warmup, plan.Warmup+plan.Duration()+plan.Settle)
+		}
+	}
+	return sim.Run(ctx, plan, sim.Options{Network: simnet.Options{Workers: c.Workers}, Log: c.handler, Watch: progress})
+}

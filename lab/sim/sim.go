@@ -1,0 +1,253 @@
+// Package sim carries out a scenario in virtual time, with every node running
+// the production policies on a simulated network.
+//
+// Hosts run in parallel between the moments at which the scenario acts. What
+// they share (the chain, the codec's tables, the rules of the network) changes
+// only at those moments, so a seed always gives the same record.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/adversary"
+	"github.com/tessel-network/tessel/lab/check"
+	"github.com/tessel-network/tessel/lab/model"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/signer"
+	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Options are what a plan leaves open. The zero value is fine.
+type Options struct {
+	Network simnet.Options
+	// Log, if set, gives the handler for a node's log, or nil. Records carry
+	// the scenario's time as the attribute "t".
+	Log func(node int) slog.Handler
+	// Adjust, if set, has the last word on each honest node's policies.
+	Adjust func(node int, cfg *core.Config)
+	// Watch, if set, is called before each signing, while all nodes stand still.
+	// The core of a node that is down is nil.
+	Watch func(at time.Duration, cores []*core.Core)
+}
+
+type simulation struct {
+	plan    *scenario.Plan
+	options Options
+	net     *simnet.Network
+	nodes   []*node
+	roster  *adversary.Roster
+	checker *check.Checker
+	run     *record.Run
+	agenda  []action
+
+	signer  *signer.Signer
+	source  *node             // to which the signer hands its blocks
+	keys    refchain.Workload // at the tip, for queries
+	history []*chain.Block
+	blocks  *model.Chain
+	codec   *codec
+
+	blocked []*simnet.Rule
+	copies  map[*scenario.Step]map[*node]disk // kept for old-disk steps
+}
+
+// action is something that the scenario does.
+type action struct {
+	at time.Duration
+	do func()
+}
+
+// Run carries out a plan. A node that panics ends the run with an error.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record.Run, err error) {
+	s := &simulation{plan: plan, options: options, net: simnet.New(plan, options.Network), codec: newCodec()}
+	defer func() {
+		if cause := recover(); cause != nil {
+			run, err = nil, fmt.Errorf("panic after %v: %v\n%s", s.net.Now(), cause, debug.Stack())
+		}
+	}()
+	if err := s.prepare(); err != nil {
+		return nil, err
+	}
+	end := plan.Duration() + plan.Settle
+	for len(s.agenda) > 0 && s.agenda[0].at < end {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		next := s.agenda[0]
+		s.agenda = s.agenda[1:]
+		s.net.RunUntil(next.at)
+		next.do()
+	}
+	s.net.RunUntil(end)
+	s.finish()
+	return s.run, nil
+}
+
+// at schedules an action, after any others of the same time.
+func (s *simulation) at(at time.Duration, do func()) {
+	i := sort.Search(len(s.agenda), func(i int) bool { return s.agenda[i].at > at })
+	s.agenda = slices.Insert(s.agenda, i, action{at, do})
+}
+
+// now is the time as records give it: since the run began.
+func (s *simulation) now() time.Duration { return s.net.Now() + s.plan.Warmup }
+
+func (s *simulation) prepare() error {
+	p := s.plan
+	s.run = &record.Run{
+		Scenario: p.Name, Backend: "sim", Seed: p.Seed, BytesByKind: make(map[string]int64),
+		From: p.Warmup, To: p.Warmup + p.Duration(), End: p.Warmup + p.Duration() + p.Settle,
+	}
+	s.signHistory()
+	s.roster = adversary.NewRoster(p, func(n *scenario.Node) wire.Address { return s.net.Hosts[n.Index].Address() })
+	for i := range p.Nodes {
+		n, err := s.newNode(&p.Nodes[i])
+		if err != nil {
+			return fmt.Errorf("node %d: %w", i, err)
+		}
+		s.nodes, s.run.Nodes = append(s.nodes, n), append(s.run.Nodes, n.record)
+		if !n.Group.Offline {
+			s.at(n.StartAt, n.start)
+		}
+	}
+	s.source = s.nodes[p.Sequencer]
+	s.source.record.Sequencer = true
+	interval := p.Chain.Interval
+	s.at(-(p.Warmup / interval * interval), s.tick)
+	s.scheduleSteps()
+	return nil
+}
+
+func (s *simulation) signHistory() {
+	var roots signer.Roots = new(signer.Tree)
+	if s.plan.Storage == scenario.Modelled {
+		roots = new(anyRoots)
+	}
+	s.signer = signer.New(s.plan, roots, simnet.Epoch)
+	s.blocks = model.NewChain(s.signer.Genesis)
+	s.checker = check.New(check.Config{Genesis: s.signer.Genesis, NoReplay: s.plan.Storage == scenario.Modelled})
+	s.history = []*chain.Block{s.signer.Genesis.Block()}
+	for b := range s.signer.History() {
+		s.history = append(s.history, b)
+		s.blocks.Add(b)
+		s.checker.History(b)
+		s.run.HistoryBytes += int64(b.Header.PayloadBytes())
+	}
+	s.keys = s.signer.Workload()
+	c := s.plan.Chain
+	s.run.History = s.signer.Tip().Ref()
+	s.run.StateBytes = int64(s.keys.Keys) * int64(refchain.KeyBytes+(c.MinValue+c.MaxValue)/2)
+}
+
+// anyRoots serves modelled states, which hold no keys and are told which roots
+// are wrong.
+type anyRoots struct{}
+
+func (anyRoots) Push(d *chain.Diff) chain.Hash { return d.Hash() }
+func (anyRoots) Pop()                          {}
+func (anyRoots) Forget(int)                    {}
+
+// tick reads every node's counters, and signs a block.
+func (s *simulation) tick() {
+	at := s.net.Now()
+	s.at(at+s.plan.Chain.Interval, s.tick)
+	s.survey()
+	if s.options.Watch != nil {
+		cores := make([]*core.Core, len(s.nodes))
+		for i, n := range s.nodes {
+			cores[i] = n.core
+		}
+		s.options.Watch(at, cores)
+	}
+	s.publish(s.signer.Next(at), "")
+}
+
+func (s *simulation) survey() {
+	for _, n := range s.nodes {
+		if n.Honest() {
+			n.count()
+			n.observe()
+		}
+	}
+}
+
+// publish makes new blocks known to the lab, and hands them to the source.
+func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
+	var blocks []*chain.Block
+	for _, b := range out.Blocks {
+		blocks = append(blocks, b.Block)
+		s.blocks.Add(b.Block)
+		s.codec.add(b)
+		signed := record.BlockOf(b.Header, s.now())
+		signed.Bulk = b.Bulk
+		s.run.Blocks = append(s.run.Blocks, signed)
+		if !b.Defective {
+			_ = s.checker.Signed(s.now(), b.Block) // the descendants of a defective block fail too
+			continue
+		}
+		s.checker.Defective(s.now(), b.Block)
+		if defect == scenario.WrongRoot {
+			s.blocks.MarkWrongRoot(b.Header)
+		}
+	}
+	if out.Certificate != nil {
+		s.checker.Certified(out.Certificate)
+	}
+	s.keys = s.signer.Workload()
+	s.hand(blocks, out.Certificate)
+}
+
+// hand gives the source what is new, after whatever it missed by being down.
+func (s *simulation) hand(blocks []*chain.Block, certificate *chain.Certificate) {
+	n := s.source
+	if n.core == nil || n.host.Paused() {
+		n.handed = false
+		return
+	}
+	c := n.core
+	if !n.handed {
+		head := c.Stages.Head()
+		missed := s.signer.Unheld(func(b chain.Ref) bool {
+			return b == head.Ref() || b.Height <= s.run.History.Height || c.Stages.Holds(b)
+		})
+		missed = slices.DeleteFunc(missed, func(b *chain.Block) bool { return slices.Contains(blocks, b) })
+		blocks, certificate, n.handed = append(missed, blocks...), s.signer.Certificate(), true
+	}
+	n.host.Call(func() {
+		// A signer can do nothing about a refusal, which its defects invite.
+		for _, b := range blocks {
+			_ = c.SubmitBlock(b)
+		}
+		if certificate != nil {
+			_ = c.SubmitCertificate(certificate)
+		}
+	})
+}
+
+func (s *simulation) finish() {
+	s.survey()
+	s.findCutOff()
+	byID := make(map[wire.PeerID]int)
+	for _, n := range s.nodes {
+		byID[n.ID()] = n.Index
+	}
+	for _, n := range s.nodes {
+		n.finish(byID)
+	}
+	s.checker.Finish(s.run)
+	slices.SortFunc(s.run.Violations, func(a, b record.Violation) int {
+		return cmp.Or(cmp.Compare(a.AtS, b.AtS), cmp.Compare(a.Node, b.Node), cmp.Compare(a.What, b.What))
+	})
+}

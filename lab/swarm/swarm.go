@@ -1,0 +1,149 @@
+// Package swarm looks for broken promises in small random scenarios, whose
+// nodes run the real stages, block store and state on crashable disks.
+//
+// Each seed enables only some kinds of fault, so that no kind always masks the
+// others. Every fault ends in time for the network to heal, and then every
+// honest node must be at the tip.
+package swarm
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/tessel-network/tessel/lab/report"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim"
+)
+
+// Times, in seconds. Faults begin in the first faultyTime and last at most
+// longestFault, which outlasts a connection's idle timeout.
+const (
+	faultyTime   = 50
+	longestFault = 40
+	healingTime  = 60
+)
+
+// Run runs one seed. Its error says what broke.
+func Run(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
+	s, err := scenario.Parse([]byte(Scenario(seed)))
+	if err != nil {
+		return nil, err
+	}
+	options.Network.Reencode = seed%2 == 0
+	run, err := sim.Run(ctx, s.Plan(seed), options)
+	if err != nil {
+		return nil, err
+	}
+	r := report.New(run, s)
+	if len(r.Violations) > 0 {
+		v := r.Violations[0]
+		return r, fmt.Errorf("promise %d, node %d at %.1f s: %s", v.Promise, v.Node, v.AtS, v.What)
+	}
+	return r, r.Err()
+}
+
+// Scenario returns the text of a seed's scenario.
+func Scenario(seed uint64) string {
+	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0))}
+	w.line("name: swarm\nstorage: real\nwarmup: 6s\nblocks: %d\nsettle: %ds", (faultyTime+longestFault)/2, healingTime)
+	w.line("queries: {per_second: 1, proofs: 0.2}")
+	w.line("network: {loss: %v, loss_burst: %d, jitter: %s, reorder: %v}",
+		pick(w, 0, 0.001, 0.02), pick(w, 1, 1, 3), pick(w, "0s", "20ms"), pick(w, 0, 0.05))
+	history, lag := pick(w, 0, 0, 10, 60, 300), pick(w, 0, 2, 8, 25, 900)
+	w.line("chain:\n  finality_lag: %d\n  max_weight: %d\n  deletes: %v", lag, pick(w, 1, 1, 4), pick(w, 0.02, 0.3))
+	w.line("  eras: [{mix: [{kind: empty, share: 10}, {bytes: 2KB, share: 10}, {bytes: 40KB, writes: 30, share: 1}]}]")
+	if history > 0 {
+		w.line("  history: [{blocks: %d, bytes: 1KB}]", history)
+	}
+	w.nodes(history, lag)
+	w.events()
+	return w.String()
+}
+
+type writer struct {
+	*rand.Rand
+	strings.Builder
+	hostile bool
+}
+
+func (w *writer) line(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+
+func pick[T any](w *writer, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+// nodes always has an archive whose disk is never harmed, since the promises
+// assume that some honest node holds the data.
+func (w *writer) nodes(history, lag int) {
+	w.line("nodes:\n  - {role: sequencer, history: all}\n  - {name: archive, history: all, bootstraps: 1}")
+	w.line("  - {name: followers, count: %d, nat: %v, blocked_udp: %v, fsync: %s, history: %s}",
+		1+w.IntN(3), pick(w, 0, 0.5), pick(w, 0, 0, 0.5), pick(w, "0s", "100ms", "400ms"), pick(w, "all", "43200", "10"))
+	start := pick(w, "data: none", fmt.Sprint("behind: ", w.IntN(history+1)))
+	if final := history - lag; final > 0 && w.IntN(2) == 0 {
+		start = fmt.Sprint("data: none, checkpoint: ", 1+w.IntN(final))
+	}
+	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, "1Mbit", "100Mbit"))
+	if w.hostile = w.IntN(3) == 0; w.hostile {
+		w.line("  - {name: liars, role: hostile, count: %d, attack: %s}", 1+w.IntN(3), w.attack())
+	}
+}
+
+func (w *writer) attack() string {
+	var chosen []string
+	for range 1 + w.IntN(3) {
+		if b := pick(w, scenario.Behaviours...); b != scenario.Flood { // which only costs time
+			chosen = append(chosen, string(b))
+		}
+	}
+	return fmt.Sprintf("{behaviours: [%s]}", strings.Join(chosen, ", "))
+}
+
+func (w *writer) events() {
+	arrival := w.IntN(faultyTime * 1000 / 2)
+	w.line("events:\n  - {do: start, at: %dms, group: newcomer}", arrival)
+	kinds := w.faults()
+	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	kinds = kinds[:1+w.IntN(6)]
+	for range 2 + w.IntN(12) {
+		// Most bugs hide just after something else has begun.
+		when := pick(w,
+			fmt.Sprintf("at: %dms", w.IntN(faultyTime*1000)),
+			fmt.Sprintf("at: %ds, after_signing: %dms", w.IntN(faultyTime-2), 1+w.IntN(500)),
+			fmt.Sprintf("at: %dms", arrival+w.IntN(4000)))
+		w.line("  - {%s, do: %s}", when, pick(w, kinds...)())
+	}
+}
+
+// faults lists the kinds of fault, each as a function that draws one.
+func (w *writer) faults() []func() string {
+	lasting := func() string {
+		return fmt.Sprintf("for: %dms", 1+w.IntN(pick(w, 500, 5000, longestFault*1000)))
+	}
+	on := func(action string, targets ...string) func() string {
+		return func() string { return fmt.Sprintf("%s, %s, %s", action, pick(w, targets...), lasting()) }
+	}
+	mortal := []string{"group: followers, count: 1", "group: followers", "group: newcomer"}
+	anyone := append([]string{"count: 2", "share: 1", "group: sequencer"}, mortal...)
+	reorg := func() string { return fmt.Sprintf("reorg, depth: %d, length: %d", 1+w.IntN(12), 1+w.IntN(12)) }
+	faults := []func() string{
+		on("kill", anyone...), on("power-cut", anyone...), on("power-cut", anyone...), on("pause", anyone...),
+		on("wipe", mortal...), on("old-disk, age: 20s", mortal...), on("flip-bytes", mortal...), on("new-address", mortal...),
+		on("full-disk", anyone...), on("fail-fsync", anyone...),
+		on("clock-skew, skew: 5s", mortal...), on("clock-skew, skew: -5s", mortal...),
+		on("partition", anyone...), on("partition, one_way: true", anyone...),
+		on("path, rtt: 600ms, loss: 0.05", anyone...), on("move-sequencer", "group: archive"),
+		func() string { return "halt-sequencer, " + lasting() },
+		func() string { return "halt-finality, " + lasting() },
+		reorg, reorg,
+		func() string { return pick(w, "flip-back", reorg()) },
+		func() string { return "reorg, fork: " + pick(w, "at-finality", "below-finality") },
+		func() string { return "bad-block, defect: " + string(pick(w, scenario.Defects...)) },
+		func() string {
+			return fmt.Sprintf("bad-branch, depth: %d, defect: %s", w.IntN(8), pick(w, scenario.Defects...))
+		},
+	}
+	if w.hostile {
+		faults = append(faults, func() string { return "attack, group: liars, attack: " + w.attack() })
+	}
+	return faults
+}
