@@ -24,7 +24,7 @@ const (
 	firstBudgetBytes = 12 << 20
 	minBudgetBytes   = 2 << 20
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
-	maxBudgetBytes = 96 << 20
+	maxBudgetBytes = 64 << 20
 
 	// strangerRate, in bytes a second, is assumed until a peer has delivered. It
 	// is low so that a stream of new identities cannot win the urgent work.
