@@ -73,7 +73,7 @@ func (d *realDisk) open(cfg *core.Config) error {
 		return err
 	}
 	d.closers = append(d.closers, store)
-	tree, err := stages.OpenState(state.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1})
+	tree, err := stages.OpenState(state.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1, Inline: true})
 	if err != nil {
 		return err
 	}
