@@ -105,7 +105,7 @@ func Listen(cfg Config) (*Network, error) {
 	}
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
-		return nil, fmt.Errorf("cannot listen on %s: the port is in use; stop what holds it or listen on another", cfg.Listen)
+		return nil, fmt.Errorf("cannot listen on %s: %w; stop what holds the port, or choose another", cfg.Listen, syscall.EADDRINUSE)
 	case errors.Is(err, syscall.EADDRNOTAVAIL):
 		return nil, fmt.Errorf("cannot listen on %s: this machine has no such address", cfg.Listen)
 	case err != nil:

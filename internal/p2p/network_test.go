@@ -152,7 +152,7 @@ func TestADialFailsUnlessTheAddressIsAllowedAndTheIdentityRight(t *testing.T) {
 func TestAPortInUseIsNamed(t *testing.T) {
 	overBoth(t, func(t *testing.T, cfg Config) {
 		a := start(t, cfg)
-		if _, err := Listen(Config{Key: a.cfg.Key, Listen: a.Self().At}); err == nil || !strings.Contains(err.Error(), "port is in use") {
+		if _, err := Listen(Config{Key: a.cfg.Key, Listen: a.Self().At}); err == nil || !strings.Contains(err.Error(), "already in use") {
 			t.Fatal(err)
 		}
 		a.Shutdown()

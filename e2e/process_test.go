@@ -1,0 +1,148 @@
+// Package e2e tries the tessel program as a user would: real processes, sockets
+// and disks, seen from outside.
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/client"
+)
+
+var history = flag.Uint64("history", 300, "how many blocks of history a new node catches up on")
+
+// patience is only there to end a test that has hung.
+const patience = 3 * time.Minute
+
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "tessel-e2e")
+	if err != nil {
+		panic(err)
+	}
+	program = filepath.Join(dir, "tessel")
+	code := 1
+	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {
+		fmt.Printf("building tessel: %v\n%s", err, out)
+	} else {
+		code = m.Run()
+	}
+	os.RemoveAll(dir)
+	os.Exit(code)
+}
+
+// process is one run of the program.
+type process struct {
+	*exec.Cmd
+	log    string
+	exited chan struct{}
+}
+
+func launch(t *testing.T, args ...string) *process {
+	t.Helper()
+	log, err := os.CreateTemp(t.TempDir(), "log")
+	check(t, err)
+	defer log.Close()
+	p := &process{Cmd: exec.Command(program, args...), log: log.Name(), exited: make(chan struct{})}
+	p.Stdout, p.Stderr = log, log
+	check(t, p.Start())
+	go func() { p.Wait(); close(p.exited) }()
+	t.Cleanup(func() {
+		p.stop(syscall.SIGTERM)
+		if t.Failed() {
+			t.Logf("tessel %s said:\n%s", args[0], tail(p.log))
+		}
+	})
+	return p
+}
+
+// stop returns the exit code.
+func (p *process) stop(signal syscall.Signal) int {
+	p.Process.Signal(signal)
+	select {
+	case <-p.exited:
+	case <-time.After(patience):
+		p.Process.Signal(syscall.SIGQUIT) // which logs where it hangs
+		<-p.exited
+	}
+	return p.ProcessState.ExitCode()
+}
+
+func tail(path string) []byte {
+	text, _ := os.ReadFile(path)
+	return text[max(0, len(text)-4000):]
+}
+
+// place is where a node of the test's own runs.
+type place struct {
+	*client.Client
+	genesis, datadir, listen, rpc string
+}
+
+func newPlace(t *testing.T, genesis string) place {
+	ip := randomLoopback()
+	port, err := net.Listen("tcp", ip+":0")
+	check(t, err)
+	defer port.Close()
+	p := place{client.New(port.Addr().String()), genesis, filepath.Join(t.TempDir(), "data"), "/ip4/" + ip + "/udp/0/quic-v1", port.Addr().String()}
+	t.Cleanup(p.Close)
+	return p
+}
+
+func (p place) args(more ...string) []string {
+	return append([]string{"node", "--genesis", p.genesis, "--datadir", p.datadir, "--listen", p.listen, "--rpc", p.rpc, "--allow-net", "127.0.0.0/8"}, more...)
+}
+
+func randomLoopback() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+}
+
+func await(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+func awaitStatus(t *testing.T, c *client.Client, what string, condition func(api.Status) bool) (status api.Status) {
+	t.Helper()
+	met := false
+	defer func() {
+		if !met {
+			t.Logf("the last status was %+v", status)
+		}
+	}()
+	await(t, what, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		var err error
+		status, err = c.Status(ctx)
+		return err == nil && condition(status)
+	})
+	met = true
+	return status
+}
+
+func liveAt(height uint64) func(api.Status) bool {
+	return func(s api.Status) bool { return s.State == api.Live && s.Head.Height >= height }
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
