@@ -97,8 +97,12 @@ func (b *block) coded() bool {
 // is published here. Subscriptions are fixed for the block at this moment.
 func (r *Relay) begin(h *chain.Header, from *link) *block {
 	b := &block{header: h, seen: r.env.Now(), chunkBytes: coding.ChunkBytes(h.PayloadBytes()), own: from == nil}
-	if n := len(r.blocks); n > 0 && r.age(r.blocks[n-1]) < crowdedWithin {
-		b.crowded, r.blocks[n-1].crowded = true, true
+	if n := len(r.blocks); n > 0 {
+		last := r.blocks[n-1]
+		if r.age(last) < crowdedWithin {
+			b.crowded, last.crowded = true, true
+		}
+		r.measureUplink(last) // its receipts are in by now
 	}
 	if len(r.blocks) == maxBlocks {
 		r.retire(r.blocks[0])

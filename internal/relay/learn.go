@@ -32,6 +32,7 @@ type timing struct {
 	chunkBytes float32              // the largest lately
 	offeredAt  time.Time
 	round      int
+	grace      millis // added to the slack before a chunk is overdue
 	planTimer  machine.Timer
 }
 
@@ -97,6 +98,7 @@ func (r *Relay) settle(b *block) {
 		t.chunkBytes = max(float32(b.chunkBytes), t.chunkBytes*sizeMemory)
 		telling := float32(b.chunkBytes) >= t.chunkBytes/4
 		r.judgeParents(b, telling)
+		r.adaptGrace(b)
 		if telling {
 			r.learnTimes(b)
 		}
@@ -111,7 +113,6 @@ func (r *Relay) settle(b *block) {
 	stop(&t.planTimer)
 	t.planTimer = r.env.After(planAfter, func() {
 		t.planTimer = nil
-		r.measureUplink(b)
 		r.plan()
 	})
 }

@@ -21,7 +21,7 @@ const (
 )
 
 var (
-	wantedStripes               = coding.Needed + 6
+	wantedStripes               = coding.Needed + 5
 	assumedUplink       float32 = 50 * mbit
 	crowdedWithin       millis  = 350
 	patience            millis  = 1200
@@ -73,6 +73,12 @@ var (
 	urgentGain          millis  = 100
 	readerBonus         millis  = 4
 	readerLoyalty       millis  = 8
+	leastToFall                 = 16
+	gracePerWaste       millis  = 3
+	maxGrace            millis  = 200
+	graceMemory         millis  = 0.93
+	failingPenalty      millis  = 60
+	tolerableChunks             = coding.Needed + 8
 	leastSeeds                  = 8
 	leastPublishGap     millis  = 30
 	publishRate         millis  = 30 * mbit

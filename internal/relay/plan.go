@@ -64,9 +64,9 @@ func (r *Relay) plan() {
 	p.survey(nil)
 	for p.total < wantedStripes && p.add() {
 	}
-	for moves := 0; moves < movesPerRound && p.improve(minGain); moves++ {
+	for moves := 0; moves < movesPerRound && p.improve(minGain, 0); moves++ {
 	}
-	for p.improve(urgentGain) {
+	for p.improve(urgentGain, failingPenalty) {
 	}
 	p.subscribe()
 }
@@ -119,10 +119,10 @@ func (p *planner) add() bool {
 // improve makes the move that gains the most, if that is enough: a stripe goes
 // to a better parent, or gives way to a better stripe. Others depend on a
 // stripe that has readers, so it is quicker to move and slower to give way.
-func (p *planner) improve(enough millis) bool {
+func (p *planner) improve(enough, leastPenalty millis) bool {
 	fresh, old, replacement := p.cheapestNew(), -1, -1
 	for stripe, l := range p.chosen {
-		if l == nil || p.moved.Has(stripe) {
+		if l == nil || p.moved.Has(stripe) || l.penalty() < leastPenalty {
 			continue
 		}
 		cost := l.cost(stripe, p.count[l.slot])

@@ -96,7 +96,7 @@ func (r *Relay) doorTime(b *block, now millis) millis {
 
 // coming lists the missing chunks that are still on time, and notes who is not.
 func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
-	door := r.doorTime(b, now)
+	door := r.doorTime(b, now) - r.timing.grace
 	for _, s := range b.supplies {
 		x := s.from
 		if b.have.Has(s.stripe) || x.link.gone {
@@ -123,6 +123,23 @@ func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
 		}
 	}
 	return coming.Without(b.have), overdue
+}
+
+// adaptGrace waits longer before calling chunks overdue if the last pulls only
+// brought duplicates. Where delays vary, hasty pulls would add to the load that
+// makes them vary.
+func (r *Relay) adaptGrace(b *block) {
+	received, pulled := 0, 0
+	for x := range b.others {
+		received += x.got.Len()
+		pulled += x.pulled.Len()
+	}
+	t := &r.timing
+	if wasted := min(pulled, received-tolerableChunks); wasted > 0 && len(b.supplies) >= coding.Needed {
+		t.grace = min(t.grace+millis(wasted)*gracePerWaste, t.grace+maxGrace/4, maxGrace)
+	} else {
+		t.grace *= graceMemory
+	}
 }
 
 func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.got) }
@@ -203,7 +220,7 @@ func (r *Relay) bestToPull(b *block, now millis, wanted coding.Set) (best *excha
 		if l.parent.proven == 0 && x.got.Empty() {
 			window = strangerPullWindow
 		}
-		if waiting >= window || waiting > 0 && x.overdue && now > x.pullDue+slack {
+		if waiting >= window || waiting > 0 && x.overdue && now > x.pullDue+slack+r.timing.grace {
 			continue
 		}
 		cost := millisOf(l.peer.RTT) + millis(waiting+1)*l.perChunk(b.chunkBytes) + l.parent.queueing(b.chunkBytes)*expectedQueueShare + l.penalty()

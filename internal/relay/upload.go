@@ -187,7 +187,7 @@ func (r *Relay) measureUplink(b *block) {
 	switch {
 	case floor > u.rate:
 		u.rate = min(floor, 3*u.rate, maxUplink)
-	case offered > floor*1.3 && b.chunkBytes >= coding.MaxChunkBytes/4:
+	case len(b.sends) >= leastToFall && offered > floor*1.3 && b.chunkBytes >= coding.MaxChunkBytes/4:
 		// The link was pressed and did not keep up, so the floor is near the truth.
 		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(floor/u.rate), uplinkFall)))
 	}
