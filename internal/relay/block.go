@@ -121,6 +121,9 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 			b.children = append(b.children, x)
 		}
 	}
+	if r.config.Rival != nil {
+		r.beginRival(b)
+	}
 	slices.SortStableFunc(b.children, sendOrder)
 	return b
 }
