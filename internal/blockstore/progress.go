@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"encoding/json"
+
 	"github.com/tessel-network/tessel/chain"
 )
 
@@ -24,4 +26,37 @@ type Run struct {
 	First, Last uint64
 	Parent      chain.Hash // of the block at First-1
 	Hash        chain.Hash // of the block at Last
+}
+
+// savedProgress is Progress with its certificates as bytes.
+type savedProgress struct {
+	Final                 []Run
+	Certificate, Conflict chain.Bytes
+	Checkpoint, Base      chain.Ref
+	Kept                  Retention
+}
+
+// MarshalJSON writes the form that is saved.
+func (p Progress) MarshalJSON() ([]byte, error) {
+	encode := func(c *chain.Certificate) []byte {
+		if c == nil {
+			return nil
+		}
+		return c.Encode()
+	}
+	return json.Marshal(savedProgress{p.Final, encode(p.Certificate), encode(p.Conflict), p.Checkpoint, p.Base, p.Kept})
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (p *Progress) UnmarshalJSON(data []byte) error {
+	var saved savedProgress
+	err := json.Unmarshal(data, &saved)
+	decode := func(b []byte) (c *chain.Certificate) {
+		if len(b) > 0 && err == nil {
+			c, err = chain.DecodeCertificate(b)
+		}
+		return c
+	}
+	*p = Progress{saved.Final, decode(saved.Certificate), decode(saved.Conflict), saved.Checkpoint, saved.Base, saved.Kept}
+	return err
 }

@@ -1,34 +1,331 @@
-// Package blockstore keeps what a node has.
+// Package blockstore keeps what a node has: headers, bodies and diffs of every
+// branch, the marks on invalid blocks, and its progress towards finality. It
+// does not know which chain is canonical, so a reorg changes nothing in it.
+//
+// Everything is appended, in arrival order and with checksums, to one log. A
+// batch costs one fsync, and each byte is written once. An index by height is
+// written now and then, and whatever came after is found again by replaying the
+// end of the log. Pruning deletes whole files, having first moved out the little
+// that is still needed.
+//
+// Damaged bytes are never returned. The record is forgotten instead, so that it
+// can be fetched and saved again. After a write fails nothing more is written.
 package blockstore
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 )
 
+const (
+	// defaultSegmentBytes bounds what a restart replays, and is the step in which
+	// disk is given back.
+	defaultSegmentBytes = 64 << 20
+	// maxSegmentBytes keeps offsets within 32 bits even if Tidy is never called.
+	maxSegmentBytes = 1 << 30
+)
+
+var errClosed = errors.New("the block store is closed")
+
 // Options configure a Store.
 type Options struct {
-	FS      vfs.FS
-	Dir     string
-	Genesis chain.Hash // of block 0: a store refuses to open for another chain
-	Log     *slog.Logger
+	FS           vfs.FS
+	Dir          string
+	Genesis      chain.Hash // of block 0: a store refuses to open for another chain
+	Log          *slog.Logger
+	SegmentBytes int // default 64 MiB
 }
 
-// Store is the block store.
-type Store struct{}
+// Store is the block store. It is safe for concurrent use.
+type Store struct {
+	log          *slog.Logger
+	lock         io.Closer
+	logs         logs
+	index        index
+	segmentBytes uint32
+	progress     atomic.Pointer[Progress]
+	sealed       atomic.Pointer[[]summary] // in order
+	damaged      atomic.Uint64
+
+	writing      sync.Mutex // guards the rest
+	active, kept *appender
+	tally        tally // of active
+	last         segment
+	failed       error
+}
 
 // Open locks, and creates or recovers, the store in a directory.
-func Open(o Options) (*Store, error) { return nil, errors.New("not yet") }
+func Open(o Options) (*Store, error) {
+	d := dir{o.FS, o.Dir}
+	if err := d.create(); err != nil {
+		return nil, fmt.Errorf("creating the block store: %w", err)
+	}
+	lock, err := o.FS.Lock(d.join(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is locked: is another node using this data directory? (%w)", o.Dir, err)
+	}
+	s := &Store{
+		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		lock:         lock,
+		logs:         logs{dir: d, files: map[segment]vfs.File{}},
+		index:        index{dir: d, pages: map[uint64]*page{}, prints: map[uint64][]uint32{}},
+		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
+	}
+	s.index.rebuild = s.rebuildPage
+	if err := s.recover(o.Genesis); err != nil {
+		_ = s.release()
+		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
+	}
+	return s, nil
+}
 
-func (s *Store) Close() error                                { return nil }
-func (s *Store) Progress() Progress                          { return Progress{} }
-func (s *Store) Entries(first, last uint64) ([]Entry, error) { return nil, nil }
-func (s *Store) Find(hash chain.Hash) (uint64, error)        { return 0, nil }
-func (s *Store) Body(block chain.Ref) (*chain.Body, error)   { return nil, nil }
-func (s *Store) Diff(block chain.Ref) (*chain.Diff, error)   { return nil, nil }
-func (s *Store) Commit(*Batch) error                         { return nil }
-func (s *Store) Tidy(keep Retention) error                   { return nil }
+// Close saves the index, to spare the next Open a replay, and unlocks the store.
+func (s *Store) Close() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	var err error
+	switch s.failed {
+	case errClosed:
+		return nil
+	case nil:
+		err = s.checkpoint(nil)
+	}
+	s.failed = errClosed
+	return errors.Join(err, s.release())
+}
+
+func (s *Store) release() error {
+	for _, a := range []*appender{s.active, s.kept} {
+		if a != nil {
+			a.file.Close() // all that matters in it has been synced
+		}
+	}
+	s.logs.close()
+	return s.lock.Close()
+}
+
+// Progress is the last that was committed. It must not be changed.
+func (s *Store) Progress() Progress { return *s.progress.Load() }
+
+// Commit returns once the batch is durable.
+func (s *Store) Commit(b *Batch) error {
+	records := make([]record, 0, 2*len(b.Puts)+len(b.Discards)+1)
+	for _, p := range b.Puts {
+		add := func(k kind, data []byte) {
+			records = append(records, record{kind: k, height: p.Header.Height, id: idOf(p.Header.Hash()), data: data})
+		}
+		if p.Parts.Has(Header) {
+			add(kindHeader, p.Header.Encode())
+		}
+		if p.Parts.Has(Body) {
+			add(kindBody, p.Body.Bytes())
+		}
+		if p.Parts.Has(Diff) {
+			add(kindDiff, p.Diff.Bytes())
+		}
+		if p.Parts.Has(Invalid) {
+			add(kindInvalid, nil)
+		}
+	}
+	for _, block := range b.Discards {
+		records = append(records, record{kind: kindDiscard, height: block.Height, id: idOf(block.Hash)})
+	}
+	return s.write(func() error {
+		if s.active.size >= maxSegmentBytes {
+			if err := s.roll(nil); err != nil {
+				return err
+			}
+		}
+		return s.append(records, b.Progress)
+	})
+}
+
+// write runs f as the one writer, unless a write has failed before.
+func (s *Store) write(f func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.failed == nil {
+		if err := f(); err != nil {
+			s.failed = fmt.Errorf("%w; nothing that was reported as saved is lost: free space or check the disk, then restart", err)
+		}
+	}
+	return s.failed
+}
+
+// append writes one batch to the active segment.
+func (s *Store) append(records []record, progress *Progress) (err error) {
+	commit := record{kind: kindCommit}
+	if progress != nil {
+		if commit.data, err = json.Marshal(progress); err != nil {
+			return err
+		}
+	}
+	records = append(records, commit)
+	if err := s.active.write(records); err != nil {
+		return err
+	}
+	s.tally.add(records)
+	if progress != nil {
+		s.progress.Store(progress)
+	}
+	return s.index.note(records)
+}
+
+// Body reads a body, or fails with ErrNotFound or ErrDamaged.
+func (s *Store) Body(block chain.Ref) (*chain.Body, error) {
+	data, err := s.read(block.Height, idOf(block.Hash), kindBody)
+	if err != nil {
+		return nil, err
+	}
+	return chain.BodyOf(data), nil
+}
+
+// Diff reads a diff, or fails with ErrNotFound or ErrDamaged.
+func (s *Store) Diff(block chain.Ref) (*chain.Diff, error) {
+	data, err := s.read(block.Height, idOf(block.Hash), kindDiff)
+	if err != nil {
+		return nil, err
+	}
+	return chain.DiffOf(data), nil
+}
+
+func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
+	for {
+		slot, err := s.index.slot(height, block)
+		if err != nil {
+			return nil, err
+		}
+		r := record{kind: k, height: height, id: block, place: slot.places[k]}
+		if r.place.segment == 0 {
+			return nil, ErrNotFound
+		}
+		data, err := s.logs.data(r.place)
+		if !errors.Is(err, ErrDamaged) {
+			return data, err
+		}
+		// If the index has moved on, pruning took the file away under the reader.
+		if current, indexErr := s.index.forget(&r); indexErr != nil {
+			return nil, indexErr
+		} else if current {
+			s.report(err)
+			return nil, err
+		}
+	}
+}
+
+// report logs damage, less often the more there is.
+func (s *Store) report(err error) {
+	if n := s.damaged.Add(1); n&(n-1) == 0 {
+		s.log.Error("the block store is damaged; check the disk", "err", err, "times", n)
+	}
+}
+
+// Entries lists the saved headers from one height to another, both included,
+// lowest first. It leaves out any that are damaged.
+func (s *Store) Entries(first, last uint64) ([]Entry, error) {
+	var entries []Entry
+	for _, number := range s.index.between(first, last) {
+		slots, err := s.index.slots(number, first, last)
+		if err != nil {
+			return nil, err
+		}
+		slots = slices.DeleteFunc(slots, func(s slot) bool { return !s.parts().Has(Header) })
+		entries = slices.Grow(entries, len(slots))
+		for len(slots) > 0 {
+			n := neighbours(slots)
+			if entries, err = s.appendEntries(entries, number*pageHeights, slots[:n]); err != nil {
+				return nil, err
+			}
+			slots = slots[n:]
+		}
+	}
+	return entries, nil
+}
+
+// neighbours counts the first slots whose headers are worth reading at once.
+func neighbours(slots []slot) int {
+	const maxSkipBytes = 1 << 10
+	for i := 1; i < len(slots); i++ {
+		before, at := slots[i-1].places[kindHeader], slots[i].places[kindHeader]
+		if at.segment != before.segment || at.offset < before.end() || at.offset-before.end() > maxSkipBytes {
+			return i
+		}
+	}
+	return len(slots)
+}
+
+func (s *Store) appendEntries(entries []Entry, base uint64, slots []slot) ([]Entry, error) {
+	start, end := slots[0].places[kindHeader], slots[len(slots)-1].places[kindHeader].end()
+	b, err := s.logs.readAt(start.segment, start.offset, make([]byte, end-start.offset))
+	if err != nil {
+		return nil, err
+	}
+	for _, slot := range slots {
+		at := slot.places[kindHeader]
+		data, ok := s.logs.parse(b[min(int(at.offset-start.offset), len(b)):], at)
+		if !ok {
+			if data, err = s.read(base+uint64(slot.offset), slot.id, kindHeader); errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		h, err := chain.DecodeHeader(data)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, Entry{h, slot.parts()})
+	}
+	return entries, nil
+}
+
+// Find looks up the height of a saved header, or fails with ErrNotFound. Recent
+// blocks are found soonest.
+func (s *Store) Find(hash chain.Hash) (uint64, error) {
+	for _, number := range slices.Backward(s.index.between(0, math.MaxUint64)) {
+		if height, found, err := s.index.search(number, idOf(hash)); found || err != nil {
+			return height, err
+		}
+	}
+	return 0, ErrNotFound
+}
+
+// Stats are a store's sizes on disk, and the damage found since it was opened.
+type Stats struct {
+	LogBytes, KeptBytes, IndexBytes int64
+	Files                           int
+	Damaged                         uint64
+}
+
+// Stats measures the store.
+func (s *Store) Stats() (Stats, error) {
+	stats := Stats{Damaged: s.damaged.Load()}
+	names, err := s.logs.fs.List(s.logs.path)
+	for _, name := range names {
+		info, err := s.logs.fs.Stat(s.logs.join(name))
+		if err != nil {
+			continue // pruned since it was listed
+		}
+		stats.Files++
+		if seg, ok := parseSegment(name); !ok {
+			stats.IndexBytes += info.Size()
+		} else if seg&keptBit != 0 {
+			stats.KeptBytes += info.Size()
+		} else {
+			stats.LogBytes += info.Size()
+		}
+	}
+	return stats, err
+}

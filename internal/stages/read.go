@@ -109,32 +109,6 @@ func (s *Stages) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 	})
 }
 
-// ReadAncestor passes done the index of the first entry of locator that is on
-// the same chain as for ReadHeaders, or len(locator).
-func (s *Stages) ReadAncestor(tip chain.Ref, locator []chain.Ref, done func(int)) {
-	top, run, index := s.tipOr(tip), s.durable.Final[0], len(locator)
-	var onDisk []int
-	for i, block := range locator {
-		if n := s.tree.Ancestor(top, block.Height); n != nil && n.Ref() == block {
-			index = i
-			break
-		} else if n == nil && run.First <= block.Height && block.Height <= run.Last {
-			onDisk = append(onDisk, i)
-		}
-	}
-	s.read(machine.Cost{ReadBytes: len(onDisk) * chain.HeaderBytes}, func() error {
-		for _, i := range onDisk {
-			if h, err := s.readFinalHeader(run, locator[i].Height); err != nil {
-				return err
-			} else if h.Ref() == locator[i] {
-				index = i
-				break
-			}
-		}
-		return nil
-	}, func() { done(index) })
-}
-
 // ReadPayloads passes done the parts of the first wants, up to one that is not
 // held or that would take them past maxBytes. The first want is exempt from that bound.
 func (s *Stages) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff)) {

@@ -1,0 +1,286 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+)
+
+const (
+	// pageHeights makes a page about 230 KB, and 9 million blocks 2,200 pages.
+	pageHeights = 4096
+	// maxCleanPages covers a window of catch-up, and as much again for peers.
+	maxCleanPages = 48
+	slotBytes     = 2 + len(id{}) + 1 + 3*12
+)
+
+// slot is where the parts of one block are.
+type slot struct {
+	id      id
+	places  [kindInvalid]place
+	offset  uint16 // of its height in the page
+	invalid bool
+}
+
+func (s *slot) parts() (parts Parts) {
+	for k, p := range s.places {
+		if p.segment != 0 {
+			parts |= 1 << k
+		}
+	}
+	if s.invalid {
+		parts |= Invalid
+	}
+	return parts
+}
+
+// page is the slots of a stretch of heights, in order of height.
+type page struct {
+	slots  []slot
+	dirty  bool
+	usedAt uint64
+}
+
+// from is the position of the first slot at or above an offset.
+func (p *page) from(offset uint16) int {
+	return sort.Search(len(p.slots), func(i int) bool { return p.slots[i].offset >= offset })
+}
+
+func (p *page) find(height uint64, block id) (int, bool) {
+	offset := uint16(height % pageHeights)
+	i := p.from(offset)
+	for ; i < len(p.slots) && p.slots[i].offset == offset; i++ {
+		if p.slots[i].id == block {
+			return i, true
+		}
+	}
+	return i, false
+}
+
+// note takes in a record. Doing so twice does no harm.
+func (p *page) note(r *record) {
+	i, found := p.find(r.height, r.id)
+	if !found {
+		p.slots = slices.Insert(p.slots, i, slot{id: r.id, offset: uint16(r.height % pageHeights)})
+	}
+	switch p.dirty = true; r.kind {
+	case kindDiscard:
+		p.slots = slices.Delete(p.slots, i, i+1)
+	case kindInvalid:
+		p.slots[i].invalid = true
+	default:
+		p.slots[i].places[r.kind] = r.place
+	}
+}
+
+func (p *page) encode() []byte {
+	be := binary.BigEndian
+	b := make([]byte, 0, len(p.slots)*slotBytes+4)
+	for _, s := range p.slots {
+		b = append(append(be.AppendUint16(b, s.offset), s.id[:]...), byte(s.parts()&Invalid))
+		for _, at := range s.places {
+			b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, uint32(at.segment)), at.offset), at.length)
+		}
+	}
+	return b
+}
+
+func decodePage(b []byte) *page {
+	be := binary.BigEndian
+	p := &page{slots: make([]slot, len(b)/slotBytes)}
+	for i := range p.slots {
+		s := &p.slots[i]
+		s.offset, s.id, s.invalid, b = be.Uint16(b), id(b[2:18]), b[18] != 0, b[19:]
+		for k := range s.places {
+			s.places[k], b = place{segment(be.Uint32(b)), be.Uint32(b[4:]), be.Uint32(b[8:])}, b[12:]
+		}
+	}
+	return p
+}
+
+func pageName(number uint64) string { return fmt.Sprintf("%08d.page", number) }
+
+// index finds records by height. It is only a cache of what the segments say: a
+// page that is damaged is built again from them.
+type index struct {
+	dir
+	rebuild func(number uint64, why error) (*page, error)
+
+	mu      sync.Mutex
+	numbers []uint64 // of all pages, in order
+	pages   map[uint64]*page
+	clock   uint64
+	// prints are four bytes of each slot's id, for the pages that have been
+	// searched by hash. A map by hash would cost a random write for each block.
+	prints map[uint64][]uint32
+}
+
+// page returns a page, or nil if there is none and create is not set.
+func (x *index) page(number uint64, create bool) (*page, error) {
+	p := x.pages[number]
+	if p == nil {
+		var err error
+		if p, err = x.load(number, create); p == nil {
+			return nil, err
+		}
+		x.evict()
+		x.pages[number] = p
+	}
+	x.clock++
+	p.usedAt = x.clock
+	return p, nil
+}
+
+func (x *index) load(number uint64, create bool) (*page, error) {
+	i, exists := slices.BinarySearch(x.numbers, number)
+	if !exists {
+		if !create {
+			return nil, nil
+		}
+		x.numbers = slices.Insert(x.numbers, i, number)
+		return &page{dirty: true}, nil
+	}
+	data, err := x.readChecked(pageName(number))
+	if errors.Is(err, ErrDamaged) {
+		return x.rebuild(number, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return decodePage(data), nil
+}
+
+func (x *index) evict() {
+	for {
+		clean, oldest := 0, uint64(0)
+		for number, p := range x.pages {
+			if !p.dirty {
+				if clean++; clean == 1 || p.usedAt < x.pages[oldest].usedAt {
+					oldest = number
+				}
+			}
+		}
+		if clean < maxCleanPages {
+			return
+		}
+		delete(x.pages, oldest)
+	}
+}
+
+// note takes in records that are durable.
+func (x *index) note(records []record) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	var p *page
+	var number uint64
+	for i := range records {
+		r := &records[i]
+		if r.kind == kindCommit {
+			continue
+		}
+		if p == nil || number != r.height/pageHeights {
+			var err error
+			number = r.height / pageHeights
+			if p, err = x.page(number, true); err != nil {
+				return err
+			}
+			delete(x.prints, number)
+		}
+		p.note(r)
+	}
+	return nil
+}
+
+// slot is a copy of a block's slot, which is empty if it has none.
+func (x *index) slot(height uint64, block id) (slot, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	p, err := x.page(height/pageHeights, false)
+	if p != nil {
+		if i, ok := p.find(height, block); ok {
+			return p.slots[i], nil
+		}
+	}
+	return slot{}, err
+}
+
+// forget drops a record from the index, and reports whether it was there.
+func (x *index) forget(r *record) (bool, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	p, err := x.page(r.height/pageHeights, false)
+	if p != nil {
+		if i, ok := p.find(r.height, r.id); ok && p.slots[i].places[r.kind] == r.place {
+			p.slots[i].places[r.kind], p.dirty = place{}, true
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// between lists the numbers of the pages that cover some heights.
+func (x *index) between(first, last uint64) []uint64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	from, _ := slices.BinarySearch(x.numbers, first/pageHeights)
+	to, _ := slices.BinarySearch(x.numbers, last/pageHeights+1)
+	return slices.Clone(x.numbers[from:max(from, to)])
+}
+
+// slots copies those of a page's slots that lie between two heights.
+func (x *index) slots(number, first, last uint64) ([]slot, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	p, err := x.page(number, false)
+	if p == nil {
+		return nil, err
+	}
+	base := number * pageHeights
+	from, to := p.from(uint16(max(first, base)-base)), p.from(uint16(min(last-base, pageHeights-1)+1))
+	return slices.Clone(p.slots[from:max(from, to)]), nil
+}
+
+// search looks for a block in one page.
+func (x *index) search(number uint64, block id) (height uint64, found bool, err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	prints, known := x.prints[number]
+	if known && !slices.Contains(prints, binary.BigEndian.Uint32(block[:])) {
+		return 0, false, nil
+	}
+	p, err := x.page(number, false)
+	if p == nil {
+		return 0, false, err
+	}
+	prints = make([]uint32, len(p.slots))
+	for i, s := range p.slots {
+		if prints[i] = binary.BigEndian.Uint32(s.id[:]); s.id == block && s.parts().Has(Header) {
+			height, found = number*pageHeights+uint64(s.offset), true
+		}
+	}
+	x.prints[number] = prints
+	return height, found, nil
+}
+
+// flush writes the pages that have changed, and lists all there are. It does not
+// hold up readers, and must not run beside note.
+func (x *index) flush() ([]uint64, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, number := range x.numbers {
+		if p := x.pages[number]; p != nil && p.dirty {
+			data := p.encode()
+			x.mu.Unlock()
+			err := x.replaceChecked(pageName(number), data)
+			x.mu.Lock()
+			if err != nil {
+				return nil, err
+			}
+			p.dirty = false // damage that was forgotten meanwhile will be found again
+		}
+	}
+	x.evict()
+	return slices.Clone(x.numbers), nil
+}

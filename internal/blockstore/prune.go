@@ -1,0 +1,141 @@
+package blockstore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+const (
+	// maxRetired bounds the segments pruned in one call, which holds up commits.
+	// The log grows by at most one between calls, so a backlog drains.
+	maxRetired = 4
+	// strayHeights is how far beyond the bulk of a segment its highest block must
+	// be to be moved rather than waited for. In catch-up, blocks from the tip land
+	// among those of history, and would otherwise pin every segment.
+	strayHeights = 4096
+)
+
+// summary describes a sealed segment.
+type summary struct {
+	Segment   segment
+	Low, High uint64 // the heights of its records
+	// Due is the height that pruning must pass before the segment is retired, or
+	// zero if it holds nothing that can be pruned.
+	Due uint64
+}
+
+// tally sums up a segment as it is written.
+type tally struct {
+	low, high uint64
+	payloads  []weight
+}
+
+type weight struct{ height, bytes uint64 }
+
+func (t *tally) add(records []record) {
+	for _, r := range records {
+		if r.kind == kindCommit {
+			continue
+		}
+		t.low, t.high = min(cmp.Or(t.low, r.height), r.height), max(t.high, r.height)
+		if !r.kind.isPayload() {
+			continue
+		}
+		if n := len(t.payloads); n == 0 || t.payloads[n-1].height != r.height {
+			t.payloads = append(t.payloads, weight{height: r.height})
+		}
+		t.payloads[len(t.payloads)-1].bytes += uint64(r.place.end() - r.place.offset)
+	}
+}
+
+func (t *tally) summary(seg segment) summary {
+	m := summary{Segment: seg, Low: t.low, High: t.high}
+	slices.SortFunc(t.payloads, func(a, b weight) int { return cmp.Compare(a.height, b.height) })
+	var total, bulk uint64
+	for _, w := range t.payloads {
+		total += w.bytes
+	}
+	for _, w := range t.payloads {
+		if 2*bulk > total && w.height > m.Due+strayHeights {
+			break
+		}
+		bulk, m.Due = bulk+w.bytes, w.height
+	}
+	return m
+}
+
+// Tidy starts a new segment if the active one is full, and deletes old ones
+// whose payloads keep does not name. Commits wait for it, so call it when none
+// is expected.
+func (s *Store) Tidy(keep Retention) error {
+	return s.write(func() error {
+		var due []segment
+		for _, m := range *s.sealed.Load() {
+			if m.Due > 0 && m.Due < keep.From && len(due) < maxRetired {
+				due = append(due, m.Segment)
+			}
+		}
+		if s.active.size < s.segmentBytes && len(due) < maxRetired {
+			return nil
+		}
+		for _, seg := range due {
+			if err := s.evacuate(seg, keep); err != nil {
+				return err
+			}
+		}
+		return s.roll(due)
+	})
+}
+
+// evacuate leaves nothing in a segment that the index refers to. What is needed
+// for ever goes where it will never be moved again.
+func (s *Store) evacuate(seg segment, keep Retention) error {
+	var forever, forNow []record
+	err := s.logs.scan(seg, func(r record, _ bool) error {
+		if r.kind >= kindDiscard {
+			return nil
+		}
+		slot, err := s.index.slot(r.height, r.id)
+		if err != nil || r.kind == kindInvalid && !slot.invalid || r.kind != kindInvalid && slot.places[r.kind] != r.place {
+			return err
+		}
+		if r.kind.isPayload() && !keep.Keeps(r.height) {
+			_, err := s.index.forget(&r)
+			return err
+		}
+		switch r.data, err = s.logs.data(r.place); {
+		case errors.Is(err, ErrDamaged):
+			return nil // whoever reads it next will find it gone
+		case r.kind.isPayload() && !keep.Slice.Has(r.height):
+			forNow = append(forNow, r)
+		default:
+			forever = append(forever, r)
+		}
+		return err
+	})
+	if err == nil && len(forNow) > 0 {
+		err = s.append(forNow, nil)
+	}
+	if err == nil && len(forever) > 0 {
+		err = s.appendKept(forever)
+	}
+	return err
+}
+
+func (s *Store) appendKept(records []record) (err error) {
+	if s.kept == nil || s.kept.size >= s.segmentBytes {
+		if s.kept != nil {
+			s.kept.file.Close() // already synced
+		}
+		s.last++
+		if s.kept, err = s.logs.createSegment(s.last | keptBit); err != nil {
+			return err
+		}
+	}
+	records = append(records, record{kind: kindCommit})
+	if err := s.kept.write(records); err != nil {
+		return err
+	}
+	return s.index.note(records)
+}
