@@ -17,8 +17,10 @@ import (
 
 // commands is the whole command line.
 type commands struct {
-	Run   runCommand   `cmd:"" help:"Run a scenario. Exits non-zero on a broken promise or a missed limit."`
-	Swarm swarmCommand `cmd:"" help:"Run many small random scenarios on the real stores, looking for a broken promise."`
+	Run    runCommand    `cmd:"" help:"Run a scenario. Exits non-zero on a broken promise or a missed limit."`
+	Report reportCommand `cmd:"" help:"Judge a record, or merge and judge those of many hosts."`
+	Node   nodeCommand   `cmd:"" hidden:""`
+	Swarm  swarmCommand  `cmd:"" help:"Run many small random scenarios on the real stores, looking for a broken promise."`
 
 	Version kong.VersionFlag `help:"Print the version."`
 }

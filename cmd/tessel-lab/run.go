@@ -21,13 +21,15 @@ import (
 
 type runCommand struct {
 	planFlags
-	Backend string `enum:"sim" default:"sim" help:"What runs the nodes: ${enum}."`
+	Backend string `enum:"sim,local" default:"sim" help:"What runs the nodes: ${enum}."`
 	Report  string `placeholder:"FILE.json" help:"Write the report here, and a page of plots beside it."`
 	Record  string `placeholder:"FILE" help:"Write the raw record here."`
 
 	logFlags `group:"Simulator"`
 	Workers  int    `group:"Simulator" help:"Cores to use; all by default. The outcome is the same."`
 	Profile  string `group:"Simulator" placeholder:"FILE" help:"Write a CPU profile."`
+
+	realFlags
 }
 
 // planFlags name an experiment.
@@ -92,14 +94,18 @@ func (c *runCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	run, err := c.simulate(ctx, plan)
+	backend := c.simulate
+	if c.Backend == "local" {
+		backend = c.runReal
+	}
+	run, err := backend(ctx, plan)
 	if err != nil {
 		return err
 	}
 	run.Commit = version.String()
 	if c.Record != "" {
-		if err := run.Write(c.Record); err != nil {
-			return err
+		if err := run.Write(c.Record); err != nil || len(c.Hosts) > 1 {
+			return err // one host's share cannot be judged alone
 		}
 	}
 	return judge(run, plan.Scenario, c.Report, out)

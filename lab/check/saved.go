@@ -128,7 +128,7 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 	case *wire.GetHeaders:
 		n.c.checked["requests"]++
 		tip := n.c.chain.byHash[m.Tip.Hash]
-		for height := m.First; tip != nil && height < m.First+uint64(m.Count) && height <= tip.Height; height++ {
+		for height := m.First; tip != nil && !m.Probe && height < m.First+uint64(m.Count) && height <= tip.Height; height++ {
 			n.requested(at, tip.at(height), headers, chain.HeaderBytes)
 		}
 	case *wire.GetPayloads:

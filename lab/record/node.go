@@ -19,6 +19,8 @@ type Node struct {
 
 	// Served is the size of all that it sent in the bulk lane.
 	Served int64
+	// Resident is the most memory that a real process of it had, in bytes.
+	Resident int64
 
 	Steps    []Step
 	Counts   []Count

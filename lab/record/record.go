@@ -37,6 +37,8 @@ type Run struct {
 
 	// BytesByKind is what honest nodes received, by kind of message.
 	BytesByKind map[string]int64
+	// Passed is the nodes' own account of where the lag went; see Pass.
+	Passed map[string]Histogram
 
 	// The checker's findings.
 	Violations          []Violation
@@ -99,14 +101,25 @@ type Host struct {
 	CPU, Waiting []float32
 	// NodeCPU is what the node processes used in the measured time.
 	NodeCPU time.Duration
-	// Clocks compares this host's clock with others'.
+	// Clocks compares this host's clock with the first host's.
 	Clocks []ClockSample
 }
 
-// ClockSample says how far another host's clock is ahead of this one's, to
+// ClockSample says how far a host's clock was behind the first host's, to
 // within half of the round trip that measured it.
-type ClockSample struct {
-	Host      int
-	Ahead     time.Duration
-	RoundTrip time.Duration
+type ClockSample struct{ At, Behind, RoundTrip time.Duration }
+
+// Histogram counts how often each whole number was seen.
+type Histogram map[int]int
+
+// Pass notes that a block passed a step on some node, so many milliseconds
+// after its signing.
+func (r *Run) Pass(step string, ms int) {
+	if r.Passed == nil {
+		r.Passed = make(map[string]Histogram)
+	}
+	if r.Passed[step] == nil {
+		r.Passed[step] = make(Histogram)
+	}
+	r.Passed[step][ms]++
 }

@@ -25,6 +25,7 @@ type Hosts struct {
 	WaitingMean       Figure `json:"waiting_mean"`
 	Short             int    `json:"short_of_cpu"`
 	NodeCPUMsPerBlock Figure `json:"node_cpu_ms_per_block"`
+	NodeResidentMB    int64  `json:"node_resident_mb"`
 	// BusyPercent has each host's mean, in order, in a string so that it takes one line.
 	BusyPercent string `json:"busy_percent"`
 }
@@ -43,6 +44,9 @@ func summariseHosts(run *record.Run) *Hosts {
 		if busy > shortWhenBusy || waiting > shortWhenWaiting {
 			h.Short++
 		}
+	}
+	for _, n := range run.Nodes {
+		h.NodeResidentMB = max(h.NodeResidentMB, n.Resident>>20)
 	}
 	blocks := 0
 	for _, b := range run.Blocks {

@@ -10,10 +10,12 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,6 +40,7 @@ type Report struct {
 
 	Limits      []Verdict          `json:"limits,omitempty"`
 	Groups      map[string]Figures `json:"groups,omitempty"`
+	StepsMs     map[string]Step    `json:"steps_ms,omitempty"`
 	BytesByKind map[string]int64   `json:"bytes_by_kind,omitempty"`
 	Checked     map[string]int64   `json:"checked,omitempty"`
 	Hosts       *Hosts             `json:"hosts,omitempty"`
@@ -56,6 +59,7 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 		Checked: run.Checked, Warnings: slices.Clone(run.Warnings), timeline: t,
 	}
 	r.countBans(run)
+	r.timeSteps(run)
 	for _, l := range s.Limits {
 		r.Limits = append(r.Limits, t.judge(l))
 	}
@@ -72,6 +76,23 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d hosts were short of CPU, so lag is overstated", r.Hosts.Short, r.Hosts.Count))
 	}
 	return r
+}
+
+// Step is how long after their signing blocks passed one point in a node.
+type Step struct {
+	P50 Figure `json:"p50"`
+	P99 Figure `json:"p99"`
+}
+
+func (r *Report) timeSteps(run *record.Run) {
+	r.StepsMs = make(map[string]Step)
+	for step, histogram := range run.Passed {
+		var lags []float64
+		for _, ms := range slices.Sorted(maps.Keys(histogram)) {
+			lags = append(lags, slices.Repeat([]float64{float64(ms)}, histogram[ms])...)
+		}
+		r.StepsMs[step] = Step{quantile(lags, 0.5), quantile(lags, 0.99)}
+	}
 }
 
 func (r *Report) countBans(run *record.Run) {
@@ -164,6 +185,9 @@ func (r *Report) rows() (rows [][2]string) {
 		add("tip lag, ms", "p50 %v, p99 %v, max %v; worst node's p99 %v (node %d)", x.P50, x.P99, x.Max, x.WorstNodeP99, x.WorstNode)
 		add("missing pairs", "%d of %d", r.MissingPairs, x.Pairs)
 	}
+	for _, step := range slices.SortedFunc(maps.Keys(r.StepsMs), func(a, b string) int { return cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50) }) {
+		add("  "+step, "p50 %v, p99 %v", r.StepsMs[step].P50, r.StepsMs[step].P99)
+	}
 	if x := r.Copies; x != nil {
 		add("copies", "mean %v, max %v", x.Mean, x.Max)
 	}
@@ -177,7 +201,8 @@ func (r *Report) rows() (rows [][2]string) {
 	addIf("longest eclipse", "%v s", r.LongestEclipseS)
 	add("promises", "%d broken; %d saved bytes requested again; %d honest bans", len(r.Violations), r.SavedBytesRequestedAgain, r.HonestBans)
 	if h := r.Hosts; h != nil {
-		add("hosts", "%d with %d cores; busy share %v, at most %v; %v ms of CPU a node and block", h.Count, h.Cores, h.BusyMean, h.BusyMax, h.NodeCPUMsPerBlock)
+		add("hosts", "%d with %d cores; busy share %v, at most %v; waiting %v", h.Count, h.Cores, h.BusyMean, h.BusyMax, h.WaitingMean)
+		add("a node", "%v ms of CPU a block; at most %d MB resident", h.NodeCPUMsPerBlock, h.NodeResidentMB)
 	}
 	return rows
 }

@@ -84,6 +84,9 @@ func New(plan *scenario.Plan, roots Roots, zero time.Time) *Signer {
 	return s
 }
 
+// Postpone moves time zero later, for a run that took long to make its history.
+func (s *Signer) Postpone(zero time.Time) { s.zero = zero }
+
 // Tip is the head of the chain that the signer builds on.
 func (s *Signer) Tip() *chain.Header { return s.tip.Header }
 

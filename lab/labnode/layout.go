@@ -1,0 +1,70 @@
+package labnode
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/netip"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// Emulated addresses are all on loopback, so that nothing could leave the
+// machine even if a dial got past the emulation. Loopback has only 256 of the
+// /16s that nodes count as groups, so each subnet of the plan is a /22, and
+// nodes are given a group file that says so.
+const (
+	subnetBits = 10
+	firstPort  = 7340
+	// movedSubnets is where the subnets for new addresses begin. Both halves
+	// have room for more subnets than the machines of a run have for nodes.
+	movedSubnets = 1 << 13
+)
+
+// Loopback is the range that lab nodes may dial.
+var Loopback = netip.MustParsePrefix("127.0.0.0/8")
+
+// Layout says where the nodes really are. Node i runs on host i modulo their
+// number, and has one of the UDP ports that follow the host's own.
+type Layout struct {
+	Hosts      []netip.AddrPort
+	CarrierMTU int
+}
+
+// HostOf is the index of a node's host.
+func (l Layout) HostOf(node int) int { return node % len(l.Hosts) }
+
+func (l Layout) carrier(node int) netip.AddrPort {
+	host := l.Hosts[l.HostOf(node)]
+	return netip.AddrPortFrom(host.Addr(), host.Port()+1+uint16(node/len(l.Hosts)))
+}
+
+// address is a node's emulated address after so many moves.
+func address(n *scenario.Node, moves int) netip.AddrPort {
+	ip := loopback(n.Subnet, n.Host)
+	if moves > 0 {
+		ip = loopback(movedSubnets+n.Index, moves)
+	}
+	return netip.AddrPortFrom(ip, firstPort+uint16(n.Identity))
+}
+
+func loopback(subnet, host int) netip.Addr {
+	var ip [4]byte
+	binary.BigEndian.PutUint32(ip[:], uint32(127<<24|(subnet+1)<<subnetBits|(host+1)))
+	return netip.AddrFrom4(ip)
+}
+
+// WriteGroups writes the group file for a plan's nodes.
+func WriteGroups(w io.Writer, p *scenario.Plan) error {
+	for _, n := range p.Nodes {
+		if n.Host+2 >= 1<<subnetBits || max(n.Subnet, n.Index)+2 >= movedSubnets {
+			return fmt.Errorf("real processes have room for %d nodes, with %d addresses in a subnet", movedSubnets-2, 1<<subnetBits-2)
+		}
+	}
+	for subnet := range p.Subnets {
+		if _, err := fmt.Fprintf(w, "%s/%d subnet-%d\n", loopback(subnet, -1), 32-subnetBits, subnet); err != nil {
+			return err
+		}
+	}
+	return nil
+}

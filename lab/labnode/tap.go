@@ -1,0 +1,141 @@
+package labnode
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/check"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// machine stands between the policies and the network.
+func (p *process) machine(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
+	if p.hostile() {
+		return p.newAdversary(env, honest)
+	}
+	return tappedMachine{honest(tappedEnv{env, p}), p}
+}
+
+type tappedEnv struct {
+	machine.Env
+	p *process
+}
+
+func (e tappedEnv) Now() time.Time { return e.Env.Now().Add(time.Duration(e.p.skew.Load())) }
+
+func (e tappedEnv) Send(to *machine.Peer, m wire.Message) {
+	if k := m.Kind(); check.Concerns(k) && k.Lane() != wire.Bulk && k != wire.KindRefusal {
+		e.p.note(Note{Sent: wire.Append(nil, m)})
+	}
+	e.Env.Send(to, m)
+}
+
+type tappedMachine struct {
+	machine.Machine
+	p *process
+}
+
+func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
+	var d *Delivery
+	switch m := m.(type) {
+	case *wire.Payloads:
+		d = &Delivery{ID: m.ID, Bodies: len(m.Bodies), Diffs: len(m.Diffs)}
+	case *wire.Refusal:
+		d = &Delivery{ID: m.ID}
+	case *wire.Snapshot:
+		d = &Delivery{Snapshot: true}
+	}
+	if d != nil {
+		if i, ok := t.p.ids[from.ID]; ok && t.p.plan.Nodes[i].Honest() {
+			t.p.note(Note{Delivered: d})
+		}
+	}
+	t.Machine.Received(from, m)
+}
+
+// timeSteps adds to the node's own observer of a block's way to the head.
+func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
+	highest := make(map[core.Step]uint64)
+	return func(step core.Step, h *chain.Header) {
+		own(step, h)
+		signed := time.UnixMilli(int64(h.TimeMs))
+		if h.Height <= highest[step] || signed.Before(p.Zero) || time.Since(signed) > 5*p.plan.Chain.Interval {
+			return
+		}
+		highest[step] = h.Height
+		p.noting.Lock()
+		defer p.noting.Unlock()
+		if p.passed == nil {
+			p.passed = make(map[string][]int)
+		}
+		p.passed[string(step)] = append(p.passed[string(step)], int(time.Since(signed).Milliseconds()))
+	}
+}
+
+// countUntil sends a Count just before each signing, until either channel closes.
+func (p *process) countUntil(a, b <-chan struct{}) {
+	const early = 20 * time.Millisecond // so that counting never competes with a block
+	defer pprof.StopCPUProfile()
+	var last Count
+	for interval := p.plan.Chain.Interval; ; {
+		select {
+		case <-time.After(interval - ((p.now()+early)%interval+interval)%interval):
+		case <-a:
+			return
+		case <-b:
+			return
+		}
+		total := p.totals()
+		added := &Count{total.In - last.In, total.Out - last.Out, total.Served - last.Served, make(map[string]int64), total.CPU - last.CPU, total.Resident, total.Passed}
+		for kind, bytes := range total.ByKind {
+			added.ByKind[kind] = bytes - last.ByKind[kind]
+		}
+		last = total
+		p.note(Note{Count: added})
+		if p.Profile != "" && p.now() > 0 {
+			if f, err := os.Create(p.Profile); err == nil { // it stays open until the process ends
+				_ = pprof.StartCPUProfile(f)
+			}
+			p.Profile = ""
+		}
+	}
+}
+
+func (p *process) totals() Count {
+	c := Count{ByKind: make(map[string]int64)}
+	c.In, c.Out = p.conn.Bytes()
+	traffic := p.p2p.Traffic()
+	for kind, count := range traffic.Received {
+		c.ByKind[kind] = int64(count.Bytes)
+	}
+	for _, kind := range []wire.Kind{wire.KindHeaders, wire.KindPayloads, wire.KindSnapshot} {
+		c.Served += int64(traffic.Sent[kind.String()].Bytes)
+	}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		c.CPU, c.Resident = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), usage.Maxrss
+	}
+	if runtime.GOOS == "linux" {
+		c.Resident = peakResident()
+	}
+	p.noting.Lock()
+	defer p.noting.Unlock()
+	c.Passed, p.passed = p.passed, nil
+	return c
+}
+
+// peakResident is for Linux, whose rusage starts from the parent's peak.
+func peakResident() (bytes int64) {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes << 10
+}

@@ -1,0 +1,95 @@
+package local
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/lab/record"
+)
+
+// watchCPU samples the whole machine, since other programs take cores too. It
+// records nothing where there is no /proc.
+func (r *run) watchCPU(ctx context.Context, host *record.Host) {
+	host.Cores = runtime.NumCPU()
+	var last cpuTimes
+	for at := time.Duration(0); at <= r.record.To && r.sleepUntil(ctx, at); at += time.Second {
+		now := readCPU()
+		if all := now.all - last.all; at > 0 && all > 0 {
+			host.CPU = append(host.CPU, float32(1-(now.idle-last.idle)/all))
+			host.Waiting = append(host.Waiting, float32((now.waitingUs-last.waitingUs)/1e6))
+		}
+		last = now
+	}
+}
+
+type cpuTimes struct{ all, idle, waitingUs float64 }
+
+func readCPU() (t cpuTimes) {
+	const idle, ioWait, columns = 4, 5, 8 // later columns repeat earlier ones
+	stat, _ := os.ReadFile("/proc/stat")
+	line, _, _ := strings.Cut(string(stat), "\n")
+	for i, field := range strings.Fields(line) {
+		if ticks, err := strconv.ParseFloat(field, 64); err == nil && i <= columns {
+			if t.all += ticks; i == idle || i == ioWait {
+				t.idle += ticks
+			}
+		}
+	}
+	pressure, _ := os.ReadFile("/proc/pressure/cpu")
+	line, _, _ = strings.Cut(string(pressure), "\n")
+	_, total, _ := strings.Cut(line, "total=")
+	t.waitingUs, _ = strconv.ParseFloat(total, 64)
+	return t
+}
+
+// A clock packet is the asker's time, and in the reply also the answerer's.
+const clockBytes = 8
+
+// compareClocks measures this host's clock against the first host's, in the
+// quiet second half of each block's interval.
+func (r *run) compareClocks(ctx context.Context) []record.ClockSample {
+	if len(r.Hosts) < 2 {
+		return nil
+	}
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(r.Hosts[r.Index]))
+	if err != nil {
+		r.warn("host %d cannot compare clocks: %v", r.Index, err)
+		return nil
+	}
+	var samples []record.ClockSample
+	var reading sync.WaitGroup
+	reading.Go(func() { samples = r.readClocks(conn) })
+	interval := r.plan.Chain.Interval
+	turn := interval*6/10 + interval*3/10*time.Duration(r.Index)/time.Duration(len(r.Hosts))
+	for at := -r.plan.Warmup/interval*interval + turn; r.Index > 0 && r.sleepUntil(ctx, at); at += interval {
+		_, _ = conn.WriteToUDPAddrPort(binary.BigEndian.AppendUint64(nil, uint64(r.now())), r.Hosts[0])
+	}
+	<-ctx.Done()
+	conn.Close()
+	reading.Wait()
+	return samples
+}
+
+func (r *run) readClocks(conn *net.UDPConn) (samples []record.ClockSample) {
+	buf := make([]byte, 2*clockBytes)
+	for {
+		n, from, err := conn.ReadFromUDPAddrPort(buf)
+		now := r.now()
+		switch {
+		case err != nil:
+			return samples
+		case n == clockBytes:
+			_, _ = conn.WriteToUDPAddrPort(binary.BigEndian.AppendUint64(buf[:n], uint64(now)), from)
+		case n == len(buf):
+			sent, theirs := time.Duration(binary.BigEndian.Uint64(buf)), time.Duration(binary.BigEndian.Uint64(buf[clockBytes:]))
+			samples = append(samples, record.ClockSample{At: now, Behind: theirs - (sent+now)/2, RoundTrip: now - sent})
+		}
+	}
+}

@@ -1,0 +1,218 @@
+// Package local runs a scenario on real processes, sockets and disks.
+//
+// Each node is a process of package labnode. This package starts and breaks
+// them by the plan's clock, plays the sequencer, and probes every node from
+// outside, over its RPC, with every answer going to the checker.
+//
+// A run can be spread over many hosts. Each is given the same scenario, seed,
+// host list and start time, and works out the whole plan and the whole chain
+// for itself, so that no host takes commands from another.
+package local
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/check"
+	"github.com/tessel-network/tessel/lab/labnode"
+	"github.com/tessel-network/tessel/lab/netem"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// Options say how and where to run.
+type Options struct {
+	// Command starts a process that calls labnode.Serve. It may be a build of
+	// another commit.
+	Command []string
+	// Dir holds data and logs. If it is empty they are temporary.
+	Dir string
+
+	// Hosts, for a run on many, are their addresses. Each takes the UDP port
+	// given and one after it for each of its nodes.
+	Hosts []netip.AddrPort
+	Index int       // of this host
+	Start time.Time // of the warm-up; zero, on one host, is as soon as possible
+	// CarrierMTU is the largest real packet between hosts; zero suits loopback.
+	// The nodes' own packets never pass 1,500 bytes.
+	CarrierMTU int
+
+	Verbose  bool      // the nodes' logs
+	Profile  bool      // each node's CPU, into Dir
+	Progress io.Writer // gets a line every few seconds; may be nil
+}
+
+type run struct {
+	Options
+	plan    *scenario.Plan
+	layout  labnode.Layout
+	zero    time.Time
+	members []*member       // on this host
+	byIndex map[int]*member // the same
+	checker *check.Checker
+	chain   *sequencer
+
+	mu          sync.Mutex
+	record      *record.Run
+	world       labnode.World
+	checkpoints map[uint64]*chain.Ref
+}
+
+// Run carries out this host's share of a plan.
+func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, error) {
+	if opts.Dir == "" {
+		dir, err := os.MkdirTemp("", "tessel-lab-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+		opts.Dir = dir
+	}
+	r, err := newRun(plan, opts)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	r.play(ctx)
+	return r.record, context.Cause(ctx)
+}
+
+func newRun(plan *scenario.Plan, opts Options) (*run, error) {
+	r := &run{Options: opts, plan: plan, byIndex: make(map[int]*member), checkpoints: make(map[uint64]*chain.Ref)}
+	r.layout = labnode.Layout{Hosts: opts.Hosts, CarrierMTU: cmp.Or(opts.CarrierMTU, netem.MaxCarrierMTU)}
+	r.record = &record.Run{
+		Scenario: plan.Name, Backend: "hosts", Seed: plan.Seed, To: plan.Duration(), End: plan.Duration() + plan.Settle,
+		BytesByKind: make(map[string]int64), Passed: make(map[string]record.Histogram),
+	}
+	switch {
+	case len(opts.Hosts) == 0:
+		// An address of its own keeps this run clear of any other on the machine.
+		ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(250)), byte(1 + rand.IntN(250))})
+		r.layout.Hosts, r.record.Backend = []netip.AddrPort{netip.AddrPortFrom(ip, 20000)}, "local"
+	case opts.Index < 0 || opts.Index >= len(opts.Hosts) || opts.Start.IsZero():
+		return nil, fmt.Errorf("a run on %d hosts needs a start time, and an index below that", len(opts.Hosts))
+	case slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Progress > 0 }):
+		return nil, errors.New("hosts cannot agree on a point of sync progress: give that event a time")
+	}
+	if slices.ContainsFunc(plan.Nodes, func(n scenario.Node) bool { return n.BlockedUDP }) {
+		r.warn("TCP is not emulated, so nodes with blocked UDP dialled out over QUIC")
+	}
+	r.zero = cmp.Or(opts.Start, time.Now()).Add(plan.Warmup).Truncate(time.Millisecond)
+	return r, nil
+}
+
+// prepare does all that comes before the warm-up.
+func (r *run) prepare(ctx context.Context) error {
+	var groups bytes.Buffer
+	if err := labnode.WriteGroups(&groups, r.plan); err != nil {
+		return err
+	}
+	if old, _ := os.ReadDir(r.Dir); len(old) > 0 {
+		return fmt.Errorf("%s is not empty", r.Dir)
+	}
+	if err := errors.Join(os.MkdirAll(r.Dir, 0o755), os.WriteFile(r.groupFile(), groups.Bytes(), 0o644)); err != nil {
+		return err
+	}
+	r.chain = newSequencer(r)
+	r.checker = check.New(check.Config{Genesis: r.chain.Genesis, NoReplay: tooLargeToReplay(r.plan), Slack: 2 * time.Second})
+	for i := range r.plan.Nodes {
+		if r.layout.HostOf(i) == r.Index {
+			m := newMember(r, &r.plan.Nodes[i])
+			r.members, r.byIndex[i], r.record.Nodes = append(r.members, m), m, append(r.record.Nodes, m.record)
+		}
+	}
+	if err := r.loadHistory(ctx); err != nil {
+		return fmt.Errorf("preparing the history: %w", err)
+	}
+	if r.Start.IsZero() {
+		r.zero = time.Now().Add(r.plan.Warmup + 200*time.Millisecond).Truncate(time.Millisecond)
+		r.chain.Postpone(r.zero)
+	} else if late := time.Since(r.Start); late > 0 {
+		r.warn("host %d was ready %.0f s after the start time", r.Index, late.Seconds())
+	}
+	for _, m := range r.members {
+		m.follow()
+	}
+	return nil
+}
+
+func (r *run) groupFile() string { return filepath.Join(r.Dir, "groups.txt") }
+
+func (r *run) play(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	host := record.Host{Index: r.Index}
+	var tasks sync.WaitGroup
+	for _, m := range r.members {
+		tasks.Go(func() { m.work(ctx) })
+	}
+	tasks.Go(func() { r.chain.run(ctx) })
+	tasks.Go(func() { r.runEvents(ctx) })
+	tasks.Go(func() { r.watchCPU(ctx, &host) })
+	tasks.Go(func() { host.Clocks = r.compareClocks(ctx) })
+	tasks.Go(func() { r.showProgress(ctx) })
+	r.sleepUntil(ctx, r.record.End)
+	stop()
+	tasks.Wait()
+
+	for _, m := range r.members {
+		host.NodeCPU += m.cpu
+	}
+	r.record.Hosts = []record.Host{host}
+	r.checker.Finish(r.record)
+}
+
+func (r *run) now() time.Duration { return time.Since(r.zero) }
+
+// sleepUntil reports false if the run ended first.
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - r.now()):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// warn keeps the first few warnings, which are the ones that explain the rest.
+func (r *run) warn(format string, args ...any) {
+	const most = 10
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.record.Warnings) < most {
+		r.record.Warnings = append(r.record.Warnings, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.Progress != nil {
+		fmt.Fprintf(r.Progress, format+"\n", args...)
+	}
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	const every = 10 * time.Second
+	for at := -r.plan.Warmup + every; r.sleepUntil(ctx, at-r.plan.Chain.Interval/10); at += every {
+		states, lowest, highest := make(map[record.State]int), ^uint32(0), uint32(0)
+		for _, m := range r.members {
+			last := m.lastStep()
+			if states[last.State]++; last.State == record.Live {
+				lowest, highest = min(lowest, last.Height), max(highest, last.Height)
+			}
+		}
+		r.say("%5.0f s: %d live at %d to %d, %d syncing, %d down", at.Seconds(), states[record.Live], min(lowest, highest), highest,
+			states[record.Syncing]+states[record.Unwinding], states[record.Down])
+	}
+}

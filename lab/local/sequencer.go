@@ -1,0 +1,244 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/signer"
+)
+
+const (
+	// clockError is the most by which another host's clock may be ahead.
+	clockError = 250 * time.Millisecond
+	// submitTimeout keeps a paused node from holding up the next block for long.
+	submitTimeout = 5 * time.Second
+)
+
+// sequencer is this host's copy of the signer. Only the copy on the host of the
+// sequencer's node hands anything over; the others feed their checkers.
+//
+// A block is made half an interval before its time, when the hosts are quiet,
+// and counts as signed when that time comes.
+type sequencer struct {
+	*signer.Signer
+	r *run
+
+	signing  sync.Mutex // for the Signer, once the run has begun
+	workload atomic.Pointer[refchain.Workload]
+	unsigned atomic.Int64 // the time of the first turn that the checker has not been told of
+	target   atomic.Int64 // the node that gets the blocks
+
+	queue sync.Mutex
+	turns []turn // in order of time
+
+	handedTo    *client.Client // a node that has been handed everything so far
+	certificate *chain.Certificate
+}
+
+// turn is the signing of a block, or an event of the chain.
+type turn struct {
+	at   time.Duration
+	sign func() signer.Output
+}
+
+type release struct {
+	signer.Output
+	at time.Duration
+}
+
+func newSequencer(r *run) *sequencer {
+	s := &sequencer{Signer: signer.New(r.plan, new(signer.Tree), r.zero), r: r}
+	s.target.Store(int64(r.plan.Sequencer))
+	interval := r.plan.Chain.Interval
+	for at := -r.plan.Warmup / interval * interval; at < r.record.End; at += interval {
+		s.turns = append(s.turns, turn{at, func() signer.Output { return s.Next(at) }})
+	}
+	for _, step := range r.plan.Steps {
+		if ofChain(step.Event) && step.Event.Progress == 0 {
+			s.schedule(step.Event, step.At)
+		}
+	}
+	return s
+}
+
+func ofChain(e *scenario.Event) bool {
+	return slices.Contains([]scenario.Action{
+		scenario.HaltSequencer, scenario.HaltFinality, scenario.Reorg, scenario.FlipBack, scenario.BadBlock, scenario.BadBranch,
+	}, e.Do)
+}
+
+func (s *sequencer) schedule(e *scenario.Event, at time.Duration) {
+	s.queue.Lock()
+	defer s.queue.Unlock()
+	s.turns = append(s.turns, turn{at, func() signer.Output { return s.Do(e, at) }})
+	if e.For > 0 {
+		s.turns = append(s.turns, turn{at + e.For, func() signer.Output { s.Undo(e); return signer.Output{} }})
+	}
+	slices.SortStableFunc(s.turns, func(a, b turn) int { return int(a.at - b.at) })
+}
+
+// due takes the next turn if it is time to prepare it, or else says when it is.
+func (s *sequencer) due() (t turn, ok bool) {
+	s.queue.Lock()
+	defer s.queue.Unlock()
+	if t.at = s.r.record.End + time.Hour; len(s.turns) > 0 {
+		t = s.turns[0]
+	}
+	s.unsigned.Store(int64(t.at))
+	if ok = t.at-s.lead() <= s.r.now(); ok {
+		s.turns = s.turns[1:]
+	}
+	return t, ok
+}
+
+func (s *sequencer) lead() time.Duration { return s.r.plan.Chain.Interval / 2 }
+
+func (s *sequencer) run(ctx context.Context) {
+	s.certificate = s.Certificate()
+	releases := make(chan release, len(s.turns))
+	var handing sync.WaitGroup
+	defer handing.Wait()
+	handing.Go(func() { s.handOver(ctx, releases) })
+	for ctx.Err() == nil {
+		t, ok := s.due()
+		if !ok {
+			s.r.sleepUntil(ctx, min(t.at-s.lead(), s.r.now()+s.lead()/2))
+			continue
+		}
+		s.signing.Lock()
+		out, w := t.sign(), s.Workload()
+		s.signing.Unlock()
+		s.workload.Store(&w)
+		select {
+		case releases <- release{out, s.tell(t.at, out)}:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tell informs the checker and the record, and returns the time of signing.
+func (s *sequencer) tell(at time.Duration, out signer.Output) time.Duration {
+	r, invalid := s.r, false
+	for _, b := range out.Blocks {
+		if invalid = invalid || b.Defective; invalid && tooLargeToReplay(r.plan) {
+			r.checker.Defective(at, b.Block)
+		} else if err := r.checker.Signed(at, b.Block); (err != nil) != invalid {
+			r.warn("the checker and the signer disagree on block %s: %v", b.Header.Ref(), err)
+		}
+	}
+	if out.Certificate != nil {
+		r.checker.Certified(out.Certificate)
+	}
+	at = max(at, r.now())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, b := range out.Blocks {
+		if r.byIndex[int(s.target.Load())] != nil {
+			signed := record.BlockOf(b.Header, at)
+			signed.Bulk = b.Bulk
+			r.record.Blocks = append(r.record.Blocks, signed)
+		}
+	}
+	return at
+}
+
+// awaitSigned waits until the checker knows all that any host had signed by a
+// time. That is at once, unless this host is overloaded.
+func (s *sequencer) awaitSigned(ctx context.Context, at time.Duration) bool {
+	for len(s.r.Hosts) > 1 && time.Duration(s.unsigned.Load()) <= at+min(clockError, s.lead()/2) {
+		if !s.r.sleepUntil(ctx, s.r.now()+10*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sequencer) query(rng *rand.Rand) api.Query {
+	w, mix := s.workload.Load(), s.r.plan.Queries
+	if w == nil {
+		w = new(refchain.New(s.r.plan.Seed, refchain.Reference))
+	}
+	key := w.Query(rng).Key
+	return api.Query{Keys: []chain.Bytes{key}, Proof: rng.Float64() < mix.Proofs}
+}
+
+func (s *sequencer) handOver(ctx context.Context, releases <-chan release) {
+	for {
+		var next release
+		select {
+		case next = <-releases:
+		case <-ctx.Done():
+			return
+		}
+		var c *client.Client
+		if m := s.r.byIndex[int(s.target.Load())]; m != nil {
+			m.mu.Lock()
+			c = m.client
+			m.mu.Unlock()
+		}
+		if c != nil && s.handedTo != c && s.backfill(ctx, c, next.at) == nil {
+			s.handedTo = c
+		}
+		if !s.r.sleepUntil(ctx, next.at) {
+			return
+		}
+		if c == nil || s.handedTo != c || s.submit(ctx, c, next.Output) != nil {
+			s.handedTo = nil
+		}
+		if next.Certificate != nil {
+			s.certificate = next.Certificate
+		}
+	}
+}
+
+// submit does not count a refusal as a failure: scenarios sign bad blocks.
+func (s *sequencer) submit(ctx context.Context, c *client.Client, out signer.Output) error {
+	unlessRefused := func(call func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+		defer cancel()
+		err := call(ctx)
+		if _, refused := errors.AsType[*api.Error](err); refused {
+			return nil
+		}
+		return err
+	}
+	for _, b := range out.Blocks {
+		if err := unlessRefused(func(ctx context.Context) error { return c.SubmitBlock(ctx, b.Block) }); err != nil {
+			return err
+		}
+	}
+	if out.Certificate == nil {
+		return nil
+	}
+	return unlessRefused(func(ctx context.Context) error { return c.SubmitCertificate(ctx, out.Certificate) })
+}
+
+// backfill hands a node what was signed before a time while it was not there.
+func (s *sequencer) backfill(ctx context.Context, c *client.Client, before time.Duration) error {
+	asking, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	status, err := c.Status(asking)
+	if err != nil {
+		return err
+	}
+	out := signer.Output{Certificate: s.certificate}
+	s.signing.Lock()
+	for _, b := range s.Unheld(func(ref chain.Ref) bool { return ref == status.Head || ref == status.Finalized }) {
+		if int64(b.Header.TimeMs) < min(s.r.zero.Add(before).UnixMilli(), time.Now().UnixMilli()) {
+			out.Blocks = append(out.Blocks, signer.Signed{Block: b})
+		}
+	}
+	s.signing.Unlock()
+	return s.submit(ctx, c, out)
+}
