@@ -124,6 +124,9 @@ func judge(run *record.Run, s *scenario.Scenario, path string, out io.Writer) er
 	return r.Err()
 }
 
+// heapPerNode is about what a simulated node needs, with the collector's slack.
+const heapPerNode = 2 << 20
+
 // progressEvery is how often a long run says how far it has come.
 const progressEvery = 20 * time.Second
 
@@ -139,6 +142,7 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 		}
 		defer pprof.StopCPUProfile()
 	}
+	preferHugePages(len(plan.Nodes) * heapPerNode)
 	said := time.Now()
 	progress := func(at time.Duration, _ []*core.Core) {
 		if time.Since(said) >= progressEvery {
