@@ -1,0 +1,124 @@
+package peerset
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// eclipse stops the heads. One in ten of the nodes that are not connected is
+// honest; the rest claim a false tip. It returns the honest ones.
+func eclipse(r *rig, crowd []*remote) (honest []*remote) {
+	r.halted = true
+	for i, x := range crowd {
+		if x.weight = math.MaxUint64; i%10 == 5 && !r.has(x) {
+			x.weight, honest = r.height+1, append(honest, x)
+		}
+	}
+	return honest
+}
+
+// deliver lets a connected honest node supply the blocks.
+func deliver(r *rig, honest []*remote) {
+	i := slices.IndexFunc(honest, r.has)
+	if r.halted = i < 0; i >= 0 {
+		r.Served(honest[i].peer, 1<<19)
+	}
+}
+
+func TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt(t *testing.T) {
+	r, crowd := settled(t)
+	honest := eclipse(r, crowd)
+	r.each(30*time.Second, func() { deliver(r, honest) })
+	if r.halted {
+		t.Fatalf("still eclipsed after %d scouts", r.Counters().Scouts)
+	}
+	// Nearer nodes now try to take its slot back.
+	fast := r.crowd(100, 100, near)
+	for _, x := range r.remotes {
+		x.hints = fast
+	}
+	r.each(10*time.Minute, func() {
+		if deliver(r, honest); r.halted {
+			t.Fatal("the only honest peer was dropped")
+		}
+	})
+}
+
+func TestAHaltedChainCausesNoStorm(t *testing.T) {
+	r, _ := settled(t)
+	before := r.Counters()
+	r.halted = true
+	r.run(10 * time.Second)
+	if r.Counters().Scouts == 0 || !r.Status().Searching {
+		t.Error("no search had begun after 10 s")
+	}
+	r.run(10 * time.Minute)
+	after := r.Counters()
+	if after.Leaves != before.Leaves || after.Dials-before.Dials > 200 {
+		t.Errorf("%d peers lost and %d dials in ten minutes", after.Leaves-before.Leaves, after.Dials-before.Dials)
+	}
+}
+
+func TestHeadsThatComeEverLaterAreStale(t *testing.T) {
+	r, _ := settled(t)
+	r.each(30*time.Second, func() { r.lag += time.Second / 2 })
+	if !r.Status().Searching {
+		t.Error("a node that is falling behind is content")
+	}
+}
+
+func TestAWrongClockOrCatchingUpIsNotStale(t *testing.T) {
+	r := newRig(t)
+	r.lag = time.Hour
+	r.boot(Config{}, r.crowd(300, 300, far)[0])
+	r.run(time.Minute)
+	r.each(time.Minute, func() { r.lag -= time.Minute })
+	if n := r.Counters().Scouts; n > 0 {
+		t.Errorf("%d scouts were sent", n)
+	}
+}
+
+func TestAVerySlowPeerIsKeptWhenThereIsNoOther(t *testing.T) {
+	r := newRig(t)
+	slow := r.crowd(1, 1, 12*time.Second)[0]
+	r.halted = true
+	r.boot(Config{}, slow)
+	r.run(2 * time.Minute)
+	joins := r.Counters().Joins
+	if r.run(5 * time.Minute); !r.has(slow) || r.Counters().Joins != joins {
+		t.Errorf("connected: %v, after %d joins", r.has(slow), r.Counters().Joins)
+	}
+}
+
+func TestADeadPeerIsNoticedWithoutPingingTheLiving(t *testing.T) {
+	r, _ := settled(t)
+	peers := r.inSlot(wire.ForRandom)
+	dead, living := peers[0], peers[1]
+	pings := len(sent[*wire.Ping](living))
+	dead.silent = true
+	r.each(11*time.Second, func() { r.Received(living.peer, &wire.Status{}) })
+	if r.has(dead) {
+		t.Error("the dead peer is still connected")
+	}
+	if n := len(sent[*wire.Ping](living)) - pings; n > 1 {
+		t.Errorf("a peer that was talking got %d pings", n)
+	}
+}
+
+func TestANodeThatWasPausedKeepsItsPeers(t *testing.T) {
+	r, _ := settled(t)
+	for _, c := range r.peers {
+		r.byPeer[c.Peer].rtt = 2 * time.Second // the answers come after the first ticks
+		c.measureAt = r.now
+	}
+	r.run(time.Second)
+	r.now = r.now.Add(20 * time.Second)
+	// The tick is due before the answers that were waiting are read.
+	if r.run(5 * time.Second); r.Counters().Leaves > 0 {
+		t.Errorf("%d peers were dropped", r.Counters().Leaves)
+	}
+}

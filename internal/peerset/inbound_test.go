@@ -1,0 +1,201 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/addrbook"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func (r *rig) besiege(attackers []*remote) {
+	for _, x := range attackers {
+		if x.peer == nil {
+			r.call(x, wire.ForRandom)
+		}
+	}
+}
+
+func byAffinity(list []*remote) []*remote {
+	return slices.SortedFunc(slices.Values(list), func(a, b *remote) int {
+		return cmp.Compare(addrbook.Affinity(home.Addr(), a.At.Addr()), addrbook.Affinity(home.Addr(), b.At.Addr()))
+	})
+}
+
+func TestAFullNodeAdmitsANewcomer(t *testing.T) {
+	r, _ := settled(t)
+	callers := byAffinity(r.crowd(2*InboundSlots, 2*InboundSlots, near))
+	r.besiege(callers[1:])
+	if !r.call(callers[0], wire.ForRandom) || r.Counters().Inbound != InboundSlots {
+		t.Errorf("admitted: %v, among %d", r.has(callers[0]), r.Counters().Inbound)
+	}
+}
+
+func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
+	r, _ := settled(t)
+	callers := byAffinity(r.crowd(1200, 1200, time.Millisecond))
+	old, useful, lucky, attackers := callers[0], callers[1], callers[1170], slices.Concat(callers[2:1170], callers[1171:])
+	r.rand.Shuffle(len(attackers), func(i, j int) { attackers[i], attackers[j] = attackers[j], attackers[i] })
+	r.call(old, wire.ForRandom)
+	r.besiege(attackers[:InboundSlots])
+	r.call(useful, wire.ForRandom)
+	r.Served(useful.peer, 1<<20)
+	r.call(lucky, wire.ForRandom)
+	r.besiege(attackers)
+	r.besiege(attackers)
+	if !r.has(old) || !r.has(useful) || !r.has(lucky) {
+		t.Errorf("still connected: old %v, useful %v, lucky %v", r.has(old), r.has(useful), r.has(lucky))
+	}
+}
+
+func TestACrowdedSubnetEvictsOnlyItself(t *testing.T) {
+	r, _ := settled(t)
+	honest := r.crowd(InboundSlots-10, InboundSlots-10, near)
+	attackers := r.crowd(500, 2, time.Millisecond)
+	r.besiege(attackers)
+	r.besiege(honest)
+	r.besiege(attackers)
+	if lost := slices.DeleteFunc(honest, r.has); len(lost) > 0 {
+		t.Errorf("%d honest peers were evicted", len(lost))
+	}
+}
+
+func TestAPinIsNeverEvicted(t *testing.T) {
+	r, _ := settled(t)
+	callers := byAffinity(r.crowd(400, 400, time.Millisecond))
+	r.besiege(callers[300:])
+	if err := r.Add(callers[0].Address); err != nil {
+		t.Fatal(err)
+	}
+	r.call(callers[0], wire.ForRandom)
+	pinned := callers[0].peer
+	if r.besiege(callers[1:]); callers[0].peer != pinned {
+		t.Error("the pin was evicted")
+	}
+}
+
+func TestMessagesThatOvertakeTheHelloAreKeptInOrder(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	p := r.connect(x, false)
+	r.Received(p, &wire.Hello{Network: testNetwork})
+	first, second := &wire.Cancel{ID: 1}, &wire.Cancel{ID: 2}
+	r.Received(p, first)
+	r.Received(p, second)
+	if r.run(near); !slices.Equal(r.admitted[p], []wire.Message{first, second}) {
+		t.Errorf("the part got %v", r.admitted[p])
+	}
+}
+
+func TestAnotherGenesisIsRefusedAndNotBanned(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.Received(r.connect(x, false), &wire.Hello{})
+	if r.run(time.Second); r.has(x) || r.Counters().OtherNetwork != 1 || !r.call(x, wire.ForRandom) {
+		t.Errorf("%+v", r.Counters())
+	}
+}
+
+func TestARoundTripCannotBeShortenedByAnsweringEarly(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, far)[0]
+	p := r.connect(x, false)
+	r.Received(p, &wire.Hello{Network: testNetwork})
+	r.Received(p, &wire.Pong{Echo: 1})
+	if r.run(far); p.RTT != far {
+		t.Errorf("the round trip is %v", p.RTT)
+	}
+}
+
+func TestALiarIsBannedForABoundedTimeEvenIfItHasLeft(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.call(x, wire.ForRandom)
+	p := x.peer
+	r.Close(p)
+	r.run(0)
+	r.Lied(p, "sent a bad chunk")
+	if r.call(x, wire.ForRandom) || r.Status().Bans[0].Reason != "sent a bad chunk" {
+		t.Errorf("bans: %v", r.Status().Bans)
+	}
+	r.now = r.now.Add(61 * time.Minute)
+	if !r.call(x, wire.ForRandom) {
+		t.Error("the ban has no end")
+	}
+}
+
+func TestANewIdentityDoesNotWashARecordClean(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.call(x, wire.ForRandom)
+	r.each(4*time.Second, func() { r.Failed(x.peer, "withheld") })
+	r.Close(x.peer)
+	r.run(0)
+	for range 3 {
+		if x.ID[9]++; !r.call(x, wire.ForRandom) || r.Score(x.peer) > poorScore {
+			t.Fatalf("admitted: %v, with a score of %.2f", r.has(x), r.Score(x.peer))
+		}
+		r.Lied(x.peer, "lied")
+		r.run(0)
+	}
+	if x.ID[9]++; r.call(x, wire.ForRandom) {
+		t.Error("a host that lied three times got a fourth chance")
+	}
+}
+
+func TestFloodsStayBounded(t *testing.T) {
+	floods := map[string]wire.Message{
+		"pings":     &wire.Ping{Nonce: 1},
+		"requests":  &wire.GetAddresses{},
+		"addresses": &wire.Addresses{List: []wire.Address{{ID: wire.PeerID{9}, At: home}}},
+		"others":    &wire.Cancel{},
+	}
+	for name, m := range floods {
+		r, _ := settled(t)
+		x := r.crowd(1, 1, near)[0]
+		r.call(x, wire.ForRandom)
+		known, _ := r.book.Len()
+		for p, i := x.peer, 0; i < 2*messageBurst; i++ {
+			r.Received(p, m)
+		}
+		now, _ := r.book.Len()
+		if x.peer != nil || len(x.heard) > chatterBurst+2 || len(sent[*wire.Addresses](x)) > answerBurst || now != known {
+			t.Errorf("%s: connected %v, %d replies, %d addresses learned", name, x.peer != nil, len(x.heard), now-known)
+		}
+	}
+}
+
+func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
+	r, _ := settled(t)
+	for _, x := range r.crowd(3*maxGreeting, 100, near) {
+		r.connect(x, false)
+	}
+	oneHost := r.crowd(100, 1, near)
+	for _, x := range oneHost {
+		x.At = oneHost[0].At
+		r.connect(x, false)
+	}
+	big := r.crowd(1, 1, near)[0]
+	r.Received(r.connect(big, false), &wire.Snapshot{Chunk: make([]byte, maxEarlyBytes)})
+	r.run(0)
+	open := slices.DeleteFunc(oneHost, func(x *remote) bool { return x.peer == nil })
+	if len(r.greeting) > maxGreeting || len(open) > maxGreetingPerHost || big.peer != nil {
+		t.Errorf("%d are waiting, %d from one host", len(r.greeting), len(open))
+	}
+	if r.run(helloTimeout + time.Second); len(r.conns) > RandomSlots+1 {
+		t.Errorf("%d connections remain", len(r.conns))
+	}
+}
+
+func TestLiarsCannotFillTheLog(t *testing.T) {
+	r, _ := settled(t)
+	for _, x := range r.crowd(1000, 1000, near) {
+		r.Garbled(r.connect(x, false), nil)
+	}
+	if lines := strings.Count(r.logged.String(), "\n"); lines == 0 || lines > lineBurst {
+		t.Errorf("%d lines", lines)
+	}
+}

@@ -1,0 +1,88 @@
+package peerset_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestSmallNetworksConnectFully(t *testing.T) {
+	for _, size := range []int{2, 9} {
+		w := newWorld(t, fmt.Sprintf("nodes: [{count: %d}]", size-1), nil)
+		w.run(10 * time.Second)
+		w.requireAtTip(t)
+		for _, n := range w.nodes {
+			if len(n.peers) != size-1 {
+				t.Errorf("%d nodes: one has %d peers", size, len(n.peers))
+			}
+		}
+	}
+}
+
+func TestANetworkFormsQuicklyAndThenRests(t *testing.T) {
+	w := newWorld(t, "nodes: [{count: 600, nat: 0.25, blocked_udp: 0.05}]", nil)
+	w.run(30 * time.Second)
+	w.requireAtTip(t)
+	var neighbours []int
+	for _, n := range w.nodes {
+		neighbours = append(neighbours, n.neighbours())
+		if got := len(n.inSlot("random")); got != peerset.RandomSlots {
+			t.Fatalf("a node has %d random peers", got)
+		}
+	}
+	if slices.Sort(neighbours); neighbours[len(neighbours)/50] < 10 {
+		t.Errorf("the worst nodes have this many peers in their region: %v", neighbours[:20])
+	}
+	leaves := func(c peerset.Counters) uint64 { return c.Leaves }
+	before := w.total(leaves)
+	w.run(40 * time.Second)
+	if lost := w.total(leaves) - before; lost > 150 {
+		t.Errorf("%d connections ended in 40 quiet seconds", lost/2)
+	}
+	for _, n := range w.nodes {
+		if got := n.Status().Reachability; (got == peerset.Reachable) == n.host.Node.NAT {
+			t.Fatalf("a node with NAT=%v says %s", n.host.Node.NAT, got)
+		}
+	}
+}
+
+func TestANetworkRestartsWholeWithoutItsBootstraps(t *testing.T) {
+	w := newWorld(t, "nodes: [{name: seeds, count: 3, bootstraps: 3}, {count: 100, nat: 0.5}]", nil)
+	w.run(20 * time.Second)
+	for _, h := range w.Hosts {
+		h.Kill()
+	}
+	for i, n := range w.nodes {
+		if !slices.Contains(w.group("seeds"), n) {
+			w.start(i, nil)
+			w.RunUntil(w.Now() + 100*time.Millisecond)
+		}
+	}
+	w.run(10 * time.Second)
+	w.requireAtTip(t)
+}
+
+func TestNobodyHearsOfAHiddenSequencer(t *testing.T) {
+	w := newWorld(t, "nodes: [{count: 60}]", func(w *world, i int, cfg *peerset.Config) {
+		if i == w.plan.Sequencer {
+			cfg.Hidden, cfg.Pins = true, []wire.Address{w.Hosts[10].Address(), w.Hosts[11].Address()}
+		}
+	})
+	w.run(20 * time.Second)
+	w.Hosts[10].Kill()
+	w.run(20 * time.Second)
+	w.requireAtTip(t)
+	if c := w.nodes[w.plan.Sequencer].Counters(); c.Refusals > 0 || c.Inbound > 0 || c.Outbound != 1 {
+		t.Errorf("%+v", c)
+	}
+}
+
+func TestANewNodeFindsTheHonestTenth(t *testing.T) {
+	w := newWorld(t, "nodes: [{count: 30}, {role: hostile, count: 270}]", nil)
+	w.run(30 * time.Second)
+	w.requireAtTip(t)
+}
