@@ -16,6 +16,9 @@ import (
 // readBufferBytes holds a packet's worth of small messages. Large ones bypass it.
 const readBufferBytes = 2 << 10
 
+// paceBatch is how many messages are paid for at once, to spare timers.
+const paceBatch = 100
+
 // garbled marks bytes that are not a message, as opposed to a failed stream.
 type garbled struct{ error }
 
@@ -76,7 +79,7 @@ type brief struct {
 func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 	n := c.network
 	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
-	for {
+	for count := 1; ; count++ {
 		m, err := n.readFrame(lane, r)
 		if err != nil {
 			return err
@@ -88,9 +91,8 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 				}
 			})
 		}
-		if !pace.Allow() {
-			// Waiting for many at once costs one timer, not one for each.
-			if err := pace.WaitN(c.ctx, pace.Burst()/2); err != nil {
+		if count%paceBatch == 0 {
+			if err := pace.WaitN(c.ctx, paceBatch); err != nil {
 				return err
 			}
 		}
