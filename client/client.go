@@ -23,6 +23,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/unixsock"
 )
 
 const (
@@ -55,7 +56,7 @@ func New(address string) *Client {
 func NewAdmin(socket string) *Client {
 	c := New("localhost")
 	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", socket)
+		return unixsock.Dial(ctx, socket)
 	}
 	return c
 }
@@ -120,6 +121,11 @@ func call[R any](ctx context.Context, c *Client, method string, params any) (res
 // Status says what the node is doing.
 func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return call[api.Status](ctx, c, "tessel_status", nil)
+}
+
+// Report is Status with the progress of sync, the peers and a diagnosis.
+func (c *Client) Report(ctx context.Context) (api.Report, error) {
+	return call[api.Report](ctx, c, "tessel_report", nil)
 }
 
 // Header fetches a header.

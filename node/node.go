@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/gossip"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/rpc"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -32,6 +33,8 @@ type Node struct {
 	network  *p2p.Network
 	core     *core.Core // touched only within network.Call; nil if Seams.Machine made none
 	metrics  *prometheus.Registry
+	timeline *monitor.Timeline
+	monitor  *monitor.Monitor
 	rpcURL   string
 	listened []string // the addresses, less any mapped one
 
@@ -39,6 +42,7 @@ type Node struct {
 	fail    context.CancelCauseFunc
 	closers []func() error // of what has been opened, in order
 	closing sync.Once
+	reads   sync.RWMutex // read-locked by an embedder's reads
 	err     error
 }
 
@@ -49,6 +53,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, metrics: prometheus.NewRegistry()}
+	n.timeline = monitor.NewTimeline(n.metrics)
 	n.ctx, n.fail = context.WithCancelCause(context.Background())
 	if err := n.open(); err != nil {
 		n.Close()
@@ -94,10 +99,7 @@ func (n *Node) open() error {
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
-	if rpcPort != nil {
-		n.serve(rpcPort)
-	}
-	return nil
+	return n.serve(rpcPort)
 }
 
 // openDisk opens the block store first: it takes the lock, and checks that the
@@ -123,7 +125,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 		return err
 	}
 	n.closers = append(n.closers, tree.Close)
-	policies.Store, policies.State = store, tree
+	policies.Store, policies.State = timedStore{store, n.timeline}, tree
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
 	return nil
 }
@@ -132,7 +134,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	self := n.network.Self()
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
-	policies.Passed = newStepTimes(n.metrics).observe
+	policies.Passed = n.timeline.Passed
 	policies.Propagation = gossip.Over(n.network)
 	if adjust := n.cfg.Seams.Policies; adjust != nil {
 		adjust(&policies, n.network)
@@ -141,7 +143,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
 		}
-		n.core.Stages.Listen(stages.Listener{Fatal: n.fail})
+		n.core.Stages.Listen(stages.Listener{Head: n.timeline.HeadChanged, Fatal: n.fail})
 		return n.core
 	}
 	n.network.Start(func(env machine.Env) machine.Machine {
@@ -169,13 +171,6 @@ func (n *Node) stopPolicies() {
 	}
 }
 
-func (n *Node) serve(port net.Listener) {
-	server := rpc.Serve(port, rpc.Config{Chain: n.core.Stages.View(), Backend: n, Origins: n.cfg.RPCOrigins,
-		More: n.cfg.Seams.Methods, Metrics: n.metrics, Log: n.cfg.Log})
-	n.onClose(server.Close)
-	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged}) })
-}
-
 func (n *Node) onClose(f func()) {
 	n.closers = append(n.closers, func() error { f(); return nil })
 }
@@ -195,6 +190,8 @@ func (n *Node) Close() error {
 		if cause := context.Cause(n.ctx); cause != ErrStopped {
 			n.err = cause
 		}
+		n.reads.Lock()
+		defer n.reads.Unlock()
 		for _, closer := range slices.Backward(n.closers) {
 			// What follows from the first failure would only bury it.
 			if err := closer(); n.err == nil {

@@ -22,6 +22,16 @@ type commands struct {
 	Devnet devnetCommand `cmd:"" group:"Run" help:"Run a sequencer and a network of nodes on this machine."`
 	Config configCommand `cmd:"" group:"Run" help:"Print the settings that a node would run with."`
 
+	Status statusCommand `cmd:"" group:"Look after a running node" help:"Show what a node is doing, and how far it has synced."`
+	Doctor doctorCommand `cmd:"" group:"Look after a running node" help:"Say why a node is behind, lonely or down."`
+	Peers  peersCommand  `cmd:"" group:"Look after a running node" help:"List a node's peers, or add, remove or ban one."`
+	Get    getCommand    `cmd:"" group:"Look after a running node" help:"Read values, and check their proofs."`
+
+	Keygen  keygenCommand  `cmd:"" group:"Launch a network" help:"Make a signing key."`
+	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain."`
+
+	Completion completionCommand `cmd:"" group:"Shell" help:"Print the script that completes commands and flags."`
+
 	Version kong.VersionFlag `help:"Print the version."`
 }
 

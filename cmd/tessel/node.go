@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"time"
 
+	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -21,7 +24,11 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	if err != nil {
 		return err
 	}
-	cfg.Log = c.logger(os.Stderr)
+	var screen *screen
+	if cfg.Log = c.logger(os.Stderr); c.LogFormat == "text" && isTerminal(os.Stderr) {
+		screen = newScreen(os.Stderr)
+		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
+	}
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
@@ -29,11 +36,49 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-	case <-n.Done():
+	attend(ctx, n, screen)
+	if err := n.Close(); err != nil {
+		return fmt.Errorf("the node has stopped: %w", err)
 	}
-	return n.Close()
+	cfg.Log.Info("stopped")
+	return nil
+}
+
+// attend waits until the node must stop. On a terminal it keeps the node's
+// progress below the log meanwhile.
+func attend(ctx context.Context, n *node.Node, screen *screen) {
+	var redraw <-chan time.Time
+	if screen != nil {
+		redraw = time.Tick(redrawEvery)
+		defer screen.show("")
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.Done():
+			return
+		case <-redraw:
+			screen.show(painterFor(os.Stderr).footer(n.Report()))
+		}
+	}
+}
+
+// besideBars leaves out the lines that bars stand in for.
+type besideBars struct{ slog.Handler }
+
+func (h besideBars) Handle(ctx context.Context, r slog.Record) error {
+	if r.Message == monitor.ProgressMessage {
+		return nil
+	}
+	return h.Handler.Handle(ctx, r)
+}
+
+func timeOfDay(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+		a.Value = slog.StringValue(a.Value.Time().Format(time.TimeOnly))
+	}
+	return a
 }
 
 func (s *settings) logger(to io.Writer) *slog.Logger {

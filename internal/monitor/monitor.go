@@ -53,15 +53,14 @@ type Facts struct {
 	Port       uint16
 	Contacts   int // bootstrap and pinned addresses given
 	Hidden     bool
-	Archive    bool
 	MaxHeadAge time.Duration
 }
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
-	*Timeline
-	facts  Facts
-	sample func() (Sample, error)
+	timeline *Timeline
+	facts    Facts
+	sample   func() (Sample, error)
 
 	mu       sync.Mutex
 	first    Sample
@@ -83,7 +82,7 @@ func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{Timeline: timeline, facts: facts, sample: sample, first: first, narrator: newNarrator(log, first.At)}
+	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, narrator: newNarrator(log, first.At)}
 	m.record(first)
 	return m, metrics.Register(collector{m})
 }
@@ -134,7 +133,7 @@ func (m *Monitor) Report(private, history bool) api.Report {
 	m.refresh()
 	r := m.report(private)
 	if history {
-		r.History = &api.History{Blocks: m.recentBlocks()}
+		r.History = &api.History{Blocks: m.timeline.recentBlocks()}
 		for i, s := range m.seconds[1:] {
 			r.History.Seconds = append(r.History.Seconds, api.Second{TimeMs: unixMs(s.at), Head: s.head, Traffic: s.since(m.seconds[i])})
 		}

@@ -43,11 +43,11 @@ func (m *Monitor) report(private bool) api.Report {
 		StartedMs:      unixMs(m.first.At),
 		HeadTimeMs:     s.Chain.Head.TimeMs,
 		Target:         s.Chain.Target,
-		Lag:            m.lag(s.At),
+		Lag:            m.timeline.lag(s.At),
 		Reachability:   string(s.Peers.Reachability),
 		KnownAddresses: s.Peers.NewAddresses + s.Peers.TriedAddresses,
 		Connections:    connections(s.Peers.Peers, private),
-		Reorgs:         m.recentReorgs(),
+		Reorgs:         m.timeline.recentReorgs(),
 	}
 	r.Stages, r.EtaMs = m.progress.stages(s)
 
@@ -61,7 +61,7 @@ func (m *Monitor) report(private bool) api.Report {
 		r.DiskFreeBytes = &s.Disk.FreeBytes
 	}
 
-	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.usualSaveTime()})
+	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime()})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

@@ -19,7 +19,8 @@ const (
 	keptBlocks = 150 // five minutes of them
 	keptReorgs = 8
 	keptSaves  = 9
-	// maxStepAge leaves catching up out of the figures for the tip.
+	// maxStepAge leaves catching up out of the figures for the tip, as does
+	// leaving out blocks from before the start.
 	maxStepAge = 30 * time.Second
 	// lagWindow is how far back the reported lag looks.
 	lagWindow = 2 * time.Minute
@@ -30,6 +31,7 @@ var stepBuckets = []float64{.005, .01, .02, .035, .05, .075, .1, .15, .2, .25, .
 // Timeline records what happens between samples. Its methods never wait for
 // the policies, so the policies may call them.
 type Timeline struct {
+	began       time.Time
 	stepSeconds *prometheus.HistogramVec
 	saveSeconds prometheus.Histogram
 
@@ -42,6 +44,7 @@ type Timeline struct {
 // NewTimeline registers the timeline's metrics.
 func NewTimeline(metrics prometheus.Registerer) *Timeline {
 	t := &Timeline{
+		began: time.Now(),
 		stepSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "tessel_block_step_seconds",
 			Help:    "Time from a new block's signing, by the signer's clock, until this node had taken the step.",
@@ -62,7 +65,7 @@ func NewTimeline(metrics prometheus.Registerer) *Timeline {
 // Passed records the first time that a new block takes a step.
 func (t *Timeline) Passed(step core.Step, h *chain.Header) {
 	age := time.Since(time.UnixMilli(int64(h.TimeMs)))
-	if age > maxStepAge {
+	if age > min(maxStepAge, time.Since(t.began)+time.Millisecond) {
 		return
 	}
 	t.mu.Lock()

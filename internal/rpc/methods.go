@@ -3,12 +3,12 @@ package rpc
 import (
 	"context"
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
+	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -22,9 +22,10 @@ const (
 	maxAnswerBytes = 8 << 20
 )
 
-func (s *Server) methods() jsonrpc.Methods {
-	methods := jsonrpc.Methods{
+func (s *Server) publicMethods() jsonrpc.Methods {
+	return jsonrpc.Methods{
 		"tessel_status":            jsonrpc.Typed(s.status),
+		"tessel_report":            s.report(false),
 		"tessel_getHeader":         jsonrpc.Typed(s.getHeader),
 		"tessel_getBlock":          jsonrpc.Typed(s.getBlock),
 		"tessel_getState":          jsonrpc.Typed(s.getState),
@@ -33,23 +34,20 @@ func (s *Server) methods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
 	}
-	maps.Copy(methods, s.cfg.More)
-	return methods
 }
 
 func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {
-	now := s.cfg.Chain.Status()
-	return api.Status{
-		State:     api.State(now.Mode),
-		Reason:    now.Reason,
-		Stale:     now.Stale,
-		Head:      now.Head.Ref(),
-		Finalized: now.Finalized.Ref(),
-		Base:      now.Base,
-		Saved:     api.Saved(now.Saved),
-		Peers:     s.cfg.Backend.PeerCounts(),
-		Addresses: s.cfg.Backend.Addresses(),
-	}, nil
+	return monitor.StatusOf(s.cfg.Chain.Status(), s.cfg.Backend.PeerCounts(), s.cfg.Backend.Addresses()), nil
+}
+
+type reportParams struct {
+	History bool `json:"history"`
+}
+
+func (s *Server) report(private bool) jsonrpc.Method {
+	return jsonrpc.Typed(func(_ context.Context, p reportParams) (api.Report, error) {
+		return s.cfg.Report(private, p.History), nil
+	})
 }
 
 type blockParams struct {
@@ -59,7 +57,7 @@ type blockParams struct {
 func (s *Server) getHeader(_ context.Context, p blockParams) (api.Header, error) {
 	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
 	if err != nil {
-		return api.Header{}, refusal(err)
+		return api.Header{}, Refusal(err)
 	}
 	return api.HeaderOf(header), nil
 }
@@ -67,7 +65,7 @@ func (s *Server) getHeader(_ context.Context, p blockParams) (api.Header, error)
 func (s *Server) getBlock(_ context.Context, p blockParams) (api.Block, error) {
 	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
 	if err != nil {
-		return api.Block{}, refusal(err)
+		return api.Block{}, Refusal(err)
 	}
 	return api.BlockOf(block), nil
 }
@@ -87,7 +85,7 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error)
 	}
 	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys, q.Proof)
 	if err != nil {
-		return nil, refusal(err)
+		return nil, Refusal(err)
 	}
 	if now := uint64(time.Now().UnixMilli()); q.MaxAgeMs != nil && now > found.Header.TimeMs {
 		if age := now - found.Header.TimeMs; age > *q.MaxAgeMs {
@@ -129,8 +127,8 @@ func answerOf(found stages.Answer) (*api.Answer, error) {
 	return answer, nil
 }
 
-// refusal gives an error of the stages its code.
-func refusal(err error) error {
+// Refusal gives an error of the stages its code.
+func Refusal(err error) error {
 	switch {
 	case errors.Is(err, stages.ErrNotLive):
 		return &api.Error{Code: api.ErrNotLive.Code, Message: err.Error()}

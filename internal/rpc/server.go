@@ -1,11 +1,12 @@
 // Package rpc is the outside of a node: JSON-RPC, health, metrics and the
-// status page on one port, and admin methods on a local socket.
+// status page on one port, and the same with admin methods on a local socket.
 package rpc
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 
@@ -41,25 +42,55 @@ type Backend interface {
 type Config struct {
 	Chain   Chain
 	Backend Backend
-	Origins []string        // web origins that may call, besides the node's own
-	More    jsonrpc.Methods // served beside the node's own
+	Report  func(private, history bool) api.Report
+	// WithPeers runs f on the policies' turn, unless the node has stopped.
+	WithPeers func(f func(Peers) error) error
+	More      jsonrpc.Methods // served beside the node's own
+	Origins   []string        // web origins that may call, besides the node's own
 	// Metrics is served at /metrics, with the RPC's and the process's added.
-	// Nil serves those alone.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 }
 
-// Server serves one node.
+// Server answers for one node, on any number of listeners.
 type Server struct {
 	cfg       Config
-	public    *jsonrpc.Server
+	methods   jsonrpc.Methods
+	routes    map[string]http.Handler
 	heads     jsonrpc.Topic
 	readiness readiness
 	wide      chan struct{} // a slot for each query of many keys that is running
 }
 
-// Listen opens the RPC port. It is apart from Serve so that a node can find a
-// port in use before it touches its disk.
+// New makes a server that listens nowhere yet.
+func New(cfg Config) *Server {
+	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}, wide: make(chan struct{}, wideQueries)}
+	s.methods = measured(s.publicMethods(), cfg.Metrics)
+	maps.Copy(s.methods, cfg.More)
+	s.routes = map[string]http.Handler{
+		"GET /livez":   http.HandlerFunc(serveLive),
+		"GET /readyz":  http.HandlerFunc(s.serveReady),
+		"GET /metrics": promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
+		"POST /block":  s.blockUploads(),
+	}
+	maps.Copy(s.routes, pageRoutes())
+	return s
+}
+
+// Serve answers anyone on a listener, until the result is closed.
+func (s *Server) Serve(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: s.methods, Routes: s.routes, Origins: s.cfg.Origins, Log: s.cfg.Log})
+}
+
+// ServeAdmin is Serve for a listener that only the operator can reach.
+func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
+	methods := maps.Clone(s.methods)
+	maps.Copy(methods, s.adminMethods())
+	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods, Routes: s.routes, Log: s.cfg.Log})
+}
+
+// Listen opens the RPC port.
 func Listen(hostPort string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", hostPort)
 	if err != nil {
@@ -76,27 +107,3 @@ func URL(listener net.Listener) string {
 	}
 	return "http://" + at.String()
 }
-
-// Serve takes over a listener, and answers on it until Close.
-func Serve(listener net.Listener, cfg Config) *Server {
-	if cfg.Metrics == nil {
-		cfg.Metrics = prometheus.NewRegistry()
-	}
-	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}, wide: make(chan struct{}, wideQueries)}
-	s.public = jsonrpc.Serve(listener, jsonrpc.Config{
-		Methods: measured(s.methods(), cfg.Metrics),
-		Origins: cfg.Origins,
-		Log:     cfg.Log,
-		Routes: map[string]http.Handler{
-			"GET /livez":   http.HandlerFunc(serveLive),
-			"GET /readyz":  http.HandlerFunc(s.serveReady),
-			"GET /metrics": promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
-			"POST /block":  s.blockUploads(),
-		},
-	})
-	return s
-}
-
-// Close ends every connection. Once it returns, the node is not called again.
-func (s *Server) Close() { s.public.Close() }

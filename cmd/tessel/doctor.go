@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/monitor"
+	"github.com/tessel-network/tessel/internal/p2p"
+)
+
+type doctorCommand struct {
+	target
+	Genesis string `type:"path" placeholder:"FILE" help:"Check that this is the node's genesis."`
+	Listen  string `placeholder:"MULTIADDR" help:"If the node is down, check that this address is free."`
+}
+
+func (*doctorCommand) Help() string {
+	return "It exits with 1 if there is a problem, and with 0 if there are only warnings, or nothing."
+}
+
+type diagnosis struct {
+	Healthy  bool          `json:"healthy"`
+	State    api.State     `json:"state"` // or "down"
+	Findings []api.Finding `json:"findings"`
+}
+
+func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
+	node, paint := c.find(ctx, from), painterFor(out)
+	r, err := node.report(ctx)
+	d, headline := diagnosis{State: r.State, Findings: r.Findings}, paint.headline(r)
+	if errors.Is(err, errNoAnswer) {
+		d, headline = diagnosis{State: "down", Findings: c.whyDown(node, err)}, paint.in(red, "down")
+	} else if err != nil {
+		return err
+	}
+	d.Findings = append(c.checkGenesis(r), d.Findings...)
+	d.Healthy = !slices.ContainsFunc(d.Findings, func(f api.Finding) bool { return f.Severity == api.Problem })
+
+	if c.JSON {
+		err = printJSON(out, d)
+	} else {
+		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings))
+	}
+	if err == nil && !d.Healthy {
+		return errReported
+	}
+	return err
+}
+
+func (p painter) findings(findings []api.Finding) (text string) {
+	for _, f := range findings {
+		text += fmt.Sprintf("\n%s %s\n", p.severity(f), f.Summary)
+		if f.Detail != "" {
+			text += fmt.Sprintf("         %s\n", p.in(faint, f.Detail))
+		}
+		text += fmt.Sprintf("         %s\n", f.Advice)
+	}
+	if text == "" {
+		return "\nNothing is wrong with its peers, port, clock, genesis, disk or sync.\n"
+	}
+	return text
+}
+
+func problem(code, summary, advice string) api.Finding {
+	return api.Finding{Code: code, Severity: api.Problem, Summary: summary, Advice: advice}
+}
+
+func (c *doctorCommand) checkGenesis(r api.Report) []api.Finding {
+	if c.Genesis == "" {
+		return nil
+	}
+	genesis, err := readGenesis(c.Genesis)
+	if err != nil {
+		return []api.Finding{problem("bad-genesis", "The genesis cannot be used: "+err.Error()+".", "Get the file again from the chain's operator.")}
+	}
+	if hash := genesis.Block().Header.Hash(); r.State != "" && hash != r.Network {
+		return []api.Finding{problem("wrong-genesis",
+			fmt.Sprintf("The node's block 0 is %s, and that of %s is %s.", r.Network.Short(), c.Genesis, hash.Short()),
+			"Start the node with the right --genesis and an empty --datadir.")}
+	}
+	return nil
+}
+
+// whyDown looks for what would stop a node, or keep one from starting.
+func (c *doctorCommand) whyDown(node link, failure error) []api.Finding {
+	down := problem("down", fmt.Sprintf("No node answers at %s.", node.where),
+		"If it should be running, the last line of its log says why it stopped. If it runs elsewhere, name it with --config, --datadir or --rpc.")
+	switch {
+	case errors.Is(failure, context.DeadlineExceeded):
+		down.Advice = "Something listens there, but is frozen, starved of memory, or still recovering its data after a crash. See its log."
+		return []api.Finding{down}
+	case errors.Is(failure, fs.ErrPermission):
+		down.Advice = "Only the user that runs the node may use its admin socket. Run this as that user, or use --rpc."
+		return []api.Finding{down}
+	}
+	findings := []api.Finding{down}
+	if usage, err := vfs.Default.GetDiskUsage(c.datadir()); err == nil {
+		if f := monitor.DiskSpace(monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}); f != nil {
+			findings = append(findings, *f)
+		}
+	}
+	for _, port := range c.takenPorts() {
+		findings = append(findings, problem("port-in-use", fmt.Sprintf("Another program has %s.", port),
+			"Stop it, or give the node another address with --listen or --rpc."))
+	}
+	return findings
+}
+
+func (c *doctorCommand) takenPorts() (taken []string) {
+	try := func(name string, socket io.Closer, err error) {
+		if err == nil {
+			socket.Close()
+		} else if errors.Is(err, syscall.EADDRINUSE) {
+			taken = append(taken, name)
+		}
+	}
+	tcp := []string{c.RPC}
+	if at, err := p2p.ParseListen(c.Listen); err == nil {
+		tcp = append(tcp, at.String())
+		socket, err := net.ListenPacket("udp", at.String())
+		try("UDP "+at.String(), socket, err)
+	}
+	for _, address := range tcp {
+		if address != "" {
+			socket, err := net.Listen("tcp", address)
+			try("TCP "+address, socket, err)
+		}
+	}
+	return taken
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+)
+
+type keygenCommand struct {
+	File string `arg:"" help:"Where to write the secret key."`
+	Show bool   `help:"Make nothing, and print the public key of a file that exists."`
+}
+
+func (*keygenCommand) Help() string {
+	return "It prints the public key. A network needs two keys: the sequencer's, and one for finality. Nodes make their own identities."
+}
+
+func (c *keygenCommand) Run(out io.Writer) error {
+	obtain := seal.GenerateKey
+	if c.Show {
+		obtain = seal.ReadKey
+	}
+	key, err := obtain(c.File)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and was left alone; --show prints its public key", c.File)
+	} else if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "%#x\n", key.Public())
+	return err
+}
+
+type genesisCommand struct {
+	ChainID   uint64   `required:"" name:"chain-id" placeholder:"N" help:"A number, from 1 up, that no other chain with these keys has."`
+	Sequencer []string `required:"" placeholder:"[HEIGHT:]KEY" help:"The key that signs blocks. Repeat it with heights to plan rotations."`
+	Finality  string   `required:"" placeholder:"KEY" help:"The key that signs finality."`
+}
+
+func (*genesisCommand) Help() string {
+	return "It prints the file. A KEY is a public key in 0x hex, or a file from `tessel keygen`. The secret keys need never be on this machine."
+}
+
+func (c *genesisCommand) Run(out io.Writer) (err error) {
+	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli())}}
+	if genesis.FinalityKey, err = publicKey(c.Finality); err != nil {
+		return fmt.Errorf("--finality: %w", err)
+	}
+	for _, text := range c.Sequencer {
+		sequencer := chain.Sequencer{FromHeight: 1}
+		height, key, _ := strings.Cut(text, ":")
+		if from, err := strconv.ParseUint(height, 10, 64); err == nil && key != "" {
+			sequencer.FromHeight, text = from, key
+		}
+		if sequencer.PublicKey, err = publicKey(text); err != nil {
+			return fmt.Errorf("--sequencer: %w", err)
+		}
+		genesis.Sequencers = append(genesis.Sequencers, sequencer)
+	}
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	return printJSON(out, genesis)
+}
+
+func publicKey(text string) (key chain.Bytes, err error) {
+	if strings.HasPrefix(text, "0x") {
+		err = key.UnmarshalText([]byte(text))
+		return key, err
+	}
+	secret, err := seal.ReadKey(text)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Bytes(secret.Public().(ed25519.PublicKey)), nil
+}

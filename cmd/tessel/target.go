@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/unixsock"
+)
+
+// callTimeout is far above what a healthy node takes, and below a person's patience.
+const callTimeout = 10 * time.Second
+
+// target is the flags that say which node a command is about.
+type target struct {
+	settingsFile
+	Datadir     string `type:"path" placeholder:"DIR" help:"Ask the node that runs in this directory, by its admin socket (default ${datadir})."`
+	AdminSocket string `type:"path" placeholder:"PATH" help:"Ask the node at this admin socket."`
+	RPC         string `placeholder:"HOST:PORT" help:"Ask the node at this RPC address, which keeps its peers' names to itself (default ${rpc})."`
+	JSON        bool   `help:"Print JSON."`
+}
+
+func (t *target) datadir() string {
+	if t.Datadir != "" {
+		return t.Datadir
+	}
+	return kong.ExpandPath(defaults["datadir"])
+}
+
+// link is the way to a node.
+type link struct {
+	*client.Client
+	where string
+	admin bool
+}
+
+// find prefers the admin socket, unless it might be another node's than the one meant.
+func (t *target) find(ctx context.Context, from *sources) link {
+	socket, named := adminSocket(t.AdminSocket, t.datadir()), t.Datadir != "" || t.AdminSocket != ""
+	byRPC := t.RPC != "" && t.RPC != "off"
+	viaSocket := link{client.NewAdmin(socket), socket, true}
+	if !byRPC || named && from.origin["rpc"] != "" {
+		if conn, err := unixsock.Dial(ctx, socket); err == nil {
+			conn.Close()
+			return viaSocket
+		}
+	}
+	switch {
+	case byRPC:
+		return link{client.New(t.RPC), t.RPC, false}
+	case named:
+		return viaSocket
+	}
+	return link{client.New(defaults["rpc"]), defaults["rpc"], false}
+}
+
+var errNoAnswer = errors.New("no node answers")
+
+// do makes calls within callTimeout, and says where it looked if nobody answers.
+func (l link) do(ctx context.Context, calls func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := calls(ctx)
+	if _, refused := errors.AsType[*api.Error](err); err == nil || refused || errors.Is(err, client.ErrUnverified) {
+		return err
+	}
+	return fmt.Errorf("%w at %s (name one with --config, --datadir or --rpc): %w", errNoAnswer, l.where, err)
+}
+
+func (l link) report(ctx context.Context) (r api.Report, err error) {
+	err = l.do(ctx, func(ctx context.Context) error {
+		r, err = l.Report(ctx)
+		return err
+	})
+	return r, err
+}
+
+func printJSON(out io.Writer, value any, options ...json.Options) error {
+	if options == nil {
+		options = append(options, jsontext.WithIndent("  "))
+	}
+	return json.MarshalEncode(jsontext.NewEncoder(out, options...), value)
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/monitor"
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/relay"
+	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/unixsock"
+	"github.com/tessel-network/tessel/internal/version"
+)
+
+// serve starts the monitor, and answers on the RPC port, which may be nil, and
+// on the admin socket.
+func (n *Node) serve(port net.Listener) error {
+	if err := n.startMonitor(); err != nil {
+		return err
+	}
+	server := rpc.New(rpc.Config{
+		Chain:     n.core.Stages.View(),
+		Backend:   n,
+		Report:    n.monitor.Report,
+		WithPeers: func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
+		More:      n.cfg.Seams.Methods,
+		Origins:   n.cfg.RPCOrigins,
+		Metrics:   n.metrics,
+		Log:       n.cfg.Log,
+	})
+	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged}) })
+	if n.cfg.AdminSocket != "" {
+		socket, err := unixsock.Listen(n.cfg.AdminSocket)
+		if err != nil {
+			return fmt.Errorf("cannot make the admin socket (choose another path with --admin-socket): %w", err)
+		}
+		n.onClose(server.ServeAdmin(socket).Close)
+	}
+	if port != nil {
+		n.onClose(server.Serve(port).Close)
+	}
+	n.cfg.Log.Info("started", "version", version.String(), "head", n.core.Stages.View().Status().Head.Height,
+		"datadir", n.cfg.DataDir, "rpc", n.rpcURL, "address", n.Addresses()[0])
+	return nil
+}
+
+func (n *Node) startMonitor() (err error) {
+	self := n.network.Self()
+	n.monitor, err = monitor.New(monitor.Facts{
+		ID:         p2p.LibP2PID(self.ID).String(),
+		Genesis:    n.cfg.Genesis.Block().Header,
+		Port:       self.At.Port(),
+		Contacts:   len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
+		Hidden:     n.cfg.Hidden,
+		MaxHeadAge: n.cfg.MaxHeadAge,
+	}, n.timeline, n.sample, n.metrics, n.cfg.Log)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { n.monitor.Run(ctx) })
+	n.onClose(func() {
+		cancel()
+		running.Wait()
+	})
+	return nil
+}
+
+func (n *Node) sample() (s monitor.Sample, err error) {
+	err = n.call(func() error {
+		c := n.core
+		s.Chain, s.Peers, s.Fetch, s.Serve = c.Stages.Status(), c.Peers.Status(), c.Fetcher.Status(), c.Server.Counters()
+		if r, ok := c.Propagation.(interface{ Status() relay.Status }); ok {
+			s.Relay = r.Status()
+		}
+		return nil
+	})
+	s.At, s.Traffic, s.Addresses = time.Now(), n.network.Traffic(), n.Addresses()
+	if usage, err := n.cfg.Seams.FS.GetDiskUsage(n.cfg.DataDir); err == nil {
+		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
+	}
+	return s, err
+}
+
+// timedStore tells the monitor how long saving takes.
+type timedStore struct {
+	*blockstore.Store
+	timeline *monitor.Timeline
+}
+
+func (s timedStore) Commit(batch *blockstore.Batch) error {
+	start := time.Now()
+	defer func() { s.timeline.Saved(time.Since(start)) }()
+	return s.Store.Commit(batch)
+}

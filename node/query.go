@@ -1,0 +1,43 @@
+package node
+
+import (
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/monitor"
+	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// The methods here are the JSON-RPC's, for an embedder, and refuse with the
+// same errors: api.ErrNotLive and api.ErrUnknown.
+
+// Status says what the node is doing.
+func (n *Node) Status() api.Status {
+	return monitor.StatusOf(n.core.Stages.View().Status(), n.PeerCounts(), n.Addresses())
+}
+
+// Report is Status with the progress of sync, the peers and a diagnosis.
+func (n *Node) Report() api.Report { return n.monitor.Report(true, false) }
+
+// Block reads a saved block.
+func (n *Node) Block(at api.BlockID) (*chain.Block, error) {
+	return reading(n, func(view *stages.View) (*chain.Block, error) { return view.Block(stages.Selector(at)) })
+}
+
+// Get reads keys at a block whose state root this node has checked, and names
+// that block. The value of an absent key is nil.
+func (n *Node) Get(at api.BlockID, keys ...[]byte) (*chain.Header, [][]byte, error) {
+	answer, err := reading(n, func(view *stages.View) (stages.Answer, error) { return view.State(stages.Selector(at), keys, false) })
+	return answer.Header, answer.Values, err
+}
+
+// reading keeps the disk from being closed under a read.
+func reading[R any](n *Node, read func(*stages.View) (R, error)) (result R, err error) {
+	n.reads.RLock()
+	defer n.reads.RUnlock()
+	if n.ctx.Err() != nil {
+		return result, ErrStopped
+	}
+	result, err = read(n.core.Stages.View())
+	return result, rpc.Refusal(err)
+}
