@@ -84,6 +84,8 @@ type Fetcher struct {
 	lastID   uint64
 	requests []*request            // that await a reply, oldest first
 	asked    map[chain.Hash]asking // blocks in requests that are not overdue
+	inflow   meter                 // all bytes of answers, as they trickle in
+	peak     float64               // of inflow
 	intake   meter                 // all useful bytes
 	floor    int                   // the least budget, in bytes
 	letdowns int                   // timeouts since the last answer
@@ -95,6 +97,8 @@ type Fetcher struct {
 	probeDepth uint64  // headers that the next probe asks for
 	stateBytes float64 // the size of the snapshot, judged by its last chunk
 
+	relayed *chain.Header // the newest that the relay has taken up
+
 	telling  telling
 	finality finality
 	search   search
@@ -103,6 +107,9 @@ type Fetcher struct {
 
 // New makes a Fetcher. Its Changed must be called whenever the ledger changes.
 func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
+	if config.Relaying == nil {
+		config.Relaying = func(chain.Hash) bool { return false }
+	}
 	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
@@ -165,6 +172,9 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
 	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
+	}
+	if h != f.relayed && (f.relayed == nil || h.TimeMs >= f.relayed.TimeMs) && f.config.Relaying(h.Hash()) {
+		f.relayed = h
 	}
 	if f.ledger.Header(h.Ref()) == nil {
 		f.ledger.OfferHeaders(h)

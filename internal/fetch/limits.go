@@ -40,9 +40,16 @@ const (
 	maxOverdue    = 10 * time.Second
 	// strangerOverdue allows a full block through a new, distant connection.
 	strangerOverdue = 4 * time.Second
-	// tipHedge is how long a node at the tip waits before it asks a further peer
-	// for a block: less than the time between blocks, or a backlog would grow.
-	tipHedge = 1200 * time.Millisecond
+	// maxQuiet, on top of two round trips, is how long a peer may send nothing
+	// at all. It covers a server's pause for a new block, and a lost packet.
+	maxQuiet = 1200 * time.Millisecond
+	// Above flowingRate, in bytes a second, a slow answer is excused by the others
+	// that share the node's link, for up to maxExcuse.
+	flowingRate = 256 << 10
+	maxExcuse   = 30 * time.Second
+	// hedgeAfter lets a connection get up to speed before it is judged. It is also
+	// the least that a second request must be expected to gain.
+	hedgeAfter = time.Second
 	// maxCopies bounds the peers that are asked for a block and not yet overdue.
 	maxCopies = 2
 	// maxFanout bounds the peers that are asked at once for the most urgent thing

@@ -38,6 +38,12 @@ func (r *round) planPayloads() {
 		skipped int
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
+	// A backlog or a new branch is relayed in order, at a pace that links can
+	// follow. News of its end may come first, and must not start a stampede.
+	promised := uint64(math.MaxUint64)
+	if r.relayed != nil && r.config.Relaying(r.relayed.Hash()) {
+		promised = r.relayed.Height
+	}
 	for need := range r.ledger.MissingPayloads() {
 		h := need.Header
 		r.missing = true
@@ -47,7 +53,7 @@ func (r *round) planPayloads() {
 			}
 			continue
 		}
-		if r.config.Relaying != nil && r.config.Relaying(h.Hash()) {
+		if h.Height > promised || r.config.Relaying(h.Hash()) {
 			continue
 		}
 		if run != nil && r.extend(run, need) {
@@ -159,20 +165,23 @@ func (r *round) idleFit(h *chain.Header) func(*source) fit {
 	}
 }
 
-// hedge asks an idle peer for a block as well, once that peer could have sent it
-// twice over in the time that the first has sent nothing.
+// hedge asks an idle peer for a block as well, if the node's link has room and
+// that peer should need under half the time that the first still does.
 func (r *round) hedge(waiting []stages.Need) {
+	if r.inflow.rate(r.now) > max(r.peak/2, 2*flowingRate) {
+		return
+	}
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
-		age := r.now.Sub(later(a.latest.sentAt, a.latest.source.repliedAt))
-		if a.copies >= maxCopies || age < tipHedge || !r.available() {
+		if a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter || !r.available() {
 			continue
 		}
+		remaining, idle := a.latest.source.remaining(a.latest, r.now), r.idleFit(need.Header)
 		s := r.choose(bytes, func(s *source) fit {
-			if s == a.latest.source || len(s.requests) > 0 || !r.telling.following && age < 2*s.expected(max(bytes, s.requestBytes()))+tipHedge {
+			if remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
 				return unfit
 			}
-			return r.fitFor(s, need.Header)
+			return idle(s)
 		})
 		if s == nil {
 			continue

@@ -58,7 +58,7 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	r.budget = int(min(max(r.intake.rate(r.now)*budgetTime.Seconds(), float64(r.floor)), maxBudgetBytes))
+	r.budget = int(min(max(r.inflow.rate(r.now)*budgetTime.Seconds(), float64(r.floor)), maxBudgetBytes))
 	for _, q := range r.requests {
 		if !q.overdue {
 			r.count(q)

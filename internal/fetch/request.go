@@ -105,7 +105,8 @@ func (f *Fetcher) replied(s *source, id uint64) *request {
 // arrived measures the peer by an answer, whether or not it is still of use.
 func (f *Fetcher) arrived(r *request, bytes int) {
 	s, now := r.source, f.env.Now()
-	r.answered = true
+	f.listen(s, now)
+	r.answered, s.whole = true, s.arrived
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
@@ -165,6 +166,22 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 // review releases the requests that are overdue, withdraws those whose work is
 // done, and forgets those that will never be answered.
 func (f *Fetcher) review(now time.Time) {
+	open := 0
+	for _, r := range f.requests {
+		if r == r.source.requests[0] {
+			f.listen(r.source, now)
+		}
+		if !r.overdue {
+			open += r.bytes
+		}
+	}
+	// While the node's own link is what holds answers up, asking again would only
+	// add to its load.
+	var excuse time.Duration
+	if rate := f.inflow.rate(now); rate > flowingRate {
+		f.peak = max(f.peak, rate)
+		excuse = min(seconds(overdueFactor*float64(open)/rate), maxExcuse)
+	}
 	for i := 0; i < len(f.requests); i++ {
 		r := f.requests[i]
 		s := r.source
@@ -177,7 +194,7 @@ func (f *Fetcher) review(now time.Time) {
 			r.cancelled = true
 			f.counters.Cancels++
 			f.env.Send(s.peer, &wire.Cancel{ID: r.id})
-		case !r.overdue && now.After(r.dueAt):
+		case !r.overdue && r.late(now, excuse):
 			f.release(r)
 			f.counters.Timeouts++
 			f.letdowns++
@@ -187,6 +204,22 @@ func (f *Fetcher) review(now time.Time) {
 			s.strike(now)
 			s.seconds *= 2 // whatever it did before, it is slower now
 		}
+	}
+}
+
+// late reports that a request's peer has gone quiet, or is far too slow.
+func (r *request) late(now time.Time, excuse time.Duration) bool {
+	s := r.source
+	return now.Sub(later(r.sentAt, s.heardAt)) > maxQuiet+2*s.peer.RTT || now.After(r.dueAt) && now.Sub(r.sentAt) > excuse
+}
+
+// listen notes what has come from a peer since it was last looked at.
+func (f *Fetcher) listen(s *source, now time.Time) {
+	if arrived := f.env.Arrived(s.peer, wire.Bulk); arrived > s.arrived {
+		bytes := int(min(arrived-s.arrived, int64(s.openBytes)))
+		s.inflow.add(now, bytes)
+		f.inflow.add(now, bytes)
+		s.arrived, s.heardAt = arrived, now
 	}
 }
 

@@ -40,6 +40,10 @@ type source struct {
 	bytes     float64 // delivered in seconds; both decay
 	seconds   float64
 	repliedAt time.Time
+	arrived   int64 // bytes of answers, as last seen
+	whole     int64 // of those, the ones before the answer that is arriving
+	heardAt   time.Time
+	inflow    meter
 	strikes   int // failures in a row
 	restUntil time.Time
 	sharedAt  time.Time // when it last refused what it had shared, below fresh
@@ -95,12 +99,28 @@ func (s *source) measure(bytes int, took time.Duration) {
 
 // expected is how long s should take to answer a further request.
 func (s *source) expected(bytes int) time.Duration {
-	return s.peer.RTT + time.Duration(float64(s.openBytes+bytes)/s.rate()*float64(time.Second))
+	return s.peer.RTT + seconds(float64(s.openBytes+bytes)/s.rate())
 }
 
 func (s *source) requestBytes() int {
 	return int(min(max(s.rate()*requestTime.Seconds(), minRequestBytes), wire.MaxAnswerBytes))
 }
+
+// remaining is how long an open request will take at the present pace.
+func (s *source) remaining(r *request, now time.Time) time.Duration {
+	bytes := s.whole - s.arrived
+	for _, q := range s.requests {
+		if !q.answered {
+			bytes += int64(q.bytes)
+		}
+		if q == r {
+			break
+		}
+	}
+	return seconds(float64(max(bytes, 0)) / (s.inflow.rate(now) + 1))
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // silent reports that s has let a request go overdue and has not replied yet.
 func (s *source) silent(now time.Time) bool {
@@ -136,13 +156,13 @@ func (s *source) strike(now time.Time) {
 	s.strikes++
 }
 
-// meter is a rate in bytes a second, over about the last two seconds.
+// meter is a rate in bytes a second, over about the last second.
 type meter struct {
 	level float64
 	at    time.Time
 }
 
-const meterSeconds = 2
+const meterSeconds = 1
 
 func (m *meter) rate(now time.Time) float64 {
 	return m.level * math.Exp(-now.Sub(m.at).Seconds()/meterSeconds)

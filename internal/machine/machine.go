@@ -55,6 +55,9 @@ type Env interface {
 	Recall(p *Peer, lane wire.Lane, match func(wire.Message) bool)
 	// Queued counts the bytes in a lane that the transport has not taken yet.
 	Queued(p *Peer, lane wire.Lane) int
+	// Arrived counts the bytes that have come from p in a lane, those of a
+	// message that is not whole yet included. It tells slow from silent.
+	Arrived(p *Peer, lane wire.Lane) int64
 
 	// Do runs job.Run on another goroutine, and then done, which may be nil.
 	Do(job Job, done func())

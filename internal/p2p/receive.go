@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -49,7 +51,7 @@ func (c *conn) serveStream(s Stream) {
 	}
 	err = garbled{errLaneTwice}
 	if !c.lanes[i].reading.Swap(true) {
-		err = c.read(wire.Lane(i), bufio.NewReaderSize(s, readBufferBytes))
+		err = c.read(wire.Lane(i), bufio.NewReaderSize(counted{s, &c.lanes[i].arrived}, readBufferBytes))
 	}
 	if g, ok := err.(garbled); ok {
 		c.network.Call(func() {
@@ -72,6 +74,26 @@ const maxProposalBytes = 1 << 10
 type brief struct {
 	io.WriteCloser
 	io.Reader
+}
+
+// counted is a stream that adds up what is read from it.
+type counted struct {
+	io.Reader
+	bytes *atomic.Int64
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Reader.Read(b)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+// Arrived implements machine.Env.
+func (n *Network) Arrived(p *machine.Peer, lane wire.Lane) int64 {
+	if c := n.open(p); c != nil {
+		return c.lanes[lane].arrived.Load()
+	}
+	return 0
 }
 
 // read delivers a lane's messages. They are decoded, and so hashed, here and

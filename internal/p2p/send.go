@@ -31,6 +31,7 @@ type lane struct {
 	id      wire.Lane
 	woken   chan struct{}
 	reading atomic.Bool // whether the peer has opened its side
+	arrived atomic.Int64
 
 	mu       sync.Mutex
 	waiting  []outgoing

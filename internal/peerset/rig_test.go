@@ -237,6 +237,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 
 func (r *rig) Recall(*machine.Peer, wire.Lane, func(wire.Message) bool) {}
 func (r *rig) Queued(*machine.Peer, wire.Lane) int                      { return 0 }
+func (r *rig) Arrived(*machine.Peer, wire.Lane) int64                   { return 0 }
 
 func (r *rig) Do(job machine.Job, done func()) {
 	r.After(0, func() { job.Run(); done() })

@@ -106,6 +106,13 @@ func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
 	return 0
 }
 
+func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
+	if c := p.byPeer[from]; c != nil {
+		return c.in[lane].have
+	}
+	return 0
+}
+
 func (p *process) Close(peer *machine.Peer) {
 	if c := p.byPeer[peer]; c != nil && c.state == open {
 		c.pump()
