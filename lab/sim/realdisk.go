@@ -22,8 +22,9 @@ import (
 
 const (
 	blocksDir, stateDir = "blocks", "state"
-	// stateBytes is small, so that short runs make the state flush and evict.
-	stateBytes = 1 << 20
+	// These are small, so that short runs make the stores flush, evict and prune.
+	stateBytes   = 1 << 20
+	segmentBytes = 32 << 10
 	// A crash comes after up to so many of the operations of the jobs in progress.
 	maxFuse = 12
 	flips   = 3
@@ -68,7 +69,7 @@ func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (
 
 func (d *realDisk) open(cfg *core.Config) error {
 	fs, genesis := errorfs.Wrap(d.files, errorfs.InjectorFunc(d.intercept)), d.node.sim.history[0].Header.Ref()
-	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: blocksDir, Genesis: genesis.Hash, Log: d.node.log})
+	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: blocksDir, Genesis: genesis.Hash, Log: d.node.log, SegmentBytes: segmentBytes})
 	if err != nil {
 		return err
 	}

@@ -146,6 +146,9 @@ func (s *simulation) signHistory() {
 		s.run.HistoryBytes += int64(b.Header.PayloadBytes())
 	}
 	s.keys = s.signer.Workload()
+	if certificate := s.signer.Certificate(); certificate != nil {
+		s.checker.Certified(certificate)
+	}
 	c := s.plan.Chain
 	s.run.History = s.signer.Tip().Ref()
 	s.run.StateBytes = int64(s.keys.Keys) * int64(refchain.KeyBytes+(c.MinValue+c.MaxValue)/2)

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
@@ -32,6 +33,10 @@ func Run(ctx context.Context, seed uint64, options sim.Options) (*report.Report,
 		return nil, err
 	}
 	options.Network.Reencode = seed%2 == 0
+	if seed%4 < 2 && options.Adjust == nil {
+		// Short chains fill these windows as a long one fills the usual ones.
+		options.Adjust = func(_ int, cfg *core.Config) { cfg.Stages.MemoryBytes, cfg.Stages.WindowHeaders = 64<<10, 16 }
+	}
 	run, err := sim.Run(ctx, s.Plan(seed), options)
 	if err != nil {
 		return nil, err
