@@ -8,7 +8,9 @@ nodes:
   - name: liars
     role: hostile
     count: 60
-    attack: {behaviours: [fill-slots, poison-addresses, false-tip, announce-withhold], victims: {group: victim}}
+    attack:
+      behaviours: [fill-slots, poison-addresses, false-tip, false-capacity, announce-withhold]
+      victims: {group: victim}
 chain:
   history: [{blocks: 140, kind: full}]
 events:

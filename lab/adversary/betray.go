@@ -15,6 +15,9 @@ import (
 const (
 	defaultDelay = 300 * time.Millisecond
 	defaultDrip  = 400_000 // bits a second: a chunk in a third of a second
+	// skimped is a share of chunks that a peer can usually drop and still
+	// deliver more than it withholds.
+	skimped = 0.4
 	// maxDripWait bounds the queue of a drip.
 	maxDripWait = 30 * time.Second
 	// afterAnnounce keeps a claim from overtaking the header that it is about.
@@ -56,7 +59,8 @@ func carriesData(m wire.Message) bool {
 func (a *Adversary) withholds(m wire.Message) bool {
 	switch m.Kind() {
 	case wire.KindChunk:
-		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
+		skimps := a.does(scenario.Skimp) && a.env.Rand().Float64() < skimped
+		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
 	case wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
 	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:

@@ -130,6 +130,7 @@ const (
 	RelayHonestly    Behaviour = "relay"
 	Withhold         Behaviour = "withhold"
 	AnnounceWithhold Behaviour = "announce-withhold"
+	Skimp            Behaviour = "skimp"
 	Delay            Behaviour = "delay"
 	Drip             Behaviour = "drip"
 	Corrupt          Behaviour = "corrupt"
@@ -147,7 +148,7 @@ const (
 
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
-	RelayHonestly, Withhold, AnnounceWithhold, Delay, Drip, Corrupt, Replay, FalseTip,
+	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 }
 
