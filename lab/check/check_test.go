@@ -1,0 +1,199 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestTheTreeGivesThePublishedRoots(t *testing.T) {
+	for pairs, want := range map[int]string{
+		2:    "0x9f784e75a33c53120319786d25dcabb37338d1fc0ac7bb494704cb5618b69a32",
+		1000: "0x7977fcfa44d7891d503c4f164829836787905340e6b4ee01473f6a10afff0ecc",
+	} {
+		var writes []chain.Write
+		for i := range pairs {
+			writes = append(writes, chain.Write{Key: fmt.Append(nil, "key", i), Value: fmt.Append(nil, "value", i)})
+		}
+		s := newStory()
+		// A key that is made and deleted, and a rival branch, must leave no trace.
+		first := s.sign(s.a[0], chain.Write{Key: []byte("gone"), Value: []byte{1}})
+		s.c.chain.state.rootAt(s.block(s.sign(first, chain.Write{Key: []byte("rival"), Value: []byte{1}})))
+		last := s.sign(first, append(writes, chain.Write{Key: []byte("gone")})...)
+		if got := s.c.chain.state.rootAt(s.block(last)); got.String() != want {
+			t.Errorf("%d pairs give %s", pairs, got)
+		}
+	}
+}
+
+// story is a chain a[0..10], all signed at time zero, and one node that started before.
+type story struct {
+	refchain.Network
+	*Node
+	a   []*chain.Header
+	now time.Duration
+}
+
+func newStory() *story {
+	s := &story{Network: refchain.NewNetwork(1)}
+	s.Node = New(Config{Genesis: s.Genesis}).Node(NodeConfig{})
+	s.a = s.branch(s.Genesis.Block().Header, 10)
+	s.Started(-time.Second, DiskKept)
+	return s
+}
+
+func (s *story) block(h *chain.Header) *block { return s.c.chain.byHash[h.Hash()] }
+
+// sign gives every block the empty state's root, which is right if it has no writes.
+func (s *story) sign(parent *chain.Header, writes ...chain.Write) *chain.Header {
+	diff := chain.NewDiff(writes)
+	body := chain.NewBody(nil, diff)
+	h := (&chain.Fields{
+		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: uint64(len(s.c.chain.byHash)),
+		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
+	}).Sign(s.SequencerKey)
+	_ = s.c.Signed(s.now, &chain.Block{Header: h, Body: body, Diff: diff})
+	return h
+}
+
+// branch starts with its parent.
+func (s *story) branch(parent *chain.Header, length int) []*chain.Header {
+	headers := []*chain.Header{parent}
+	for i := range length {
+		headers = append(headers, s.sign(headers[i]))
+	}
+	return headers
+}
+
+// says has the node report a status, two seconds on.
+func (s *story) says(state record.State, head *chain.Header, edits ...func(*Status)) {
+	status := Status{State: state, Head: head.Ref(), Headers: head.Height, Bodies: head.Height, Diffs: head.Height}
+	for _, edit := range edits {
+		edit(&status)
+	}
+	s.now += 2 * time.Second
+	s.Status(s.now, status)
+}
+
+func (s *story) restarts(found Disk) {
+	s.Stopped(s.now)
+	s.now += time.Second
+	s.Started(s.now, found)
+}
+
+func (s *story) asksFor(h *chain.Header) {
+	s.now += time.Millisecond
+	s.Sent(s.now, &wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: h.Ref(), Body: true}}})
+}
+
+func saved(height uint64) func(*Status) {
+	return func(s *Status) { s.Headers, s.Bodies, s.Diffs = height, height, height }
+}
+
+func TestStories(t *testing.T) {
+	const live, syncing = record.Live, record.Syncing
+	for _, c := range []struct {
+		name, want string // want is the start of the first violation, or empty
+		tell       func(s *story)
+	}{
+		{"a head that heals a wrong root", "1: its head", func(s *story) {
+			wrong := s.sign(s.a[10], chain.Write{Key: []byte("k"), Value: []byte("v")})
+			s.says(live, s.sign(wrong, chain.Write{Key: []byte("k")}))
+		}},
+		{"finality without a certificate", "1: it reports", func(s *story) {
+			s.says(live, s.a[5], func(st *Status) { st.Finalized = s.a[2].Ref() })
+		}},
+		{"a restart that loses saved blocks", "2: its saved headers", func(s *story) {
+			s.says(syncing, s.a[2], saved(8))
+			s.restarts(DiskKept)
+			s.says(syncing, s.a[2], saved(7))
+		}},
+		{"a restart on an old disk", "", func(s *story) {
+			s.says(live, s.a[8])
+			s.restarts(DiskReplaced)
+			s.says(syncing, s.a[2])
+			s.asksFor(s.a[3])
+		}},
+		{"a request for an abandoned branch that was saved", "2: it requested saved bodies", func(s *story) {
+			s.says(live, s.a[10])
+			s.says(live, s.branch(s.a[8], 3)[3])
+			s.says(live, s.branch(s.a[10], 2)[2])
+			s.asksFor(s.a[9])
+		}},
+		{"a request for a rival at a saved height", "", func(s *story) {
+			rival := s.branch(s.a[4], 7)
+			s.says(syncing, s.a[2], saved(8))
+			s.asksFor(rival[2])
+			s.asksFor(s.a[6])
+		}},
+		{"a request for what arrived out of order", "2: it requested bodies again", func(s *story) {
+			s.asksFor(s.a[9])
+			s.Delivered(s.now, 1, 1, 0)
+			s.now += 5 * time.Second
+			s.restarts(DiskKept)
+			s.asksFor(s.a[9])
+		}},
+		{"a request for what arrived just before a power cut", "", func(s *story) {
+			s.asksFor(s.a[9])
+			s.Delivered(s.now, 1, 1, 0)
+			s.restarts(DiskKept)
+			s.now += 5 * time.Second
+			s.asksFor(s.a[9])
+		}},
+		{"a value for an absent key", "3: key", func(s *story) {
+			s.Answer(0, Answer{Keys: [][]byte{{1}}, Values: [][]byte{{2}}, Block: s.a[3].Ref()})
+		}},
+		{"a proof that is none", "3: the proof", func(s *story) {
+			s.Answer(0, Answer{Keys: [][]byte{{1}}, Values: [][]byte{{2}}, Proofs: [][]byte{{3}}, Block: s.a[3].Ref()})
+		}},
+		{"an old head that is not marked stale", "3: an answer", func(s *story) {
+			s.Answer(70*time.Second, Answer{AskedAt: 70 * time.Second, Latest: true, Block: s.a[10].Ref()})
+		}},
+		{"refusing three blocks from the tip", "3: refuses", func(s *story) {
+			s.says(live, s.a[7])
+			s.says(syncing, s.a[7])
+		}},
+		{"refusing on headers alone", "3: still refuses", func(s *story) {
+			s.says(live, s.a[1])
+			for height := range uint64(8) {
+				s.says(syncing, s.a[1], func(st *Status) { st.Headers = 3 + height })
+			}
+		}},
+		{"answering while far behind", "3: live at", func(s *story) {
+			s.says(live, s.a[1], func(st *Status) { st.Headers = 10 })
+			s.says(live, s.a[2], func(st *Status) { st.Headers = 10 })
+		}},
+		{"a fork below finality after a restart", "4: its head", func(s *story) {
+			s.c.Certified(chain.SignCertificate(refchain.ChainID, s.a[5].Ref(), s.FinalityKey))
+			s.says(live, s.a[10], func(st *Status) { st.Finalized = s.a[5].Ref() })
+			s.restarts(DiskKept)
+			s.says(live, s.branch(s.a[4], 9)[9])
+		}},
+		{"a move to a lighter branch", "5: its head went", func(s *story) {
+			s.says(live, s.a[10])
+			s.says(live, s.branch(s.a[4], 2)[2], saved(10))
+		}},
+		{"a move to a lighter branch that is final", "", func(s *story) {
+			s.says(live, s.a[10])
+			light := s.branch(s.a[4], 2)
+			s.c.Certified(chain.SignCertificate(refchain.ChainID, light[1].Ref(), s.FinalityKey))
+			s.says(live, light[2])
+		}},
+		{"halting for no reason", "5: halted", func(s *story) { s.says(record.Halted, s.a[3]) }},
+	} {
+		s, run, got := newStory(), new(record.Run), ""
+		c.tell(s)
+		if s.c.Finish(run); len(run.Violations) > 0 {
+			got = fmt.Sprintf("%d: %s", run.Violations[0].Promise, run.Violations[0].What)
+		}
+		if !strings.HasPrefix(got, c.want) || (got == "") != (c.want == "") {
+			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
