@@ -3,6 +3,7 @@ package fetch
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -29,13 +30,14 @@ func needBytes(n stages.Need) int {
 }
 
 // planPayloads shares out the missing bodies and diffs, in runs of consecutive
-// blocks. If peers are left idle, it asks them for what is late elsewhere.
+// blocks. It also asks again for what is late.
 func (r *round) planPayloads() {
 	var (
 		run     *request      // being filled
 		waiting []stages.Need // the most urgent that are asked for
 		barren  wire.Span     // heights that no ready peer claims
 		skipped int
+		hedged  bool
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
 	// A backlog or a new branch is relayed in order, at a pace that links can
@@ -56,7 +58,11 @@ func (r *round) planPayloads() {
 		if h.Height > promised || r.config.Relaying(h.Hash()) {
 			continue
 		}
-		if run != nil && r.extend(run, need) {
+		if len(waiting) > 0 && !hedged {
+			r.hedge(waiting) // what holds up the window comes before new work
+			waiting = waiting[:0]
+		}
+		if hedged = true; run != nil && r.extend(run, need) {
 			continue
 		}
 		r.askPayloads(run)
@@ -165,23 +171,28 @@ func (r *round) idleFit(h *chain.Header) func(*source) fit {
 	}
 }
 
-// hedge asks an idle peer for a block as well, if the node's link has room and
-// that peer should need under half the time that the first still does.
+// hedge asks a second peer for a block if it should need under half the time that
+// the first still does. On a full link every answer is slow, so there the block
+// must also be one that will be outstanding long after all the others.
 func (r *round) hedge(waiting []stages.Need) {
-	if r.inflow.rate(r.now) > max(r.peak/2, 2*flowingRate) {
-		return
+	var tolerated time.Duration
+	if rate := r.inflow.rate(r.now); rate > max(r.peak/2, 2*flowingRate) && r.available() {
+		tolerated = seconds(2 * float64(r.proven+r.strangers) / rate)
 	}
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
-		if a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter || !r.available() {
+		if a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter {
 			continue
 		}
-		remaining, idle := a.latest.source.remaining(a.latest, r.now), r.idleFit(need.Header)
+		remaining := a.latest.source.remaining(a.latest, r.now)
+		if remaining < tolerated+hedgeAfter || !r.available() {
+			continue
+		}
 		s := r.choose(bytes, func(s *source) fit {
-			if remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
+			if s == a.latest.source || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
 				return unfit
 			}
-			return idle(s)
+			return r.fitFor(s, need.Header)
 		})
 		if s == nil {
 			continue
