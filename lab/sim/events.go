@@ -87,6 +87,9 @@ func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
 	}
 	var undos []func()
 	for _, n := range nodes {
+		if n.log != nil {
+			n.log.Info("event", "do", step.Event.Do, "for", step.Event.For)
+		}
 		undos = append(undos, n.suffer(step))
 	}
 	return func() {

@@ -56,7 +56,7 @@ func (n *node) ended() {
 // watch begins to follow a core that has just been made.
 func (n *node) watch(env machine.Env) machine.Machine {
 	n.startHeight, n.startTip = n.core.Stages.Head().Height, n.sim.keys.Height
-	n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { n.observe() }, Changed: n.observe})
+	n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { n.changed() }, Changed: n.changed})
 	env.After(0, n.observe)
 	if n.sim.plan.Queries.PerSecond > 0 {
 		env.After(0, func() { n.query(env) })
@@ -99,6 +99,14 @@ func (n *node) listening() bool {
 // progressEvery spaces the points of the plot of a catch-up.
 const progressEvery = time.Second
 
+// changed passes over the instant for which a node is halted on its way down
+// from a disk failure. One that stayed halted would be seen at the next signing.
+func (n *node) changed() {
+	if !n.failing || n.core.Stages.Status().Mode != stages.Halted {
+		n.observe()
+	}
+}
+
 // observe notes the node's status, if that has changed.
 func (n *node) observe() {
 	if !n.listening() {
@@ -119,6 +127,9 @@ func (n *node) observe() {
 	}
 	n.told, n.wasLive = seen, n.wasLive || seen.State == record.Live
 	n.check.Status(at, seen)
+	if n.log != nil {
+		n.log.Debug("status", "mode", status.Mode, "head", seen.Head, "final", seen.Finalized.Height, "saved", status.Saved, "why", status.Reason)
+	}
 	if past := n.record.Progress; seen.State != record.Live && (len(past) == 0 || at-past[len(past)-1].At >= progressEvery) {
 		n.record.Progress = append(past, record.Progress{
 			At: at, Headers: uint32(seen.Headers), Bodies: uint32(seen.Bodies), Diffs: uint32(seen.Diffs), Head: uint32(seen.Head.Height),
