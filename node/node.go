@@ -143,7 +143,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
 		}
-		n.core.Stages.Listen(stages.Listener{Head: n.timeline.HeadChanged, Fatal: n.fail})
+		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
 		return n.core
 	}
 	n.network.Start(func(env machine.Env) machine.Machine {

@@ -88,6 +88,10 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 	return s, err
 }
 
+func (n *Node) headChanged(change stages.HeadChange) {
+	n.timeline.HeadChanged(change, n.core.Stages.Status().Mode)
+}
+
 // timedStore tells the monitor how long saving takes.
 type timedStore struct {
 	*blockstore.Store

@@ -3,18 +3,18 @@ package devseq
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/refchain"
-	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/seal"
 )
 
 // historyBatch is how many blocks are made between waits for the node: about
-// 20 MB, so neither side holds much.
-const historyBatch = 256
+// 80 MB, enough for the state to work in windows.
+const historyBatch = 1000
 
 // Generate extends the chain to a height with history blocks, dated evenly up
 // to the present, and returns once the node has applied them. It reports the
@@ -27,6 +27,7 @@ func (s *Sequencer) Generate(ctx context.Context, height uint64, reached func(ui
 		span := end - min(end, first.TimeMs)
 		return time.UnixMilli(int64(first.TimeMs + span*(s.head().Height+1-first.Height)/(height-first.Height)))
 	}}
+	s.state.Finalize(height - min(height, s.cfg.FinalityLag)) // as it will be by the end
 	for s.failed == nil && s.head().Height < height {
 		before := s.head().Height
 		s.failed = s.generate(ctx, sealer, min(historyBatch, height-before))
@@ -42,23 +43,24 @@ func (s *Sequencer) Generate(ctx context.Context, height uint64, reached func(ui
 	return s.failed
 }
 
-func (s *Sequencer) generate(ctx context.Context, sealer seal.Sequencer, count uint64) (err error) {
-	for range count {
-		d := seal.Draft{Parent: s.head(), Uncoded: true}
-		d.Body, d.Diff = s.workload.Next(refchain.History)
-		if d.StateRoot, err = s.state.RootAfter(d.Diff); err != nil {
-			return err
+func (s *Sequencer) generate(ctx context.Context, sealer seal.Sequencer, count uint64) error {
+	bodies, diffs := make([]*chain.Body, count), make([]*chain.Diff, count)
+	var making sync.WaitGroup
+	for i := range count {
+		workload := s.workload
+		s.workload.Skip(refchain.History)
+		making.Go(func() { bodies[i], diffs[i] = workload.Next(refchain.History) })
+	}
+	making.Wait()
+	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+		block, err := sealer.Seal(seal.Draft{Parent: s.head(), Body: bodies[i], Diff: diffs[i], StateRoot: root, Uncoded: true})
+		if err != nil {
+			return chain.Ref{}, err
 		}
-		var block *chain.Block
-		if block, err = sealer.Seal(d); err != nil {
-			return err
-		}
-		if err := s.publish(ctx, block); err != nil {
-			return err
-		}
-		if err := s.state.Apply(ctx, state.Each(state.BlockOf(block.Header, block.Diff))); err != nil {
-			return err
-		}
+		return block.Header.Ref(), s.publish(ctx, block)
+	})
+	if err != nil {
+		return err
 	}
 	return s.finalize(ctx)
 }

@@ -155,19 +155,15 @@ func (s *Sequencer) draft(puts putBatch) seal.Draft {
 }
 
 // extend puts a draft on the head and publishes it.
-func (s *Sequencer) extend(ctx context.Context, d seal.Draft) (err error) {
-	d.Parent = s.head()
-	if d.StateRoot, err = s.state.RootAfter(d.Diff); err != nil {
-		return err
-	}
-	block, err := seal.Sequencer{Key: s.cfg.Network.SequencerKey}.Seal(d)
-	if err != nil {
-		return err
-	}
-	if err := s.publish(ctx, block); err != nil {
-		return err
-	}
-	return s.state.Apply(ctx, state.Each(state.BlockOf(block.Header, block.Diff)))
+func (s *Sequencer) extend(ctx context.Context, d seal.Draft) error {
+	return s.state.Produce(ctx, []*chain.Diff{d.Diff}, func(_ int, root chain.Hash) (chain.Ref, error) {
+		d.Parent, d.StateRoot = s.head(), root
+		block, err := seal.Sequencer{Key: s.cfg.Network.SequencerKey}.Seal(d)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		return block.Header.Ref(), s.publish(ctx, block)
+	})
 }
 
 func (s *Sequencer) publish(ctx context.Context, block *chain.Block) error {

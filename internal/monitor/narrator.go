@@ -56,7 +56,9 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 	var attrs []any
 	for _, s := range r.Stages {
 		text := fmt.Sprintf("%d/%d", s.Done, s.Total)
-		if s.PerSecond > 0 {
+		if s.Unit != "blocks" {
+			text = fmt.Sprintf("%.1f%%", 100*float64(s.Done)/float64(s.Total))
+		} else if s.PerSecond > 0 {
 			text += fmt.Sprintf(" at %.0f/s", s.PerSecond)
 		}
 		attrs = append(attrs, s.Name, text)

@@ -16,8 +16,13 @@ func stagesOf(c stages.Status) []api.Stage {
 	stage := func(name string, height uint64) api.Stage {
 		return api.Stage{Name: name, Unit: "blocks", Done: minus(min(height, top), c.Base.Height), Total: minus(top, c.Base.Height)}
 	}
+	headers := stage("headers", max(c.Saved.Headers, minus(top, c.HeadersMissing)))
+	if c.Snapshot {
+		const whole = 1_000_000
+		return []api.Stage{headers, {Name: "snapshot", Unit: "millionths", Done: uint64(c.SnapshotShare * whole), Total: whole}}
+	}
 	return []api.Stage{
-		stage("headers", max(c.Saved.Headers, minus(top, c.HeadersMissing))),
+		headers,
 		stage("bodies", c.Saved.Bodies),
 		stage("diffs", c.Saved.Diffs),
 		stage("state", c.Head.Height),

@@ -19,8 +19,7 @@ const (
 	keptBlocks = 150 // five minutes of them
 	keptReorgs = 8
 	keptSaves  = 9
-	// maxStepAge leaves catching up out of the figures for the tip, as does
-	// leaving out blocks from before the start.
+	// maxStepAge leaves catching up after an outage out of the figures for the tip.
 	maxStepAge = 30 * time.Second
 	// lagWindow is how far back the reported lag looks.
 	lagWindow = 2 * time.Minute
@@ -31,20 +30,19 @@ var stepBuckets = []float64{.005, .01, .02, .035, .05, .075, .1, .15, .2, .25, .
 // Timeline records what happens between samples. Its methods never wait for
 // the policies, so the policies may call them.
 type Timeline struct {
-	began       time.Time
 	stepSeconds *prometheus.HistogramVec
 	saveSeconds prometheus.Histogram
 
-	mu     sync.Mutex
-	blocks []api.BlockSteps
-	reorgs []api.Reorg
-	saves  []time.Duration
+	mu         sync.Mutex
+	liveFromMs uint64 // the time of the first head that the node answered from
+	blocks     []api.BlockSteps
+	reorgs     []api.Reorg
+	saves      []time.Duration
 }
 
 // NewTimeline registers the timeline's metrics.
 func NewTimeline(metrics prometheus.Registerer) *Timeline {
 	t := &Timeline{
-		began: time.Now(),
 		stepSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "tessel_block_step_seconds",
 			Help:    "Time from a new block's signing, by the signer's clock, until this node had taken the step.",
@@ -65,11 +63,14 @@ func NewTimeline(metrics prometheus.Registerer) *Timeline {
 // Passed records the first time that a new block takes a step.
 func (t *Timeline) Passed(step core.Step, h *chain.Header) {
 	age := time.Since(time.UnixMilli(int64(h.TimeMs)))
-	if age > min(maxStepAge, time.Since(t.began)+time.Millisecond) {
+	if age > maxStepAge {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.liveFromMs == 0 || h.TimeMs <= t.liveFromMs {
+		return
+	}
 	at := slices.IndexFunc(t.blocks, func(b api.BlockSteps) bool { return b.Hash == h.Hash() })
 	if at < 0 {
 		t.blocks = keepLast(t.blocks, keptBlocks, api.BlockSteps{Ref: h.Ref(), TimeMs: h.TimeMs, Bytes: h.PayloadBytes(), Steps: map[string]float64{}})
@@ -81,11 +82,14 @@ func (t *Timeline) Passed(step core.Step, h *chain.Header) {
 	}
 }
 
-// HeadChanged records reorgs.
-func (t *Timeline) HeadChanged(change stages.HeadChange) {
+// HeadChanged records reorgs, and starts the timing of blocks once the node is live.
+func (t *Timeline) HeadChanged(change stages.HeadChange, mode stages.Mode) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if mode == stages.Live && t.liveFromMs == 0 {
+		t.liveFromMs = change.Head.TimeMs
+	}
 	if depth := len(change.Removed); depth > 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
 		t.reorgs = keepLast(t.reorgs, keptReorgs,
 			api.Reorg{TimeMs: unixMs(time.Now()), Depth: depth, OldHead: change.Removed[depth-1].Ref(), NewHead: change.Head.Ref()})
 	}

@@ -31,6 +31,8 @@ func Duration(d time.Duration) string {
 		return "-" + Duration(-d)
 	}
 	switch seconds := int64(d.Round(time.Second).Seconds()); {
+	case d < time.Millisecond:
+		return fmt.Sprintf("%.1f ms", d.Seconds()*1000)
 	case d < time.Second:
 		return fmt.Sprintf("%d ms", d.Milliseconds())
 	case d < 10*time.Second:

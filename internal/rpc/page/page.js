@@ -81,7 +81,7 @@ const line = ({ x, y, shown }, samples, field, className) =>
 function drawLag(report) {
   const blocks = report.history.blocks.filter((b) => "answerable" in b.steps);
   const lags = blocks.map((b) => b.steps.answerable).sort((a, b) => a - b);
-  // A few slow blocks, as after a catch-up, are cut off rather than flatten the rest.
+  // A few slow blocks, as after a catch-up, are cut off and marked rather than flatten the rest.
   const high = Math.min(lags.at(-1) ?? 100, 5 * (lags[lags.length >> 1] ?? 100));
   put("lag-key", ...key(STEPS.map(([, name], i) => [`s${i}`, name])));
   chart("lag-chart", report, 0, high, duration, ({ x, y, shown }) => {
@@ -94,6 +94,7 @@ function drawLag(report) {
         before = Math.min(high, Math.max(before, block.steps[step] ?? 0));
         return svg("rect", { class: `s${i}`, x: x(block.time) - width / 2, width, y: y(before), height: y(from) - y(before) });
       });
+      if (block.steps.answerable > high) parts.push(svg("text", { x: x(block.time), y: y(high) - 2, "text-anchor": "middle" }, "▲"));
       return svg("g", {}, svg("title", {}, `Block ${count(block.height)}, ${bytes(block.bytes)}: ${duration(block.steps.answerable)}`), ...parts);
     });
   });
