@@ -1,22 +1,102 @@
 // Package batchhash computes the SHA-256 of many short messages at once.
+//
+// One hash is a chain of dependent steps, which leaves most of a core idle even
+// with the SHA instructions. A state tree has thousands of independent ones, so
+// where there is AVX-512 this package runs sixteen side by side. Elsewhere it
+// calls crypto/sha256.
 package batchhash
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	lanes = 16
+	// minLanes is the fewest messages for which all lanes beat one by one.
+	minLanes = 5
+
+	// maxBlocks covers typical keys and values. Longer messages go one by one.
+	maxBlocks    = 3
+	paddingBytes = 1 + 8 // at least: the end mark and the length
+	pairBytes    = 1 + 32 + 32
+)
 
 // Batch collects messages. A digest may be written at any time up to Flush.
 // The zero Batch is ready for use.
-type Batch struct{}
+type Batch struct {
+	byBlocks [maxBlocks]queue
+	pairs    queue // all of one length, so padded only once
+}
+
+// queue is messages that pad to the same number of blocks.
+type queue struct {
+	messages [lanes][maxBlocks * sha256.BlockSize]byte
+	lengths  [lanes]int
+	digests  [lanes]*[32]byte
+	n        int
+}
 
 // Add queues a message, and keeps no reference to it.
-func (b *Batch) Add(digest *[32]byte, message []byte) { *digest = sha256.Sum256(message) }
+func (b *Batch) Add(digest *[32]byte, message []byte) {
+	blocks := (len(message) + paddingBytes + sha256.BlockSize - 1) / sha256.BlockSize
+	if !sideBySide || blocks > maxBlocks {
+		*digest = sha256.Sum256(message)
+		return
+	}
+	q := &b.byBlocks[blocks-1]
+	q.pad(copy(q.messages[q.n][:], message), blocks)
+	q.push(digest, blocks)
+}
 
 // AddPair queues the 65 bytes of a domain and two hashes.
 func (b *Batch) AddPair(digest *[32]byte, domain byte, left, right *[32]byte) {
-	message := [65]byte{domain}
-	copy(message[1:], left[:])
-	copy(message[33:], right[:])
-	*digest = sha256.Sum256(message[:])
+	q := &b.pairs
+	message := &q.messages[q.n]
+	message[0], *(*[32]byte)(message[1:]), *(*[32]byte)(message[33:]) = domain, *left, *right
+	if !sideBySide {
+		*digest = sha256.Sum256(message[:pairBytes])
+		return
+	}
+	if q.lengths[q.n] == 0 {
+		q.pad(pairBytes, 2)
+	}
+	q.push(digest, 2)
 }
 
 // Flush writes every digest that is still owed.
-func (b *Batch) Flush() {}
+func (b *Batch) Flush() {
+	for i := range b.byBlocks {
+		b.byBlocks[i].flush(i + 1)
+	}
+	b.pairs.flush(2)
+}
+
+func (q *queue) pad(length, blocks int) {
+	padded := q.messages[q.n][:blocks*sha256.BlockSize]
+	clear(padded[length:])
+	padded[length], q.lengths[q.n] = 0x80, length
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], uint64(length)*8)
+}
+
+func (q *queue) push(digest *[32]byte, blocks int) {
+	q.digests[q.n] = digest
+	if q.n++; q.n == lanes {
+		q.flush(blocks)
+	}
+}
+
+func (q *queue) flush(blocks int) {
+	if q.n < minLanes {
+		for i := range q.n {
+			*q.digests[i] = sha256.Sum256(q.messages[i][:q.lengths[i]])
+		}
+	} else {
+		var digests [lanes][32]byte
+		sumLanes(&digests, &q.messages, blocks)
+		for i := range q.n {
+			*q.digests[i] = digests[i]
+		}
+	}
+	q.n = 0
+}

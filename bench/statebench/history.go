@@ -1,0 +1,98 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// A history file has, for each block, its state root, the length of its diff
+// in 4 bytes, and the diff.
+
+type historyCommand struct {
+	storeFlags
+	File      string `arg:""`
+	Blocks    int    `default:"90000"`
+	Seed      uint64 `default:"1"`
+	NearEmpty bool   `help:"One write a block, in place of 400."`
+}
+
+func (c *historyCommand) Run() (err error) {
+	s, closeStore, err := c.open()
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(c.File)
+	if err != nil {
+		return err
+	}
+	out, workload, shape, batch := bufio.NewWriter(file), refchain.New(c.Seed, refchain.Reference), refchain.History, 5000
+	if c.NearEmpty {
+		shape, batch = refchain.NearEmpty, 1<<15
+	}
+	s.Finalize(uint64(c.Blocks))
+	for done := 0; done < c.Blocks && err == nil; done += batch {
+		diffs := generate(&workload, shape, min(batch, c.Blocks-done))
+		err = s.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
+			out.Write(binary.BigEndian.AppendUint32(root[:], uint32(len(diffs[i].Bytes()))))
+			_, err := out.Write(diffs[i].Bytes())
+			return chain.Ref{Height: uint64(done + i + 1)}, err
+		})
+	}
+	return errors.Join(err, out.Flush(), file.Sync(), file.Close(), closeStore())
+}
+
+func generate(w *refchain.Workload, shape refchain.Shape, n int) []*chain.Diff {
+	const each = 250
+	diffs := make([]*chain.Diff, n)
+	var wg sync.WaitGroup
+	for first := 0; first < n; first += each {
+		part, from := diffs[first:min(first+each, n)], *w
+		wg.Go(func() {
+			for i := range part {
+				_, part[i] = from.Next(shape)
+			}
+		})
+		for range part {
+			w.Skip(shape)
+		}
+	}
+	wg.Wait()
+	return diffs
+}
+
+// readHistory yields a file's blocks, hashed and checked as a node would, and
+// adds up their writes.
+func readHistory(path string, writes *int) state.Blocks {
+	return func(yield func(state.Block, error) bool) {
+		file, err := os.Open(path)
+		if err != nil {
+			yield(state.Block{}, err)
+			return
+		}
+		defer file.Close()
+		in := bufio.NewReaderSize(file, 16<<10)
+		for height := uint64(1); ; height++ {
+			var head [36]byte
+			if _, err = io.ReadFull(in, head[:]); err == io.EOF {
+				return
+			}
+			raw := make([]byte, binary.BigEndian.Uint32(head[32:]))
+			if err == nil {
+				_, err = io.ReadFull(in, raw)
+			}
+			b := state.Block{Ref: chain.Ref{Height: height}, Root: chain.Hash(head[:]), Diff: chain.DiffOf(raw)}
+			if *writes += b.Diff.Len(); !yield(b, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package batchhash
+
+const sideBySide = false
+
+func sumLanes(*[lanes][32]byte, *[lanes][maxBlocks * 64]byte, int) {
+	panic("batchhash: nothing is queued on this architecture")
+}
