@@ -46,7 +46,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)
-	refused(t, "in use", other.args("--datadir", home.datadir))
+	refused(t, "locked", other.args("--datadir", home.datadir))
 	refused(t, "in use", other.args("--rpc", home.rpc))
 	refused(t, "in use", other.args("--listen", strings.Split(before.Addresses[0], "/p2p/")[0]))
 	survivesBadRequests(t, home)
