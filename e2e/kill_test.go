@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -25,6 +26,9 @@ import (
 // unsavedWork is how long a node may leave what it has downloaded unsaved.
 const unsavedWork = 2 * time.Second
 
+// answerGap spreads a download out, so that a kill can fall inside it.
+const answerGap = 20 * time.Millisecond
+
 // part is a header, body or diff.
 type part struct {
 	kind   string
@@ -43,6 +47,7 @@ type ration struct {
 	sent    map[part]bool
 	saved   map[part]bool // as of the last kill
 	repeats []part
+	next    time.Time // when the last answer leaves
 }
 
 func (r *ration) Received(p *machine.Peer, m wire.Message) {
@@ -103,7 +108,14 @@ func (r *ration) Send(p *machine.Peer, m wire.Message) {
 		r.sent[part] = true
 	}
 	r.left[stage] -= len(parts)
-	r.Env.Send(p, m)
+	if stage != "payloads" {
+		r.Env.Send(p, m)
+		return
+	}
+	if r.next = r.next.Add(answerGap); r.next.Before(r.Now()) {
+		r.next = r.Now()
+	}
+	r.After(r.next.Sub(r.Now()), func() { r.Env.Send(p, m) })
 }
 
 func (r *ration) allow(headers, payloads int) {
@@ -193,18 +205,18 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		t.Fatalf("it was to be killed amid bodies and diffs, and had saved %+v", last.Saved)
 	}
 	// Now with data pouring in: as soon as a save, or a step of the head, shows.
+	r.allow(math.MaxInt, math.MaxInt)
 	for _, moved := range []func(api.Status) bool{
 		func(s api.Status) bool { return s.Saved.Diffs > last.Saved.Diffs },
-		func(s api.Status) bool { return s.Head.Height > last.Head.Height },
+		func(s api.Status) bool { return s.Head.Height > last.Head.Height || s.Head.Height == *history },
 	} {
-		r.allow(blocks, blocks/2)
 		p := restart()
 		last = awaitStatus(t, victim.Client, "progress", moved)
 		p.stop(syscall.SIGKILL)
+		t.Logf("killed at height %d, having saved %+v", last.Head.Height, last.Saved)
 		r.expect(last.Saved, false)
 	}
 
-	r.allow(2*blocks, 4*blocks)
 	restart()
 	check(t, sequencer.Step(t.Context()))
 	tip := sequencer.Head().Ref()
