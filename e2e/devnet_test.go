@@ -28,10 +28,9 @@ type network struct {
 	nodes     []*client.Client
 }
 
-func startDevnet(t *testing.T) *network {
+func startDevnet(t testing.TB, flags ...string) *network {
 	dir := t.TempDir()
-	n := &network{process: launch(t, "devnet", "--dir", dir, "--nodes", "5", "--history", fmt.Sprint(*history),
-		"--interval", "200ms", "--block-bytes", "20000", "--finality-lag", "100")}
+	n := &network{process: launch(t, append([]string{"devnet", "--dir", dir}, flags...)...)}
 	t.Cleanup(func() {
 		if logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")); t.Failed() {
 			for _, log := range logs {
@@ -55,7 +54,7 @@ func startDevnet(t *testing.T) *network {
 	return n
 }
 
-func (n *network) tip(t *testing.T) uint64 {
+func (n *network) tip(t testing.TB) uint64 {
 	status, err := n.sequencer.Status(t.Context())
 	check(t, err)
 	return status.Head.Height
@@ -64,7 +63,7 @@ func (n *network) tip(t *testing.T) uint64 {
 // The steps share one network, since making its history is most of the work.
 func TestADevnet(t *testing.T) {
 	t.Parallel()
-	n := startDevnet(t)
+	n := startDevnet(t, "--nodes", "5", "--history", fmt.Sprint(*history), "--interval", "200ms", "--block-bytes", "20000", "--finality-lag", "100")
 	_ = t.Run("makes a written key readable on every node, with a proof", n.provesAPut) &&
 		t.Run("lets a newcomer catch up, refusing queries until it has", n.admitsANewcomer) &&
 		t.Run("is exact on every node after a reorg", n.isExactAfterAReorg) &&

@@ -201,7 +201,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 	}
 	stall("headers", blocks/3, 0)
 	stall("payloads", blocks, blocks/3)
-	if last.Saved.Bodies == 0 || last.Saved.Diffs >= *history {
+	if last.Saved.Headers != *history || last.Saved.Diffs >= *history {
 		t.Fatalf("it was to be killed amid bodies and diffs, and had saved %+v", last.Saved)
 	}
 	// Now with data pouring in: as soon as a save, or a step of the head, shows.

@@ -49,7 +49,7 @@ type process struct {
 	exited chan struct{}
 }
 
-func launch(t *testing.T, args ...string) *process {
+func launch(t testing.TB, args ...string) *process {
 	t.Helper()
 	log, err := os.CreateTemp(t.TempDir(), "log")
 	check(t, err)
@@ -90,7 +90,7 @@ type place struct {
 	genesis, datadir, listen, rpc string
 }
 
-func newPlace(t *testing.T, genesis string) place {
+func newPlace(t testing.TB, genesis string) place {
 	ip := randomLoopback()
 	port, err := net.Listen("tcp", ip+":0")
 	check(t, err)
@@ -108,7 +108,7 @@ func randomLoopback() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 }
 
-func await(t *testing.T, what string, condition func() bool) {
+func await(t testing.TB, what string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -117,7 +117,7 @@ func await(t *testing.T, what string, condition func() bool) {
 	}
 }
 
-func awaitStatus(t *testing.T, c *client.Client, what string, condition func(api.Status) bool) (status api.Status) {
+func awaitStatus(t testing.TB, c *client.Client, what string, condition func(api.Status) bool) (status api.Status) {
 	t.Helper()
 	met := false
 	defer func() {
@@ -140,7 +140,7 @@ func liveAt(height uint64) func(api.Status) bool {
 	return func(s api.Status) bool { return s.State == api.Live && s.Head.Height >= height }
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
