@@ -132,6 +132,7 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 func (r *Relay) retire(b *block) {
 	if i := slices.Index(r.blocks, b); i >= 0 {
 		r.finish(b, b.have)
+		r.measureUplink(b)
 		r.blocks = slices.Delete(r.blocks, i, i+1)
 		for x := range b.others {
 			x.queue = nil

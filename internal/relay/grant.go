@@ -29,11 +29,13 @@ func (r *Relay) budget() int {
 	return n
 }
 
-// claim ranks a subscriber for eviction when the budget is spent. Anyone can
-// connect and ask for everything, so the peers that this node chose itself, and
-// those that supply it, are owed larger shares.
+// familiar reports that this node chose the neighbour, or is supplied by it.
+// Anyone at all can be a stranger, in any number.
+func (l *link) familiar() bool { return l.peer.Outbound || l.parent.proven > 0 }
+
+// claim ranks a subscriber for eviction when the budget is spent.
 func (l *link) claim(stripes int) int {
-	if l.peer.Outbound || l.parent.proven > 0 {
+	if l.familiar() {
 		return stripes
 	}
 	return stripes * strangerWeight

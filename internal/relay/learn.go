@@ -32,9 +32,14 @@ type timing struct {
 	chunkBytes float32              // the largest lately
 	offeredAt  time.Time
 	round      int
+	unneeded   int    // blocks in a row that the ledger did not want
 	grace      millis // added to the slack before a chunk is overdue
 	planTimer  machine.Timer
 }
+
+// latest is the longest that the node will count on any subscription. Without
+// it a parent could stall the node by announcing that it will be very late.
+func (t *timing) latest() millis { return t.done.median()*1.25 + 100 }
 
 // parent is a neighbour's standing as a supplier.
 type parent struct {
@@ -65,7 +70,7 @@ func (p *parent) queueing(chunkBytes int) millis {
 	if p.offer == nil {
 		return 0
 	}
-	return millis(float32(int(p.offer.Load)*chunkBytes) / p.rate())
+	return min(millis(float32(int(p.offer.Load)*chunkBytes)/p.rate()), 2*uploadWindow)
 }
 
 // ready is when, by its offer, a stripe could begin to arrive from it.
@@ -92,6 +97,9 @@ func (l *link) penalty() millis {
 // plans when the neighbours' offers are in.
 func (r *Relay) settle(b *block) {
 	t := &r.timing
+	if t.unneeded++; b.rebuilt || b.doneAt > 0 {
+		t.unneeded = 0
+	}
 	if !b.crowded && b.coded() {
 		// Small blocks meet no queues. Trees fitted to them would lead the next
 		// large one through thin uplinks, so they teach only who is withholding.
@@ -124,7 +132,10 @@ func (r *Relay) learnTimes(b *block) {
 		all = min(all, b.doneAt+slack)
 	}
 	for i := range t.ready {
-		at := all
+		at := never
+		if b.have.Has(i) || b.rebuilt {
+			at = all
+		}
 		if b.have.Has(i) {
 			at = min(at, b.arrived[i])
 		}
@@ -206,7 +217,9 @@ func (r *Relay) makeOffers(b *block) {
 	unit := min(max(1, int(t.done.median())/(wire.Never-1)+1), 255)
 	ready := make([]byte, coding.Total)
 	for i := range ready {
-		ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
+		if ready[i] = wire.Never; t.ready[i].median() < never {
+			ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
+		}
 	}
 	load, greediest := r.load(), r.greediest()
 	free := r.budget() - load

@@ -6,82 +6,165 @@ import (
 	"github.com/tessel-network/tessel/coding"
 )
 
+// Few of these are sharp: journal/relay-tuning.md has what moving them does.
+
 const (
-	maxBlocks         = 16
+	never millis = 1e6
+	mbit         = 125 // a megabit a second, in bytes a millisecond
+)
+
+// What peers can make the relay hold or compute.
+const (
+	// Only the sequencer can fill maxBlocks, with at most 3 MiB each.
+	maxBlocks = 16
+	keepBlock = 6 * time.Second
+	// rememberedHeaders outlasts newsWithinMs at four times the usual block rate,
+	// so a replayed header is either remembered or too old.
 	rememberedHeaders = 128
-	keepBlock         = 6 * time.Second
 	newsWithinMs      = 60_000
-	headerBurst       = 64
-	headersPerSecond  = 32
-	maxBacklog        = 64
-	never             = millis(1e6)
-	mbit              = 125 // in bytes a millisecond
-	minUplink         = 2 * mbit
-	maxUplink         = 2000 * mbit
+	// Unknown headers beyond this rate, from one peer, are dropped unchecked.
+	headerBurst      = 64
+	headersPerSecond = 32
 )
 
-var (
-	wantedStripes               = coding.Needed + 5
-	assumedUplink       float32 = 50 * mbit
-	crowdedWithin       millis  = 350
-	patience            millis  = 1200
-	patiencePerChunk    millis  = 40
-	firstChunkShare     millis  = 0.3
-	expectedQueueShare  millis  = 0.15
-	flowingWithin       millis  = 15
-	maxExcuse           millis  = 30
-	maxExcess           millis  = 300
-	slack               millis  = 30
-	pullMargin                  = 1
-	reviewEvery         millis  = 15
-	pullWindow                  = 4
-	strangerPullWindow          = 2
-	overduePenalty      millis  = 200
-	nearRTT             millis  = 50
-	newsEvery                   = 15 * time.Millisecond
-	restAfterDecline    millis  = 150
-	sendAhead                   = 8 * time.Millisecond
-	paceGain            float32 = 1.5
-	maxPullWait         millis  = 100
-	sourceAllowance             = coding.Needed * 68 / 10
-	sourceBudget                = 5 * coding.Needed
-	sourceGenerousAfter millis  = 300
-	shortestRun                 = 8
-	timingNoise         millis  = 2
-	uplinkFall                  = 0.25
-	uploadWindow        millis  = 400
-	strangerWeight              = 2
-	windowBytes         millis  = 48_000
-	strikePenalty       millis  = 100
-	sizeMemory          float32 = 0.99
-	leastRound                  = 700 * time.Millisecond
-	settleAfter                 = 350 * time.Millisecond
-	planAfter                   = 350 * time.Millisecond
-	replanAfter                 = 100 * time.Millisecond
-	grantTimeout                = 1500 * time.Millisecond
-	withheldAfter       millis  = 80
-	latenessGain        millis  = 0.25
-	provenGrowth                = 3
-	eagerOffers                 = 4
-	idleOfferEvery              = 3
-	queueToll           millis  = 0.3
-	crowdingToll        millis  = 0.8
-	unprovenStripes             = 2
-	unprovenToll        millis  = 15
-	movesPerRound               = 5
-	minGain             millis  = 12
-	urgentGain          millis  = 100
-	readerBonus         millis  = 4
-	readerLoyalty       millis  = 8
-	leastToFall                 = 16
-	gracePerWaste       millis  = 3
-	maxGrace            millis  = 200
-	graceMemory         millis  = 0.93
-	failingPenalty      millis  = 60
-	tolerableChunks             = coding.Needed + 8
-	leastSeeds                  = 8
-	leastPublishGap     millis  = 30
-	publishRate         millis  = 30 * mbit
+// Subscribing.
+const (
+	// wantedStripes has enough to spare that one lost packet on the way costs
+	// nothing. Each spare stripe adds 0.017 copies.
+	wantedStripes = coding.Needed + 5
+	// A round makes at most movesPerRound moves, each gaining minGain. That is no
+	// more than the spare stripes, so false offers alone cannot delay a block.
+	movesPerRound        = 5
+	minGain       millis = 12
+	// Any number of stripes may leave a parent whose penalty has reached
+	// failingPenalty, for a gain of urgentGain.
+	failingPenalty millis = 60
+	urgentGain     millis = 100
+	// Each subscriber of a stripe, up to maxReaders, adds readerBonus to the gain
+	// of getting it sooner, and readerLoyalty to the cost of giving it up.
+	maxReaders           = 8
+	readerBonus   millis = 4
+	readerLoyalty millis = 8
+	// A node leaves its parents once the ledger has wanted none of so many blocks.
+	unneededToLeave = 2
 )
 
-const forgiveness = 0.97
+// The price of a subscription, on top of the time that is offered.
+const (
+	// windowBytes is what a connection carries in a round trip at 0.1% loss.
+	windowBytes millis = 48_000
+	// Most of a connection's first chunk leaves in one burst.
+	firstChunkShare millis = 0.3
+	// crowdingToll is the share of a chunk's time on the connection that each
+	// further stripe from the same parent adds.
+	crowdingToll millis = 0.8
+	// A chunk waits for expectedQueueShare of all that its parent uploads. The
+	// toll is higher, since it makes others wait too.
+	expectedQueueShare millis = 0.15
+	queueToll          millis = 0.3
+	// Each stripe beyond unprovenStripes more than a parent has delivered costs
+	// unprovenToll, and what it has delivered counts up by provenGrowth a block.
+	unprovenStripes        = 2
+	unprovenToll    millis = 15
+	provenGrowth           = 3
+)
+
+// Judging parents.
+const (
+	latenessGain millis = 0.25
+	// One chunk counts as at most maxExcess late or maxExcuse early.
+	maxExcess millis = 300
+	maxExcuse millis = 30
+	// A chunk is withheld if it was expected this long before the block was
+	// complete, and never came. Withholding most of a block is a strike.
+	withheldAfter millis = 80
+	strikePenalty millis = 100
+	// forgiveness halves a strike in 23 blocks: behaving for a while does not buy
+	// a parent a second betrayal cheaply.
+	forgiveness = 0.97
+	// sizeMemory is how much of the largest recent size is remembered each block.
+	sizeMemory float32 = 0.99
+)
+
+// The round between two blocks: settle, offer, plan, subscribe, grant.
+const (
+	settleAfter  = 350 * time.Millisecond
+	planAfter    = 350 * time.Millisecond
+	replanAfter  = 100 * time.Millisecond
+	leastRound   = 700 * time.Millisecond
+	grantTimeout = 1500 * time.Millisecond
+	// Blocks that are closer together than this share the links.
+	crowdedWithin millis = 350
+	// A neighbour that neither gives nor takes gets its first eagerOffers at once,
+	// and then one in idleOfferEvery.
+	eagerOffers    = 4
+	idleOfferEvery = 3
+)
+
+// Repair.
+const (
+	reviewEvery millis = 15
+	newsEvery          = 15 * time.Millisecond
+	// A chunk is overdue slack after it was expected, plus a grace that grows by
+	// gracePerWaste for each pulled chunk beyond tolerableChunks in all.
+	slack           millis = 30
+	tolerableChunks        = coding.Needed + 8
+	gracePerWaste   millis = 3
+	maxGrace        millis = 200
+	graceMemory     millis = 0.93
+	// The downlink counts as busy while chunks come at least this often.
+	flowingWithin millis = 15
+	pullMargin           = 1
+	// Full chunks that may be awaited from one neighbour before it delivers any.
+	pullWindow                = 4
+	strangerPullWindow        = 2
+	overduePenalty     millis = 200
+	restAfterDecline   millis = 150
+	nearRTT            millis = 50
+	// Fetching by hash takes over after patience without a new chunk, or when
+	// chunks have averaged less than one in patiencePerChunk.
+	patience         millis = 1200
+	patiencePerChunk millis = 40
+)
+
+// Uploading.
+const (
+	assumedUplink float32 = 50 * mbit
+	minUplink     float32 = 2 * mbit
+	maxUplink     float32 = 2000 * mbit
+	// Chunks go to the transport paceGain times as fast as the estimate, which is
+	// how the estimate can rise, and at most sendAhead early.
+	paceGain  float32 = 1.5
+	sendAhead         = 8 * time.Millisecond
+	// uploadWindow bounds grants by the time that they would take. Prices keep
+	// the load far lower, unless every uplink around is thin.
+	uploadWindow millis = 400
+	// A familiar peer is owed strangerWeight times a stranger's share.
+	strangerWeight        = 2
+	maxPullWait    millis = 100
+)
+
+// Measuring the uplink.
+const (
+	shortestRun           = 8
+	longestRun            = 96
+	timingNoise    millis = 2
+	downlinkExcuse millis = 30
+	// The estimate falls by this power of the shortfall, and only on the evidence
+	// of leastToFall chunks, since a few may all have met slow paths.
+	uplinkFall  = 0.25
+	leastToFall = 16
+)
+
+// The source. With seeds, pulls and packet headers it stays under 8 copies.
+const (
+	sourceBudget               = 5 * coding.Needed
+	sourceAllowance            = coding.Needed * 68 / 10
+	sourceGenerousAfter millis = 300
+	// With fewer outbound peers than leastSeeds, it seeds the inbound too.
+	leastSeeds = 8
+	// A backlog of up to maxBacklog blocks leaves at publishRate.
+	maxBacklog             = 64
+	publishRate     millis = 30 * mbit
+	leastPublishGap millis = 30
+)

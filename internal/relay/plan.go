@@ -36,7 +36,7 @@ type option struct {
 // moves that gain the most. Moving many at once would bet the next block on
 // claims, and neighbours who all saw the same offer would swamp its maker.
 func (r *Relay) plan() {
-	if r.source.active || r.config.Rival != nil {
+	if r.source.active || r.timing.unneeded >= unneededToLeave || r.config.Rival != nil {
 		r.unsubscribeAll()
 		return
 	}
@@ -64,9 +64,9 @@ func (r *Relay) plan() {
 	p.survey(nil)
 	for p.total < wantedStripes && p.add() {
 	}
-	for moves := 0; moves < movesPerRound && p.improve(minGain, 0); moves++ {
+	for moves := 0; moves < movesPerRound && p.improve(minGain, false); moves++ {
 	}
-	for p.improve(urgentGain, failingPenalty) {
+	for p.improve(urgentGain, true) {
 	}
 	p.subscribe()
 }
@@ -119,15 +119,15 @@ func (p *planner) add() bool {
 // improve makes the move that gains the most, if that is enough: a stripe goes
 // to a better parent, or gives way to a better stripe. Others depend on a
 // stripe that has readers, so it is quicker to move and slower to give way.
-func (p *planner) improve(enough, leastPenalty millis) bool {
+func (p *planner) improve(enough millis, urgent bool) bool {
 	fresh, old, replacement := p.cheapestNew(), -1, -1
 	for stripe, l := range p.chosen {
-		if l == nil || p.moved.Has(stripe) || l.penalty() < leastPenalty {
+		if l == nil || p.moved.Has(stripe) || urgent && l.penalty() < failingPenalty && l.ready(stripe) < p.timing.latest() {
 			continue
 		}
 		cost := l.cost(stripe, p.count[l.slot])
 		if gain := cost - p.best[stripe].cost; p.best[stripe].from != nil && gain > minGain {
-			if gain += millis(min(p.readers[stripe], 8)) * readerBonus; gain > enough {
+			if gain += millis(min(p.readers[stripe], maxReaders)) * readerBonus; gain > enough {
 				enough, old, replacement = gain, stripe, stripe
 			}
 		}
@@ -148,7 +148,7 @@ func (p *planner) improve(enough, leastPenalty millis) bool {
 	return true
 }
 
-func (*Relay) loyalty(readers int) millis { return millis(min(readers, 8)) * readerLoyalty }
+func (*Relay) loyalty(readers int) millis { return millis(min(readers, maxReaders)) * readerLoyalty }
 
 func (p *planner) choose(stripe int) {
 	l := p.best[stripe].from

@@ -58,7 +58,7 @@ func (r *Relay) expect(b *block) {
 		each := l.perChunk(b.chunkBytes)
 		start := max(s.expected, busyUntil[l.slot])
 		busyUntil[l.slot] = start + each
-		s.expected = start + each*firstChunkShare + l.parent.queueing(b.chunkBytes)*expectedQueueShare
+		s.expected = min(start+each*firstChunkShare+l.parent.queueing(b.chunkBytes)*expectedQueueShare, r.timing.latest())
 	}
 	slices.SortStableFunc(b.supplies, byExpected)
 }

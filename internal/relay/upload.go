@@ -2,8 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -15,10 +13,12 @@ import (
 // uplink queues chunks here, where they can be reordered and withdrawn, and
 // hands them to the transport only a little faster than the link carries them.
 type uplink struct {
-	rate   float32 // bytes a millisecond
-	turns  []*exchange
-	freeAt time.Time
-	timer  machine.Timer
+	rate float32 // bytes a millisecond
+	// Each ring holds the exchanges that have chunks waiting. The second gets
+	// only what the first leaves of the link.
+	owed, favours []*exchange
+	freeAt        time.Time
+	timer         machine.Timer
 }
 
 // send is one uploaded chunk.
@@ -40,8 +40,19 @@ func (r *Relay) enqueue(x *exchange, i int) {
 	}
 	x.queued.Add(i)
 	if x.queue = append(x.queue, uint8(i)); len(x.queue) == 1 {
-		r.uplink.turns = append(r.uplink.turns, x)
+		r.wait(x)
 	}
+}
+
+// wait puts an exchange at the back of its ring. Anyone can connect and pull
+// everything, so a stranger's pulls, and a stranger's interest in older blocks,
+// must not delay what others are counting on.
+func (r *Relay) wait(x *exchange) {
+	ring := &r.uplink.favours
+	if x.link.familiar() || !x.push.Empty() && x.queued.Without(x.push).Len() <= pullWindow && r.age(x.block) < patience {
+		ring = &r.uplink.owed
+	}
+	*ring = append(*ring, x)
 }
 
 func (r *Relay) enqueueAll(x *exchange, chunks coding.Set) {
@@ -70,7 +81,7 @@ func (r *Relay) drain() {
 	if u.freeAt.Before(now) {
 		u.freeAt = now
 	}
-	for len(u.turns) > 0 {
+	for len(u.owed)+len(u.favours) > 0 {
 		if ahead := u.freeAt.Sub(now); ahead > sendAhead {
 			u.timer = r.env.After(ahead-sendAhead/2, func() {
 				u.timer = nil
@@ -78,13 +89,17 @@ func (r *Relay) drain() {
 			})
 			return
 		}
-		x := u.turns[0]
-		if u.turns = u.turns[1:]; len(x.queue) == 0 || x.link.gone {
+		ring := &u.owed
+		if len(u.owed) == 0 {
+			ring = &u.favours
+		}
+		x := (*ring)[0]
+		if *ring = (*ring)[1:]; len(x.queue) == 0 || x.link.gone {
 			continue
 		}
 		b, i := x.block, x.queue[0]
 		if x.queue = x.queue[1:]; len(x.queue) > 0 {
-			u.turns = append(u.turns, x)
+			r.wait(x)
 		}
 		if x.has.Has(int(i)) {
 			continue
@@ -124,10 +139,10 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 // the better source, or would take the block's source past its allowance.
 func (r *Relay) overdrawn(x *exchange) bool {
 	b, waiting, uploaded := x.block, 0, 0
-	for _, turn := range r.uplink.turns {
+	for _, turn := range slices.Concat(r.uplink.owed, r.uplink.favours) {
 		waiting += min(len(turn.queue), len(x.queue)+1) * turn.block.chunkBytes
 	}
-	if millis(float32(waiting)/r.uplink.rate) > maxPullWait && !x.link.peer.Outbound {
+	if millis(float32(waiting)/r.uplink.rate) > maxPullWait && !x.link.familiar() {
 		return true
 	}
 	if !b.own {
@@ -139,56 +154,4 @@ func (r *Relay) overdrawn(x *exchange) bool {
 	// Late in the block, the chosen few are served whatever it costs: they may
 	// be the only honest peers, and the allowance may have gone to the others.
 	return uploaded >= sourceAllowance && (!x.link.peer.Outbound || r.age(b) < sourceGenerousAfter)
-}
-
-// noteReceipts records when a neighbour says that this node's chunks came. Its
-// clock is tied to this one by the offer's own flight, and since any delay of
-// that flight makes the chunks look later, the uplink is never flattered.
-func (r *Relay) noteReceipts(x *exchange, m *wire.Offer) {
-	b := x.block
-	if len(m.Receipts) == 0 {
-		return
-	}
-	var left [coding.Total]millis
-	shift := r.age(b) - millis(m.ElapsedMs) - millisOf(x.link.peer.RTT)
-	for receipt := range slices.Chunk(m.Receipts, wire.ReceiptBytes) {
-		left[int(receipt[0])%coding.Total] = shift + millis(binary.BigEndian.Uint16(receipt[1:]))
-	}
-	for i := range b.sends {
-		if s := &b.sends[i]; s.to == x && left[s.stripe] != 0 {
-			s.left = max(left[s.stripe], s.at+0.001)
-		}
-	}
-}
-
-// measureUplink learns from one block. A chunk that got through proves that the
-// run of chunks handed over before it got through too, so each receipt gives a
-// floor on the rate, and the best ones come from peers with idle downlinks.
-func (r *Relay) measureUplink(b *block) {
-	var floors []float32
-	var offered float32
-	for i, s := range b.sends {
-		var floor float32
-		for run := shortestRun; run <= i+1; run *= 2 {
-			bytes, start := float32(run*b.chunkBytes), b.sends[i+1-run].at
-			if offered = max(offered, bytes/float32(s.at-start+timingNoise)); s.left != 0 {
-				floor = max(floor, bytes/float32(s.left-start+timingNoise))
-			}
-		}
-		if floor > 0 {
-			floors = append(floors, floor)
-		}
-	}
-	if len(floors) < 3 {
-		return
-	}
-	slices.Sort(floors)
-	floor, u := floors[len(floors)-3], &r.uplink
-	switch {
-	case floor > u.rate:
-		u.rate = min(floor, 3*u.rate, maxUplink)
-	case len(b.sends) >= leastToFall && offered > floor*1.3 && b.chunkBytes >= coding.MaxChunkBytes/4:
-		// The link was pressed and did not keep up, so the floor is near the truth.
-		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(floor/u.rate), uplinkFall)))
-	}
 }
