@@ -148,7 +148,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			return
 		}
 		if n.status.State == record.Live {
-			if n.dataAt = at; !t.hasFarBetter(n.head) {
+			if n.dataAt = at; !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is more than %d blocks better", head.Ref, mayLagBlocks)
 			}
 		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {

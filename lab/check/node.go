@@ -45,7 +45,10 @@ type Disk uint8
 
 const (
 	DiskKept     Disk = iota // all that it synced
-	DiskReplaced             // an empty or older one, or one with flipped bytes: nothing is owed from before
+	DiskReplaced             // an empty or older one: nothing is owed from before
+	// DiskDamaged has flipped bytes. The node may come upon them at any later
+	// time, so until the disk is replaced promise 2's exception always applies.
+	DiskDamaged
 )
 
 // Node begins to follow a node, which is not running yet.
@@ -64,8 +67,8 @@ func (n *Node) Started(at time.Duration, found Disk) {
 	defer n.c.mu.Unlock()
 	n.running, n.paused, n.startedAt, n.progressAt = true, false, at, at
 	n.status, n.head, n.liveness = Status{}, nil, liveness{}
-	if found == DiskReplaced {
-		n.disk = disk{since: at}
+	if found != DiskKept {
+		n.disk = disk{since: at, damaged: found == DiskDamaged}
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 // disk is what the node has shown to be durable. It outlives a restart.
 type disk struct {
 	since      time.Duration // when the disk was last replaced
+	damaged    bool
 	marks      []mark
 	base       uint64
 	final      *block
@@ -59,7 +60,7 @@ func (n *Node) saved(b *block, s stages, before time.Duration) bool {
 // markSaved keeps marks that a newer one covers for a while, because requests
 // may be reported late, and are judged by what was saved when they were sent.
 func (n *Node) markSaved(at time.Duration, b *block, s stages) {
-	if b == nil || n.saved(b, s, never) {
+	if b == nil || n.damaged || n.saved(b, s, never) {
 		return
 	}
 	n.marks = append(n.marks, mark{at, b, s})

@@ -153,6 +153,8 @@ func (n *node) tamper(step *scenario.Step) {
 		n.disk = n.sim.copies[step][n]
 	case scenario.FlipBytes:
 		n.disk.flip()
+		n.found = check.DiskDamaged
+		return
 	}
 	n.found = check.DiskReplaced
 }

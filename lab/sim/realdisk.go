@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"sync"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
@@ -25,27 +24,26 @@ const (
 	// These are small, so that short runs make the stores flush, evict and prune.
 	stateBytes   = 1 << 20
 	segmentBytes = 32 << 10
-	// A crash comes after up to so many of the operations of the jobs in progress.
-	maxFuse = 12
-	flips   = 3
+	// A crash comes after fewer than so many writes of the jobs in progress.
+	maxLastWrites = 6
+	flips         = 3
 )
 
 // realDisk runs the node's own stores on a file system in memory, which knows
 // what has been synced.
 type realDisk struct {
 	node    *node
-	files   *vfs.MemFS
+	files   *memory
 	book    book
 	closers []io.Closer
 
-	mu      sync.Mutex // the stores have goroutines of their own
-	failure scenario.Action
-	fuse    int // operations until onFuse is called
-	onFuse  func()
+	mu         sync.Mutex // the stores have goroutines of their own
+	failure    scenario.Action
+	writesLeft int
 }
 
 func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (disk, error) {
-	d := &realDisk{node: n, files: vfs.NewCrashableMem()}
+	d := &realDisk{node: n, files: newMemory(), writesLeft: math.MaxInt}
 	if len(held) == 1 {
 		return d, nil
 	}
@@ -90,8 +88,8 @@ func (d *realDisk) intercept(op errorfs.Op) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.fuse--; d.fuse == 0 {
-		d.onFuse()
+	if d.writesLeft--; d.writesLeft < 0 {
+		return errors.New("the process has ended")
 	}
 	switch op.Kind {
 	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
@@ -106,28 +104,31 @@ func (d *realDisk) intercept(op errorfs.Op) error {
 	return nil
 }
 
+// crash lets the jobs get a few writes further, and lets nothing after those
+// reach the files. What a killed process did not sync stays unsynced, so a
+// later power cut can still take it.
 func (d *realDisk) crash(how ending, working []func()) {
 	r := d.node.rand
-	keep := 100
-	if how == powerless {
-		keep = []int{0, 0, 30, 80}[r.IntN(4)]
-	}
-	chance := rand.New(rand.NewPCG(r.Uint64(), 0))
-	var left *vfs.MemFS
-	strike := sync.OnceFunc(func() { left = d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keep, RNG: chance}) })
-	d.mu.Lock()
-	d.fuse, d.onFuse = 1+r.IntN(maxFuse), strike
-	d.mu.Unlock()
+	d.allow(r.IntN(maxLastWrites))
 	for _, run := range working {
 		run()
 	}
-	strike()
-	d.close() // on the files that are thrown away
-	d.files = left
+	d.allow(0)
+	d.close()
+	d.allow(math.MaxInt)
+	if how == powerless {
+		d.files = d.files.wreck([]float64{0, 0, 0.3, 0.8}[r.IntN(4)], r)
+	}
+}
+
+func (d *realDisk) allow(writes int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.writesLeft = writes
 }
 
 func (d *realDisk) clone() disk {
-	return &realDisk{node: d.node, files: d.files.CrashClone(vfs.CrashCloneCfg{}), book: d.book}
+	return &realDisk{node: d.node, files: d.files.wreck(0, d.node.rand), book: d.book, writesLeft: math.MaxInt}
 }
 
 func (d *realDisk) fail(how scenario.Action) {
@@ -136,36 +137,7 @@ func (d *realDisk) fail(how scenario.Action) {
 	d.failure = how
 }
 
-// flip inverts a few bytes, in files chosen evenly so that small ones are hit too.
-func (d *realDisk) flip() {
-	paths, r := d.list(""), d.node.rand
-	for i := 0; i < flips && len(paths) > 0; i++ {
-		f, err := d.files.OpenReadWrite(paths[r.IntN(len(paths))], vfs.WriteCategoryUnspecified)
-		if err != nil {
-			panic(err) // it was listed a moment ago, and is in memory
-		}
-		if info, _ := f.Stat(); info.Size() > 0 {
-			b, at := make([]byte, 1), r.Int64N(info.Size())
-			f.ReadAt(b, at)
-			f.WriteAt([]byte{^b[0]}, at)
-			f.Sync()
-		}
-		f.Close()
-	}
-}
-
-func (d *realDisk) list(dir string) (paths []string) {
-	names, _ := d.files.List(dir)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		path := d.files.PathJoin(dir, name)
-		if info, err := d.files.Stat(path); err == nil && info.IsDir() {
-			paths = append(paths, d.list(path)...)
-		} else {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
+func (d *realDisk) flip() { d.files.flip(flips, d.node.rand) }
 
 func (d *realDisk) close() {
 	for _, c := range slices.Backward(d.closers) {

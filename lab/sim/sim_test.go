@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/report"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/simnet"
+)
+
+func simulate(t *testing.T, text string, options Options) (*record.Run, *report.Report) {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := Run(t.Context(), s.Plan(1), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run, report.New(run, s)
+}
+
+const eventful = `
+warmup: 6s
+blocks: 8
+settle: 20s
+queries: {per_second: 2}
+chain: {history: [{blocks: 40, bytes: 1KB}], eras: [{bytes: 20KB, writes: 10}], finality_lag: 10}
+nodes:
+  - {count: 26, nat: 0.3}
+  - {name: late, count: 2, offline: true, data: none, fsync: 100ms}
+  - {role: hostile, count: 6, attack: {behaviours: [withhold, false-tip, poison-addresses]}}
+events:
+  - {do: start, at: 1s, group: late}
+  - {do: power-cut, at: 2s, after_signing: 60ms, for: 1s, count: 8, busiest: true}
+  - {do: reorg, at: 7s, depth: 3}
+  - {do: partition, at: 8s, for: 3s, region: eu}
+`
+
+func TestASeedGivesOneRecordOnAnyNumberOfCores(t *testing.T) {
+	for _, storage := range []string{"model", "real"} {
+		text := eventful + "storage: " + storage
+		one, r := simulate(t, text, Options{Network: simnet.Options{Workers: 1}})
+		many, _ := simulate(t, text, Options{Network: simnet.Options{Workers: 3}})
+		if !reflect.DeepEqual(one, many) {
+			t.Errorf("storage %s: the records differ", storage)
+		}
+		if err := r.Err(); err != nil || r.TipLagMs.Pairs < 100 {
+			t.Errorf("storage %s: %v, with %d pairs", storage, err, r.TipLagMs.Pairs)
+		}
+	}
+}
+
+func TestWholeBlocksOnGossipSubArriveManyTimesOver(t *testing.T) {
+	_, r := simulate(t, "{relay: gossipsub, warmup: 10s, blocks: 4, settle: 4s, nodes: [{count: 30}], chain: {eras: [{bytes: 100KB}]}}", Options{})
+	if r.Err() != nil || r.Copies.Mean < 3 || r.Copies.Mean > 12 {
+		t.Errorf("%v copies: %v", r.Copies.Mean, r.Err())
+	}
+}
+
+func TestANodeThatIsCutOffMissesBlocksButBreaksNoPromise(t *testing.T) {
+	_, r := simulate(t, `
+warmup: 6s
+blocks: 5
+settle: 40s
+chain: {eras: [{kind: empty}]}
+nodes: [{count: 4}, {name: alone}]
+events: [{do: partition, at: -1s, group: alone}]`, Options{})
+	if err := r.Err(); r.MissingPairs != 5 || len(r.Violations) > 0 || !strings.Contains(err.Error(), "missing") {
+		t.Errorf("%d missing pairs, violations %v: %v", r.MissingPairs, r.Violations, err)
+	}
+}
