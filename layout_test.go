@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/machine", "internal/refchain"},
 	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},
 	policies,
-	{"internal/gossip", "internal/rpc", "internal/devseq", "client"},
+	{"internal/rpc", "internal/devseq", "client"},
 	{"internal/"},
 	{"node"},
 	{"cmd/tessel", "cmd/tessel/", "examples/"},

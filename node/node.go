@@ -15,7 +15,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/gossip"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/p2p"
@@ -135,7 +134,6 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
 	policies.Passed = n.timeline.Passed
-	policies.Propagation = gossip.Over(n.network)
 	if adjust := n.cfg.Seams.Policies; adjust != nil {
 		adjust(&policies, n.network)
 	}

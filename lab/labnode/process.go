@@ -19,13 +19,13 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/gossip"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/netem"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/stock"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -146,7 +146,7 @@ func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
 func (p *process) policies(cfg *core.Config, network *p2p.Network) {
 	p.p2p, cfg.Passed, cfg.Propagation = network, p.timeSteps(cfg.Passed), nil
 	if p.plan.Relay == scenario.GossipSub {
-		cfg.Propagation = gossip.Over(network)
+		cfg.Propagation = stock.Over(network)
 	}
 	if p.hostile() { // it dials for itself
 		cfg.Peers.Bootstraps, cfg.Peers.Store = nil, nil

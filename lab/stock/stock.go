@@ -1,9 +1,10 @@
-// Package gossip spreads whole blocks on libp2p's GossipSub, with a scored mesh
-// of degree 8, over the connections that the peer set keeps.
+// Package stock is the comparison for the relay, and what the first version
+// ran: whole blocks on libp2p's GossipSub, with a scored mesh of degree 8, over
+// the connections that the peer set keeps.
 //
 // It is no state machine: the library has goroutines and a clock of its own,
 // so it runs on real sockets only.
-package gossip
+package stock
 
 import (
 	"context"

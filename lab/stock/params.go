@@ -1,4 +1,4 @@
-package gossip
+package stock
 
 import (
 	"time"
