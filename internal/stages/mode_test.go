@@ -1,0 +1,103 @@
+package stages_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+func TestANodeSyncsUntilItsBestHeadWasSignedAfterItStarted(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{})
+	old := w.grow(w.genesis, 2, signedAt(-time.Second))
+	n.announce(old)
+	n.wantMode(stages.Syncing)
+
+	n.pass(2 * time.Minute)
+	late := w.grow(old, 1, signedAt(time.Second))
+	n.push(late)
+	n.wantMode(stages.Syncing)
+
+	fresh := w.grow(late, 2, signedAt(2*time.Minute))
+	n.OfferHeaders(fresh.Header)
+	n.push(fresh.parent)
+	n.wantMode(stages.Syncing)
+	n.push(fresh)
+	n.wantMode(stages.Live)
+}
+
+func TestAStaleStartMayBeAllowed(t *testing.T) {
+	start(t, newWorld(), stages.Config{AllowStaleStart: true}).wantMode(stages.Live)
+}
+
+func TestAnOldHeadIsStaleButStillAnswers(t *testing.T) {
+	_, n, _ := following(t, 2)
+	for _, want := range []bool{false, true} {
+		n.pass(40 * time.Second)
+		if answer, err := n.View().State(stages.Selector{}, allKeys, true); err != nil || answer.Stale != want || n.Status().Stale != want {
+			t.Fatal(answer.Stale, err)
+		}
+	}
+}
+
+func TestQueriesAreRefusedOnlyForMoreThanThreeBlocks(t *testing.T) {
+	w, n, tip := following(t, 5)
+	ahead := w.grow(tip, 4)
+	n.OfferHeaders(ahead.parent.Header)
+	n.wantMode(stages.Live)
+	n.OfferHeaders(ahead.Header)
+	n.wantMode(stages.Syncing)
+	n.push(ahead.at(6))
+	n.wantMode(stages.Live)
+	n.push(ahead.after(6)...)
+
+	for _, b := range w.grow(ahead.at(6), 4).after(6) { // one higher, but four to apply
+		n.OfferHeaders(b.Header)
+	}
+	n.wantMode(stages.Syncing)
+}
+
+func TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem(t *testing.T) {
+	w, n, tip := following(t, 5)
+	withheld := w.grow(tip, 6)
+	for _, b := range withheld.after(5) {
+		n.OfferHeaders(b.Header)
+	}
+	n.pass(9 * time.Second)
+	withheld = w.grow(withheld, 1)
+	n.OfferHeaders(withheld.Header)
+	n.wantMode(stages.Syncing)
+	n.pass(time.Second)
+	n.wantMode(stages.Live)
+
+	for _, b := range w.grow(tip, 8).after(5) { // a lighter chain goes on, and overtakes it
+		n.push(b)
+		n.wantMode(stages.Live)
+	}
+	withheld = w.grow(withheld, 1, heavier(9))
+	n.OfferHeaders(withheld.Header)
+	n.wantMode(stages.Live)
+
+	n.push(withheld.at(9))
+	n.wantMode(stages.Syncing)
+	n.pass(10 * time.Second)
+	n.wantMode(stages.Live)
+}
+
+func TestStateIsAnsweredFromFinalizedToHeadOnly(t *testing.T) {
+	w, n, tip := following(t, 9)
+	n.certify(tip.at(4))
+	n.OfferHeaders(w.grow(tip, 1).Header)
+	for height := range uint64(12) {
+		answer, err := n.View().State(stages.Selector{Height: &height}, allKeys, false)
+		if height < 4 || height > 9 {
+			if !errors.Is(err, stages.ErrUnknown) {
+				t.Errorf("height %d: %v", height, err)
+			}
+		} else if err != nil || answer.Header.Ref() != tip.at(height).ref() {
+			t.Errorf("height %d: %v", height, err)
+		}
+	}
+}

@@ -1,0 +1,285 @@
+package stages_test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// promises are what a node has told the outside, and must keep across a crash.
+type promises struct {
+	saved     map[chain.Ref]bool
+	head      *chain.Header
+	certified uint64
+}
+
+func (p promises) clone() promises {
+	p.saved = maps.Clone(p.saved)
+	return p
+}
+
+// node is the stages on the real store and state, with one honest peer that has
+// the whole world. Whenever anything changes, it checks what the node answers.
+type node struct {
+	*stages.Stages
+	*env
+	promises
+	t        testing.TB
+	world    *world
+	fs       vfs.FS
+	config   stages.Config
+	store    *blockstore.Store
+	state    *stages.OnDisk
+	changes  []stages.HeadChange
+	fatal    error
+	withheld map[chain.Ref]bool // payloads that the peer will not send
+	damaged  bool               // so saved data may be asked for again
+}
+
+func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {
+	config.Genesis = network.Genesis
+	return &node{t: t, world: w, fs: fs, config: config, withheld: map[chain.Ref]bool{}, promises: promises{saved: map[chain.Ref]bool{}}}
+}
+
+func start(t testing.TB, w *world, config stages.Config) *node {
+	t.Helper()
+	n := newNode(t, w, vfs.NewCrashableMem(), config)
+	n.mustBoot()
+	return n
+}
+
+func (n *node) mustBoot() {
+	n.t.Helper()
+	if err := n.boot(); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *node) boot() (err error) {
+	genesis := n.world.genesis.ref()
+	n.env = &env{now: epoch, rng: rand.New(rand.NewPCG(uint64(len(n.saved)), uint64(len(n.world.blocks))))}
+	if n.store, err = blockstore.Open(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}); err != nil {
+		return err
+	}
+	if n.state, err = stages.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
+		return err
+	}
+	if n.Stages, err = stages.New(n.env, n.store, n.state, slog.New(slog.DiscardHandler), n.config); err != nil {
+		return err
+	}
+	n.fatal, n.changes = nil, nil
+	n.Listen(stages.Listener{
+		Head:      func(c stages.HeadChange) { n.changes = append(n.changes, c) },
+		Saved:     func(h *chain.Header) { n.saved[h.Ref()] = true },
+		Certified: func(c *chain.Certificate) { n.certified = c.Block.Height },
+		Changed:   n.checkAnswers,
+		Fatal:     func(err error) { n.fatal = err },
+	})
+	before := n.promises
+	for !n.recovered() {
+		if !n.step() {
+			n.t.Fatal("recovery has stalled")
+		}
+	}
+	if n.fatal == nil && !n.damaged {
+		n.checkKept(before)
+	}
+	return n.fatal
+}
+
+func (n *node) recovered() bool {
+	select {
+	case <-n.View().Recovered():
+		return true
+	default:
+		return false
+	}
+}
+
+// cutPower restarts the node on what had been synced.
+func (n *node) cutPower() {
+	n.t.Helper()
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.mustBoot()
+}
+
+func (n *node) stop() {
+	n.t.Helper()
+	n.pass(time.Second)
+	if err := errors.Join(n.state.Close(), n.store.Close()); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// checkKept holds a node that has just recovered to its earlier promises.
+func (n *node) checkKept(p promises) {
+	status := n.Status()
+	if status.Certified.Height < p.certified {
+		n.t.Fatalf("the certificate fell from %d to %d", p.certified, status.Certified.Height)
+	}
+	if p.head != nil && p.head.Beats(status.Head) && !n.ruledOut(p.head.Ref()) {
+		n.t.Fatalf("the head fell from %s to %s", p.head.Ref(), status.Head.Ref())
+	}
+	kept := n.store.Progress().Kept
+	for ref := range p.saved {
+		_, bodyErr := n.store.Body(ref)
+		_, diffErr := n.store.Diff(ref)
+		if err := errors.Join(bodyErr, diffErr); err != nil && kept.Keeps(ref.Height) && !n.ruledOut(ref) {
+			n.t.Fatalf("block %s was reported as saved: %v", ref, err)
+		}
+	}
+}
+
+func (n *node) ruledOut(ref chain.Ref) bool {
+	c := n.Certificate()
+	if c == nil {
+		return false
+	}
+	height := min(ref.Height, c.Block.Height)
+	return n.world.blocks[ref].at(height) != n.world.blocks[c.Block].at(height)
+}
+
+func (n *node) checkAnswers() {
+	status := n.Status()
+	if n.recovered() {
+		n.head = status.Head
+	}
+	head := n.world.blocks[status.Head.Ref()]
+	if head.at(status.Finalized.Height).ref() != status.Finalized.Ref() {
+		n.t.Fatalf("head %s does not follow finalized %s", head.ref(), status.Finalized.Ref())
+	}
+	for _, at := range []stages.Selector{{}, {Finalized: true}} {
+		answer, err := n.View().State(at, allKeys, false)
+		if err != nil {
+			continue
+		}
+		if _, err := n.store.Diff(answer.Header.Ref()); err != nil && !at.Finalized && answer.Header.Height > status.Base.Height && !n.damaged {
+			n.t.Fatalf("answered at %s, which is not saved: %v", answer.Header.Ref(), err)
+		}
+		for i, key := range allKeys {
+			if want := n.world.blocks[answer.Header.Ref()].state[string(key)]; !bytes.Equal(answer.Values[i], want) {
+				n.t.Fatalf("%s at %s is %q, not %q", key, answer.Header.Ref(), answer.Values[i], want)
+			}
+		}
+	}
+}
+
+// push hands over whole blocks as the relay would, each in its own time.
+func (n *node) push(blocks ...*block) {
+	for _, b := range blocks {
+		if _, err := n.OfferBlock(b.Block); err != nil {
+			n.t.Fatal(err)
+		}
+		n.pass(0)
+	}
+}
+
+// announce hands over a tip, and then all that the node asks for.
+func (n *node) announce(tip *block) {
+	n.OfferHeaders(tip.Header)
+	n.serve()
+}
+
+func (n *node) certify(b *block) {
+	n.OfferCertificate(b.certificate())
+	n.serve()
+}
+
+// serve answers the node's needs, a few at a time and out of order, until it has
+// had none for a while.
+func (n *node) serve() {
+	for idle := 0; idle < 3; idle++ {
+		for n.serveSome() {
+			idle = 0
+			for range n.rng.IntN(8) {
+				n.step()
+			}
+		}
+		n.pass(time.Second)
+	}
+}
+
+func (n *node) serveSome() bool {
+	if gaps := n.MissingHeaders(); len(gaps) > 0 {
+		gap := gaps[n.rng.IntN(len(gaps))]
+		if tip := n.world.blocks[gap.Tip]; tip != nil {
+			n.serveHeaders(gap, tip)
+			return true
+		}
+	}
+	var needs []stages.Need
+	for need := range n.MissingPayloads() {
+		if n.saved[need.Header.Ref()] && !n.damaged {
+			n.t.Fatalf("block %s was saved, and is asked for again", need.Header.Ref())
+		}
+		if !n.withheld[need.Header.Ref()] && len(needs) < 4 {
+			needs = append(needs, need)
+		}
+	}
+	if len(needs) == 0 {
+		return false
+	}
+	b := n.world.blocks[needs[n.rng.IntN(len(needs))].Header.Ref()]
+	if n.rng.IntN(4) == 0 {
+		_, _ = n.OfferPayload(b.Header, nil, b.Diff)
+	}
+	if _, err := n.OfferBlock(b.Block); err != nil {
+		n.t.Fatal(err)
+	}
+	n.step()
+	return true
+}
+
+func (n *node) serveHeaders(gap stages.Gap, tip *block) {
+	const most = 5
+	first, last := gap.First, gap.Last
+	if gap.Rising {
+		last = min(last, first+most-1)
+	} else if skip := uint64(n.rng.IntN(2) * most); !gap.Forked && last-first > skip {
+		last -= skip
+	}
+	first = max(first, last-min(last, most-1))
+	var headers []*chain.Header
+	for _, b := range tip.at(last).after(first - 1) {
+		if n.saved[b.ref()] && !gap.Forked && !n.damaged {
+			n.t.Fatalf("header %s was saved, and is asked for again", b.ref())
+		}
+		headers = append(headers, b.Header)
+	}
+	n.OfferHeaders(headers...)
+	n.step()
+}
+
+func (n *node) wantHead(b *block) {
+	n.t.Helper()
+	if status := n.Status(); status.Head.Ref() != b.ref() {
+		n.t.Fatalf("the head is %s, not %s (%s: %s)", status.Head.Ref(), b.ref(), status.Mode, status.Reason)
+	}
+}
+
+func (n *node) wantMode(mode stages.Mode) {
+	n.t.Helper()
+	_, err := n.View().State(stages.Selector{}, allKeys, false)
+	if status := n.Status(); status.Mode != mode || (err == nil) != (mode == stages.Live) || err != nil && !errors.Is(err, stages.ErrNotLive) {
+		n.t.Fatalf("the node is %s (%s), not %s; a query gets %v", status.Mode, status.Reason, mode, err)
+	}
+}
+
+func (n *node) needs() (heights []uint64) {
+	for _, need := range slices.Collect(n.MissingPayloads()) {
+		heights = append(heights, need.Header.Height)
+	}
+	return heights
+}
