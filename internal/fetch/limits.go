@@ -114,7 +114,11 @@ const (
 	// searchGap and searchFanout cover 400 nodes' holdings a second.
 	searchGap    = time.Second
 	searchFanout = 8
-	// maxSearchGap is how rarely a search that keeps failing is repeated.
+	// nearFanout is enough when there are holders, but too few for the node's link.
+	// That is worth a search only with longDownload blocks to go.
+	nearFanout   = 4
+	longDownload = 256
+	// Searches grow rarer, down to one in maxSearchGap.
 	maxSearchGap = 8 * time.Second
 	// stuckAfter is how long the download may stand still before it says why.
 	stuckAfter = 10 * time.Second

@@ -94,7 +94,26 @@ func (r *round) offers(s *source, height uint64) uint64 {
 	if r.now.Sub(s.sharedAt) < patience && !r.insisting(r.now) {
 		height = max(height, s.fresh)
 	}
+	if s.archive && !r.search.sharedSince.IsZero() && !r.insisting(r.now) {
+		height = r.beyondHerd(height)
+	}
 	return s.nextBlock(height)
+}
+
+// beyondHerd is the first height, from the given one up, that only archives claim.
+// Three archives would otherwise each send the herd a copy.
+func (r *round) beyondHerd(height uint64) uint64 {
+	for moved := true; moved; {
+		moved = false
+		for _, s := range r.sources {
+			for _, span := range s.blocks {
+				if span.Has(height) && span.Last < math.MaxUint64 && !s.archive && s.strikes < 2 {
+					height, moved = span.Last+1, true
+				}
+			}
+		}
+	}
+	return height
 }
 
 func (r *round) fitFor(s *source, h *chain.Header) fit {
@@ -118,6 +137,9 @@ func (r *round) barrenFrom(height uint64) wire.Span {
 }
 
 func (r *round) noteUnheld(h *chain.Header) {
+	if r.waiting == 0 {
+		r.waiting = h.Height
+	}
 	if r.unheld.height == 0 && !r.expects(func(s *source) bool { return r.fitFor(s, h) != unfit }) {
 		r.unheld = lack{"blocks", h.Height}
 	}

@@ -1,7 +1,9 @@
 package fetch
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +26,7 @@ type search struct {
 	nextAt      time.Time
 	gap         time.Duration
 	dials       int // that the answers to the last round may still cause
+	orArchives  bool
 	stuck       string
 }
 
@@ -49,7 +52,8 @@ func (f *Fetcher) insisting(now time.Time) bool {
 	return !since.IsZero() && now.Sub(since) > patience && f.shared.rate(now) < starvingRate
 }
 
-// seek looks for further holders while the download is starved.
+// seek looks for holders of what no peer offers, and during a long download that
+// leaves the node's link idle, for more and nearer holders of what some do.
 func (r *round) seek() {
 	s := &r.search
 	if !r.missing {
@@ -59,28 +63,50 @@ func (r *round) seek() {
 		s.progressAt = r.now
 	}
 	r.explain()
-	starved := r.shared.rate(r.now) < starvingRate && (!r.telling.following || r.now.Sub(s.progressAt) > patience)
-	if r.unheld.height == 0 || !starved || r.now.Before(s.nextAt) {
+	stalled := r.now.Sub(s.progressAt) > patience
+	long := r.status.Target.Height > r.status.Head.Height+longDownload
+	if r.now.Before(s.nextAt) {
 		return
 	}
-	if r.now.Sub(s.progressAt) < patience {
-		s.gap = searchGap
-	} else {
-		s.gap = min(max(2*s.gap, searchGap), maxSearchGap)
+	switch {
+	case r.unheld.height > 0 && (stalled || !r.telling.following && r.shared.rate(r.now) < starvingRate):
+		r.askForHolders(r.unheld.height, searchFanout, true)
+	case r.unheld.height > 0 && long:
+		r.askForHolders(r.unheld.height, nearFanout, true)
+	case r.waiting > 0 && long && r.proven+r.strangers < r.budget:
+		r.askForHolders(r.waiting, nearFanout, false)
+	default:
+		return
 	}
-	s.nextAt, s.dials = r.now.Add(s.gap), searchFanout/2
-	r.counters.Searches++
+	s.gap = min(max(s.gap*5/4, searchGap), maxSearchGap)
+	s.nextAt = r.now.Add(s.gap)
+}
 
-	order := slices.Clone(r.sources)
-	r.env.Rand().Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	for i, source := range order {
+// askForHolders asks near peers first, because a lossy path carries less the
+// longer it is. Any peer may be drawn, and a wide search draws them evenly.
+func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
+	r.search.dials, r.search.orArchives = fanout/2, orArchives
+	r.counters.Searches++
+	for i, s := range r.drawn(fanout < searchFanout) {
 		// An archive knows best who has what it has shared.
-		if i < searchFanout || r.now.Sub(source.sharedAt) < patience {
+		if i < fanout || fanout == searchFanout && r.now.Sub(s.sharedAt) < patience {
 			r.lastID++
-			source.searchID = r.lastID
-			r.env.Send(source.peer, &wire.GetHolders{ID: r.lastID, Height: r.unheld.height})
+			s.searchID = r.lastID
+			r.env.Send(s.peer, &wire.GetHolders{ID: r.lastID, Height: height})
 		}
 	}
+}
+
+// drawn is the peers in random order, which may favour those that are near.
+func (f *Fetcher) drawn(near bool) []*source {
+	order := slices.Clone(f.sources)
+	for _, s := range order {
+		if s.lot = f.env.Rand().ExpFloat64(); near {
+			s.lot *= math.Pow(s.peer.RTT.Seconds()+0.01, 3)
+		}
+	}
+	slices.SortStableFunc(order, func(a, b *source) int { return cmp.Compare(a.lot, b.lot) })
+	return order
 }
 
 // takeHolders dials one of the holders that a peer names, an archive last.
@@ -97,7 +123,7 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 	for _, archive := range []bool{false, true} {
 		for _, h := range m.Holders {
 			connected := func(s *source) bool { return s.peer.ID == h.Address.ID }
-			if h.Archive == archive && !slices.ContainsFunc(f.sources, connected) {
+			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.sources, connected) {
 				f.peers.Seek(h.Address)
 				f.search.dials--
 				return
@@ -106,11 +132,11 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 	}
 }
 
-// Holders lists peers that claim the block at a height, for another to dial.
+// Holders lists peers that claim the block at a height, for another to dial,
+// near ones first.
 func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 	var holders []wire.Holder
-	for _, i := range f.env.Rand().Perm(len(f.sources)) {
-		s := f.sources[i]
+	for _, s := range f.drawn(true) {
 		if s.peer == asker || s.nextBlock(height) != height || s.strikes >= 2 {
 			continue
 		}

@@ -48,7 +48,8 @@ type source struct {
 	restUntil time.Time
 	sharedAt  time.Time // when it last refused what it had shared, below fresh
 	fresh     uint64
-	searchID  uint64 // of the open GetHolders
+	lot       float64 // in the latest draw
+	searchID  uint64  // of the open GetHolders
 }
 
 // nextBlock is the lowest height from the given one up that s claims whole.
