@@ -23,7 +23,6 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -118,9 +117,25 @@ func (c *Checker) Finish(run *record.Run) {
 			run.Blocks[i].Invalid = true
 		}
 	}
+	c.addFindings(run)
+}
+
+// Findings adds what has been found so far to a record.
+func (c *Checker) Findings(run *record.Run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.addFindings(run)
+}
+
+func (c *Checker) addFindings(run *record.Run) {
 	run.Violations = append(run.Violations, c.violations...)
 	run.SavedBytesRequested += c.again
-	run.Checked = maps.Clone(c.checked)
+	if run.Checked == nil {
+		run.Checked = make(map[string]int64)
+	}
+	for what, count := range c.checked {
+		run.Checked[what] += count
+	}
 }
 
 // checkNobodyIsStuck takes as the goal what the best reachable node has held

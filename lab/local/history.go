@@ -27,11 +27,11 @@ func tooLargeToReplay(p *scenario.Plan) bool {
 
 // loadHistory signs the history and feeds it to one node with no peers. Each
 // node that starts with data gets a copy of that node's disk.
-func (r *run) loadHistory(ctx context.Context) error {
+func (r *run) loadHistory(ctx context.Context, fillDisks bool) error {
 	total := r.plan.Chain.HistoryBlocks()
 	takers, highest := make(map[uint64][]*member), uint64(0)
 	for _, m := range r.members {
-		if height := uint64(max(total-m.Group.Behind, 0)); m.Group.Data == scenario.AllData && height > 0 {
+		if height := uint64(max(total-m.Group.Behind, 0)); fillDisks && m.Group.Data == scenario.AllData && height > 0 {
 			takers[height], highest = append(takers[height], m), max(highest, height)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net"
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,14 +15,15 @@ import (
 
 // watchCPU samples the whole machine, since other programs take cores too. It
 // records nothing where there is no /proc.
-func (r *run) watchCPU(ctx context.Context, host *record.Host) {
-	host.Cores = runtime.NumCPU()
+func (r *run) watchCPU(ctx context.Context) {
 	var last cpuTimes
-	for at := time.Duration(0); at <= r.record.To && r.sleepUntil(ctx, at); at += time.Second {
+	for at := time.Duration(0); at <= r.record.To && r.sleepUntil(ctx, at); at = max(at, r.now()).Truncate(time.Second) + time.Second {
 		now := readCPU()
-		if all := now.all - last.all; at > 0 && all > 0 {
-			host.CPU = append(host.CPU, float32(1-(now.idle-last.idle)/all))
-			host.Waiting = append(host.Waiting, float32((now.waitingUs-last.waitingUs)/1e6))
+		if all := now.all - last.all; last.all > 0 && all > 0 {
+			r.mu.Lock()
+			r.host.CPU = append(r.host.CPU, float32(1-(now.idle-last.idle)/all))
+			r.host.Waiting = append(r.host.Waiting, float32((now.waitingUs-last.waitingUs)/1e6))
+			r.mu.Unlock()
 		}
 		last = now
 	}
@@ -54,18 +54,17 @@ const clockBytes = 8
 
 // compareClocks measures this host's clock against the first host's, in the
 // quiet second half of each block's interval.
-func (r *run) compareClocks(ctx context.Context) []record.ClockSample {
+func (r *run) compareClocks(ctx context.Context) {
 	if len(r.Hosts) < 2 {
-		return nil
+		return
 	}
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(r.Hosts[r.Index]))
 	if err != nil {
 		r.warn("host %d cannot compare clocks: %v", r.Index, err)
-		return nil
+		return
 	}
-	var samples []record.ClockSample
 	var reading sync.WaitGroup
-	reading.Go(func() { samples = r.readClocks(conn) })
+	reading.Go(func() { r.readClocks(conn) })
 	interval := r.plan.Chain.Interval
 	turn := interval*6/10 + interval*3/10*time.Duration(r.Index)/time.Duration(len(r.Hosts))
 	for at := -r.plan.Warmup/interval*interval + turn; r.Index > 0 && r.sleepUntil(ctx, at); at += interval {
@@ -74,22 +73,23 @@ func (r *run) compareClocks(ctx context.Context) []record.ClockSample {
 	<-ctx.Done()
 	conn.Close()
 	reading.Wait()
-	return samples
 }
 
-func (r *run) readClocks(conn *net.UDPConn) (samples []record.ClockSample) {
+func (r *run) readClocks(conn *net.UDPConn) {
 	buf := make([]byte, 2*clockBytes)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(buf)
 		now := r.now()
 		switch {
 		case err != nil:
-			return samples
+			return
 		case n == clockBytes:
 			_, _ = conn.WriteToUDPAddrPort(binary.BigEndian.AppendUint64(buf[:n], uint64(now)), from)
 		case n == len(buf):
 			sent, theirs := time.Duration(binary.BigEndian.Uint64(buf)), time.Duration(binary.BigEndian.Uint64(buf[clockBytes:]))
-			samples = append(samples, record.ClockSample{At: now, Behind: theirs - (sent+now)/2, RoundTrip: now - sent})
+			r.mu.Lock()
+			r.host.Clocks = append(r.host.Clocks, record.ClockSample{At: now, Behind: theirs - (sent+now)/2, RoundTrip: now - sent})
+			r.mu.Unlock()
 		}
 	}
 }

@@ -90,10 +90,12 @@ func (m *member) askStatus(ctx context.Context, c *client.Client, rng *rand.Rand
 		return pollSyncing
 	}
 	state := record.StateNamed(string(s.State))
-	m.checker.Status(at, check.Status{
+	status := check.Status{
 		State: state, Head: s.Head, Finalized: s.Finalized, Base: s.Base,
 		Headers: s.Saved.Headers, Bodies: s.Saved.Bodies, Diffs: s.Saved.Diffs, Took: at - asked,
-	})
+	}
+	m.checker.Status(at, status)
+	m.r.journal.note(entry{m.Index, at, status})
 	m.mu.Lock()
 	known, lastState, lastAt := m.head, m.state, m.record.Steps[len(m.record.Steps)-1].At
 	due := state != lastState || known == chain.Ref{} || at-lastAt > progressEvery

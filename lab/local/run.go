@@ -20,6 +20,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,10 @@ type Options struct {
 	// CarrierMTU is the largest real packet between hosts; zero suits loopback.
 	// The nodes' own packets never pass 1,500 bytes.
 	CarrierMTU int
+	// Journal, if set, is a directory on a disk that a power cut spares. A host
+	// that is started again with the same options then carries on, and one that
+	// is paused notes it. The scenario must have no events for nodes.
+	Journal string
 
 	Verbose  bool      // the nodes' logs
 	Profile  bool      // each node's CPU, into Dir
@@ -63,9 +68,11 @@ type run struct {
 	byIndex map[int]*member // the same
 	checker *check.Checker
 	chain   *sequencer
+	journal *journal // may be nil
 
 	mu          sync.Mutex
 	record      *record.Run
+	host        record.Host
 	world       labnode.World
 	checkpoints map[uint64]*chain.Ref
 }
@@ -93,6 +100,7 @@ func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, e
 
 func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	r := &run{Options: opts, plan: plan, byIndex: make(map[int]*member), checkpoints: make(map[uint64]*chain.Ref)}
+	r.host = record.Host{Index: opts.Index, Cores: runtime.NumCPU()}
 	r.layout = labnode.Layout{Hosts: opts.Hosts, CarrierMTU: cmp.Or(opts.CarrierMTU, netem.MaxCarrierMTU)}
 	r.record = &record.Run{
 		Scenario: plan.Name, Backend: "hosts", Seed: plan.Seed, To: plan.Duration(), End: plan.Duration() + plan.Settle,
@@ -108,6 +116,9 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	case slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Progress > 0 }):
 		return nil, errors.New("hosts cannot agree on a point of sync progress: give that event a time")
 	}
+	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
+		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
+	}
 	if slices.ContainsFunc(plan.Nodes, func(n scenario.Node) bool { return n.BlockedUDP }) {
 		r.warn("TCP is not emulated, so nodes with blocked UDP dialled out over QUIC")
 	}
@@ -121,7 +132,15 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := labnode.WriteGroups(&groups, r.plan); err != nil {
 		return err
 	}
-	if old, _ := os.ReadDir(r.Dir); len(old) > 0 {
+	var earlier *record.Run
+	var statuses map[int]entry
+	if r.Journal != "" {
+		var err error
+		if r.journal, earlier, statuses, err = openJournal(r.Journal); err != nil {
+			return err
+		}
+	}
+	if old, _ := os.ReadDir(r.Dir); len(old) > 0 && earlier == nil {
 		return fmt.Errorf("%s is not empty", r.Dir)
 	}
 	if err := errors.Join(os.MkdirAll(r.Dir, 0o755), os.WriteFile(r.groupFile(), groups.Bytes(), 0o644)); err != nil {
@@ -135,17 +154,21 @@ func (r *run) prepare(ctx context.Context) error {
 			r.members, r.byIndex[i], r.record.Nodes = append(r.members, m), m, append(r.record.Nodes, m.record)
 		}
 	}
-	if err := r.loadHistory(ctx); err != nil {
+	if err := r.loadHistory(ctx, earlier == nil); err != nil {
 		return fmt.Errorf("preparing the history: %w", err)
 	}
 	if r.Start.IsZero() {
 		r.zero = time.Now().Add(r.plan.Warmup + 200*time.Millisecond).Truncate(time.Millisecond)
 		r.chain.Postpone(r.zero)
-	} else if late := time.Since(r.Start); late > 0 {
+	} else if late := time.Since(r.Start); late > 0 && earlier == nil {
 		r.warn("host %d was ready %.0f s after the start time", r.Index, late.Seconds())
 	}
 	for _, m := range r.members {
 		m.follow()
+	}
+	if earlier != nil {
+		r.chain.catchUp()
+		r.resume(earlier, statuses)
 	}
 	return nil
 }
@@ -154,24 +177,25 @@ func (r *run) groupFile() string { return filepath.Join(r.Dir, "groups.txt") }
 
 func (r *run) play(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
-	host := record.Host{Index: r.Index}
 	var tasks sync.WaitGroup
 	for _, m := range r.members {
 		tasks.Go(func() { m.work(ctx) })
 	}
 	tasks.Go(func() { r.chain.run(ctx) })
 	tasks.Go(func() { r.runEvents(ctx) })
-	tasks.Go(func() { r.watchCPU(ctx, &host) })
-	tasks.Go(func() { host.Clocks = r.compareClocks(ctx) })
+	tasks.Go(func() { r.watchCPU(ctx) })
+	tasks.Go(func() { r.compareClocks(ctx) })
+	tasks.Go(func() { r.keepJournal(ctx) })
+	tasks.Go(func() { r.watchFreezes(ctx) })
 	tasks.Go(func() { r.showProgress(ctx) })
 	r.sleepUntil(ctx, r.record.End)
 	stop()
 	tasks.Wait()
 
 	for _, m := range r.members {
-		host.NodeCPU += m.cpu
+		r.host.NodeCPU += m.cpu
 	}
-	r.record.Hosts = []record.Host{host}
+	r.record.Hosts = []record.Host{r.host}
 	r.checker.Finish(r.record)
 }
 

@@ -116,19 +116,30 @@ func (s *sequencer) run(ctx context.Context) {
 			s.r.sleepUntil(ctx, min(t.at-s.lead(), s.r.now()+s.lead()/2))
 			continue
 		}
-		s.signing.Lock()
-		out, w := t.sign(), s.Workload()
-		s.signing.Unlock()
-		s.workload.Store(&w)
+		out := s.take(t)
+		at := max(t.at, s.r.now())
+		s.note(at, out)
 		select {
-		case releases <- release{out, s.tell(t.at, out)}:
+		case releases <- release{out, at}:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// tell informs the checker and the record, and returns the time of signing.
-func (s *sequencer) tell(at time.Duration, out signer.Output) time.Duration {
+// catchUp takes the turns that are in the past, for a host that comes back.
+func (s *sequencer) catchUp() {
+	for len(s.turns) > 0 && s.turns[0].at < s.r.now() {
+		t, _ := s.due()
+		s.note(t.at, s.take(t))
+	}
+}
+
+// take signs, and tells the checker.
+func (s *sequencer) take(t turn) signer.Output {
+	s.signing.Lock()
+	out, at := t.sign(), t.at
+	s.workload.Store(new(s.Workload()))
+	s.signing.Unlock()
 	r, invalid := s.r, false
 	for _, b := range out.Blocks {
 		if invalid = invalid || b.Defective; invalid && tooLargeToReplay(r.plan) {
@@ -140,7 +151,12 @@ func (s *sequencer) tell(at time.Duration, out signer.Output) time.Duration {
 	if out.Certificate != nil {
 		r.checker.Certified(out.Certificate)
 	}
-	at = max(at, r.now())
+	return out
+}
+
+// note records signings, on the one host that hands them over.
+func (s *sequencer) note(at time.Duration, out signer.Output) {
+	r := s.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, b := range out.Blocks {
@@ -150,7 +166,6 @@ func (s *sequencer) tell(at time.Duration, out signer.Output) time.Duration {
 			r.record.Blocks = append(r.record.Blocks, signed)
 		}
 	}
-	return at
 }
 
 // awaitSigned waits until the checker knows all that any host had signed by a

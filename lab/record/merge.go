@@ -23,7 +23,7 @@ func Merge(parts []*Run) (*Run, error) {
 	first := parts[0]
 	all := &Run{
 		Scenario: first.Scenario, Backend: first.Backend, Commit: first.Commit, Seed: first.Seed, From: first.From, To: first.To, End: first.End,
-		History: first.History, HistoryBytes: first.HistoryBytes, StateBytes: first.StateBytes, Marks: first.Marks,
+		History: first.History, HistoryBytes: first.HistoryBytes, StateBytes: first.StateBytes,
 		BytesByKind: make(map[string]int64), Checked: make(map[string]int64),
 	}
 	for i, p := range parts {
@@ -38,6 +38,8 @@ func Merge(parts []*Run) (*Run, error) {
 	}
 	slices.SortStableFunc(all.Blocks, func(a, b Block) int { return cmp.Compare(a.SignedAt, b.SignedAt) })
 	slices.SortFunc(all.Nodes, func(a, b *Node) int { return a.Index - b.Index })
+	slices.SortFunc(all.Marks, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Name, b.Name)) })
+	all.Marks = slices.Compact(all.Marks) // every host notes the scenario's own
 	slices.Sort(all.Warnings)
 	all.Warnings = slices.Compact(all.Warnings)
 	return all, nil
@@ -54,7 +56,7 @@ func (r *Run) add(p *Run, correct func(*time.Duration)) {
 	}
 	r.Blocks, r.Nodes, r.Bans = append(r.Blocks, p.Blocks...), append(r.Nodes, p.Nodes...), append(r.Bans, p.Bans...)
 	r.Hosts, r.Violations, r.Warnings = append(r.Hosts, p.Hosts...), append(r.Violations, p.Violations...), append(r.Warnings, p.Warnings...)
-	r.SavedBytesRequested += p.SavedBytesRequested
+	r.Marks, r.SavedBytesRequested = append(r.Marks, p.Marks...), r.SavedBytesRequested+p.SavedBytesRequested
 	for kind, bytes := range p.BytesByKind {
 		r.BytesByKind[kind] += bytes
 	}
