@@ -95,17 +95,17 @@ type checkpointWriter struct {
 }
 
 func (w *checkpointWriter) pages(r *ref) {
-	if r.page == nil {
+	if r.first == nil {
 		return
 	}
-	if r.page.encode(&w.out); len(w.out.b) >= 1<<20 {
+	if r.held().encode(&w.out); len(w.out.b) >= 1<<20 {
 		w.flush()
 		if w.err == nil {
 			_, w.err = w.file.SyncTo(int64(w.offset))
 		}
 	}
-	for i := range r.page.refs {
-		w.pages(&r.page.refs[i])
+	for i := range r.held() {
+		w.pages(&r.held()[i])
 	}
 }
 
@@ -157,9 +157,9 @@ func (r *checkpointReader) pages(at *ref) error {
 	if err != nil {
 		return err
 	}
-	at.page = decodePage(b)
-	for i := 0; err == nil && i < len(at.page.refs); i++ {
-		err = r.pages(&at.page.refs[i])
+	at.hold(decodePage(b))
+	for i := 0; err == nil && i < len(at.held()); i++ {
+		err = r.pages(&at.held()[i])
 	}
 	return err
 }

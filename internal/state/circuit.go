@@ -35,7 +35,6 @@ const (
 )
 
 func (c *circuit) reset() {
-	clear(c.values)
 	c.hashes, c.gates, c.values = append(c.hashes[:0], chain.Hash{}), append(c.gates[:0], gate{}), c.values[:0]
 	for i := range c.levels {
 		c.levels[i] = c.levels[i][:0]
@@ -150,7 +149,9 @@ func (t *timelines) merge() {
 		if i < mid && t.moments[i].block == block {
 			left, i = t.moments[i], i+1
 		}
-		t.moments = append(t.moments, t.join(block, left, right))
+		m := t.join(block, left, right)
+		t.want(m.hash)
+		t.moments = append(t.moments, m)
 	}
 	t.moments = append(t.moments[:start+1], t.moments[end:]...)
 }

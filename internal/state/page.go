@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -15,9 +16,10 @@ const (
 	pageBits  = 4
 	pageSlots = 1 << pageBits
 
-	refBytes        = 3 + 32 + 8 + 8 + 4 // on disk
-	refMemoryBytes  = 64
-	pageMemoryBytes = 32 // besides its refs
+	refBytes       = 3 + 32 + 8 + 8 + 4 // on disk
+	refMemoryBytes = 64
+
+	allocatorOverhead = 1.05
 
 	noEra = math.MaxUint32
 )
@@ -36,13 +38,14 @@ func (p population) plus(q population) population { return min(p+q, many) }
 // ref stands for a subtree: a bucket of entries, or a page of further refs.
 type ref struct {
 	hash   chain.Hash
-	page   *page   // the page, if it is held in memory
+	first  *ref    // of the page's refs, if they are held in memory
 	at     address // otherwise its record, or the bucket's newest; zero for an empty bucket
 	undo   address // the newest undo record of a block that wrote to the subtree
 	era    uint32  // of the oldest record that the subtree needs
 	depth  uint8
 	keys   population
 	isPage bool
+	count  uint8 // of the refs at first
 }
 
 var emptyTree = ref{era: noEra}
@@ -52,15 +55,44 @@ func eraOf(a address) uint32 { return uint32(a.offset() >> eraBits) }
 // page is the refs that tile a subtree, from left to right. They lie 1 to
 // pageBits levels below it, and only those at the bottom can be pages. Once a
 // version of the tree holds a page, it never changes.
-type page struct{ refs []ref }
+type page []ref
+
+// held returns the ref's page if it is in memory, and otherwise nil. A slice
+// in the ref would push it past one cache line.
+func (r *ref) held() page { return unsafe.Slice(r.first, r.count) }
+
+func (r *ref) hold(p page) { r.first, r.count = unsafe.SliceData(p), uint8(len(p)) }
+
+// newPage makes an empty page with room for n refs. Nearly all pages hold no
+// others, and so never a pointer. Allocating those as plain words spares the
+// garbage collector from reading the whole tree every few blocks.
+func newPage(n int, holdsPages bool) page {
+	if holdsPages {
+		return make(page, 0, n)
+	}
+	words := make([]uint64, n*int(unsafe.Sizeof(ref{}))/8)
+	return unsafe.Slice((*ref)(unsafe.Pointer(unsafe.SliceData(words))), n)[:0]
+}
+
+func (p page) holdsPages() bool {
+	for i := range p {
+		if p[i].first != nil {
+			return true
+		}
+	}
+	return false
+}
 
 // slots is how many of a page's slots a ref covers.
 func (r *ref) slots() int { return 1 << (-r.depth % pageBits) }
 
 // halves splits two or more refs that tile a subtree between its children.
 func halves(refs []ref, depth int) (left, right []ref) {
-	n := 0
-	for want := pageSlots / 2 >> (depth % pageBits); want > 0; n++ {
+	n, want := 0, pageSlots/2>>(depth%pageBits)
+	if len(refs) == 2*want {
+		return refs[:want], refs[want:]
+	}
+	for ; want > 0; n++ {
 		want -= refs[n].slots()
 	}
 	return refs[:n], refs[n:]
@@ -82,32 +114,36 @@ func decodeRef(b []byte) ref {
 	}
 }
 
-func (p *page) encode(out *records) address {
+func (p page) encode(out *records) address {
 	out.begin()
-	for i := range p.refs {
-		out.b = appendRef(out.b, &p.refs[i])
+	for i := range p {
+		out.b = appendRef(out.b, &p[i])
 	}
 	return out.end()
 }
 
-func decodePage(b []byte) *page {
-	p := &page{make([]ref, len(b)/refBytes)}
-	for i := range p.refs {
-		p.refs[i] = decodeRef(b[i*refBytes:])
+func decodePage(b []byte) page {
+	holdsPages := false
+	for at := 0; at < len(b); at += refBytes {
+		holdsPages = holdsPages || b[at+2] == 1
+	}
+	p := newPage(len(b)/refBytes, holdsPages)
+	for ; len(b) > 0; b = b[refBytes:] {
+		p = append(p, decodeRef(b))
 	}
 	return p
 }
 
 // open returns the refs of a page, from memory or from the log.
 func (r *ref) open(tree *log, space *scratch) ([]ref, error) {
-	if r.page != nil {
-		return r.page.refs, nil
+	if r.first != nil {
+		return r.held(), nil
 	}
 	b, err := tree.read(r.at, space)
 	if err != nil {
 		return nil, err
 	}
-	return decodePage(b).refs, nil
+	return decodePage(b), nil
 }
 
 // position names a subtree. The path's bits from depth on are zero.
@@ -148,7 +184,7 @@ func residencyFor(buckets int64, budgetBytes int) residency {
 		pages := math.Ldexp(1, depth)
 		// Half of a level's pages exist when it has 1.5 buckets for each.
 		refs := min(pages*pageSlots, float64(buckets), 2*max(0, float64(buckets)-pages))
-		cost := refs*refMemoryBytes + min(pages, refs/2)*pageMemoryBytes
+		cost := refs * refMemoryBytes * allocatorOverhead
 		if cost > left || refs == 0 {
 			return residency{depth, min(1, left/max(cost, 1))}
 		}

@@ -40,6 +40,7 @@ type disk struct {
 	tree, undo *log
 	limits     limits
 	workers    int
+	idle       chan *task // kept for their buffers
 }
 
 // version is the state at one block. It never changes.
@@ -88,6 +89,7 @@ func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	s := &Store{options: o, pins: map[pin]int{}}
 	s.limits, s.workers = l, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	s.idle = make(chan *task, 2*s.workers)
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("opening the state: %w", err)
 	}
@@ -130,7 +132,7 @@ func emptyVersion(block chain.Ref) *version {
 // withoutTree lets a version be remembered without keeping its pages alive.
 func withoutTree(v *version) *version {
 	bare := *v
-	bare.root.page = nil
+	bare.root.hold(nil)
 	return &bare
 }
 

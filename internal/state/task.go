@@ -2,8 +2,8 @@ package state
 
 import (
 	"slices"
-	"sync"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -36,14 +36,14 @@ type draft struct {
 	ref
 	cell    cell
 	pending pending
+	kept    page // if set, the draft is these refs as they were
 }
 
-// pending is what finish still has to do to a draft.
+// pending is what finish has to do to a draft besides hashing it.
 type pending uint8
 
 const (
-	needsHash pending = 1 << iota
-	needsAddress
+	needsAddress pending = 1 << iota
 	needsUndoAddress
 	needsEra      // of a new page, from its refs
 	needsEviction // a new page that does not stay in memory
@@ -61,10 +61,12 @@ type hole struct {
 	cell   cell
 }
 
-var tasks = sync.Pool{New: func() any { return new(task) }}
-
-func newTask(u *update) *task {
-	t := tasks.Get().(*task)
+func newTask(u *update) (t *task) {
+	select {
+	case t = <-u.idle:
+	default:
+		t = new(task)
+	}
 	t.update = u
 	t.timelines.reset()
 	t.space.reset()
@@ -78,12 +80,26 @@ func (t *task) release() {
 	clear(t.writes)
 	clear(t.placed)
 	clear(t.drafts[:cap(t.drafts)])
+	clear(t.items[:cap(t.items)])
+	clear(t.entries[:cap(t.entries)])
+	clear(t.values)
+	idle := t.idle
 	t.update, t.writes, t.placed, t.drafts = nil, t.writes[:0], t.placed[:0], t.drafts[:0]
-	tasks.Put(t)
+	if cap(t.out.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) > maxIdleTaskBytes {
+		return
+	}
+	select {
+	case idle <- t:
+	default:
+	}
 }
 
 // visit updates the subtree that refs tile.
 func (t *task) visit(refs []ref, at position, writes []write) error {
+	if len(writes) == 0 && !t.sweepsAny(refs) {
+		t.keep(refs, at.depth)
+		return nil
+	}
 	if len(refs) > 1 {
 		left, right := halves(refs, at.depth)
 		mid := 0
@@ -100,11 +116,6 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 		return nil
 	}
 	old := &refs[0]
-	if len(writes) == 0 && !t.sweeps(old) {
-		t.push(t.known(&old.hash, old.keys), old.keys)
-		t.drafts = append(t.drafts, draft{ref: *old})
-		return nil
-	}
 	if !old.isPage {
 		return t.visitBucket(old, at, writes)
 	}
@@ -122,6 +133,21 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	return t.replacePage(old, inner, at, first, written)
 }
 
+// keep stacks a subtree that does not change.
+func (t *task) keep(refs []ref, depth int) {
+	m := t.fold(refs, depth)
+	t.push(m.hash, m.keys)
+	t.drafts = append(t.drafts, draft{kept: refs})
+}
+
+func (t *task) fold(refs []ref, depth int) moment {
+	if len(refs) == 1 {
+		return moment{beforehand, t.known(&refs[0].hash, refs[0].keys), refs[0].keys}
+	}
+	left, right := halves(refs, depth)
+	return t.join(beforehand, t.fold(left, depth+1), t.fold(right, depth+1))
+}
+
 // adopt stacks what another task made.
 func (t *task) adopt(o outcome) {
 	t.starts = append(t.starts, len(t.moments))
@@ -129,9 +155,7 @@ func (t *task) adopt(o outcome) {
 		s := &o.history[i]
 		t.moments = append(t.moments, moment{s.block, t.known(&s.hash, s.keys), s.keys})
 	}
-	for _, r := range o.refs {
-		t.drafts = append(t.drafts, draft{ref: r})
-	}
+	t.drafts = append(t.drafts, draft{kept: o.refs})
 }
 
 // replacePage makes the drafts from first on into the successor of a page.
@@ -150,7 +174,8 @@ func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written 
 
 func (t *task) makePage(d draft, at position, first int) {
 	if !t.dry {
-		d.page, d.isPage = &page{t.place(t.drafts[first:])}, true
+		d.isPage = true
+		d.hold(t.place(t.drafts[first:]))
 	}
 	if d.pending |= needsEra; !t.resident.holds(at) {
 		d.pending |= needsEviction
@@ -163,18 +188,24 @@ func (t *task) makePage(d draft, at position, first int) {
 func (t *task) addDraft(d draft, at position) {
 	latest := t.latest()
 	d.depth, d.keys, d.cell = uint8(at.depth), latest.keys, latest.hash
-	d.pending |= needsHash
 	t.drafts = append(t.drafts, d)
 }
 
 // place gives drafts their lasting place in memory.
 func (t *task) place(drafts []draft) []ref {
-	refs := make([]ref, len(drafts))
+	n, holdsPages := 0, false
 	for i := range drafts {
 		d := &drafts[i]
-		if refs[i] = d.ref; d.pending != 0 && !t.dry {
+		n, holdsPages = n+max(1, len(d.kept)), holdsPages || d.first != nil || d.kept.holdsPages()
+	}
+	refs := newPage(n, holdsPages)
+	for i := range drafts {
+		d := &drafts[i]
+		if d.kept != nil {
+			refs = append(refs, d.kept...)
+		} else if refs = append(refs, d.ref); !t.dry {
 			t.want(d.cell)
-			t.placed = append(t.placed, placement{&refs[i], d.cell, d.pending})
+			t.placed = append(t.placed, placement{&refs[len(refs)-1], d.cell, d.pending})
 		}
 	}
 	return refs
@@ -228,8 +259,8 @@ func (t *task) complete(base, undoBase uint64) (leaving []*ref) {
 			if p.pending&needsEviction != 0 {
 				r.era = uint32(t.tree.end.Load() >> eraBits)
 			}
-			for i := range r.page.refs {
-				r.era = min(r.era, r.page.refs[i].era)
+			for i := range r.held() {
+				r.era = min(r.era, r.held()[i].era)
 			}
 		}
 		if p.pending&needsEviction != 0 {
@@ -261,9 +292,9 @@ func (t *task) evictLevel(level []*ref) error {
 	// versions share them, so they leave as copies.
 	var stragglers []*ref
 	for _, r := range level {
-		for i := range r.page.refs {
-			if below := &r.page.refs[i]; below.page != nil {
-				below.page = &page{slices.Clone(below.page.refs)}
+		for i := range r.held() {
+			if below := &r.held()[i]; below.first != nil {
+				below.hold(slices.Clone(below.held()))
 				stragglers = append(stragglers, below)
 			}
 		}
@@ -273,7 +304,8 @@ func (t *task) evictLevel(level []*ref) error {
 	}
 	t.out.b = t.out.b[:0]
 	for _, r := range level {
-		r.at, r.page = r.page.encode(&t.out), nil
+		r.at = r.held().encode(&t.out)
+		r.hold(nil)
 	}
 	base, err := t.tree.append(&t.out)
 	for _, r := range level {

@@ -10,10 +10,12 @@ import (
 const (
 	// A task takes as many writes as keep its hashes in a core's own cache,
 	// and no fewer than pay for starting a goroutine.
-	maxTaskWrites = 512
+	maxTaskWrites = 256
 	minTaskWrites = 64
 	// maxTaskBytes bounds, roughly, what a task holds before it writes.
 	maxTaskBytes = 1 << 20
+	// maxIdleTaskBytes lets the buffers of an unusually large task go.
+	maxIdleTaskBytes = 6 << 20
 	// tasksPerWorker keeps the cores busy when tasks are uneven, and several
 	// reads in flight for each when the state does not fit in memory.
 	tasksPerWorker = 8
@@ -81,18 +83,22 @@ func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
 // sweeps says whether the update visits a subtree even without writes to it.
 func (u *update) sweeps(r *ref) bool { return r.era < u.cleanBelow || u.rewinds(r) }
 
+func (u *update) sweepsAny(refs []ref) bool {
+	for i := 0; (u.cleanBelow != 0 || u.rewindTo != 0) && i < len(refs); i++ {
+		if u.sweeps(&refs[i]) {
+			return true
+		}
+	}
+	return false
+}
+
 func (u *update) rewinds(r *ref) bool { return u.rewindTo != 0 && r.undo >= u.rewindTo }
 
 func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 	if len(refs) == 1 && !refs[0].isPage || depth+pageBits > handleBits {
 		return false
 	}
-	for i := 0; depth < u.sweepDepth && i < len(refs); i++ {
-		if u.sweeps(&refs[i]) {
-			return true
-		}
-	}
-	return writes > u.taskWrites
+	return writes > u.taskWrites || depth < u.sweepDepth && u.sweepsAny(refs)
 }
 
 // subtree updates the subtree that refs tile: as one task if that is little

@@ -15,7 +15,8 @@ const (
 	cleanSlope = 12
 	maxPace    = 8
 	// cleanStepBytes is the most that a block can find itself waiting for.
-	cleanStepBytes = 1 << eraBits
+	// Smaller steps would copy the upper pages more often.
+	cleanStepBytes = 4 << eraBits
 	// graceBytes of cleaning may wait for a quiet moment. Beyond that the
 	// blocks are coming back to back, and must do it as they go.
 	graceBytes = 32 << 20

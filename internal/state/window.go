@@ -95,24 +95,36 @@ func partition(handles []handle, depth int) (left, right []handle) {
 	return handles[:n], handles[n:]
 }
 
-// gather appends the writes that handles stand for, by path and then by block.
+// gather returns the writes that handles stand for, by path and then by block.
 func (w *window) gather(writes []write, handles []handle) []write {
 	slices.Sort(handles)
-	sorted := true
+	writes = slices.Grow(writes[:0], len(handles))[:len(handles)]
+	// Both loops miss the cache on every turn. Being short and free of
+	// branches, they have many misses in flight at once.
 	for i, h := range handles {
 		p := &w.places[uint32(h)]
-		for change := range chain.WritesOf(w.diffs[p.block][p.offset:]) {
-			writes = append(writes, write{p.path, int32(p.block), entry{change.Key, change.Value}})
+		writes[i].path, writes[i].block, writes[i].key = p.path, int32(p.block), w.diffs[p.block][p.offset:]
+	}
+	for i := range writes {
+		writes[i].entry = decodeWrite(writes[i].key)
+	}
+	for i := 1; i < len(handles); i++ {
+		if handles[i]>>handleBits == handles[i-1]>>handleBits && writes[i].path != writes[i-1].path {
+			sortWrites(writes)
 			break
 		}
-		if i > 0 && h>>handleBits == handles[i-1]>>handleBits && p.path != writes[len(writes)-2].path {
-			sorted = false
-		}
-	}
-	if !sorted {
-		sortWrites(writes)
 	}
 	return writes
+}
+
+// decodeWrite reads a write of a diff that is known to be well formed.
+func decodeWrite(b []byte) (e entry) {
+	keyLen, valueLen := int(binary.BigEndian.Uint16(b)), int(binary.BigEndian.Uint32(b[2:]))
+	b = b[chain.WriteOverheadBytes:]
+	if e.key = b[:keyLen]; valueLen > 0 {
+		e.value = b[keyLen:][:valueLen]
+	}
+	return e
 }
 
 func sortWrites(writes []write) {
