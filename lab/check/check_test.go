@@ -120,6 +120,13 @@ func TestStories(t *testing.T) {
 			s.says(syncing, s.a[2])
 			s.asksFor(s.a[3])
 		}},
+		{"a damaged disk as an excuse for a later block", "2: it requested saved bodies again, from 11", func(s *story) {
+			s.restarts(DiskDamaged)
+			later := s.sign(s.a[10])
+			s.says(live, later)
+			s.asksFor(s.a[3])
+			s.asksFor(later)
+		}},
 		{"a request for an abandoned branch that was saved", "2: it requested saved bodies", func(s *story) {
 			s.says(live, s.a[10])
 			s.says(live, s.branch(s.a[8], 3)[3])

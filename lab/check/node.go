@@ -47,7 +47,8 @@ const (
 	DiskKept     Disk = iota // all that it synced
 	DiskReplaced             // an empty or older one: nothing is owed from before
 	// DiskDamaged has flipped bytes. The node may come upon them at any later
-	// time, so until the disk is replaced promise 2's exception always applies.
+	// time, so it may ask again for any block that was signed before, and its
+	// saved heights may fall. Later blocks are owed as usual.
 	DiskDamaged
 )
 

@@ -60,7 +60,7 @@ func (n *Node) saved(b *block, s stages, before time.Duration) bool {
 // markSaved keeps marks that a newer one covers for a while, because requests
 // may be reported late, and are judged by what was saved when they were sent.
 func (n *Node) markSaved(at time.Duration, b *block, s stages) {
-	if b == nil || n.damaged || n.saved(b, s, never) {
+	if b == nil || n.saved(b, s, never) {
 		return
 	}
 	n.marks = append(n.marks, mark{at, b, s})
@@ -81,7 +81,7 @@ func (n *Node) checkSaved(at time.Duration, s Status, head *block) {
 	for i, height := range [...]uint64{s.Headers, s.Bodies, s.Diffs} {
 		stage := stages(1 << i)
 		for _, m := range n.marks {
-			if m.stages&stage != 0 && m.tip.Height > max(height, n.base) && m.at < at-s.Took && !n.c.chain.mayLeave(m.tip, height) {
+			if !n.damaged && m.stages&stage != 0 && m.tip.Height > max(height, n.base) && m.at < at-s.Took && !n.c.chain.mayLeave(m.tip, height) {
 				n.broke(2, at, "its saved %s end at %d, though it had saved %s", stage, height, m.tip.Ref)
 			}
 		}
@@ -151,7 +151,7 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 }
 
 func (n *Node) requested(at time.Duration, b *block, stage stages, bytes int) {
-	if at < n.since || n.mayHaveDiscarded(b) {
+	if at < n.since || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b) {
 		return
 	}
 	if n.saved(b, stage, at) {

@@ -206,6 +206,7 @@ func (m *member) spoilDisk(how scenario.Action, number int) {
 		err = errors.Join(os.RemoveAll(m.dir), os.Rename(m.backupDir(number), m.dir))
 	default:
 		m.disk = check.DiskDamaged
+		m.disk = check.DiskDamaged
 		err = faultfs.FlipBytes(m.dir, flippedBytes, m.r.plan.Rand(fmt.Sprint("flip/", number, "/", m.Index)))
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,7 +34,7 @@ type member struct {
 	stopProbes func()
 	disk       check.Disk // what its next start finds
 	faults     labnode.Faults
-	diskFailed bool // since it started, which excuses a clean stop
+	diskFailed atomic.Bool // since it started, which excuses a clean stop
 	pauses     int
 	rotations  int
 
@@ -120,7 +121,8 @@ func (m *member) start() {
 		m.crashed(err)
 		return
 	}
-	m.process, m.disk, m.diskFailed = p, check.DiskKept, m.faults.FullDisk || m.faults.FailFsync
+	m.process, m.disk = p, check.DiskKept
+	m.diskFailed.Store(m.faults.FullDisk || m.faults.FailFsync)
 	m.observe(at, record.Syncing, chain.Ref{})
 	ctx, cancel := context.WithCancel(context.Background())
 	var probes sync.WaitGroup
@@ -168,7 +170,7 @@ func (m *member) mourn() {
 	p := m.process
 	m.stopProbes()
 	m.down(m.r.now())
-	if !m.diskFailed || p.failure == "" {
+	if !m.diskFailed.Load() || p.failure == "" {
 		m.crashed(p.whyExited())
 	}
 }
@@ -236,7 +238,7 @@ func (m *member) pause(paused bool) {
 // update tells the process of the world and of its faults. A paused one reads
 // nothing, and is told when it wakes.
 func (m *member) update() {
-	m.diskFailed = m.diskFailed || m.faults.FullDisk || m.faults.FailFsync
+	m.diskFailed.CompareAndSwap(false, m.faults.FullDisk || m.faults.FailFsync)
 	if m.process != nil && m.pauses == 0 {
 		spec := m.spec()
 		m.process.order(labnode.Order{World: spec.World, Faults: spec.Faults})

@@ -90,6 +90,9 @@ func (m *member) askStatus(ctx context.Context, c *client.Client, rng *rand.Rand
 		return pollSyncing
 	}
 	state := record.StateNamed(string(s.State))
+	if state == record.Halted && m.diskFailed.Load() {
+		return pollSyncing // on its way down
+	}
 	status := check.Status{
 		State: state, Head: s.Head, Finalized: s.Finalized, Base: s.Base,
 		Headers: s.Saved.Headers, Bodies: s.Saved.Bodies, Diffs: s.Saved.Diffs, Took: at - asked,
