@@ -180,3 +180,11 @@ func (n *Node) checkFinality(at time.Duration, s Status, head *block) {
 		n.broke(2, at, "its finalized block went back from %s to %s", n.final.Ref, s.Finalized)
 	}
 }
+
+// Fed notes that the node has saved a block. Its status does not show one that
+// lies beyond a gap or on a rival branch, and that too is verified block data.
+func (n *Node) Fed(at time.Duration) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	n.dataAt = at
+}

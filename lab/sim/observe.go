@@ -56,7 +56,10 @@ func (n *node) ended() {
 // watch begins to follow a core that has just been made.
 func (n *node) watch(env machine.Env) machine.Machine {
 	n.startHeight, n.startTip = n.core.Stages.Head().Height, n.sim.keys.Height
-	n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { n.changed() }, Changed: n.changed})
+	n.core.Stages.Listen(stages.Listener{
+		Head: func(stages.HeadChange) { n.changed() }, Changed: n.changed,
+		Saved: func(*chain.Header) { n.check.Fed(n.now()) },
+	})
 	env.After(0, n.observe)
 	if n.sim.plan.Queries.PerSecond > 0 {
 		env.After(0, func() { n.query(env) })
@@ -122,12 +125,13 @@ func (n *node) observe() {
 	}
 	n.record.Observe(at, seen.State, seen.Head)
 	// The checker times a refusal by the statuses that it sees.
-	if seen == n.told && (seen.State == record.Live || !n.wasLive) {
+	news := seen != n.told
+	if !news && (seen.State == record.Live || !n.wasLive) {
 		return
 	}
 	n.told, n.wasLive = seen, n.wasLive || seen.State == record.Live
 	n.check.Status(at, seen)
-	if n.log != nil {
+	if n.log != nil && news {
 		n.log.Debug("status", "mode", status.Mode, "head", seen.Head, "final", seen.Finalized.Height, "saved", status.Saved, "why", status.Reason)
 	}
 	if past := n.record.Progress; seen.State != record.Live && (len(past) == 0 || at-past[len(past)-1].At >= progressEvery) {

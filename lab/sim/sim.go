@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/check"
 	"github.com/tessel-network/tessel/lab/model"
@@ -221,11 +222,13 @@ func (s *simulation) hand(blocks []*chain.Block, certificate *chain.Certificate)
 	}
 	c := n.core
 	if !n.handed {
-		head := c.Stages.Head()
 		missed := s.signer.Unheld(func(b chain.Ref) bool {
-			return b == head.Ref() || b.Height <= s.run.History.Height || c.Stages.Holds(b)
+			applied, err := c.Stages.View().Header(stages.Selector{Height: &b.Height})
+			return err == nil && applied.Hash() == b.Hash
 		})
-		missed = slices.DeleteFunc(missed, func(b *chain.Block) bool { return slices.Contains(blocks, b) })
+		missed = slices.DeleteFunc(missed, func(b *chain.Block) bool {
+			return slices.Contains(blocks, b) || c.Stages.Holds(b.Header.Ref())
+		})
 		blocks, certificate, n.handed = append(missed, blocks...), s.signer.Certificate(), true
 	}
 	n.host.Call(func() {
