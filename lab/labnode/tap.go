@@ -65,7 +65,9 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
 	highest := make(map[core.Step]uint64)
 	return func(step core.Step, h *chain.Header) {
-		own(step, h)
+		if own(step, h); step == core.Complete {
+			p.note(Note{Completed: true})
+		}
 		signed := time.UnixMilli(int64(h.TimeMs))
 		if h.Height <= highest[step] || signed.Before(p.Zero) || time.Since(signed) > 5*p.plan.Chain.Interval {
 			return

@@ -282,6 +282,8 @@ func (m *member) heard(n labnode.Note) {
 		default:
 		}
 	case m.checker == nil:
+	case n.Completed:
+		m.checker.Completed(n.At)
 	case n.Sent != nil:
 		if message, err := wire.Decode(n.Sent); err == nil {
 			m.checker.Sent(n.At, message)

@@ -232,6 +232,9 @@ func (r *run) showProgress(ctx context.Context) {
 		states, lowest, highest := make(map[record.State]int), ^uint32(0), uint32(0)
 		for _, m := range r.members {
 			last := m.lastStep()
+			if !m.Honest() {
+				continue
+			}
 			if states[last.State]++; last.State == record.Live {
 				lowest, highest = min(lowest, last.Height), max(highest, last.Height)
 			}
