@@ -16,8 +16,8 @@ import (
 
 // What a data directory holds.
 const (
-	blocksDir = "blocks"
-	stateDir  = "state"
+	BlocksDir = "blocks"
+	StateDir  = "state"
 	keyFile   = "node.key"
 	peersFile = "peers"
 )

@@ -109,7 +109,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 	if err := makeDir(fs, cfg.DataDir); err != nil {
 		return fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)
 	}
-	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, blocksDir), Genesis: genesis.Hash, Log: cfg.Log})
+	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log})
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 			return err
 		}
 	}
-	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, stateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes()})
+	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes()})
 	if err != nil {
 		return err
 	}

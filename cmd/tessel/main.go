@@ -27,6 +27,8 @@ type commands struct {
 	Peers  peersCommand  `cmd:"" group:"Look after a running node" help:"List a node's peers, or add, remove or ban one."`
 	Get    getCommand    `cmd:"" group:"Look after a running node" help:"Read values, and check their proofs."`
 
+	DB dbCommand `cmd:"" name:"db" group:"Look after a stopped node" help:"Measure, check, unwind, export or import a data directory."`
+
 	Keygen  keygenCommand  `cmd:"" group:"Launch a network" help:"Make a signing key."`
 	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain."`
 

@@ -18,6 +18,8 @@ type Progress struct {
 	Base        chain.Ref          // the block at which it was complete
 	// Kept is the payloads that may be promised to peers.
 	Kept Retention
+	// Damaged is final heights that an offline check has left to be fetched again.
+	Damaged []uint64
 }
 
 // Run is a stretch of final headers, each the parent of the next. A final block
@@ -34,6 +36,7 @@ type savedProgress struct {
 	Certificate, Conflict chain.Bytes
 	Checkpoint, Base      chain.Ref
 	Kept                  Retention
+	Damaged               []uint64 `json:",omitempty"`
 }
 
 // MarshalJSON writes the form that is saved.
@@ -44,7 +47,7 @@ func (p Progress) MarshalJSON() ([]byte, error) {
 		}
 		return c.Encode()
 	}
-	return json.Marshal(savedProgress{p.Final, encode(p.Certificate), encode(p.Conflict), p.Checkpoint, p.Base, p.Kept})
+	return json.Marshal(savedProgress{p.Final, encode(p.Certificate), encode(p.Conflict), p.Checkpoint, p.Base, p.Kept, p.Damaged})
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
@@ -57,6 +60,6 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 		}
 		return c
 	}
-	*p = Progress{saved.Final, decode(saved.Certificate), decode(saved.Conflict), saved.Checkpoint, saved.Base, saved.Kept}
+	*p = Progress{saved.Final, decode(saved.Certificate), decode(saved.Conflict), saved.Checkpoint, saved.Base, saved.Kept, saved.Damaged}
 	return err
 }

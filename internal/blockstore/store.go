@@ -329,3 +329,12 @@ func (s *Store) Stats() (Stats, error) {
 	}
 	return stats, err
 }
+
+// Top is a height above which nothing is saved.
+func (s *Store) Top() uint64 {
+	pages := s.index.between(0, math.MaxUint64)
+	if len(pages) == 0 {
+		return 0
+	}
+	return pages[len(pages)-1]*pageHeights + pageHeights - 1
+}

@@ -165,3 +165,23 @@ func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
 		}
 	}
 }
+
+func TestPruningKeepsWhatAStateLeftOnALosingBranchWouldNeed(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{History: 1, MemoryBytes: 8 << 10})
+	lost := w.grow(w.genesis, 40)
+	n.announce(lost)
+	flush(n)
+	tip := w.grow(lost.at(5), 36)
+	n.announce(tip)
+	for range 30 {
+		tip = w.grow(tip, 1)
+		n.push(tip)
+		n.certify(tip)
+	}
+	if n.state.Durable() != lost.ref() {
+		t.Fatal("the test needs the state on disk to be on the losing branch")
+	}
+	n.cutPower()
+	n.wantHead(tip)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/state"
 )
 
@@ -16,9 +17,10 @@ const maxMends = 64
 
 // mending is the saved data that has been found damaged, and is wanted again.
 type mending struct {
-	headers  *Gap // final ones; one gap at a time
-	payloads []lostPayload
-	unsaved  int // replacements, for blocks outside the tree, that are being saved
+	headers    *Gap // final ones; one gap at a time
+	payloads   []lostPayload
+	unsaved    int // replacements, for blocks outside the tree, that are being saved
+	revisiting bool
 }
 
 // busy reports whether reading final headers from disk would fail again.
@@ -174,4 +176,30 @@ func (s *Stages) hearOfDamage() {
 	if err := s.view.damage.Swap(nil); err != nil && s.footing.found {
 		s.survive(*err)
 	}
+}
+
+// revisit reads the blocks that an offline check has found damaged, one at a
+// time, so that each is mended as any other.
+func (s *Stages) revisit() {
+	m := &s.mending
+	if len(s.progress.Damaged) == 0 || !s.footing.found || m.revisiting || m.busy() || len(m.payloads) > 0 {
+		return
+	}
+	m.revisiting = true
+	run, height := s.durable.Final[0], s.progress.Damaged[0]
+	payload := s.promised(height) && height <= s.tree.Root().Height
+	var err error
+	s.do(machine.Read, machine.Cost{ReadBytes: usualBlockBytes}, func() {
+		if height < run.First || height > run.Last {
+			return
+		}
+		var h *chain.Header
+		if h, err = s.readFinalHeader(run, height); err == nil && payload {
+			_, err = readBlock(s.store, h, blockstore.Payload)
+		}
+	}, func() {
+		if m.revisiting = false; s.survive(err) || !m.busy() && len(m.payloads) == 0 {
+			s.progress.Damaged, s.saver.progressed = s.progress.Damaged[1:], true
+		}
+	})
 }

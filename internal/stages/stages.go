@@ -157,6 +157,7 @@ func (s *Stages) react() {
 func (s *Stages) work() {
 	if !s.stopped() {
 		s.hearOfDamage()
+		s.revisit()
 		s.findFooting()
 		s.finishSnapshot()
 		s.moveOn()

@@ -1,0 +1,191 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/offline"
+	"github.com/tessel-network/tessel/internal/units"
+	"github.com/tessel-network/tessel/node"
+)
+
+type dbCommand struct {
+	Stats  dbStatsCommand  `cmd:"" help:"Show what the data directory holds, and its size."`
+	Check  dbCheckCommand  `cmd:"" help:"Verify every header, block and key on disk."`
+	Unwind dbUnwindCommand `cmd:"" help:"Forget the blocks above a height, so that they are fetched and judged afresh."`
+	Export dbExportCommand `cmd:"" help:"Write blocks to a file."`
+	Import dbImportCommand `cmd:"" help:"Read blocks from a file, checking them as if from a peer."`
+}
+
+// dataDir names the data of a node that is stopped.
+type dataDir struct {
+	settingsFile
+	Genesis string `type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
+	Datadir string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
+}
+
+// use opens the data for as long as f runs.
+func (d *dataDir) use(create bool, f func(*offline.Data) error) error {
+	genesis, err := readGenesis(d.Genesis)
+	if err != nil {
+		return err
+	}
+	blocks := filepath.Join(d.Datadir, node.BlocksDir)
+	if _, err := os.Stat(blocks); err != nil && !create {
+		return fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)
+	}
+	const reportEvery = 5 * time.Second
+	reported := time.Now()
+	data, err := offline.Open(offline.Options{
+		FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis,
+		Progress: func(step string, done, total uint64) {
+			if time.Since(reported) >= reportEvery {
+				reported = time.Now()
+				fmt.Fprintf(os.Stderr, "%s: %.1f%%\n", step, 100*float64(done)/float64(total))
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(f(data), data.Close())
+}
+
+type dbStatsCommand struct {
+	dataDir
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *dbStatsCommand) Run(out io.Writer) error {
+	return c.use(false, func(data *offline.Data) error {
+		s, err := data.Stats()
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return printJSON(out, s)
+		}
+		w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+		fmt.Fprintf(w, "Format\t%d\n", s.Format)
+		fmt.Fprintf(w, "State\tat block %s: %s, with %s of undo\n", s.State, units.Bytes(s.StateBytes), units.Bytes(s.UndoBytes))
+		fmt.Fprintf(w, "Final headers\t%d to %d\n", s.FirstHeader, s.LastFinal)
+		if s.Base.Height > 0 {
+			fmt.Fprintf(w, "Base\tblock %s\n", s.Base)
+		}
+		fmt.Fprintf(w, "Blocks\tfrom %d: %s\n", s.FirstBlock, units.Bytes(s.BlockBytes))
+		fmt.Fprintf(w, "Kept from older history\t%s\n", units.Bytes(s.KeptBytes))
+		fmt.Fprintf(w, "Index\t%s\n", units.Bytes(s.IndexBytes))
+		return w.Flush()
+	})
+}
+
+type dbCheckCommand struct {
+	dataDir
+	Repair bool `help:"Have the node fetch or build again whatever is damaged, when it next runs."`
+	JSON   bool `help:"Print JSON."`
+}
+
+func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
+	return c.use(false, func(data *offline.Data) error {
+		r, err := data.Check(ctx)
+		if err == nil && c.Repair && !r.Sound() {
+			err = data.Repair(r)
+		}
+		if err == nil && c.JSON {
+			err = printJSON(out, r)
+		} else if err == nil {
+			c.print(out, r)
+		}
+		if err == nil && !r.Sound() && !c.Repair {
+			return errReported
+		}
+		return err
+	})
+}
+
+func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
+	const listed = 10
+	fmt.Fprintf(out, "Verified %s headers, %s blocks and %s keys.\n", units.Count(r.Headers), units.Count(r.Blocks), units.Count(r.Keys))
+	if r.Invalid > 0 {
+		fmt.Fprintf(out, "Blocks that were signed but are invalid: %d.\n", r.Invalid)
+	}
+	if r.DamagedBlocks > 0 {
+		fmt.Fprintf(out, "Damaged blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])
+	}
+	if r.DamagedState {
+		fmt.Fprintln(out, "The state is damaged.")
+	}
+	switch {
+	case r.Sound():
+		fmt.Fprintln(out, "Nothing is damaged.")
+	case c.Repair:
+		fmt.Fprintln(out, "Start the node, and it will mend this. Check the disk too.")
+	default:
+		fmt.Fprintln(out, "Run this again with --repair, and then start the node.")
+	}
+}
+
+type dbUnwindCommand struct {
+	dataDir
+	To uint64 `required:"" placeholder:"HEIGHT" help:"The last block to keep. It cannot be below the finalized block."`
+}
+
+func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {
+	return c.use(false, func(data *offline.Data) error {
+		removed, err := data.Unwind(ctx, c.To)
+		if err == nil {
+			fmt.Fprintf(out, "Removed %s blocks above height %d.\n", units.Count(removed), c.To)
+		}
+		return err
+	})
+}
+
+type dbExportCommand struct {
+	dataDir
+	File string `arg:"" type:"path" help:"The file to create."`
+	From uint64 `placeholder:"HEIGHT" help:"The first block (default: the oldest that is kept)."`
+	To   uint64 `placeholder:"HEIGHT" help:"The last block (default: the head)."`
+}
+
+func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
+	return c.use(false, func(data *offline.Data) error {
+		f, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		if err != nil {
+			return err
+		}
+		first, last, err := data.Export(ctx, f, c.From, c.To)
+		if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return errors.Join(err, os.Remove(c.File))
+		}
+		fmt.Fprintf(out, "Wrote blocks %d to %d to %s.\n", first, last, c.File)
+		return nil
+	})
+}
+
+type dbImportCommand struct {
+	dataDir
+	File string `arg:"" type:"path" help:"A file written by 'tessel db export'."`
+}
+
+func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
+	f, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return c.use(true, func(data *offline.Data) error {
+		head, err := data.Import(ctx, f)
+		if err != nil {
+			return fmt.Errorf("importing %s stopped at block %d: %w", c.File, head.Height, err)
+		}
+		fmt.Fprintf(out, "The head is block %s.\n", head)
+		return nil
+	})
+}

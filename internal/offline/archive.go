@@ -1,0 +1,256 @@
+package offline
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// An archive file is a preamble, then every header, then each block's body and
+// diff. Headers come first and have one size, so that an import can link them
+// from the certificate down, as it would a peer's.
+type preamble struct {
+	Magic       [16]byte
+	Genesis     chain.Hash
+	First, Last uint64
+	Certificate [chain.CertificateBytes]byte // zeros if none is within the file
+}
+
+var archiveMagic = [16]byte([]byte("tessel/archive\x00\x01"))
+
+// importBytes is how much of a file is saved with one fsync.
+const importBytes = 16 << 20
+
+// Export writes the blocks of the head's chain from first to last, and returns
+// those bounds. Zero stands for the oldest that is kept, and for the head.
+func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uint64, uint64, error) {
+	r, err := d.run(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	p := preamble{Magic: archiveMagic, Genesis: d.Genesis.Block().Header.Hash(), First: first, Last: last}
+	if first == 0 {
+		p.First = max(d.store.Progress().Kept.From, 1)
+	}
+	if last == 0 {
+		p.Last = r.Head().Height
+	}
+	if p.First > p.Last || p.Last > r.Head().Height {
+		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
+	}
+	if c := r.Certificate(); c != nil && p.First <= c.Block.Height && c.Block.Height <= p.Last {
+		copy(p.Certificate[:], c.Encode())
+	}
+	out := bufio.NewWriterSize(w, 1<<20)
+	_ = binary.Write(out, binary.BigEndian, p) // the writer remembers its error
+	for height := p.First; height <= p.Last; height++ {
+		h, err := r.View().Header(stages.Selector{Height: &height})
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return 0, 0, fmt.Errorf("header %d: %w", height, err)
+		}
+		_, _ = out.Write(h.Encode())
+	}
+	for height := p.First; height <= p.Last; height++ {
+		d.Progress("export", height-p.First, p.Last-p.First+1)
+		b, err := r.View().Block(stages.Selector{Height: &height})
+		if err == nil {
+			_, _ = out.Write(b.Body.Bytes())
+			_, err = out.Write(b.Diff.Bytes())
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return 0, 0, fmt.Errorf("block %d: %w", height, err)
+		}
+	}
+	return p.First, p.Last, out.Flush()
+}
+
+// archive reads a file that nobody vouches for.
+type archive struct {
+	preamble
+	file    io.ReaderAt
+	genesis *chain.Genesis
+	// The payload of block next starts at offset.
+	next   uint64
+	offset int64
+}
+
+// Import offers the blocks in an archive file to the node's own stages, so that
+// they pass every check that a peer's would, and returns the new head. What was
+// good is kept even if the rest is not.
+func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) {
+	r, err := d.run(ctx)
+	if err != nil {
+		return chain.Ref{}, err
+	}
+	a := &archive{file: file, genesis: d.Genesis}
+	tip, err := a.open(r)
+	for fed := err == nil; fed; {
+		d.Progress("import", min(r.Head().Height, a.Last), a.Last)
+		if fed, err = a.feed(ctx, r); !fed && err == nil {
+			before := r.Head()
+			r.OfferHeaders(tip)
+			err = r.settle(ctx)
+			fed = r.Head() != before
+		}
+		fed = fed && err == nil
+	}
+	if err = errors.Join(err, r.settle(ctx)); err == nil {
+		err = shortfall(r.Status(), a.First, tip)
+	}
+	return r.Head().Ref(), err
+}
+
+// shortfall says why an import has not reached the file's last block.
+func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
+	switch {
+	case status.Mode == stages.Halted:
+		return errors.New(status.Reason)
+	case !tip.Beats(status.Head):
+		return nil
+	case first > status.Head.Height+1:
+		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
+	}
+	return fmt.Errorf("the head is block %s, and the file's chain does not go on from there: it is invalid, or forks from this node's", status.Head.Ref())
+}
+
+// open offers the certificate and the last header, which it returns.
+func (a *archive) open(r *runner) (*chain.Header, error) {
+	size := int64(binary.Size(a.preamble))
+	err := binary.Read(io.NewSectionReader(a.file, 0, size), binary.BigEndian, &a.preamble)
+	switch {
+	case err != nil || a.Magic != archiveMagic || a.First == 0 || a.First > a.Last:
+		return nil, errors.New("this is not a file written by `tessel db export`")
+	case a.Genesis != a.genesis.Block().Header.Hash():
+		return nil, errors.New("the file is of another chain; check --genesis")
+	}
+	a.next, a.offset = a.First, a.headerOffset(a.Last+1)
+	tip, err := a.verifiedHeaders(a.Last, a.Last)
+	if err != nil {
+		return nil, err
+	}
+	if a.Certificate != [chain.CertificateBytes]byte{} {
+		c, err := chain.DecodeCertificate(a.Certificate[:])
+		if err == nil {
+			err = a.genesis.VerifyCertificate(c)
+		}
+		if err != nil {
+			return nil, err
+		}
+		r.OfferCertificate(c)
+	}
+	r.OfferHeaders(tip...)
+	return tip[0], nil
+}
+
+// feed offers some of what the stages miss, and reports whether any was new.
+func (a *archive) feed(ctx context.Context, r *runner) (bool, error) {
+	for _, gap := range r.MissingHeaders() {
+		first, last := max(gap.First, a.First), min(gap.Last, a.Last)
+		if first > last {
+			continue
+		}
+		if gap.Rising {
+			last = min(last, first+stride)
+		}
+		headers, err := a.verifiedHeaders(max(first, last-min(last, stride)), last)
+		if err != nil {
+			return false, err
+		}
+		if r.OfferHeaders(headers...) > 0 {
+			return true, r.work(ctx)
+		}
+	}
+	blocks, err := a.missingBlocks(r)
+	for _, b := range blocks {
+		if _, err := r.OfferBlock(b); err != nil {
+			return false, err
+		}
+	}
+	return len(blocks) > 0, errors.Join(err, r.work(ctx))
+}
+
+func (a *archive) missingBlocks(r *runner) (blocks []*chain.Block, err error) {
+	size := 0
+	for need := range r.MissingPayloads() {
+		h := need.Header
+		if size > importBytes {
+			break
+		} else if h.Height < a.next || h.Height > a.Last {
+			continue
+		}
+		b, err := a.block(h.Height)
+		if err != nil {
+			return blocks, err
+		}
+		if b.Header.Ref() == h.Ref() {
+			b.Header = h // whose signature has passed
+			blocks, size = append(blocks, b), size+chain.HeaderBytes+h.PayloadBytes()
+		}
+	}
+	return blocks, nil
+}
+
+// block reads on to a height.
+func (a *archive) block(height uint64) (*chain.Block, error) {
+	for {
+		headers, err := a.headers(a.next, a.next)
+		if err != nil {
+			return nil, err
+		}
+		h, offset := headers[0], a.offset
+		if err := h.CheckLimits(); err != nil {
+			return nil, fmt.Errorf("block %d: %w", a.next, err)
+		}
+		if a.next, a.offset = a.next+1, offset+int64(h.PayloadBytes()); a.next > height {
+			payload, err := a.read(offset, h.PayloadBytes())
+			if err != nil {
+				return nil, err
+			}
+			return &chain.Block{Header: h, Body: chain.BodyOf(payload[:h.BodyLen]), Diff: chain.DiffOf(payload[h.BodyLen:])}, nil
+		}
+	}
+}
+
+func (a *archive) headerOffset(height uint64) int64 {
+	return int64(len(archiveMagic)+len(chain.Hash{})+2*8+chain.CertificateBytes) + int64(height-a.First)*int64(chain.HeaderBytes)
+}
+
+func (a *archive) verifiedHeaders(first, last uint64) ([]*chain.Header, error) {
+	headers, err := a.headers(first, last)
+	for _, err := range inParallel(headers, a.genesis.VerifyHeader) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return headers, err
+}
+
+func (a *archive) headers(first, last uint64) (headers []*chain.Header, err error) {
+	data, err := a.read(a.headerOffset(first), int(last-first+1)*chain.HeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	for encoded := range slices.Chunk(data, chain.HeaderBytes) {
+		h, err := chain.DecodeHeader(encoded)
+		if height := first + uint64(len(headers)); err != nil || h.Height != height {
+			return nil, fmt.Errorf("header %d of the file is damaged", height)
+		}
+		headers = append(headers, h)
+	}
+	return headers, nil
+}
+
+func (a *archive) read(offset int64, size int) ([]byte, error) {
+	data := make([]byte, size)
+	if n, err := a.file.ReadAt(data, offset); n < size {
+		return nil, fmt.Errorf("the file is cut short or cannot be read: %w", err)
+	}
+	return data, nil
+}
