@@ -73,7 +73,7 @@ func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 func (s *Stages) OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 	run := s.durable.Final[0]
 	var h *chain.Header
-	if n := s.tree.Get(at); n != nil && n.Notes.final {
+	if n := s.tree.Get(at); n != nil && n.Notes.final && at.Height <= run.Last {
 		h = n.Header
 	}
 	s.applier.checkingBytes += len(chunk.Entries)

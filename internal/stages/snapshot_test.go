@@ -120,3 +120,21 @@ func TestAWrongCheckpointHaltsAndCanBeCorrected(t *testing.T) {
 		n.wantMode(stages.Live)
 	}
 }
+
+func TestAChunkIsNotTakenBeforeItsBlockLinksToTheCheckpoint(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 30)
+	from := source(t, w, tip)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.serve()
+	n.OfferCertificate(tip.certificate())
+	n.OfferHeaders(tip.Header)
+	at, chunk := from.chunk(30, proof.Prefix{})
+	n.OfferChunk(at, chunk, func(error) {})
+	n.pass(0)
+	n.serve()
+	for range 4 {
+		n.serveChunk(from)
+	}
+	n.wantHead(tip)
+}
