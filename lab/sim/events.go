@@ -81,9 +81,9 @@ func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
 	case scenario.MoveSequencer:
 		was := s.source
 		if len(nodes) > 0 && nodes[0].Honest() {
-			s.source, nodes[0].handed, nodes[0].record.Sequencer = nodes[0], false, true
+			s.source, nodes[0].record.Sequencer = nodes[0], true
 		}
-		return func() { s.source, was.handed = was, false }
+		return func() { s.source = was }
 	}
 	var undos []func()
 	for _, n := range nodes {

@@ -40,7 +40,6 @@ type node struct {
 	core     *core.Core // nil while it is down
 	hostile  *adversary.Adversary
 	attack   *scenario.Attack // in place of the group's
-	handed   bool             // as the source, it has been given every block so far
 	crossing scenario.Rate    // taken from its link by other traffic
 
 	observer
@@ -198,7 +197,7 @@ func (n *node) halt(how ending) {
 	working := n.host.Working()
 	n.host.Kill()
 	n.disk.crash(how, working)
-	n.core, n.hostile, n.handed = nil, nil, false
+	n.core, n.hostile = nil, nil
 }
 
 // failed is a node's own decision to stop.

@@ -210,30 +210,26 @@ func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 		s.checker.Certified(out.Certificate)
 	}
 	s.keys = s.signer.Workload()
-	s.hand(blocks, out.Certificate)
+	s.hand(blocks)
 }
 
-// hand gives the source what is new, after whatever it missed by being down.
-func (s *simulation) hand(blocks []*chain.Block, certificate *chain.Certificate) {
-	n := s.source
-	if n.core == nil || n.host.Paused() {
-		n.handed = false
+// hand gives the source what is new, after whatever else it lacks of the
+// signer's chain: it may have been down, or not the source, at the time.
+func (s *simulation) hand(fresh []*chain.Block) {
+	n, c, certificate := s.source, s.source.core, s.signer.Certificate()
+	if c == nil || n.host.Paused() {
 		return
 	}
-	c := n.core
-	if !n.handed {
-		missed := s.signer.Unheld(func(b chain.Ref) bool {
-			applied, err := c.Stages.View().Header(stages.Selector{Height: &b.Height})
-			return err == nil && applied.Hash() == b.Hash
-		})
-		missed = slices.DeleteFunc(missed, func(b *chain.Block) bool {
-			return slices.Contains(blocks, b) || c.Stages.Holds(b.Header.Ref())
-		})
-		blocks, certificate, n.handed = append(missed, blocks...), s.signer.Certificate(), true
-	}
+	missed := s.signer.Unheld(func(b chain.Ref) bool {
+		applied, err := c.Stages.View().Header(stages.Selector{Height: &b.Height})
+		return err == nil && applied.Hash() == b.Hash
+	})
+	missed = slices.DeleteFunc(missed, func(b *chain.Block) bool {
+		return slices.Contains(fresh, b) || c.Stages.Holds(b.Header.Ref())
+	})
 	n.host.Call(func() {
 		// A signer can do nothing about a refusal, which its defects invite.
-		for _, b := range blocks {
+		for _, b := range append(missed, fresh...) {
 			_ = c.SubmitBlock(b)
 		}
 		if certificate != nil {

@@ -1,0 +1,34 @@
+package swarm
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim"
+)
+
+func TestEverySeedIsAValidScenario(t *testing.T) {
+	for seed := range uint64(1000) {
+		if _, err := scenario.Parse([]byte(Scenario(seed))); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// A few seeds run here, a few hundred in .ci/run, and any number with tessel-lab swarm.
+func TestNoPromiseBreaksAndASeedReplays(t *testing.T) {
+	for seed := uint64(1); seed <= 8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, err := Run(t.Context(), seed, sim.Options{})
+			if err != nil {
+				t.Fatalf("tessel-lab swarm --seed %d: %v", seed, err)
+			}
+			if again, _ := Run(t.Context(), seed, sim.Options{}); !reflect.DeepEqual(first.BytesByKind, again.BytesByKind) {
+				t.Errorf("the replay differs: %v, and then %v", first.BytesByKind, again.BytesByKind)
+			}
+		})
+	}
+}
