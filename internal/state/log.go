@@ -32,6 +32,7 @@ type log struct {
 
 	segments atomic.Pointer[[]*segment] // by offset; replaced, never changed
 	end      atomic.Uint64
+	closed   atomic.Bool
 
 	mu     sync.Mutex // orders appends, and changes to segments
 	open   *segment   // takes the appends; never one from before a restart
@@ -140,7 +141,9 @@ func (l *log) makeRoom() error {
 func (l *log) read(a address, space *scratch) ([]byte, error) {
 	all, offset := *l.segments.Load(), a.offset()
 	i := sort.Search(len(all), func(i int) bool { return all[i].start > offset }) - 1
-	if i < 0 {
+	if i < 0 && l.closed.Load() {
+		return nil, errClosed
+	} else if i < 0 {
 		return nil, corrupt("the %s file with offset %x is missing", l.suffix, offset)
 	}
 	s := all[i]
@@ -218,6 +221,7 @@ func (l *log) diskBytes() (total int64) {
 }
 
 func (l *log) close() (err error) {
+	l.closed.Store(true)
 	for _, s := range *l.segments.Swap(new([]*segment)) {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+func export(t tb, s *Store, height uint64, prefix proof.Prefix, maxBytes int) *proof.Chunk {
+	v, err := s.View(height)
+	must(t, err)
+	defer v.Close()
+	c, err := v.Export(prefix, maxBytes)
+	must(t, err)
+	c, err = proof.DecodeChunk(c.Encode())
+	must(t, err)
+	must(t, c.Verify(v.Root))
+	return c
+}
+
+func TestChunksOfManyHeightsRollForwardToOneStateAcrossPowerCuts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		tip := modelGenesis.grow(random, 12, rapid.SampledFrom([]int{1, 10, 100}).Draw(t, "writes"), 0.3)
+		server, disk := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()
+		must(t, server.Apply(t.Context(), Each(tip.after(0)...)))
+		client := openTiny(t, disk)
+		must(t, client.Apply(t.Context(), Each(modelGenesis.child(random, 50, 0).Block)))
+
+		progress := Progress{Missing: []proof.Prefix{{}}}
+		for len(progress.Missing) > 0 {
+			prefix := progress.Missing[random.IntN(len(progress.Missing))]
+			for prefix.Len < 3 && random.IntN(2) == 0 {
+				prefix = prefix.Child(random.IntN(2))
+			}
+			chunk := export(t, server, 4+random.Uint64N(6), prefix, random.IntN(3000))
+			must(t, client.Import(slices.Repeat([]*proof.Chunk{chunk}, 1+random.IntN(2))...))
+			if progress, _ = client.Importing(); random.IntN(8) == 0 {
+				disk = disk.CrashClone(vfs.CrashCloneCfg{})
+				client = openTiny(t, disk)
+			}
+			if again, ok := client.Importing(); !ok || !slices.Equal(again.Missing, progress.Missing) {
+				t.Fatalf("missing %v before the cut and %v after", progress.Missing, again.Missing)
+			}
+			if _, err := client.View(Latest); !errors.Is(err, ErrNotRetained) {
+				t.Fatalf("a view of half a snapshot: %v", err)
+			}
+		}
+
+		base := tip.at(progress.Highest + random.Uint64N(2))
+		blocks, wrong := Each(base.after(progress.Lowest)...), new(WrongRootError)
+		if err := client.FinishImport(t.Context(), blocks, base.Ref, base.Ref.Hash); !errors.As(err, &wrong) {
+			t.Fatalf("finished with a wrong root: %v", err)
+		}
+		must(t, client.FinishImport(t.Context(), blocks, base.Ref, base.Root))
+		client = openTiny(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		must(t, client.Apply(t.Context(), Each(tip.after(base.Ref.Height)...)))
+		checkHeight(t, client, base, random, modelKeys)
+		checkHeight(t, client, tip, random, modelKeys)
+		if client.Oldest() != base.Ref.Height {
+			t.Fatalf("oldest is %d, below the base %s", client.Oldest(), base.Ref)
+		}
+	})
+}
+
+func TestAnIncompleteSnapshotCannotBeFinished(t *testing.T) {
+	block := modelGenesis.child(rand.New(rand.NewPCG(1, 1)), 100, 0)
+	server, client := openTiny(t, vfs.NewMem()), openTiny(t, vfs.NewMem())
+	must(t, server.Apply(t.Context(), Each(block.Block)))
+	must(t, client.Import(export(t, server, 1, proof.Prefix{Len: 1}, proof.MaxChunkBytes)))
+	if client.FinishImport(t.Context(), Each(), block.Ref, block.Root) == nil {
+		t.Fatal("finished with half of the keys")
+	}
+	if client.Apply(t.Context(), Each(block.Block)) == nil {
+		t.Fatal("applied a block to half of the keys")
+	}
+}
