@@ -6,6 +6,7 @@ network:
   loss: 0
 nodes:
   - {name: archives, count: 4, bootstraps: 3, history: all, links: [{down: 1Gbit}]}
+  - {name: sequencer, role: sequencer, history: 1000, no_slice: true}
   - {name: newcomer, offline: true, data: none, cores: 4, memory: 1.5GB, links: [{down: 100Mbit}], checkpoint: 89000}
 chain:
   history: [{blocks: 90000, kind: history}]

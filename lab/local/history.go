@@ -28,6 +28,9 @@ func tooLargeToReplay(p *scenario.Plan) bool {
 // loadHistory signs the history and feeds it to one node with no peers. Each
 // node that starts with data gets a copy of that node's disk.
 func (r *run) loadHistory(ctx context.Context, fillDisks bool) error {
+	if r.roots != nil {
+		return r.writeHistory(ctx)
+	}
 	total := r.plan.Chain.HistoryBlocks()
 	takers, highest := make(map[uint64][]*member), uint64(0)
 	for _, m := range r.members {

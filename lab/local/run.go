@@ -68,7 +68,8 @@ type run struct {
 	byIndex map[int]*member // the same
 	checker *check.Checker
 	chain   *sequencer
-	journal *journal // may be nil
+	roots   *storedRoots // nil unless the history is long
+	journal *journal     // may be nil
 
 	mu          sync.Mutex
 	record      *record.Run
@@ -95,6 +96,11 @@ func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, e
 		return nil, err
 	}
 	r.play(ctx)
+	if r.roots != nil {
+		if err := errors.Join(r.roots.err, r.roots.Close()); err != nil {
+			return nil, fmt.Errorf("the signer's state: %w", err)
+		}
+	}
 	return r.record, context.Cause(ctx)
 }
 

@@ -58,7 +58,12 @@ type release struct {
 }
 
 func newSequencer(r *run) *sequencer {
-	s := &sequencer{Signer: signer.New(r.plan, new(signer.Tree), r.zero), r: r}
+	var roots signer.Roots = new(signer.Tree)
+	if isLong(r.plan) {
+		r.roots = newStoredRoots(r)
+		roots = r.roots
+	}
+	s := &sequencer{Signer: signer.New(r.plan, roots, r.zero), r: r}
 	s.target.Store(int64(r.plan.Sequencer))
 	interval := r.plan.Chain.Interval
 	for at := -r.plan.Warmup / interval * interval; at < r.record.End; at += interval {

@@ -5,6 +5,7 @@
 package signer
 
 import (
+	"crypto/sha256"
 	"iter"
 	"math/rand/v2"
 	"runtime"
@@ -26,6 +27,14 @@ type Roots interface {
 	Pop()
 	// Forget says that no more than so many Pops will come without a Push.
 	Forget(keep int)
+}
+
+// BulkRoots is a Roots that is faster for many diffs at once.
+type BulkRoots interface {
+	Roots
+	// PushAll calls seal with each root in turn, to learn the block that was made
+	// of it. No Pop will go below the height final.
+	PushAll(diffs []*chain.Diff, final uint64, seal func(i int, root chain.Hash) chain.Ref)
 }
 
 // Output is what to hand to the sequencer's node, in this order.
@@ -106,15 +115,12 @@ func shapeOf(z scenario.Size) refchain.Shape {
 // History signs the plan's history, which ends as the warm-up begins. Its
 // blocks have no chunks. It must be run to its end before anything else.
 func (s *Signer) History() iter.Seq[*chain.Block] {
-	const batch = 256
 	return func(yield func(*chain.Block) bool) {
-		total := s.plan.Chain.HistoryBlocks()
-		for first := 0; first < total; first += batch {
-			for i, l := range s.draftHistory(first, min(batch, total-first)) {
-				at := -s.plan.Warmup - time.Duration(total-first-i)*s.plan.Chain.Interval
-				l.parent = s.tip
-				l.Header = s.fields(l, at).Sign(s.SequencerKey)
-				if s.tip = l; !yield(l.Block) {
+		for s.tip.Header.Height < uint64(s.plan.Chain.HistoryBlocks()) {
+			links := s.draftHistory()
+			s.signHistory(links)
+			for _, l := range links {
+				if !yield(l.Block) {
 					return
 				}
 			}
@@ -123,25 +129,63 @@ func (s *Signer) History() iter.Seq[*chain.Block] {
 	}
 }
 
-// draftHistory makes the payloads of the next blocks, on every core.
-func (s *Signer) draftHistory(first, count int) []*link {
-	links := make([]*link, count)
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
-	var making sync.WaitGroup
-	w := s.tip.after
-	for i := range links {
-		shape := shapeOf(scenario.SizeOf(s.plan.Chain.History, first+i, s.rand.Float64()))
-		l := &link{Block: new(chain.Block), after: w}
-		links[i] = l
-		w.Skip(shape)
-		cores <- struct{}{}
-		making.Go(func() {
-			l.Body, l.Diff = l.after.Next(shape)
-			<-cores
+// draftHistory makes the payloads of the next batch of blocks.
+func (s *Signer) draftHistory() (links []*link) {
+	const batchBytes, batchBlocks = 128 << 20, 1 << 16
+	var shapes []refchain.Shape
+	c, w := s.plan.Chain, s.tip.after
+	for i, bytes := int(s.tip.Header.Height), 0; i < c.HistoryBlocks() && bytes < batchBytes && len(links) < batchBlocks; i++ {
+		size := scenario.SizeOf(c.History, i, s.rand.Float64())
+		links, shapes = append(links, &link{Block: new(chain.Block), after: w}), append(shapes, shapeOf(size))
+		w.Skip(shapeOf(size))
+		bytes += int(size.Bytes)
+	}
+	onEveryCore(len(links), func(i int) { links[i].Body, links[i].Diff = links[i].after.Next(shapes[i]) })
+	return links
+}
+
+// signHistory chains the drafts by hash, which needs no signature, and then
+// signs them all at once.
+func (s *Signer) signHistory(links []*link) {
+	c := s.plan.Chain
+	total, parent := uint64(c.HistoryBlocks()), s.tip.Header
+	fields, diffs := make([]*chain.Fields, len(links)), make([]*chain.Diff, len(links))
+	below, hash := &parent.Fields, parent.Hash()
+	seal := func(i int, root chain.Hash) chain.Ref {
+		fields[i] = s.childOf(below, hash, links[i].Block, -s.plan.Warmup-time.Duration(total-below.Height)*c.Interval)
+		fields[i].StateRoot = root
+		below, hash = fields[i], sha256.Sum256(fields[i].Raw())
+		return chain.Ref{Height: below.Height, Hash: hash}
+	}
+	for i, l := range links {
+		diffs[i] = l.Diff
+	}
+	if bulk, ok := s.roots.(BulkRoots); ok {
+		bulk.PushAll(diffs, total-min(total, c.FinalityLag+keptBelowFinality), seal)
+	}
+	for i, diff := range diffs {
+		if fields[i] == nil {
+			seal(i, s.roots.Push(diff))
+		}
+	}
+	onEveryCore(len(links), func(i int) { links[i].Header = fields[i].Sign(s.SequencerKey) })
+	for _, l := range links {
+		l.parent, s.tip = s.tip, l
+	}
+	s.rooted = s.tip
+}
+
+func onEveryCore(count int, do func(i int)) {
+	var working sync.WaitGroup
+	cores := runtime.GOMAXPROCS(0)
+	for first := range cores {
+		working.Go(func() {
+			for i := first; i < count; i += cores {
+				do(i)
+			}
 		})
 	}
-	making.Wait()
-	return links
+	working.Wait()
 }
 
 // Next signs the block that is due at a time, unless the sequencer is halted.
@@ -158,13 +202,18 @@ func (s *Signer) Next(at time.Duration) Output {
 func (s *Signer) fields(l *link, at time.Duration) *chain.Fields {
 	s.rootAt(l.parent)
 	s.rooted = l
-	parent := l.parent.Header
+	fields := s.childOf(&l.parent.Header.Fields, l.parent.Header.Hash(), l.Block, at)
+	fields.StateRoot = s.roots.Push(l.Diff)
+	return fields
+}
+
+// childOf is the fields of a block, less its state root.
+func (s *Signer) childOf(parent *chain.Fields, parentHash chain.Hash, b *chain.Block, at time.Duration) *chain.Fields {
 	return &chain.Fields{
-		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parent.Hash(),
+		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parentHash,
 		TimeMs: uint64(s.zero.Add(at).UnixMilli()), Weight: parent.Weight + 1 + s.rand.Uint64N(s.plan.Chain.MaxWeight),
-		BodyHash: l.Body.Hash(), BodyLen: uint32(len(l.Body.Bytes())),
-		DiffHash: l.Diff.Hash(), DiffLen: uint32(len(l.Diff.Bytes())),
-		StateRoot: s.roots.Push(l.Diff),
+		BodyHash: b.Body.Hash(), BodyLen: uint32(len(b.Body.Bytes())),
+		DiffHash: b.Diff.Hash(), DiffLen: uint32(len(b.Diff.Bytes())),
 	}
 }
 
