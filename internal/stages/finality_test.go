@@ -185,3 +185,18 @@ func TestPruningKeepsWhatAStateLeftOnALosingBranchWouldNeed(t *testing.T) {
 	n.cutPower()
 	n.wantHead(tip)
 }
+
+func TestSavedHeadersCountThoseAboveFinalityWhileHistoryIsOnDisk(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 60)
+	n := start(t, w, stages.Config{WindowHeaders: 12})
+	n.withheld[tip.at(1).ref()] = true
+	n.OfferCertificate(tip.at(50).certificate())
+	n.announce(tip)
+	for range 2 {
+		if saved := n.Status().Saved; saved.Headers != 60 {
+			t.Fatalf("%+v", saved)
+		}
+		n.cutPower()
+	}
+}

@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,7 +92,7 @@ func (s *Stages) survive(err error) bool {
 		s.losePayload(*payload)
 	case errors.Is(err, state.ErrCorrupt):
 		s.damaged(err)
-		s.footing.found, s.footing.reset = false, true
+		s.footing.found, s.footing.reset, s.footing.former = false, true, cmp.Or(s.footing.former, s.head.Header)
 	default:
 		s.fail(err)
 	}

@@ -125,7 +125,7 @@ func (s *Stages) mode() (Mode, string) {
 		return Syncing, s.snapshotReason()
 	case !s.footing.found && s.mending.headers != nil:
 		return Syncing, fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", s.mending.headers.Tip)
-	case !s.footing.found || !s.footing.recovered:
+	case !s.footing.found || !s.footing.recovered || s.rebuilding():
 		return Syncing, "replaying saved blocks"
 	case s.head.Dead() || s.tree.Ancestor(s.at, s.head.Height) != s.head:
 		return Unwinding, "leaving a branch that finality has ruled out"

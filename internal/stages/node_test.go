@@ -23,6 +23,7 @@ type promises struct {
 	saved     map[chain.Ref]bool
 	head      *chain.Header
 	certified uint64
+	headers   uint64 // Status.Saved's
 }
 
 func (p promises) clone() promises {
@@ -132,6 +133,9 @@ func (n *node) checkKept(p promises) {
 	if p.head != nil && p.head.Beats(status.Head) && !n.ruledOut(p.head.Ref()) {
 		n.t.Fatalf("the head fell from %s to %s", p.head.Ref(), status.Head.Ref())
 	}
+	if status.Saved.Headers < p.headers && p.head.Height == 0 { // no reorg can be the cause
+		n.t.Fatalf("the saved headers fell from %d to %d", p.headers, status.Saved.Headers)
+	}
 	kept := n.store.Progress().Kept
 	for ref := range p.saved {
 		_, bodyErr := n.store.Body(ref)
@@ -154,7 +158,7 @@ func (n *node) ruledOut(ref chain.Ref) bool {
 func (n *node) checkAnswers() {
 	status := n.Status()
 	if n.recovered() {
-		n.head = status.Head
+		n.head, n.headers = status.Head, status.Saved.Headers
 	}
 	head := n.world.blocks[status.Head.Ref()]
 	if head.at(status.Finalized.Height).ref() != status.Finalized.Ref() {

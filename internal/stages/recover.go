@@ -22,6 +22,7 @@ type footing struct {
 	unwind    bool // it is at a block that the store cannot vouch for
 	reset     bool // it is corrupt
 	recovered bool
+	former    *chain.Header // the head when the state was found corrupt
 }
 
 // rooted reports whether the tree's root is the block to build on.
@@ -60,6 +61,7 @@ func (s *Stages) recover() error {
 			s.finalize(c.Block, c)
 		}
 	}
+	s.findSavedAhead()
 	return s.failed
 }
 
@@ -227,4 +229,17 @@ func (s *Stages) markRecovered() {
 		s.publish()
 		close(s.view.recovered)
 	}
+}
+
+// rebuilding reports whether a state that was found corrupt has yet to regain
+// the head that it had.
+func (s *Stages) rebuilding() bool {
+	former := s.footing.former
+	if former == nil {
+		return false
+	}
+	if n := s.tree.Get(former.Ref()); !former.Beats(s.head.Header) || n != nil && n.Dead() || n == nil && s.finalTop().Height <= s.head.Height {
+		s.footing.former = nil
+	}
+	return s.footing.former != nil
 }

@@ -20,6 +20,9 @@ const (
 	// maxUnsavedAge is when a slow disk pauses downloads. With the commit that is
 	// under way, it keeps unsaved work within two seconds' worth.
 	maxUnsavedAge = time.Second
+	// inFlightBytes is more than can have been asked for when downloads pause.
+	// Only what arrives beyond that is dropped.
+	inFlightBytes = 256 << 20
 	// tidyBytes is how much is saved between two rounds of upkeep. It is a small
 	// part of a store's segment, so that segments end near their intended size.
 	tidyBytes = 4 << 20
@@ -50,9 +53,10 @@ type saver struct {
 	committingBytes int
 	committingSince time.Time
 
-	tidying   bool
-	untidy    int // bytes saved since the last upkeep
-	savedUpTo struct{ headers, bodies, diffs *node }
+	tidying    bool
+	untidy     int // bytes saved since the last upkeep
+	savedUpTo  struct{ headers, bodies, diffs *node }
+	savedAhead uint64 // see findSavedAhead
 }
 
 func sizeOf(p blockstore.Put) (bytes int) {
@@ -84,13 +88,13 @@ func (s *Stages) bytesInMemory() int {
 }
 
 // Busy reports that saving has fallen behind, so that no more should be asked
-// for. What is offered is still taken, up to twice Config.MemoryBytes.
+// for. What is offered is still taken.
 func (s *Stages) Busy() bool {
 	slow := s.saver.committing && s.env.Now().Sub(s.saver.committingSince) > maxUnsavedAge
 	return slow || s.bytesInMemory() >= s.config.MemoryBytes
 }
 
-func (s *Stages) overfull() bool { return s.bytesInMemory() >= 2*s.config.MemoryBytes }
+func (s *Stages) overfull() bool { return s.bytesInMemory() >= s.config.MemoryBytes+inFlightBytes }
 
 // save starts the next commit, if one is due.
 func (s *Stages) save() {
@@ -133,6 +137,7 @@ func (s *Stages) commit() {
 			s.progressSaved(*batch.Progress)
 		}
 		s.spillFinal()
+		s.findSavedAhead()
 		w.untidy += bytes
 	})
 }
@@ -214,4 +219,25 @@ func (s *Stages) savedHeight(cursor **node, part blockstore.Parts) uint64 {
 func (s *Stages) wholeHeight() uint64 {
 	to := &s.saver.savedUpTo
 	return min(s.savedHeight(&to.bodies, blockstore.Body), s.savedHeight(&to.diffs, blockstore.Diff))
+}
+
+// findSavedAhead finds how far saved headers go on above the final ones, while
+// those are on disk and so leave the rest a fragment.
+func (s *Stages) findSavedAhead() {
+	final := s.durable.Final[0]
+	var best *node
+	if s.saver.savedAhead = 0; s.tree.Best().Height > final.Last {
+		return
+	}
+	for _, tip := range s.tree.Tips() {
+		n, top := tip, tip.Height
+		for ; n != nil && n.Height > final.Last+1; n = n.Previous() {
+			if !n.Notes.saved.Has(blockstore.Header) {
+				top = n.Height - 1
+			}
+		}
+		if n != nil && n.Parent == final.Hash && n.Notes.saved.Has(blockstore.Header) && (best == nil || tip.Beats(best.Header)) {
+			best, s.saver.savedAhead = tip, top
+		}
+	}
 }

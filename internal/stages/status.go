@@ -62,13 +62,12 @@ func (s *Stages) publish() {
 		p.Certified = c.Block
 	}
 	to := &s.saver.savedUpTo
-	if s.rooted() {
-		p.Saved.Headers = s.savedHeight(&to.headers, blockstore.Header)
+	if p.found || s.snapshot != nil {
+		p.Saved.Headers = max(s.savedHeight(&to.headers, blockstore.Header), p.final.Last, s.saver.savedAhead)
+	}
+	if p.found { // until a snapshot is complete, there is no base to count from
 		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
 		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
-	}
-	if s.rooted() || s.snapshot != nil {
-		p.Saved.Headers = max(p.Saved.Headers, p.final.Last)
 	}
 	p.HeadersMissing = s.headersMissing(p.Target.Height)
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
@@ -79,7 +78,7 @@ func (s *Stages) publish() {
 
 func (s *Stages) headersMissing(target uint64) uint64 {
 	runs := s.progress.Final
-	held := max(s.tree.Best().Height, runs[0].Last)
+	held := max(s.tree.Best().Height, runs[0].Last, s.saver.savedAhead)
 	for _, run := range runs[1:] {
 		held += run.Last + 1 - run.First
 	}
