@@ -19,13 +19,12 @@ const module = "github.com/tessel-network/tessel/"
 // line and those before it. A name that ends in a slash covers all below it.
 var layers = [][]string{
 	{"chain", "coding", "proof", "wire", "api", "seal"},
-	{"internal/machine", "internal/refchain"},
+	{"internal/machine", "internal/refchain", "internal/batchhash", "internal/units", "internal/unixsock", "internal/version"},
 	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},
 	policies,
-	{"internal/rpc", "internal/devseq", "client"},
-	{"internal/"},
+	{"internal/monitor", "internal/rpc", "internal/devseq", "client"},
 	{"node"},
-	{"cmd/tessel", "cmd/tessel/", "examples/"},
+	{"internal/", "cmd/tessel", "cmd/tessel/", "examples/"},
 	{"lab/", "cmd/tessel-lab", "scenarios", "e2e"},
 }
 
