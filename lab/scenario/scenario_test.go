@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +117,28 @@ func TestEveryShippedScenarioLoads(t *testing.T) {
 	for _, path := range paths {
 		if _, err := Load(path); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestTheReferencePageHasEveryKeyAndAnExampleThatLoads(t *testing.T) {
+	page, err := os.ReadFile("../../docs/lab.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, example, _ := strings.Cut(string(page), "```yaml")
+	example, _, _ = strings.Cut(example, "```")
+	parse(t, example)
+
+	words := strings.Fields(strings.Trim(fmt.Sprint(nodeActions, chainActions, Defects, Behaviours), "[]"))
+	for _, v := range []any{Scenario{}, Group{}, Link{}, Attack{}, Network{}, Region{}, Chain{}, Era{}, Size{}, Queries{}, Event{}, Target{}, Limit{}} {
+		for field := range reflect.TypeOf(v).Fields() {
+			words = append(words, strings.TrimSuffix(field.Tag.Get("yaml"), ",inline"))
+		}
+	}
+	for _, word := range words {
+		if word = strings.Trim(word, "[]"); !regexp.MustCompile("[`{ ]"+word+"[`,}]").Match(page) && word != "" {
+			t.Errorf("the page does not mention %q", word)
 		}
 	}
 }

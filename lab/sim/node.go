@@ -115,7 +115,7 @@ func (n *node) policies() core.Config {
 		cfg.Propagation = func(c *core.Core) core.Propagation { return gossipsub.New(c) }
 	}
 	if n.Honest() {
-		cfg.Peers.OnBan = n.banned
+		cfg.Peers.OnBan, cfg.Passed = n.banned, n.passed
 		for _, b := range n.Bootstraps {
 			cfg.Peers.Bootstraps = append(cfg.Peers.Bootstraps, n.sim.net.Hosts[b].Address())
 		}

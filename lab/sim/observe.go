@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/lab/check"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/simnet"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -19,6 +21,7 @@ type observer struct {
 	record *record.Node
 	check  *check.Node
 	bans   []ban
+	passes []pass
 
 	told            check.Status // what the checker heard last
 	wasLive         bool         // since the last start
@@ -32,6 +35,25 @@ type ban struct {
 	at     time.Duration
 	id     wire.PeerID
 	reason string
+}
+
+// pass is a measured block's first time through a step.
+type pass struct {
+	step  core.Step
+	block record.BlockID
+	ms    int // since its signing
+}
+
+func (n *node) passed(step core.Step, h *chain.Header) {
+	const repeatsWithin = 32
+	signed := time.UnixMilli(int64(h.TimeMs)).Sub(simnet.Epoch)
+	p := pass{step, record.IDOf(h.Hash()), int((n.host.Now() - signed).Milliseconds())}
+	again := slices.ContainsFunc(n.passes[max(0, len(n.passes)-repeatsWithin):], func(old pass) bool {
+		return old.block == p.block && old.step == step
+	})
+	if n.wasLive && !again && signed >= 0 && signed < n.sim.plan.Duration() {
+		n.passes = append(n.passes, p)
+	}
 }
 
 func (n *node) banned(id wire.PeerID, reason string) {
@@ -218,11 +240,10 @@ func (n *node) finish(byID map[wire.PeerID]int) {
 			run.Bans = append(run.Bans, record.Ban{At: b.at, By: n.Index, Target: target, Reason: b.reason})
 		}
 	}
-	run.BytesByKind["transport"] += traffic.Transport()
-	for i, bytes := range traffic.ReceivedByKind {
-		if kind := wire.Kind(i); bytes > 0 {
-			run.BytesByKind[kind.String()] += bytes
-		}
+	for _, p := range n.passes {
+		run.Pass(string(p.step), p.ms)
+	}
+	for i := range traffic.SentByKind {
 		if wire.Kind(i).Lane() == wire.Bulk {
 			n.record.Served += traffic.SentByKind[i]
 		}

@@ -82,7 +82,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record
 		return nil, err
 	}
 	end := plan.Duration() + plan.Settle
-	for len(s.agenda) > 0 && s.agenda[0].at < end {
+	for len(s.agenda) > 0 && s.agenda[0].at <= end {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -127,6 +127,8 @@ func (s *simulation) prepare() error {
 	s.source.record.Sequencer = true
 	interval := p.Chain.Interval
 	s.at(-(p.Warmup / interval * interval), s.tick)
+	s.at(0, func() { s.addTraffic(-1) })
+	s.at(p.Duration(), func() { s.addTraffic(+1) })
 	s.scheduleSteps()
 	return nil
 }
@@ -166,7 +168,9 @@ func (anyRoots) Forget(int)                    {}
 // tick reads every node's counters, and signs a block.
 func (s *simulation) tick() {
 	at := s.net.Now()
-	s.at(at+s.plan.Chain.Interval, s.tick)
+	if next := at + s.plan.Chain.Interval; next < s.plan.Duration()+s.plan.Settle {
+		s.at(next, s.tick)
+	}
 	s.survey()
 	if s.options.Watch != nil {
 		cores := make([]*core.Core, len(s.nodes))
@@ -183,6 +187,22 @@ func (s *simulation) survey() {
 		if n.Honest() {
 			n.count()
 			n.observe()
+		}
+	}
+}
+
+// addTraffic adds or subtracts what honest nodes have received so far, which
+// leaves the record with that of the measured time.
+func (s *simulation) addTraffic(sign int64) {
+	for _, n := range s.nodes {
+		if !n.Honest() {
+			continue
+		}
+		s.run.BytesByKind["transport"] += sign * n.host.Traffic.Transport()
+		for kind, bytes := range n.host.Traffic.ReceivedByKind {
+			if bytes > 0 {
+				s.run.BytesByKind[wire.Kind(kind).String()] += sign * bytes
+			}
 		}
 	}
 }

@@ -23,6 +23,9 @@ const (
 // handshake stand also for what follows it: identify, and probes of the MTU.
 var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodbye: 70}
 
+// leastQueuePackets lets even the thinnest link hold a first burst.
+const leastQueuePackets = 16
+
 // handshakeRetry is what a lost packet costs a handshake.
 const handshakeRetry = 200 * time.Millisecond
 
@@ -56,6 +59,7 @@ func (l *link) time(bytes int) time.Duration { return time.Duration(float64(byte
 // is no room, and returns when the first of the others starts to cross.
 func (l *link) pass(t *train, at, depth time.Duration) (start time.Duration, dropped int) {
 	start = max(at, l.free)
+	depth = max(depth, l.time(leastQueuePackets*packetBytes))
 	if room := depth - (start - at); t.kind == data && l.time(int(t.bytes)) > room+(t.tail-t.head) {
 		fit := int(max(0, room+t.tail-t.head) / l.time(packetBytes))
 		for dropped = 0; bits.OnesCount64(t.mask) > fit; dropped++ {
