@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/jsonrpc"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+)
+
+var network = refchain.NewNetwork(1)
+
+// story is what a node says, of a state with the one key "k".
+type story struct {
+	block  api.Block
+	answer api.Answer
+}
+
+func tell(t *testing.T, signer refchain.Network, value string, signed time.Time) story {
+	key := []byte("k")
+	diff, root := chain.NewDiff([]chain.Write{{Key: key, Value: []byte(value)}}), proof.Root(map[string][]byte{"k": []byte(value)})
+	block, err1 := seal.Sequencer{Key: signer.SequencerKey, Now: func() time.Time { return signed }}.
+		Seal(seal.Draft{Parent: network.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root})
+	presence, err2 := proof.Presence(&proof.Branch{Key: key, Value: []byte(value)})
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	return story{api.BlockOf(block), api.Answer{Height: 1, Hash: block.Header.Hash(), StateRoot: root,
+		Values: []*chain.Bytes{api.OrNull([]byte(value))}, Proofs: []chain.Bytes{presence}}}
+}
+
+func (s story) verifier(t *testing.T) client.Verifier {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	say := func(result any) jsonrpc.Method {
+		return jsonrpc.Typed(func(context.Context, map[string]any) (any, error) { return result, nil })
+	}
+	methods := jsonrpc.Methods{"tessel_getState": say(s.answer), "tessel_getHeader": say(s.block.Header), "tessel_getBlock": say(s.block)}
+	t.Cleanup(jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods}).Close)
+	return client.Verifier{Client: client.New(listener.Addr().String()), Genesis: network.Genesis, MaxAge: time.Hour}
+}
+
+func TestAnHonestAnswerVerifies(t *testing.T) {
+	v := tell(t, network, "true", time.Now()).verifier(t)
+	if proved, err := v.Get(t.Context(), api.AtHeight(1), []byte("k")); err != nil || string(proved.Values[0]) != "true" {
+		t.Errorf("got %q, %v", proved.Values, err)
+	}
+	if _, err := v.Block(t.Context(), api.Latest); err != nil {
+		t.Error(err)
+	}
+	if _, err := v.Get(t.Context(), api.AtHeight(2), []byte("k")); !errors.Is(err, client.ErrUnverified) {
+		t.Errorf("an answer from another height: %v", err)
+	}
+	if _, err := v.Get(t.Context(), api.Latest, []byte("other")); !errors.Is(err, client.ErrUnverified) {
+		t.Errorf("an answer for another key: %v", err)
+	}
+}
+
+func TestEveryLieIsCaught(t *testing.T) {
+	forged := tell(t, refchain.NewNetwork(2), "false", time.Now())
+	for name, lie := range map[string]func(*story){
+		"another value":   func(s *story) { s.answer.Values = forged.answer.Values },
+		"a false absence": func(s *story) { s.answer.Values[0] = nil },
+		"no proof":        func(s *story) { s.answer.Proofs = nil },
+		"another signer":  func(s *story) { *s = forged },
+		"a root of its own, beside the signed bytes": func(s *story) {
+			forged := forged.answer
+			forged.Hash = s.answer.Hash
+			s.answer, s.block.Header.StateRoot = forged, forged.StateRoot
+		},
+	} {
+		s := tell(t, network, "true", time.Now())
+		lie(&s)
+		if _, err := s.verifier(t).Get(t.Context(), api.Latest, []byte("k")); !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+
+	s := tell(t, network, "true", time.Now().Add(-2*time.Hour))
+	s.block.Diff = forged.block.Diff
+	if _, err := s.verifier(t).Get(t.Context(), api.Latest, []byte("k")); !errors.Is(err, api.ErrTooOld) {
+		t.Errorf("an old block: %v", err)
+	}
+	if _, err := s.verifier(t).Block(t.Context(), api.Latest); !errors.Is(err, client.ErrUnverified) {
+		t.Errorf("another diff: %v", err)
+	}
+}

@@ -1,0 +1,90 @@
+// Command embed runs a node inside a program of its own: it adds a validity
+// rule, and reads the state with no RPC in between. With a devnet running:
+//
+//	go run ./examples/embed devnet/genesis.json "$(jq -r '.bootstrap[0]' devnet/devnet.json)" hello
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net/netip"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/node"
+)
+
+// reservedKey is a rule of this program's own. It refuses a block that writes the key.
+type reservedKey string
+
+func (key reservedKey) Check(b *chain.Block) error {
+	for write := range b.Diff.Writes() {
+		if string(write.Key) == string(key) {
+			return fmt.Errorf("it writes the reserved key %q", key)
+		}
+	}
+	return nil
+}
+
+func main() {
+	if len(os.Args) != 4 {
+		log.Fatal("usage: embed GENESIS BOOTSTRAP KEY")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx, os.Args[1], os.Args[2], os.Args[3]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, genesisFile, bootstrap, key string) error {
+	text, err := os.ReadFile(genesisFile)
+	if err != nil {
+		return err
+	}
+	genesis, err := chain.ParseGenesis(text)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "tessel")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	n, err := node.Start(node.Config{
+		Genesis:   genesis,
+		DataDir:   dir,
+		Bootstrap: []string{bootstrap},
+		Rule:      reservedKey("reserved"),
+		// These two keep the example on this machine.
+		Listen:   "/ip4/127.0.0.1/udp/0/quic-v1",
+		AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+	})
+	if err != nil {
+		return err
+	}
+	for tick := time.Tick(2 * time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return n.Close()
+		case <-n.Done():
+			return n.Close()
+		case <-tick:
+		}
+		switch head, values, err := n.Get(api.Latest, []byte(key)); {
+		case errors.Is(err, api.ErrNotLive):
+			fmt.Println(err)
+		case err != nil:
+			return errors.Join(err, n.Close())
+		default:
+			fmt.Printf("at block %s, %s = %q\n", head.Ref(), key, values[0])
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json/jsontext"
+	"go.uber.org/goleak"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+type size struct {
+	N int `json:"n"`
+}
+
+func testMethods(topic *Topic) Methods {
+	return Methods{
+		"repeat": Typed(func(_ context.Context, p size) (string, error) {
+			return strings.Repeat("x", min(max(p.N, 0), 1<<20)), nil
+		}),
+		"refuse": Typed(func(context.Context, None) (any, error) { return nil, api.ErrNotLive }),
+		"break":  Typed(func(context.Context, None) (any, error) { return nil, errors.New("oops") }),
+		"sub":    Typed(func(ctx context.Context, _ None) (uint64, error) { return topic.Subscribe(ctx) }),
+		"unsub":  Typed(func(ctx context.Context, p size) (bool, error) { return Unsubscribe(ctx, uint64(p.N)), nil }),
+	}
+}
+
+type fixture struct {
+	*testing.T
+	server *Server
+	topic  *Topic
+	url    string
+}
+
+func serve(t *testing.T, origins ...string) fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	topic := &Topic{Method: "news"}
+	server := Serve(listener, Config{Methods: testMethods(topic), Origins: origins})
+	t.Cleanup(server.Close)
+	return fixture{t, server, topic, "http://" + listener.Addr().String()}
+}
+
+func call(method, params string) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, params)
+}
+
+func (f fixture) post(body io.Reader, change ...func(*http.Request)) (int, string) {
+	f.Helper()
+	request, _ := http.NewRequest(http.MethodPost, f.url, body)
+	for _, c := range change {
+		c(request)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer response.Body.Close()
+	reply, _ := io.ReadAll(response.Body)
+	return response.StatusCode, strings.TrimSpace(string(reply))
+}
+
+func (f fixture) dial() *websocket.Conn {
+	conn, _, err := websocket.Dial(f.Context(), f.url, nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	conn.SetReadLimit(-1)
+	f.Cleanup(func() { conn.CloseNow() })
+	return conn
+}
+
+// hear sends a message unless it is empty, and expects the next one to contain want.
+func (f fixture) hear(conn *websocket.Conn, send, want string) {
+	f.Helper()
+	if send != "" {
+		if err := conn.Write(f.Context(), websocket.MessageText, []byte(send)); err != nil {
+			f.Fatal(err)
+		}
+	}
+	if _, got, err := conn.Read(f.Context()); err != nil || !strings.Contains(string(got), want) {
+		f.Fatalf("after %.100s got %.200s (%v), want %s", send, got, err, want)
+	}
+}
+
+const unanswered = `{"jsonrpc":"2.0","method":"repeat"}`
+
+var exchanges = []struct{ request, reply string }{
+	{call("repeat", `{"n":2}`), `{"jsonrpc":"2.0","id":1,"result":"xx"}`},
+	{`{"jsonrpc":"2.0","id":"a","method":"repeat","params":[]}`, `"id":"a","result":""`},
+	{`{"jsonrpc":"2.0","id":null,"method":"repeat"}`, `"id":null,"result":""`},
+	{`{"jsonrpc":"2.0","id":18446744073709551617,"method":"repeat"}`, `"id":18446744073709551617,`},
+	{`[` + call("repeat", `{"n":1}`) + `,` + unanswered + `,7]`, `[{"jsonrpc":"2.0","id":1,"result":"x"},{"jsonrpc":"2.0","id":null,"error":{"code":-32600`},
+	{call("refuse", "null"), `"error":{"code":-32001,"message":"not live"}`},
+	{call("break", "null"), `-32603`},
+	{call("nothing", "null"), `-32601`},
+	{call("repeat", `{"m":1}`), `"code":-32602,"message":"invalid parameters: unknown name \"m\""`},
+	{call("repeat", `{"n":"1"}`), `n has the wrong type`},
+	{call("repeat", `[1]`), `by name`},
+	{`{"id":1,"method":"repeat"}`, `"id":1,"error":{"code":-32600`},
+	{`{"jsonrpc":"2.0","id":{},"method":"repeat"}`, `"id":null,"error":{"code":-32600`},
+	{`{"jsonrpc":`, `-32700`},
+	{`[1,`, `-32700`},
+	{` `, `-32700`},
+	{`[]`, `-32600`},
+	{`[` + strings.Repeat(unanswered+",", MaxBatchCalls) + unanswered + `]`, `-32005`},
+	{`[` + strings.Repeat(call("repeat", `{"n":1000000}`)+",", 20) + `1]`, `reply is too large`},
+}
+
+func TestBothTransportsAnswerAsTheStandardSays(t *testing.T) {
+	f := serve(t)
+	conn := f.dial()
+	for _, e := range exchanges {
+		if _, reply := f.post(strings.NewReader(e.request)); !strings.Contains(reply, e.reply) {
+			t.Errorf("%.100s got %.200s, want %s", e.request, reply, e.reply)
+		}
+		f.hear(conn, e.request, e.reply)
+	}
+	for _, request := range []string{unanswered, "[" + unanswered + "]"} {
+		if _, reply := f.post(strings.NewReader(request)); reply != "" {
+			t.Errorf("%s got %s, want nothing", request, reply)
+		}
+	}
+}
+
+func FuzzEveryReplyIsJSON(f *testing.F) {
+	for _, e := range exchanges {
+		f.Add([]byte(e.request))
+	}
+	server := &Server{methods: testMethods(new(Topic))}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var out bytes.Buffer
+		if server.answer(t.Context(), &out, message); out.Len() > 0 && !jsontext.Value(out.Bytes()).IsValid() {
+			t.Fatalf("%.200s", out.Bytes())
+		}
+	})
+}
+
+func TestAnOversizedRequestIsRefusedWhetherOrNotItSaysItsLength(t *testing.T) {
+	f := serve(t)
+	padded := func(n int) string { return call("repeat", "null") + strings.Repeat(" ", n-len(call("repeat", "null"))) }
+	if _, reply := f.post(strings.NewReader(padded(MaxRequestBytes))); !strings.Contains(reply, "result") {
+		t.Errorf("at the limit: %s", reply)
+	}
+	expectContinue := func(r *http.Request) { r.Header.Set("Expect", "100-continue") }
+	for _, body := range []io.Reader{strings.NewReader(padded(MaxRequestBytes + 1)), io.MultiReader(strings.NewReader(padded(MaxRequestBytes + 1)))} {
+		if _, reply := f.post(body, expectContinue); !strings.Contains(reply, "-32005") {
+			t.Errorf("over the limit: %s", reply)
+		}
+	}
+}
+
+func TestSmallQueriesAreAnsweredWhileOthersHoldTheWholeBudget(t *testing.T) {
+	f := serve(t)
+	f.server.budget.TryAcquire(budgetBytes)
+	for request, want := range map[string]string{
+		call("repeat", `{"n":1000}`):                             "result",
+		call("repeat", `{"n":100000}`):                           "in flight",
+		call("repeat", "null") + strings.Repeat(" ", smallBytes): "in flight",
+	} {
+		if _, reply := f.post(strings.NewReader(request)); !strings.Contains(reply, want) {
+			t.Errorf("%.60s got %.100s, want %s", request, reply, want)
+		}
+	}
+}
+
+func TestOnlyNamedOriginsMayCallFromABrowser(t *testing.T) {
+	f := serve(t, "https://wallet.example")
+	for _, c := range []struct {
+		host, origin string
+		want         int
+	}{
+		{"localhost:1", "", 200},
+		{"[::1]:1", "http://[::1]:1", 200},
+		{"127.0.0.1:1", "https://wallet.example", 200},
+		{"wallet.example", "", 200},
+		{"127.0.0.1:1", "https://evil.example", 403},
+		{"127.0.0.1:1", "null", 403},
+		{"rebound.example:1", "http://rebound.example:1", 403},
+	} {
+		got, _ := f.post(strings.NewReader(call("repeat", "null")), func(r *http.Request) {
+			r.Host = c.host
+			r.Header.Set("Origin", c.origin)
+		})
+		if got != c.want {
+			t.Errorf("%+v got %d", c, got)
+		}
+	}
+	if _, _, err := websocket.Dial(t.Context(), f.url, &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://evil.example"}}}); err == nil {
+		t.Error("a foreign page opened a WebSocket")
+	}
+}
+
+func TestSubscriptionsAreOrderedBoundedAndCanEnd(t *testing.T) {
+	f := serve(t)
+	if _, reply := f.post(strings.NewReader(call("sub", "null"))); !strings.Contains(reply, "WebSocket") {
+		t.Errorf("over HTTP: %s", reply)
+	}
+	conn := f.dial()
+	f.hear(conn, call("sub", "null"), `"result":1`)
+	for i := range 100 {
+		f.topic.Publish(i)
+	}
+	for i := range 100 {
+		f.hear(conn, "", fmt.Sprintf(`"method":"news","params":{"subscription":1,"result":%d}`, i))
+	}
+	f.hear(conn, call("unsub", `{"n":1}`), `true`)
+	f.topic.Publish("unheard")
+	for range MaxSubscriptions {
+		f.hear(conn, call("sub", "null"), `"id":1,"result"`)
+	}
+	f.hear(conn, call("sub", "null"), `-32005`)
+}
+
+func TestASubscriberThatNeverReadsIsDisconnected(t *testing.T) {
+	f := serve(t)
+	conn := f.dial()
+	f.hear(conn, call("sub", "null"), `"result":1`)
+	const events = 8 * notificationQueue // far more than the queue and the sockets hold
+	for range events {
+		f.topic.Publish(strings.Repeat("x", 4<<10))
+	}
+	for range events {
+		if _, _, err := conn.Read(t.Context()); err != nil {
+			return
+		}
+	}
+	t.Fatal("everything was kept for it")
+}

@@ -1,0 +1,28 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReadinessReturnsAtOnceUnlessItFlaps(t *testing.T) {
+	// One probe a second: + is well, and - is not.
+	const (
+		node   = "--+++-++-+-++++++++++++++"
+		probes = "--+++-++-------------++++"
+	)
+	var r readiness
+	now, got := time.Now(), ""
+	for _, state := range node {
+		reason := map[rune]string{'-': "syncing"}[state]
+		now = now.Add(time.Second)
+		got += map[bool]string{true: "+", false: "-"}[r.observe(now, reason) == ""]
+	}
+	if got != probes {
+		t.Errorf("got  %s\nwant %s", got, probes)
+	}
+	later := now.Add(flapWindow)
+	if r.observe(later, "syncing") == "" || r.observe(later.Add(time.Second), "") != "" {
+		t.Error("a lone drop, long after the flapping, was held against the node")
+	}
+}
