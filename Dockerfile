@@ -1,0 +1,18 @@
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG TARGETOS TARGETARCH VERSION=development
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN deploy/release "$VERSION" "$TARGETOS/$TARGETARCH" && mkdir /data
+
+FROM scratch
+COPY --from=build /src/dist/*/tessel /bin/tessel
+COPY --from=build --chown=65532:65532 /data /data
+USER 65532:65532
+# Inside a container, loopback reaches nobody: publish the RPC port with care.
+ENV TESSEL_DATADIR=/data TESSEL_RPC=0.0.0.0:7341
+VOLUME /data
+EXPOSE 7340/udp 7340/tcp 7341/tcp
+ENTRYPOINT ["/bin/tessel"]
+CMD ["node"]
