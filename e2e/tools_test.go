@@ -69,7 +69,7 @@ func (p prometheus) finds(t *testing.T, query string) bool {
 }
 
 func TestTheDashboardAndTheAlertsFindTheirData(t *testing.T) {
-	n := startDevnet(t)
+	n := startDevnet(t, "--nodes", "5", "--interval", "200ms", "--history", "50")
 	lonely := newPlace(t, n.Genesis)
 	launch(t, lonely.args()...)
 	p := startPrometheus(t, []string{strings.TrimPrefix(n.Nodes[0].RPC, "http://"), lonely.rpc})
@@ -115,7 +115,7 @@ func openBrowser(t *testing.T) context.Context {
 }
 
 func TestTheStatusPageFollowsTheNodeWithoutAReload(t *testing.T) {
-	n, browser := startDevnet(t), openBrowser(t)
+	n, browser := startDevnet(t, "--nodes", "5", "--interval", "200ms", "--history", "50"), openBrowser(t)
 	check(t, chromedp.Do(browser, chromedp.Navigate(n.Nodes[4].RPC)))
 	shows := func(what, script string) {
 		t.Helper()
