@@ -182,7 +182,8 @@ func invalidBlock(e evidence) *api.Finding {
 		return nil
 	}
 	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
-		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator.")
+		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator. "+
+			"If other nodes accept the block, suspect this machine: `tessel db unwind` has it judged afresh.")
 }
 
 func slowDisk(e evidence) *api.Finding {
@@ -206,7 +207,7 @@ func damage(e evidence) *api.Finding {
 		return nil
 	}
 	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have failed their checksums.", e.Chain.Counters.Damaged),
-		"The node fetches them again and never serves them, but the disk may be failing. `tessel db check` reads everything.")
+		"The node fetches them again and never serves them, but the disk may be failing. With the node stopped, `tessel db check --repair` finds any more.")
 }
 
 func unreachable(e evidence) *api.Finding {

@@ -47,7 +47,7 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 		return
 	}
 	if n.behind.IsZero() {
-		n.behind = now
+		n.behind, n.lastLine = now, now // a moment behind is not worth a line
 	}
 	if now.Sub(n.lastLine) < min(max(progressEvery, now.Sub(n.behind)/20), quietEvery) {
 		return
