@@ -174,7 +174,9 @@ func (s *Stages) unwind() {
 		cost.StateWrites += int(to.Notes.writes)
 	}
 	s.leaving(to)
-	s.liveness.expelled = s.finalTop().Height
+	if s.head.Dead() {
+		s.liveness.expelled = s.finalTop().Height
+	}
 	s.applier.busy = true
 	height := to.Height
 	var err error

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -199,4 +200,13 @@ func TestSavedHeadersCountThoseAboveFinalityWhileHistoryIsOnDisk(t *testing.T) {
 		}
 		n.cutPower()
 	}
+}
+
+func TestLosingABlockThatWasNeverPublishedRefusesNoQuery(t *testing.T) {
+	w, n, tip := following(t, 3)
+	n.stuck[machine.Save] = true
+	n.push(w.grow(tip, 1))
+	n.OfferCertificate(w.grow(tip, 1).certificate())
+	n.pass(0)
+	n.wantMode(stages.Live)
 }

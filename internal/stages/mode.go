@@ -59,8 +59,12 @@ func (s *Stages) distant(tip *node) bool {
 	return tip.Height > s.head.Height+tipBlocks || s.tree.Ancestor(tip, tip.Height-min(tip.Height, tipBlocks-1)) != nil
 }
 
+// inDoubt reports whether a certificate has taken the head away, and may yet take
+// the block to which the node has unwound.
+func (s *Stages) inDoubt() bool { return s.progress.Final[0].Last < s.liveness.expelled }
+
 func (s *Stages) isBehind() bool {
-	return s.distant(s.tree.Heaviest()) || s.distant(s.tree.Best()) || s.head.Height < s.liveness.expelled ||
+	return s.distant(s.tree.Heaviest()) || s.distant(s.tree.Best()) || s.inDoubt() ||
 		max(s.heaviest().Height, s.finalTop().Height) > s.head.Height+tipBlocks
 }
 
@@ -69,7 +73,7 @@ func (s *Stages) isBehind() bool {
 func (s *Stages) fed(n *node) {
 	onBest := s.tree.OnBest(n)
 	s.wanting.fed = s.wanting.fed || onBest
-	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.head.Height < s.liveness.expelled) {
+	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.inDoubt()) {
 		s.liveness.lastData, s.liveness.behind = s.env.Now(), true
 	}
 }

@@ -218,7 +218,7 @@ func (s *Stages) reroot(h *chain.Header) {
 
 // noteRecovered says so the first time that nothing is left to replay.
 func (s *Stages) noteRecovered() {
-	if !s.applier.busy && !s.finality.loading {
+	if !s.applier.busy && !s.finality.loading && s.finality.audits == 0 {
 		s.markRecovered()
 	}
 }
