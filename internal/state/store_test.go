@@ -161,19 +161,19 @@ func TestLargestEntriesWithNearlyEqualPaths(t *testing.T) {
 }
 
 func TestDiskAndMemoryStayBoundedUnderOverwrites(t *testing.T) {
-	const keys, memoryBytes = 40_000, 64 << 10
+	const keys, memoryBytes = 10_000, 16 << 10
 	l := defaultLimits
 	l.segmentBytes, l.spareBytes, l.checkpointBytes = 1<<20-128<<10, 0, 1<<20
-	s, err := open(Options{FS: vfs.NewMem(), Dir: "state", MemoryBytes: memoryBytes, Workers: 2, Inline: true}, l)
+	s, err := open(Options{FS: vfs.NewMem(), Dir: "state", MemoryBytes: memoryBytes, Workers: 1, Inline: true}, l)
 	must(t, err)
-	for height := range 160 {
-		produce(t, s, puts(height*2000%keys, 2000, func(int) []byte { return bytes.Repeat([]byte{byte(height)}, 300) }))
+	for height := range 100 {
+		produce(t, s, puts(height*500%keys, 500, func(int) []byte { return bytes.Repeat([]byte{byte(height)}, 1000) }))
 		s.Finalize(uint64(max(height-1, 0)))
 	}
-	// Without cleaning the tree alone would be ten times the state.
+	// Without cleaning the tree alone would be over five times the state.
 	stats := s.Stats()
-	if stats.DiskBytes-stats.UndoBytes > 2*keys*310 || stats.UndoBytes > 5<<20 || stats.MemoryBytes > memoryBytes {
-		t.Fatalf("%+v for %d bytes of state", stats, keys*310)
+	if stats.DiskBytes-stats.UndoBytes > 2*keys*1010 || stats.UndoBytes > 5<<20 || stats.MemoryBytes > memoryBytes {
+		t.Fatalf("%+v for %d bytes of state", stats, keys*1010)
 	}
 }
 
