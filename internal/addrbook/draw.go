@@ -15,6 +15,10 @@ const (
 	lineageWeight = wire.MaxAddresses
 	// callerWeight discounts nodes that chose us, as attackers do at will.
 	callerWeight = 0.25
+	// directWeight favours what a bootstrap said itself. Every node visits it,
+	// so its sample is fair, while each further hop is through a hostile node
+	// that names only its allies as often as through an honest one.
+	directWeight = 3
 	// firstRetry is the wait between dials of one address. It doubles with each
 	// failure.
 	firstRetry = 2 * time.Second
@@ -42,10 +46,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 		}
 		n := float32(b.lineages[e.lineage])
 		weight := b.promise(e) * min(n, lineageWeight) / n
-		if e.lineage == Callers {
-			weight *= callerWeight
-		}
-		return weight
+		return weight * e.lineage.weight()
 	})
 	defer urns.Put(u)
 	for left := max(q.BestOf, 1); left > 0; {
@@ -74,9 +75,9 @@ func (b *Book) Share(n int, inTurn bool, accept func(wire.Address) bool) []wire.
 			return 0
 		}
 		if x := 16 / (16 + float32(e.named)); inTurn {
-			return x * x * x * x
+			return x * x * x * x * e.lineage.weight()
 		}
-		return 1
+		return e.lineage.weight()
 	})
 	defer urns.Put(u)
 	var list []wire.Address
@@ -91,6 +92,16 @@ func (b *Book) Share(n int, inTurn bool, accept func(wire.Address) bool) []wire.
 		}
 	}
 	return list
+}
+
+func (l Lineage) weight() float32 {
+	switch {
+	case l == Callers:
+		return callerWeight
+	case l != l.Onward():
+		return directWeight
+	}
+	return 1
 }
 
 // promise estimates the chance that e answers.

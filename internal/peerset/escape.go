@@ -15,8 +15,8 @@ const (
 	minStaleAfter = 4 * time.Second
 	maxInterval   = 30 * time.Second
 	// The gap between scouts is the time spent stale over scoutPace, which
-	// comes to 80 of them in the first minute and 55 in the next nine.
-	scoutPace = 24
+	// comes to 160 of them in the first minute and 110 in the next nine.
+	scoutPace = 48
 	// feelEvery is the gap while the tip is fresh. Such scouts test the book.
 	feelEvery = 45 * time.Second
 	// minTrial grows with the time spent stale, for the sake of slow peers.
@@ -37,6 +37,7 @@ type tipWatch struct {
 	freshAt        time.Time
 	scoutAt        time.Time
 	searching      bool
+	everFresh      bool // a head has come since the start
 }
 
 func (t *tipWatch) staleAfter() time.Duration { return max(minStaleAfter, t.interval*5/2) }
@@ -60,7 +61,7 @@ func (s *Set) HeadChanged(h *chain.Header) {
 	// The usual age creeps up, so that a clock that was stepped is forgiven.
 	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
 	if age < t.usualAge+t.staleAfter() && h.Weight != t.weight {
-		t.freshAt = now
+		t.freshAt, t.everFresh = now, !t.changedAt.IsZero()
 	}
 	t.weight, t.height, t.signed, t.changedAt = h.Weight, h.Height, signed, now
 }
@@ -93,7 +94,7 @@ func (s *Set) scoutGap(now time.Time) time.Duration {
 	if !s.tip.searching {
 		return s.jitter(feelEvery)
 	}
-	return min(max(s.tip.staleFor(now)/scoutPace, tickEvery/2), feelEvery)
+	return min(max(s.tip.staleFor(now)/scoutPace, tickEvery/4), feelEvery)
 }
 
 func (s *Set) sendScout(now time.Time) bool {

@@ -58,7 +58,7 @@ func TestAHaltedChainCausesNoStorm(t *testing.T) {
 	}
 	r.run(10 * time.Minute)
 	after := r.Counters()
-	if after.Leaves != before.Leaves || after.Dials-before.Dials > 200 {
+	if after.Leaves != before.Leaves || after.Dials-before.Dials > 330 {
 		t.Errorf("%d peers lost and %d dials in ten minutes", after.Leaves-before.Leaves, after.Dials-before.Dials)
 	}
 }

@@ -59,14 +59,15 @@ func (s *Set) discover(now time.Time) {
 func (s *Set) visitBootstrap(now time.Time) {
 	d, n := &s.discovery, len(s.cfg.Bootstraps)
 	lonely := len(s.peers) < RandomSlots/2
-	starved := s.tip.staleFor(now) > bootstrapWhenStale
+	// A node that has started into an eclipse is alone in that, and need not wait.
+	starved := s.tip.staleFor(now) > bootstrapWhenStale || s.tip.stale(now) && !s.tip.everFresh
 	if !lonely && !starved && d.visits >= n {
 		d.needySince = time.Time{}
 		return
 	}
 	if d.needySince.IsZero() {
 		d.needySince, d.visitAt = now, now
-		if d.visits >= n && !lonely {
+		if d.visits >= n && !lonely && s.tip.everFresh {
 			d.visitAt = now.Add(s.jitter(bootstrapWhenStale))
 		}
 	}
@@ -82,7 +83,7 @@ func (s *Set) visitBootstrap(now time.Time) {
 	d.visits++
 	wait := bootstrapGap
 	switch needy := now.Sub(d.needySince); {
-	case d.visits < n:
+	case d.visits < n || starved && d.visits < 3*n && !s.tip.everFresh:
 	case len(s.peers) == 0:
 		wait = min(max(wait, needy/8), 10*time.Second)
 	case lonely:

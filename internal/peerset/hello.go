@@ -9,7 +9,7 @@ import (
 
 func (s *Set) sendHello(now time.Time, c *conn, echo uint64) {
 	purpose := c.purpose
-	if purpose == wire.ForNear && s.near.insist {
+	if purpose == wire.ForNear && c.dial != nil && (s.near.insist || c.dial.drawn) {
 		purpose = wire.ForRandom
 	}
 	s.env.Send(c.Peer, &wire.Hello{
@@ -48,7 +48,7 @@ func (s *Set) greetCaller(now time.Time, c *conn, m *wire.Hello) {
 			s.dialBack(now, a)
 		}
 	}
-	if c.purpose == wire.ForNear && s.nearInboundFull(now) {
+	if s.turnsAway(now, c) {
 		s.counters.Refusals++
 		s.drop(c, wire.ByeFull)
 		return

@@ -49,6 +49,19 @@ func (s *Set) callers() []*conn {
 	return s.peersThat(func(c *conn) bool { return c.dial == nil && !s.pinned(c.ID) })
 }
 
+// turnsAway reports whether a caller is refused a slot: one that only wants a
+// near peer can find another, and one whose host has just done badly here must
+// not displace a peer that has not.
+func (s *Set) turnsAway(now time.Time, c *conn) bool {
+	switch {
+	case s.pinned(c.ID) || c.purpose == wire.ForVisit:
+		return false
+	case c.purpose == wire.ForNear && s.nearInboundFull(now):
+		return true
+	}
+	return s.score(c) < poorScore && len(s.callers()) >= InboundSlots
+}
+
 // nearInboundFull reports whether enough callers have come for nearness. Those
 // that have long been useless do not count, or idlers could keep others out.
 func (s *Set) nearInboundFull(now time.Time) bool {

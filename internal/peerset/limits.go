@@ -20,7 +20,7 @@ const (
 	// HistorySlots go to holders of saved data, for as long as they serve it.
 	HistorySlots = 8
 	// scoutSlots hold peers on trial while the tip is stale.
-	scoutSlots = 12
+	scoutSlots = 24
 	// InboundSlots leaves room to spare when half of all nodes are behind NAT,
 	// and the rest take twice RandomSlots+NearSlots on average.
 	InboundSlots = 96

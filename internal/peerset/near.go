@@ -11,7 +11,14 @@ import (
 // The search for near peers needs no map. Two nodes that are close together
 // are equally far from any third, so a node asks a peer for those of its peers
 // that are as far from it as the asker is, dials them, and measures.
+//
+// Hints are quick but an attacker's lead only to its allies, who give the next
+// hints. So the node also measures addresses drawn from the book, and the near
+// ones among those take most of the slots.
 const (
+	drawnNearSlots = 8
+	// maxDraws is enough to find six in a region with 5% of the nodes.
+	maxDraws = 128
 	maxHints = 8
 	// farHints are taken from a distant peer, whose ring is mostly elsewhere.
 	farHints = 3
@@ -33,6 +40,7 @@ type nearSearch struct {
 	hints  []wire.Address // the most promising last
 	tested []uint32       // the latest, by the start of their ids
 	misses int
+	draws  int // tested since the search last began
 	asks   int
 	// insist is set once a near peer has failed. Attackers may be keeping the
 	// honest ones full, so the node stops saying that nearness is all it wants.
@@ -51,16 +59,42 @@ func (s *Set) searchNear(now time.Time) {
 	if len(s.peers) == 0 {
 		return
 	}
-	for len(n.hints) > 0 && s.pending(now, wire.ForNear) < nearDials {
+	s.drawNear(now)
+	for len(n.hints) > 0 && s.pending(now, wire.ForNear) < 2*nearDials {
 		a := n.hints[len(n.hints)-1]
 		n.hints = n.hints[:len(n.hints)-1]
-		if s.worthTesting(now, a) && s.start(now, &dial{to: a, purpose: wire.ForNear}) {
-			n.tested = append(n.tested[max(len(n.tested)-127, 0):], fingerprint(a.ID))
+		if s.worthTesting(now, a) {
+			s.testNear(now, &dial{to: a})
 		}
 	}
 	if len(n.hints) == 0 && !now.Before(n.askAt) {
 		s.askNear(now)
 	}
+}
+
+// drawNear tests addresses from the book, once the random slots have had theirs.
+func (s *Set) drawNear(now time.Time) {
+	for s.near.draws < maxDraws && s.pending(now, wire.ForNear) < nearDials &&
+		s.held(wire.ForRandom) >= RandomSlots/2 && s.count(s.drawnAndNear()) < drawnNearSlots {
+		a, ok := s.draw(now, s.reach.self.IsValid(), func(a wire.Address) bool { return s.worthTesting(now, a) })
+		if s.near.draws++; !ok || !s.testNear(now, &dial{to: a, drawn: true}) {
+			return
+		}
+	}
+}
+
+// drawnAndNear matches the drawn peers that are about as near as any.
+func (s *Set) drawnAndNear() func(*conn) bool {
+	nearest := slices.MinFunc(s.peers, byRTT).RTT
+	return func(c *conn) bool { return c.holds(wire.ForNear) && c.dial.drawn && !nearer(2*nearest, c.RTT) }
+}
+
+func (s *Set) testNear(now time.Time, d *dial) bool {
+	if d.purpose = wire.ForNear; !s.start(now, d) {
+		return false
+	}
+	s.near.tested = append(s.near.tested[max(len(s.near.tested)-2*maxDraws, 0):], fingerprint(d.to.ID))
+	return true
 }
 
 func fingerprint(id wire.PeerID) uint32 {
@@ -124,8 +158,14 @@ func (s *Set) ringmates(asker *conn) []wire.Address {
 	s.env.Rand().Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })
 	// Gaps within the noise count as equal, so that the same few are not always named.
 	step := asker.RTT/8 + 3*time.Millisecond
+	gap := func(c *conn) time.Duration {
+		if c.dial == nil {
+			return 2*((c.RTT-asker.RTT).Abs()/step) + 1 // anyone can be a caller
+		}
+		return 2 * ((c.RTT - asker.RTT).Abs() / step)
+	}
 	slices.SortStableFunc(ring, func(a, b *conn) int {
-		return cmp.Compare((a.RTT-asker.RTT).Abs()/step, (b.RTT-asker.RTT).Abs()/step)
+		return cmp.Compare(gap(a), gap(b))
 	})
 	var list []wire.Address
 	for _, c := range ring {
@@ -140,15 +180,24 @@ func (s *Set) ringmates(asker *conn) []wire.Address {
 }
 
 // claimNearSlot gives c an empty slot, or that of a peer that is clearly farther.
+// If c was drawn, it also takes that of a hinted peer that is not clearly nearer.
 func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
 	holders := s.holders(wire.ForNear)
 	if len(holders) >= NearSlots {
-		farthest := slices.MaxFunc(slices.DeleteFunc(holders, s.mainstay), byRTT)
-		if !nearer(c.RTT, farthest.RTT) {
-			s.near.misses++
-			return false
+		holders = slices.DeleteFunc(holders, s.mainstay)
+		loser := slices.MaxFunc(holders, byRTT)
+		if !nearer(c.RTT, loser.RTT) {
+			hinted := slices.DeleteFunc(holders, func(h *conn) bool { return h.dial.drawn || nearer(h.RTT, c.RTT) })
+			if !c.dial.drawn {
+				s.near.misses++
+			}
+			if !c.dial.drawn || len(hinted) == 0 || s.count(s.drawnAndNear()) >= drawnNearSlots {
+				return false
+			}
+			s.drop(s.worst(hinted), wire.ByeReplaced)
+			return true
 		}
-		s.drop(farthest, wire.ByeReplaced)
+		s.drop(loser, wire.ByeReplaced)
 	}
 	s.near.misses = 0
 	s.near.askAt = now
@@ -168,6 +217,7 @@ func (s *Set) reviewNear(now time.Time) {
 		if s.poor(c) {
 			s.drop(c, wire.ByeReplaced)
 			s.near.misses, s.near.insist = 0, true
+			s.near.draws = max(s.near.draws-maxDraws/drawnNearSlots, 0)
 		}
 	}
 	if now.Before(s.near.swapAt) || s.held(wire.ForNear) < NearSlots {
@@ -176,5 +226,6 @@ func (s *Set) reviewNear(now time.Time) {
 	s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
 	if c := s.worst(holders); now.Sub(c.since) > probation && now.Sub(c.record.LastServed()) > probation {
 		s.drop(c, wire.ByeReplaced)
+		s.near.draws = max(s.near.draws-maxDraws/drawnNearSlots, 0)
 	}
 }

@@ -17,6 +17,7 @@ type dial struct {
 	purpose  wire.Purpose
 	began    time.Time
 	affine   bool // drawn for its Affinity
+	drawn    bool // for a near slot, from the book and not on a hint
 	ask      bool // for addresses, along with the hello
 	dialBack bool
 	// bootstrap says that the node is the root of its own lineage.
