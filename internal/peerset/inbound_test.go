@@ -185,8 +185,8 @@ func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	if len(r.greeting) > maxGreeting || len(open) > maxGreetingPerHost || big.peer != nil {
 		t.Errorf("%d are waiting, %d from one host", len(r.greeting), len(open))
 	}
-	if r.run(helloTimeout + time.Second); len(r.conns) > RandomSlots+1 {
-		t.Errorf("%d connections remain", len(r.conns))
+	if r.run(helloTimeout + time.Second); len(r.greeting) > 1 {
+		t.Errorf("%d connections remain", len(r.greeting))
 	}
 }
 
