@@ -201,7 +201,7 @@ func (r *run) play(ctx context.Context) {
 	for _, m := range r.members {
 		r.host.NodeCPU += m.cpu
 	}
-	r.record.Hosts = []record.Host{r.host}
+	r.record.Hosts, r.record.Zero = []record.Host{r.host}, r.zero
 	r.checker.Finish(r.record)
 }
 
@@ -234,7 +234,7 @@ func (r *run) say(format string, args ...any) {
 
 func (r *run) showProgress(ctx context.Context) {
 	const every = 10 * time.Second
-	for at := -r.plan.Warmup + every; r.sleepUntil(ctx, at-r.plan.Chain.Interval/10); at += every {
+	for at := -r.plan.Warmup + every; r.sleepUntil(ctx, at-r.plan.Chain.Interval/10); at = max(at, r.now().Truncate(every)) + every {
 		states, lowest, highest := make(map[record.State]int), ^uint32(0), uint32(0)
 		for _, m := range r.members {
 			last := m.lastStep()

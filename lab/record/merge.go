@@ -18,11 +18,14 @@ func Merge(parts []*Run) (*Run, error) {
 		if len(p.Hosts) != 1 || p.Scenario != parts[0].Scenario || p.Seed != parts[0].Seed || p.Commit != parts[0].Commit {
 			return nil, errors.New("the records are not those of one run's hosts")
 		}
+		if !p.Zero.Equal(parts[0].Zero) {
+			return nil, fmt.Errorf("hosts %d and %d were given different start times", parts[0].Hosts[0].Index, p.Hosts[0].Index)
+		}
 	}
 	slices.SortFunc(parts, func(a, b *Run) int { return a.Hosts[0].Index - b.Hosts[0].Index })
 	first := parts[0]
 	all := &Run{
-		Scenario: first.Scenario, Backend: first.Backend, Commit: first.Commit, Seed: first.Seed, From: first.From, To: first.To, End: first.End,
+		Scenario: first.Scenario, Backend: first.Backend, Commit: first.Commit, Seed: first.Seed, Zero: first.Zero, From: first.From, To: first.To, End: first.End,
 		History: first.History, HistoryBytes: first.HistoryBytes, StateBytes: first.StateBytes,
 		BytesByKind: make(map[string]int64), Checked: make(map[string]int64),
 	}

@@ -18,6 +18,7 @@ type Run struct {
 	Backend  string // "sim", "local" or "hosts"
 	Commit   string
 	Seed     uint64
+	Zero     time.Time // when real processes reached time zero
 
 	// Blocks signed in [From, To) are measured. The run goes on until End, so
 	// that the last of them have time to arrive.
