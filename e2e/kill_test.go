@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -26,9 +27,6 @@ import (
 // unsavedWork is how long a node may leave what it has downloaded unsaved.
 const unsavedWork = 2 * time.Second
 
-// answerGap spreads a download out, so that a kill can fall inside it.
-const answerGap = 20 * time.Millisecond
-
 // part is a header, body or diff.
 type part struct {
 	kind   string
@@ -47,7 +45,7 @@ type ration struct {
 	sent    map[part]bool
 	saved   map[part]bool // as of the last kill
 	repeats []part
-	next    time.Time // when the last answer leaves
+	ceiling uint64 // above which it claims to have no bodies or diffs
 }
 
 func (r *ration) Received(p *machine.Peer, m wire.Message) {
@@ -58,10 +56,17 @@ func (r *ration) Received(p *machine.Peer, m wire.Message) {
 			r.asked(part{"header", m.First + i})
 		}
 	case *wire.GetPayloads:
-		r.wants[m.ID] = m.Wants
 		for _, part := range partsOf(m.Wants) {
 			r.asked(part)
 		}
+		if i := slices.IndexFunc(m.Wants, func(w wire.Want) bool { return w.Block.Height > r.ceiling }); i == 0 {
+			r.Env.Send(p, &wire.Refusal{ID: m.ID, Why: wire.NotHeld})
+			r.mu.Unlock()
+			return
+		} else if i > 0 {
+			m.Wants = m.Wants[:i]
+		}
+		r.wants[m.ID] = m.Wants
 	}
 	r.mu.Unlock()
 	r.Machine.Received(p, m)
@@ -108,20 +113,13 @@ func (r *ration) Send(p *machine.Peer, m wire.Message) {
 		r.sent[part] = true
 	}
 	r.left[stage] -= len(parts)
-	if stage != "payloads" {
-		r.Env.Send(p, m)
-		return
-	}
-	if r.next = r.next.Add(answerGap); r.next.Before(r.Now()) {
-		r.next = r.Now()
-	}
-	r.After(r.next.Sub(r.Now()), func() { r.Env.Send(p, m) })
+	r.Env.Send(p, m)
 }
 
-func (r *ration) allow(headers, payloads int) {
+func (r *ration) allow(headers, payloads int, ceiling uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.left = map[string]int{"headers": headers, "payloads": payloads}
+	r.left, r.ceiling = map[string]int{"headers": headers, "payloads": payloads}, ceiling
 }
 
 func (r *ration) spent(stage string) bool {
@@ -191,7 +189,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		return p
 	}
 	stall := func(stage string, headers, payloads int) {
-		r.allow(headers, payloads)
+		r.allow(headers, payloads, *history/3)
 		p := restart()
 		await(t, "the "+stage, func() bool { return r.spent(stage) })
 		time.Sleep(unsavedWork + time.Second)
@@ -205,11 +203,11 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		t.Fatalf("it was to be killed amid bodies and diffs, and had saved %+v", last.Saved)
 	}
 	// Now with data pouring in: as soon as a save, or a step of the head, shows.
-	r.allow(math.MaxInt, math.MaxInt)
-	for _, moved := range []func(api.Status) bool{
+	for i, moved := range []func(api.Status) bool{
 		func(s api.Status) bool { return s.Saved.Diffs > last.Saved.Diffs },
-		func(s api.Status) bool { return s.Head.Height > last.Head.Height || s.Head.Height == *history },
+		func(s api.Status) bool { return s.Head.Height > *history*2/3 },
 	} {
+		r.allow(math.MaxInt, math.MaxInt, []uint64{*history * 2 / 3, *history - 1}[i])
 		p := restart()
 		last = awaitStatus(t, victim.Client, "progress", moved)
 		p.stop(syscall.SIGKILL)
@@ -217,6 +215,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		r.expect(last.Saved, false)
 	}
 
+	r.allow(math.MaxInt, math.MaxInt, math.MaxUint64)
 	restart()
 	check(t, sequencer.Step(t.Context()))
 	tip := sequencer.Head().Ref()
