@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim/gossipsub"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -61,7 +62,7 @@ func (a *Adversary) withholds(m wire.Message) bool {
 	case wire.KindChunk:
 		skimps := a.does(scenario.Skimp) && a.env.Rand().Float64() < skimped
 		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
-	case wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
+	case gossipsub.KindBlock, wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
 	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:
 		return a.does(scenario.Withhold) || a.servesOrphan()

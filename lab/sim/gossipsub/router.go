@@ -28,6 +28,9 @@ const (
 	seenBeats                     = int(2 * time.Minute / heartbeat)
 	backoffBeats                  = int(time.Minute / heartbeat)
 	opportunityBeats              = 60
+	promiseBeats                  = 5
+	tolerated                     = 6   // broken promises
+	ignoredBelow                  = -20 // the score under which a peer gets no gossip, and gives none
 	resendLimit                   = 3
 	queueMessages                 = 256
 	dontWantBytes                 = 1024
@@ -55,6 +58,8 @@ type neighbour struct {
 	meshedAt   int
 	backoff    int     // the heartbeat until which it is not grafted
 	deliveries float64 // of first copies, decaying
+	penalty    float64 // for blocks that it offered and nobody delivered, decaying
+	promised   []mention
 	unwanted   []mention
 	queue      []wire.Message
 }
@@ -96,7 +101,7 @@ func (r *Router) Publish(b *chain.Block) {
 
 // Received implements machine.Part.
 func (r *Router) Received(p *machine.Peer, m wire.Message) {
-	if m.Kind() != kindBlock && m.Kind() != kindControl {
+	if m.Kind() != KindBlock && m.Kind() != kindControl {
 		return
 	}
 	from := r.peers[slices.IndexFunc(r.peers, func(n *neighbour) bool { return n.Peer == p })]
@@ -169,7 +174,8 @@ func (r *Router) obey(from *neighbour, m *control) {
 	case iHave:
 		// Everyone who offers a block is asked for it, until one has delivered.
 		wanted := slices.DeleteFunc(slices.Clone(m.ids), func(id chain.Hash) bool { _, seen := r.seen[id]; return seen })
-		if len(wanted) > 0 {
+		if len(wanted) > 0 && r.score(from) >= ignoredBelow {
+			from.promised = append(from.promised, mention{wanted[0], r.beat})
 			r.send(from, &control{iWant, wanted})
 		}
 	case iWant:
@@ -207,6 +213,9 @@ func (r *Router) drain(n *neighbour) {
 
 func (r *Router) score(n *neighbour) float64 {
 	score := n.deliveries + 10*r.core.Peers.Score(n.Peer)
+	if excess := n.penalty - tolerated; excess > 0 {
+		score -= excess * excess
+	}
 	if n.meshed {
 		score += min(3, 0.01*float64(r.beat-n.meshedAt)*heartbeat.Seconds()/2)
 	}
@@ -244,7 +253,7 @@ func (r *Router) heartbeat() {
 		}
 	}
 	if len(recent) > 0 {
-		lazy := r.draw(func(n *neighbour) bool { return !n.meshed })
+		lazy := r.draw(func(n *neighbour) bool { return !n.meshed && r.score(n) >= ignoredBelow })
 		for _, n := range lazy[:min(len(lazy), max(lazyDegree, int(gossipShare*float64(len(lazy)))))] {
 			r.send(n, &control{iHave, recent})
 		}
@@ -257,10 +266,20 @@ func (r *Router) heartbeat() {
 		}
 	}
 	for _, n := range r.peers {
-		n.deliveries *= 0.989 // to a hundredth in five minutes
-		n.unwanted = slices.DeleteFunc(n.unwanted, func(m mention) bool { return r.beat-m.beat >= unwantedBeats })
+		r.age(n)
 	}
 	r.env.After(heartbeat, r.heartbeat)
+}
+
+func (r *Router) age(n *neighbour) {
+	n.deliveries *= 0.989 // to a hundredth in five minutes
+	n.penalty *= 0.973    // and in two
+	n.unwanted = slices.DeleteFunc(n.unwanted, func(m mention) bool { return r.beat-m.beat >= unwantedBeats })
+	for ; len(n.promised) > 0 && r.beat-n.promised[0].beat >= promiseBeats; n.promised = n.promised[1:] {
+		if _, kept := r.seen[n.promised[0].id]; !kept {
+			n.penalty++
+		}
+	}
 }
 
 func (r *Router) tendMesh() {

@@ -7,7 +7,7 @@ import (
 
 // The library has one stream to each peer, so all of these share a lane.
 const (
-	kindBlock wire.Kind = 160 + iota
+	KindBlock wire.Kind = 160 + iota
 	kindControl
 )
 
@@ -18,7 +18,7 @@ func init() {
 
 type block chain.Block
 
-func (*block) Kind() wire.Kind { return kindBlock }
+func (*block) Kind() wire.Kind { return KindBlock }
 
 func (b *block) Fields(c *wire.Codec) {
 	wire.Required(c, 1, &b.Header, wire.HeaderFormat)
