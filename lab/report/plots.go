@@ -22,6 +22,7 @@ import (
 const (
 	maxMarks   = 60
 	maxSyncers = 40
+	maxKinds   = 12
 )
 
 var (
@@ -40,6 +41,12 @@ type chart struct {
 func newChart(title, x, y string) *chart {
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text, p.Legend.Top = title, x, y, true
+	for _, style := range []*draw.TextStyle{
+		&p.Title.TextStyle, &p.Legend.TextStyle, &p.X.Label.TextStyle, &p.Y.Label.TextStyle, &p.X.Tick.Label, &p.Y.Tick.Label,
+	} {
+		style.Font.Variant = "Sans"
+	}
+	p.Title.Padding = 8
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{235}, color.Gray{235}
 	p.Add(grid)
@@ -169,7 +176,7 @@ func (t *timeline) lagBy(what string, class func(*life) string) *chart {
 	c.bars("p99", orange, 4, p99)
 	if c.bars("p50", blue, -4, p50); c.filled {
 		c.NominalY(names...)
-		c.X.Max *= 1.2 // room for the legend
+		c.X.Max, c.Y.Min, c.Y.Max = c.X.Max*1.2, -0.5, float64(len(names))-0.5 // room for the legend and the bars
 	}
 	return c
 }
@@ -177,6 +184,7 @@ func (t *timeline) lagBy(what string, class func(*life) string) *chart {
 func (t *timeline) bytesByKind() *chart {
 	c, bytes := newChart("Bytes received by kind", "MB a node", ""), t.run.BytesByKind
 	kinds := slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[a], bytes[b]), cmp.Compare(a, b)) })
+	kinds = kinds[max(len(kinds)-maxKinds, 0):]
 	var values plotter.Values
 	for _, kind := range kinds {
 		values = append(values, float64(bytes[kind])/1e6/float64(max(len(t.nodes), 1)))
