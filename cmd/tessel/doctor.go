@@ -48,7 +48,7 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 	if c.JSON {
 		err = printJSON(out, d)
 	} else {
-		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings))
+		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability))
 	}
 	if err == nil && !d.Healthy {
 		return errReported
@@ -56,7 +56,7 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 	return err
 }
 
-func (p painter) findings(findings []api.Finding) (text string) {
+func (p painter) findings(findings []api.Finding, reachability string) (text string) {
 	for _, f := range findings {
 		text += fmt.Sprintf("\n%s %s\n", p.severity(f), f.Summary)
 		if f.Detail != "" {
@@ -65,7 +65,12 @@ func (p painter) findings(findings []api.Finding) (text string) {
 		text += fmt.Sprintf("         %s\n", f.Advice)
 	}
 	if text == "" {
-		return "\nNothing is wrong with its peers, port, clock, genesis, disk or sync.\n"
+		text = "\nNothing is wrong with its peers, clock, genesis, disk or sync.\n"
+		if reachability == "reachable" {
+			text += "Other nodes can connect to it.\n"
+		} else if reachability == "unknown" {
+			text += "No other node has connected to it yet, so its port may be closed.\n"
+		}
 	}
 	return text
 }

@@ -100,7 +100,7 @@ func (b peersBan) Run(ctx context.Context, c *peersCommand, from *sources, out i
 	if b.For < time.Second {
 		return errors.New("--for must be at least 1s")
 	}
-	return c.change(ctx, from, out, "admin_banPeer", map[string]any{"id": b.Peer, "seconds": uint64(b.For.Seconds())}, "Banned for "+units.Duration(b.For)+".")
+	return c.change(ctx, from, out, "admin_banPeer", map[string]any{"id": b.Peer, "seconds": uint64(b.For.Seconds())}, "Banned until "+time.Now().Add(b.For).Format(time.DateTime)+".")
 }
 
 type peersUnban struct{ peerName }

@@ -18,7 +18,7 @@ import (
 
 // welcome says where everything is, and what to try.
 func (d *devnet) welcome() {
-	fmt.Fprintf(d.Out, "A sequencer and %d nodes are running, with their data and logs in %s. Ctrl-C stops them.\n\n", d.Nodes, d.Dir)
+	fmt.Fprintf(d.Out, "A devnet is running, with its data and logs in %s. Ctrl-C stops it.\n\n", d.Dir)
 	fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", "", "RPC and status page", "peers")
 	fmt.Fprintf(d.Out, "  %-10s %-23s %s\n", "sequencer", d.own.RPCURL(), d.ports.listen(sequencerIndex))
 	for i, c := range d.children {
@@ -30,7 +30,7 @@ func (d *devnet) welcome() {
 Ask a node for its status, and once it is live for a value:
   curl -s %[1]s -d '{"jsonrpc":"2.0","id":1,"method":"tessel_status"}'
   curl -s %[1]s -d '{"jsonrpc":"2.0","id":1,"method":"tessel_getState","params":{"keys":["%#[2]x"]}}'
-Join with a node of your own:
+Join with a node of your own (from a checkout, "tessel" is "go run ./cmd/tessel"):
   tessel node --config %[3]s
 
 `, last, key, filepath.Join(d.Dir, "join.toml"))

@@ -18,6 +18,9 @@ const (
 
 // StatusOf is the result of tessel_status.
 func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Status {
+	if c.Mode == stages.Syncing && peers == (api.PeerCounts{}) {
+		c.Reason = "no peer is connected; " + c.Reason
+	}
 	return api.Status{
 		State:     api.State(c.Mode),
 		Reason:    c.Reason,

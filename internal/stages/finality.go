@@ -130,6 +130,10 @@ func (s *Stages) compare(claimed chain.Ref, final chain.Hash, c *chain.Certifica
 }
 
 func (s *Stages) haltOnInvalid(n *node) {
+	if checkpoint := s.config.Checkpoint; checkpoint.Height > s.head.Height {
+		s.haltWith(fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", n.Ref(), checkpoint))
+		return
+	}
 	s.haltWith(fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", n.Ref()))
 }
 
