@@ -48,7 +48,8 @@ func (s *Stages) OfferCertificate(c *chain.Certificate) bool {
 		s.progress.Certificate = c
 	}
 	if higher || runs != len(s.progress.Final) || s.progress.Conflict != nil {
-		s.saver.progressed, s.saver.urgent = true, true
+		s.saver.progressed = true
+		s.saver.urgent = s.saver.urgent || s.head.Dead() || s.halt != "" || c.Block.Height > s.head.Height+tipBlocks
 		s.react()
 	}
 	return higher

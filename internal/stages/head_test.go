@@ -23,9 +23,10 @@ func following(t *testing.T, length int) (*world, *node, *block) {
 	return w, n, tip
 }
 
-func TestATipBlockCostsOneCommit(t *testing.T) {
+func TestATipBlockAndItsCertificateCostOneCommit(t *testing.T) {
 	w, n, tip := following(t, 2)
 	next, before := w.grow(tip, 1), n.Status().Counters.Commits
+	n.OfferCertificate(tip.certificate())
 	n.OfferHeaders(next.Header)
 	n.pass(300 * time.Millisecond)
 	n.push(next)

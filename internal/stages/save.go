@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// headerLinger is how long a lone header waits to share the fsync of its
-	// payload. Saved at once, it would often make that payload wait.
-	headerLinger = 750 * time.Millisecond
+	// lingerTime is how long a lone header or certificate waits to share the
+	// fsync of a payload. Saved at once, it would often make that payload wait.
+	lingerTime = 750 * time.Millisecond
 	// maxUnsavedAge is when a slow disk pauses downloads. With the commit that is
 	// under way, it keeps unsaved work within two seconds' worth.
 	maxUnsavedAge = time.Second
@@ -101,10 +101,10 @@ func (s *Stages) save() {
 	w := &s.saver
 	switch {
 	case w.committing:
-	case w.urgent || w.progressed:
+	case w.urgent:
 		s.commit()
-	case len(w.batch.Puts) > 0 && w.linger == nil:
-		w.linger = s.after(headerLinger, func() { w.linger, w.urgent = nil, len(w.batch.Puts) > 0 })
+	case (len(w.batch.Puts) > 0 || w.progressed) && w.linger == nil:
+		w.linger = s.after(lingerTime, func() { w.linger, w.urgent = nil, len(w.batch.Puts) > 0 || w.progressed })
 	}
 }
 

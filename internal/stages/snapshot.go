@@ -163,7 +163,7 @@ func (s *Stages) finishSnapshot() {
 func (s *Stages) setBase(h *chain.Header) {
 	s.progress.Base = h.Ref()
 	s.progress.Kept.From = max(s.progress.Kept.From, h.Height+1)
-	s.saver.progressed = true
+	s.saver.progressed, s.saver.urgent = true, true
 }
 
 // stateShare is how much of a snapshot has been imported, from 0 to 1.
