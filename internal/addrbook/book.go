@@ -151,6 +151,14 @@ func (b *Book) Dialling(a wire.Address, now time.Time) {
 	}
 }
 
+// Dialled is when a was last dialled, if it was since the node started.
+func (b *Book) Dialled(a wire.Address) time.Time {
+	if e := b.find(a); e != nil {
+		return time.Unix(int64(e.dialled), 0)
+	}
+	return time.Time{}
+}
+
 // Answered records a dial that reached a node of this network.
 func (b *Book) Answered(a wire.Address) {
 	b.forgetOthersAt(a)

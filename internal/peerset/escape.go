@@ -101,7 +101,12 @@ func (s *Set) sendScout(now time.Time) bool {
 	if s.held(wire.ForScout) >= scoutSlots || s.pending(now, wire.ForScout) >= scoutSlots {
 		return false
 	}
-	a, ok := s.draw(now, s.env.Rand().IntN(2) == 0 && s.reach.self.IsValid(), func(wire.Address) bool { return true })
+	// No address gets a second try while others have had none.
+	affine := s.env.Rand().IntN(2) == 0 && s.reach.self.IsValid()
+	a, ok := s.draw(now, affine, func(a wire.Address) bool { return s.book.Dialled(a).Before(now.Add(-patience)) })
+	if !ok {
+		a, ok = s.draw(now, affine, func(wire.Address) bool { return true })
+	}
 	d := &dial{to: a, purpose: wire.ForScout, dialBack: !s.reach.called && !s.tip.searching}
 	if !ok || !s.start(now, d) {
 		return false
@@ -126,7 +131,10 @@ func (s *Set) judgeScouts(now time.Time) {
 			continue
 		}
 		if c.record.Total() > 0 && s.vacateNearSlot(c) {
+			// What it knows is worth more than all that the node has heard so far.
 			c.purpose = wire.ForNear
+			s.askFar(c)
+			s.askForHints(now, c)
 		} else {
 			s.drop(c, wire.ByeDone)
 		}

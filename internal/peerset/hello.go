@@ -108,6 +108,10 @@ func (s *Set) onGoodbye(c *conn, m *wire.Goodbye) {
 	}
 	if c.dial != nil && c.phase == awaitHello {
 		s.dialFailed(c.dial, "refused: "+m.Reason.String())
+		if m.Reason == wire.ByeFull {
+			// Only honest nodes are ever full, so this must not count against it.
+			s.book.Answered(c.dial.to)
+		}
 	}
 	s.hangUp(c)
 }

@@ -51,7 +51,9 @@ func (s *Set) callers() []*conn {
 
 // turnsAway reports whether a caller is refused a slot: one that only wants a
 // near peer can find another, and one whose host has just done badly here must
-// not displace a peer that has not.
+// not displace a peer that has not. Under siege, a caller must have a better
+// claim than the peer that it would displace, or wait for its turn, so the
+// churn dies down once the best claims are in.
 func (s *Set) turnsAway(now time.Time, c *conn) bool {
 	switch {
 	case s.pinned(c.ID) || c.purpose == wire.ForVisit:
@@ -59,7 +61,19 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 	case c.purpose == wire.ForNear && s.nearInboundFull(now):
 		return true
 	}
-	return s.score(c) < poorScore && len(s.callers()) >= InboundSlots
+	callers := s.callers()
+	if len(callers) < InboundSlots {
+		return false
+	}
+	if s.score(c) < poorScore {
+		return true
+	}
+	victim := s.victim(now, callers)
+	crowded := func(group uint64) bool {
+		return s.count(func(c *conn) bool { return c.dial == nil && c.Group == group }) > crowdedGroup
+	}
+	better := s.poor(victim) || crowded(victim.Group) || s.affinity(c) > s.affinity(victim)
+	return (!better || crowded(c.Group)) && !s.displacing.take(now, displacementsPerSecond, displacementBurst)
 }
 
 // nearInboundFull reports whether enough callers have come for nearness. Those

@@ -29,6 +29,7 @@ func TestAFullNodeAdmitsANewcomer(t *testing.T) {
 	r, _ := settled(t)
 	callers := byAffinity(r.crowd(2*InboundSlots, 2*InboundSlots, near))
 	r.besiege(callers[1:])
+	r.run(time.Second)
 	if !r.call(callers[0], wire.ForRandom) || r.Counters().Inbound != InboundSlots {
 		t.Errorf("admitted: %v, among %d", r.has(callers[0]), r.Counters().Inbound)
 	}
@@ -45,7 +46,10 @@ func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
 	r.Served(useful.peer, 1<<20)
 	r.call(lucky, wire.ForRandom)
 	r.besiege(attackers)
-	r.besiege(attackers)
+	before := r.Counters().Evictions
+	if r.besiege(attackers); r.Counters().Evictions-before > 20 {
+		t.Errorf("a second wave of the same attackers evicted %d", r.Counters().Evictions-before)
+	}
 	if !r.has(old) || !r.has(useful) || !r.has(lucky) {
 		t.Errorf("still connected: old %v, useful %v, lucky %v", r.has(old), r.has(useful), r.has(lucky))
 	}

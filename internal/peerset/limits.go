@@ -37,6 +37,10 @@ const (
 	protectUseful = 20
 	protectOldest = 12
 	protectNewest = 8
+	// A newcomer with no better claim than any peer displaces one at this rate,
+	// which gives it protectNewest seconds to prove useful.
+	displacementsPerSecond = 1
+	displacementBurst      = 32
 	// crowdedGroup is how many inbound peers a group has before it pays first.
 	crowdedGroup = 4
 )

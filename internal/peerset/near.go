@@ -30,7 +30,11 @@ const (
 	// nearPerGroup stops one subnet from taking the near slots of its region.
 	nearPerGroup = 2
 	// probation is how long a new peer has to become useful.
-	probation = 30 * time.Second
+	probation = 20 * time.Second
+	// enoughSuppliers near peers, in any slots, can carry a whole block quickly.
+	enoughSuppliers = 6
+	// hungrySwapsPerSecond bounds the churn of a node that has fewer for good.
+	hungrySwapsPerSecond = 1.0 / 60
 	// idleSwapEvery bounds the replacing of near peers that do no harm, since
 	// each may have subscriptions of its own here.
 	idleSwapEvery = 3 * time.Minute
@@ -47,6 +51,7 @@ type nearSearch struct {
 	insist bool
 	askAt  time.Time
 	swapAt time.Time
+	swaps  allowance
 }
 
 // nearer reports whether a is enough of a gain on b to be worth a reconnection.
@@ -124,8 +129,7 @@ func (s *Set) askNear(now time.Time) {
 			c = random[s.env.Rand().IntN(len(random))]
 		}
 	}
-	c.askedNear, c.hintedAt = true, now
-	s.env.Send(c.Peer, &wire.GetAddresses{Near: true})
+	s.askForHints(now, c)
 	wait := tickEvery / 2
 	// An answer with nothing new in it is a miss too, or a small network would
 	// never stop asking.
@@ -137,6 +141,11 @@ func (s *Set) askNear(now time.Time) {
 		}
 	}
 	n.askAt = now.Add(wait)
+}
+
+func (s *Set) askForHints(now time.Time, c *conn) {
+	c.askedNear, c.hintedAt = true, now
+	s.env.Send(c.Peer, &wire.GetAddresses{Near: true})
 }
 
 func (s *Set) hinted(from *conn, list []wire.Address) {
@@ -216,16 +225,32 @@ func (s *Set) reviewNear(now time.Time) {
 	for _, c := range holders {
 		if s.poor(c) {
 			s.drop(c, wire.ByeReplaced)
-			s.near.misses, s.near.insist = 0, true
-			s.near.draws = max(s.near.draws-maxDraws/drawnNearSlots, 0)
+			s.near.insist = true
+			s.near.resume()
 		}
 	}
-	if now.Before(s.near.swapAt) || s.held(wire.ForNear) < NearSlots {
-		return
+	if s.held(wire.ForNear) >= NearSlots {
+		s.swapIdle(now, holders)
 	}
-	s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
-	if c := s.worst(holders); now.Sub(c.since) > probation && now.Sub(c.record.LastServed()) > probation {
-		s.drop(c, wire.ByeReplaced)
-		s.near.draws = max(s.near.draws-maxDraws/drawnNearSlots, 0)
+}
+
+// swapIdle replaces a near peer that supplies nothing: rarely if enough others
+// do, and otherwise at once, since silence is the cheapest way to hold a slot.
+func (s *Set) swapIdle(now time.Time, holders []*conn) {
+	nearest := slices.MinFunc(holders, byRTT).RTT
+	supplies := func(c *conn) bool { return now.Sub(c.record.LastServed()) < probation }
+	suppliers := s.count(func(c *conn) bool { return supplies(c) && !nearer(2*nearest, c.RTT) })
+	// A node that publishes the blocks is supplied by nobody, and learns nothing from that.
+	hungry := suppliers < enoughSuppliers && s.count(supplies) > 0
+	i := slices.IndexFunc(holders, func(c *conn) bool { return now.Sub(c.since) > probation && !supplies(c) })
+	if i >= 0 && (now.After(s.near.swapAt) || hungry && s.near.swaps.take(now, hungrySwapsPerSecond, 2*NearSlots)) {
+		s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
+		s.drop(holders[i], wire.ByeReplaced)
+		s.near.resume()
 	}
+}
+
+// resume restarts a search that had given up, for one more peer.
+func (n *nearSearch) resume() {
+	n.misses, n.draws = 0, max(n.draws-maxDraws/drawnNearSlots, 0)
 }

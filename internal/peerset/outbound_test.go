@@ -206,3 +206,39 @@ func TestAHiddenNodeTalksOnlyToItsPins(t *testing.T) {
 		t.Error("the pin was not dialled again")
 	}
 }
+
+func TestHintsCannotWinMostNearSlots(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(400, 400, near)
+	allies := r.crowd(100, 100, near)
+	for _, x := range r.remotes {
+		x.hints = allies
+	}
+	r.boot(Config{}, crowd[0])
+	r.run(15 * time.Second)
+	if got := r.inSlot(wire.ForNear); len(got) != NearSlots || among(got, allies) > NearSlots-drawnNearSlots {
+		t.Errorf("hints won %d of %d near slots", among(got, allies), len(got))
+	}
+}
+
+func TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew(t *testing.T) {
+	for _, suppliers := range []int{1, enoughSuppliers} {
+		r := newRig(t)
+		crowd := r.crowd(400, 400, near)
+		for _, x := range crowd {
+			x.hints = crowd
+		}
+		r.boot(Config{}, crowd[0])
+		r.run(10 * time.Second)
+		before := r.inSlot(wire.ForNear)
+		r.each(80*time.Second, func() {
+			for _, x := range r.inSlot(wire.ForRandom)[:suppliers] {
+				r.Served(x.peer, 1<<16)
+			}
+		})
+		kept := among(r.inSlot(wire.ForNear), before)
+		if len(before) < drawnNearSlots || suppliers == 1 && kept > 3 || suppliers > 1 && kept < len(before)-1 {
+			t.Errorf("with %d suppliers, %d of %d silent peers were kept", suppliers, kept, len(before))
+		}
+	}
+}

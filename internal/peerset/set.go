@@ -57,9 +57,9 @@ type Set struct {
 	ticks           int
 	running         bool
 
-	dialling, dialBacks, lines allowance
-	counters                   Counters
-	lastFailure                string
+	dialling, dialBacks, displacing, lines allowance
+	counters                               Counters
+	lastFailure                            string
 }
 
 type phase uint8
@@ -125,7 +125,7 @@ func (s *Set) Start(part machine.Part) {
 	now := s.env.Now()
 	s.part, s.running, s.started, s.ticked = part, true, now, now
 	s.tip.freshAt, s.tip.scoutAt = now, now.Add(s.jitter(feelEvery))
-	s.rotateAt = now.Add(s.jitter(rotateEvery))
+	s.rotateAt, s.near.swapAt = now.Add(s.jitter(rotateEvery)), now.Add(s.jitter(idleSwapEvery))
 	s.discovery.bootstrap = s.env.Rand().IntN(max(len(s.cfg.Bootstraps), 1))
 	s.timer = s.env.After(0, s.tick)
 }

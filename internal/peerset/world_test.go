@@ -56,8 +56,11 @@ func (n *node) Left(p *machine.Peer) {
 }
 
 func (n *node) Received(p *machine.Peer, m wire.Message) {
-	if h := m.(*wire.Announce).Header; h.Height > n.head.Height {
-		n.Served(p, 1<<20)
+	h := m.(*wire.Announce).Header
+	if h.Height >= n.head.Height {
+		n.Served(p, 16<<10) // as though each peer at the tip supplied a chunk
+	}
+	if h.Height > n.head.Height {
 		n.adopt(h)
 	}
 }

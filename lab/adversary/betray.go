@@ -66,7 +66,7 @@ func (a *Adversary) withholds(m wire.Message) bool {
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
 	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:
 		return a.does(scenario.Withhold) || a.servesOrphan()
-	case wire.KindHeaders:
+	case wire.KindHeaders, wire.KindOffer:
 		return a.does(scenario.Withhold)
 	case wire.KindGrant:
 		return a.does(scenario.FalseCapacity)
