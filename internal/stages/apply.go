@@ -109,7 +109,7 @@ func (s *Stages) switchTo(fork, target *node) {
 	path := forkchoice.Path(fork, target)
 	path = path[:1+slices.IndexFunc(path, func(n *node) bool { return n.Beats(s.at.Header) })]
 	if len(s.usable(path, false)) == len(path) {
-		s.leaving(fork)
+		s.leaving(s.at.Height, fork.Height)
 		height := fork.Height
 		s.change(path, s.tree.Root().Height, func(blocks state.Blocks) error { return s.state.Switch(s.ctx, height, blocks) })
 	}
@@ -173,7 +173,7 @@ func (s *Stages) unwind() {
 	for ; to.Dead(); to = to.Previous() {
 		cost.StateWrites += int(to.Notes.writes)
 	}
-	s.leaving(to)
+	s.leaving(s.at.Height, to.Height)
 	if s.head.Dead() {
 		s.liveness.expelled = s.finalTop().Height
 	}
@@ -189,20 +189,22 @@ func (s *Stages) unwind() {
 	})
 }
 
-// leaving notes that the state is about to leave its branch.
-func (s *Stages) leaving(fork *node) {
+// leaving notes that the state is about to go back from one height to another.
+func (s *Stages) leaving(from, to uint64) {
 	a := &s.applier
-	if a.forkUntil == 0 || fork.Height < a.forkHeight {
-		a.forkHeight = fork.Height
+	if a.forkUntil == 0 || to < a.forkHeight {
+		a.forkHeight = to
 	}
-	a.forkUntil = max(a.forkUntil, s.at.Height)
+	a.forkUntil = max(a.forkUntil, from)
 }
 
 // replayFloor is the height above which a recovery could need the diffs.
 func (s *Stages) replayFloor() uint64 {
 	a, durable := &s.applier, s.state.Durable().Height
 	if s.snapshot != nil {
-		return s.progress.Kept.From
+		return s.tree.Root().Height
+	} else if !s.footing.found {
+		return 0
 	}
 	if durable > a.forkUntil {
 		a.forkUntil = 0

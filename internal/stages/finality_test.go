@@ -168,13 +168,22 @@ func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
 }
 
 func TestPruningKeepsWhatAStateLeftOnALosingBranchWouldNeed(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		pruneAfterReorg(t, restart)
+	}
+}
+
+func pruneAfterReorg(t *testing.T, restart bool) {
 	w := newWorld()
 	n := start(t, w, stages.Config{History: 1, MemoryBytes: 8 << 10})
 	lost := w.grow(w.genesis, 40)
 	n.announce(lost)
 	flush(n)
 	tip := w.grow(lost.at(5), 36)
-	n.announce(tip)
+	if n.announce(tip); restart {
+		n.certify(tip.at(6))
+		n.cutPower()
+	}
 	for range 30 {
 		tip = w.grow(tip, 1)
 		n.push(tip)
@@ -209,4 +218,15 @@ func TestLosingABlockThatWasNeverPublishedRefusesNoQuery(t *testing.T) {
 	n.OfferCertificate(w.grow(tip, 1).certificate())
 	n.pass(0)
 	n.wantMode(stages.Live)
+}
+
+func TestALongInvalidBranchDoesNotHideTheGapBelowADistantTip(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{WindowHeaders: 12})
+	for _, b := range w.grow(w.grow(w.genesis, 1, wrongRoot), 20).after(0) {
+		n.push(b)
+	}
+	tip := w.grow(w.genesis, 40)
+	n.announce(tip)
+	n.wantHead(tip)
 }

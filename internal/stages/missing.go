@@ -104,10 +104,23 @@ func (s *Stages) addGaps(tip chain.Ref) {
 			return
 		}
 	}
-	if gap, ok := s.hole(tip, floor, min(tip.Height, max(floor+reach, s.horizon()))); ok {
+	last := min(tip.Height, max(floor+reach, s.horizon()))
+	for last < tip.Height && s.onlyDeadAt(last) {
+		last++ // they show nothing about tip's chain, and will never make room
+	}
+	if gap, ok := s.hole(tip, floor, last); ok {
 		gap.Rising = !gap.Forked
 		s.wanting.gaps = append(s.wanting.gaps, gap)
 	}
+}
+
+func (s *Stages) onlyDeadAt(height uint64) bool {
+	for n := range s.tree.At(height) {
+		if !n.Dead() {
+			return false
+		}
+	}
+	return s.tree.Has(height)
 }
 
 // hole is the heights from last down, but not below low, that hold no header.

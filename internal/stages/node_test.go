@@ -169,7 +169,8 @@ func (n *node) checkAnswers() {
 		if err != nil {
 			continue
 		}
-		if _, err := n.store.Diff(answer.Header.Ref()); err != nil && !at.Finalized && answer.Header.Height > status.Base.Height && !n.damaged {
+		if _, err := n.store.Diff(answer.Header.Ref()); err != nil && !at.Finalized && answer.Header.Height > status.Base.Height && !n.damaged &&
+			n.store.Progress().Kept.Keeps(answer.Header.Height) {
 			n.t.Fatalf("answered at %s, which is not saved: %v", answer.Header.Ref(), err)
 		}
 		for i, key := range allKeys {

@@ -192,6 +192,7 @@ func (s *Stages) stand(g ground) {
 	if g.at.Height > 0 {
 		if at = s.tree.Get(g.at); at == nil || !at.Ready() {
 			s.footing.unwind = true
+			s.leaving(g.at.Height, g.at.Height-1)
 			return
 		}
 	}
@@ -200,9 +201,6 @@ func (s *Stages) stand(g ground) {
 		s.recent[n.Height-g.root.Height] = n.Header
 	}
 	s.at, s.head, s.footing.found = at, at, true
-	if s.progress.Final[0].First > 0 && s.progress.Base == (chain.Ref{}) {
-		s.setBase(g.root) // the crash fell between finishing a snapshot and saying so
-	}
 }
 
 // reroot makes a final block the root and, for now, the head.

@@ -143,6 +143,12 @@ func (s *Stages) finishSnapshot() {
 		return
 	}
 	base := s.tree.BestAt(snap.Highest)
+	if s.progress.Base != base.Ref() {
+		s.setBase(base.Header)
+	}
+	if s.durable.Base != base.Ref() {
+		return // once the import has ended, nothing else would tell a restart where it did
+	}
 	blocks, cost := s.source(forkchoice.Path(s.tree.BestAt(snap.Lowest), base))
 	s.applier.busy = true
 	h := base.Header
@@ -154,7 +160,6 @@ func (s *Stages) finishSnapshot() {
 		}
 		s.reroot(h)
 		s.snapshot, s.footing.found = nil, true
-		s.setBase(h)
 		s.log.Info("the state is complete", "base", h.Ref())
 		s.tellHead(HeadChange{Head: h, Added: []*chain.Header{h}})
 	})
