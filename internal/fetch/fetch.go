@@ -81,15 +81,16 @@ type Fetcher struct {
 
 	sources []*source // in the order of joining
 
-	lastID   uint64
-	requests []*request            // that await a reply, oldest first
-	asked    map[chain.Hash]asking // blocks in requests that are not overdue
-	inflow   meter                 // all bytes of answers, as they trickle in
-	peak     float64               // of inflow
-	intake   meter                 // all useful bytes
-	floor    int                   // the least budget, in bytes
-	letdowns int                   // timeouts since the last answer
-	shared   meter                 // useful bytes from peers that are not archives
+	lastID          uint64
+	requests        []*request            // that await a reply, oldest first
+	asked           map[chain.Hash]asking // blocks in requests that are not overdue
+	inflow          meter                 // all bytes of answers, as they trickle in
+	peak            float64               // of inflow
+	intake          meter                 // all useful bytes
+	floor           int                   // the least budget, in bytes
+	letdowns        int                   // timeouts since the last answer
+	strangersFailed int                   // timeouts, lately, at peers that had never delivered
+	shared          meter                 // useful bytes from peers that are not archives
 
 	plannedAt  time.Time
 	surveyedAt time.Time // when a plan last looked at the whole window

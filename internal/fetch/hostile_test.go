@@ -176,3 +176,25 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer(t *testing.T) {
+	w := newWorld(t, 402)
+	blocks := w.grow(nil, 6, 900*kb)
+	n, honest := w.holder(nil), w.holder(tip(blocks))
+	honest.host.SetLink(scenario.Link{Down: 2e6, Up: 2e6})
+	for i := 0; n.stages.Head().Hash() != tip(blocks).Hash(); i++ {
+		if i == 400 { // its link alone needs 23 s of these 40
+			t.Fatalf("the head is still %s", n.stages.Head().Ref())
+		}
+		hostile := w.holder(tip(blocks))
+		hostile.tamper = func(m wire.Message, send sender) {
+			if _, withheld := m.(*wire.Payloads); !withheld {
+				send(m)
+			}
+		}
+		if hostile.dial(n); i == 50 {
+			n.dial(honest)
+		}
+		w.run(100 * time.Millisecond)
+	}
+}

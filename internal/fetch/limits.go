@@ -52,6 +52,11 @@ const (
 	hedgeAfter = time.Second
 	// maxCopies bounds the peers that are asked for a block and not yet overdue.
 	maxCopies = 2
+	// After strangersDoubted timeouts at peers that never delivered, what is asked
+	// of such a peer is also asked of the first proven one that is free.
+	strangersDoubted = 4
+	// maxAuditions bounds the strangers that are then tried at once.
+	maxAuditions = 32
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
 	maxFanout = 16

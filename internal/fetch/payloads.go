@@ -203,7 +203,10 @@ func (r *round) hedge(waiting []stages.Need) {
 	}
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
-		if a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter {
+		// Strangers come in any number, and could otherwise pass the most urgent
+		// block among themselves while a good peer is given only later ones.
+		doubted := r.strangersFailed >= strangersDoubted && !a.latest.source.proven()
+		if !doubted && (a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter) {
 			continue
 		}
 		remaining := a.latest.source.remaining(a.latest, r.now)
@@ -211,7 +214,7 @@ func (r *round) hedge(waiting []stages.Need) {
 			continue
 		}
 		s := r.choose(bytes, func(s *source) fit {
-			if s == a.latest.source || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
+			if s == a.latest.source || doubted && !s.proven() || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
 				return unfit
 			}
 			return r.fitFor(s, need.Header)

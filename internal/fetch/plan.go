@@ -45,6 +45,7 @@ func (f *Fetcher) plan() {
 	default:
 		r.planHeaders()
 		r.planPayloads()
+		r.audition()
 		r.planState()
 	}
 	r.seek()

@@ -107,6 +107,9 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	s, now := r.source, f.env.Now()
 	f.listen(s, now)
 	r.answered, s.whole = true, s.arrived
+	if !s.proven() {
+		f.strangersFailed /= 2
+	}
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
@@ -197,7 +200,9 @@ func (f *Fetcher) review(now time.Time) {
 		case !r.overdue && r.late(now, excuse):
 			f.release(r)
 			f.counters.Timeouts++
-			f.letdowns++
+			if f.letdowns++; !s.proven() {
+				f.strangersFailed = min(f.strangersFailed+1, 4*strangersDoubted)
+			}
 			if !now.Before(s.restUntil) {
 				f.peers.Failed(s.peer, "did not answer a request in time")
 			}

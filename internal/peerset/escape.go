@@ -98,7 +98,7 @@ func (s *Set) scoutGap(now time.Time) time.Duration {
 }
 
 func (s *Set) sendScout(now time.Time) bool {
-	if s.held(wire.ForScout) >= scoutSlots || s.pending(now, wire.ForScout) >= scoutSlots {
+	if s.held(wire.ForScout)+s.pending(now, wire.ForScout) >= scoutSlots {
 		return false
 	}
 	// No address gets a second try while others have had none.
@@ -119,7 +119,13 @@ func (s *Set) sendScout(now time.Time) bool {
 
 func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 	behind := s.tip.stale(now) || now.Sub(s.tip.signed) > oldHead
-	return behind && m.Weight > s.tip.weight && s.held(wire.ForScout) < scoutSlots
+	if !behind || m.Weight <= s.tip.weight {
+		return false
+	}
+	if holders := s.holders(wire.ForScout); len(holders) >= scoutSlots {
+		s.drop(s.worst(holders), wire.ByeDone)
+	}
+	return true
 }
 
 // judgeScouts ends trials. A scout that has delivered takes the near slot of a
@@ -127,7 +133,10 @@ func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 func (s *Set) judgeScouts(now time.Time) {
 	trial := min(max(s.tip.staleFor(now)/4, minTrial), starvedTimeout)
 	for _, c := range s.holders(wire.ForScout) {
-		if now.Sub(c.since) < trial+4*c.RTT {
+		// A first block over a new, long connection takes longer than a trial.
+		age, arrived := now.Sub(c.since), s.env.Arrived(c.Peer, wire.Bulk)
+		sending := c.record.Total() == 0 && arrived > 0 && age < starvedTimeout
+		if sending || age < trial+4*c.RTT {
 			continue
 		}
 		if c.record.Total() > 0 && s.vacateNearSlot(c) {

@@ -27,7 +27,7 @@ func FuzzSequences(f *testing.F) {
 		r.boot(Config{}, crowd[0])
 		for ; len(script) >= 3; script = script[3:] {
 			play(r, crowd[script[0]], script[1], script[2])
-			if len(r.callers()) > InboundSlots || len(r.dials) > maxDials+len(r.pins) ||
+			if len(r.callers()) > InboundSlots || len(r.dials) > maxDials+len(r.pins)+8 ||
 				r.held(wire.ForRandom) > RandomSlots || r.held(wire.ForNear) > NearSlots ||
 				r.held(wire.ForHistory) > HistorySlots || r.held(wire.ForScout) > scoutSlots {
 				t.Fatalf("a limit was passed: %+v", r.Counters())

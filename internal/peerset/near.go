@@ -252,5 +252,6 @@ func (s *Set) swapIdle(now time.Time, holders []*conn) {
 
 // resume restarts a search that had given up, for one more peer.
 func (n *nearSearch) resume() {
-	n.misses, n.draws = 0, max(n.draws-maxDraws/drawnNearSlots, 0)
+	n.misses, n.askAt = 0, time.Time{}
+	n.draws = max(n.draws-maxDraws/drawnNearSlots, 0)
 }

@@ -23,6 +23,17 @@ func TestSmallNetworksConnectFully(t *testing.T) {
 	}
 }
 
+func TestInASmallNetworkEveryNodeLearnsWhetherItIsReachable(t *testing.T) {
+	w := newWorld(t, "nodes: [{count: 6}, {name: closed, nat: 1}]", nil)
+	w.run(50 * time.Second)
+	for _, n := range w.nodes {
+		want := map[bool]peerset.Reachability{true: peerset.Unreachable, false: peerset.Reachable}[n.host.Node.NAT]
+		if got := n.Status().Reachability; got != want || len(n.peers) != 7 {
+			t.Errorf("a node that is %s says %s, and has %d peers", want, got, len(n.peers))
+		}
+	}
+}
+
 func TestANetworkFormsQuicklyAndThenRests(t *testing.T) {
 	w := newWorld(t, "nodes: [{count: 600, nat: 0.25, blocked_udp: 0.05}]", nil)
 	w.run(30 * time.Second)

@@ -51,7 +51,10 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	if !s.running || s.cfg.Hidden && d.purpose != wire.ForPin || !s.free(now, d.to) {
 		return false
 	}
-	if d.purpose != wire.ForPin && (len(s.dials) >= maxDials || !s.dialling.take(now, dialsPerSecond, dialBurst)) {
+	if d.to.ID == s.reach.spared && now.Sub(s.reach.sparedAt) < spareFor && !d.dialBack {
+		return false
+	}
+	if !d.bootstrap && (len(s.dials) >= maxDials || !s.dialling.take(now, dialsPerSecond, dialBurst)) {
 		return false
 	}
 	d.began = now
@@ -186,6 +189,7 @@ func (s *Set) review(now time.Time) {
 	}
 	s.reviewAt = now.Add(2 * time.Second)
 	s.countSightings()
+	s.spareAPeer(now)
 	s.reviewHistory(now)
 	s.reviewNear(now)
 	random := s.holders(wire.ForRandom)

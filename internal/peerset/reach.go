@@ -16,15 +16,20 @@ const (
 	// back, this long has passed, and nobody at all has called.
 	unreachableAsks  = 2
 	unreachableAfter = 20 * time.Second
+	// spareFor is how long a peer is left unconnected so that it can call.
+	spareFor = 2*dialBackDelay + time.Second
 )
 
 // reach is what a node has learned about its own address.
 type reach struct {
-	self   netip.Addr // as most outbound peers see it
-	rival  netip.Addr // as the next most do: the truth, if those are lying
-	close  bool       // the vote between the two
-	called bool       // another node has dialled this one
-	asks   int        // for a dial back
+	self     netip.Addr  // as most outbound peers see it
+	rival    netip.Addr  // as the next most do: the truth, if those are lying
+	close    bool        // the vote between the two
+	called   bool        // another node has dialled this one
+	spared   wire.PeerID // until sparedAt+spareFor
+	sparedAt time.Time
+	spares   int
+	asks     int // for a dial back
 }
 
 // sighting is what a listener said of us in its hello.
@@ -88,10 +93,26 @@ func (s *Set) reachability() Reachability {
 	case s.cfg.ListenPort == 0:
 		return Unreachable
 	// In a small network nobody calls because everybody is connected already.
-	case s.reach.asks >= unreachableAsks && s.ticked.Sub(s.started) > unreachableAfter && s.spoiltForChoice():
+	case s.reach.asks >= unreachableAsks && s.ticked.Sub(s.started) > unreachableAfter && s.spoiltForChoice(),
+		s.reach.spares >= unreachableAsks && s.ticked.Sub(s.reach.sparedAt) > spareFor:
 		return Unreachable
 	}
 	return ReachUnknown
+}
+
+// spareAPeer lets a node in a small network learn whether it is reachable: it
+// gives up one connection for a moment, and asks that peer to call.
+func (s *Set) spareAPeer(now time.Time) {
+	r, random := &s.reach, s.holders(wire.ForRandom)
+	if s.reachability() != ReachUnknown || now.Sub(s.started) < unreachableAfter || now.Sub(r.sparedAt) < 2*spareFor ||
+		len(random) < 3 || s.spoiltForChoice() {
+		return
+	}
+	c := s.worst(random)
+	s.drop(c, wire.ByeDone)
+	r.spared, r.sparedAt = c.ID, now
+	r.spares++
+	s.env.After(time.Second, func() { s.start(s.env.Now(), &dial{to: c.dial.to, dialBack: true}) })
 }
 
 // advertisedPort spares other nodes from dialling one that cannot be reached.
