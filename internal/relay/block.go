@@ -27,10 +27,12 @@ type block struct {
 	doneAt  millis
 	rebuilt bool // doneAt is when the last needed chunk came
 
-	exchanges []*exchange // by the link's slot
-	children  []*exchange // those that are pushed to, in order of sending
-	supplies  []supply    // the subscriptions, earliest first
-	sends     []send      // what was uploaded, in order
+	pledged, favours int // chunks that it has agreed to upload, and those beyond anyone's share
+	offered          bool
+	exchanges        []*exchange // by the link's slot
+	children         []*exchange // those that are pushed to, in order of sending
+	supplies         []supply    // the subscriptions, earliest first
+	sends            []send      // what was uploaded, in order
 
 	repair
 }
@@ -103,6 +105,9 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 			b.crowded, last.crowded = true, true
 		}
 		r.measureUplink(last) // its receipts are in by now
+		if last.own {
+			r.source.adaptBoost(last)
+		}
 	}
 	if len(r.blocks) == maxBlocks {
 		r.retire(r.blocks[0])

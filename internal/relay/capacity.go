@@ -29,51 +29,44 @@ func (r *Relay) noteReceipts(x *exchange, m *wire.Offer) {
 	}
 }
 
-// measureUplink learns from one block's receipts. Each gives a floor on the
-// rate. The third best is taken, so that no one odd receipt decides.
+// measureUplink learns from one block's receipts. The uplink is one queue, so a
+// chunk that got through shows that the run handed over before it got through
+// too, and gives a floor on the rate. The best floors come from near peers with
+// idle downlinks.
+//
+// Taking a high floor means that peers who say "late" cannot talk the estimate
+// down while a few tell the truth. To talk it up takes several familiar peers.
 func (r *Relay) measureUplink(b *block) {
-	sends := b.sends
+	sends, u := b.sends, &r.uplink
 	b.sends = nil
-	var floors []float32
-	var offered float32
+	floors := make([]float32, len(b.exchanges)) // by slot
+	var best, offered float32                   // the highest floor, and how fast its run was handed over
 	for i, s := range sends {
-		if i+1 >= shortestRun {
-			offered = max(offered, float32(shortestRun*b.chunkBytes)/float32(s.at-sends[i+1-shortestRun].at+timingNoise))
+		l := s.to.link
+		if s.left == 0 || r.standing(l) != familiar {
+			continue
 		}
-		if chunks := provenRate(sends[:i+1]); chunks > 0 {
-			floors = append(floors, chunks*float32(b.chunkBytes))
+		for run := shortestRun; run <= i+1; run *= 2 {
+			bytes, start := float32(run*b.chunkBytes), sends[i+1-run].at
+			floor := bytes / float32(s.left-start+timingNoise)
+			if floors[l.slot] = max(floors[l.slot], floor); floor > best {
+				best, offered = floor, bytes/float32(s.at-start+timingNoise)
+			}
 		}
 	}
-	if len(floors) < 3 {
+	floors = slices.DeleteFunc(floors, func(floor float32) bool { return floor == 0 })
+	if len(floors) == 0 {
+		// A node that has been given up on must get the chance to be measured again.
+		u.rate = max(u.rate, min(u.rate*uplinkRecovery, assumedUplink))
 		return
 	}
 	slices.Sort(floors)
-	floor, u := floors[len(floors)-3], &r.uplink
+	floor := floors[len(floors)-1-min(uplinkOutliers, len(floors)/4)]
 	switch {
 	case floor > u.rate:
 		u.rate = min(floor, 3*u.rate, maxUplink)
-	case len(sends) >= leastToFall && offered > floor*1.3 && b.chunkBytes >= coding.MaxChunkBytes/4:
+	case len(sends) >= leastToFall && best < u.rate && offered > max(best*pressedBy, u.rate) && b.chunkBytes >= coding.MaxChunkBytes/4:
 		// The link was pressed and did not keep up, so the floor is near the truth.
-		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(floor/u.rate), uplinkFall)))
+		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(best/u.rate), uplinkFall)))
 	}
-}
-
-// provenRate is the chunks a millisecond that the last of sends shows to have
-// left. The uplink is one queue, so what was handed over earlier had left too,
-// even if a peer's downlink then held it for a while. What came much later than
-// that was still waiting in the transport, or was dropped, and does not count.
-func provenRate(sends []send) (rate float32) {
-	left, count := sends[len(sends)-1].left, 0
-	if left == 0 {
-		return 0
-	}
-	for _, s := range slices.Backward(sends[max(0, len(sends)-longestRun):]) {
-		if s.left == 0 || s.left > left+downlinkExcuse {
-			continue
-		}
-		if count++; count >= shortestRun {
-			rate = max(rate, float32(count)/float32(left-s.at+timingNoise))
-		}
-	}
-	return rate
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -9,52 +11,55 @@ import (
 type child struct {
 	stripes coding.Set
 	serial  uint32
+	credit  int // stripes that it may still add in this round
 	offers  int // made to it
-}
-
-// load counts the stripes granted to all neighbours.
-func (r *Relay) load() (n int) {
-	for l := range r.neighbours {
-		n += l.child.stripes.Len()
-	}
-	return n
 }
 
 // budget is how many stripes of full blocks the uplink can push in time.
 func (r *Relay) budget() int {
 	n := int(r.uplink.rate * float32(uploadWindow) / coding.MaxChunkBytes)
 	if r.source.active {
-		n = min(n, sourceBudget)
+		n = min(n, r.source.boosted(sourceBudget))
 	}
 	return n
 }
 
-// familiar reports that this node chose the neighbour, or is supplied by it.
-// Anyone at all can be a stranger, in any number.
-func (l *link) familiar() bool { return l.peer.Outbound || l.parent.proven > 0 }
-
-// claim ranks a subscriber for eviction when the budget is spent.
-func (l *link) claim(stripes int) int {
-	if l.familiar() {
-		return stripes
-	}
-	return stripes * strangerWeight
+// grants is a count of the stripes that are granted.
+type grants struct {
+	load   [standings]int // to neighbours of each standing or a better one
+	most   [standings]*link
+	limits [standings]int // on load
 }
 
-func (r *Relay) greediest() (most *link) {
+// countGrants gives familiar peers the whole budget, and others only what is
+// left of a part of it. Anyone can connect and subscribe to everything, and
+// that must neither displace those who reciprocate nor keep the uplink full.
+func (r *Relay) countGrants() (g grants) {
 	for l := range r.neighbours {
-		if most == nil || l.claim(l.child.stripes.Len()) > most.claim(most.child.stripes.Len()) {
-			most = l
+		s, n := r.standing(l), l.child.stripes.Len()
+		if n > 0 && (g.most[s] == nil || n > g.most[s].child.stripes.Len()) {
+			g.most[s] = l
+		}
+		for ; s < standings; s++ {
+			g.load[s] += n
 		}
 	}
-	return most
+	budget := r.budget()
+	g.limits = [standings]int{budget, min(budget, g.load[familiar]+budget/strangersPart), budget / struckPart}
+	if r.source.active { // its own choices must leave room for others
+		g.limits[familiar], g.limits[stranger] = budget-min(g.load[stranger]-g.load[familiar], budget/strangersPart), budget
+	}
+	return g
 }
 
 // spare is how many more stripes a neighbour could get: what is free, or else
-// what it could take from the greediest.
-func spare(l *link, free int, greediest *link) int {
-	fair := (greediest.claim(greediest.child.stripes.Len()) - strangerWeight) / l.claim(1)
-	return max(0, free, (fair-l.child.stripes.Len())/2)
+// what it could take from the greediest of its standing.
+func (g *grants) spare(l *link, s standing) int {
+	free := g.limits[s] - g.load[s]
+	if most := g.most[s]; most != nil {
+		free = max(free, (most.child.stripes.Len()-l.child.stripes.Len())/2)
+	}
+	return max(0, free)
 }
 
 func (r *Relay) onSubscribe(l *link, m *wire.Subscribe) {
@@ -63,38 +68,34 @@ func (r *Relay) onSubscribe(l *link, m *wire.Subscribe) {
 	if added.Empty() {
 		return
 	}
-	for stripe := range added.All() {
-		// A stripe that comes from this very neighbour would go round in a loop.
-		if r.parents[stripe] != l {
-			l.child.stripes.Add(stripe)
-		}
+	// A stripe that comes from this very neighbour would go round in a loop. An
+	// honest node adds few stripes at a time, so a glutton is made to do the same.
+	g := r.countGrants()
+	added = added.Without(l.parent.stripes)
+	room := min(g.spare(l, r.standing(l)), l.child.credit)
+	for ; room > 0 && !added.Empty(); room-- {
+		stripe := r.pick(added)
+		added.Remove(stripe)
+		l.child.stripes.Add(stripe)
+		l.child.credit--
 	}
-	r.shed(l, added)
 	r.sendGrant(l)
+	r.shed()
 }
 
-// shed revokes stripes from the greediest until the budget holds. If that is
-// the one who is asking, it loses the stripes that it has just added.
-func (r *Relay) shed(asking *link, added coding.Set) {
-	excess := r.load() - r.budget()
-	if excess <= 0 {
-		return
-	}
-	cut := make([]bool, len(r.links))
-	for ; excess > 0; excess-- {
-		l := r.greediest()
-		from := l.child.stripes
-		if asking != nil && !asking.child.stripes.And(added).Empty() &&
-			asking.claim(asking.child.stripes.Len())+strangerWeight > l.claim(from.Len()) {
-			l, from = asking, asking.child.stripes.And(added)
+// shed revokes stripes from the greediest until every limit holds.
+func (r *Relay) shed() {
+	var cut []*link
+	for s := familiar; s < standings; s++ {
+		for g := r.countGrants(); g.load[s] > g.limits[s] && g.most[s] != nil; g = r.countGrants() {
+			l := g.most[s]
+			if l.child.stripes.Remove(r.pick(l.child.stripes)); !slices.Contains(cut, l) {
+				cut = append(cut, l)
+			}
 		}
-		l.child.stripes.Remove(r.pick(from))
-		cut[l.slot] = true
 	}
-	for l := range r.neighbours {
-		if cut[l.slot] && l != asking {
-			r.sendGrant(l)
-		}
+	for _, l := range cut {
+		r.sendGrant(l)
 	}
 }
 

@@ -49,12 +49,13 @@ type parent struct {
 	proven   int    // stripes that it has shown it will deliver
 	strikes  float32
 
-	stripes coding.Set // subscribed and granted
-	asked   coding.Set // subscribed, and awaiting the grant
-	askedAt time.Time
-	serial  uint32
-	awaited uint32 // the serial that asked last for more
-	spare   int
+	stripes    coding.Set // subscribed and granted
+	asked      coding.Set // subscribed, and awaiting the grant
+	askedAt    time.Time
+	askedRound int
+	serial     uint32
+	awaited    uint32 // the serial that asked last for more
+	spare      int
 }
 
 // rate is the uplink that it claims, in bytes a millisecond.
@@ -116,8 +117,10 @@ func (r *Relay) settle(b *block) {
 	}
 	t.offeredAt = r.env.Now()
 	t.round++
-	r.shed(nil, coding.Set{})
-	r.makeOffers(b)
+	r.shed()
+	if !b.offered {
+		r.makeOffers(b)
+	}
 	stop(&t.planTimer)
 	t.planTimer = r.env.After(planAfter, func() {
 		t.planTimer = nil
@@ -178,21 +181,12 @@ func (r *Relay) judgeParents(b *block, telling bool) {
 	}
 	for x := range b.others {
 		p, t := &x.link.parent, tallies[x.link.slot]
-		p.strikes *= forgiveness
 		if t.count == 0 {
 			p.lateness *= forgiveness
 		} else if telling {
 			p.lateness += (max(0, t.excess/millis(t.count)) - p.lateness) * latenessGain
 		}
-		if x.overdue && !x.waiting().Empty() {
-			t.withheld += x.waiting().Len()
-		}
-		if t.withheld > x.got.Len() {
-			p.strikes, p.proven = p.strikes+1, 0
-			r.judge.Failed(x.link.peer, "did not deliver chunks that it offered")
-		} else {
-			p.proven = max(p.proven, min(x.got.Len(), p.proven+provenGrowth))
-		}
+		r.judgeDelivery(x, t.withheld)
 	}
 }
 
@@ -214,6 +208,7 @@ func (b *block) sharedLateness(i int) millis {
 
 func (r *Relay) makeOffers(b *block) {
 	t := &r.timing
+	b.offered = true
 	unit := min(max(1, int(t.done.median())/(wire.Never-1)+1), 255)
 	ready := make([]byte, coding.Total)
 	for i := range ready {
@@ -221,10 +216,10 @@ func (r *Relay) makeOffers(b *block) {
 			ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
 		}
 	}
-	load, greediest := r.load(), r.greediest()
-	free := r.budget() - load
+	g := r.countGrants()
 	for l := range r.neighbours {
-		x := b.with(l)
+		x, standing := b.with(l), r.standing(l)
+		l.child.credit = max(grantsPerRound, l.child.stripes.Len(), x.queued.Len())
 		// Most neighbours neither give nor take, and need only an occasional word.
 		if x.got.Empty() && l.child.stripes.Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
 			continue
@@ -236,8 +231,8 @@ func (r *Relay) makeOffers(b *block) {
 			UnitMs:     uint8(unit),
 			Ready:      ready,
 			UploadKbps: uint32(r.uplink.rate * 8),
-			Load:       uint16(load),
-			Spare:      uint16(spare(l, free, greediest)),
+			Load:       uint16(g.load[standing]),
+			Spare:      uint16(min(g.spare(l, standing), l.child.credit)),
 			Receipts:   x.receipts,
 		})
 	}

@@ -62,11 +62,18 @@ const (
 	// toll is higher, since it makes others wait too.
 	expectedQueueShare millis = 0.15
 	queueToll          millis = 0.3
-	// Each stripe beyond unprovenStripes more than a parent has delivered costs
-	// unprovenToll, and what it has delivered counts up by provenGrowth a block.
-	unprovenStripes        = 2
-	unprovenToll    millis = 15
-	provenGrowth           = 3
+)
+
+// Trust.
+const (
+	// A neighbour may hold at most provenGrowth more stripes than it has delivered.
+	provenGrowth = 4
+	// Silence is this much of a strike, and a block that is delivered in full
+	// leaves atonement of the strikes.
+	silentStrike float32 = 0.35
+	atonement    float32 = 0.9
+	// Each trial that succeeds costs one more chunk, once.
+	trialsPerRound = 3
 )
 
 // Judging parents.
@@ -88,9 +95,12 @@ const (
 
 // The round between two blocks: settle, offer, plan, subscribe, grant.
 const (
-	settleAfter  = 350 * time.Millisecond
-	planAfter    = 350 * time.Millisecond
-	replanAfter  = 100 * time.Millisecond
+	settleAfter = 350 * time.Millisecond
+	planAfter   = 350 * time.Millisecond
+	replanAfter = 100 * time.Millisecond
+	// A node that is still waiting for a block after lateOffer sends its
+	// receipts anyway, or only liars would be left to tell of its peers' uplinks.
+	lateOffer    = 1200 * time.Millisecond
 	leastRound   = 700 * time.Millisecond
 	grantTimeout = 1500 * time.Millisecond
 	// Blocks that are closer together than this share the links.
@@ -114,11 +124,16 @@ const (
 	graceMemory     millis = 0.93
 	// The downlink counts as busy while chunks come at least this often.
 	flowingWithin millis = 15
-	pullMargin           = 1
+	// A deficit beyond largeDeficit is too much to trust to claims.
+	largeDeficit = 12
+	// After manyJilts, only those who have delivered in this block are counted on.
+	manyJilts  = 4
+	pullMargin = 1
 	// Full chunks that may be awaited from one neighbour before it delivers any.
 	pullWindow                = 4
+	maxPullWindow             = 12
 	strangerPullWindow        = 2
-	overduePenalty     millis = 200
+	overduePenalty     millis = 60
 	restAfterDecline   millis = 150
 	nearRTT            millis = 50
 	// Fetching by hash takes over after patience without a new chunk, or when
@@ -130,37 +145,64 @@ const (
 // Uploading.
 const (
 	assumedUplink float32 = 50 * mbit
-	minUplink     float32 = 2 * mbit
+	minUplink     float32 = 5 * mbit
 	maxUplink     float32 = 2000 * mbit
 	// Chunks go to the transport paceGain times as fast as the estimate, which is
 	// how the estimate can rise, and at most sendAhead early.
 	paceGain  float32 = 1.5
 	sendAhead         = 8 * time.Millisecond
+	// Kept up for longer than probeFor, that would build a queue. Favours never
+	// do, since the node's own acks and pulls would wait in it.
+	probeFor           = 150 * time.Millisecond
+	favourGain float32 = 0.7
+	// Favours are pulls beyond a peer's share. All together get this much time.
+	favourWindow millis = 500
 	// uploadWindow bounds grants by the time that they would take. Prices keep
 	// the load far lower, unless every uplink around is thin.
 	uploadWindow millis = 400
-	// A familiar peer is owed strangerWeight times a stranger's share.
-	strangerWeight        = 2
+	// Strangers share one strangersPart of it. Struck peers get nothing once one
+	// struckPart is in use.
+	strangersPart = 3
+	struckPart    = 6
+	// A subscriber may add grantsPerRound stripes in a round, or double them.
+	grantsPerRound        = 4
 	maxPullWait    millis = 100
 )
 
+// pullShares is how many chunks of a block a peer may pull, by its standing.
+var pullShares = [standings]int{familiar: 24, stranger: 6, struck: 1}
+
 // Measuring the uplink.
 const (
-	shortestRun           = 8
-	longestRun            = 96
-	timingNoise    millis = 2
-	downlinkExcuse millis = 30
+	shortestRun        = 8
+	timingNoise millis = 2
+	// The best uplinkOutliers peers' floors are ignored, if there are many.
+	uplinkOutliers         = 2
+	uplinkRecovery float32 = 1.03
 	// The estimate falls by this power of the shortfall, and only on the evidence
 	// of leastToFall chunks, since a few may all have met slow paths.
-	uplinkFall  = 0.25
-	leastToFall = 16
+	pressedBy   float32 = 1.2
+	uplinkFall          = 0.25
+	leastToFall         = 10
 )
 
-// The source. With seeds, pulls and packet headers it stays under 8 copies.
+// The source. With seeds, pulls and packet headers it stays under 8 copies,
+// unless it is under attack.
 const (
-	sourceBudget               = 5 * coding.Needed
-	sourceAllowance            = coding.Needed * 68 / 10
-	sourceGenerousAfter millis = 300
+	// A source starts from assumedSourceUplink, and never believes in less than
+	// minSourceUplink: a guess that is too low would hold up everyone.
+	assumedSourceUplink float32 = 200 * mbit
+	minSourceUplink     float32 = 40 * mbit
+	sourceBudget                = 5 * coding.Needed
+	sourceAllowance             = coding.Needed * 68 / 10
+	sourceGenerousAfter millis  = 300
+	// When starvingPeers outbound peers each had to pull starvingPulls chunks from
+	// the source, most of what it pushes is being swallowed. Budget and allowance
+	// then grow, up to maxBoost times, and shrink again by boostMemory a block.
+	starvingPeers         = 2
+	starvingPulls         = 6
+	maxBoost      float32 = 4
+	boostMemory   float32 = 0.95
 	// With fewer outbound peers than leastSeeds, it seeds the inbound too.
 	leastSeeds = 8
 	// A backlog of up to maxBacklog blocks leaves at publishRate.

@@ -169,12 +169,12 @@ func total(nodes []*node, count func(*node) int) (sum int) {
 	return sum
 }
 
-// stripesFrom counts the subscriptions that some nodes have with others.
+// stripesFrom counts the subscriptions that some nodes have with others, trials aside.
 func stripesFrom(parents, children []*node) int {
 	return total(children, func(child *node) int {
 		return total(parents, func(parent *node) (stripes int) {
 			for l := range child.relay.neighbours {
-				if l.peer.ID == parent.host.Address().ID {
+				if l.peer.ID == parent.host.Address().ID && l.parent.proven > 0 {
 					stripes += l.parent.stripes.Len()
 				}
 			}

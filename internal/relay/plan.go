@@ -11,9 +11,12 @@ func (l *link) cost(stripe, n int) millis { return l.ready(stripe) + l.toll(n) }
 
 func (l *link) toll(n int) millis {
 	p := &l.parent
-	toll := l.penalty() + p.queueing(coding.MaxChunkBytes)*queueToll +
+	return l.penalty() + p.queueing(coding.MaxChunkBytes)*queueToll +
 		l.perChunk(coding.MaxChunkBytes)*(firstChunkShare+millis(n-1)*crowdingToll)
-	return toll + millis(max(0, n-p.proven-unprovenStripes))*unprovenToll
+}
+
+func (l *link) offering() bool {
+	return l.parent.offer != nil && len(l.parent.offer.Ready) > 0 && l.parent.spare > 0
 }
 
 // planner holds one round of changes to the subscriptions.
@@ -40,6 +43,7 @@ func (r *Relay) plan() {
 		r.unsubscribeAll()
 		return
 	}
+	r.endTrials()
 	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links))}
 	for l := range r.neighbours {
 		if !l.parent.asked.Empty() && r.env.Now().Sub(l.parent.askedAt) > grantTimeout {
@@ -58,7 +62,7 @@ func (r *Relay) plan() {
 	for _, l := range p.chosen {
 		if l != nil {
 			p.count[l.slot]++
-			p.total++
+			p.total += min(1, l.parent.proven)
 		}
 	}
 	p.survey(nil)
@@ -68,6 +72,7 @@ func (r *Relay) plan() {
 	}
 	for p.improve(urgentGain, true) {
 	}
+	p.try()
 	p.subscribe()
 }
 
@@ -81,7 +86,7 @@ func (p *planner) survey(changed *link) {
 		}
 	}
 	for l := range p.neighbours {
-		if l.parent.offer == nil || len(l.parent.offer.Ready) == 0 || l.parent.spare <= 0 {
+		if !l.offering() || p.count[l.slot] >= l.earned() {
 			continue
 		}
 		toll := l.toll(p.count[l.slot]+1) + millis(p.env.Rand().Float32())
@@ -122,7 +127,7 @@ func (p *planner) add() bool {
 func (p *planner) improve(enough millis, urgent bool) bool {
 	fresh, old, replacement := p.cheapestNew(), -1, -1
 	for stripe, l := range p.chosen {
-		if l == nil || p.moved.Has(stripe) || urgent && l.penalty() < failingPenalty && l.ready(stripe) < p.timing.latest() {
+		if l == nil || p.moved.Has(stripe) || l.parent.proven == 0 || urgent && l.penalty() < failingPenalty && l.ready(stripe) < p.timing.latest() {
 			continue
 		}
 		cost := l.cost(stripe, p.count[l.slot])
@@ -176,7 +181,7 @@ func (p *planner) subscribe() {
 			}
 			l.parent.asked = l.parent.asked.Or(added[l.slot])
 			p.sendSubscribe(l)
-			l.parent.awaited = l.parent.serial
+			l.parent.awaited, l.parent.askedRound = l.parent.serial, p.timing.round
 		}
 	}
 }
@@ -230,7 +235,7 @@ func (r *Relay) trim(changed []bool, keep coding.Set) {
 		}
 		worst, worstCost := -1, millis(0)
 		for stripe, l := range r.parents {
-			if l != nil && !keep.Has(stripe) {
+			if l != nil && l.parent.proven > 0 && !keep.Has(stripe) {
 				if cost := l.cost(stripe, l.parent.stripes.Len()) - r.loyalty(readers[stripe]); worst < 0 || cost > worstCost {
 					worst, worstCost = stripe, cost
 				}
@@ -243,9 +248,12 @@ func (r *Relay) trim(changed []bool, keep coding.Set) {
 	}
 }
 
+// subscribed counts the stripes that are not on trial.
 func (r *Relay) subscribed() (n int) {
 	for l := range r.neighbours {
-		n += l.parent.stripes.Len()
+		if l.parent.proven > 0 {
+			n += l.parent.stripes.Len()
+		}
 	}
 	return n
 }

@@ -31,6 +31,12 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 		b := r.begin(h, l)
 		r.ledger.OfferHeaders(h)
 		r.expect(b)
+		for other := range r.neighbours {
+			if m := other.earlyHave; m != nil && m.Block == h.Hash() {
+				other.earlyHave = nil
+				r.onHave(other, m)
+			}
+		}
 		r.review(b)
 	}
 	r.config.Announced(l.peer, h)
@@ -135,7 +141,9 @@ func (r *Relay) holdAll(b *block, e *coding.Encoding) {
 	}
 	b.chunks = *e // lets go of the received copies
 	for x := range b.others {
-		r.enqueueAll(x, x.early)
+		for i := range x.wanted.And(missing).All() {
+			r.enqueue(x, i)
+		}
 	}
 	r.drain()
 }

@@ -125,6 +125,9 @@ type link struct {
 	headerCredit float64 // signature checks that it may still cause
 	creditAt     time.Time
 
+	// earlyHave overtook its block's header, as a source's always does.
+	earlyHave *wire.Have
+
 	parent parent // it as a supplier
 	child  child  // it as a subscriber
 }
@@ -142,6 +145,9 @@ func New(env machine.Env, judge machine.Judge, ledger Ledger, log *slog.Logger, 
 // Joined starts relaying with a peer.
 func (r *Relay) Joined(p *machine.Peer) {
 	l := &link{peer: p, slot: slices.Index(r.links, nil), headerCredit: headerBurst, creditAt: r.env.Now()}
+	if r.judge.Score(p) < 0 {
+		l.parent.strikes = 1 // connecting again clears nothing
+	}
 	if l.slot < 0 {
 		l.slot, r.links = len(r.links), append(r.links, nil)
 	}

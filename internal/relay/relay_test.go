@@ -55,6 +55,20 @@ func TestBlocksOfEverySizeArrive(t *testing.T) {
 	}
 }
 
+func TestALoneNeighbourCanPullFromTheSource(t *testing.T) {
+	m := newMesh(t, "{count: 1}")
+	m.nodes[0].tamper = func(to *machine.Peer, message wire.Message) wire.Message {
+		if message.Kind() == wire.KindAnnounce { // so that the Have overtakes it
+			m.nodes[0].After(50*time.Millisecond, func() { m.nodes[0].Env.Send(to, message) })
+			return nil
+		}
+		return message // the seeds now precede the header too, and are wasted
+	}
+	if m.publish(m.nodes[1:], m.sign(2000, nil)); m.nodes[1].relay.counters.Pulled == 0 {
+		t.Error("it never learnt that the source has the chunks")
+	}
+}
+
 func TestABacklogArrivesWhole(t *testing.T) {
 	m := newMesh(t, plain)
 	m.follow(m.nodes[1:], 6)
@@ -221,10 +235,30 @@ func TestANodeLearnsItsUplinkAndAThinOneIsGivenLittle(t *testing.T) {
 	}
 }
 
+func TestLateReceiptsDoNotTalkAnUplinkDown(t *testing.T) {
+	m := newMesh(t, "{name: honest, count: 8}, {name: liars, count: 22}")
+	for _, n := range m.nodes[9:] {
+		n.tamper = func(_ *machine.Peer, message wire.Message) wire.Message {
+			if offer, ok := message.(*wire.Offer); ok {
+				lie := *offer
+				lie.Receipts = slices.Clone(offer.Receipts)
+				for receipt := range slices.Chunk(lie.Receipts, wire.ReceiptBytes) {
+					receipt[1] += 8
+				}
+				return &lie
+			}
+			return message
+		}
+	}
+	if m.follow(m.nodes[1:9], 20); m.nodes[0].relay.uplink.rate < 200*mbit {
+		t.Errorf("the source takes its gigabit for %.0f Mbit/s", m.nodes[0].relay.uplink.rate/mbit)
+	}
+}
+
 func TestGreedySubscribersGetOneShareEach(t *testing.T) {
 	m := newMesh(t, tempting)
 	honest, greedy := m.nodes[1:21], m.nodes[21:]
-	for range 8 {
+	for range 24 {
 		for _, n := range greedy {
 			n.host.Call(func() {
 				for l := range n.relay.neighbours {
@@ -243,7 +277,7 @@ func TestGreedySubscribersGetOneShareEach(t *testing.T) {
 	if stripesFrom(m.nodes[:1], honest) < coding.Needed {
 		t.Error("the greedy crowded the honest away from the source")
 	}
-	if slices.ContainsFunc(m.nodes, func(n *node) bool { return n.relay.load() > n.relay.budget()*3/2 }) {
+	if slices.ContainsFunc(m.nodes, func(n *node) bool { return n.relay.Status().Granted > n.relay.budget()*3/2 }) {
 		t.Error("a node granted far more than its uplink carries")
 	}
 }
@@ -262,7 +296,7 @@ func TestANodeThatWantsNoBlocksNeitherTakesNorOffersThem(t *testing.T) {
 	for l := range sated[0].relay.neighbours {
 		empty += l.child.stripes.Without(seeded).Len()
 	}
-	if empty > wantedStripes-coding.Needed { // seeds shift a little from block to block
+	if empty > coding.Needed/4 { // seeds shift a little from block to block
 		t.Errorf("it is counted on for %d stripes that it lacks", empty)
 	}
 	sated[0].sated = false

@@ -15,6 +15,7 @@ type repair struct {
 	newsTimer   machine.Timer
 	watchers    int // neighbours that said Short
 
+	jilts      int // neighbours that claimed chunks, and have sent nothing in time
 	short      bool
 	shortSince millis
 	recent     [8]arrival // the last chunks that came as expected
@@ -30,7 +31,8 @@ type pulls struct {
 	restUntil millis     // it declined, and is not asked before this
 	overdue   bool       // it has let a chunk run late
 	watching  bool       // it was told that this node is Short
-	early     coding.Set // what it pulled before the block was encoded again
+	wanted    coding.Set // what it has pulled, and will get
+	starved   int        // chunks that it asked for late in the block
 }
 
 // supply is one subscription's part in a block.
@@ -106,20 +108,22 @@ func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
 		if x.need == wire.Done {
 			due = min(due, x.doneAt+millis(x.link.parent.stripes.Len())*x.link.perChunk(b.chunkBytes))
 		}
-		if door <= due+slack {
+		if door > due+slack {
+			if overdue.Add(s.stripe); x.has.Has(s.stripe) {
+				x.runLate()
+			}
+		} else if !x.doubtful() {
 			coming.Add(s.stripe)
-		} else {
-			overdue.Add(s.stripe)
-			x.overdue = x.overdue || x.has.Has(s.stripe)
 		}
 	}
 	for x := range b.others {
-		if waiting := x.waiting(); waiting.Empty() {
-			continue
-		} else if door <= x.pullDue+slack+millisOf(x.link.peer.RTT)/4 {
+		switch waiting := x.waiting(); {
+		case waiting.Empty():
+		case door > x.pullDue+slack+millisOf(x.link.peer.RTT)/4:
+			overdue = overdue.Or(waiting)
+			x.runLate()
+		case !x.doubtful():
 			coming = coming.Or(waiting)
-		} else {
-			overdue, x.overdue = overdue.Or(waiting), true
 		}
 	}
 	return coming.Without(b.have), overdue
@@ -142,6 +146,21 @@ func (r *Relay) adaptGrace(b *block) {
 	}
 }
 
+// doubtful reports a neighbour that may be asked, but is not counted on. Liars
+// are the first to claim a block, and if they were waited for one after another,
+// a crowd of them could use up seconds.
+func (x *exchange) doubtful() bool {
+	jilts := x.block.jilts
+	return x.got.Empty() && (x.overdue || x.link.struck() || jilts >= manyJilts || jilts > 0 && x.link.parent.proven == 0)
+}
+
+func (x *exchange) runLate() {
+	if !x.overdue && x.got.Empty() {
+		x.block.jilts++
+	}
+	x.overdue = true
+}
+
 func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.got) }
 
 // review makes sure that enough chunks are on their way.
@@ -159,9 +178,13 @@ func (r *Relay) review(b *block) {
 	now := r.age(b)
 	coming, overdue := r.coming(b, now)
 	if deficit := coding.Needed - b.have.Len() - coming.Len(); deficit > 0 {
-		if unfilled := r.pull(b, now, deficit+pullMargin, coming, overdue); unfilled > pullMargin {
+		unfilled := r.pull(b, now, deficit+pullMargin, coming, overdue)
+		if unfilled > pullMargin || deficit > largeDeficit || b.jilts >= manyJilts {
 			r.askForNews(b, now)
 		}
+	}
+	if !b.offered && now.duration() > lateOffer && r.timing.trained {
+		r.makeOffers(b)
 	}
 	if b.reviewTimer == nil {
 		wait := max(reviewEvery, (now-b.progress)/8)
@@ -216,15 +239,20 @@ func (r *Relay) bestToPull(b *block, now millis, wanted coding.Set) (best *excha
 		// The window opens as a neighbour delivers, so one that only promises
 		// holds up few chunks, and one that is all there is fills its path.
 		l, waiting := x.link, x.waiting().Len()
-		window := pullWindow*coding.MaxChunkBytes/b.chunkBytes + x.got.Len()
-		if l.parent.proven == 0 && x.got.Empty() {
+		window := min(pullWindow*coding.MaxChunkBytes/b.chunkBytes+x.got.Len(), b.pullLimit())
+		if x.doubtful() {
+			window = 1
+		} else if l.parent.proven == 0 && x.got.Empty() {
 			window = strangerPullWindow
 		}
 		if waiting >= window || waiting > 0 && x.overdue && now > x.pullDue+slack+r.timing.grace {
 			continue
 		}
-		cost := millisOf(l.peer.RTT) + millis(waiting+1)*l.perChunk(b.chunkBytes) + l.parent.queueing(b.chunkBytes)*expectedQueueShare + l.penalty()
-		if x.overdue {
+		ahead := waiting + x.has.And(l.parent.stripes).Without(x.got).Len()
+		cost := millisOf(l.peer.RTT) + millis(ahead+1)*l.perChunk(b.chunkBytes) + l.parent.queueing(b.chunkBytes)*expectedQueueShare + l.penalty()
+		if x.doubtful() {
+			cost += patience
+		} else if x.overdue {
 			cost += overduePenalty
 		}
 		if best == nil || cost < least {
@@ -301,6 +329,7 @@ func (r *Relay) sendNews(x *exchange) {
 func (r *Relay) onHave(l *link, m *wire.Have) {
 	b := r.find(m.Block)
 	if b == nil {
+		l.earlyHave = m
 		return
 	}
 	x := b.with(l)

@@ -12,6 +12,25 @@ type source struct {
 	active  bool // the latest block was published here
 	waiting []*chain.Block
 	busy    bool
+	boost   float32 // of its budget, beyond the usual
+}
+
+func (s *source) boosted(chunks int) int { return int(float32(chunks) * (1 + s.boost)) }
+
+// adaptBoost spends more on the next block if the peers starved on the last.
+// Hostile peers can fake that, and gain only an upload that the link can carry.
+func (s *source) adaptBoost(b *block) {
+	starving := 0
+	for x := range b.others {
+		if x.link.peer.Outbound && x.starved >= starvingPulls {
+			starving++
+		}
+	}
+	if starving >= starvingPeers {
+		s.boost = min(2*(1+s.boost), maxBoost) - 1
+	} else {
+		s.boost = max(0, (1+s.boost)*boostMemory-1)
+	}
 }
 
 // Publish sends a verified block of this node's own sequencer on its way. The
@@ -48,7 +67,10 @@ func (r *Relay) publishNext() {
 // uncovered to peers that this node chose itself. Subscribers alone would do,
 // but there are none for a new source, and all of them might be hostile.
 func (r *Relay) seed(b *block, whole *chain.Block) {
-	r.source.active = true
+	if !r.source.active {
+		r.uplink.rate = max(r.uplink.rate, assumedSourceUplink)
+	}
+	r.source.active, r.uplink.rate = true, max(r.uplink.rate, minSourceUplink)
 	holds := coding.Set{}
 	if b.coded() {
 		b.rebuilt, holds = true, coding.Everything()
@@ -82,6 +104,9 @@ func (r *Relay) seed(b *block, whole *chain.Block) {
 			}
 			best.push.Add(stripe)
 		}
+	}
+	for _, x := range b.children {
+		b.pledged += x.push.Len()
 	}
 	r.encode(whole, func(e *coding.Encoding) { r.holdAll(b, e) })
 }

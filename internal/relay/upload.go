@@ -14,11 +14,12 @@ import (
 // hands them to the transport only a little faster than the link carries them.
 type uplink struct {
 	rate float32 // bytes a millisecond
-	// Each ring holds the exchanges that have chunks waiting. The second gets
-	// only what the first leaves of the link.
-	owed, favours []*exchange
-	freeAt        time.Time
-	timer         machine.Timer
+	// Each ring holds exchanges that have chunks waiting, and gets only what the
+	// ones before it leave of the link.
+	rings     [standings][]*exchange
+	busySince time.Time
+	freeAt    time.Time
+	timer     machine.Timer
 }
 
 // send is one uploaded chunk.
@@ -45,20 +46,13 @@ func (r *Relay) enqueue(x *exchange, i int) {
 }
 
 // wait puts an exchange at the back of its ring. Anyone can connect and pull
-// everything, so a stranger's pulls, and a stranger's interest in older blocks,
-// must not delay what others are counting on.
+// everything, so beyond a few, pulls must not delay what others are counting on.
 func (r *Relay) wait(x *exchange) {
-	ring := &r.uplink.favours
-	if x.link.familiar() || !x.push.Empty() && x.queued.Without(x.push).Len() <= pullWindow && r.age(x.block) < patience {
-		ring = &r.uplink.owed
+	class := r.standingIn(x)
+	if x.wanted.Len()-len(x.queue) >= pullShares[class] {
+		class = min(class+1, struck)
 	}
-	*ring = append(*ring, x)
-}
-
-func (r *Relay) enqueueAll(x *exchange, chunks coding.Set) {
-	for i := range chunks.And(x.block.have).All() {
-		r.enqueue(x, i)
-	}
+	r.uplink.rings[class] = append(r.uplink.rings[class], x)
 }
 
 // withdraw drops what has not left yet, for a neighbour that is done.
@@ -79,9 +73,13 @@ func (r *Relay) drain() {
 		return
 	}
 	if u.freeAt.Before(now) {
-		u.freeAt = now
+		u.freeAt, u.busySince = now, now
 	}
-	for len(u.owed)+len(u.favours) > 0 {
+	for {
+		class := slices.IndexFunc(u.rings[:], func(ring []*exchange) bool { return len(ring) > 0 })
+		if class < 0 {
+			return
+		}
 		if ahead := u.freeAt.Sub(now); ahead > sendAhead {
 			u.timer = r.env.After(ahead-sendAhead/2, func() {
 				u.timer = nil
@@ -89,13 +87,12 @@ func (r *Relay) drain() {
 			})
 			return
 		}
-		ring := &u.owed
-		if len(u.owed) == 0 {
-			ring = &u.favours
-		}
-		x := (*ring)[0]
-		if *ring = (*ring)[1:]; len(x.queue) == 0 || x.link.gone {
+		x := u.rings[class][0]
+		if u.rings[class] = u.rings[class][1:]; len(x.queue) == 0 || x.link.gone {
 			continue
+		}
+		if standing(class) == struck {
+			u.busySince = now
 		}
 		b, i := x.block, x.queue[0]
 		if x.queue = x.queue[1:]; len(x.queue) > 0 {
@@ -108,8 +105,18 @@ func (r *Relay) drain() {
 		r.env.Send(x.link.peer, &wire.Chunk{Block: b.header.Hash(), Chunk: b.chunks[i]})
 		r.counters.Sent++
 		b.sends = append(b.sends, send{to: x, stripe: i, at: r.age(b)})
-		u.freeAt = u.freeAt.Add(millis(float32(b.chunkBytes) / (u.rate * paceGain)).duration())
+		u.freeAt = u.freeAt.Add(millis(float32(b.chunkBytes) / (u.rate * u.gain(standing(class), now))).duration())
 	}
+}
+
+func (u *uplink) gain(class standing, now time.Time) float32 {
+	switch {
+	case class == struck:
+		return favourGain
+	case now.Sub(u.busySince) > probeFor:
+		return 1
+	}
+	return paceGain
 }
 
 func (r *Relay) onPull(l *link, m *wire.Pull) {
@@ -120,38 +127,57 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 	}
 	x := b.with(l)
 	x.has = x.has.Without(m.Chunks)
-	refused := m.Chunks.Without(b.have)
-	if b.rebuilt {
-		x.early, refused = x.early.Or(refused), coding.Set{}
-	}
-	if r.overdrawn(x) {
-		refused = m.Chunks.Without(x.queued)
+	var refused coding.Set
+	busy := r.busyFor(x)
+	for i := range m.Chunks.Without(x.queued).Without(x.wanted).All() {
+		if busy || x.wanted.Without(x.queued).Len()+len(x.queue) >= b.pullLimit() || !b.have.Has(i) && !b.rebuilt || !r.afford(x) {
+			refused.Add(i)
+			continue
+		}
+		if x.wanted.Add(i); b.have.Has(i) { // or else once the block is encoded again
+			r.enqueue(x, i)
+		}
 	}
 	if !refused.Empty() {
-		x.early = x.early.Without(refused)
 		r.env.Send(l.peer, &wire.Decline{Block: m.Block, Chunks: refused})
 	}
-	r.enqueueAll(x, m.Chunks.Without(refused))
+	if r.age(b) > sourceGenerousAfter+millisOf(l.peer.RTT) {
+		x.starved += m.Chunks.Len()
+	}
 	r.drain()
 }
 
-// overdrawn reports that a pull would wait so long that another neighbour is
-// the better source, or would take the block's source past its allowance.
-func (r *Relay) overdrawn(x *exchange) bool {
-	b, waiting, uploaded := x.block, 0, 0
-	for _, turn := range slices.Concat(r.uplink.owed, r.uplink.favours) {
-		waiting += min(len(turn.queue), len(x.queue)+1) * turn.block.chunkBytes
+// pullLimit is how many chunks may wait for one neighbour, so that nobody can
+// book the uplink ahead of the others.
+func (b *block) pullLimit() int { return maxPullWindow * coding.MaxChunkBytes / b.chunkBytes }
+
+// busyFor reports that a pull would wait so long that another neighbour is the
+// better source. Familiar peers go first, and are never turned away for this.
+func (r *Relay) busyFor(x *exchange) bool {
+	waiting, standing := 0, r.standingIn(x)
+	for _, ring := range r.uplink.rings[:standing+1] {
+		for _, turn := range ring {
+			waiting += min(len(turn.queue), len(x.queue)+1) * turn.block.chunkBytes
+		}
 	}
-	if millis(float32(waiting)/r.uplink.rate) > maxPullWait && !x.link.familiar() {
-		return true
-	}
-	if !b.own {
+	return standing != familiar && millis(float32(waiting)/r.uplink.rate) > maxPullWait
+}
+
+// afford books one pulled chunk to the neighbour's share, or else to the favours
+// that all share, and reports whether there was room.
+func (r *Relay) afford(x *exchange) bool {
+	b, standing := x.block, r.standingIn(x)
+	// Late in a block, a source serves the peers that it chose whatever it costs:
+	// they may be its only honest ones, and the allowance may have gone to others.
+	if b.own && b.pledged >= r.source.boosted(sourceAllowance) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
 		return false
 	}
-	for other := range b.others {
-		uploaded += other.queued.Len()
+	if x.wanted.Len() >= pullShares[standing] {
+		if standing == struck || b.favours >= max(coding.Total, int(r.uplink.rate*float32(favourWindow))/b.chunkBytes) && (!b.own || standing != familiar) {
+			return false
+		}
+		b.favours++
 	}
-	// Late in the block, the chosen few are served whatever it costs: they may
-	// be the only honest peers, and the allowance may have gone to the others.
-	return uploaded >= sourceAllowance && (!x.link.peer.Outbound || r.age(b) < sourceGenerousAfter)
+	b.pledged++
+	return true
 }

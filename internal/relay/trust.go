@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// standing decides whose turn comes first when the uplink is short. Offers and
+// identities are free, so it is earned only by delivering chunks.
+type standing int
+
+const (
+	familiar standing = iota // has delivered, or was chosen by a source, to which nobody does
+	stranger
+	struck // has let this node down lately
+	standings
+)
+
+func (r *Relay) standing(l *link) standing {
+	switch {
+	case l.struck():
+		return struck
+	case l.parent.proven > 0 || r.source.active && l.peer.Outbound:
+		return familiar
+	}
+	return stranger
+}
+
+// standingIn lets what a neighbour does in this very block overrule its record.
+func (r *Relay) standingIn(x *exchange) standing {
+	switch {
+	case !x.got.Empty():
+		return familiar
+	case x.overdue:
+		return struck
+	}
+	return r.standing(x.link)
+}
+
+func (l *link) struck() bool { return l.parent.strikes >= 0.5 }
+
+// earned is how many stripes a neighbour can be trusted with.
+func (l *link) earned() int { return min(2*l.parent.proven, l.parent.proven+provenGrowth) }
+
+// judgeDelivery updates a neighbour's record after a block, of which it withheld
+// some subscribed chunks. An honest parent sends nothing when its own parents
+// fail, so silence counts for less than a broken word.
+func (r *Relay) judgeDelivery(x *exchange, withheld int) {
+	b, p := x.block, &x.link.parent
+	p.strikes *= forgiveness
+	if got := x.got.Len(); got > 0 {
+		if p.proven = max(p.proven, got); withheld > got {
+			p.proven = got
+		} else if withheld == 0 {
+			p.strikes *= atonement
+		}
+		return
+	}
+	claimed := x.need == wire.Done && x.doneAt+withheldAfter < b.doneAt && !x.has.And(p.stripes).Empty()
+	switch {
+	case withheld > 0 && claimed, !x.waiting().Empty() && x.pullDue+withheldAfter < b.doneAt:
+		p.strikes, p.proven = p.strikes+1, 0
+	case withheld > 0:
+		p.strikes, p.proven = p.strikes+silentStrike, p.proven/2
+	default:
+		return
+	}
+	if x.link.struck() {
+		r.judge.Failed(x.link.peer, "did not deliver chunks that it offered")
+	}
+}
+
+// try gives a few neighbours who have delivered nothing one extra stripe each,
+// on which nothing depends. They are drawn at random, since the best offers are
+// the false ones, from those whose offers are of use and those who subscribe
+// here and so want a standing.
+func (p *planner) try() {
+	var worst millis
+	for stripe, l := range p.chosen {
+		if l != nil && l.parent.proven > 0 {
+			worst = max(worst, l.cost(stripe, p.count[l.slot]))
+		}
+	}
+	if p.total < wantedStripes {
+		worst = p.timing.latest()
+	}
+	trials := trialsPerRound
+	for _, slot := range p.env.Rand().Perm(len(p.links)) {
+		l := p.links[slot]
+		if l == nil || l.parent.proven > 0 || p.count[slot] > 0 || !l.offering() || trials == 0 {
+			continue
+		}
+		stripe, earliest := -1, never
+		for s := range coding.Everything().Without(l.child.stripes).All() {
+			ready := l.ready(s)
+			if earliest = min(earliest, ready); p.chosen[s] == nil && p.parents[s] == nil && ready < never && (stripe < 0 || ready < l.ready(stripe)) {
+				stripe = s
+			}
+		}
+		if stripe >= 0 && (earliest+l.toll(1) < worst || !l.child.stripes.Empty() && !l.struck()) {
+			p.chosen[stripe] = l
+			trials--
+		}
+	}
+}
+
+// endTrials leaves the neighbours that have had a block in which to deliver, and
+// have not. They include parents who have just withheld.
+func (r *Relay) endTrials() {
+	for l := range r.neighbours {
+		if p := &l.parent; p.proven == 0 && !p.stripes.Empty() && p.askedRound < r.timing.round {
+			for stripe := range p.stripes.All() {
+				r.forget(stripe)
+			}
+			r.sendSubscribe(l)
+		}
+	}
+}
