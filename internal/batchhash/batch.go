@@ -2,8 +2,8 @@
 //
 // One hash is a chain of dependent steps, which leaves most of a core idle even
 // with the SHA instructions. A state tree has thousands of independent ones, so
-// where there is AVX-512 this package runs sixteen side by side. Elsewhere it
-// calls crypto/sha256.
+// on amd64 this package runs two side by side, or sixteen with AVX-512.
+// Elsewhere it calls crypto/sha256.
 package batchhash
 
 import (
@@ -13,8 +13,6 @@ import (
 
 const (
 	lanes = 16
-	// minLanes is the fewest messages for which all lanes beat one by one.
-	minLanes = 5
 
 	// maxBlocks covers typical keys and values. Longer messages go one by one.
 	maxBlocks    = 3
@@ -32,7 +30,6 @@ type Batch struct {
 // queue is messages that pad to the same number of blocks.
 type queue struct {
 	messages [lanes][maxBlocks * sha256.BlockSize]byte
-	lengths  [lanes]int
 	digests  [lanes]*[32]byte
 	n        int
 }
@@ -58,7 +55,7 @@ func (b *Batch) AddPair(digest *[32]byte, domain byte, left, right *[32]byte) {
 		*digest = sha256.Sum256(message[:pairBytes])
 		return
 	}
-	if q.lengths[q.n] == 0 {
+	if message[pairBytes] == 0 {
 		q.pad(pairBytes, 2)
 	}
 	q.push(digest, 2)
@@ -75,7 +72,7 @@ func (b *Batch) Flush() {
 func (q *queue) pad(length, blocks int) {
 	padded := q.messages[q.n][:blocks*sha256.BlockSize]
 	clear(padded[length:])
-	padded[length], q.lengths[q.n] = 0x80, length
+	padded[length] = 0x80
 	binary.BigEndian.PutUint64(padded[len(padded)-8:], uint64(length)*8)
 }
 
@@ -87,16 +84,13 @@ func (q *queue) push(digest *[32]byte, blocks int) {
 }
 
 func (q *queue) flush(blocks int) {
-	if q.n < minLanes {
-		for i := range q.n {
-			*q.digests[i] = sha256.Sum256(q.messages[i][:q.lengths[i]])
-		}
-	} else {
-		var digests [lanes][32]byte
-		sumLanes(&digests, &q.messages, blocks)
-		for i := range q.n {
-			*q.digests[i] = digests[i]
-		}
+	if q.n == 0 {
+		return
+	}
+	var digests [lanes][32]byte
+	sumLanes(&digests, &q.messages, q.n, blocks)
+	for i := range q.n {
+		*q.digests[i] = digests[i]
 	}
 	q.n = 0
 }

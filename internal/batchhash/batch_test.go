@@ -31,6 +31,13 @@ func TestDigestsEqualTheStandardLibrarys(t *testing.T) {
 	}
 }
 
+func BenchmarkPairByTheStandardLibrary(b *testing.B) {
+	var message [pairBytes]byte
+	for b.Loop() {
+		sha256.Sum256(message[:])
+	}
+}
+
 func BenchmarkPair(b *testing.B) {
 	var batch Batch
 	var digest, left, right [32]byte

@@ -40,7 +40,7 @@ type disk struct {
 	tree, undo *log
 	limits     limits
 	workers    int
-	idle       chan *task // kept for their buffers
+	tasks      *pool
 }
 
 // version is the state at one block. It never changes.
@@ -89,7 +89,7 @@ func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	s := &Store{options: o, pins: map[pin]int{}}
 	s.limits, s.workers = l, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
-	s.idle = make(chan *task, 2*s.workers)
+	s.tasks = newPool(s.workers)
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("opening the state: %w", err)
 	}

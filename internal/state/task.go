@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -59,39 +58,6 @@ type placement struct {
 type hole struct {
 	offset int
 	cell   cell
-}
-
-func newTask(u *update) (t *task) {
-	select {
-	case t = <-u.idle:
-	default:
-		t = new(task)
-	}
-	t.update = u
-	t.timelines.reset()
-	t.space.reset()
-	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
-	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
-	return t
-}
-
-// release drops what would keep an old tree or window alive.
-func (t *task) release() {
-	clear(t.writes)
-	clear(t.placed)
-	clear(t.drafts[:cap(t.drafts)])
-	clear(t.items[:cap(t.items)])
-	clear(t.entries[:cap(t.entries)])
-	clear(t.values)
-	idle := t.idle
-	t.update, t.writes, t.placed, t.drafts = nil, t.writes[:0], t.placed[:0], t.drafts[:0]
-	if cap(t.out.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) > maxIdleTaskBytes {
-		return
-	}
-	select {
-	case idle <- t:
-	default:
-	}
 }
 
 // visit updates the subtree that refs tile.

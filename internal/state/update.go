@@ -8,17 +8,11 @@ import (
 )
 
 const (
-	// A task takes as many writes as keep its hashes in a core's own cache,
-	// and no fewer than pay for starting a goroutine.
-	maxTaskWrites = 256
-	minTaskWrites = 64
+	// maxTaskWrites keeps a task's hashes in a core's own cache, and gives a
+	// block enough tasks to keep every core busy to the end.
+	maxTaskWrites = 160
 	// maxTaskBytes bounds, roughly, what a task holds before it writes.
 	maxTaskBytes = 1 << 20
-	// maxIdleTaskBytes lets the buffers of an unusually large task go.
-	maxIdleTaskBytes = 6 << 20
-	// tasksPerWorker keeps the cores busy when tasks are uneven, and several
-	// reads in flight for each when the state does not fit in memory.
-	tasksPerWorker = 8
 )
 
 // update is one pass over the tree that makes a new tree beside the old one.
@@ -61,10 +55,10 @@ type snapshot struct {
 func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
 	u.taskWrites = maxTaskWrites
 	if n := len(handles); n > 0 {
-		u.taskWrites = min(maxTaskWrites, max(minTaskWrites, n/(u.workers*tasksPerWorker/2)), 1+maxTaskBytes*n/u.window.bytes)
+		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*n/u.window.bytes)
 	}
 	if u.workers > 1 {
-		u.running = make(chan struct{}, u.workers*tasksPerWorker)
+		u.running = make(chan struct{}, 2*maxTasks)
 	}
 	out, err := u.subtree([]ref{root}, position{}, handles)
 	if err != nil {
@@ -105,8 +99,8 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 // work, and otherwise by halves.
 func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, error) {
 	if !u.worthSplitting(refs, at.depth, len(handles)) {
-		t := newTask(u)
-		defer t.release()
+		t := u.tasks.take(u)
+		defer u.tasks.put(t)
 		t.writes = u.window.gather(t.writes, handles)
 		if err := t.visit(refs, at, t.writes); err != nil {
 			return outcome{}, err
@@ -124,8 +118,8 @@ func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, er
 	if err != nil {
 		return outcome{}, err
 	}
-	t := newTask(u)
-	defer t.release()
+	t := u.tasks.take(u)
+	defer u.tasks.put(t)
 	t.adopt(left)
 	t.adopt(right)
 	t.merge()

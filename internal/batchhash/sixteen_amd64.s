@@ -1,6 +1,7 @@
 //go:build !purego
 
 #include "textflag.h"
+#include "words.h"
 
 // Each register holds one 32-bit word of all sixteen messages: Z0-Z7 the working
 // variables a to h, and Z16-Z31 the last sixteen words of the message schedule.
@@ -56,8 +57,8 @@
 #define START(i, x)  VPBROADCASTD initial<>+(i*4)(SB), x
 #define EACH(DO)     DO(0, Z0); DO(1, Z1); DO(2, Z2); DO(3, Z3); DO(4, Z4); DO(5, Z5); DO(6, Z6); DO(7, Z7)
 
-// func sumLanes(digests *[16][32]byte, messages *[16][192]byte, blocks int)
-TEXT ·sumLanes(SB), NOSPLIT, $0-24
+// func sumSixteen(digests *[16][32]byte, messages *[16][192]byte, blocks int)
+TEXT ·sumSixteen(SB), NOSPLIT, $0-24
 	MOVQ            digests+0(FP), DI
 	MOVQ            messages+8(FP), SI
 	MOVQ            blocks+16(FP), CX
@@ -76,7 +77,7 @@ block:
 	ZIP(Z16, Z20); ZIP(Z17, Z21); ZIP(Z18, Z22); ZIP(Z19, Z23); ZIP(Z24, Z28); ZIP(Z25, Z29); ZIP(Z26, Z30); ZIP(Z27, Z31)
 	ZIP(Z16, Z18); ZIP(Z17, Z19); ZIP(Z20, Z22); ZIP(Z21, Z23); ZIP(Z24, Z26); ZIP(Z25, Z27); ZIP(Z28, Z30); ZIP(Z29, Z31)
 	ZIP(Z16, Z17); ZIP(Z18, Z19); ZIP(Z20, Z21); ZIP(Z22, Z23); ZIP(Z24, Z25); ZIP(Z26, Z27); ZIP(Z28, Z29); ZIP(Z30, Z31)
-	LEAQ rounds<>(SB), R8
+	LEAQ ·rounds(SB), R8
 	MOVQ $3, DX
 
 sixteen:
@@ -128,44 +129,41 @@ sixteen:
 	VZEROUPPER
 	RET
 
-#define WORD4(name, i, a, b, c, d) \
-	DATA name<>+(i*4)(SB)/4, $a; DATA name<>+(i*4+4)(SB)/4, $b; DATA name<>+(i*4+8)(SB)/4, $c; DATA name<>+(i*4+12)(SB)/4, $d
-
 // These interleave the low and the high halves of two registers.
-WORD4(zipLow, 0, 0, 16, 1, 17)
-WORD4(zipLow, 4, 2, 18, 3, 19)
-WORD4(zipLow, 8, 4, 20, 5, 21)
-WORD4(zipLow, 12, 6, 22, 7, 23)
+WORD4(zipLow<>, 0, 0, 16, 1, 17)
+WORD4(zipLow<>, 4, 2, 18, 3, 19)
+WORD4(zipLow<>, 8, 4, 20, 5, 21)
+WORD4(zipLow<>, 12, 6, 22, 7, 23)
 GLOBL zipLow<>(SB), RODATA|NOPTR, $64
 
-WORD4(zipHigh, 0, 24, 8, 25, 9)
-WORD4(zipHigh, 4, 26, 10, 27, 11)
-WORD4(zipHigh, 8, 28, 12, 29, 13)
-WORD4(zipHigh, 12, 30, 14, 31, 15)
+WORD4(zipHigh<>, 0, 24, 8, 25, 9)
+WORD4(zipHigh<>, 4, 26, 10, 27, 11)
+WORD4(zipHigh<>, 8, 28, 12, 29, 13)
+WORD4(zipHigh<>, 12, 30, 14, 31, 15)
 GLOBL zipHigh<>(SB), RODATA|NOPTR, $64
 
-WORD4(byteSwap, 0, 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f)
+WORD4(byteSwap<>, 0, 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f)
 GLOBL byteSwap<>(SB), RODATA|NOPTR, $16
 
 // The constants of FIPS 180-4.
-WORD4(initial, 0, 0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a)
-WORD4(initial, 4, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19)
+WORD4(initial<>, 0, 0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a)
+WORD4(initial<>, 4, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19)
 GLOBL initial<>(SB), RODATA|NOPTR, $32
 
-WORD4(rounds, 0, 0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5)
-WORD4(rounds, 4, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5)
-WORD4(rounds, 8, 0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3)
-WORD4(rounds, 12, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174)
-WORD4(rounds, 16, 0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc)
-WORD4(rounds, 20, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da)
-WORD4(rounds, 24, 0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7)
-WORD4(rounds, 28, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967)
-WORD4(rounds, 32, 0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13)
-WORD4(rounds, 36, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85)
-WORD4(rounds, 40, 0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3)
-WORD4(rounds, 44, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070)
-WORD4(rounds, 48, 0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5)
-WORD4(rounds, 52, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3)
-WORD4(rounds, 56, 0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208)
-WORD4(rounds, 60, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2)
-GLOBL rounds<>(SB), RODATA|NOPTR, $256
+WORD4(·rounds, 0, 0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5)
+WORD4(·rounds, 4, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5)
+WORD4(·rounds, 8, 0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3)
+WORD4(·rounds, 12, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174)
+WORD4(·rounds, 16, 0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc)
+WORD4(·rounds, 20, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da)
+WORD4(·rounds, 24, 0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7)
+WORD4(·rounds, 28, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967)
+WORD4(·rounds, 32, 0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13)
+WORD4(·rounds, 36, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85)
+WORD4(·rounds, 40, 0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3)
+WORD4(·rounds, 44, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070)
+WORD4(·rounds, 48, 0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5)
+WORD4(·rounds, 52, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3)
+WORD4(·rounds, 56, 0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208)
+WORD4(·rounds, 60, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2)
+GLOBL ·rounds(SB), RODATA|NOPTR, $256

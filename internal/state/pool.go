@@ -1,0 +1,64 @@
+package state
+
+import (
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// tasksPerWorker keeps several reads in flight for each core when the
+	// state does not fit in memory. maxTasks bounds the memory of them all.
+	tasksPerWorker = 4
+	maxTasks       = 32
+	// maxIdleTaskBytes lets the buffers of an unusually large task go.
+	maxIdleTaskBytes = 4 << 20
+)
+
+// pool bounds the tasks under way and keeps their buffers. It hands out the one
+// that came back last, which is the likeliest to be in a cache.
+type pool struct {
+	turns chan struct{}
+	mu    sync.Mutex
+	idle  []*task
+}
+
+func newPool(workers int) *pool {
+	return &pool{turns: make(chan struct{}, min(workers*tasksPerWorker, maxTasks))}
+}
+
+// take waits for a turn. A task never waits for another, so one comes.
+func (p *pool) take(u *update) (t *task) {
+	p.turns <- struct{}{}
+	p.mu.Lock()
+	if n := len(p.idle); n > 0 {
+		t, p.idle = p.idle[n-1], p.idle[:n-1]
+	}
+	p.mu.Unlock()
+	if t == nil {
+		t = new(task)
+	}
+	t.update = u
+	t.timelines.reset()
+	t.space.reset()
+	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
+	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
+	return t
+}
+
+func (p *pool) put(t *task) {
+	// Whatever points into an old tree or window would keep it alive.
+	clear(t.writes)
+	clear(t.placed)
+	clear(t.values)
+	clear(t.drafts[:cap(t.drafts)])
+	clear(t.items[:cap(t.items)])
+	clear(t.entries[:cap(t.entries)])
+	t.update, t.reverse, t.writes, t.placed, t.drafts = nil, nil, t.writes[:0], t.placed[:0], t.drafts[:0]
+	if cap(t.out.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) <= maxIdleTaskBytes {
+		p.mu.Lock()
+		p.idle = append(p.idle, t)
+		p.mu.Unlock()
+	}
+	<-p.turns
+}
