@@ -46,3 +46,17 @@ func (r *round) audition() {
 		}
 	}
 }
+
+// asked reports whether s has yet to answer a request for a block.
+func (s *source) asked(need stages.Need) bool {
+	return slices.ContainsFunc(s.requests, func(q *request) bool { return q.wants(need) })
+}
+
+// askedOfProven reports whether a peer that has delivered is at work on a block.
+func (r *round) askedOfProven(need stages.Need) bool {
+	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.overdue && q.source.proven() && q.wants(need) })
+}
+
+func (q *request) wants(need stages.Need) bool {
+	return slices.ContainsFunc(q.needs, func(n stages.Need) bool { return n.Header.Hash() == need.Header.Hash() })
+}

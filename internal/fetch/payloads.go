@@ -206,6 +206,9 @@ func (r *round) hedge(waiting []stages.Need) {
 		// Strangers come in any number, and could otherwise pass the most urgent
 		// block among themselves while a good peer is given only later ones.
 		doubted := r.strangersFailed >= strangersDoubted && !a.latest.source.proven()
+		if doubted && r.askedOfProven(need) {
+			continue
+		}
 		if !doubted && (a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter) {
 			continue
 		}
@@ -214,7 +217,7 @@ func (r *round) hedge(waiting []stages.Need) {
 			continue
 		}
 		s := r.choose(bytes, func(s *source) fit {
-			if s == a.latest.source || doubted && !s.proven() || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
+			if s.asked(need) || doubted && !s.proven() || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
 				return unfit
 			}
 			return r.fitFor(s, need.Header)

@@ -37,7 +37,7 @@ type tipWatch struct {
 	freshAt        time.Time
 	scoutAt        time.Time
 	searching      bool
-	everFresh      bool // a head has come since the start
+	everFresh      bool // it has had a head that was signed since the start
 }
 
 func (t *tipWatch) staleAfter() time.Duration { return max(minStaleAfter, t.interval*5/2) }
@@ -61,7 +61,7 @@ func (s *Set) HeadChanged(h *chain.Header) {
 	// The usual age creeps up, so that a clock that was stepped is forgiven.
 	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
 	if age < t.usualAge+t.staleAfter() && h.Weight != t.weight {
-		t.freshAt, t.everFresh = now, !t.changedAt.IsZero()
+		t.freshAt, t.everFresh = now, t.everFresh || s.running && signed.After(s.started)
 	}
 	t.weight, t.height, t.signed, t.changedAt = h.Weight, h.Height, signed, now
 }

@@ -48,6 +48,18 @@ func TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt(t *testing.T) {
 	})
 }
 
+func TestANodeThatStartsIntoAnEclipseTriesItsBootstraps(t *testing.T) {
+	r := newRig(t)
+	hostile, honest := r.crowd(500, 500, near), r.crowd(1, 1, far)
+	honest[0].knows, honest[0].weight = hostile, 1000
+	r.halted = true
+	r.boot(Config{}, hostile[0], hostile[1], honest[0])
+	r.each(10*time.Second, func() { deliver(r, honest) })
+	if r.halted {
+		t.Error("the honest bootstrap was not tried")
+	}
+}
+
 func TestAHaltedChainCausesNoStorm(t *testing.T) {
 	r, _ := settled(t)
 	before := r.Counters()

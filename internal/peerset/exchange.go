@@ -25,6 +25,7 @@ const (
 // discovery paces the asking for addresses.
 type discovery struct {
 	bootstrap  int // the next to visit
+	round      int // visits made while starved, which go to all bootstraps together
 	visits     int
 	visitAt    time.Time
 	needySince time.Time
@@ -81,15 +82,18 @@ func (s *Set) visitBootstrap(now time.Time) {
 	s.start(now, visit)
 	d.bootstrap++
 	d.visits++
+	if starved {
+		d.round++
+	}
 	wait := bootstrapGap
 	switch needy := now.Sub(d.needySince); {
-	case d.visits < n || starved && d.visits < 3*n && !s.tip.everFresh:
+	case d.visits < n || starved && d.round%n != 0:
 	case len(s.peers) == 0:
 		wait = min(max(wait, needy/8), 10*time.Second)
 	case lonely:
 		wait = min(max(wait, needy/4), patience)
 	default:
-		wait = min(max(bootstrapWhenStale/2, needy/2), patience)
+		wait = min(max(bootstrapWhenStale/2, needy), patience)
 	}
 	d.visitAt = now.Add(s.jitter(wait))
 }

@@ -103,6 +103,7 @@ func (s *Set) join(now time.Time, c *conn) {
 }
 
 func (s *Set) onGoodbye(c *conn, m *wire.Goodbye) {
+	s.trace("closed by the peer", c, m.Reason.String())
 	if m.Reason == wire.ByeOtherNetwork && c.dial != nil {
 		s.otherNetwork(c)
 	}

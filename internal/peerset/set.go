@@ -16,6 +16,7 @@
 package peerset
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -247,6 +248,7 @@ func (s *Set) Disconnected(p *machine.Peer) {
 // that no call into the set ever calls back.
 func (s *Set) drop(c *conn, why wire.Farewell) {
 	if c.phase != closing {
+		s.trace("closing", c, why.String())
 		s.env.Send(c.Peer, &wire.Goodbye{Reason: why})
 		s.hangUp(c)
 	}
@@ -304,6 +306,14 @@ func (s *Set) held(p wire.Purpose) int {
 // jitter spreads d by half either way, so that nodes do not act in step.
 func (s *Set) jitter(d time.Duration) time.Duration {
 	return d/2 + time.Duration(s.env.Rand().Int64N(int64(d)+1))
+}
+
+// trace is for debugging, and is not rationed.
+func (s *Set) trace(msg string, c *conn, why string) {
+	if s.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
+		s.cfg.Log.Debug(msg, "peer", c.ID.Short(), "address", c.Remote, "slot", s.slotName(c),
+			"why", why, "reasons", c.record.Reasons(s.ticked))
+	}
 }
 
 // log is for events that peers can cause, and so is rationed.
