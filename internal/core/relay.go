@@ -7,12 +7,9 @@ import (
 )
 
 // Relay is the Propagation that a node runs. A nil codec is the real one.
-func Relay(codec relay.Codec) func(*Core) Propagation { return RivalRelay(codec, nil) }
-
-// RivalRelay is Relay with a design that is kept for comparison.
-func RivalRelay(codec relay.Codec, rival *relay.Rival) func(*Core) Propagation {
+func Relay(codec relay.Codec) func(*Core) Propagation {
 	return func(c *Core) Propagation {
-		r := relay.New(c.Env, c.Peers, relayLedger{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced, Codec: codec, Rival: rival})
+		r := relay.New(c.Env, c.Peers, relayLedger{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced, Codec: codec})
 		c.Stages.Listen(stages.Listener{Saved: r.Saved})
 		return r
 	}

@@ -126,9 +126,6 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 			b.children = append(b.children, x)
 		}
 	}
-	if r.config.Rival != nil {
-		r.beginRival(b)
-	}
 	slices.SortStableFunc(b.children, sendOrder)
 	return b
 }

@@ -39,7 +39,7 @@ type option struct {
 // moves that gain the most. Moving many at once would bet the next block on
 // claims, and neighbours who all saw the same offer would swamp its maker.
 func (r *Relay) plan() {
-	if r.source.active || r.timing.unneeded >= unneededToLeave || r.config.Rival != nil {
+	if r.source.active || r.timing.unneeded >= unneededToLeave {
 		r.unsubscribeAll()
 		return
 	}

@@ -91,9 +91,6 @@ func (r *Relay) hold(b *block, c *coding.Chunk, now millis) {
 			r.enqueue(x, i)
 		}
 	}
-	if r.config.Rival != nil {
-		r.pushToMesh(b, i)
-	}
 	r.scheduleNews(b)
 }
 

@@ -71,8 +71,6 @@ type Config struct {
 	Announced func(*machine.Peer, *chain.Header)
 	// Codec may be nil.
 	Codec Codec
-	// Rival, if set, runs a design that is kept for comparison.
-	Rival *Rival
 }
 
 // Counters count since the start.

@@ -42,7 +42,7 @@ func (f *faults) regionName(name string) {
 func (s *Scenario) validate() error {
 	f := &faults{s: s, where: "scenario"}
 	f.need(s.Blocks > 0 && s.Warmup >= 0 && s.Settle >= 0, "blocks must be positive, and warmup and settle not negative")
-	oneOf(f, "relay", s.Relay, Tessel, GossipSub, "pull", "push-early", "push-1", "push-2")
+	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
 	oneOf(f, "storage", s.Storage, Modelled, Real)
 	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
 	f.share("queries.absent", s.Queries.Absent)

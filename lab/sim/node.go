@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peerset"
-	"github.com/tessel-network/tessel/internal/relay"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/check"
@@ -109,7 +108,7 @@ func (n *node) policies() core.Config {
 	self := n.host.Address()
 	cfg := core.Config{
 		Peers:  peerset.Config{Self: self.ID, ListenPort: self.At.Port()},
-		Stages: n.settings, Log: n.log, Propagation: core.RivalRelay(n.sim.codec, rivals[n.sim.plan.Relay]),
+		Stages: n.settings, Log: n.log, Propagation: core.Relay(n.sim.codec),
 	}
 	if n.sim.plan.Relay == scenario.GossipSub {
 		cfg.Propagation = func(c *core.Core) core.Propagation { return gossipsub.New(c) }
@@ -210,8 +209,4 @@ func (n *node) failed(cause error) {
 	}
 	n.ended()
 	n.halt(killed)
-}
-
-var rivals = map[scenario.Relay]*relay.Rival{
-	"pull": {}, "push-early": {Fanout: 3, PushFirst: 8}, "push-1": {Fanout: 1, PushFirst: 64}, "push-2": {Fanout: 2, PushFirst: 64},
 }
