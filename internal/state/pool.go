@@ -51,14 +51,22 @@ func (p *pool) put(t *task) {
 	clear(t.writes)
 	clear(t.placed)
 	clear(t.values)
-	clear(t.drafts[:cap(t.drafts)])
-	clear(t.items[:cap(t.items)])
-	clear(t.entries[:cap(t.entries)])
-	t.update, t.reverse, t.writes, t.placed, t.drafts = nil, nil, t.writes[:0], t.placed[:0], t.drafts[:0]
+	t.drafts, t.items, t.entries = wiped(t.drafts), wiped(t.items), wiped(t.entries)
+	t.update, t.reverse, t.writes, t.placed = nil, nil, t.writes[:0], t.placed[:0]
 	if cap(t.out.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) <= maxIdleTaskBytes {
 		p.mu.Lock()
 		p.idle = append(p.idle, t)
 		p.mu.Unlock()
 	}
 	<-p.turns
+}
+
+// wiped empties a buffer of unknown use, or drops one that a rare large bucket
+// has made too long to wipe after every task.
+func wiped[T any](s []T) []T {
+	if cap(s) > 128 {
+		return nil
+	}
+	clear(s[:cap(s)])
+	return s[:0]
 }

@@ -96,9 +96,12 @@ func (t *task) revise(depth int, opened uint8, writes []write) revision {
 		}
 		first := len(r.items)
 		t.entries = t.old.groups[g].entries(t.entries[:0])
-		for _, e := range t.entries {
-			r.items = append(r.items, item{path: proof.PathOf(e.key), before: e})
+		r.items = slices.Grow(r.items, len(t.entries))
+		for i, e := range t.entries {
+			r.items = append(r.items, item{before: e})
+			t.batch.Add((*[32]byte)(&r.items[first+i].path), e.key)
 		}
+		t.batch.Flush()
 		stored := len(r.items)
 		for len(writes) > 0 && bitsAt(&writes[0].path, depth, groupBits) == g {
 			n, i := 1, first
@@ -114,10 +117,26 @@ func (t *task) revise(depth int, opened uint8, writes []write) revision {
 			r.change(&r.items[i], writes[:n])
 			writes = writes[n:]
 		}
-		slices.SortFunc(r.items[first:], func(a, b item) int { return bytes.Compare(a.path[:], b.path[:]) })
+		sortItems(r.items[first:])
 	}
 	t.items = r.items
 	return r
+}
+
+// sortItems is an insertion sort: a group's stored items are few, and the new
+// ones that follow them are in order already.
+func sortItems(items []item) {
+	for i := 1; i < len(items); i++ {
+		to := i
+		for to > 0 && bytes.Compare(items[to-1].path[:], items[i].path[:]) > 0 {
+			to--
+		}
+		if to < i {
+			moved := items[i]
+			copy(items[to+1:], items[to:i])
+			items[to] = moved
+		}
+	}
 }
 
 func (r *revision) change(it *item, writes []write) {
