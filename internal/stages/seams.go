@@ -78,7 +78,8 @@ type Config struct {
 	// wait on disk. Default four of the state's windows, and at least 256 MiB.
 	WindowBytes int
 	// WindowHeaders bounds, within a small factor, the headers held in memory
-	// during catch-up. Default 65,536.
+	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
+	// least 65,536.
 	WindowHeaders int
 }
 

@@ -86,7 +86,7 @@ type Stages struct {
 func New(env machine.Env, store Store, state State, log *slog.Logger, config Config) (*Stages, error) {
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
-	config.WindowHeaders = max(cmp.Or(config.WindowHeaders, 1<<16), 4*tipBlocks)
+	config.WindowHeaders = max(cmp.Or(config.WindowHeaders, max(1<<16, 6*state.WindowBytes()/usualBlockBytes)), 4*tipBlocks)
 	s := &Stages{env: env, store: store, state: state, log: log, config: config, genesis: config.Genesis.Block()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.view = &View{store: store, state: state, genesis: s.genesis, now: env.Now, maxHeadAge: config.MaxHeadAge, recovered: make(chan struct{})}
