@@ -94,9 +94,10 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	c.Machine = c.Peers
 	archive := cfg.Stages.History == 0
 	c.Fetcher = fetch.New(env, c.Stages, c.Peers, c.Log, fetch.Config{
-		Genesis:  c.Genesis,
-		Archive:  archive,
-		Relaying: func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
+		Genesis:     c.Genesis,
+		Archive:     archive,
+		MemoryBytes: cfg.Stages.MemoryBytes,
+		Relaying:    func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
 	})
 	c.Server = serve.New(env, c.Stages, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
 	c.Propagation = cfg.Propagation(c)

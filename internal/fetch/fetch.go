@@ -21,6 +21,7 @@
 package fetch
 
 import (
+	"cmp"
 	"iter"
 	"log/slog"
 	"slices"
@@ -66,6 +67,9 @@ type Config struct {
 	Genesis *chain.Genesis
 	// Archive says that this node keeps all history.
 	Archive bool
+	// MemoryBytes is how much the ledger holds unsaved. No more is asked for at
+	// once, or answers would be dropped. Zero is the ledger's default.
+	MemoryBytes int
 	// Relaying reports that the relay is still making progress on a block,
 	// which is then left alone.
 	Relaying func(chain.Hash) bool
@@ -111,6 +115,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 	if config.Relaying == nil {
 		config.Relaying = func(chain.Hash) bool { return false }
 	}
+	config.MemoryBytes = min(cmp.Or(config.MemoryBytes, maxBudgetBytes), maxBudgetBytes)
 	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}

@@ -116,9 +116,13 @@ const (
 	// starvingRate, in bytes a second, is the least that those peers must supply
 	// to keep the node from insisting. It is above the chain's own growth.
 	starvingRate = 768 << 10
-	// searchGap and searchFanout cover 400 nodes' holdings a second.
+	// searchGap and searchFanout cover 800 nodes' holdings a second.
 	searchGap    = time.Second
-	searchFanout = 8
+	searchFanout = 16
+	// maxDials of a search leave half of the history slots as they were.
+	maxDials = 4
+	// With fewer than enoughHolders, the data is rare and is searched for widely.
+	enoughHolders = 6
 	// nearFanout is enough when there are holders, but too few for the node's link.
 	// That is worth a search only with longDownload blocks to go.
 	nearFanout   = 4

@@ -60,7 +60,7 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	r.budget = int(min(max(r.inflow.rate(r.now)*budgetTime.Seconds(), float64(r.floor)), maxBudgetBytes))
+	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), r.floor), r.config.MemoryBytes)
 	for _, q := range r.requests {
 		if !q.overdue {
 			r.count(q)

@@ -26,6 +26,7 @@ type search struct {
 	nextAt      time.Time
 	gap         time.Duration
 	dials       int // that the answers to the last round may still cause
+	wide        bool
 	orArchives  bool
 	stuck       string
 }
@@ -68,12 +69,15 @@ func (r *round) seek() {
 	if r.now.Before(s.nextAt) {
 		return
 	}
+	hungry := long && r.waiting > 0 && r.proven+r.strangers < r.budget
 	switch {
-	case r.unheld.height > 0 && (stalled || !r.telling.following && r.shared.rate(r.now) < starvingRate):
+	case hungry && r.holdersOf(r.waiting) < enoughHolders && (r.unheld.height == 0 || r.counters.Searches%3 > 0):
+		r.askForHolders(r.waiting, searchFanout, true)
+	case r.unheld.height > 0 && (stalled || !r.telling.following && r.holdersOf(r.waiting) < enoughHolders):
 		r.askForHolders(r.unheld.height, searchFanout, true)
 	case r.unheld.height > 0 && long:
 		r.askForHolders(r.unheld.height, nearFanout, true)
-	case r.waiting > 0 && long && r.proven+r.strangers < r.budget:
+	case hungry:
 		r.askForHolders(r.waiting, nearFanout, false)
 	default:
 		return
@@ -82,14 +86,23 @@ func (r *round) seek() {
 	s.nextAt = r.now.Add(s.gap)
 }
 
+func (f *Fetcher) holdersOf(height uint64) (n int) {
+	for _, s := range f.sources {
+		if s.holds(height) {
+			n++
+		}
+	}
+	return n
+}
+
 // askForHolders asks near peers first, because a lossy path carries less the
 // longer it is. Any peer may be drawn, and a wide search draws them evenly.
 func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
-	r.search.dials, r.search.orArchives = fanout/2, orArchives
+	r.search.dials, r.search.orArchives, r.search.wide = min(fanout/2, maxDials), orArchives, fanout == searchFanout
 	r.counters.Searches++
-	for i, s := range r.drawn(fanout < searchFanout) {
+	for i, s := range r.drawn(!r.search.wide) {
 		// An archive knows best who has what it has shared.
-		if i < fanout || fanout == searchFanout && r.now.Sub(s.sharedAt) < patience {
+		if i < fanout || r.search.wide && r.now.Sub(s.sharedAt) < patience {
 			r.lastID++
 			s.searchID = r.lastID
 			r.env.Send(s.peer, &wire.GetHolders{ID: r.lastID, Height: height})
@@ -125,7 +138,9 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 			connected := func(s *source) bool { return s.peer.ID == h.Address.ID }
 			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.sources, connected) {
 				f.peers.Seek(h.Address)
-				f.search.dials--
+				if f.search.dials--; f.search.wide {
+					f.search.gap = searchGap // there may be more where this came from
+				}
 				return
 			}
 		}
@@ -137,7 +152,7 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 	var holders []wire.Holder
 	for _, s := range f.drawn(true) {
-		if s.peer == asker || s.nextBlock(height) != height || s.strikes >= 2 {
+		if s.peer == asker || !s.holds(height) {
 			continue
 		}
 		if address, ok := f.peers.Address(s.peer); ok {

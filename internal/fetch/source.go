@@ -68,6 +68,9 @@ func (s *source) nextBlock(height uint64) uint64 {
 	return height
 }
 
+// holds reports that s claims a block, and has not been failing.
+func (s *source) holds(height uint64) bool { return s.nextBlock(height) == height && s.strikes < 2 }
+
 // claimsHeader also counts what s has announced, whose ancestors it should have.
 func (s *source) claimsHeader(height uint64) bool {
 	if height > s.headers.Last {
