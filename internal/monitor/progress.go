@@ -39,6 +39,11 @@ func (p *progress) observe(s Sample) {
 		}
 		(*p)[stage.Name].observe(mark{s.At, stage.Done, stage.Total})
 	}
+	// The state's first window can be a good part of the whole. Timing it from
+	// the first diffs gives a rate one window sooner.
+	if diffs, state := (*p)["diffs"], (*p)["state"]; state != nil && len(diffs.marks) > 0 && len(state.marks) == 0 {
+		state.start(state.last)
+	}
 }
 
 // stages adds rates and times left. The stages overlap and none can finish
@@ -65,7 +70,7 @@ func (p progress) stages(s Sample) (all []api.Stage, etaMs *uint64) {
 const (
 	// A rate is taken over the later half of a stage's run, so it grows
 	// steadier as the run grows longer, and still forgets a slow start.
-	leastPaceWindow = 15 * time.Second
+	leastPaceWindow = 6 * time.Second
 	// paceMarks is about how many marks a window keeps, however long it is.
 	paceMarks = 64
 	// A stage that has not moved for stalledAfter, and for three of its usual
@@ -87,6 +92,8 @@ type pace struct {
 	gap   time.Duration
 }
 
+func (p *pace) start(at mark) { p.began, p.marks = at.at, []mark{at} }
+
 func (p *pace) observe(now mark) {
 	before := p.last
 	switch p.last = now; {
@@ -96,7 +103,7 @@ func (p *pace) observe(now mark) {
 		*p = pace{last: now}
 		return
 	case len(p.marks) == 0:
-		p.began, p.marks = now.at, []mark{now} // the first step may hold work of any length
+		p.start(now) // the first step may hold work of any length
 		return
 	}
 	n, window := len(p.marks), max(leastPaceWindow, now.at.Sub(p.began)/2)
