@@ -23,30 +23,40 @@ func (r *run) watchCPU(ctx context.Context) {
 			r.mu.Lock()
 			r.host.CPU = append(r.host.CPU, float32(1-(now.idle-last.idle)/all))
 			r.host.Waiting = append(r.host.Waiting, float32((now.waitingUs-last.waitingUs)/1e6))
+			r.host.Stolen = append(r.host.Stolen, float32((now.stolen-last.stolen)/all))
+			r.host.DiskWaiting = append(r.host.DiskWaiting, float32((now.diskWaitingUs-last.diskWaitingUs)/1e6))
 			r.mu.Unlock()
 		}
 		last = now
 	}
 }
 
-type cpuTimes struct{ all, idle, waitingUs float64 }
+type cpuTimes struct{ all, idle, stolen, waitingUs, diskWaitingUs float64 }
 
 func readCPU() (t cpuTimes) {
-	const idle, ioWait, columns = 4, 5, 8 // later columns repeat earlier ones
+	const idle, ioWait, steal = 4, 5, 8 // later columns repeat earlier ones
 	stat, _ := os.ReadFile("/proc/stat")
 	line, _, _ := strings.Cut(string(stat), "\n")
 	for i, field := range strings.Fields(line) {
-		if ticks, err := strconv.ParseFloat(field, 64); err == nil && i <= columns {
+		if ticks, err := strconv.ParseFloat(field, 64); err == nil && i <= steal {
 			if t.all += ticks; i == idle || i == ioWait {
 				t.idle += ticks
+			} else if i == steal {
+				t.stolen = ticks
 			}
 		}
 	}
-	pressure, _ := os.ReadFile("/proc/pressure/cpu")
-	line, _, _ = strings.Cut(string(pressure), "\n")
-	_, total, _ := strings.Cut(line, "total=")
-	t.waitingUs, _ = strconv.ParseFloat(total, 64)
+	t.waitingUs, t.diskWaitingUs = pressure("cpu"), pressure("io")
 	return t
+}
+
+// pressure is how many microseconds some task has spent waiting for a resource.
+func pressure(resource string) float64 {
+	text, _ := os.ReadFile("/proc/pressure/" + resource)
+	line, _, _ := strings.Cut(string(text), "\n")
+	_, total, _ := strings.Cut(line, "total=")
+	us, _ := strconv.ParseFloat(total, 64)
+	return us
 }
 
 // A clock packet is the asker's time, and in the reply also the answerer's.

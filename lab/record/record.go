@@ -99,7 +99,9 @@ type Host struct {
 	Cores int
 	// CPU is the busy share of all cores, and Waiting the share of time in
 	// which some task wanted a core and had none, for each measured second.
-	CPU, Waiting []float32
+	// Stolen is the share of CPU that a hypervisor withheld, and DiskWaiting the
+	// share of time in which some task waited for the disk.
+	CPU, Waiting, Stolen, DiskWaiting []float32
 	// NodeCPU is what the node processes used in the measured time.
 	NodeCPU time.Duration
 	// Clocks compares this host's clock with the first host's.

@@ -23,6 +23,8 @@ type Hosts struct {
 	BusyMean          Figure `json:"busy_mean"`
 	BusyMax           Figure `json:"busy_max"` // the busiest host's mean
 	WaitingMean       Figure `json:"waiting_mean"`
+	StolenMean        Figure `json:"stolen_mean"`
+	DiskWaitingMean   Figure `json:"disk_waiting_mean"`
 	Short             int    `json:"short_of_cpu"`
 	NodeCPUMsPerBlock Figure `json:"node_cpu_ms_per_block"`
 	NodeResidentMB    int64  `json:"node_resident_mb"`
@@ -40,6 +42,7 @@ func summariseHosts(run *record.Run) *Hosts {
 		busy, waiting := mean(host.CPU), mean(host.Waiting)
 		h.Cores, cpu, h.BusyMax = h.Cores+host.Cores, cpu+host.NodeCPU, max(h.BusyMax, busy)
 		h.BusyMean, h.WaitingMean = h.BusyMean+busy/Figure(h.Count), h.WaitingMean+waiting/Figure(h.Count)
+		h.StolenMean, h.DiskWaitingMean = h.StolenMean+mean(host.Stolen)/Figure(h.Count), h.DiskWaitingMean+mean(host.DiskWaiting)/Figure(h.Count)
 		h.BusyPercent = strings.TrimSpace(fmt.Sprintf("%s %.0f", h.BusyPercent, 100*float64(busy)))
 		if busy > shortWhenBusy || waiting > shortWhenWaiting {
 			h.Short++

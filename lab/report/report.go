@@ -201,7 +201,8 @@ func (r *Report) rows() (rows [][2]string) {
 	addIf("longest eclipse", "%v s", r.LongestEclipseS)
 	add("promises", "%d broken; %d saved bytes requested again; %d honest bans", len(r.Violations), r.SavedBytesRequestedAgain, r.HonestBans)
 	if h := r.Hosts; h != nil {
-		add("hosts", "%d with %d cores; busy share %v, at most %v; waiting %v", h.Count, h.Cores, h.BusyMean, h.BusyMax, h.WaitingMean)
+		add("hosts", "%d with %d cores; %.0f%% busy, at most %.0f%%, %.0f%% stolen; waiting %.0f%% of the time for a core, %.0f%% for the disk",
+			h.Count, h.Cores, 100*h.BusyMean, 100*h.BusyMax, 100*h.StolenMean, 100*h.WaitingMean, 100*h.DiskWaitingMean)
 		add("a node", "%v ms of CPU a block; at most %d MB resident", h.NodeCPUMsPerBlock, h.NodeResidentMB)
 	}
 	return rows
