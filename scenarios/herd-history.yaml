@@ -2,6 +2,7 @@ about: 200 nodes need all of a history that only 3 archives hold, and a 20-block
 blocks: 500
 nodes:
   - {name: archives, count: 3, history: all, links: [{down: 1Gbit}]}
+  - {name: sequencer, role: sequencer, history: 1000, no_slice: true}
   - {name: bystanders, count: 796, history: 1000, no_slice: true}
   - {name: herd, count: 200, offline: true, data: none}
 chain:
