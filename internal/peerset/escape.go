@@ -94,6 +94,11 @@ func (s *Set) scoutGap(now time.Time) time.Duration {
 	if !s.tip.searching {
 		return s.jitter(feelEvery)
 	}
+	// Verified bytes prove that the chain has not halted. If they come from very
+	// few peers, those may be too slow, and the node may be all but eclipsed.
+	if n := s.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < minStaleAfter }); n > 0 && n < enoughSuppliers {
+		return tickEvery / 4
+	}
 	return min(max(s.tip.staleFor(now)/scoutPace, tickEvery/4), feelEvery)
 }
 
