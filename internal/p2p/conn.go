@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -17,6 +18,10 @@ type conn struct {
 	peer    *machine.Peer
 	since   time.Time
 	lanes   [wire.Lanes]lane
+
+	detour      atomic.Pointer[detour]
+	detoured    chan struct{} // closed once there is one
+	detourTried atomic.Bool
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -76,10 +81,11 @@ func (c *conn) outranks(newIsOutbound bool) bool {
 
 func (n *Network) newConn(s *session, outbound bool) *conn {
 	c := &conn{
-		session: s,
-		network: n,
-		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
-		since:   time.Now(),
+		session:  s,
+		network:  n,
+		peer:     &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
+		since:    time.Now(),
+		detoured: make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c

@@ -58,6 +58,7 @@ type Network struct {
 	protocols *multistream.MultistreamMuxer[string]
 	guests    sync.Map // protocol name to its handler
 	traffic   meter
+	live      rightOfWay
 	mapped    atomic.Pointer[netip.AddrPort]
 	udpMisses atomic.Int32 // connections in a row that only TCP could make
 
@@ -95,7 +96,7 @@ func Listen(cfg Config) (*Network, error) {
 		conns:     map[*machine.Peer]*conn{},
 		byID:      map[wire.PeerID]*conn{},
 	}
-	for _, name := range laneProtocols {
+	for _, name := range append(laneProtocols[:], detourProtocol) {
 		n.protocols.AddHandler(name, nil)
 	}
 	err := n.bind()
@@ -147,7 +148,7 @@ func (n *Network) Start(build func(machine.Env) machine.Machine) {
 		n.routines.Go(func() { n.quic.serve(n.ctx, n.accept) })
 	}
 	if n.tcp != nil {
-		n.routines.Go(func() { n.tcp.serve(n.ctx, n.accept) })
+		n.routines.Go(func() { n.tcp.serve(n.ctx, n.accept, n.acceptDetour) })
 	}
 	if n.cfg.PortMapping {
 		n.routines.Go(n.mapPort)

@@ -44,14 +44,23 @@ func (c *conn) serveStream(s Stream) {
 		return
 	}
 	s.SetDeadline(time.Time{})
-	i := slices.Index(laneProtocols[:], protocol)
-	if i < 0 {
+	if i := slices.Index(laneProtocols[:], protocol); i >= 0 {
+		c.serveLane(wire.Lane(i), s)
+	} else if protocol == detourProtocol {
+		s.Reset()
+		c.dialDetour()
+	} else {
 		c.serveGuest(protocol, s)
-		return
 	}
-	err = garbled{errLaneTwice}
-	if !c.lanes[i].reading.Swap(true) {
-		err = c.read(wire.Lane(i), bufio.NewReaderSize(counted{s, &c.lanes[i].arrived}, readBufferBytes))
+}
+
+func (c *conn) serveLane(lane wire.Lane, s Stream) {
+	var err error = garbled{errLaneTwice}
+	if l := &c.lanes[lane]; !l.reading.Swap(true) {
+		err = c.read(lane, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
+	}
+	if err == io.EOF && lane == wire.Bulk {
+		err = c.readDetour()
 	}
 	if g, ok := err.(garbled); ok {
 		c.network.Call(func() {
@@ -62,7 +71,7 @@ func (c *conn) serveStream(s Stream) {
 		})
 	} else if err != io.EOF {
 		c.cancel(err)
-	} else if wire.Lane(i) == wire.Control {
+	} else if lane == wire.Control {
 		c.cancel(errGoodbye)
 	}
 }

@@ -115,16 +115,26 @@ func (l *lane) wake() {
 // write feeds the lane's stream until the lane is finished or fails.
 func (l *lane) write() error {
 	c := l.conn
+	var s laneStream
 	s, err := c.openStream(l.id, laneProtocols[l.id])
 	if err != nil {
 		return err
 	}
 	var batch []outgoing
+	if l.id == wire.Bulk {
+		s = c.bulkStream(s)
+	}
 	for {
 		var finished bool
 		if batch, finished = l.next(batch); len(batch) > 0 {
+			if l.id == wire.Live {
+				c.network.live.sending(time.Now())
+			}
 			if err := c.network.writeFrames(s, batch); err != nil {
 				return err
+			}
+			if w, ok := s.(*watched); ok {
+				s = w.onward()
 			}
 			continue
 		} else if finished {
@@ -160,7 +170,7 @@ func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
 	return batch, l.finished
 }
 
-func (n *Network) writeFrames(s Stream, batch []outgoing) error {
+func (n *Network) writeFrames(s laneStream, batch []outgoing) error {
 	size := 0
 	for _, o := range batch {
 		size += binary.MaxVarintLen32 + o.size

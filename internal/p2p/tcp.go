@@ -8,38 +8,40 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
-	"github.com/libp2p/go-yamux/v5"
 	"github.com/multiformats/go-multistream"
 	"golang.org/x/sys/unix"
 
 	"github.com/tessel-network/tessel/wire"
 )
 
-const (
-	yamuxProtocol = "/yamux/1.0.0"
-	// unsentBytes is how much the kernel may hold back unsent. What it holds
-	// can be neither recalled nor overtaken by a more urgent lane.
-	unsentBytes = 32 << 10
-	// yamuxFrameBytes fits one Noise message, and a chunk.
-	yamuxFrameBytes = 32 << 10
-)
+// unsentBytes is how much the kernel may hold back unsent. What it holds can be
+// neither recalled nor overtaken by a more urgent lane.
+const unsentBytes = 32 << 10
 
-// tcpTransport is libp2p's TCP with Noise and yamux, for where UDP is blocked.
+// tcpTransport is libp2p's TCP with Noise, for where UDP is blocked and for detours.
 type tcpTransport struct {
 	listener   *net.TCPListener
 	dialer     net.Dialer
 	noise      *noise.Transport
+	bbr        bool // whether its sockets have that congestion control
 	gate       *gate
 	handshakes int // guarded by the gate
 	windows    budget
+}
+
+// secured is a TCP connection after the Noise handshake.
+type secured struct {
+	sec.SecureConn
+	socket   *countedConn
+	id       wire.PeerID
+	protocol string // that the connection was opened with
 }
 
 func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate) (*tcpTransport, error) {
@@ -47,18 +49,30 @@ func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate) (*tcpTransport, e
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at))
-	if err != nil {
+	t := &tcpTransport{noise: security, gate: g}
+	if t.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at)); err != nil {
 		return nil, err
 	}
-	t := &tcpTransport{listener: listener, noise: security, gate: g}
+	t.bbr = tune(t.listener)
 	if !at.Addr().IsUnspecified() {
 		t.dialer.LocalAddr = &net.TCPAddr{IP: at.Addr().AsSlice()}
 	}
 	return t, nil
 }
 
-func (t *tcpTransport) serve(ctx context.Context, accept func(*session)) {
+// tune sets what options the system has, and reports whether BBR is among them.
+// Loss-based TCP starts slowly again after each gap between blocks.
+func tune(socket syscall.Conn) (bbr bool) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+			bbr = useBBR(int(fd))
+		})
+	}
+	return bbr
+}
+
+func (t *tcpTransport) serve(ctx context.Context, accept func(*session), acceptDetour func(wire.PeerID, *detour)) {
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	for {
@@ -76,31 +90,52 @@ func (t *tcpTransport) serve(ctx context.Context, accept func(*session)) {
 		}
 		handshakes.Go(func() {
 			defer leave()
-			if s, err := t.upgrade(ctx, c, ""); err == nil {
-				accept(s)
+			if s, err := t.secure(ctx, c, nil, noise.ID, detourProtocol); err != nil {
+				return
+			} else if s.protocol == detourProtocol {
+				acceptDetour(s.id, &detour{s, s.socket})
+			} else if session, err := t.multiplex(s, false); err == nil {
+				accept(session)
 			}
 		})
 	}
 }
 
 func (t *tcpTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
+	s, rtt, err := t.connect(ctx, to, noise.ID)
+	if err != nil {
+		return nil, err
+	}
+	session, err := t.multiplex(s, true)
+	if err == nil {
+		session.rtt = rtt
+	}
+	return session, err
+}
+
+func (t *tcpTransport) dialDetour(ctx context.Context, to wire.Address) (*detour, error) {
+	s, _, err := t.connect(ctx, to, detourProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return &detour{s, s.socket}, nil
+}
+
+func (t *tcpTransport) connect(ctx context.Context, to wire.Address, protocol string) (s *secured, rtt time.Duration, err error) {
 	connecting, cancel := context.WithTimeout(ctx, quicPatience)
 	defer cancel()
 	start := time.Now()
 	c, err := t.dialer.DialContext(connecting, "tcp", to.At.String())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	rtt := time.Since(start)
-	s, err := t.upgrade(ctx, c.(*net.TCPConn), LibP2PID(to.ID))
-	if err == nil {
-		s.rtt = rtt
-	}
-	return s, err
+	rtt = time.Since(start)
+	s, err = t.secure(ctx, c.(*net.TCPConn), &to.ID, protocol)
+	return s, rtt, err
 }
 
-// upgrade secures and multiplexes c, or closes it. Dialled is empty if c is inbound.
-func (t *tcpTransport) upgrade(ctx context.Context, c *net.TCPConn, dialled peer.ID) (_ *session, err error) {
+// secure shakes hands on c, or closes it. Dialled is nil if c is inbound.
+func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire.PeerID, protocols ...string) (s *secured, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
@@ -109,115 +144,43 @@ func (t *tcpTransport) upgrade(ctx context.Context, c *net.TCPConn, dialled peer
 			c.Close()
 		}
 	}()
-	if raw, err := c.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
-	}
-	m := &tcpMuxer{socket: &countedConn{Conn: c}}
-	secured, err := t.secure(ctx, m.socket, dialled)
-	if err != nil {
+	tune(c)
+	s = &secured{socket: &countedConn{Conn: c}}
+	if s.protocol, err = agree(s.socket, dialled != nil, protocols...); err != nil {
 		return nil, err
 	}
-	id, err := idOfKey(secured.RemotePublicKey())
-	if err != nil {
-		return nil, err
-	}
-	start := yamux.Client
-	if dialled == "" {
-		start = yamux.Server
-	}
-	m.session, err = start(secured, yamuxConfig(), func() (yamux.MemoryManager, error) { return &window{budget: &t.windows}, nil })
-	return &session{muxer: m, id: id, remote: addrPortOf(c.RemoteAddr()), tcp: true}, err
-}
-
-func (t *tcpTransport) secure(ctx context.Context, c net.Conn, dialled peer.ID) (secured sec.SecureConn, err error) {
-	if err := agree(c, noise.ID, dialled != ""); err != nil {
-		return nil, err
-	}
-	if dialled == "" {
-		secured, err = t.noise.SecureInbound(ctx, c, "")
+	if dialled == nil {
+		s.SecureConn, err = t.noise.SecureInbound(ctx, s.socket, "")
 	} else {
-		secured, err = t.noise.SecureOutbound(ctx, c, dialled)
+		s.SecureConn, err = t.noise.SecureOutbound(ctx, s.socket, LibP2PID(*dialled))
 	}
-	if err == nil && secured.ConnState().StreamMultiplexer == "" { // not settled within Noise
-		err = agree(secured, yamuxProtocol, dialled != "")
+	if err == nil && s.protocol == noise.ID && s.ConnState().StreamMultiplexer == "" { // not settled within Noise
+		_, err = agree(s, dialled != nil, yamuxProtocol)
 	}
-	return secured, err
+	if err != nil {
+		return nil, err
+	}
+	s.id, err = idOfKey(s.RemotePublicKey())
+	return s, err
 }
 
-// agree runs multistream-select for the one protocol that this side speaks.
-func agree(c io.ReadWriteCloser, name protocol.ID, propose bool) error {
+// agree runs multistream-select, proposing the first protocol or accepting any.
+func agree(c io.ReadWriteCloser, propose bool, protocols ...string) (string, error) {
 	if propose {
-		return multistream.SelectProtoOrFail(name, c)
+		return protocols[0], multistream.SelectProtoOrFail(protocols[0], c)
 	}
-	offer := multistream.NewMultistreamMuxer[protocol.ID]()
-	offer.AddHandler(name, nil)
-	_, _, err := offer.Negotiate(c)
-	return err
-}
-
-func yamuxConfig() *yamux.Config {
-	c := yamux.DefaultConfig()
-	c.AcceptBacklog, c.MaxIncomingStreams = maxStreams, maxStreams
-	c.MaxStreamWindowSize = maxWindow
-	c.MaxMessageSize = yamuxFrameBytes
-	c.KeepAliveInterval = keepAlive
-	c.ConnectionWriteTimeout = idleTimeout - keepAlive // also how long a probe may go unanswered
-	c.ReadBufSize = 0                                  // Noise buffers already
-	c.LogOutput = io.Discard
-	return c
+	offer := multistream.NewMultistreamMuxer[string]()
+	for _, name := range protocols {
+		offer.AddHandler(name, nil)
+	}
+	name, _, err := offer.Negotiate(brief{c, io.LimitReader(c, maxProposalBytes)})
+	return name, err
 }
 
 func (t *tcpTransport) close() {
 	if t != nil {
 		t.listener.Close()
 	}
-}
-
-// window charges the growth of one yamux stream's window to the budget.
-type window struct {
-	budget *budget
-	mu     sync.Mutex
-	taken  int64
-	done   bool
-}
-
-func (w *window) ReserveMemory(bytes int, priority uint8) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if priority == 255 { // a stream's first window, which maxStreams bounds
-		return nil
-	}
-	if w.done || !w.budget.take(int64(bytes)) {
-		return errors.New("receive windows are at their budget")
-	}
-	w.taken += int64(bytes)
-	return nil
-}
-
-func (w *window) ReleaseMemory(int) {} // windows never shrink
-
-func (w *window) Done() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.budget.give(w.taken)
-	w.taken, w.done = 0, true
-}
-
-type tcpMuxer struct {
-	socket  *countedConn
-	session *yamux.Session
-}
-
-func (m *tcpMuxer) open(ctx context.Context, _ wire.Lane) (Stream, error) {
-	return m.session.OpenStream(ctx)
-}
-
-func (m *tcpMuxer) accept() (Stream, error)     { return m.session.AcceptStream() }
-func (m *tcpMuxer) wireBytes() (in, out uint64) { return m.socket.in.Load(), m.socket.out.Load() }
-
-func (m *tcpMuxer) close() {
-	m.socket.Close() // first, or yamux waits for a peer that does not read
-	m.session.Close()
 }
 
 type countedConn struct {
