@@ -61,7 +61,7 @@ All the scripted fault tests passed the first time, which we did not believe. Of
 
 ## What they missed
 
-Every real bug was found by something random, and all but one in a meeting of two features that were each tested alone.
+The real bugs were found by random runs, mostly where two features met that had each been tested alone.
 
 | Found by | Bug |
 |---|---|

@@ -252,6 +252,7 @@ func (s *Stages) tellHead(change HeadChange) {
 
 // settle moves the root up to the highest block that is final and applied.
 func (s *Stages) settle() {
+	s.forgetLost()
 	root := s.tree.Root()
 	if height := min(s.durable.Final[0].Last, s.head.Height, s.at.Height); height > root.Height {
 		if n := s.tree.Ancestor(s.head, height); n.Ready() {

@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -98,6 +100,7 @@ func isDurableWrite(op errorfs.Op) bool {
 }
 
 func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
+	t.Parallel()
 	for name, s := range stories(t) {
 		var cuts []cut
 		step, first := 0, newNode(t, s.world, nil, s.config)
@@ -132,6 +135,7 @@ func TestAPowerCutAtAnyDurableWriteLosesNothingSaved(t *testing.T) {
 }
 
 func TestAFullDiskOrFailedFsyncStopsTheNodeAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(errorfs.Op) error{
 		"full": func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpCreate {
@@ -146,11 +150,15 @@ func TestAFullDiskOrFailedFsyncStopsTheNodeAndLosesNothing(t *testing.T) {
 			return nil
 		},
 	}
-	for name, s := range stories(t) {
-		for kind, fault := range faults {
-			for at, struck := 0, true; struck; at++ {
-				t.Run(fmt.Sprint(name, "/", kind, "/", at), func(t *testing.T) { struck = false; struck = failOnce(t, s, fault, at) })
-			}
+	for kind, fault := range faults {
+		for name, s := range stories(t) {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				for at, struck := 0, true; struck; at++ {
+					struck = false
+					t.Run(fmt.Sprint(at), func(t *testing.T) { struck = failOnce(t, s, fault, at) })
+				}
+			})
 		}
 	}
 }
@@ -237,4 +245,25 @@ func (n *node) readAll(tip *block) bool {
 		n.pass(0)
 	}
 	return found == 2*int(tip.Header.Height)
+}
+
+func TestADamagedBlockIsNoLongerWantedOnceFinalityRulesItOut(t *testing.T) {
+	w, n, tip := following(t, 4)
+	n.damaged, n.withheld[tip.ref()] = true, true
+	names, _ := n.fs.List("blocks")
+	for _, name := range names {
+		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("blocks/" + name)
+		if i := bytes.Index(data, tip.Body.Bytes()); i >= 0 {
+			data[i]++
+		}
+	}
+	if _, err := n.View().Block(stages.Selector{}); !errors.Is(err, stages.ErrUnknown) {
+		t.Fatal(err)
+	}
+	if n.pass(2 * time.Minute); !slices.Equal(n.needs(), []uint64{4}) {
+		t.Fatalf("a client found damage, and the node wants %v", n.needs())
+	}
+	if n.certify(w.grow(tip.parent, 2)); len(n.needs()) > 0 {
+		t.Fatal(n.needs())
+	}
 }

@@ -136,9 +136,17 @@ func (s *Stages) losePayload(lost lostPayload) {
 	}
 }
 
+// forgetLost stops wanting the lost payloads that would not be kept anyway.
+func (s *Stages) forgetLost() {
+	s.mending.payloads = slices.DeleteFunc(s.mending.payloads, func(lost lostPayload) bool {
+		n := s.tree.Get(lost.header.Ref())
+		return n != nil && n.Dead() || !s.promised(lost.header.Height)
+	})
+}
+
 // promised reports whether the payload at a final height should be on disk.
 func (s *Stages) promised(height uint64) bool {
-	return height > s.progress.Base.Height && s.progress.Kept.Keeps(height)
+	return s.footing.found && height > s.progress.Base.Height && s.progress.Kept.Keeps(height)
 }
 
 // mendHeaders saves again those of the headers that were lost, and counts them.

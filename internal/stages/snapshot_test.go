@@ -138,3 +138,14 @@ func TestAChunkIsNotTakenBeforeItsBlockLinksToTheCheckpoint(t *testing.T) {
 	}
 	n.wantHead(tip)
 }
+
+func TestBeingAskedForBlocksBelowASnapshotIsNotDamage(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 30)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.certify(tip)
+	n.serveChunk(source(t, w, tip))
+	if n.readAll(tip); n.Status().Counters.Damaged > 0 || len(n.needs()) > 0 {
+		t.Fatal(n.Status().Counters, n.needs())
+	}
+}
