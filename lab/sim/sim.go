@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/adversary"
@@ -247,15 +248,23 @@ func (s *simulation) hand(fresh []*chain.Block) {
 	missed = slices.DeleteFunc(missed, func(b *chain.Block) bool {
 		return slices.Contains(fresh, b) || c.Stages.Holds(b.Header.Ref())
 	})
-	n.host.Call(func() {
+	blocks := append(missed, fresh...)
+	submit := func() {
 		// A signer can do nothing about a refusal, which its defects invite.
-		for _, b := range append(missed, fresh...) {
+		for _, b := range blocks {
 			_ = c.SubmitBlock(b)
 		}
 		if certificate != nil {
 			_ = c.SubmitCertificate(certificate)
 		}
-	})
+	}
+	// Taking a block in by RPC and checking it costs as much as coding it. This
+	// is charged for the first block only, as the rest overlap with relaying.
+	job := machine.Job{Queue: machine.Compute, Run: func() {}}
+	if len(blocks) > 0 {
+		job.Cost.CodedBytes = blocks[0].Header.PayloadBytes()
+	}
+	n.host.Call(func() { c.Env.Do(job, submit) })
 }
 
 func (s *simulation) finish() {

@@ -16,21 +16,21 @@ type Costs struct {
 	Fsync      time.Duration
 	StateWrite time.Duration // spread over the cores
 
-	Packet time.Duration // in the receiver's network stack, which is serial
+	Packet time.Duration // in the network stack, which is serial each way
 	Wakeup time.Duration // from a writer's call to the socket, and from a socket to the policies
 }
 
-// Measured are the costs of the real node; docs/lab.md says how each was found.
+// Measured are the costs of the real node; docs/simulator.md says how each was found.
 var Measured = Costs{
-	Job:        20 * time.Microsecond,
+	Job:        100 * time.Microsecond,
 	Signature:  60 * time.Microsecond,
-	CodedMiB:   3 * time.Millisecond,
+	CodedMiB:   8 * time.Millisecond,
 	ReadMiB:    time.Millisecond,
 	SavedMiB:   2 * time.Millisecond,
 	Fsync:      2 * time.Millisecond,
 	StateWrite: 7 * time.Microsecond,
-	Packet:     6 * time.Microsecond,
-	Wakeup:     200 * time.Microsecond,
+	Packet:     20 * time.Microsecond,
+	Wakeup:     700 * time.Microsecond,
 }
 
 const parallelReads = 4
