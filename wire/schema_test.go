@@ -120,6 +120,7 @@ func TestFieldsThatTheSchemaLacksAreSkipped(t *testing.T) {
 			b := protowire.AppendFixed32(protowire.AppendTag(example(t, kind, d), n, protowire.Fixed32Type), 1)
 			if _, err := Decode(b); err != nil && d.Fields().ByNumber(n) == nil {
 				t.Errorf("%s: the schema lacks field %d: %v", d.Name(), n, err)
+				break
 			}
 		}
 	}

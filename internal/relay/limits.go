@@ -8,10 +8,9 @@ import (
 
 // Few of these are sharp: journal/relay-tuning.md has what moving them does.
 
-const (
-	never millis = 1e6
-	mbit         = 125 // a megabit a second, in bytes a millisecond
-)
+const never millis = 1e6
+
+const mbit = 125 // a megabit a second, in bytes a millisecond
 
 // What peers can make the relay hold or compute.
 const (
@@ -181,9 +180,9 @@ const (
 	uplinkRecovery float32 = 1.03
 	// The estimate falls by this power of the shortfall, and only on the evidence
 	// of leastToFall chunks, since a few may all have met slow paths.
-	pressedBy   float32 = 1.2
-	uplinkFall          = 0.25
-	leastToFall         = 10
+	pressedBy   = float32(1.2)
+	uplinkFall  = 0.25
+	leastToFall = 10
 )
 
 // The source. With seeds, pulls and packet headers it stays under 8 copies,

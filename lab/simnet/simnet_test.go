@@ -104,9 +104,9 @@ nodes: [{role: sequencer, links: [{down: %s}]}, {count: %d, links: [{down: 1Gbit
 	return n, probes[0], probes[1:]
 }
 
-func within(t *testing.T, what string, got time.Duration, lowMs, highMs time.Duration) {
+func within(t *testing.T, what string, got time.Duration, lowMs, highMs int64) {
 	t.Helper()
-	if got < lowMs*time.Millisecond || got > highMs*time.Millisecond {
+	if got < time.Duration(lowMs)*time.Millisecond || got > time.Duration(highMs)*time.Millisecond {
 		t.Errorf("%s took %v, want %d to %d ms", what, got, lowMs, highMs)
 	}
 }
