@@ -93,6 +93,8 @@ const (
 const (
 	// statusGap bounds how often a peer is sent a status, however often it polls.
 	statusGap = 400 * time.Millisecond
+	// verifyGap holds a peer that replays old signatures to 0.1% of a core.
+	verifyGap = 100 * time.Millisecond
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second

@@ -25,6 +25,7 @@ type source struct {
 	// What it has sent that awaits a check of its signature, one of each at a time.
 	unverifiedBest        *chain.Header
 	unverifiedCertificate *chain.Certificate
+	verifiedAt            time.Time
 	verifying             bool
 
 	// What it has been told.

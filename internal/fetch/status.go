@@ -112,9 +112,9 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 		}
 		last = span.Last
 	}
-	if s.following && !m.Following && !f.telling.following || m.Poll {
+	if m.Poll || s.following && !m.Following && !f.telling.following {
 		s.owed = true
-		f.telling.alarm.within(0)
+		f.telling.alarm.within(max(0, statusGap-f.env.Now().Sub(s.toldAt)))
 	}
 	s.headers, s.blocks, s.following, s.archive = m.Headers, m.Blocks, m.Following, m.Archive
 	if m.Certificate != nil {
@@ -132,13 +132,21 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 }
 
 // verifyClaims checks the signatures on a peer's latest header and certificate.
-// A peer has one such job at a time, however many it sends.
+// A peer causes one such job in verifyGap, however many it sends.
 func (f *Fetcher) verifyClaims(s *source) {
 	h, c := s.unverifiedBest, s.unverifiedCertificate
 	if s.verifying || s.gone || h == nil && c == nil {
 		return
 	}
-	s.verifying, s.unverifiedBest, s.unverifiedCertificate = true, nil, nil
+	s.verifying = true
+	if wait := verifyGap - f.env.Now().Sub(s.verifiedAt); wait > 0 {
+		f.env.After(wait, func() {
+			s.verifying = false
+			f.verifyClaims(s)
+		})
+		return
+	}
+	s.verifiedAt, s.unverifiedBest, s.unverifiedCertificate = f.env.Now(), nil, nil
 	cost := machine.Cost{Signatures: 1}
 	if h != nil && c != nil {
 		cost.Signatures++

@@ -91,6 +91,7 @@ type client struct {
 	queue     []*job
 	wants     int
 	reading   []*job
+	unsent    int    // bytes in its lane, as last seen
 	served    uint64 // when it last had a turn, counted in answers
 	holdersAt time.Time
 	gone      bool

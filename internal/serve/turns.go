@@ -52,14 +52,17 @@ func (s *Server) next(now time.Time) *client {
 	yielding := s.pace.yielding(now, s.ledger.Head(), s.ledger.Best())
 	total := 0
 	for _, c := range s.clients {
-		total += s.env.Queued(c.peer, wire.Bulk)
+		if c.unsent > 0 {
+			c.unsent = s.env.Queued(c.peer, wire.Bulk)
+			total += c.unsent
+		}
 	}
 	var best *client
 	for _, c := range s.clients {
 		if len(c.queue) == 0 || yielding && !s.urgent(c.queue[0]) {
 			continue
 		}
-		held := s.env.Queued(c.peer, wire.Bulk) + len(c.reading)*wire.MaxAnswerBytes
+		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
 		if held > 0 && (held >= laneBytes || total >= totalLaneBytes) {
 			continue
 		}
@@ -148,6 +151,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		size = wire.Size(answer)
 		s.counters.Answers++
 		s.counters.BytesSent += uint64(size)
+		c.unsent += size
 		s.env.Send(c.peer, answer)
 	}
 	c.group.bytes = c.group.bytes + uint64(size) - wire.MaxAnswerBytes
