@@ -20,6 +20,7 @@ func main() {
 		Geth     gethCommand     `cmd:"" help:"Apply a history to go-ethereum's trie, with a root for every block."`
 		Tip      tipCommand      `cmd:"" help:"Apply full blocks to a replayed state, then query and unwind it."`
 		Snapshot snapshotCommand `cmd:"" help:"Copy a state by exporting, verifying and importing chunks."`
+		Node     nodeCommand     `cmd:"" help:"Watch a running node at the tip, idle and then under queries."`
 	}
 	ctx := kong.Parse(&cli)
 	if cli.Profile != "" {

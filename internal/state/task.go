@@ -27,6 +27,7 @@ type task struct {
 	entries []entry
 
 	buckets, liveBytes, movedBytes int64
+	fetched                        uint8 // means nothing
 }
 
 // draft is a ref that may lack its hash, and whose addresses may be relative
@@ -88,6 +89,11 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	inner, err := old.open(t.tree, &t.space)
 	if err != nil {
 		return err
+	}
+	// The page is seldom in a cache. This loop fetches all of its lines at once,
+	// where the recursion would wait for each in turn.
+	for i := range inner {
+		t.fetched += inner[i].depth
 	}
 	first, written := len(t.drafts), 0
 	for i := 0; t.keepUndo && i < len(writes); i++ {

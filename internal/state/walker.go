@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/batchhash"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -13,7 +15,9 @@ import (
 // error every subtree that it has yet to unfold looks empty.
 type walker struct {
 	*View
-	space *scratch
+	space scratch
+	batch batchhash.Batch
+	nodes []node // the first few, which are all that a proof needs
 	top   *node
 	err   error
 }
@@ -27,46 +31,64 @@ type node struct {
 	// Above the buckets, these tile the subtree now and at the view's block.
 	now, then []ref
 	// Within one, these are its contents, by path.
-	leaves  []proof.Leaf
 	entries []entry
 
 	children [2]*node
 }
 
+var walkers = sync.Pool{New: func() any { return &walker{nodes: make([]node, 0, 512)} }}
+
 func (v *View) walker() *walker {
-	w := &walker{View: v, space: spaces.Get().(*scratch)}
-	w.space.reset()
+	w := walkers.Get().(*walker)
+	w.View = v
 	return w
 }
 
-func (w *walker) close() { spaces.Put(w.space) }
+func (w *walker) close() {
+	clear(w.nodes)
+	w.space.reset()
+	w.View, w.nodes, w.top, w.err = nil, w.nodes[:0], nil, nil
+	walkers.Put(w)
+}
+
+func (w *walker) newNode(at position) *node {
+	if len(w.nodes) == cap(w.nodes) {
+		return &node{at: at}
+	}
+	w.nodes = w.nodes[:len(w.nodes)+1]
+	n := &w.nodes[len(w.nodes)-1]
+	n.at = at
+	return n
+}
 
 func (w *walker) root() *node {
 	if w.top == nil {
-		w.top = aboveBuckets(position{}, []ref{w.now}, []ref{w.then})
+		w.top = w.aboveBuckets(position{}, []ref{w.now}, []ref{w.then})
 	}
 	return w.top
 }
 
-func aboveBuckets(at position, now, then []ref) *node {
-	n := &node{at: at, now: now, then: then}
+func (w *walker) aboveBuckets(at position, now, then []ref) *node {
+	n := w.newNode(at)
+	n.now, n.then = now, then
 	if len(then) == 1 {
 		n.hash, n.keys = then[0].hash, then[0].keys
 		return n
 	}
 	nowLeft, nowRight := halves(now, at.depth)
 	left, right := halves(then, at.depth)
-	n.join(aboveBuckets(at.child(0), nowLeft, left), aboveBuckets(at.child(1), nowRight, right))
+	n.join(w.aboveBuckets(at.child(0), nowLeft, left), w.aboveBuckets(at.child(1), nowRight, right))
 	return n
 }
 
-func withinBucket(at position, leaves []proof.Leaf, entries []entry) *node {
-	n := &node{at: at, leaves: leaves, entries: entries}
+func (w *walker) withinBucket(at position, leaves []proof.Leaf, entries []entry) *node {
+	n := w.newNode(at)
+	n.entries = entries
 	if len(leaves) == 1 {
 		n.hash, n.keys = leaves[0].Hash, one
 	} else if len(leaves) > 1 {
 		mid := sort.Search(len(leaves), func(i int) bool { return proof.Bit(&leaves[i].Path, at.depth) == 1 })
-		n.join(withinBucket(at.child(0), leaves[:mid], entries[:mid]), withinBucket(at.child(1), leaves[mid:], entries[mid:]))
+		n.join(w.withinBucket(at.child(0), leaves[:mid], entries[:mid]), w.withinBucket(at.child(1), leaves[mid:], entries[mid:]))
 	}
 	return n
 }
@@ -94,19 +116,15 @@ func (w *walker) unfold(n *node) *node {
 	case w.err != nil || n.keys == none:
 	case n.then[0].isPage:
 		var now, then []ref
-		if now, w.err = n.now[0].open(w.store.tree, w.space); w.err == nil {
-			then, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark, w.space)
+		if now, w.err = n.now[0].open(w.store.tree, &w.space); w.err == nil {
+			then, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark, &w.space)
 		}
 		if w.err == nil {
-			full = aboveBuckets(n.at, now, then)
+			full = w.aboveBuckets(n.at, now, then)
 		}
 	default:
-		entries := w.contents(n.now, n.at)
-		leaves := make([]proof.Leaf, len(entries))
-		for i, e := range entries {
-			leaves[i] = proof.LeafOf(e.key, e.value)
-		}
-		full = withinBucket(n.at, leaves, entries)
+		leaves, entries := w.byPath(w.contents(n.now), n.at)
+		full = w.withinBucket(n.at, leaves, entries)
 	}
 	if w.err == nil && full.hash != n.hash {
 		w.err, full = corrupt("a subtree at block %s does not have its recorded hash", w.Block), &node{}
@@ -115,14 +133,15 @@ func (w *walker) unfold(n *node) *node {
 	return n
 }
 
-// contents returns, by path, the entries that a subtree had at the view's block.
-func (w *walker) contents(now []ref, at position) []entry {
-	var entries []entry
+// contents returns the entries that a subtree had at the view's block, and
+// perhaps some that its neighbours had.
+func (w *walker) contents(now []ref) []entry {
+	entries := make([]entry, 0, w.store.limits.bucketEntries)
 	before, seen := map[string][]byte{}, map[address]bool{}
 	var undone []undoRecord
 	w.eachBucket(now, func(r *ref) {
 		var b bucket
-		if w.err = b.load(w.store.tree, r.at, w.space); w.err != nil {
+		if w.err = b.load(w.store.tree, r.at, &w.space); w.err != nil {
 			return
 		}
 		for g := range b.groups {
@@ -132,7 +151,7 @@ func (w *walker) contents(now []ref, at position) []entry {
 		for next := r.undo; w.err == nil && next >= w.mark && !seen[next]; {
 			this := next
 			seen[this] = true
-			next, w.err = walkUndo(w.store.undo, this, this, w.space, func(body []byte) { undone = append(undone, undoRecord{this, body}) })
+			next, w.err = walkUndo(w.store.undo, this, this, &w.space, func(body []byte) { undone = append(undone, undoRecord{this, body}) })
 		}
 	})
 	sort.Slice(undone, func(i, j int) bool { return undone[i].at > undone[j].at })
@@ -145,7 +164,7 @@ func (w *walker) contents(now []ref, at position) []entry {
 			entries = append(entries, entry{[]byte(key), value})
 		}
 	}
-	return byPath(entries, at)
+	return entries
 }
 
 type undoRecord struct {
@@ -153,26 +172,34 @@ type undoRecord struct {
 	body []byte
 }
 
-// byPath sorts the entries that lie in a subtree, and drops the others.
-func byPath(entries []entry, at position) []entry {
-	writes := make([]write, 0, len(entries))
-	for _, e := range entries {
-		if path := proof.PathOf(e.key); at.holds(&path) {
-			writes = append(writes, write{path: path, entry: e})
+// byPath hashes and sorts the entries that lie in a subtree, and drops the others.
+func (w *walker) byPath(all []entry, at position) ([]proof.Leaf, []entry) {
+	hashed, order := make([]proof.Leaf, len(all)), make([]int, 0, len(all))
+	for i, e := range all {
+		w.batch.Add((*[32]byte)(&hashed[i].Path), e.key)
+		w.batch.Add((*[32]byte)(&hashed[i].Hash), e.value)
+	}
+	w.batch.Flush()
+	for i := range hashed {
+		if path, hash := (*[32]byte)(&hashed[i].Path), (*[32]byte)(&hashed[i].Hash); at.holds(&hashed[i].Path) {
+			w.batch.AddPair(hash, proof.LeafDomain, path, hash)
+			order = append(order, i)
 		}
 	}
-	slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.path[:], b.path[:]) })
-	for i := range writes {
-		entries[i] = writes[i].entry
+	w.batch.Flush()
+	slices.SortFunc(order, func(i, j int) int { return bytes.Compare(hashed[i].Path[:], hashed[j].Path[:]) })
+	leaves, entries := make([]proof.Leaf, len(order)), make([]entry, len(order))
+	for to, from := range order {
+		leaves[to], entries[to] = hashed[from], all[from]
 	}
-	return entries[:len(writes)]
+	return leaves, entries
 }
 
 func (w *walker) eachBucket(refs []ref, visit func(*ref)) {
 	for i := 0; w.err == nil && i < len(refs); i++ {
 		if !refs[i].isPage {
 			visit(&refs[i])
-		} else if inner, err := refs[i].open(w.store.tree, w.space); err != nil {
+		} else if inner, err := refs[i].open(w.store.tree, &w.space); err != nil {
 			w.err = err
 		} else {
 			w.eachBucket(inner, visit)
