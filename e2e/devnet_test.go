@@ -29,7 +29,10 @@ type network struct {
 }
 
 func startDevnet(t testing.TB, flags ...string) *network {
-	dir := t.TempDir()
+	return startDevnetIn(t, t.TempDir(), flags...)
+}
+
+func startDevnetIn(t testing.TB, dir string, flags ...string) *network {
 	n := &network{process: launch(t, append([]string{"devnet", "--dir", dir}, flags...)...)}
 	t.Cleanup(func() {
 		if logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")); t.Failed() {

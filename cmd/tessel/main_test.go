@@ -125,6 +125,7 @@ func TestBadSettingsGetOneClearError(t *testing.T) {
 		"node --genesis typo.toml":     "malformed genesis",
 		"node --checkpoint 5":          "a colon",
 		"node --history 0":             "from 1 up",
+		"node --memory 512":            "at least 32MiB",
 		"node --memory lots":           "such as 500MB",
 		"node --allow-net 10.0.0.1":    "such as 10.0.0.0/8",
 		"node --max-head-age 0s":       "above zero",

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/monitor"
@@ -32,8 +33,9 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
-	n, err := node.Start(cfg)
-	if err != nil {
+	limitMemory(int64(c.Memory))
+	n, err := start(ctx, cfg)
+	if n == nil {
 		return err
 	}
 	attend(ctx, n, screen)
@@ -42,6 +44,37 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	}
 	cfg.Log.Info("stopped")
 	return nil
+}
+
+// limitMemory has the collector work harder rather than let garbage double the
+// heap. The margin is for what the budget leaves out, such as peers and RPC.
+func limitMemory(budget int64) {
+	const leastMargin = 256 << 20
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget + max(budget/3, leastMargin))
+	}
+}
+
+// start returns neither a node nor an error if ctx ends first. Recovery after a
+// crash can take minutes, and is as safe to cut short as anything else, so it
+// is left to end with the process.
+func start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+	type result struct {
+		*node.Node
+		err error
+	}
+	started := make(chan result, 1)
+	go func() {
+		n, err := node.Start(cfg)
+		started <- result{n, err}
+	}()
+	select {
+	case r := <-started:
+		return r.Node, r.err
+	case <-ctx.Done():
+		cfg.Log.Info("stopped while starting")
+		return nil, nil
+	}
 }
 
 // attend waits until the node must stop. On a terminal it keeps the node's

@@ -27,6 +27,9 @@ var defaults = kong.Vars{
 	"memory":       byteSize(node.DefaultMemoryBytes).String(),
 }
 
+// leastMemory holds a few full blocks, and catches a size given without its unit.
+const leastMemory byteSize = 32 << 20
+
 // settingsFile makes a command read the variables and the file that a node
 // reads, for those of its flags that a node has too.
 type settingsFile struct {
@@ -66,6 +69,9 @@ type settings struct {
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
+	}
+	if s.Memory < leastMemory {
+		return node.Config{}, fmt.Errorf("--memory must be at least %s", leastMemory)
 	}
 	genesis, err := readGenesis(s.Genesis)
 	cfg := node.Config{

@@ -65,6 +65,9 @@ type request struct {
 
 // answer writes the reply to one message, or nothing if it needs none.
 func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
+	claim := &ticket{slots: s.heavy}
+	defer claim.release()
+	ctx = context.WithValue(ctx, ticketKey{}, claim)
 	if message.Kind() != '[' {
 		s.answerOne(ctx, out, message)
 		return
@@ -126,11 +129,15 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 
 	var result any
 	var err error
-	if method := s.methods[call.Method]; method == nil {
+	method := s.methods[call.Method]
+	if method == nil {
 		err = api.ErrNoMethod.With("%.80q", call.Method)
 	} else if out.Len() > maxReplyBytes {
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
-	} else {
+	} else if out.Len() > smallBytes {
+		err = Heavy(ctx) // a batch can add up to heavy work
+	}
+	if err == nil {
 		result, err = method(ctx, call.Params)
 	}
 	if call.ID != nil {

@@ -27,6 +27,10 @@ const (
 	smallBytes  = 64 << 10
 	budgetBytes = 128 << 20
 
+	// heavySlots is how many large replies are built at once. Each can take
+	// some 100 MiB for a moment, and a core.
+	heavySlots = 4
+
 	// notificationQueue is how far a subscriber may fall behind before it is
 	// disconnected. The queued bytes are shared between subscribers.
 	notificationQueue = 1024

@@ -35,6 +35,7 @@ type Server struct {
 	http    *http.Server
 	budget  *semaphore.Weighted
 	sockets *semaphore.Weighted
+	heavy   chan struct{}
 	stop    context.CancelFunc
 	serving sync.WaitGroup
 	busy    sync.RWMutex // read-locked by each request, so that Close can wait for them
@@ -43,7 +44,8 @@ type Server struct {
 // Serve takes over a listener, and answers on it until Close.
 func Serve(listener net.Listener, cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{methods: cfg.Methods, stop: stop, budget: semaphore.NewWeighted(budgetBytes), sockets: semaphore.NewWeighted(maxWebSockets)}
+	s := &Server{methods: cfg.Methods, stop: stop, heavy: make(chan struct{}, heavySlots),
+		budget: semaphore.NewWeighted(budgetBytes), sockets: semaphore.NewWeighted(maxWebSockets)}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}

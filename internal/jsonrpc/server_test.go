@@ -140,7 +140,7 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 	for _, e := range exchanges {
 		f.Add([]byte(e.request))
 	}
-	server := &Server{methods: testMethods(new(Topic))}
+	server := &Server{methods: testMethods(new(Topic)), heavy: make(chan struct{}, 1)}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var out bytes.Buffer
 		if server.answer(t.Context(), &out, message); out.Len() > 0 && !jsontext.Value(out.Bytes()).IsValid() {
@@ -174,6 +174,25 @@ func TestSmallQueriesAreAnsweredWhileOthersHoldTheWholeBudget(t *testing.T) {
 		if _, reply := f.post(strings.NewReader(request)); !strings.Contains(reply, want) {
 			t.Errorf("%.60s got %.100s, want %s", request, reply, want)
 		}
+	}
+}
+
+func TestHeavyWorkWaitsForASlotAndLightWorkDoesNot(t *testing.T) {
+	server := &Server{methods: testMethods(new(Topic)), heavy: make(chan struct{}, 1)}
+	gone, leave := context.WithCancel(t.Context())
+	leave() // so that waiting shows as an error
+	ask := func(ctx context.Context, n int) string {
+		var out bytes.Buffer
+		one := call("repeat", fmt.Sprintf(`{"n":%d}`, n))
+		server.answer(ctx, &out, jsontext.Value("["+one+","+one+","+one+"]"))
+		return out.String()
+	}
+	if strings.Contains(ask(t.Context(), smallBytes), "error") || len(server.heavy) != 0 {
+		t.Fatal("a free slot was refused, or not given back")
+	}
+	server.heavy <- struct{}{}
+	if strings.Contains(ask(gone, 1), "error") || strings.Count(ask(gone, smallBytes), "canceled") != 2 {
+		t.Error("with no slot free, light work waited or heavy work did not")
 	}
 }
 

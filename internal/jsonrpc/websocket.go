@@ -48,9 +48,10 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 
 	ctx, cancel := context.WithCancel(r.Context())
 	sock := &socket{conn: conn, cancel: cancel, queue: make(chan notification, notificationQueue), topics: map[uint64]*Topic{}}
+	ctx = context.WithValue(ctx, socketKey{}, sock)
 	var notifier sync.WaitGroup
 	notifier.Go(func() { sock.notify(ctx) })
-	for ctx = context.WithValue(ctx, socketKey{}, sock); s.serveMessage(ctx, sock) == nil; {
+	for s.serveMessage(ctx, sock) == nil {
 	}
 	cancel()
 	notifier.Wait()

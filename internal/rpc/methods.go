@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// MaxKeys bounds one query. With the largest values that is 64 MiB, so
-	// only wideQueries of those with more than narrowKeys run at once.
-	MaxKeys     = 1024
-	narrowKeys  = 8
-	wideQueries = 2
+	// MaxKeys bounds one query. With the largest values that is 64 MiB, so any
+	// query of more than lightKeys counts as heavy.
+	MaxKeys   = 1024
+	lightKeys = 4
 	// maxAnswerBytes bounds an answer's values and proofs, before they double as hex.
 	maxAnswerBytes = 8 << 20
 )
@@ -62,7 +61,10 @@ func (s *Server) getHeader(_ context.Context, p blockParams) (api.Header, error)
 	return api.HeaderOf(header), nil
 }
 
-func (s *Server) getBlock(_ context.Context, p blockParams) (api.Block, error) {
+func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error) {
+	if err := jsonrpc.Heavy(ctx); err != nil {
+		return api.Block{}, err
+	}
 	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
 	if err != nil {
 		return api.Block{}, Refusal(err)
@@ -75,12 +77,9 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error)
 	if err != nil {
 		return nil, err
 	}
-	if len(keys) > narrowKeys {
-		select {
-		case s.wide <- struct{}{}:
-			defer func() { <-s.wide }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	if len(keys) > lightKeys {
+		if err := jsonrpc.Heavy(ctx); err != nil {
+			return nil, err
 		}
 	}
 	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys, q.Proof)

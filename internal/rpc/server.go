@@ -59,13 +59,12 @@ type Server struct {
 	routes    map[string]http.Handler
 	heads     jsonrpc.Topic
 	readiness readiness
-	wide      chan struct{} // a slot for each query of many keys that is running
 }
 
 // New makes a server that listens nowhere yet.
 func New(cfg Config) *Server {
 	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}, wide: make(chan struct{}, wideQueries)}
+	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}}
 	s.methods = measured(s.publicMethods(), cfg.Metrics)
 	maps.Copy(s.methods, cfg.More)
 	s.routes = map[string]http.Handler{
