@@ -151,7 +151,9 @@ func (s *Set) checkPulses(now time.Time, paused bool) {
 		switch {
 		case c.nonce == 0 && (silent > quiet || now.After(c.measureAt)):
 			s.env.Send(c.Peer, &wire.Ping{Nonce: s.newNonce(now, c)})
-			c.measureAt = now.Add(s.jitter(measureEvery))
+			// The first round trips may all have met a queue, so a young connection
+			// is measured more often.
+			c.measureAt = now.Add(s.jitter(min(measureEvery, now.Sub(c.since)/2+2*time.Second)))
 		case c.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(c.trips[:]):
 			s.drop(c, wire.ByeSilent)
 		}

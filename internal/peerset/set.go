@@ -89,7 +89,7 @@ type conn struct {
 	nonce     uint64 // awaiting its echo, or 0
 	pinged    time.Time
 	measureAt time.Time
-	trips     [4]time.Duration // the latest round trips
+	trips     [8]time.Duration // the latest round trips
 
 	early      []wire.Message
 	earlyBytes int

@@ -22,9 +22,18 @@ func (r *Relay) noteReceipts(x *exchange, m *wire.Offer) {
 	for receipt := range slices.Chunk(m.Receipts, wire.ReceiptBytes) {
 		left[int(receipt[0])%coding.Total] = shift + millis(binary.BigEndian.Uint16(receipt[1:]))
 	}
+	var early millis
 	for i := range b.sends {
 		if s := &b.sends[i]; s.to == x && left[s.stripe] != 0 {
-			s.left = max(left[s.stripe], s.at+0.001)
+			s.left = left[s.stripe]
+			early = max(early, s.at-s.left)
+		}
+	}
+	// A chunk cannot leave before it is sent. The round trip that the peer set
+	// knows must include a queue, and these receipts would flatter the uplink.
+	for i := range b.sends {
+		if s := &b.sends[i]; s.to == x && early > 0 {
+			s.left = 0
 		}
 	}
 }

@@ -19,7 +19,7 @@ type child struct {
 func (r *Relay) budget() int {
 	n := int(r.uplink.rate * float32(uploadWindow) / coding.MaxChunkBytes)
 	if r.source.active {
-		n = min(n, r.source.boosted(sourceBudget))
+		n = min(n, r.source.boosted(min(sourceBudget, int(r.uplink.rate*float32(sourceWindow))/coding.MaxChunkBytes)))
 	}
 	return n
 }

@@ -69,8 +69,13 @@ const (
 	provenGrowth = 4
 	// Silence is this much of a strike, and a block that is delivered in full
 	// leaves atonement of the strikes.
-	silentStrike float32 = 0.35
-	atonement    float32 = 0.9
+	// A struck neighbour is tried again in about one round of pardonEvery.
+	pardonEvery         = 8
+	maxStrikes  float32 = 2
+	// Nobody is struck for a block whose quickest chunks were this late.
+	congestedLateness millis  = 400
+	silentStrike      float32 = 0.35
+	atonement         float32 = 0.9
 	// Each trial that succeeds costs one more chunk, once.
 	trialsPerRound = 3
 )
@@ -190,11 +195,14 @@ const (
 const (
 	// A source starts from assumedSourceUplink, and never believes in less than
 	// minSourceUplink: a guess that is too low would hold up everyone.
-	assumedSourceUplink float32 = 200 * mbit
+	assumedSourceUplink float32 = 300 * mbit
 	minSourceUplink     float32 = 40 * mbit
 	sourceBudget                = 5 * coding.Needed
-	sourceAllowance             = coding.Needed * 68 / 10
-	sourceGenerousAfter millis  = 300
+	// A source on a thin uplink grants only sourceWindow's worth: every chunk that
+	// it adds delays all of them.
+	sourceWindow        millis = 150
+	sourceAllowance            = coding.Needed * 68 / 10
+	sourceGenerousAfter millis = 300
 	// When starvingPeers outbound peers each had to pull starvingPulls chunks from
 	// the source, most of what it pushes is being swallowed. Budget and allowance
 	// then grow, up to maxBoost times, and shrink again by boostMemory a block.
@@ -206,6 +214,6 @@ const (
 	leastSeeds = 8
 	// A backlog of up to maxBacklog blocks leaves at publishRate.
 	maxBacklog             = 64
-	publishRate     millis = 30 * mbit
+	publishRate     millis = 38 * mbit
 	leastPublishGap millis = 30
 )

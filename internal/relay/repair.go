@@ -140,7 +140,7 @@ func (r *Relay) adaptGrace(b *block) {
 	}
 	t := &r.timing
 	if wasted := min(pulled, received-tolerableChunks); wasted > 0 && len(b.supplies) >= coding.Needed {
-		t.grace = min(t.grace+millis(wasted)*gracePerWaste, t.grace+maxGrace/4, maxGrace)
+		t.grace = min(t.grace+millis(wasted)*gracePerWaste, t.grace+maxGrace/4, max(maxGrace, (t.done.median()-maxGrace)/2))
 	} else {
 		t.grace *= graceMemory
 	}

@@ -17,6 +17,14 @@ type source struct {
 
 func (s *source) boosted(chunks int) int { return int(float32(chunks) * (1 + s.boost)) }
 
+// starvesAfter is when a peer that still pulls from the source is short for want
+// of other suppliers, and not just because a link is thin.
+func (r *Relay) starvesAfter(x *exchange) millis {
+	b := x.block
+	links := float32(b.header.PayloadBytes())/x.link.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate
+	return sourceGenerousAfter + millisOf(x.link.peer.RTT) + millis(links)
+}
+
 // adaptBoost spends more on the next block if the peers starved on the last.
 // Hostile peers can fake that, and gain only an upload that the link can carry.
 func (s *source) adaptBoost(b *block) {

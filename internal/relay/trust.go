@@ -58,10 +58,12 @@ func (r *Relay) judgeDelivery(x *exchange, withheld int) {
 	}
 	claimed := x.need == wire.Done && x.doneAt+withheldAfter < b.doneAt && !x.has.And(p.stripes).Empty()
 	switch {
+	case !b.rebuilt || b.congested():
+		return // the fault may well be this node's own link, or everyone's
 	case withheld > 0 && claimed, !x.waiting().Empty() && x.pullDue+withheldAfter < b.doneAt:
-		p.strikes, p.proven = p.strikes+1, 0
+		p.strikes, p.proven = min(p.strikes+1, maxStrikes), 0
 	case withheld > 0:
-		p.strikes, p.proven = p.strikes+silentStrike, p.proven/2
+		p.strikes, p.proven = min(p.strikes+silentStrike, maxStrikes), p.proven/2
 	default:
 		return
 	}
@@ -70,10 +72,15 @@ func (r *Relay) judgeDelivery(x *exchange, withheld int) {
 	}
 }
 
+// congested reports that even the subscribed chunks that did come were very late.
+func (b *block) congested() bool {
+	return len(b.supplies) > 0 && b.sharedLateness(len(b.supplies)/2) > congestedLateness
+}
+
 // try gives a few neighbours who have delivered nothing one extra stripe each,
 // on which nothing depends. They are drawn at random, since the best offers are
 // the false ones, from those whose offers are of use and those who subscribe
-// here and so want a standing.
+// here and so want a standing. Now and then a struck one gets another chance.
 func (p *planner) try() {
 	var worst millis
 	for stripe, l := range p.chosen {
@@ -97,7 +104,7 @@ func (p *planner) try() {
 				stripe = s
 			}
 		}
-		if stripe >= 0 && (earliest+l.toll(1) < worst || !l.child.stripes.Empty() && !l.struck()) {
+		if stripe >= 0 && (earliest+l.toll(1) < worst || !l.child.stripes.Empty() && !l.struck() || l.struck() && p.env.Rand().IntN(pardonEvery) == 0) {
 			p.chosen[stripe] = l
 			trials--
 		}

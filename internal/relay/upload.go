@@ -141,7 +141,7 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 	if !refused.Empty() {
 		r.env.Send(l.peer, &wire.Decline{Block: m.Block, Chunks: refused})
 	}
-	if r.age(b) > sourceGenerousAfter+millisOf(l.peer.RTT) {
+	if b.own && r.age(b) > r.starvesAfter(x) {
 		x.starved += m.Chunks.Len()
 	}
 	r.drain()
