@@ -26,12 +26,13 @@ type realFlags struct {
 	Hosts      []string  `group:"Many hosts" placeholder:"HOST:PORT" help:"Every host of the run. Each takes that UDP port and one after it for each of its nodes."`
 	HostIndex  int       `group:"Many hosts" help:"Which of them this is."`
 	Start      time.Time `group:"Many hosts" placeholder:"RFC3339" help:"When the warm-up begins."`
+	Bare       string    `group:"Many hosts" enum:",quic,tcp" default:"" help:"Emulate nothing: use quic or tcp on the hosts' own network, which you have shaped."`
 	Journal    string    `group:"Many hosts" type:"path" placeholder:"DIR" help:"Keep here, on a disk that a power cut spares, what lets the same command carry on after one."`
 	CarrierMTU int       `group:"Many hosts" default:"1500" help:"The largest packet that passes between the hosts. The nodes' own never exceed 1500 bytes."`
 }
 
 func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
-	opts := local.Options{Dir: c.Dir, Journal: c.Journal, Index: c.HostIndex, Start: c.Start, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr}
+	opts := local.Options{Dir: c.Dir, Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr}
 	program, err := os.Executable()
 	if c.NodeProgram != "" {
 		program, err = c.NodeProgram, nil

@@ -24,7 +24,7 @@ func (p *process) key() ed25519.PrivateKey {
 }
 
 func (p *process) newAdversary(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
-	roster := adversary.NewRoster(p.plan, func(n *scenario.Node) wire.Address { return wire.Address{ID: n.ID(), At: address(n, 0)} })
+	roster := adversary.NewRoster(p.plan, func(n *scenario.Node) wire.Address { return wire.Address{ID: n.ID(), At: p.Layout.address(n, 0)} })
 	a, err := adversary.New(env, adversary.Config{Roster: roster, Index: p.Index, Rotate: func() { p.note(Note{Rotate: true}) }}, honest)
 	if err != nil {
 		panic(err) // the lab reports the crash

@@ -21,14 +21,34 @@ const (
 	movedSubnets = 1 << 13
 )
 
-// Loopback is the range that lab nodes may dial.
-var Loopback = netip.MustParsePrefix("127.0.0.0/8")
-
 // Layout says where the nodes really are. Node i runs on host i modulo their
 // number, and has one of the UDP ports that follow the host's own.
 type Layout struct {
 	Hosts      []netip.AddrPort
 	CarrierMTU int
+	// Bare, if set, has nodes use that transport on the hosts' own network, with
+	// no emulation. That is the only way to run on the kernel's TCP.
+	Bare Transport
+}
+
+// Transport is QUIC or TCP.
+type Transport string
+
+// The transports.
+const (
+	QUIC Transport = "quic"
+	TCP  Transport = "tcp"
+)
+
+// allowed is all that nodes may dial.
+func (l Layout) allowed() (nets []netip.Prefix) {
+	if l.Bare == "" {
+		return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	}
+	for _, host := range l.Hosts {
+		nets = append(nets, netip.PrefixFrom(host.Addr(), 32))
+	}
+	return nets
 }
 
 // HostOf is the index of a node's host.
@@ -39,8 +59,11 @@ func (l Layout) carrier(node int) netip.AddrPort {
 	return netip.AddrPortFrom(host.Addr(), host.Port()+1+uint16(node/len(l.Hosts)))
 }
 
-// address is a node's emulated address after so many moves.
-func address(n *scenario.Node, moves int) netip.AddrPort {
+// address is where its peers see a node after so many moves.
+func (l Layout) address(n *scenario.Node, moves int) netip.AddrPort {
+	if l.Bare != "" {
+		return l.carrier(n.Index)
+	}
 	ip := loopback(n.Subnet, n.Host)
 	if moves > 0 {
 		ip = loopback(movedSubnets+n.Index, moves)
@@ -55,7 +78,15 @@ func loopback(subnet, host int) netip.Addr {
 }
 
 // WriteGroups writes the group file for a plan's nodes.
-func WriteGroups(w io.Writer, p *scenario.Plan) error {
+func (l Layout) WriteGroups(w io.Writer, p *scenario.Plan) error {
+	if l.Bare != "" {
+		for i, host := range l.Hosts[:min(len(l.Hosts), len(p.Nodes))] {
+			if _, err := fmt.Fprintf(w, "%s/32 subnet-%d\n", host.Addr(), p.Nodes[i].Subnet); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	for _, n := range p.Nodes {
 		if n.Host+2 >= 1<<subnetBits || max(n.Subnet, n.Index)+2 >= movedSubnets {
 			return fmt.Errorf("real processes have room for %d nodes, with %d addresses in a subnet", movedSubnets-2, 1<<subnetBits-2)

@@ -107,12 +107,15 @@ func (p *process) cutPower() error {
 
 func (p *process) config() node.Config {
 	g := p.self.Group
-	at := address(p.self, p.World.Moves[p.Index])
+	at := p.Layout.address(p.self, p.World.Moves[p.Index])
 	cfg := node.Config{
 		Genesis: refchain.NewNetwork(p.Seed).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
 		Listen: fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", at.Addr(), at.Port()), NoTCP: true,
-		AllowNet: []netip.Prefix{Loopback}, GroupFile: p.GroupFile, RPC: "127.0.0.1:0", History: uint64(g.History),
+		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", History: uint64(g.History),
 		Seams: node.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies},
+	}
+	if p.Layout.Bare != "" {
+		cfg.Seams.ListenUDP, cfg.NoTCP, cfg.NoUDP = nil, p.Layout.Bare == QUIC, p.Layout.Bare == TCP
 	}
 	level := map[bool]slog.Level{true: slog.LevelDebug, false: slog.LevelInfo}[p.Verbose]
 	cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
@@ -124,7 +127,7 @@ func (p *process) config() node.Config {
 	}
 	for _, i := range p.self.Bootstraps {
 		b := &p.plan.Nodes[i]
-		quic, _ := p2p.Multiaddrs(wire.Address{ID: b.ID(), At: address(b, 0)})
+		quic, _ := p2p.Multiaddrs(wire.Address{ID: b.ID(), At: p.Layout.address(b, 0)})
 		cfg.Bootstrap = append(cfg.Bootstrap, quic)
 	}
 	runtime.GOMAXPROCS(min(g.Cores, runtime.GOMAXPROCS(0)))

@@ -113,8 +113,10 @@ func (p *process) countUntil(a, b <-chan struct{}) {
 
 func (p *process) totals() Count {
 	c := Count{ByKind: make(map[string]int64)}
-	c.In, c.Out = p.conn.Bytes()
 	traffic := p.p2p.Traffic()
+	if c.In, c.Out = int64(traffic.WireIn), int64(traffic.WireOut); p.conn != nil {
+		c.In, c.Out = p.conn.Bytes()
+	}
 	for kind, count := range traffic.Received {
 		c.ByKind[kind] = int64(count.Bytes)
 	}

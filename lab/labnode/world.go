@@ -55,7 +55,7 @@ func (n *network) set(w World, crossTraffic scenario.Rate) {
 		NAT: n.self.NAT || n.self.BlockedUDP, // TCP cannot be emulated, so such a node dials out over QUIC
 	}}
 	for i := range n.plan.Nodes {
-		v.nodes[address(&n.plan.Nodes[i], w.Moves[i])] = int32(i)
+		v.nodes[n.layout.address(&n.plan.Nodes[i], w.Moves[i])] = int32(i)
 	}
 	n.view.Store(v)
 }

@@ -49,6 +49,9 @@ type Options struct {
 	// CarrierMTU is the largest real packet between hosts; zero suits loopback.
 	// The nodes' own packets never pass 1,500 bytes.
 	CarrierMTU int
+	// Bare runs on the hosts' network as it is. Whoever sets that up must give
+	// each host the region and the link of its node.
+	Bare labnode.Transport
 	// Journal, if set, is a directory on a disk that a power cut spares. A host
 	// that is started again with the same options then carries on, and one that
 	// is paused notes it. The scenario must have no events for nodes.
@@ -107,7 +110,7 @@ func Run(ctx context.Context, plan *scenario.Plan, opts Options) (*record.Run, e
 func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	r := &run{Options: opts, plan: plan, byIndex: make(map[int]*member), checkpoints: make(map[uint64]*chain.Ref)}
 	r.host = record.Host{Index: opts.Index, Cores: runtime.NumCPU()}
-	r.layout = labnode.Layout{Hosts: opts.Hosts, CarrierMTU: cmp.Or(opts.CarrierMTU, netem.MaxCarrierMTU)}
+	r.layout = labnode.Layout{Hosts: opts.Hosts, CarrierMTU: cmp.Or(opts.CarrierMTU, netem.MaxCarrierMTU), Bare: opts.Bare}
 	r.record = &record.Run{
 		Scenario: plan.Name, Backend: "hosts", Seed: plan.Seed, To: plan.Duration(), End: plan.Duration() + plan.Settle,
 		BytesByKind: make(map[string]int64), Passed: make(map[string]record.Histogram),
@@ -125,6 +128,9 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
 		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
 	}
+	if opts.Bare != "" {
+		r.warn("nothing was emulated: links were the hosts' own, over %s; TCP's copies leave out packet headers", opts.Bare)
+	}
 	if slices.ContainsFunc(plan.Nodes, func(n scenario.Node) bool { return n.BlockedUDP }) {
 		r.warn("TCP is not emulated, so nodes with blocked UDP dialled out over QUIC")
 	}
@@ -135,7 +141,7 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 // prepare does all that comes before the warm-up.
 func (r *run) prepare(ctx context.Context) error {
 	var groups bytes.Buffer
-	if err := labnode.WriteGroups(&groups, r.plan); err != nil {
+	if err := r.layout.WriteGroups(&groups, r.plan); err != nil {
 		return err
 	}
 	var earlier *record.Run
