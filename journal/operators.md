@@ -1,0 +1,53 @@
+# Telling an operator what is wrong, and how long is left
+
+## One report
+
+`tessel status`, `tessel doctor`, the status page, the log's warnings and the metric `tessel_finding` all show one report, which `internal/monitor` makes
+inside the node from a sample of the policies' own counters. A doctor that judged from outside would have helped only those who thought to run it.
+The policies know nothing of it, so it costs the simulator nothing.
+
+We then broke real nodes on a devnet, and read what each was told (one machine, c532c17):
+
+| Broken by | Told |
+|---|---|
+| A clock 5 minutes fast | `wrong-clock`, by how much, within a second |
+| Another chain's genesis | `wrong-genesis` |
+| A bootstrap address with nobody at it | `no-peers`, with the dial error |
+| An `--allow-net` that leaves out the bootstraps | `nothing-to-dial` |
+| A 12 MB disk | the node stopped with the cause, and the doctor said `down` and `disk-full` |
+| 400 ms added to each fsync | `slow-disk`, 401 ms |
+| A made-up checkpoint | `halted`, but the reason blamed the chain's operators. It now names the checkpoint |
+| A firewall that drops new inbound connections | **nothing**, and the doctor said that the port was fine |
+
+The last is peculiar to small networks: a node that is connected to everyone has nobody left to ask to dial it back. The doctor now says when it does not know.
+A node with no peers also gave "waiting for a fresh block; try `--allow-stale-start`" as its reason, which is just the wrong advice, so the lack of peers now comes first.
+
+## The time left
+
+The aim was within 20% once a quarter is done. The state moves in windows that can be minutes apart, so a moving average of each second's rate would
+swing between nothing and a spike. Instead a rate is measured from step to step, over the later half of the run, less the pace of the tip.
+
+We recorded real catch-ups on 12,000 history blocks, once a second, and replayed the records through each estimator. One machine, busy, seed 1,
+547cbd7 and 89c293d. Each cell is the worst error, and the share of samples within 20%, from a quarter done until 10 s before the end.
+
+| Limited by | Length | Least window 15 s | 6 s, and the first window timed (kept) | the same, extrapolating the slowdown |
+|---|---|---|---|---|
+| a 120 Mbit/s link | 76 s | +14%, 42/42 | +14%, 42/42 | +16%, 42/42 |
+| one core, 1 GiB | 32 s | −11%, 4/4 | −11%, 4/4 | −10%, 4/4 |
+| one core, 256 MiB | 45 s | −49%, 10/22 | −37%, 15/22 | −37%, 18/22 |
+| one core, 128 MiB | 53 s | −28%, 24/30 | −22%, 28/30 | +37%, 27/30 |
+| one core, 256 MiB, the last 900 blocks not final | 49 s | −69%, 0/29 | −70%, 0/29 | −69%, 2/29 |
+
+**The aim is met when the link is the limit, and missed when the processor is.** There are two causes. A block costs more as the state outgrows memory:
+2.3 ms in the first quarter and 4 ms in the second half. And blocks above finality are applied one at a time, several times slower; that was 10 s of the last run,
+and would be as many seconds of a run of hours. Fitting a power law to the slowdown turned some of the optimism into as much pessimism, and would overreact to
+any dip in speed, so we left it out. The window was chosen on these same five records, and no run longer than 76 s has been checked.
+
+From a checkpoint at 120 Mbit/s (38 s), the estimate was steadily 2 to 3 s short: it leaves out rolling the state forward, and the blocks after the base.
+
+Worth trying next: weigh blocks by their bytes, which the headers give in advance. Today a chain whose early blocks are nearly empty gets too short an estimate until it is past them.
+
+## Readiness
+
+`/readyz` must fail whenever queries are refused, so it cannot wait to see whether trouble lasts. Holding every recovery back would take each node out
+of service for longer after every reorg, all at the same moment. So only a node that has dropped out twice in a minute must prove itself, for 10 s.
