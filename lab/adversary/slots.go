@@ -90,10 +90,12 @@ func (a *Adversary) dial() {
 	if !a.does(scenario.ChurnSlots) || len(a.victims.reachable) == 0 {
 		return
 	}
-	if node := a.pick(a.victims.reachable); a.call(node, wire.ForRandom) {
+	// Attackers that are too few to displace anyone can still come and go.
+	few := a.cfg.Roster.hostileCount() < peerset.InboundSlots && a.env.Rand().IntN(4) == 0
+	if node := a.pick(a.victims.reachable); a.call(node, wire.ForRandom) || few {
 		d.passing = append(d.passing, a.cfg.Roster.addresses[node].ID)
 	}
-	if len(d.passing) > min(churnKept, len(a.victims.reachable)-1) {
+	if len(d.passing) > min(churnKept, len(a.victims.reachable)-1) || few {
 		if c := a.byID[d.passing[0]]; c != nil {
 			a.env.Close(c.Peer)
 		}
