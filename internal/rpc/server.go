@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -86,7 +87,10 @@ func (s *Server) Serve(listener net.Listener) *jsonrpc.Server {
 func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 	methods := maps.Clone(s.methods)
 	maps.Copy(methods, s.adminMethods())
-	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods, Routes: s.routes, Log: s.cfg.Log})
+	routes := maps.Clone(s.routes)
+	routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
+	routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
+	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods, Routes: routes, Log: s.cfg.Log})
 }
 
 // Listen opens the RPC port.
