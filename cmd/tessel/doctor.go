@@ -67,7 +67,7 @@ func (p painter) findings(findings []api.Finding, reachability string) (text str
 	if text == "" {
 		text = "\nNothing is wrong with its peers, clock, genesis, disk or sync.\n"
 		if reachability == "reachable" {
-			text += "Other nodes can connect to it.\n"
+			text += "Another node has connected to it.\n"
 		} else if reachability == "unknown" {
 			text += "No other node has connected to it yet, so its port may be closed.\n"
 		}

@@ -156,7 +156,7 @@ function drawTables(r) {
   put("reorgs", ...(reorgs.length ? reorgs : [row("td", html("span", "faint", "None since the node started."))]));
 
   const peers = r.connections.toSorted((a, b) => a.group - b.group || b.score - a.score);
-  const reach = { reachable: "others can connect to this node", unreachable: "others cannot connect to this node" }[r.reachability];
+  const reach = { reachable: "others have connected to this node", unreachable: "others cannot connect to this node" }[r.reachability];
   put("reach", [`${new Set(peers.map((p) => p.group)).size} groups`, `${count(r.knownAddresses)} addresses known`, reach].filter(Boolean).join(" · "));
   put("connections", row("th", "Group", "Direction", "Slot", "Round trip", "Connected for", "Score", "Why"), ...peers.map((p) =>
     row("td", p.group, p.direction + (p.transport === "tcp" ? " (TCP)" : ""), p.slot, duration(p.rttMs), duration(p.ageMs),
