@@ -17,6 +17,11 @@ func (r *round) planHeaders() {
 	if !slices.ContainsFunc(gaps, func(g stages.Gap) bool { return g.Forked }) {
 		r.probeDepth = firstProbeDepth
 	}
+	for _, s := range r.sources {
+		s.misses = slices.DeleteFunc(s.misses, func(m miss) bool {
+			return !slices.ContainsFunc(gaps, func(g stages.Gap) bool { return g.Tip == m.tip })
+		})
+	}
 	for _, gap := range gaps {
 		r.missing = true
 		if gap.Forked {
@@ -58,6 +63,8 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 	count := min(span.Last-span.First+1, wire.MaxHeaders)
 	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *source) fit {
 		switch {
+		case s.missed(gap.Tip, r.now):
+			return unfit
 		case !s.claimsHeader(urgent) || slices.ContainsFunc(s.requests, func(q *request) bool { return !q.overdue && q.headers.Has(urgent) }):
 			return unfit
 		case s.best == nil || s.best.Height < urgent:
@@ -79,7 +86,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		span.First = max(span.Last-count+1, min(s.headers.First, span.Last))
 	}
 	count = span.Last - span.First + 1
-	q := &request{source: s, headers: span, bytes: int(count) * chain.HeaderBytes}
+	q := &request{source: s, tip: gap.Tip, headers: span, bytes: int(count) * chain.HeaderBytes}
 	r.assign(q)
 	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
 	return true
@@ -89,7 +96,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 func (r *round) unasked(gap stages.Gap) (wire.Span, bool) {
 	var open []wire.Span
 	for _, q := range r.requests {
-		if !q.overdue && q.headers.Last >= gap.First && q.headers.First <= gap.Last {
+		if !q.overdue && (!gap.Forked || q.tip == gap.Tip) && q.headers.Last >= gap.First && q.headers.First <= gap.Last {
 			open = append(open, q.headers)
 		}
 	}
@@ -138,7 +145,7 @@ func (f *Fetcher) takeHeaders(s *source, m *wire.Headers) {
 		}
 		// Another branch, or a few headers at a time, must not earn more work.
 		if f.missesHeaders(r.headers) {
-			s.strike(f.env.Now())
+			s.miss(r.tip, f.env.Now())
 		}
 	})
 }

@@ -18,7 +18,8 @@ type request struct {
 	bytes  int // expected
 
 	// What it asks for: one of these.
-	headers wire.Span
+	headers wire.Span // on the chain that ends in tip
+	tip     chain.Ref
 	needs   []stages.Need
 	prefix  *proof.Prefix
 
@@ -159,6 +160,9 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 	case m.Why == wire.Busy:
 		s.strike(now)
 		s.restUntil = later(s.restUntil, now.Add(min(time.Duration(m.RetryMs)*time.Millisecond, maxRest)))
+	case r.headers.Last > 0:
+		s.miss(r.tip, now)
+		f.poll(s)
 	default:
 		s.strike(now)
 		f.poll(s) // its claim was out of date

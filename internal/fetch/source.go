@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -47,6 +48,7 @@ type source struct {
 	inflow    meter
 	strikes   int // failures in a row
 	restUntil time.Time
+	misses    []miss    // at most one for each gap
 	sharedAt  time.Time // when it last refused what it had shared, below fresh
 	fresh     uint64
 	lot       float64 // in the latest draw
@@ -159,6 +161,31 @@ func (s *source) strike(now time.Time) {
 	}
 	s.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))
 	s.strikes++
+}
+
+// miss is a gap of headers that a peer has failed to fill.
+type miss struct {
+	tip   chain.Ref
+	times int
+	until time.Time
+}
+
+// miss keeps s off one gap for a while. Only the first time is a strike: nobody
+// may have those headers, and a peer that rested after every try would be
+// given them again the moment it woke, and never anything else.
+func (s *source) miss(tip chain.Ref, now time.Time) {
+	i := slices.IndexFunc(s.misses, func(m miss) bool { return m.tip == tip })
+	if i < 0 {
+		s.strike(now)
+		i, s.misses = len(s.misses), append(s.misses, miss{tip: tip})
+	}
+	m := &s.misses[i]
+	m.times++
+	m.until = later(now, s.restUntil).Add(min(firstRest<<min(m.times, 16), maxRest))
+}
+
+func (s *source) missed(tip chain.Ref, now time.Time) bool {
+	return slices.ContainsFunc(s.misses, func(m miss) bool { return m.tip == tip && now.Before(m.until) })
 }
 
 // meter is a rate in bytes a second, over about the last second.

@@ -163,23 +163,13 @@ func (s *Stages) MissingPayloads() iter.Seq[Need] {
 		if s.stopped() || !s.rooted() || !s.footing.recovered {
 			return
 		}
-		window, best := s.windowBytes(), s.tree.Best()
+		window := s.windowBytes()
 		next := func(n *node) bool {
 			missing := blockstore.Payload &^ n.Notes.held
 			return missing == 0 || s.mending.parts(n.Ref()) != 0 || yield(needOf(n.Header, missing))
 		}
-		for height := s.wholeHeight() + 1; height <= best.Height; height++ {
-			if n := s.tree.BestAt(height); !s.inWindow(n, window) {
-				break
-			} else if !next(n) {
-				return
-			}
-		}
-		for _, tip := range s.tree.Tips() {
-			if !s.wanting.starved || !s.isRival(tip) {
-				continue
-			}
-			for _, n := range forkchoice.Path(s.tree.Fork(tip, best), tip) {
+		for _, tip := range s.contenders() {
+			for n := range s.toFetch(tip) {
 				if !s.inWindow(n, window) {
 					break
 				} else if !next(n) {
@@ -191,6 +181,31 @@ func (s *Stages) MissingPayloads() iter.Seq[Need] {
 			if !yield(needOf(lost.header, lost.parts)) {
 				return
 			}
+		}
+	}
+}
+
+// contenders lists the tips whose chains are wanted: the best, and its rivals
+// once it has starved. Their order is then drawn, because a peer rests after a
+// refusal, and would never get beyond a first chain that nobody has.
+func (s *Stages) contenders() []*node {
+	tips := []*node{s.tree.Best()}
+	if s.wanting.starved {
+		tips = append(tips, slices.DeleteFunc(slices.Clone(s.tree.Tips()), func(n *node) bool { return !s.isRival(n) })...)
+		s.env.Rand().Shuffle(len(tips), func(i, j int) { tips[i], tips[j] = tips[j], tips[i] })
+	}
+	return tips
+}
+
+// toFetch yields, lowest first, the blocks that may lack parts: of the best
+// chain, or of a rival above its fork.
+func (s *Stages) toFetch(tip *node) iter.Seq[*node] {
+	if best := s.tree.Best(); tip != best {
+		return slices.Values(forkchoice.Path(s.tree.Fork(tip, best), tip))
+	}
+	return func(yield func(*node) bool) {
+		for height := s.wholeHeight() + 1; height <= tip.Height && yield(s.tree.BestAt(height)); {
+			height++
 		}
 	}
 }

@@ -115,6 +115,8 @@ type env struct {
 	timers []*timer
 }
 
+func (e *env) Rand() *rand.Rand { return e.rng }
+
 type job struct{ run, done func() }
 
 type timer struct {

@@ -1,0 +1,36 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/model"
+)
+
+func TestWhatNobodyCanSupplyStarvesNothingElse(t *testing.T) {
+	for name, lure := range map[string]func(w *world) []*chain.Header{
+		"headers whose parents are lost": func(w *world) (orphans []*chain.Header) {
+			for range 3 {
+				orphans = append(orphans, tip(w.grow(nil, 30, 100)))
+			}
+			return orphans
+		},
+		"a heavier chain whose payloads are lost": func(w *world) (headers []*chain.Header) {
+			for _, b := range w.grow(nil, 50, 100) {
+				headers = append(headers, b.Header)
+			}
+			return headers
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 2)
+			head := tip(w.grow(nil, 40, 20_000))
+			honest, n := w.holder(head), w.add(model.Start{History: 1e6})
+			headers := lure(w)
+			n.host.Call(func() { n.stages.OfferHeaders(headers...) })
+			n.dial(honest)
+			t.Log(w.reach(head, time.Minute, n))
+		})
+	}
+}
