@@ -173,7 +173,7 @@ func (n *Node) checkNotFetching(at time.Duration, s Status) {
 // with the given head refuse queries.
 func (t *blockTree) hasFarBetter(head *block) bool {
 	for _, l := range t.lines {
-		if tip := l.tip(); tip.beats(head) && tip.Height-commonAncestor(tip, head).Height > mayLagBlocks {
+		if tip := l.best(); tip.beats(head) && tip.Height-commonAncestor(tip, head).Height > mayLagBlocks {
 			return true
 		}
 	}

@@ -36,6 +36,15 @@ type block struct {
 // line is a run of blocks, each the first child of the one before.
 type line struct{ blocks []*block }
 
+// best is the tip, unless the line ends in blocks that add no weight.
+func (l *line) best() *block {
+	i := len(l.blocks) - 1
+	for i > 0 && l.blocks[i-1].beats(l.blocks[i]) {
+		i--
+	}
+	return l.blocks[i]
+}
+
 func (l *line) tip() *block { return l.blocks[len(l.blocks)-1] }
 
 // at returns b's ancestor at a height, or nil if b is lower.

@@ -103,7 +103,7 @@ func (s stages) String() string {
 // saved blocks, on a chain that it now prefers, up to the given height only.
 func (t *blockTree) mayLeave(b *block, height uint64) bool {
 	return b.invalid || t.excluded(b) || slices.ContainsFunc(t.lines, func(l *line) bool {
-		return l.tip().conflicts(b) && l.tip().beats(b) && commonAncestor(l.tip(), b).Height <= height
+		return l.best().conflicts(b) && l.best().beats(b) && commonAncestor(l.best(), b).Height <= height
 	})
 }
 

@@ -150,10 +150,13 @@ func (n *node) tamper(step *scenario.Step) {
 	case scenario.Wipe:
 		n.disk, _ = n.newDisk(n.sim.history[:1]) // writes nothing, so cannot fail
 	case scenario.OldDisk:
-		n.disk = n.sim.copies[step][n]
+		if n.disk = n.sim.copies[step][n]; n.flipped {
+			n.found = check.DiskDamaged // the copy may be, too
+			return
+		}
 	case scenario.FlipBytes:
 		n.disk.flip()
-		n.found = check.DiskDamaged
+		n.found, n.flipped = check.DiskDamaged, true
 		return
 	}
 	n.found = check.DiskReplaced
