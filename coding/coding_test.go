@@ -92,3 +92,33 @@ func BenchmarkDecodeFullBlock(b *testing.B) {
 		}
 	}
 }
+
+// The arithmetic here is that of docs/protocol/relay.md, and shares nothing
+// with the library.
+func TestParityIsAsSpecified(t *testing.T) {
+	multiply := func(a, b byte) (product byte) {
+		for ; b != 0; a, b = a<<1^a>>7*0x1d, b>>1 {
+			product ^= a * (b & 1)
+		}
+		return product
+	}
+	var inverse [256]byte
+	for n := range 256 * 256 {
+		if multiply(byte(n>>8), byte(n)) == 1 {
+			inverse[n>>8] = byte(n)
+		}
+	}
+	b := randomBlock(100, 90)
+	e := Encode(b.Body, b.Diff)
+	for r := Needed; r < Total; r++ {
+		want := make([]byte, ChunkBytes(190))
+		for c := range Needed {
+			for i, x := range e[c].Data() {
+				want[i] ^= multiply(x, inverse[r^c])
+			}
+		}
+		if !bytes.Equal(e[r].Data(), want) {
+			t.Fatalf("chunk %d is %x, not %x", r, e[r].Data(), want)
+		}
+	}
+}

@@ -30,7 +30,7 @@ const (
 const (
 	// wantedStripes has enough to spare that one lost packet on the way costs
 	// nothing. Each spare stripe adds 0.017 copies.
-	wantedStripes = coding.Needed + 5
+	wantedStripes = coding.Needed + 7
 	// A round makes at most movesPerRound moves, each gaining minGain. That is no
 	// more than the spare stripes, so false offers alone cannot delay a block.
 	movesPerRound        = 5
@@ -56,7 +56,7 @@ const (
 	firstChunkShare millis = 0.3
 	// crowdingToll is the share of a chunk's time on the connection that each
 	// further stripe from the same parent adds.
-	crowdingToll millis = 0.8
+	crowdingToll millis = 0.6
 	// A chunk waits for expectedQueueShare of all that its parent uploads. The
 	// toll is higher, since it makes others wait too.
 	expectedQueueShare millis = 0.15
@@ -122,7 +122,7 @@ const (
 	// A chunk is overdue slack after it was expected, plus a grace that grows by
 	// gracePerWaste for each pulled chunk beyond tolerableChunks in all.
 	slack           millis = 30
-	tolerableChunks        = coding.Needed + 8
+	tolerableChunks        = coding.Needed + 10
 	gracePerWaste   millis = 3
 	maxGrace        millis = 200
 	graceMemory     millis = 0.93
