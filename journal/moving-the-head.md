@@ -74,6 +74,18 @@ The real bugs were found by random runs, mostly where two features met that had 
 | `FuzzEvents`, 6 of 4,000 | A dead branch as long as the header window hid the gap below a distant tip, for good. |
 | `FuzzEvents`, 2 of 4,000 | A restart forgot that the state on disk was on a losing branch, and pruning took the diffs needed to leave it. The node then fetched a snapshot, and a second crash lost its base. |
 
+### One withheld chain, four ways to stall
+
+Seed 21190 of the swarm left a node stuck beside an honest peer, asking it again and again for the parent of an orphan that nobody had. The stages' own
+test of a withheld chain passed, because its peer answers whatever it can and never tires. With the real fetcher and one peer, a heavier chain that nobody
+supplies stopped the node for good, for four separate reasons:
+
+1. A peer that failed to supply one gap was made to rest, and on waking was asked for the same gap. Now it is spared that chain, and is free for others.
+2. The best chain's payloads always came first, with the same result. Once it has gone quiet, the order of it and its rivals is now drawn.
+3. A peer's tip was looked at only if it beat the best header known. Now it need only beat the head.
+4. The honest peer learnt the withheld headers from us, took them for its best chain, and so stopped claiming the blocks that it had. A node now offers
+   its head's chain.
+
 ## Limits
 
 - Headers above finality stay in memory. If finality stalls that is about 20 MB a day; undo grows on disk.

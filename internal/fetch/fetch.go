@@ -38,7 +38,6 @@ import (
 type Ledger interface {
 	Status() stages.Status
 	Best() *chain.Header
-	HeaderAt(height uint64) *chain.Header
 	Certificate() *chain.Certificate
 	Header(block chain.Ref) *chain.Header
 	Held() (headers wire.Span, blocks []wire.Span)

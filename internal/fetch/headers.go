@@ -69,7 +69,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 			return unfit
 		case s.best == nil || s.best.Height < urgent:
 			return doubtful
-		case gap.Tip.Height-urgent < wire.MaxHeaders && s.best.Height < gap.Tip.Height:
+		case gap.Tip.Height-urgent < wire.MaxHeaders && s.best.Height <= gap.Tip.Height && s.best.Ref() != gap.Tip:
 			return doubtful // this near the tip it may be on another branch
 		case s.archive:
 			return spare

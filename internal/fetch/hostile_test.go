@@ -198,3 +198,21 @@ func TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer(t *testing.T) {
 		w.run(100 * time.Millisecond)
 	}
 }
+
+func TestAHeavierChainThatNobodyHasDoesNotStarveOneThatSomebodyHas(t *testing.T) {
+	for name, known := range map[string]int{"without its headers": 1, "without its payloads": 60} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 2)
+			trunk := w.grow(nil, 50, kb)
+			withheld, held := w.grow(tip(trunk), 60, kb), w.grow(tip(trunk), 40, kb)
+			n := w.holder(tip(trunk))
+			n.host.Call(func() {
+				for _, b := range withheld[len(withheld)-known:] {
+					n.stages.OfferHeaders(b.Header)
+				}
+			})
+			n.dial(w.holder(tip(held)))
+			w.reach(tip(held), 30*time.Second, n)
+		})
+	}
+}

@@ -42,38 +42,11 @@ func (f *Fetcher) noteHoldings() {
 func (f *Fetcher) holdings() wire.Status {
 	t := &f.telling
 	headers, blocks := f.ledger.Held()
-	if head := f.stranded(); head != nil {
-		headers.Last, blocks = max(headers.Last, head.Height), upTo(blocks, head.Height)
-	}
 	if headers != t.headers || !slices.Equal(blocks, t.blocks) {
 		t.headers, t.blocks = headers, slices.Clone(blocks)
 		t.version++
 	}
 	return wire.Status{Headers: headers, Blocks: t.blocks, Following: t.following, Archive: f.config.Archive}
-}
-
-// stranded returns the head if the best chain leaves it and cannot be had. The
-// node then speaks for the head's chain too. Otherwise headers alone would hide
-// every honest node's blocks above the fork from all who need them.
-func (f *Fetcher) stranded() *chain.Header {
-	if f.search.stuck == "" {
-		return nil
-	}
-	head := f.ledger.Status().Head
-	if h := f.ledger.HeaderAt(head.Height); h != nil && h.Hash() == head.Hash() {
-		return nil
-	}
-	return head
-}
-
-// upTo stretches the last of some spans to a height.
-func upTo(spans []wire.Span, height uint64) []wire.Span {
-	if len(spans) == 0 {
-		return []wire.Span{{First: 1, Last: height}}
-	}
-	spans = slices.Clone(spans)
-	spans[len(spans)-1].Last = max(spans[len(spans)-1].Last, height)
-	return spans
 }
 
 // tell sends a status to each peer that is due one.
@@ -99,8 +72,6 @@ func (f *Fetcher) tell() {
 func (f *Fetcher) sendStatus(s *source, m wire.Status, poll bool) {
 	if best := f.ledger.Best(); best != nil && best.Height > 0 && best != s.toldBest {
 		m.Best, s.toldBest = best, best
-	} else {
-		m.Best = f.stranded()
 	}
 	if c := f.ledger.Certificate(); c != nil && c.Block.Height > s.certified {
 		m.Certificate, s.certified = c, c.Block.Height

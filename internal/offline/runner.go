@@ -3,6 +3,7 @@ package offline
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -50,6 +51,9 @@ type event struct {
 func (e *event) Stop() { e.f = func() {} }
 
 func (e *env) Now() time.Time { return e.now }
+
+// Rand decides only which of several chains is read first.
+func (e *env) Rand() *rand.Rand { return rand.New(rand.NewPCG(0, uint64(e.now.Unix()))) }
 
 func (e *env) After(d time.Duration, f func()) machine.Timer {
 	next := &event{e.now.Add(d), f}

@@ -14,7 +14,11 @@ import (
 // Held lists what is saved on Best's chain: its headers, and its whole blocks in
 // at most wire.MaxSpans rising spans. It takes time in proportion to the window.
 func (s *Stages) Held() (headers wire.Span, blocks []wire.Span) {
-	if last := s.view.latest.Load().Saved.Headers; last > 0 {
+	last, whole, tip := s.view.latest.Load().Saved.Headers, s.wholeHeight(), s.offered()
+	if tip != s.tree.Best() {
+		last, whole = tip.Height, tip.Height
+	}
+	if last > 0 {
 		headers = wire.Span{First: max(s.durable.Final[0].First, 1), Last: last}
 	}
 	if !s.rooted() {
@@ -36,9 +40,9 @@ func (s *Stages) Held() (headers wire.Span, blocks []wire.Span) {
 			add(max(at, start), min(at+sl.Blocks, kept.From)-1)
 		}
 	}
-	whole, window := s.wholeHeight(), s.windowBytes()
+	window := s.windowBytes()
 	add(max(kept.From, start), whole)
-	for n := s.tree.BestAt(whole + 1); n != nil && s.inWindow(n, window); n = s.tree.BestAt(n.Height + 1) {
+	for n := s.tree.BestAt(whole + 1); n != nil && n.Height <= tip.Height && s.inWindow(n, window); n = s.tree.BestAt(n.Height + 1) {
 		if n.Notes.saved.Has(blockstore.Whole) {
 			add(n.Height, n.Height)
 		}
@@ -69,7 +73,7 @@ func (s *Stages) tipOr(tip chain.Ref) *node {
 	if n := s.tree.Get(tip); n != nil {
 		return n
 	}
-	return s.tree.Best()
+	return s.offered()
 }
 
 // ReadHeaders passes done up to count consecutive headers from height first, on

@@ -118,8 +118,17 @@ func (s *Stages) Head() *chain.Header { return s.view.latest.Load().Head }
 // Finalized is the highest final block that has been applied.
 func (s *Stages) Finalized() *chain.Header { return s.view.latest.Load().Finalized }
 
-// Best is the best header in memory that links to the starting point.
-func (s *Stages) Best() *chain.Header { return s.tree.Best().Header }
+// Best is the tip of the chain that the node offers to peers: the best header in
+// memory if that follows the head, and otherwise the head. A heavier rival may be
+// withheld, and must not hide the chain that the node does have.
+func (s *Stages) Best() *chain.Header { return s.offered().Header }
+
+func (s *Stages) offered() *node {
+	if s.head.Dead() || s.tree.OnBest(s.head) {
+		return s.tree.Best()
+	}
+	return s.head
+}
 
 // Certificate is the highest that has been offered, or nil.
 func (s *Stages) Certificate() *chain.Certificate { return s.progress.Certificate }
@@ -129,16 +138,11 @@ func (s *Stages) Status() Status { return s.view.Status() }
 
 // Header finds a header in memory, on any branch, or returns nil. Memory holds
 // all from the finalized block up, except deep in catch-up.
-func (s *Stages) Header(block chain.Ref) *chain.Header { return headerOf(s.tree.Get(block)) }
-
-// HeaderAt finds the header at a height on Best's chain in memory, or nil.
-func (s *Stages) HeaderAt(height uint64) *chain.Header { return headerOf(s.tree.BestAt(height)) }
-
-func headerOf(n *node) *chain.Header {
-	if n == nil {
-		return nil
+func (s *Stages) Header(block chain.Ref) *chain.Header {
+	if n := s.tree.Get(block); n != nil {
+		return n.Header
 	}
-	return n.Header
+	return nil
 }
 
 // react follows an event that came through one of the exported methods.
