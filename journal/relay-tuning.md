@@ -1,0 +1,73 @@
+# Tuning the relay
+
+**Finding.** On the reference network p99 barely moves with any constant, because it is the time of the slowest
+downlink. What the constants decide is the median, the copies, and whether odd networks stay stable.
+
+All figures are simulated, with bare relays on the real peer set and 28 ms added for saving and the state root; 600
+nodes, 12 blocks, seed 1. Runs differ by about 5 ms at p99 and 15 at p50 from any small change, so read only more.
+
+## With the first cost of a hop (between 394bb62 and b456ad4)
+
+| Change | p50 | p99 | Copies |
+|---|---|---|---|
+| None: 70 stripes | 247 | 367 | 1.255 |
+| 66 / 74 stripes | 260 / 249 | 362 / 370 | 1.254 / 1.303 |
+| 10 moves a round, not 5 | 243 | 368 | 1.249 |
+| Toll on the parent's queue halved / doubled | 260 / 250 | 368 / 363 | 1.278 / 1.267 |
+| Toll on a crowded connection 0.5 / 1.2 | 247 / 257 | 367 / 363 | 1.255 / 1.273 |
+| Slack before a chunk is overdue 50 ms, not 30 | 256 | 364 | 1.233 |
+
+## With the calibrated cost of a hop (from 3722c19)
+
+| Change | p50 | p99 | Copies |
+|---|---|---|---|
+| 69 stripes | 283 | 400 | 1.204 |
+| 72 stripes, and then: | 267 | 382 | 1.236 |
+| toll on a crowded connection 0.5 | 242 | 375 | 1.239 |
+| 8 moves a round | 282 | 389 | 1.235 |
+| more loyalty to stripes with readers | 277 | 395 | 1.234 |
+| source grants 400, not 320 | 280 | 382 | 1.233 |
+| Fewer spare stripes where the downlink queues (69, and 65 there) | 287 | 392 | 1.206 |
+
+We took 71 stripes and a toll of 0.6. On 400 nodes, freezing all moves after 22 blocks changed p99 by nothing (379),
+and making it harder to swap one stripe for another raised it to 395: the endless small moves do no harm.
+
+## Grace: hasty pulls feed on themselves
+
+With a fixed slack, a network whose delays vary pulls chunks that were about to come, which adds load, which adds
+delay. So a node waits longer after a block in which its pulls were wasted.
+
+| Network | Fixed slack: p99, copies | With grace |
+|---|---|---|
+| All links 50 Mbit/s | 431, 1.367 | 445, 1.228 |
+| 1% loss | 436, 1.361 | 511, 1.224 |
+
+It is a trade of lag for copies. Grace now grows only beyond 74 chunks in all, which lies between the two.
+
+## Herding
+
+With all links at 50 Mbit/s and the queue toll doubled, every node fled its parents at once, for parents that had
+looked idle: 69 moves a node and block, and p99 661 ms against 445. Moves were unlimited whenever they gained 100 ms.
+Now that needs a parent that has actually failed, so prices alone move at most five stripes a round.
+
+## Other networks
+
+Whole nodes, 200 of them, 15 or more blocks after 30 s, seed 1, at about 3e2bbf9, unless marked later.
+
+| Network | p50 | p99 | Copies |
+|---|---|---|---|
+| Full blocks every second | 240 | 350 | 1.22 |
+| 256 KB every 500 ms | 103 | 180 | 1.35 |
+| 30% of nodes on TCP | 268 | 390 | 1.21 |
+| Queues of 15 ms | 250 | 395 | 1.20 |
+| 2% loss in bursts of 4, 20 ms of jitter | 415 | 573 | 1.23 |
+| All links 20 Mbit/s (3722c19) | 827 | 1,030 | 1.34 |
+| The sequencer moves to Tokyo, counting the blocks that follow | 369 | 960 | 1.34 |
+
+The relay is not graceful when links cannot carry the chain at all. With 3 Mbit/s left of 50 for 15 s, almost nothing
+completes, since several blocks share each link. It is back at 630 ms 13 s after the links clear.
+
+## What we would try next
+
+A gigabit node uploads for 20 ms a block and a 50 Mbit/s node for 60 to 100, and the late chunks come from the
+latter. Near slots that favour wide uplinks might take 15 ms off p99, at the price of those nodes' CPU.

@@ -1,0 +1,38 @@
+# The relay under attack
+
+**Decision.** Claims decide only whom to try. Standing, earned by delivering chunks, decides who is counted on and
+who is served first.
+
+## The problem
+
+Silent withholders never troubled the relay ([relay-design.md](relay-design.md)). Sybils that also claim every block,
+offer every stripe at once, report late receipts, pull everything and reconnect brought it down. Simulated, 600 nodes
+with 30% Sybils on gigabit links, seed 1, at 62e7d54: p50 5.4 s, p99 9.8 s. The rival designs collapsed as well, on every
+seed (p99 5.6 to 17.7 s at b456ad4). A table for each block, of how many different chunks had reached any honest node and when, found the causes
+one behind another.
+
+| Cause | Remedy | Then, simulated, seed 1 |
+|---|---|---|
+| Late receipts took the source's estimate to 2 Mbit/s, and honest peers, being late, sent none | High floors only; receipts after 1.2 s even if the block is not complete | p99 about 1 s, but 70 moves a node and block |
+| Each new identity won subscriptions with its offer, and lost them a block later | Stripes are earned by delivering; a stranger gets one extra stripe, on which nothing depends | 45 moves |
+| Honest parents whose own parents failed were struck, and struck back | Silence counts a third of a broken word; nobody is struck for a congested block | 12 moves, p99 650 ms (400 nodes) |
+| Leeches kept every uplink full: 620 chunks a node and block | Three classes of upload; shares of pulls; strangers share a third of the grants | 260 chunks |
+
+Sleepers that earn standing and then all turn (400 nodes, the block of the betrayal at p99):
+
+| Cause | Remedy | Then |
+|---|---|---|
+| Pulls waited for 60 proven liars, one after another | After four broken words, count only on those who have delivered in this block | 7.0 s |
+| Fewer than 64 different chunks ever left the source for honest nodes. Its `Have` overtook its header and was dropped, so nobody knew to pull from it. The Sybils' did not | Keep an early `Have` | 6.5 s, but the blocks after it complete |
+| The Sybils pulled first and used up each node's favours | What a peer does in this block overrules its record; at most 12 pulls wait | 2.5 s |
+
+The source cannot tell who relays, since anything that its peers tell it can be faked by those who do not. So when the
+peers that it chose keep pulling late, it uploads up to four times as much, to everyone. Sybils can trigger that, and gain
+only an upload that its link can carry.
+
+## Wrong guesses
+
+- That "outbound" means "honest enough to serve first". Half of them are Sybils.
+- That a failed delivery is the parent's fault. In a bad block it is mostly not, and punishing it turns one bad block
+  into twenty.
+- The lost `Have` was there from the first day, and no scenario without an attack showed it.
