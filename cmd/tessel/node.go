@@ -25,6 +25,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	if err != nil {
 		return err
 	}
+	cfg.TuneRuntime()
 	var screen *screen
 	if cfg.Log = c.logger(os.Stderr); c.LogFormat == "text" && isTerminal(os.Stderr) {
 		screen = newScreen(os.Stderr)

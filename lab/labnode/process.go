@@ -12,7 +12,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,8 +132,8 @@ func (p *process) config() node.Config {
 	runtime.GOMAXPROCS(min(g.Cores, runtime.GOMAXPROCS(0)))
 	if g.Memory > 0 { // what an operator would set on a machine of that size
 		cfg.MemoryBytes = int(g.Memory) * 2 / 3
-		debug.SetMemoryLimit(int64(g.Memory) * 9 / 10)
 	}
+	cfg.TuneRuntime()
 	return cfg
 }
 

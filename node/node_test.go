@@ -1,0 +1,257 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.uber.org/goleak"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var (
+	keys     = refchain.NewNetwork(1)
+	loopback = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+)
+
+func config(fs vfs.FS) Config {
+	return Config{Genesis: keys.Genesis, DataDir: "/var/tessel", Listen: "/ip4/127.0.0.1/udp/0/quic-v1", RPC: "127.0.0.1:0", AllowNet: loopback, Seams: Seams{FS: fs}}
+}
+
+func run(t *testing.T, cfg Config) *Node {
+	t.Helper()
+	n, err := Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func child(parent *chain.Header) *chain.Block {
+	diff := chain.NewDiff(nil)
+	b, _ := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff})
+	return b
+}
+
+func (n *Node) head() *chain.Header { return n.core.Stages.View().Status().Head }
+
+func await(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+// extend adds a block at one node, and waits until others have it too.
+func extend(t *testing.T, nodes ...*Node) *chain.Header {
+	t.Helper()
+	b := child(nodes[0].head())
+	if err := nodes[0].SubmitBlock(t.Context(), b); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range nodes {
+		await(t, "the block", func() bool { return n.head().Hash() == b.Header.Hash() })
+	}
+	return b.Header
+}
+
+func TestAPowerCutJustAfterTheFirstStartKeepsTheIdentityAndTheHead(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	first := run(t, config(fs))
+	head := extend(t, first)
+	again := run(t, config(fs.CrashClone(vfs.CrashCloneCfg{})))
+	if again.network.Self().ID != first.network.Self().ID || again.head().Hash() != head.Hash() {
+		t.Fatalf("it came back as %s at %s", again.network.Self().ID.Short(), again.head().Ref())
+	}
+}
+
+func TestAFailedDiskStopsTheNodeAndCloseSaysWhy(t *testing.T) {
+	var full atomic.Bool
+	n := run(t, config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	head := extend(t, n)
+	full.Store(true)
+	n.SubmitBlock(t.Context(), child(head))
+	<-n.Done()
+	if err := n.SubmitBlock(t.Context(), child(head)); !errors.Is(err, ErrStopped) || n.head().Hash() != head.Hash() {
+		t.Errorf("after the failure it is at %s, and a block gets %v", n.head().Ref(), err)
+	}
+	if err := n.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("it stopped with %v", err)
+	}
+}
+
+func TestAFailedStartLeavesNothingLockedOrListening(t *testing.T) {
+	taken, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
+	clash := cfg
+	clash.Listen, _, _ = strings.Cut(taken.Addresses()[0], "/p2p/")
+	if _, err := Start(clash); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Fatal(err)
+	}
+	run(t, cfg)
+}
+
+func TestOnlyWhatWasSignedCanBeSubmitted(t *testing.T) {
+	n, other := run(t, config(vfs.NewMem())), refchain.NewNetwork(2)
+	good := child(n.head())
+	for name, err := range map[string]error{
+		"another key":          n.SubmitBlock(t.Context(), &chain.Block{Header: good.Header.Fields.Sign(other.SequencerKey), Body: good.Body, Diff: good.Diff}),
+		"another body":         n.SubmitBlock(t.Context(), &chain.Block{Header: good.Header, Body: chain.BodyOf(nil), Diff: good.Diff}),
+		"a forged certificate": n.SubmitCertificate(t.Context(), chain.SignCertificate(keys.Genesis.ChainID, good.Header.Ref(), other.FinalityKey)),
+	} {
+		if !errors.Is(err, chain.ErrMismatch) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestANodeWithoutUDPFollowsOneThatHasIt(t *testing.T) {
+	source, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
+	cfg.NoUDP, cfg.Bootstrap = true, source.Addresses()[:1]
+	follower := run(t, cfg)
+	for range 3 {
+		extend(t, source, follower)
+	}
+}
+
+// vandal says hello, and then sends every kind of message with random fields.
+type vandal struct {
+	machine.Env
+	gone chan struct{}
+}
+
+// noise is a message of any kind, with small numbers where it may expect them.
+type noise struct {
+	kind   wire.Kind
+	fields [4]uint64
+}
+
+func (m *noise) Kind() wire.Kind { return m.kind }
+
+func (m *noise) Fields(c *wire.Codec) {
+	for i := range m.fields {
+		wire.Uint(c, wire.Number(i+1), &m.fields[i])
+	}
+}
+
+func (v vandal) Connected(p *machine.Peer) {
+	v.Send(p, &wire.Hello{Network: keys.Genesis.Block().Header.Hash(), Purpose: wire.ForRandom, ListenPort: 1})
+}
+
+func (v vandal) Received(p *machine.Peer, m wire.Message) {
+	hello, ok := m.(*wire.Hello)
+	if !ok {
+		return
+	}
+	v.Send(p, &wire.Pong{Echo: hello.Nonce})
+	for sent := 0; sent < 500; {
+		m := &noise{kind: wire.Kind(rand.N(64))}
+		m.fields[rand.N(4)] = rand.N[uint64](300)
+		if _, err := wire.Decode(wire.Append(nil, m)); err == nil && m.kind != wire.KindGoodbye && m.kind != wire.KindHello {
+			v.Send(p, m)
+			sent++
+		}
+	}
+	v.Send(p, &noise{kind: wire.KindAnnounce}) // which does not decode
+	v.After(50*time.Millisecond, func() { v.Close(p) })
+}
+
+func (vandal) Garbled(*machine.Peer, error) {}
+func (v vandal) Disconnected(*machine.Peer) { close(v.gone) }
+
+func vandalise(t *testing.T, victim *Node, from netip.Addr) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	network, err := p2p.Listen(p2p.Config{Key: key, Listen: netip.AddrPortFrom(from, 0), Allow: loopback, NoTCP: true, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	defer network.Shutdown()
+	v := vandal{network, make(chan struct{})}
+	network.Start(func(machine.Env) machine.Machine {
+		network.Dial(victim.network.Self(), func(_ *machine.Peer, err error) {
+			if err != nil {
+				close(v.gone)
+			}
+		})
+		return v
+	})
+	<-v.gone
+}
+
+type countingWriter struct{ lines atomic.Int64 }
+
+func (w *countingWriter) Write(b []byte) (int, error) {
+	w.lines.Add(int64(bytes.Count(b, []byte("\n"))))
+	return len(b), nil
+}
+
+func heapBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
+	const waves, width = 25, 12
+	source, cfg, log := run(t, config(vfs.NewMem())), config(vfs.NewMem()), new(countingWriter)
+	cfg.Bootstrap, cfg.Log = source.Addresses()[:1], slog.New(slog.NewTextHandler(log, nil))
+	victim := run(t, cfg)
+	extend(t, source, victim)
+	goroutines, heap := runtime.NumGoroutine(), heapBytes()
+	for wave := range waves {
+		done := make(chan struct{})
+		for i := range width {
+			go func() {
+				vandalise(t, victim, netip.AddrFrom4([4]byte{127, byte(1 + wave), byte(i), 1}))
+				done <- struct{}{}
+			}()
+		}
+		extend(t, source, victim)
+		for range width {
+			<-done
+		}
+	}
+	if pings := victim.network.Traffic().Received["ping"].Messages; pings < waves*width {
+		t.Fatalf("the flood did not arrive: %d pings", pings)
+	}
+	// It goes on dialling the addresses that they left, to fill its empty slots.
+	const mostDials, goroutinesPerDial = 64, 4
+	stacks := make([]byte, 1<<20)
+	await(t, "its goroutines to end", func() bool {
+		dials := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("(*quicTransport).dial("))
+		return runtime.NumGoroutine() < goroutines+20+min(dials, mostDials)*goroutinesPerDial
+	})
+	await(t, "its memory to be freed", func() bool { return heapBytes() < heap+8<<20 })
+	if lines := log.lines.Load(); lines > waves*width/5 {
+		t.Errorf("%d vandals caused %d lines of log", waves*width, lines)
+	}
+}
