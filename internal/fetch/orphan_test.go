@@ -34,3 +34,16 @@ func TestWhatNobodyCanSupplyStarvesNothingElse(t *testing.T) {
 		})
 	}
 }
+
+func TestOrphansThatLeadNowhereDoNotStarveCatchUp(t *testing.T) {
+	w := newWorld(t, 2)
+	trunk := w.grow(nil, 50, kb)
+	held := w.grow(tip(trunk), 40, kb)
+	n := w.holder(tip(trunk))
+	for range 3 {
+		orphan := tip(w.grow(trunk[45].Header, 5, kb))
+		n.host.Call(func() { n.stages.OfferHeaders(orphan) })
+	}
+	n.dial(w.holder(tip(held)))
+	w.reach(tip(held), 30*time.Second, n)
+}
