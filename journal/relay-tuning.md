@@ -8,6 +8,8 @@ nodes, 12 blocks, seed 1. Runs differ by about 5 ms at p99 and 15 at p50 from an
 
 ## With the first cost of a hop (between 394bb62 and b456ad4)
 
+These ran with the uplink estimator that overshot, hence the copies.
+
 | Change | p50 | p99 | Copies |
 |---|---|---|---|
 | None: 70 stripes | 247 | 367 | 1.255 |
