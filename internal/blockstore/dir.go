@@ -21,10 +21,11 @@ import (
 const Format = 1
 
 const (
-	lockName     = "LOCK"
-	identityName = "FORMAT"
-	identityLine = "tessel-blocks %d chain %s salt %08x"
-	tempSuffix   = ".tmp"
+	lockName       = "LOCK"
+	identityName   = "FORMAT"
+	identityLine   = "tessel-blocks %d chain %s salt %08x"
+	identityCopies = 4
+	tempSuffix     = ".tmp"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -124,14 +125,14 @@ func (d dir) identify(genesis chain.Hash, names []string) (salt uint32, err erro
 		salt = binary.BigEndian.Uint32(random[:])
 		line := fmt.Appendf(nil, identityLine, Format, genesis, salt)
 		line = fmt.Appendf(line, " sum %08x\n", checksum(line))
-		if err := d.replace(identityName, bytes.Repeat(line, 4)); err != nil {
+		if err := d.replace(identityName, bytes.Repeat(line, identityCopies)); err != nil {
 			return 0, err
 		}
 		return salt, d.sync()
 	} else if err != nil {
 		return 0, err
 	}
-	for line := range strings.Lines(string(data)) {
+	for line := range strings.Lines(string(data) + "\n" + vote(data)) {
 		text, sum, _ := strings.Cut(strings.TrimSpace(line), " sum ")
 		if sum != fmt.Sprintf("%08x", checksum([]byte(text))) {
 			continue
@@ -147,4 +148,19 @@ func (d dir) identify(genesis chain.Hash, names []string) (salt uint32, err erro
 		return salt, nil
 	}
 	return 0, fmt.Errorf("%s is %w; move the data directory away and sync again", identityName, ErrDamaged)
+}
+
+// vote rebuilds a line of which every copy is damaged, from the bytes on which
+// copies agree.
+func vote(copies []byte) string {
+	line := make([]byte, len(copies)/identityCopies)
+	for i := range line {
+		var count [256]int
+		for at := i; at < len(copies); at += len(line) {
+			if count[copies[at]]++; count[copies[at]] > count[line[i]] {
+				line[i] = copies[at]
+			}
+		}
+	}
+	return string(line)
 }
