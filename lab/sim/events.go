@@ -177,7 +177,7 @@ func (n *node) pause(paused bool) {
 	if n.check.Paused(n.now(), paused); paused {
 		n.record.Observe(n.now(), record.Paused, n.told.Head)
 	} else {
-		n.host.Call(n.observe)
+		n.host.Call(n.changed)
 	}
 }
 
