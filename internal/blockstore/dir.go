@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -151,14 +152,15 @@ func (d dir) identify(genesis chain.Hash, names []string) (salt uint32, err erro
 }
 
 // vote rebuilds a line of which every copy is damaged, from the bytes on which
-// copies agree.
+// copies agree. One that is not text has no vote.
 func vote(copies []byte) string {
 	line := make([]byte, len(copies)/identityCopies)
 	for i := range line {
 		var count [256]int
 		for at := i; at < len(copies); at += len(line) {
-			if count[copies[at]]++; count[copies[at]] > count[line[i]] {
-				line[i] = copies[at]
+			b := copies[at]
+			if count[b]++; b <= unicode.MaxASCII && count[b] > count[line[i]] {
+				line[i] = b
 			}
 		}
 	}

@@ -15,7 +15,7 @@ func TestTheIdentitySurvivesDamageToEveryCopy(t *testing.T) {
 	data, err := d.read(identityName)
 	must(t, err)
 	for i := range identityCopies {
-		data[i*len(data)/identityCopies+20+i] ^= 0xff
+		data[i*len(data)/identityCopies+20+i/2] ^= 0xff
 	}
 	must(t, d.replace(identityName, data))
 	if again, err := d.identify(genesis, nil); err != nil || again != salt {
