@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,7 +36,11 @@ func (c *gethCommand) Run() error {
 		TrieCleanSize: c.MemoryMB / 3 << 20, WriteBufferSize: c.MemoryMB / 3 << 20, TrienodeHistory: -1, SnapshotNoBuild: true,
 	}})
 	root, blocks, writes, start := types.EmptyRootHash, 0, 0, used()
-	for b, err := range readHistory(c.File, &writes) {
+	progress := func() {
+		report("geth", append(append([]any{"blocks", blocks, "writes", writes}, start.since()...),
+			"writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))...)
+	}
+	for b, err := range readHistory(c.File, math.MaxUint64, &writes) {
 		if err == nil {
 			root, err = applyToTrie(db, root, b)
 		}
@@ -44,10 +49,11 @@ func (c *gethCommand) Run() error {
 		}
 		if blocks++; time.Since(start.at) > c.For {
 			break
+		} else if blocks%10_000 == 0 {
+			progress()
 		}
 	}
-	report("geth", append(append([]any{"blocks", blocks, "writes", writes}, start.since()...),
-		"writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))...)
+	progress()
 	return errors.Join(db.Close(), kv.Close())
 }
 

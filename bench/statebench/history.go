@@ -69,9 +69,9 @@ func generate(w *refchain.Workload, shape refchain.Shape, n int) []*chain.Diff {
 	return diffs
 }
 
-// readHistory yields a file's blocks, hashed and checked as a node would, and
+// readHistory yields a file's first blocks, hashed and checked as a node would, and
 // adds up their writes.
-func readHistory(path string, writes *int) state.Blocks {
+func readHistory(path string, blocks uint64, writes *int) state.Blocks {
 	return func(yield func(state.Block, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
@@ -80,7 +80,7 @@ func readHistory(path string, writes *int) state.Blocks {
 		}
 		defer file.Close()
 		in := bufio.NewReaderSize(file, 16<<10)
-		for height := uint64(1); ; height++ {
+		for height := uint64(1); height <= blocks; height++ {
 			var head [36]byte
 			if _, err = io.ReadFull(in, head[:]); err == io.EOF {
 				return

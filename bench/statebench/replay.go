@@ -9,7 +9,8 @@ import (
 
 type replayCommand struct {
 	storeFlags
-	File string `arg:""`
+	File   string `arg:""`
+	Blocks uint64 `default:"1000000000" help:"Stop after so many."`
 }
 
 func (c *replayCommand) Run() error {
@@ -20,7 +21,9 @@ func (c *replayCommand) Run() error {
 	s.Finalize(1 << 62)
 	writes, peakDisk, start := 0, int64(0), used()
 	done := make(chan error)
-	go func() { done <- errors.Join(s.Apply(context.Background(), readHistory(c.File, &writes)), s.Flush()) }()
+	go func() {
+		done <- errors.Join(s.Apply(context.Background(), readHistory(c.File, c.Blocks, &writes)), s.Flush())
+	}()
 	for {
 		select {
 		case <-time.After(100 * time.Millisecond):

@@ -104,14 +104,10 @@ type group struct {
 	runs    [maxPatches + 1][]byte // encoded entries from each record, newest first
 }
 
-func (b *bucket) load(tree *log, at address, space *scratch) error {
-	for *b = (bucket{}); at != 0; b.records++ {
-		record, err := tree.read(at, space)
-		if err != nil {
-			return err
-		}
-		h, rest := cutBucketHeader(record)
-		if at = h.older; b.records == 0 {
+func (b *bucket) decode(records *bucketRecords) {
+	for *b = (bucket{}); b.records < len(records) && records[b.records] != nil; b.records++ {
+		h, rest := cutBucketHeader(records[b.records])
+		if b.records == 0 {
 			b.size, b.count = h.size, h.count
 		}
 		for left := h.present; left != 0; left &= left - 1 {
@@ -129,7 +125,6 @@ func (b *bucket) load(tree *log, at address, space *scratch) error {
 			}
 		}
 	}
-	return nil
 }
 
 // entries appends the group's entries, in no order.

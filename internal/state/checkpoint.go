@@ -169,9 +169,10 @@ func (r *checkpointReader) next() ([]byte, error) {
 	if err == nil && plausible(recordSize(frame)) {
 		r.space.reset()
 		record := r.space.take(recordSize(frame))
-		if _, err = io.ReadFull(r.in, record); err == nil && intact(record, r.offset) {
+		_, err = io.ReadFull(r.in, record)
+		if body, intact := contentsOf(record, r.offset); err == nil && intact {
 			r.offset += uint64(len(record))
-			return record[frameBytes:], nil
+			return body, nil
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -90,6 +90,8 @@ func (l *log) reopen(start uint64) error {
 }
 
 func (l *log) add(start uint64, file vfs.File) *segment {
+	// The kernel's own read-ahead takes neighbouring buckets for a scan.
+	vfs.RandomReadsOption.Apply(file)
 	s := &segment{start: start, file: file}
 	all := append(slices.Clone(*l.segments.Load()), s)
 	l.segments.Store(&all)
@@ -139,35 +141,47 @@ func (l *log) makeRoom() error {
 
 // read returns the contents of a record, once they have passed their checksum.
 func (l *log) read(a address, space *scratch) ([]byte, error) {
-	all, offset := *l.segments.Load(), a.offset()
-	i := sort.Search(len(all), func(i int) bool { return all[i].start > offset }) - 1
-	if i < 0 && l.closed.Load() {
-		return nil, errClosed
-	} else if i < 0 {
-		return nil, corrupt("the %s file with offset %x is missing", l.suffix, offset)
-	}
-	s := all[i]
-	record, err := s.readUpTo(space.take(a.sizeHint()), offset)
+	offset := a.offset()
+	record, err := l.readBytes(offset, space.take(a.sizeHint()))
 	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
-		record, err = s.readUpTo(space.take(recordSize(record)), offset)
+		record, err = l.readBytes(offset, space.take(recordSize(record)))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading the state: %w", err)
+		return nil, err
 	}
-	if len(record) >= frameBytes {
-		if size := recordSize(record); plausible(size) && size <= len(record) && intact(record[:size], offset) {
-			return record[frameBytes:size], nil
-		}
+	if body, ok := contentsOf(record, offset); ok {
+		return body, nil
 	}
-	return nil, corrupt("bad record at byte %d of %s", offset-s.start, l.path(s.start))
+	return nil, corrupt("bad record at offset %016x of the %s files in %s", offset, l.suffix, l.dir)
 }
 
-func (s *segment) readUpTo(b []byte, offset uint64) ([]byte, error) {
-	n, err := s.file.ReadAt(b, int64(offset-s.start))
-	if errors.Is(err, io.EOF) {
-		err = nil
+// readBytes fills as much of b as one segment can.
+func (l *log) readBytes(offset uint64, b []byte) ([]byte, error) {
+	s := l.segmentAt(offset)
+	if s == nil && l.closed.Load() {
+		return nil, errClosed
+	} else if s == nil {
+		return nil, nil
 	}
-	return b[:n], err
+	n, err := s.file.ReadAt(b, int64(offset-s.start))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("reading the state: %w", err)
+	}
+	return b[:n], nil
+}
+
+func (l *log) prefetch(offset uint64, size int) {
+	if s := l.segmentAt(offset); s != nil {
+		_ = s.file.Prefetch(int64(offset-s.start), int64(size)) // only a hint
+	}
+}
+
+func (l *log) segmentAt(offset uint64) *segment {
+	all := *l.segments.Load()
+	if i := sort.Search(len(all), func(i int) bool { return all[i].start > offset }); i > 0 {
+		return all[i-1]
+	}
+	return nil
 }
 
 // sync makes every append so far durable, but for the directory's entries.

@@ -41,6 +41,8 @@ func (p *pool) take(u *update) (t *task) {
 	t.update = u
 	t.timelines.reset()
 	t.space.reset()
+	t.ahead.reset()
+	t.pages, t.pagesSeen, t.bucketsSeen = t.pages[:0], 0, 0
 	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
 	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
 	return t
@@ -50,6 +52,7 @@ func (p *pool) put(t *task) {
 	// Whatever points into an old tree or window would keep it alive.
 	clear(t.writes)
 	clear(t.placed)
+	clear(t.pages)
 	clear(t.values)
 	t.drafts, t.items, t.entries = wiped(t.drafts), wiped(t.items), wiped(t.entries)
 	t.update, t.reverse, t.writes, t.placed = nil, nil, t.writes[:0], t.placed[:0]

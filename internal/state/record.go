@@ -73,9 +73,13 @@ func recordSize(frame []byte) int { return int(le.Uint32(frame[4:])) }
 
 func plausible(size int) bool { return size >= frameBytes && size <= maxRecordBytes }
 
-// intact checks a whole record that was read at an offset.
-func intact(record []byte, offset uint64) bool {
-	return le.Uint32(record)^uint32(offset) == crc32.Checksum(record[4:], castagnoli)
+// contentsOf checks the record at the start of bytes that were read at an offset.
+func contentsOf(b []byte, offset uint64) (body []byte, intact bool) {
+	if len(b) < frameBytes || !plausible(recordSize(b)) || recordSize(b) > len(b) {
+		return nil, false
+	}
+	b = b[:recordSize(b)]
+	return b[frameBytes:], le.Uint32(b)^uint32(offset) == crc32.Checksum(b[4:], castagnoli)
 }
 
 func corrupt(format string, args ...any) error {

@@ -33,9 +33,8 @@ type revision struct {
 
 // visitBucket updates a bucket: by a patch, by rewriting it, or by splitting it.
 func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
-	if err := t.old.load(t.tree, old.at, &t.space); err != nil {
-		return err
-	}
+	t.old.decode(&t.ahead.buckets[t.bucketsSeen])
+	t.bucketsSeen++
 	d := draft{ref: ref{at: old.at, era: old.era, undo: old.undo}}
 	if t.rewinds(old) {
 		if writes, d.undo, err = t.reversal(old, at); err != nil {

@@ -24,6 +24,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 		side := proof.Bit(&path, n.at.depth)
 		c.Siblings, n = append(c.Siblings, n.children[1-side].hash), n.children[side]
 	}
+	w.scanning = true
 	w.exportLeftmost(c, n, min(maxBytes, proof.MaxChunkBytes))
 	if w.err == nil && (c.Prefix.Len > proof.MaxPrefixBits || len(c.Entries) > proof.MaxChunkBytes) {
 		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)

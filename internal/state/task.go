@@ -19,6 +19,11 @@ type task struct {
 	out, undone records // for the tree's log and the undo log
 	holes       []hole
 
+	// What survey found, in the order in which visit comes to it.
+	ahead                  fetcher
+	pages                  []page
+	bucketsSeen, pagesSeen int
+
 	// Reused from one bucket to the next.
 	old     bucket
 	writes  []write
@@ -61,6 +66,52 @@ type hole struct {
 	cell   cell
 }
 
+// work reads all that the task needs, and then updates the subtree.
+func (t *task) work(refs []ref, at position, writes []write) error {
+	if err := t.survey(refs, at.depth, writes); err != nil {
+		return err
+	}
+	if err := t.ahead.run(t.tree, &t.space); err != nil {
+		return err
+	}
+	return t.visit(refs, at, writes)
+}
+
+// survey goes the way that visit will, to open its pages and list its buckets.
+func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
+	switch {
+	case len(writes) == 0 && !t.sweepsAny(refs):
+		return nil
+	case len(refs) == 1 && !refs[0].isPage:
+		t.ahead.add(refs[0].at)
+		return nil
+	case len(refs) == 1:
+		if refs, err = refs[0].open(t.tree, &t.space); err != nil {
+			return err
+		}
+		t.pages = append(t.pages, refs)
+		// A page is seldom in a cache. This loop fetches all of its lines at
+		// once, where the recursion would wait for each in turn.
+		for i := range refs {
+			t.fetched += refs[i].depth
+		}
+	}
+	left, right := halves(refs, depth)
+	mid := leftward(writes, depth)
+	if err := t.survey(left, depth+1, writes[:mid]); err != nil {
+		return err
+	}
+	return t.survey(right, depth+1, writes[mid:])
+}
+
+// leftward counts the writes that turn left at a depth.
+func leftward(writes []write, depth int) (n int) {
+	for n < len(writes) && proof.Bit(&writes[n].path, depth) == 0 {
+		n++
+	}
+	return n
+}
+
 // visit updates the subtree that refs tile.
 func (t *task) visit(refs []ref, at position, writes []write) error {
 	if len(writes) == 0 && !t.sweepsAny(refs) {
@@ -69,10 +120,7 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	}
 	if len(refs) > 1 {
 		left, right := halves(refs, at.depth)
-		mid := 0
-		for mid < len(writes) && proof.Bit(&writes[mid].path, at.depth) == 0 {
-			mid++
-		}
+		mid := leftward(writes, at.depth)
 		if err := t.visit(left, at.child(0), writes[:mid]); err != nil {
 			return err
 		}
@@ -86,15 +134,8 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	if !old.isPage {
 		return t.visitBucket(old, at, writes)
 	}
-	inner, err := old.open(t.tree, &t.space)
-	if err != nil {
-		return err
-	}
-	// The page is seldom in a cache. This loop fetches all of its lines at once,
-	// where the recursion would wait for each in turn.
-	for i := range inner {
-		t.fetched += inner[i].depth
-	}
+	inner := t.pages[t.pagesSeen]
+	t.pagesSeen++
 	first, written := len(t.drafts), 0
 	for i := 0; t.keepUndo && i < len(writes); i++ {
 		written |= 1 << bitsAt(&writes[i].path, at.depth, pageBits)

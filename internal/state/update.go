@@ -102,7 +102,7 @@ func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, er
 		t := u.tasks.take(u)
 		defer u.tasks.put(t)
 		t.writes = u.window.gather(t.writes, handles)
-		if err := t.visit(refs, at, t.writes); err != nil {
+		if err := t.work(refs, at, t.writes); err != nil {
 			return outcome{}, err
 		}
 		return t.finish()

@@ -19,7 +19,11 @@ type walker struct {
 	batch batchhash.Batch
 	nodes []node // the first few, which are all that a proof needs
 	top   *node
-	err   error
+
+	scanning bool // most of each page's buckets will be unfolded
+	fetched  map[address]*bucketRecords
+
+	err error
 }
 
 // node is a subtree at the view's block.
@@ -36,7 +40,9 @@ type node struct {
 	children [2]*node
 }
 
-var walkers = sync.Pool{New: func() any { return &walker{nodes: make([]node, 0, 512)} }}
+var walkers = sync.Pool{New: func() any {
+	return &walker{nodes: make([]node, 0, 512), fetched: map[address]*bucketRecords{}}
+}}
 
 func (v *View) walker() *walker {
 	w := walkers.Get().(*walker)
@@ -46,8 +52,12 @@ func (v *View) walker() *walker {
 
 func (w *walker) close() {
 	clear(w.nodes)
+	if len(w.fetched) > 8 {
+		w.fetched = map[address]*bucketRecords{}
+	}
+	clear(w.fetched)
 	w.space.reset()
-	w.View, w.nodes, w.top, w.err = nil, w.nodes[:0], nil, nil
+	w.View, w.nodes, w.top, w.scanning, w.err = nil, w.nodes[:0], nil, false, nil
 	walkers.Put(w)
 }
 
@@ -119,6 +129,9 @@ func (w *walker) unfold(n *node) *node {
 		if now, w.err = n.now[0].open(w.store.tree, &w.space); w.err == nil {
 			then, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark, &w.space)
 		}
+		if w.err == nil && w.scanning {
+			w.fetch(now)
+		}
 		if w.err == nil {
 			full = w.aboveBuckets(n.at, now, then)
 		}
@@ -140,10 +153,14 @@ func (w *walker) contents(now []ref) []entry {
 	before, seen := map[string][]byte{}, map[address]bool{}
 	var undone []undoRecord
 	w.eachBucket(now, func(r *ref) {
-		var b bucket
-		if w.err = b.load(w.store.tree, r.at, &w.space); w.err != nil {
+		if w.fetched[r.at] == nil {
+			w.fetch([]ref{*r})
+		}
+		if w.err != nil {
 			return
 		}
+		var b bucket
+		b.decode(w.fetched[r.at])
 		for g := range b.groups {
 			entries = b.groups[g].entries(entries)
 		}
@@ -165,6 +182,23 @@ func (w *walker) contents(now []ref) []entry {
 		}
 	}
 	return entries
+}
+
+// fetch reads the buckets among some refs together.
+func (w *walker) fetch(refs []ref) {
+	var f fetcher
+	for _, r := range refs {
+		if r.isPage {
+			r.at = 0
+		}
+		f.add(r.at)
+	}
+	w.err = f.run(w.store.tree, &w.space)
+	for i, r := range refs {
+		if !r.isPage {
+			w.fetched[r.at] = &f.buckets[i]
+		}
+	}
 }
 
 type undoRecord struct {

@@ -1,0 +1,110 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// Records this close are fetched together. Copying the first gap costs
+	// about one system call, and reading the second about one disk operation.
+	readGapBytes     = 1 << 10
+	prefetchGapBytes = 8 << 10
+	maxSpanBytes     = 128 << 10
+	// missTime is longer than a read from the page cache and shorter than one
+	// from a disk. A wrong guess costs only some hints to the kernel.
+	missTime = 30 * time.Microsecond
+)
+
+// fetcher reads the records of many buckets in the order of the log. Neighbours
+// in the tree were mostly written side by side, so a window needs far fewer
+// reads than it has buckets, and a disk gets many requests at once.
+type fetcher struct {
+	buckets []bucketRecords
+	wanted  []wantedRecord
+}
+
+// bucketRecords are the contents of a bucket's records, newest first.
+type bucketRecords [maxPatches + 1][]byte
+
+type wantedRecord struct {
+	at     address
+	bucket int
+}
+
+func (f *fetcher) reset() {
+	clear(f.buckets)
+	f.buckets, f.wanted = f.buckets[:0], f.wanted[:0]
+}
+
+func (f *fetcher) add(newest address) {
+	if newest != 0 {
+		f.wanted = append(f.wanted, wantedRecord{newest, len(f.buckets)})
+	}
+	f.buckets = append(f.buckets, bucketRecords{})
+}
+
+// run reads every bucket's newest record, then the ones that those name, and so on.
+func (f *fetcher) run(tree *log, space *scratch) error {
+	for age := 0; len(f.wanted) > 0; age++ {
+		slices.SortFunc(f.wanted, func(a, b wantedRecord) int { return cmp.Compare(a.at, b.at) })
+		if err := f.round(tree, space, age); err != nil {
+			return err
+		}
+		older := f.wanted[:0]
+		for _, w := range f.wanted {
+			if h, _ := cutBucketHeader(f.buckets[w.bucket][age]); h.older != 0 {
+				older = append(older, wantedRecord{h.older, w.bucket})
+			}
+		}
+		f.wanted = older
+	}
+	return nil
+}
+
+func (f *fetcher) round(tree *log, space *scratch, age int) error {
+	start, last, hinted := time.Now(), time.Duration(0), false
+	for rest := f.wanted; len(rest) > 0; {
+		n, size := span(rest, readGapBytes)
+		first := rest[0].at.offset()
+		data, err := tree.readBytes(first, space.take(size))
+		for _, w := range rest[:n] {
+			body, ok := contentsOf(data[min(len(data), int(w.at.offset()-first)):], w.at.offset())
+			if err == nil && !ok { // in the next segment, larger than its hint, or damaged
+				body, err = tree.read(w.at, space)
+			}
+			f.buckets[w.bucket][age] = body
+		}
+		if rest = rest[n:]; err != nil {
+			return err
+		}
+		if !hinted {
+			now := time.Since(start)
+			if hinted, last = now-last > missTime+time.Duration(size/2), now; hinted {
+				prefetch(tree, rest)
+			}
+		}
+	}
+	return nil
+}
+
+func prefetch(tree *log, wanted []wantedRecord) {
+	for len(wanted) > 0 {
+		n, size := span(wanted, prefetchGapBytes)
+		tree.prefetch(wanted[0].at.offset(), size)
+		wanted = wanted[n:]
+	}
+}
+
+// span says how many of the leading records are worth one read, and its size.
+func span(wanted []wantedRecord, gapBytes int) (n, size int) {
+	for first := wanted[0].at.offset(); n < len(wanted) && size < maxSpanBytes; n++ {
+		at := wanted[n].at
+		if at.offset()-first > uint64(size+gapBytes) {
+			break
+		}
+		size = int(at.offset()-first) + at.sizeHint()
+	}
+	return n, size
+}
