@@ -1,0 +1,79 @@
+// Follows the best chain of signed headers that links back to block 0.
+// It keeps them all in memory, and does not wait for their blocks to prove valid.
+import { EventEmitter } from 'node:events'
+import { check, toHex } from './bytes.js'
+import { beats, verifyLink } from './chain.js'
+
+// A Follower emits 'head' and 'final' when those move.
+export class Follower extends EventEmitter {
+  #linked = new Map()
+
+  constructor (genesis) {
+    super()
+    this.genesis = genesis
+    this.head = this.final = genesis.block0
+    this.#linked.set(toHex(this.head.hash), this.head)
+  }
+
+  header (hash) { return this.#linked.get(toHex(hash)) }
+
+  // The headers from height 1 up to the tip.
+  chain (tip = this.head) {
+    const headers = []
+    for (let h = tip; h.height > 0n; h = this.header(h.parent)) headers.push(h)
+    return headers.reverse()
+  }
+
+  // A peer whose news does not check out is dropped.
+  watch (peer) {
+    let turn = Promise.resolve()
+    const hear = (signed, certificate) => {
+      turn = turn.then(async () => {
+        if (certificate?.length) this.#finalize(this.genesis.verifyCertificate(certificate))
+        if (signed?.length) await this.#link(peer, this.genesis.verifyHeader(signed))
+      }).catch(error => peer.fail(error))
+    }
+    peer.on('Announce', m => hear(m.header, null))
+    peer.on('Finality', m => hear(null, m.certificate))
+    peer.on('Status', m => hear(m.best, m.certificate))
+  }
+
+  // Walks down from the tip, with requests of growing size, until it meets a header that we have.
+  async #link (peer, tip) {
+    const missing = [tip]
+    for (let count = 16; !this.header(missing.at(-1).parent); count = Math.min(2 * count, 2048)) {
+      const lowest = missing.at(-1)
+      const first = lowest.height > count ? lowest.height - BigInt(count) : 1n
+      const below = await peer.headers(lowest, first, Number(lowest.height - first))
+      // A short answer, or one from another branch, is no fault. The next announcement tries again.
+      if (!below.at(-1)?.hash.equals(lowest.parent)) return
+      missing.push(...below.reverse())
+    }
+    for (const header of missing.reverse()) {
+      const parent = this.header(header.parent)
+      check(parent, 'the headers do not link')
+      verifyLink(parent, header)
+      this.#linked.set(toHex(header.hash), header)
+    }
+    this.#consider(tip)
+  }
+
+  #finalize (final) {
+    if (final.height <= this.final.height) return
+    this.final = final
+    if (!this.#containsFinal(this.head)) this.#linked.forEach(header => this.#consider(header))
+    this.emit('final', final)
+  }
+
+  #consider (tip) {
+    if (!this.#containsFinal(tip)) return
+    if (this.#containsFinal(this.head) && !beats(tip, this.head)) return
+    this.head = tip
+    this.emit('head', tip)
+  }
+
+  #containsFinal (header) {
+    while (header.height > this.final.height) header = this.header(header.parent)
+    return header.hash.equals(this.final.hash)
+  }
+}

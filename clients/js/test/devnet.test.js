@@ -1,0 +1,141 @@
+// The client against real nodes. What it learns from its peers must equal what their RPC says.
+import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { test } from 'node:test'
+import { parseAddress } from '../src/address.js'
+import { toHex } from '../src/bytes.js'
+import { Genesis, verifyPayload } from '../src/chain.js'
+import { chunkSet, encodeChunks, verifyChunk } from '../src/chunks.js'
+import { Client } from '../src/client.js'
+import { State, verifySnapshotChunk } from '../src/state.js'
+import { call, startDevnet, until } from './devnet.js'
+import { assertEveryByteCounts, flipped } from './tamper.js'
+
+const LOOPBACK = '127.0.0.0/8'
+
+const hexOrNull = bytes => bytes && toHex(bytes)
+const asRPCHeader = h => ({
+  height: Number(h.height),
+  hash: toHex(h.hash),
+  parent: toHex(h.parent),
+  time: Number(h.time),
+  weight: Number(h.weight),
+  stateRoot: toHex(h.stateRoot),
+  raw: toHex(h.raw),
+  signature: toHex(h.signature)
+})
+const asRPCBlock = block => ({
+  header: asRPCHeader(block.header),
+  transactions: block.transactions.map(toHex),
+  diff: block.writes.map(w => ({ key: toHex(w.key), value: hexOrNull(w.value) }))
+})
+
+test('on a devnet, the client', { timeout: 600_000 }, async t => {
+  const clients = []
+  t.after(() => Promise.all(clients.map(client => client.stop())))
+  const start = async json => clients[clients.push(await Client.start(new Genesis(json), LOOPBACK)) - 1]
+
+  const devnet = await startDevnet(t, ['--nodes=3', '--history=20', '--interval=1s', '--finality-lag=8'])
+  const [archive, ...others] = devnet.nodes
+  const client = await start(devnet.genesis)
+  const { follower } = client
+  const first = await client.join(parseAddress(archive.multiaddr))
+  let learnt, learntNode
+
+  await t.test('learns an address from its first peer, and joins that node', async () => {
+    const address = await until('the peer names another node', async () => (await first.addresses()).find(address => {
+      learntNode = others.find(node => parseAddress(node.multiaddr).key.equals(address.key))
+      return learntNode
+    }))
+    assert.deepEqual(address, parseAddress(learntNode.multiaddr))
+    learnt = await client.join(address)
+    await until('that node lists the client', () => learntNode.peers().peers.some(peer => peer.id === client.id))
+    await assert.rejects(client.dial({ ...address, ip: '::1' }), /outside the allowed network/)
+  })
+
+  await t.test('links every header from block 0 to the announced ones', async () => {
+    for (let i = 0; i < 3; i++) await once(follower, 'head')
+    const chain = follower.chain()
+    assert.ok(chain.length > 20)
+    for (const header of chain) {
+      const want = await until('the node has the header', () => call(archive, 'tessel_getHeader', { block: Number(header.height) }))
+      assert.deepEqual(asRPCHeader(header), want)
+    }
+  })
+
+  await t.test('fetches every block from the learnt peer, and computes each state root', async () => {
+    let state = new State()
+    for (const header of follower.chain()) {
+      const block = await learnt.block(header)
+      state = state.apply(block)
+      const want = await until('the node has the block', () => call(archive, 'tessel_getBlock', { block: toHex(header.hash) }))
+      assert.deepEqual(asRPCBlock(block), want)
+    }
+  })
+
+  await t.test('rejects a real block that is tampered with', async () => {
+    const { header, body, diff } = await learnt.block(follower.head)
+    assertEveryByteCounts(Buffer.concat([header.raw, header.signature]), bytes => client.genesis.verifyHeader(bytes))
+    assertEveryByteCounts(body, bytes => verifyPayload(header, bytes, diff))
+    assertEveryByteCounts(diff, bytes => verifyPayload(header, body, bytes))
+  })
+
+  await t.test('pulls a data chunk and a parity chunk, and checks their proofs', async () => {
+    for (const index of [5, 100]) {
+      const chunk = await until('a pull is granted', async () => {
+        const { block } = await learnt.next('Have', have => have.need === 2 && have.chunks.every(byte => byte === 0xff))
+        learnt.send('Pull', { block, chunks: chunkSet([index]) })
+        return learnt.next('Chunk', chunk => chunk.block.equals(block) && chunk.index === index)
+      })
+      const header = await until('its header is linked', () => follower.header(chunk.block))
+      assertEveryByteCounts(chunk.proof, proof => verifyChunk(header, { ...chunk, proof }))
+      assertEveryByteCounts(chunk.data, data => verifyChunk(header, { ...chunk, data }))
+      assert.throws(() => verifyChunk(header, { ...chunk, index: index ^ 1 }), /chunk root/)
+      assert.deepEqual(chunk.data, encodeChunks(await learnt.block(header))[index])
+    }
+  })
+
+  await t.test('verifies certificates', async () => {
+    const [final] = await once(follower, 'final')
+    assert.equal(toHex(final.hash), (await call(archive, 'tessel_getHeader', { block: Number(final.height) })).hash)
+  })
+
+  await t.test('verifies a part of the state, and notices a missing key', async () => {
+    const path = 0b101101n << 58n
+    const { block, chunk } = await first.request('GetSnapshot', { minHeight: follower.head.height - 2n, path, len: 6 }, 'Snapshot')
+    const header = follower.header(block.hash)
+    const { entries, ...prefix } = verifySnapshotChunk(header, chunk)
+    assert.deepEqual(prefix, { path, length: 6 })
+    const { values } = await call(archive, 'tessel_getState', { block: toHex(header.hash), keys: entries.map(e => toHex(e.key)) })
+    assert.deepEqual(entries.map(e => toHex(e.value)), values)
+
+    const last = entries.at(-1)
+    assert.throws(() => verifySnapshotChunk(header, chunk.subarray(0, -6 - last.key.length - last.value.length)), /state root/)
+    assertEveryByteCounts(chunk, bytes => verifySnapshotChunk(header, bytes))
+  })
+
+  await t.test('follows a reorg', async () => {
+    const paused = await call(devnet.sequencer, 'dev_pause')
+    await until('the client is at the last block', () => toHex(follower.head.hash) === paused.hash)
+    const head = await call(devnet.sequencer, 'dev_reorg', { depth: 3 })
+    await until('the client is on the new branch', () => toHex(follower.head.hash) === head.hash)
+    assert.ok(!follower.chain().some(header => toHex(header.hash) === paused.hash))
+    await call(devnet.sequencer, 'dev_resume')
+  })
+
+  await t.test('is turned away with another genesis', async () => {
+    const stranger = await start({ ...devnet.genesis, chainId: 8 })
+    await assert.rejects(stranger.join(first.address), /goodbye, for reason 2|closed/)
+  })
+
+  await t.test('was never dropped or banned', () => {
+    for (const peer of [first, learnt]) assert.equal(peer.ended.reason, undefined)
+    for (const node of devnet.nodes) assert.deepEqual(node.peers().bans ?? [], [])
+  })
+
+  await t.test('is banned once it passes on a forged header', async () => {
+    const { raw, signature } = follower.head
+    learnt.send('Announce', { header: Buffer.concat([flipped(raw, 69), signature]) })
+    await until('the node bans the client', () => learntNode.peers().bans.some(ban => ban.id === client.id))
+  })
+})

@@ -1,0 +1,139 @@
+// The client against docs/protocol/vectors.json, and against blocks that break each rule.
+import assert from 'node:assert/strict'
+import { createPrivateKey, sign } from 'node:crypto'
+import { EventEmitter } from 'node:events'
+import { readFileSync } from 'node:fs'
+import { test } from 'node:test'
+import { setImmediate as settled } from 'node:timers/promises'
+import { ZERO_HASH, fromHex, sha256, toHex, uint } from '../src/bytes.js'
+import { Genesis, verifyPayload } from '../src/chain.js'
+import { chunkRoot, encodeChunks } from '../src/chunks.js'
+import { Follower } from '../src/follower.js'
+import { State } from '../src/state.js'
+import { decodeFrames, encodeFrame } from '../src/wire.js'
+import { assertEveryByteCounts, flipped } from './tamper.js'
+
+const vectors = JSON.parse(readFileSync(new URL('../../../docs/protocol/vectors.json', import.meta.url)))
+const genesis = new Genesis(vectors.genesis)
+const [raw, signature, body, diff] = ['raw', 'signature', 'body', 'diff'].map(name => fromHex(vectors.block1[name]))
+const signed = Buffer.concat([raw, signature])
+const header = genesis.verifyHeader(signed)
+
+function signHash (seed, bytes) {
+  const pkcs8 = Buffer.concat([fromHex('302e020100300506032b657004220420'), fromHex(seed)])
+  return Buffer.concat([bytes, sign(null, sha256(bytes), createPrivateKey({ key: pkcs8, format: 'der', type: 'pkcs8' }))])
+}
+
+// Block 1's header with some fields changed, and signed again.
+function resigned (changes, seed = vectors.sequencerSeed) {
+  const h = { ...header, ...changes }
+  return signHash(seed, Buffer.concat([
+    raw.subarray(0, 14), uint(8, h.chainId), uint(8, h.height), h.parent, uint(8, h.time), uint(8, h.weight),
+    h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.chunkRoot
+  ]))
+}
+
+test('block 0 follows from the genesis', () => {
+  assert.equal(toHex(genesis.block0.raw), vectors.block0.raw)
+  assert.equal(toHex(genesis.block0.hash), vectors.block0.hash)
+})
+
+test('block 1 has the published hash, contents and roots', () => {
+  const block = verifyPayload(header, body, diff)
+  assert.equal(toHex(header.hash), vectors.block1.hash)
+  assert.deepEqual(resigned({}), signed)
+  assert.deepEqual(block.transactions.map(String), ['hello', 'world'])
+  assert.deepEqual(block.writes.map(w => `${w.key}=${w.value}`), ['key0=value0', 'key1=value1', 'key2=null'])
+  assert.equal(toHex(new State().apply(block).root), vectors.block1.stateRoot)
+  assert.equal(toHex(chunkRoot(encodeChunks(block))), vectors.block1.chunkRoot)
+})
+
+test('1,000 keys have the root in state.md', () => {
+  const writes = Array.from({ length: 1000 }, (_, i) => ({ key: Buffer.from(`key${i}`), value: Buffer.from(`value${i}`) }))
+  assert.equal(toHex(new State().after(writes).root), '0x7977fcfa44d7891d503c4f164829836787905340e6b4ee01473f6a10afff0ecc')
+})
+
+test('the certificate names block 1', () => {
+  assert.deepEqual(genesis.verifyCertificate(fromHex(vectors.certificate)), { height: 1n, hash: header.hash })
+})
+
+test('frames encode to the published bytes, and decode from them', async () => {
+  for (const [vector, name, fields] of [
+    ['hello', 'Hello', { network: genesis.block0.hash, nonce: 300n }],
+    ['announce', 'Announce', { header: signed }],
+    ['getPayloads', 'GetPayloads', { id: 1n, wants: [{ height: 1n, hash: header.hash, body: true, diff: true }] }],
+    ['payloads', 'Payloads', { id: 1n, bodies: [body], diffs: [diff] }]
+  ]) {
+    const { lane, frame } = encodeFrame(name, fields)
+    assert.equal(toHex(frame), vectors.frames[vector])
+    const unknownKind = fromHex('037f0801')
+    const { value: [gotName, got] } = await decodeFrames(lane, (async function * () { yield * [unknownKind, frame] })()).next()
+    assert.deepEqual([gotName, got], [name, { ...got, ...fields }])
+  }
+})
+
+test('a change to any byte of a header, certificate, body or diff is caught', () => {
+  assertEveryByteCounts(signed, bytes => genesis.verifyHeader(bytes))
+  assertEveryByteCounts(fromHex(vectors.certificate), bytes => genesis.verifyCertificate(bytes))
+  assertEveryByteCounts(body, bytes => verifyPayload(header, bytes, diff))
+  assertEveryByteCounts(diff, bytes => verifyPayload(header, body, bytes))
+})
+
+test('a block that is signed but breaks a rule is refused', () => {
+  const bodyOf = (diff, count, rest = '') => Buffer.concat([sha256(diff), uint(4, count), fromHex(rest)])
+  const twice = Buffer.concat([diff, diff])
+  const cut = diff.subarray(0, -1)
+  const keyless = fromHex('000000000001ff')
+  for (const [problem, body, payloadDiff, changes] of [
+    [/number of writes/, bodyOf(diff, 2), diff],
+    [/another diff/, bodyOf(twice, 3), diff],
+    [/twice/, bodyOf(twice, 6), twice],
+    [/past the end/, bodyOf(cut, 3), cut],
+    [/past the end/, bodyOf(diff, 3, '00000002ff'), diff],
+    [/illegal length/, bodyOf(keyless, 1), keyless],
+    [/too large/, bodyOf(diff, 3, '00100000' + '00'.repeat(1 << 20)), diff],
+    [/wrong length/, bodyOf(diff, 3), diff, { bodyLength: 1 }],
+    [/state root/, bodyOf(diff, 3), diff, { stateRoot: ZERO_HASH }],
+    [/another chain/, bodyOf(diff, 3), diff, { chainId: 8 }]
+  ]) {
+    const bytes = resigned({
+      bodyHash: sha256(body), bodyLength: body.length, diffHash: sha256(payloadDiff), diffLength: payloadDiff.length, ...changes
+    })
+    assert.throws(() => new State().apply(verifyPayload(genesis.verifyHeader(bytes), body, payloadDiff)), problem)
+  }
+})
+
+// Tells a new follower some messages, as a peer would.
+async function follow (...messages) {
+  const follower = new Follower(genesis)
+  const peer = Object.assign(new EventEmitter(), { fail: error => { peer.error = error } })
+  follower.watch(peer)
+  for (const message of messages) peer.emit(...message)
+  await settled()
+  return { head: follower.head.hash, problem: peer.error?.message }
+}
+
+const announce = header => ['Announce', { header }]
+
+test('a header that is forged or does not fit its parent never becomes the head', async () => {
+  const child = { height: 2n, weight: 2n, parent: header.hash }
+  assert.notDeepEqual((await follow(announce(signed), announce(resigned(child)))).head, header.hash)
+  for (const [problem, bytes] of [
+    [/signature/, flipped(resigned(child), 250)],
+    [/signature/, resigned(child, vectors.finalitySeed)],
+    [/height/, resigned({ ...child, height: 3n })],
+    [/weight/, resigned({ ...child, weight: 1n })]
+  ]) {
+    const result = await follow(announce(signed), announce(bytes))
+    assert.deepEqual(result.head, header.hash)
+    assert.match(result.problem, problem)
+  }
+})
+
+test('the heavier branch wins, unless a certificate excludes it', async () => {
+  const rival = resigned({ weight: 5n })
+  const finality = ['Finality', { certificate: fromHex(vectors.certificate) }]
+  assert.deepEqual((await follow(announce(rival), announce(signed))).head, sha256(rival.subarray(0, 214)))
+  assert.deepEqual((await follow(announce(rival), announce(signed), finality)).head, header.hash)
+  assert.deepEqual((await follow(announce(signed), finality, announce(rival))).head, header.hash)
+})
