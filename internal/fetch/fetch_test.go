@@ -180,3 +180,17 @@ func TestAnArchiveThatHasSharedStillServesANodeWithNoOtherSource(t *testing.T) {
 		t.Error("the archive never referred the second node")
 	}
 }
+
+func TestAnArchiveDoesNotReferANodeToItself(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 200, 40*kb)
+	archive, n := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[198])}), w.holder(nil)
+	n.dial(archive)
+	w.run(time.Second)
+	n.boot()
+	n.dial(archive)
+	w.reach(tip(blocks), 20*time.Second, n)
+	if shared := archive.server.Counters().Shared; shared > 0 {
+		t.Errorf("its only peer was referred %d times", shared)
+	}
+}

@@ -52,7 +52,7 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 	// at their first packet, and peers need not wait for a timeout.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
 	t.transport = &quic.Transport{
-		Conn:                t.socket,
+		Conn:                polite(t.socket),
 		StatelessResetKey:   &resetKey,
 		VerifySourceAddress: func(net.Addr) bool { return !g.unverified.Allow() },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {

@@ -91,8 +91,9 @@ type client struct {
 	queue     []*job
 	wants     int
 	reading   []*job
-	unsent    int    // bytes in its lane, as last seen
-	served    uint64 // when it last had a turn, counted in answers
+	unsent    int       // bytes in its lane, as last seen
+	served    uint64    // when it last had a turn, counted in answers
+	sharedAt  time.Time // when an archive last began to send it final blocks
 	holdersAt time.Time
 	gone      bool
 }

@@ -11,6 +11,8 @@ const (
 	// An archive remembers what it has sent for between one and two of these:
 	// longer than the slowest member of a herd trails the fastest.
 	shareTime = 10 * time.Minute
+	// claimTime is long enough for a peer to receive a block and say that it has it.
+	claimTime = 5 * time.Second
 	// maxSentSpans bounds that memory. What does not fit is simply sent again.
 	maxSentSpans = 1024
 )
@@ -26,17 +28,26 @@ func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
 		return false
 	}
 	s.sent.age(s.env.Now())
-	if fresh := s.sent.fresh(first); fresh > first && !m.Insist {
+	if fresh := s.sent.fresh(first); fresh > first && !m.Insist && s.sharedWithOthers(c, first) {
 		s.counters.Shared++
 		s.env.Send(c.peer, &wire.Refusal{ID: m.ID, Why: wire.Shared, Fresh: fresh})
 		return true
 	}
+	c.sharedAt = s.env.Now()
 	for _, want := range m.Wants {
 		if h := want.Block.Height; first <= h && h <= last {
 			s.sent.current.add(h)
 		}
 	}
 	return false
+}
+
+// sharedWithOthers reports that there is somebody to refer a peer to. There is not
+// if the earlier asker has left, or is this one come back after a crash.
+func (s *Server) sharedWithOthers(c *client, height uint64) bool {
+	now := s.env.Now()
+	return slices.ContainsFunc(s.clients, func(other *client) bool { return other != c && now.Sub(other.sharedAt) < claimTime }) ||
+		slices.ContainsFunc(s.directory.Holders(height, c.peer), func(h wire.Holder) bool { return !h.Archive })
 }
 
 // recent is the heights that were sent in this period and the one before.
