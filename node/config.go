@@ -87,6 +87,8 @@ type Config struct {
 	Key ed25519.PrivateKey
 
 	Seams Seams
+
+	ownsRuntime bool // see TuneRuntime
 }
 
 // Seams replace what the node takes from the world. The lab brings faults,

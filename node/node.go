@@ -142,6 +142,10 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 			return absent{env}
 		}
 		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
+		if n.cfg.ownsRuntime {
+			threads := new(spareThreads)
+			n.core.Stages.Listen(stages.Listener{Changed: func() { threads.adjust(n.core.Stages.Status()) }})
+		}
 		return n.core
 	}
 	n.network.Start(func(env machine.Env) machine.Machine {

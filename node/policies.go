@@ -17,10 +17,11 @@ import (
 
 const resolveTimeout = 10 * time.Second
 
-// The state and the blocks on their way to it each get a quarter of the memory
-// budget. The rest is for the network, and for garbage that awaits collection.
-func (c *Config) stateBytes() int   { return c.MemoryBytes / 4 }
-func (c *Config) payloadBytes() int { return c.MemoryBytes / 4 }
+// The state gets half of the memory budget, as a larger window makes replay
+// faster, and the blocks on their way to it an eighth. The rest is for the
+// network, and for garbage that awaits collection.
+func (c *Config) stateBytes() int   { return c.MemoryBytes / 2 }
+func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
 
 // policies translates the configuration, as far as needs no disk and no port.
 func (c *Config) policies() (core.Config, error) {

@@ -132,6 +132,7 @@ func (p *process) config() node.Config {
 	runtime.GOMAXPROCS(min(g.Cores, runtime.GOMAXPROCS(0)))
 	if g.Memory > 0 { // what an operator would set on a machine of that size
 		cfg.MemoryBytes = int(g.Memory) * 2 / 3
+		pin(p.Index, g.Cores)
 	}
 	cfg.TuneRuntime()
 	return cfg
