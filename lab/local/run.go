@@ -173,7 +173,7 @@ func (r *run) prepare(ctx context.Context) error {
 		r.zero = time.Now().Add(r.plan.Warmup + 200*time.Millisecond).Truncate(time.Millisecond)
 		r.chain.Postpone(r.zero)
 	} else if late := time.Since(r.Start); late > 0 && earlier == nil {
-		r.warn("host %d was ready %.0f s after the start time", r.Index, late.Seconds())
+		r.warn("a host was ready %.0f s after the start time", late.Seconds())
 	}
 	for _, m := range r.members {
 		m.follow()

@@ -150,7 +150,7 @@ func (r *Report) WriteFiles(path string) error {
 
 // WriteTable prints the short form.
 func (r *Report) WriteTable(out io.Writer) {
-	const violationsShown = 10
+	const shown = 10
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
 	fmt.Fprintln(w, r.title())
@@ -160,10 +160,10 @@ func (r *Report) WriteTable(out io.Writer) {
 	for _, v := range r.Limits {
 		fmt.Fprintf(w, "  %s\n", v)
 	}
-	for _, v := range r.Violations[:min(len(r.Violations), violationsShown)] {
+	for _, v := range r.Violations[:min(len(r.Violations), shown)] {
 		fmt.Fprintf(w, "  BROKEN promise %d, node %d at %.1f s: %s\n", v.Promise, v.Node, v.AtS, v.What)
 	}
-	for _, warning := range r.Warnings {
+	for _, warning := range r.Warnings[:min(len(r.Warnings), shown)] {
 		fmt.Fprintf(w, "  warning: %s\n", warning)
 	}
 }
