@@ -186,5 +186,5 @@ func (n *Node) checkFinality(at time.Duration, s Status, head *block) {
 func (n *Node) Fed(at time.Duration) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
-	n.dataAt = at
+	n.dataAt = max(n.dataAt, at)
 }

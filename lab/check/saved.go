@@ -184,14 +184,6 @@ func (n *Node) Received(at time.Duration, m wire.Message) {
 	}
 }
 
-// Completed notes that propagation has brought the node a whole block, which is
-// verified block data even if it lies beyond a gap and so moves no saved height.
-func (n *Node) Completed(at time.Duration) {
-	n.c.mu.Lock()
-	defer n.c.mu.Unlock()
-	n.dataAt = max(n.dataAt, at)
-}
-
 // Delivered is Received for an answer with so many bodies and diffs, for a
 // caller that does not have the message itself.
 func (n *Node) Delivered(at time.Duration, id uint64, nBodies, nDiffs int) {

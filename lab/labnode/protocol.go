@@ -56,7 +56,7 @@ type Note struct {
 	Listening string // the URL of its RPC, or "-" if it has none
 	Failed    string // why the node stopped, or did not start
 	Rotate    bool   // it wants to be started again under a new identity
-	Completed bool   // a block has come by propagation
+	Fed       bool   // it has saved a block
 	Sent      []byte // a message that the checker has a use for
 	Delivered *Delivery
 	Ban       *Ban

@@ -65,8 +65,8 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
 	highest := make(map[core.Step]uint64)
 	return func(step core.Step, h *chain.Header) {
-		if own(step, h); step == core.Complete {
-			p.note(Note{Completed: true})
+		if own(step, h); step == core.Saved {
+			p.note(Note{Fed: true})
 		}
 		signed := time.UnixMilli(int64(h.TimeMs))
 		if h.Height <= highest[step] || signed.Before(p.Zero) || time.Since(signed) > 5*p.plan.Chain.Interval {

@@ -203,9 +203,12 @@ func (m *member) spoilDisk(how scenario.Action, number int) {
 	case scenario.Wipe:
 		err = os.RemoveAll(m.dir)
 	case scenario.OldDisk:
+		if m.flipped {
+			m.disk = check.DiskDamaged
+		}
 		err = errors.Join(os.RemoveAll(m.dir), os.Rename(m.backupDir(number), m.dir))
 	default:
-		m.disk = check.DiskDamaged
+		m.disk, m.flipped = check.DiskDamaged, true
 		m.disk = check.DiskDamaged
 		err = faultfs.FlipBytes(m.dir, flippedBytes, m.r.plan.Rand(fmt.Sprint("flip/", number, "/", m.Index)))
 	}

@@ -35,6 +35,7 @@ type member struct {
 	disk       check.Disk // what its next start finds
 	faults     labnode.Faults
 	diskFailed atomic.Bool // since it started, which excuses a clean stop
+	flipped    bool        // ever, so that an old copy of its disk may be damaged too
 	pauses     int
 	rotations  int
 
@@ -282,8 +283,8 @@ func (m *member) heard(n labnode.Note) {
 		default:
 		}
 	case m.checker == nil:
-	case n.Completed:
-		m.checker.Completed(n.At)
+	case n.Fed:
+		m.checker.Fed(n.At)
 	case n.Sent != nil:
 		if message, err := wire.Decode(n.Sent); err == nil {
 			m.checker.Sent(n.At, message)
