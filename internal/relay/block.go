@@ -53,6 +53,7 @@ type exchange struct {
 	told   coding.Set // what it was last told that this node holds
 
 	got      coding.Set
+	lastAt   millis // when the last of those came
 	receipts []byte
 	offered  bool
 

@@ -10,9 +10,23 @@ import (
 // child is a neighbour's standing as a subscriber.
 type child struct {
 	stripes coding.Set
+	order   []uint8 // in which they were granted; some may since have gone
 	serial  uint32
 	credit  int // stripes that it may still add in this round
 	offers  int // made to it
+}
+
+func (c *child) grant(stripe int) {
+	c.order = append(slices.DeleteFunc(c.order, func(s uint8) bool { return !c.stripes.Has(int(s)) }), uint8(stripe))
+	c.stripes.Add(stripe)
+}
+
+// newest is the stripe that is cheapest to revoke: no tree has grown below it yet.
+func (c *child) newest() int {
+	for !c.stripes.Has(int(c.order[len(c.order)-1])) {
+		c.order = c.order[:len(c.order)-1]
+	}
+	return int(c.order[len(c.order)-1])
 }
 
 // budget is how many stripes of full blocks the uplink can push in time.
@@ -57,7 +71,7 @@ func (r *Relay) countGrants() (g grants) {
 func (g *grants) spare(l *link, s standing) int {
 	free := g.limits[s] - g.load[s]
 	if most := g.most[s]; most != nil {
-		free = max(free, (most.child.stripes.Len()-l.child.stripes.Len())/2)
+		free = max(free, (most.child.stripes.Len()-l.child.stripes.Len())/levellingPart)
 	}
 	return max(0, free)
 }
@@ -76,7 +90,7 @@ func (r *Relay) onSubscribe(l *link, m *wire.Subscribe) {
 	for ; room > 0 && !added.Empty(); room-- {
 		stripe := r.pick(added)
 		added.Remove(stripe)
-		l.child.stripes.Add(stripe)
+		l.child.grant(stripe)
 		l.child.credit--
 	}
 	r.sendGrant(l)
@@ -89,7 +103,7 @@ func (r *Relay) shed() {
 	for s := familiar; s < standings; s++ {
 		for g := r.countGrants(); g.load[s] > g.limits[s] && g.most[s] != nil; g = r.countGrants() {
 			l := g.most[s]
-			if l.child.stripes.Remove(r.pick(l.child.stripes)); !slices.Contains(cut, l) {
+			if l.child.stripes.Remove(l.child.newest()); !slices.Contains(cut, l) {
 				cut = append(cut, l)
 			}
 		}

@@ -130,6 +130,9 @@ const (
 	flowingWithin millis = 15
 	// A deficit beyond largeDeficit is too much to trust to claims.
 	largeDeficit = 12
+	// After impatientJilts, the grace is at most jiltedGrace.
+	impatientJilts        = 2
+	jiltedGrace    millis = 60
 	// After manyJilts, only those who have delivered in this block are counted on.
 	manyJilts  = 4
 	pullMargin = 1
@@ -168,6 +171,9 @@ const (
 	// struckPart is in use.
 	strangersPart = 3
 	struckPart    = 6
+	// A neighbour may take this part of the gap to the greediest of its standing.
+	// With half, every newcomer would reshuffle what the others hold.
+	levellingPart = 4
 	// A subscriber may add grantsPerRound stripes in a round, or double them.
 	grantsPerRound        = 4
 	maxPullWait    millis = 100

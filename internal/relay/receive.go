@@ -57,6 +57,7 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 		return
 	}
 	x.got.Add(i)
+	x.lastAt = now
 	x.has.Add(i)
 	x.receipts = binary.BigEndian.AppendUint16(append(x.receipts, byte(i)), uint16(min(now, 65535)))
 	b.noteArrival(x, i, now)

@@ -98,7 +98,7 @@ func (r *Relay) doorTime(b *block, now millis) millis {
 
 // coming lists the missing chunks that are still on time, and notes who is not.
 func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
-	door := r.doorTime(b, now) - r.timing.grace
+	door := r.doorTime(b, now) - r.grace(b)
 	for _, s := range b.supplies {
 		x := s.from
 		if b.have.Has(s.stripe) || x.link.gone {
@@ -127,6 +127,15 @@ func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
 		}
 	}
 	return coming.Without(b.have), overdue
+}
+
+// grace is for chunks that are merely late. Where neighbours are breaking their
+// word, what is overdue is more likely never to come.
+func (r *Relay) grace(b *block) millis {
+	if b.jilts >= impatientJilts && !b.congested() {
+		return min(r.timing.grace, jiltedGrace)
+	}
+	return r.timing.grace
 }
 
 // adaptGrace waits longer before calling chunks overdue if the last pulls only

@@ -54,6 +54,7 @@ func (r *Relay) judgeDelivery(x *exchange, withheld int) {
 		} else if withheld == 0 {
 			p.strikes *= atonement
 		}
+		r.judgeGaps(x, withheld)
 		return
 	}
 	claimed := x.need == wire.Done && x.doneAt+withheldAfter < b.doneAt && !x.has.And(p.stripes).Empty()
@@ -75,6 +76,29 @@ func (r *Relay) judgeDelivery(x *exchange, withheld int) {
 // congested reports that even the subscribed chunks that did come were very late.
 func (b *block) congested() bool {
 	return len(b.supplies) > 0 && b.sharedLateness(len(b.supplies)/2) > congestedLateness
+}
+
+// judgeGaps charges a neighbour that delivers, for the share that it does not.
+// Otherwise it could drop just under half for ever, and each of its children
+// would need repair for every block.
+func (r *Relay) judgeGaps(x *exchange, withheld int) {
+	b, p := x.block, &x.link.parent
+	if !x.waiting().Empty() && x.pullDue+withheldAfter < b.doneAt {
+		withheld += x.waiting().Len()
+	}
+	if withheld == 0 {
+		return
+	}
+	share := float32(withheld) / float32(withheld+x.got.Len())
+	// Having said that it is done, it has no excuse once its link has been idle.
+	idle := b.doneAt - max(x.doneAt, x.lastAt)
+	if x.need != wire.Done || idle < withheldAfter+millisOf(x.link.peer.RTT) {
+		share *= silentStrike
+	}
+	if p.strikes += share; x.link.struck() {
+		p.proven = min(p.proven, x.got.Len()/2)
+		r.judge.Failed(x.link.peer, "skipped chunks that it offered")
+	}
 }
 
 // try gives a few neighbours who have delivered nothing one extra stripe each,
