@@ -20,8 +20,8 @@ We then broke real nodes on a devnet, and read what each was told (one machine, 
 | A firewall that drops new inbound connections | **nothing**, and the doctor said that the port was fine |
 
 The last is peculiar to small networks: a node that is connected to everyone has nobody left to ask to dial it back. The doctor now says when it does not know,
-and the node gives up one connection for a moment to ask. **That still gives the wrong answer behind a stateful firewall** (8078b9c): the call back comes from the
-address and UDP port that the node has just dialled, and so gets through. It would have to come over TCP, or from a fresh port.
+and the node gives up one connection for a moment to ask. At first that gave the wrong answer behind a stateful firewall (8078b9c): the call back came from the
+address and UDP port that the node had just dialled, and so got through. Dials now leave from a port of their own ([transport.md](transport.md)).
 A node with no peers also gave "waiting for a fresh block; try `--allow-stale-start`" as its reason, which is just the wrong advice, so the lack of peers now comes first.
 
 ## The time left

@@ -68,6 +68,8 @@ type Config struct {
 	AllowStaleStart bool
 	// MemoryBytes is the budget for caches and for catching up.
 	MemoryBytes int
+	// Cores is how many the state tree is hashed on. Zero is GOMAXPROCS.
+	Cores int
 	// Rule is an embedder's own validity rule.
 	Rule chain.Rule
 
@@ -114,8 +116,8 @@ func (c *Config) setDefaults() error {
 		return errors.New("no genesis was given")
 	case c.DataDir == "":
 		return errors.New("no data directory was given")
-	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.UploadBytesPerSecond < 0:
-		return errors.New("the head age, the memory budget and the upload cap cannot be negative")
+	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
+		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
 	case c.Hidden && len(c.Pinned) == 0:
 		return errors.New("a hidden node needs at least one pinned peer")
 	}

@@ -119,7 +119,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 			return err
 		}
 	}
-	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes()})
+	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores})
 	if err != nil {
 		return err
 	}

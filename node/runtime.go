@@ -13,10 +13,19 @@ import (
 // no pointers in them, so collecting twice as often costs next to nothing.
 const gcPercent = 50
 
-// TuneRuntime sets up Go's garbage collector and threads for a process that is only this
-// node. It leaves alone what GOGC and GOMEMLIMIT have set.
+// tipThreads read sockets while a new block is hashed on every core. Go would
+// leave a packet waiting for up to 10 ms, and the kernel does not.
+const tipThreads = 2
+
+// TuneRuntime sets up Go's collector and scheduler for a process that is only
+// this node. It leaves alone what GOGC, GOMEMLIMIT and GOMAXPROCS have set.
 func (c *Config) TuneRuntime() {
 	c.ownsRuntime = true
+	// Under a CPU quota more threads would only use it up sooner.
+	if cores := runtime.NumCPU(); os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == cores {
+		c.Cores = cmp.Or(c.Cores, cores)
+		runtime.GOMAXPROCS(cores + tipThreads)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

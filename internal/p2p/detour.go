@@ -50,7 +50,6 @@ type watched struct {
 	quic *quic.Conn
 
 	blocked time.Duration // in this spell
-	lost    uint64        // packets, before it
 	queued  int           // spells for which a queue that was seen still counts
 	wanted  bool
 }
@@ -65,8 +64,8 @@ func (c *conn) bulkStream(s laneStream) laneStream {
 	return c.yield(s, c.muxer.(tcpMuxer).socket)
 }
 
-// Write looks for losses that no queue explains. Where the path is simply full,
-// TCP would gain nothing.
+// Write looks for a path that has lost packets and now has room to spare.
+// Where it is full, TCP would gain nothing.
 func (w *watched) Write(b []byte) (int, error) {
 	began := time.Now()
 	n, err := w.laneStream.Write(b)
@@ -75,10 +74,10 @@ func (w *watched) Write(b []byte) (int, error) {
 		w.queued = 2
 	}
 	if w.blocked += time.Since(began); w.blocked >= detourSpell && !w.wanted {
-		if w.wanted = stats.PacketsLost > w.lost && w.queued == 0 && stats.MinRTT >= detourLeastRTT; w.wanted {
+		if w.wanted = stats.PacketsLost > 0 && w.queued == 0 && stats.MinRTT >= detourLeastRTT; w.wanted {
 			w.conn.network.routines.Go(w.conn.askForDetour)
 		}
-		w.blocked, w.lost, w.queued = 0, stats.PacketsLost, max(w.queued-1, 0)
+		w.blocked, w.queued = 0, max(w.queued-1, 0)
 	}
 	return n, err
 }

@@ -42,7 +42,7 @@ type Config struct {
 	Allow        []netip.Prefix
 	NoUDP, NoTCP bool
 	PortMapping  bool
-	// ListenUDP, if set, opens the socket for QUIC in place of net.ListenUDP.
+	// ListenUDP, if set, opens one socket for all of QUIC, dials included.
 	ListenUDP func(netip.AddrPort) (net.PacketConn, error)
 	Log       *slog.Logger
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -147,6 +149,38 @@ func TestADialFailsUnlessTheAddressIsAllowedAndTheIdentityRight(t *testing.T) {
 		}
 		connect(a, b)
 	})
+}
+
+// Or a firewall would let the peer call back, and the node seem reachable.
+func TestDialsDoNotLeaveFromTheListeningPort(t *testing.T) {
+	a, b := start(t, Config{}), start(t, Config{})
+	if _, toA := connect(a, b); toA.Remote.Port() == a.Self().At.Port() {
+		t.Fatal(toA.Remote)
+	}
+}
+
+func TestANodeThatCrashedEndsItsOldConnectionsAtTheirFirstPacket(t *testing.T) {
+	crashing, caller, callee := start(t, Config{}), start(t, Config{}), start(t, Config{})
+	fromCaller, _ := connect(caller, crashing)
+	_, fromCallee := connect(crashing, callee)
+	crashing.quic.transport.Conn.Close() // so that it says nothing as it goes
+	crashing.quic.dialer.Conn.Close()
+	crashing.Shutdown()
+	start(t, Config{Key: crashing.cfg.Key, Listen: crashing.Self().At})
+	for h, p := range map[*host]*machine.Peer{caller: fromCaller, callee: fromCallee} {
+		var old *conn
+		h.Call(func() {
+			old = h.conns[p]
+			h.Send(p, &note{Data: make([]byte, 100)})
+		})
+		h.await("the end", func() bool { return h.left == 1 })
+		if old == nil { // an acknowledgement has met the new node already
+			continue
+		}
+		if _, reset := errors.AsType[*quic.StatelessResetError](context.Cause(old.ctx)); !reset {
+			t.Errorf("it ended with %v", context.Cause(old.ctx))
+		}
+	}
 }
 
 func TestAPortInUseIsNamed(t *testing.T) {

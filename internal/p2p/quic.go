@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -21,6 +23,7 @@ import (
 type quicTransport struct {
 	socket     net.PacketConn
 	transport  *quic.Transport
+	dialer     *quic.Transport
 	listener   *quic.Listener
 	identity   *libp2ptls.Identity
 	config     *quic.Config
@@ -64,12 +67,41 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 			return context.WithValue(ctx, leaveKey{}, leave), nil
 		},
 	}
-	t.config = t.newConfig()
-	if t.listener, err = t.transport.Listen(t.serverTLS(), t.config); err != nil {
+	t.config, t.dialer = t.newConfig(), t.transport
+	t.listener, err = t.transport.Listen(t.serverTLS(), t.config)
+	if err == nil && cfg.ListenUDP == nil {
+		err = t.openDialer(cfg)
+	}
+	if err != nil {
 		t.close()
 		return nil, err
 	}
 	return t, nil
+}
+
+// openDialer gives dials a port of their own. From the listening port each
+// would open a hole in any firewall or NAT, the peer could call back through
+// it, and the node would take itself for reachable.
+//
+// The port is above those that systems hand out and, if it is free, the same
+// after a restart, so that the old connections can be reset.
+func (t *quicTransport) openDialer(cfg Config) error {
+	const first, count = 61_000, 4_500
+	id := IDOf(cfg.Key)
+	at := &net.UDPAddr{IP: cfg.Listen.Addr().AsSlice(), Port: first + int(binary.BigEndian.Uint32(id[:])%count)}
+	socket, err := net.ListenUDP("udp", at)
+	if err != nil {
+		at.Port = 0
+		if socket, err = net.ListenUDP("udp", at); err != nil {
+			return err
+		}
+	}
+	t.dialer = &quic.Transport{Conn: polite(socket), StatelessResetKey: t.transport.StatelessResetKey}
+	// A transport reads its socket, and so sends resets, only once it has been used.
+	done, cancel := context.WithCancel(context.Background())
+	cancel()
+	t.dialer.ReadNonQUICPacket(done, nil)
+	return nil
 }
 
 func (t *quicTransport) newConfig() *quic.Config {
@@ -123,7 +155,7 @@ func (t *quicTransport) serve(ctx context.Context, accept func(*session)) {
 
 func (t *quicTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
 	config, _ := t.identity.ConfigForPeer(LibP2PID(to.ID))
-	c, err := t.transport.Dial(ctx, net.UDPAddrFromAddrPort(to.At), config, t.config)
+	c, err := t.dialer.Dial(ctx, net.UDPAddrFromAddrPort(to.At), config, t.config)
 	if err != nil {
 		return nil, err
 	}
@@ -154,9 +186,12 @@ func (t *quicTransport) session(c *quic.Conn) (*session, error) {
 }
 
 func (t *quicTransport) close() {
-	if t != nil {
-		t.transport.Close()
-		t.socket.Close()
+	if t == nil {
+		return
+	}
+	for _, transport := range slices.Compact([]*quic.Transport{t.transport, t.dialer}) {
+		transport.Close()
+		transport.Conn.Close()
 	}
 }
 
