@@ -73,8 +73,9 @@ export class Peer extends EventEmitter {
     }
   }
 
-  send (name, fields) {
-    const { lane, frame } = encodeFrame(name, fields)
+  send (name, fields) { this.sendFrame(encodeFrame(name, fields)) }
+
+  sendFrame ({ lane, frame }) {
     if (!this.ended.aborted) this.#lanes[lane].send(frame)
   }
 

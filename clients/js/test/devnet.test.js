@@ -9,6 +9,7 @@ import { chunkSet, encodeChunks, verifyChunk } from '../src/chunks.js'
 import { Client } from '../src/client.js'
 import { State, verifySnapshotChunk } from '../src/state.js'
 import { call, startDevnet, until } from './devnet.js'
+import { paddedFrame, publishedLimits } from './limits.js'
 import { assertEveryByteCounts, flipped } from './tamper.js'
 
 const LOOPBACK = '127.0.0.0/8'
@@ -40,7 +41,8 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
   const client = await start(devnet.genesis)
   const { follower } = client
   const first = await client.join(parseAddress(archive.multiaddr))
-  let learnt, learntNode
+  let learnt, learntNode, certificate
+  first.on('Finality', message => { certificate = message.certificate })
 
   await t.test('learns an address from its first peer, and joins that node', async () => {
     const address = await until('the peer names another node', async () => (await first.addresses()).find(address => {
@@ -100,9 +102,15 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     assert.equal(toHex(final.hash), (await call(archive, 'tessel_getHeader', { block: Number(final.height) })).hash)
   })
 
+  // With the chain still, finality cannot overtake the block that the next tests look at.
+  const paused = await call(devnet.sequencer, 'dev_pause')
+  await until('the client is at the last block', () => toHex(follower.head.hash) === paused.hash)
+
   await t.test('verifies a part of the state, and notices a missing key', async () => {
     const path = 0b101101n << 58n
-    const { block, chunk } = await first.request('GetSnapshot', { minHeight: follower.head.height - 2n, path, len: 6 }, 'Snapshot')
+    const { block, chunk } = await until('the peer has that state', () => {
+      return first.request('GetSnapshot', { minHeight: paused.height, path, len: 6 }, 'Snapshot')
+    })
     const header = follower.header(block.hash)
     const { entries, ...prefix } = verifySnapshotChunk(header, chunk)
     assert.deepEqual(prefix, { path, length: 6 })
@@ -115,8 +123,6 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
   })
 
   await t.test('follows a reorg', async () => {
-    const paused = await call(devnet.sequencer, 'dev_pause')
-    await until('the client is at the last block', () => toHex(follower.head.hash) === paused.hash)
     const head = await call(devnet.sequencer, 'dev_reorg', { depth: 3 })
     await until('the client is on the new branch', () => toHex(follower.head.hash) === head.hash)
     assert.ok(!follower.chain().some(header => toHex(header.hash) === paused.hash))
@@ -126,6 +132,22 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
   await t.test('is turned away with another genesis', async () => {
     const stranger = await start({ ...devnet.genesis, chainId: 8 })
     await assert.rejects(stranger.join(first.address), /goodbye, for reason 2|closed/)
+  })
+
+  await t.test('may send messages as long as the specification allows', async () => {
+    const { raw, signature } = follower.head
+    const fields = {
+      Announce: { header: Buffer.concat([raw, signature]) },
+      Finality: { certificate },
+      Chunk: { proof: Buffer.alloc(140, 1), data: raw }
+    }
+    const limits = publishedLimits()
+    assert.ok(limits.length >= 26)
+    for (const [name, length] of limits.filter(([name]) => name !== 'Goodbye')) {
+      learnt.sendFrame(paddedFrame(name, fields[name] ?? {}, length))
+    }
+    // Lanes have no receipts, so two more blocks stand for the node having read them all.
+    for (let i = 0; i < 2; i++) await learnt.next('Announce')
   })
 
   await t.test('was never dropped or banned', () => {
