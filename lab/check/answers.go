@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	ics23 "github.com/cosmos/ics23/go"
@@ -70,6 +71,31 @@ func (n *Node) Answer(at time.Duration, a Answer) {
 	}
 	if a.AskedAt >= n.since {
 		n.markSaved(at, b, allStages)
+	}
+}
+
+// NotRetained judges the refusal of a query at some height, asked of a node
+// that had just answered at a head no lower.
+func (n *Node) NotRetained(at time.Duration, head chain.Ref, height uint64) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	t := n.c.chain
+	b := t.byHash[head.Hash]
+	if b == nil || height < max(t.final.Height, n.base) || n.damaged || n.cfg.Checkpoint != nil && n.base == 0 || t.excluded(b) ||
+		slices.ContainsFunc(t.lines, func(l *line) bool { return l.best().beats(b) && commonAncestor(l.best(), b).Height < height }) {
+		return
+	}
+	n.broke(3, at, "it has no state at height %d, between finality and its head %s", height, head)
+}
+
+// Block judges a result of tessel_getBlock for a height.
+func (n *Node) Block(at time.Duration, height uint64, b *chain.Block) {
+	err := b.Check() // slow, so outside the lock
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	n.c.checked["blocks"]++
+	if n.goodBlock(at, b.Header.Ref(), "a block that it served,") != nil && (err != nil || b.Header.Height != height) {
+		n.broke(3, at, "asked for block %d, it served %s: %v", height, b.Header.Ref(), err)
 	}
 }
 

@@ -156,6 +156,10 @@ func TestStories(t *testing.T) {
 		{"a value for an absent key", "3: key", func(s *story) {
 			s.Answer(0, Answer{Keys: [][]byte{{1}}, Values: [][]byte{{2}}, Block: s.a[3].Ref()})
 		}},
+		{"no state above finality", "3: it has no state", func(s *story) { s.NotRetained(0, s.a[9].Ref(), 4) }},
+		{"a block with another body", "3: asked for block 3", func(s *story) {
+			s.Block(0, 3, &chain.Block{Header: s.a[3], Body: chain.BodyOf([]byte("flipped")), Diff: chain.NewDiff(nil)})
+		}},
 		{"a proof that is none", "3: the proof", func(s *story) {
 			s.Answer(0, Answer{Keys: [][]byte{{1}}, Values: [][]byte{{2}}, Proofs: [][]byte{{3}}, Block: s.a[3].Ref()})
 		}},

@@ -164,7 +164,7 @@ func (m *member) ask(ctx context.Context, c *client.Client, q api.Query) (chain.
 }
 
 // load sends the scenario's queries at random times, whether or not earlier
-// ones have been answered. One in twenty is followed by a query of the past.
+// ones have been answered.
 func (m *member) load(ctx context.Context, c *client.Client, tasks *sync.WaitGroup) {
 	rate := m.r.plan.Queries.PerSecond
 	rng, slots := rand.New(rand.NewPCG(uint64(m.r.now()), uint64(m.Index))), make(chan struct{}, maxQueriesAtOnce)
@@ -175,7 +175,7 @@ func (m *member) load(ctx context.Context, c *client.Client, tasks *sync.WaitGro
 		if paused {
 			continue
 		}
-		q, back := m.r.chain.query(rng), rng.Uint64N(20*30)
+		q, draw := m.r.chain.query(rng), rng.Uint64()
 		select {
 		case slots <- struct{}{}:
 		default:
@@ -190,11 +190,28 @@ func (m *member) load(ctx context.Context, c *client.Client, tasks *sync.WaitGro
 			if _, refused := errors.AsType[*api.Error](err); err == nil || refused || ctx.Err() == nil && limited.Err() != nil {
 				m.tally(owed, err == nil) // a connection that breaks is a node that has stopped
 			}
-			if err == nil && back < min(30, block.Height) {
-				q.Block = api.AtHeight(block.Height - back)
-				_, _, _ = m.ask(limited, c, q) // it may be below finality
+			if err == nil {
+				m.lookBack(limited, c, q, block, draw)
 			}
 		})
+	}
+}
+
+// lookBack follows one answer in twenty with a query of the recent past, and
+// one in two hundred with a request for any earlier block.
+func (m *member) lookBack(ctx context.Context, c *client.Client, q api.Query, head chain.Ref, draw uint64) {
+	switch kind, rest := draw%200, draw/200; {
+	case kind < 10:
+		height := head.Height - rest%min(30, head.Height+1)
+		q.Block = api.AtHeight(height)
+		if _, at, err := m.ask(ctx, c, q); errors.Is(err, api.ErrUnknown) {
+			m.checker.NotRetained(at, head, height)
+		}
+	case kind == 10:
+		height := rest % (head.Height + 1)
+		if b, err := c.Block(ctx, api.AtHeight(height)); err == nil && m.r.chain.awaitSigned(ctx, m.r.now()) {
+			m.checker.Block(m.r.now(), height, b)
+		}
 	}
 }
 
