@@ -1,6 +1,5 @@
 about: A few nodes follow full blocks on 3 GB of state, for one-node.sh to watch one of them.
 warmup: 20s
-blocks: 135
 network:
   regions: [{name: anywhere, share: 1, rtt_ms: [20]}]
 nodes:
