@@ -69,7 +69,28 @@ Whole nodes, 200 of them, 15 or more blocks after 30 s, seed 1, at about 3e2bbf9
 The relay is not graceful when links cannot carry the chain at all. With 3 Mbit/s left of 50 for 15 s, almost nothing
 completes, since several blocks share each link. It is back at 630 ms 13 s after the links clear.
 
-## What we would try next
+## Chunk size, and which neighbours
 
-A gigabit node uploads for 20 ms a block and a 50 Mbit/s node for 60 to 100, and the late chunks come from the
-latter. Near slots that favour wide uplinks might take 15 ms off p99, at the price of those nodes' CPU.
+700 bare relays, 12 blocks, seeds 1 and 2, at 04a6a96 with only the named constants changed, and the counts of stripes
+scaled with them.
+
+| Variant | p99, ms | Copies | |
+|---|---|---|---|
+| 64 of 128, 16 KiB | 388, 390 | 1.22 | kept |
+| 32 of 64, 32 KiB | 423, 435 | 1.23 | |
+| 80 of 128, 13 KB | 377, 377 | 1.23 | |
+| 88 of 128 | 374, 374 | 1.22 | |
+| 80 of 256 | 376, 380 | 1.24 | 176 parity chunks to compute, not 64 |
+| 128 of 256, 8 KiB | 374, 373 | 1.23 | decoding took 8.0 ms against 3.0 on one busy machine, which this run does not charge |
+| 20 near slots, not 12 | 390, 394 | 1.24 | |
+| 24 random slots, not 16 | 386, 381 | 1.23 | |
+| Near slots hold only gigabit nodes, by an oracle | 381, 386 | 1.22 | |
+
+QUIC sends ten packets at once and paces the rest, so a chunk of ten packets or fewer saves a wait at every hop. 80 of
+128 is the cheap way to get that, and we nearly took it. But it needs 80 different chunks to get past the source's hostile
+peers: with whole nodes under `sybil-30` (400 nodes, seeds 1 to 3, 88c0467) p99 went from 549, 474, 461 to 560, 544, 503 ms.
+It also makes a quarter more messages for a node that is at its CPU budget. We kept 64: 12 ms better in peace is not worth
+40 worse in war.
+
+We had guessed that choosing wide neighbours was the largest gain left, since late chunks come mostly from 50 Mbit/s
+parents. The oracle says 5 ms, so it was not built.
