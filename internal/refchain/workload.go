@@ -98,7 +98,7 @@ func (w *Workload) NextPayload(s Shape) Payload {
 	rng := rand.New(source)
 	room := chain.MaxPayloadBytes - chain.BodyOverheadBytes
 	if p.Bytes > 0 {
-		room = p.Bytes - chain.BodyOverheadBytes
+		room = max(0, p.Bytes-chain.BodyOverheadBytes)
 	}
 
 	out := Payload{Writes: make([]chain.Write, 0, p.Writes)}

@@ -132,3 +132,11 @@ func BenchmarkHistoryBlock(b *testing.B) {
 		w.Next(History)
 	}
 }
+
+// The development sequencer asks for such a block when puts have taken all its room.
+func TestABlockTooSmallForItsOwnOverheadIsEmpty(t *testing.T) {
+	w := New(1, Reference)
+	if got := next(t, &w, Sized(1)).Header.PayloadBytes(); got != chain.BodyOverheadBytes {
+		t.Errorf("it has %d bytes", got)
+	}
+}
