@@ -21,6 +21,9 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 	if c.Mode == stages.Syncing && peers == (api.PeerCounts{}) {
 		c.Reason = "no peer is connected; " + c.Reason
 	}
+	// The stages count on the best chain, which in a reorg forks below the head.
+	// The head's own chain is saved all the same.
+	head := c.Head.Height
 	return api.Status{
 		State:     api.State(c.Mode),
 		Reason:    c.Reason,
@@ -28,7 +31,7 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		Head:      c.Head.Ref(),
 		Finalized: c.Finalized.Ref(),
 		Base:      c.Base,
-		Saved:     api.Saved(c.Saved),
+		Saved:     api.Saved{Headers: max(c.Saved.Headers, head), Bodies: max(c.Saved.Bodies, head), Diffs: max(c.Saved.Diffs, head)},
 		Peers:     peers,
 		Addresses: addresses,
 	}
