@@ -84,6 +84,28 @@ func TestAReorgReportsWhatItRemovedAndFlipsBackWithoutAsking(t *testing.T) {
 	n.wantHead(back)
 }
 
+func TestRemovedBlocksAreServedByHashUntilFinalityPassesThem(t *testing.T) {
+	w, n, old := following(t, 10)
+	rival := w.grow(old.at(4), 7)
+	n.announce(rival)
+	n.wantHead(rival)
+	serves := func(b *block) bool {
+		hash := b.ref().Hash
+		got, err := n.View().Block(stages.Selector{Hash: &hash})
+		return err == nil && got.Header.Ref() == b.ref()
+	}
+	if !serves(old) || !serves(old.at(5)) {
+		t.Error("a removed block is not served")
+	}
+	if _, err := n.View().State(stages.Selector{Hash: new(old.ref().Hash)}, nil, false); err == nil {
+		t.Error("a query is answered at a removed block")
+	}
+	n.certify(rival.at(10))
+	if serves(old) {
+		t.Error("a block is served that finality has passed")
+	}
+}
+
 func TestAShorterHeavierBranchWinsAndATieGoesToTheLowerHash(t *testing.T) {
 	w, n, old := following(t, 6)
 	a, b := w.grow(old.at(2), 1, heavier(9)), w.grow(old.at(2), 1, heavier(9))

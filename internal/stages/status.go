@@ -1,6 +1,8 @@
 package stages
 
 import (
+	"slices"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
 )
@@ -40,6 +42,7 @@ type published struct {
 	Status
 	found  bool            // there is a state, at Head
 	recent []*chain.Header // from Finalized to Head
+	left   []*chain.Header // blocks that were on the head's chain, oldest departure first
 	final  blockstore.Run
 	kept   blockstore.Retention
 }
@@ -73,7 +76,26 @@ func (s *Stages) publish() {
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
 		p.SnapshotShare = s.snapshot.stateShare()
 	}
+	if before := s.view.latest.Load(); before != nil {
+		p.left = p.leftSince(before)
+	}
 	s.view.latest.Store(p)
+}
+
+// maxLeft bounds the removed blocks that clients can still ask for. It is
+// several reorgs as deep as the usual finality lag, in about 2 MB.
+const maxLeft = 4096
+
+// leftSince adds the blocks that p no longer has to those that had left before.
+func (p *published) leftSince(before *published) []*chain.Header {
+	left := slices.Clip(before.left) // readers share it
+	for _, h := range slices.Backward(before.recent) {
+		if now := p.recentAt(Selector{Height: &h.Height}); h.Height <= p.Finalized.Height || now != nil && now.Hash() == h.Hash() {
+			break
+		}
+		left = append(left, h)
+	}
+	return left[max(0, len(left)-maxLeft):]
 }
 
 func (s *Stages) headersMissing(target uint64) uint64 {

@@ -18,7 +18,8 @@ var (
 	ErrUnknown = errors.New("unknown or not retained")
 )
 
-// Selector names a block on the head's chain. Its zero value is the head.
+// Selector names a block on the head's chain. Its zero value is the head. For
+// Header and Block, a hash may also name one that a reorg has removed.
 type Selector struct {
 	Height    *uint64
 	Hash      *chain.Hash
@@ -86,6 +87,12 @@ func (v *View) Header(at Selector) (*chain.Header, error) { return v.header(v.la
 func (v *View) header(p *published, at Selector) (*chain.Header, error) {
 	if h := p.recentAt(at); h != nil {
 		return h, nil
+	}
+	if at.Hash != nil {
+		// A client that is told of a reorg needs the removed blocks to undo them.
+		if i := slices.IndexFunc(p.left, func(h *chain.Header) bool { return h.Hash() == *at.Hash }); i >= 0 && p.left[i].Height > p.Finalized.Height {
+			return p.left[i], nil
+		}
 	}
 	var height uint64
 	var err error
