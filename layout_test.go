@@ -18,6 +18,7 @@ const module = "github.com/tessel-network/tessel/"
 // layers lists the packages from the bottom up. Each imports only from its own
 // line and those before it. A name that ends in a slash covers all below it.
 var layers = [][]string{
+	{"audit"}, // shares no code with what it audits
 	{"chain", "coding", "proof", "wire", "api", "seal"},
 	{"internal/machine", "internal/refchain", "internal/batchhash", "internal/units", "internal/unixsock", "internal/version"},
 	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// sample is a real record, made with
+//
+//	go run ./audit -keep -seed 5 -nodes 3 -clients 1 -gap 200ms -for 35s -history 0 \
+//		-finality-lag 8 -block-bytes 200 -interval 1s -largest-value 8
+func sample(t *testing.T) *record {
+	r, err := load("testdata/record.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestTheTreeGivesThePublishedRootsInAnyOrder(t *testing.T) {
+	var state *tree
+	set := func(from, to int, value string) {
+		for i := from; i < to; i++ {
+			state = state.with(hash(blob(fmt.Sprint("key", i))), blob(strings.ReplaceAll(value, "#", fmt.Sprint(i))), 0)
+		}
+	}
+	expect := func(want string) {
+		if got := fmt.Sprintf("%x", string(state.root())); got != want {
+			t.Errorf("the root is %s, not %s", got, want)
+		}
+	}
+	set(500, 1000, "other")
+	set(0, 1000, "value#")
+	expect("7977fcfa44d7891d503c4f164829836787905340e6b4ee01473f6a10afff0ecc")
+	set(2, 1200, "")
+	expect("9f784e75a33c53120319786d25dcabb37338d1fc0ac7bb494704cb5618b69a32")
+}
+
+func TestAnHonestRecordPasses(t *testing.T) {
+	var out strings.Builder
+	if err := check(sample(t)).report(&out); err != nil {
+		t.Fatal(out.String())
+	}
+}
+
+func rewrite[T any](raw *json.RawMessage, change func(*T)) {
+	var v T
+	if json.Unmarshal(*raw, &v) == nil {
+		change(&v)
+		*raw = encode(v)
+	}
+}
+
+// target picks the last answer at the head, with proofs if asked, that the spared node gave while its head stood still.
+func target(r *record, proof bool) *probe {
+	for i := len(r.Probes) - 1; ; i-- {
+		p := &r.Probes[i]
+		var s status
+		var a answer
+		if p.Node == 2 && p.Ask.Method == "tessel_getState" && p.Ask.Params.Proof == proof && string(p.Before.Result) == string(p.After.Result) &&
+			decode(p.Ask.Result, &a) == nil && decode(p.After.Result, &s) == nil && a.ref == s.Head {
+			return p
+		}
+	}
+}
+
+func answered(change func(*answer)) func(*record) {
+	return func(r *record) { rewrite(&target(r, true).Ask.Result, change) }
+}
+
+func reported(change func(*record, *status)) func(*record) {
+	return func(r *record) {
+		p := target(r, false)
+		rewrite(&p.Before.Result, func(s *status) { change(r, s) })
+		p.After.Result = p.Before.Result
+	}
+}
+
+func refused(method string, code int, maxAgeMs int64) func(*record) {
+	return func(r *record) {
+		ask := &target(r, false).Ask
+		ask.Method, ask.Result, ask.Code, ask.Message, ask.Params.MaxAgeMs = method, nil, code, "no", maxAgeMs
+	}
+}
+
+func notified(change func([]json.RawMessage) []json.RawMessage) func(*record) {
+	return func(r *record) {
+		s := r.Streams[slices.IndexFunc(r.Streams, func(s *stream) bool { return s.Node == 2 })]
+		s.Notes = change(s.Notes)
+	}
+}
+
+func lived(change func(*life)) func(*record) {
+	return func(r *record) {
+		for _, l := range r.Lives {
+			change(l)
+		}
+	}
+}
+
+func back(r *record, head ref, blocks int64) ref {
+	return check(r).links[head.Hash].at(head.Height - blocks).ref
+}
+
+func TestDoctoredRecordsAreCaught(t *testing.T) {
+	for _, test := range []struct {
+		rule, lie string
+		doctor    func(*record)
+	}{
+		{"valid", "a forged signature", func(r *record) { r.Blocks[len(r.Blocks)-1].Block.Header.Signature = zero + zero }},
+		{"valid", "a block with other writes", func(r *record) { r.Blocks[len(r.Blocks)-1].Block.Diff = []write{{Key: "x"}} }},
+		{"valid", "a head that nobody signed", reported(func(_ *record, s *status) { s.Head.Hash = zero })},
+		{"values", "a wrong value", answered(func(a *answer) { a.Values[0] = &zero })},
+		{"values", "a wrong root", answered(func(a *answer) { a.StateRoot = hash("") })},
+		{"proofs", "a cut proof", answered(func(a *answer) { a.Proofs[0] = a.Proofs[0][:len(a.Proofs[0])-1] })},
+		{"stale", "a fresh answer marked stale", answered(func(a *answer) { a.Stale = true })},
+		{"stale", "old heads not marked stale", lived(func(l *life) { l.MaxHeadAge = 100 })},
+		{"shape", "a missing field", func(r *record) {
+			ask := &target(r, false).Ask
+			ask.Result = []byte(strings.Replace(string(ask.Result), `"stale"`, `"old"`, 1))
+		}},
+		{"block-asked", "the head for the finalized block", func(r *record) { target(r, false).Ask.Params.Block = encode("finalized") }},
+		{"max-age", "an answer that is too old", func(r *record) { ask := &target(r, false).Ask; ask.Params.MaxAgeMs, ask.Sent = 1, ask.Sent+5 }},
+		{"max-age", "a young block refused", refused("tessel_getState", -32003, 60_000)},
+		{"available", "a needless refusal", refused("tessel_getState", -32001, 0)},
+		{"available", "needless syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
+		{"available", "no reply", func(r *record) { target(r, false).Ask.Failure = "reset" }},
+		{"retained", "the head unknown", refused("tessel_getState", -32002, 0)},
+		{"codes", "an internal error", refused("tessel_getState", -32603, 0)},
+		{"ready", "a steady node not ready", refused("/readyz", 503, 0)},
+		{"live-only", "an answer while syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
+		{"saved", "a head that falls", reported(func(r *record, s *status) { s.Head = back(r, s.Head, 2) })},
+		{"saved", "a head that is not saved", reported(func(_ *record, s *status) { s.Saved.Diffs-- })},
+		{"saved", "a disk lost in a restart", lived(func(l *life) { l.Disk = "kept" })},
+		{"final", "finality that falls", reported(func(r *record, s *status) { s.Finalized = back(r, s.Finalized, 2) })},
+		{"final", "finality that nobody gave", reported(func(_ *record, s *status) { s.Finalized = s.Head })},
+		{"base", "a base without a checkpoint", reported(func(_ *record, s *status) { s.Base = s.Finalized })},
+		{"tip", "a node left behind", reported(func(r *record, s *status) { s.Head = back(r, s.Head, 15) })},
+		{"heads", "a lost notification", notified(func(n []json.RawMessage) []json.RawMessage { return slices.Delete(n, len(n)-3, len(n)-2) })},
+		{"heads", "a subscription gone silent", notified(func(n []json.RawMessage) []json.RawMessage { return n[:2] })},
+		{"heads", "reorgs that remove nothing", notified(func(notes []json.RawMessage) []json.RawMessage {
+			for i := range notes {
+				rewrite(&notes[i], func(n *note) { n.Removed = nil })
+			}
+			return notes
+		})},
+		{"orders", "a lost put", func(r *record) {
+			r.Orders[slices.IndexFunc(r.Orders, func(o call) bool { return o.Method == "dev_put" })].Params = params{Key: "x", Value: encode(zero)}
+		}},
+	} {
+		t.Run(test.lie, func(t *testing.T) {
+			r := sample(t)
+			test.doctor(r)
+			if broken := check(r).broken; len(broken[test.rule]) == 0 {
+				t.Errorf("rule %s missed it; broken: %v", test.rule, broken)
+			}
+		})
+	}
+}

@@ -1,0 +1,258 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	ics23 "github.com/cosmos/ics23/go"
+)
+
+// A view is a status whose blocks are known to be valid.
+type view struct {
+	status
+	call
+	head, final, base *link
+}
+
+func (v *view) live() bool  { return v.State == "live" }
+func (v *view) ready() bool { return v.live() && !v.Stale }
+
+func (c *checker) view(s call) *view {
+	if s.Failure != "" {
+		return nil
+	}
+	if same := c.views[string(s.Result)]; same != nil {
+		return &view{same.status, s, same.head, same.final, same.base}
+	}
+	v := &view{call: s}
+	if !c.hold("shape", s.ok(), "status failed: %s", s.Message) || !c.shaped("status", s.Result, &v.status) {
+		return nil
+	}
+	if v.head, v.final, v.base = c.named(v.Head), c.named(v.Finalized), c.named(v.Base); v.head == nil || v.final == nil || v.base == nil {
+		return nil
+	}
+	c.views[string(s.Result)] = v
+	return v
+}
+
+// A bracket is what one process said of itself just before and after a call.
+type bracket struct {
+	*life
+	before, after *view
+}
+
+func (b bracket) still() bool { return b.before.head == b.after.head }
+
+// fixed returns the block that the parameter meant throughout the bracket, or nil.
+func (c *checker) fixed(b bracket, param json.RawMessage) *link {
+	var height int64
+	var id blob
+	switch {
+	case param == nil || string(param) == `"latest"`:
+		if b.still() {
+			return b.before.head
+		}
+	case string(param) == `"finalized"`:
+		if b.before.final == b.after.final {
+			return b.before.final
+		}
+	case json.Unmarshal(param, &height) == nil:
+		return b.before.head.fork(b.after.head).at(height)
+	case json.Unmarshal(param, &id) == nil:
+		return c.links[id]
+	}
+	return nil
+}
+
+// meant reports whether the parameter can have meant the block at some instant of the bracket.
+func (c *checker) meant(b bracket, param json.RawMessage, l *link) bool {
+	if fixed := c.fixed(b, param); fixed != nil {
+		return l == fixed
+	}
+	switch string(param) {
+	case "", `"latest"`:
+		return c.mayFollow(b.before.head, l, b.after.Got) && c.mayFollow(l, b.after.head, b.after.Got)
+	case `"finalized"`:
+		return l.contains(b.before.final) && b.after.final.contains(l)
+	}
+	return string(param) == string(encode(l.Height)) && !b.still()
+}
+
+func (c *checker) probe(p probe) {
+	ask := p.Ask
+	c.node, c.when = p.Node, ask.Got
+	if ask.Failure != "" {
+		l := c.lifeOf(p.Node, ask.Sent, ask.Got)
+		c.hold("available", l == nil || ask.Sent-l.Start < catchUpMs, "%s got no reply: %s", ask.Method, ask.Failure)
+		return
+	}
+	if ask.WantCode != 0 {
+		c.hold("codes", ask.Code == ask.WantCode, "%s %s gave %d, not %d", ask.Method, encode(ask.Params), ask.Code, ask.WantCode)
+		return
+	}
+	// What an answer says must be true even if the node died straight after it.
+	l := c.content(ask)
+	b := bracket{c.lifeOf(p.Node, p.Before.Sent, p.After.Got), c.view(p.Before), c.view(p.After)}
+	switch {
+	case b.life == nil || b.before == nil || b.after == nil:
+	case ask.Method == "/livez":
+		c.hold("ready", ask.Code == 200, "/livez gave %d", ask.Code)
+	case ask.Method == "/readyz":
+		c.readiness(b, ask)
+	case !ask.ok():
+		c.refusal(b, ask)
+	case l != nil:
+		c.hold("block-asked", c.meant(b, ask.Params.Block, l), "%s at %s named %v, with the head at %v then %v",
+			ask.Method, ask.Params.Block, l.ref, b.before.Head, b.after.Head)
+		if ask.Method == "tessel_getState" {
+			c.timely(b, ask, l)
+		}
+	}
+}
+
+// content checks a result against the replay, and returns the block that it names.
+func (c *checker) content(ask call) *link {
+	if !ask.ok() || strings.HasPrefix(ask.Method, "/") {
+		return nil
+	}
+	if ask.Method == "tessel_getState" {
+		return c.values(ask)
+	}
+	var b block
+	if ask.Method == "tessel_getHeader" {
+		if !c.shaped(ask.Method, ask.Result, &b.Header) {
+			return nil
+		}
+	} else if c.shaped(ask.Method, ask.Result, &b) {
+		err := c.Genesis.wellFormed(b)
+		c.hold("valid", err == nil, "served %v, but %v", b.Header.ref, err)
+	}
+	return c.header(b.Header)
+}
+
+func (c *checker) header(h header) *link {
+	l := c.named(h.ref)
+	c.hold("valid", l == nil || l.header == h, "the header of %v is not as signed", h.ref)
+	return l
+}
+
+func (c *checker) values(ask call) *link {
+	var a answer
+	if !c.shaped(ask.Method, ask.Result, &a) || c.named(a.ref) == nil {
+		return nil
+	}
+	l, keys := c.links[a.Hash], ask.Params.Keys
+	if !c.hold("shape", len(a.Values) == len(keys) && (!ask.Params.Proof || len(a.Proofs) == len(keys)), "too few values or proofs") {
+		return nil
+	}
+	c.hold("values", a.StateRoot == l.StateRoot, "the wrong root for %v", a.ref)
+	for i, key := range keys {
+		want := l.state.get(key)
+		c.hold("values", orEmpty(a.Values[i]) == want && (a.Values[i] == nil) == (want == ""), "%v at %v is %v, not %v", key, a.ref, want, orEmpty(a.Values[i]))
+		if ask.Params.Proof {
+			c.hold("proofs", proves(a.Proofs[i], l.StateRoot, key, want), "the proof of %v at %v fails", key, a.ref)
+		}
+	}
+	if limit := ask.Params.MaxAgeMs; limit > 0 {
+		c.hold("max-age", ask.Sent-l.Time <= limit, "answered at a block %d ms old, over %d", ask.Sent-l.Time, limit)
+	}
+	return l
+}
+
+func proves(proof, root, key, value blob) bool {
+	var p ics23.CommitmentProof
+	switch {
+	case root == zero:
+		return proof == ""
+	case p.Unmarshal([]byte(proof)) != nil:
+		return false
+	case value == "":
+		return ics23.VerifyNonMembership(ics23.SmtSpec, []byte(root), &p, []byte(key))
+	}
+	return ics23.VerifyMembership(ics23.SmtSpec, []byte(root), &p, []byte(key), []byte(value))
+}
+
+// timely checks that the node was entitled to give a right answer.
+func (c *checker) timely(b bracket, ask call, l *link) {
+	c.hold("live-only", b.before.live() || b.after.live() || !b.still(), "answered while %s", b.after.State)
+	if b.still() {
+		var a answer
+		_ = json.Unmarshal(ask.Result, &a) // values has seen its shape
+		c.hold("block-asked", b.after.head.contains(l), "answered at %v, which the head %v has left", l.ref, b.after.Head)
+		c.staleness(b.life, ask, b.after.head, a.Stale)
+	}
+}
+
+func (c *checker) staleness(l *life, during call, head *link, stale bool) {
+	must, may := during.Sent-head.Time > l.MaxHeadAge, during.Got+1-head.Time > l.MaxHeadAge
+	c.hold("stale", stale && may || !stale && !must, "stale is %v with a head %d ms old", stale, during.Got-head.Time)
+}
+
+func (c *checker) refusal(b bracket, ask call) {
+	l, state := c.fixed(b, ask.Params.Block), ask.Method == "tessel_getState"
+	switch {
+	case ask.Code == -32001 && state:
+		c.hold("available", !b.before.live() || c.farBehind(b.before.head, ask.Got), "refused at %v: %s", b.before.Head, ask.Message)
+	case ask.Code == -32003 && state && ask.Params.MaxAgeMs > 0:
+		c.hold("max-age", l == nil || ask.Got+1-l.Time > ask.Params.MaxAgeMs, "refused a young block: %s", ask.Message)
+	case ask.Code == -32002:
+		c.hold("retained", !b.mustHave(ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
+			ask.Method, ask.Params.Block, b.after.Finalized, b.after.Head, ask.Message)
+	default:
+		c.hold("codes", false, "%s gave %d: %s", ask.Method, ask.Code, ask.Message)
+	}
+}
+
+// mustHave reports whether the documents oblige the node to hold what was asked for.
+func (b bracket) mustHave(ask call, l *link) bool {
+	param := string(ask.Params.Block)
+	if ask.Method != "tessel_getBlock" && (param == "" || param == `"latest"` || param == `"finalized"`) {
+		return true
+	}
+	if l == nil || !b.before.head.contains(l) || !b.after.head.contains(l) {
+		return false
+	}
+	switch ask.Method {
+	case "tessel_getHeader":
+		return b.Checkpoint == nil || l.Height >= b.Checkpoint.Height
+	case "tessel_getBlock":
+		recent := b.History == 0 || l.Height > b.after.Head.Height-b.History || l.Height > b.after.Finalized.Height
+		return recent && l.Height > b.after.Base.Height
+	}
+	return l.Height >= b.after.Finalized.Height && (!ask.Params.Proof || l.Height > b.after.Head.Height-32)
+}
+
+// mustRemember reports whether the call was for a removed block that the node must still serve.
+func (c *checker) mustRemember(b bracket, ask call, l *link) bool {
+	return l != nil && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
+		l.Height > b.after.Finalized.Height && c.tip.fork(l).Height > b.after.Finalized.Height && l.contains(b.after.final) &&
+		slices.ContainsFunc(c.heads[b.life], func(v *view) bool { return v.Got < ask.Sent && v.head.contains(l) })
+}
+
+func (c *checker) readiness(b bracket, ask call) {
+	c.hold("ready", ask.Code == 200 || ask.Code == 503 && ask.Message != "", "/readyz gave %d", ask.Code)
+	if !b.still() {
+		return
+	}
+	if ask.Code == 200 {
+		c.hold("ready", b.before.ready() || b.after.ready(), "ready while %s, stale %v", b.after.State, b.after.Stale)
+	} else if b.before.ready() && b.after.ready() {
+		c.hold("ready", c.mayBeUnsteady(b.life, b.before.head, ask), "not ready: %s", ask.Message)
+	}
+}
+
+// mayBeUnsteady reports whether the node had cause to drop out in the last
+// 10 s, which /readyz may hold against it. Statuses can miss a short drop.
+func (c *checker) mayBeUnsteady(l *life, head *link, ask call) bool {
+	since := ask.Sent - 10_000 - 1_000
+	for _, p := range c.Probes {
+		if p.Node == l.Node && since <= p.After.Got && p.Before.Sent <= ask.Sent {
+			v := c.view(p.Before)
+			if v == nil || !v.ready() || p.After.Got-v.head.Time > l.MaxHeadAge || c.farBehind(v.head, p.After.Got) {
+				return true
+			}
+		}
+	}
+	return c.farBehind(head, ask.Got)
+}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+)
+
+// farBehind reports whether a better chain that needs more than 3 blocks applied had been signed.
+func (c *checker) farBehind(head *link, by int64) bool {
+	return c.signed(func(l *link) bool { return l.Time <= by && l.beats(head) && l.Height-l.fork(head).Height > 3 })
+}
+
+// mayFollow reports whether a head may be replaced by another: by a better one,
+// or by any once finality has ruled it out.
+func (c *checker) mayFollow(old, next *link, by int64) bool {
+	return !old.beats(next) || !c.tip.contains(old) && c.mayBeFinal(c.tip.fork(old).Height+1, by)
+}
+
+// history follows one node's statuses through all its lives.
+func (c *checker) history(node int) {
+	var calls []call
+	for _, p := range c.Probes {
+		if p.Node == node {
+			calls = append(calls, p.Before, p.After)
+		}
+	}
+	slices.SortFunc(calls, func(a, b call) int { return cmp.Or(cmp.Compare(a.Got, b.Got), cmp.Compare(a.Sent, b.Sent)) })
+	c.node = node
+	var onDisk []*view
+	for _, l := range c.Lives {
+		if l.Node != node {
+			continue
+		}
+		if l.Disk != "kept" {
+			onDisk = nil
+		}
+		var lastLive *view
+		for _, s := range calls {
+			if s.Sent <= l.Start || s.Got >= l.End {
+				continue
+			}
+			c.when = s.Got
+			v := c.view(s)
+			if v == nil {
+				continue
+			}
+			if heads := c.heads[l]; len(heads) == 0 || heads[len(heads)-1].head != v.head {
+				c.heads[l] = append(heads, v)
+			}
+			c.status(l, v)
+			c.liveness(l, v, lastLive)
+			for _, earlier := range slices.Backward(onDisk) {
+				if earlier.Got < v.Sent {
+					c.progress(earlier, v)
+					break
+				}
+			}
+			if onDisk = append(onDisk, v); v.live() && (lastLive == nil || v.Sent >= lastLive.Sent) {
+				lastLive = v
+			}
+		}
+	}
+}
+
+func (c *checker) status(l *life, v *view) {
+	c.hold("shape", slices.Contains([]string{"syncing", "unwinding", "live"}, v.State) && v.live() == (v.Reason == "") && len(v.Addresses) > 0,
+		"the state is %s (%s), at %v", v.State, v.Reason, v.Addresses)
+	c.hold("final", v.head.contains(v.final) && v.final.contains(v.base), "base %v, final %v and head %v are no chain", v.Base, v.Finalized, v.Head)
+	checkpoint := l.Checkpoint != nil && v.Finalized.Height <= l.Checkpoint.Height
+	c.hold("final", c.tip.contains(v.final) && (checkpoint || c.mayBeFinal(v.Finalized.Height, v.Got)), "%v is not final", v.Finalized)
+	c.hold("saved", min(v.Saved.Headers, v.Saved.Bodies, v.Saved.Diffs) >= v.Head.Height, "the head %v is above what is saved, %+v", v.Head, v.Saved)
+	if l.Checkpoint == nil {
+		c.hold("base", v.Base.Height == 0, "the base is %v without a checkpoint", v.Base)
+	} else if v.live() && l.Disk == "wiped" {
+		c.hold("base", v.Base.Height >= l.Checkpoint.Height, "live on the base %v, below the checkpoint %v", v.Base, *l.Checkpoint)
+	}
+	if l.Checkpoint != nil && v.live() {
+		c.hold("base", v.Finalized.Height >= l.Checkpoint.Height, "live with %v final, below the checkpoint %v", v.Finalized, *l.Checkpoint)
+	}
+	c.staleness(l, v.call, v.head, v.Stale)
+}
+
+// progress holds a status to an earlier one from the same disk, whatever happened between.
+func (c *checker) progress(was, is *view) {
+	c.hold("saved", c.mayFollow(was.head, is.head, is.Got), "the head fell from %v to %v", was.Head, is.Head)
+	c.hold("final", is.final.contains(was.final), "finality went from %v to %v", was.Finalized, is.Finalized)
+	// Saved heights describe the best chain, so they may fall when another takes its place.
+	top := min(was.Saved.Headers, c.tip.Height)
+	rival := c.signed(func(l *link) bool { return l.Height <= top && l.Height > was.Finalized.Height && !c.tip.contains(l) })
+	kept := is.Saved.Headers >= was.Saved.Headers && is.Saved.Bodies >= was.Saved.Bodies && is.Saved.Diffs >= was.Saved.Diffs
+	c.hold("saved", kept || rival, "saved fell from %+v to %+v", was.Saved, is.Saved)
+}
+
+// liveness checks that the node is live exactly when it should be, and follows the tip.
+func (c *checker) liveness(l *life, v, lastLive *view) {
+	calm := l.undisturbed(v.Got) - (v.Got - v.Sent)
+	if v.live() && lastLive == nil {
+		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start, "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
+	}
+	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
+		need := c.farBehind(lastLive.head, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
+		c.hold("available", need, "%s after being live at %v: %s", v.State, lastLive.Head, v.Reason)
+	}
+	if calm < catchUpMs {
+		return
+	}
+	if !v.live() {
+		// It must have had a fresh block to go live on, and no deep reorg to follow since.
+		fresh := l.AllowStaleStart || c.signed(func(b *link) bool { return b.Time > v.Sent-calm && b.seen < v.Sent-followMs })
+		busy := lastLive != nil && v.Sent-lastLive.Got < followMs
+		c.hold("available", busy || !fresh, "still %s %d ms after its last fault: %s", v.State, calm, v.Reason)
+	}
+	missed := c.signed(func(b *link) bool { return b.seen < v.Sent-followMs && b.beats(v.head) })
+	c.hold("tip", !missed || c.justUnwound(l, v), "%s at %v, over %d ms behind: %s", v.State, v.Head, followMs, v.Reason)
+	c.hold("final", !v.live() || !c.signed(func(b *link) bool { return b.seen < v.Sent-followMs && b.Height > v.Finalized.Height+c.FinalityLag+1 }),
+		"finality is stuck at %v", v.Finalized)
+}
+
+// justUnwound reports whether finality has lately taken a better head from the
+// node, which then has the usual time to climb the other branch.
+func (c *checker) justUnwound(l *life, v *view) bool {
+	heads := c.heads[l]
+	for i := len(heads) - 1; i > 0 && heads[i].Got > v.Sent-followMs; i-- {
+		if was, is := heads[i-1].head, heads[i].head; was.beats(is) && c.mayFollow(was, is, heads[i].Got) {
+			return true
+		}
+	}
+	return false
+}
+
+// stream checks that a subscriber can keep the node's chain from notifications alone.
+func (c *checker) stream(s *stream) {
+	c.node, c.when = s.Node, s.Open.From
+	var head *link
+	told := map[*link]bool{}
+	for _, raw := range s.Notes {
+		var n note
+		if !c.shaped("notification", raw, &n) || c.header(n.header) == nil {
+			return
+		}
+		next := c.links[n.Hash]
+		c.when = max(c.when, next.seen)
+		if head != nil {
+			fork := head.fork(next)
+			if fork == head {
+				step := next.Height - head.Height
+				// A node with a checkpoint leaps to its base.
+				l := c.lifeOf(s.Node, s.Open.From, s.Open.From)
+				leap := step > 64 || step > 0 && l != nil && l.Checkpoint != nil && head.Height < l.Checkpoint.Height
+				c.hold("heads", n.Type == "head" && (step == 1 || leap), "%s %v follows %v", n.Type, n.ref, head.ref)
+			} else {
+				exact := slices.Equal(n.Removed, head.above(fork)) && slices.Equal(n.Added, next.above(fork))
+				c.hold("heads", n.Type == "reorg" && exact, "from %v to %v, a %s removed %v and added %v", head.ref, n.ref, n.Type, n.Removed, n.Added)
+			}
+		}
+		head, told[next] = next, true
+	}
+	c.complete(s, told)
+}
+
+// complete checks that a subscription lasted as long as its node, and missed no head that a status showed.
+func (c *checker) complete(s *stream, told map[*link]bool) {
+	l := c.lifeOf(s.Node, s.Open.From, s.Open.From)
+	if l == nil {
+		return
+	}
+	c.hold("heads", s.Open.To >= l.End-1_000, "a subscription ended at %s while the node ran", clock(s.Open.To))
+	quiet := s.Open.To - followMs
+	for _, p := range l.Pauses {
+		if p.To > quiet {
+			quiet = min(quiet, p.From-followMs)
+		}
+	}
+	for _, p := range c.Probes {
+		if p.Node == s.Node && p.Before.Sent > s.Open.From && p.After.Got < quiet {
+			c.when = p.After.Got
+			if was, is := c.view(p.Before), c.view(p.After); was != nil && is != nil && was.head != is.head {
+				c.hold("heads", told[is.head], "no notification of %v", is.Head)
+			}
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const defaultHistory, defaultHeadAge = 43200, 60_000
+
+// A victim is one node, and the only owner of its process.
+type victim struct {
+	*run
+	index   int
+	rng     *rand.Rand
+	life    *life
+	process *os.Process
+	exited  chan struct{} // nil while the process is the devnet's
+	backup  *settings
+}
+
+func between(rng *rand.Rand, low, high float64) time.Duration {
+	return time.Duration((low + rng.Float64()*(high-low)) * float64(time.Second))
+}
+
+// torment deals faults until ctx ends, and leaves the node running. The short
+// waits make faults land during recovery from the last one.
+func (v *victim) torment(ctx context.Context) error {
+	for sleep(ctx, pick(v.rng, between(v.rng, 0.05, 1), between(v.rng, 1, 6), between(v.rng, 6, 25))) {
+		fault := pick(v.rng, "pause", "pause", "kill", "kill", "stop", "wipe", "old", "old", "checkpoint", "checkpoint", "add-checkpoint")
+		down := pick(v.rng, between(v.rng, 0.1, 1), between(v.rng, 1, 4), between(v.rng, 4, 12))
+		if fault != "pause" {
+			if err := v.restart(ctx, fault, down); err != nil {
+				return fmt.Errorf("node %d, %s: %w", v.index, fault, err)
+			}
+			continue
+		}
+		if v.rng.IntN(10) == 0 {
+			down = 35 * time.Second // long enough for its peers to hang up
+		}
+		from := now()
+		_ = v.process.Signal(syscall.SIGSTOP) // if it died by itself, the record shows that
+		sleep(ctx, down)
+		_ = v.process.Signal(syscall.SIGCONT)
+		v.life.Pauses = append(v.life.Pauses, span{from, now()})
+	}
+	return nil
+}
+
+func (v *victim) restart(ctx context.Context, fault string, down time.Duration) error {
+	signal := syscall.SIGKILL
+	if fault == "stop" {
+		signal = syscall.SIGTERM
+	}
+	if err := v.end(signal); err != nil {
+		return err
+	}
+	next := &life{Node: v.index, Disk: "kept", settings: v.life.settings}
+	dir := v.net.Nodes[v.index].Datadir
+	_, tip := statusOf(v.net.Sequencer.RPC)
+	history := pick[int64](v.rng, 0, defaultHistory, 1, 8)
+	var err error
+	switch {
+	case fault == "add-checkpoint":
+		next.Checkpoint = &tip.Finalized
+	case fault == "wipe" || fault == "checkpoint":
+		next.Disk, next.settings = "wiped", settings{History: history}
+		if fault == "checkpoint" {
+			next.Checkpoint = &tip.Finalized
+		}
+		err = os.RemoveAll(dir)
+	case fault == "old" && v.backup != nil:
+		next.Disk, next.settings = "old", *v.backup
+		err = copyDir(dir+".old", dir)
+	case v.backup == nil || fault == "stop":
+		v.backup = &v.life.settings
+		err = copyDir(dir, dir+".old")
+	}
+	if err != nil {
+		return err
+	}
+	next.MaxHeadAge, next.AllowStaleStart = pick[int64](v.rng, defaultHeadAge, 4000, 4000), v.rng.IntN(5) == 0
+	sleep(ctx, down)
+	return v.start(next)
+}
+
+func copyDir(from, to string) error {
+	err := errors.Join(os.MkdirAll(from, 0o700), os.RemoveAll(filepath.Join(from, "admin.sock")), os.RemoveAll(to))
+	return errors.Join(err, os.CopyFS(to, os.DirFS(from)))
+}
+
+func (v *victim) end(signal syscall.Signal) error {
+	v.life.End = now()
+	_ = v.process.Signal(signal)
+	for deadline := now() + 30_000; now() < deadline; time.Sleep(10 * time.Millisecond) {
+		select {
+		case <-v.exited:
+			return nil
+		default:
+			if v.exited == nil && v.process.Signal(syscall.Signal(0)) != nil {
+				return nil
+			}
+		}
+	}
+	return errors.Join(fmt.Errorf("still running 30 s after the signal %q", signal), v.process.Kill())
+}
+
+func (v *victim) start(l *life) error {
+	args := slices.Clone(v.net.Nodes[v.index].Command)
+	if i := slices.Index(args, "--history"); i >= 0 {
+		args = slices.Delete(args, i, i+2)
+	}
+	history := "all"
+	if l.History > 0 {
+		history = fmt.Sprint(l.History)
+	}
+	args = append(args, "--history", history, "--max-head-age", fmt.Sprint(l.MaxHeadAge, "ms"))
+	if l.Checkpoint != nil {
+		args = append(args, "--checkpoint", fmt.Sprintf("%d:0x%x", l.Checkpoint.Height, string(l.Checkpoint.Hash)))
+	}
+	if l.AllowStaleStart {
+		args = append(args, "--allow-stale-start")
+	}
+	log, err := os.OpenFile(filepath.Join(v.dir, fmt.Sprintf("node%d.log", v.index)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	l.Start = now()
+	fmt.Fprintln(log, "---", clock(l.Start), l.Disk, "disk", args[slices.Index(args, "--history"):])
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	go func() { _ = cmd.Wait(); close(exited) }() // end waits for it
+	v.process, v.exited = cmd.Process, exited
+	v.begin(l)
+	return nil
+}
+
+func (v *victim) begin(l *life) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.life, v.rec.Lives = l, append(v.rec.Lives, l)
+}
+
+// direct gives the sequencer orders until ctx ends, and leaves it signing.
+func (r *run) direct(ctx context.Context, rng *rand.Rand) {
+	lag := r.rec.FinalityLag
+	reorg := func(depths ...int64) {
+		_, tip := statusOf(r.net.Sequencer.RPC)
+		r.order(call{Method: "dev_reorg", Params: params{Depth: min(pick(rng, depths...), max(1, tip.Head.Height))}})
+	}
+	for sleep(ctx, between(rng, 0, 1)) {
+		switch rng.IntN(40) {
+		case 0, 1, 2:
+			reorg(1, 2, 3)
+		case 3, 4:
+			reorg(4, lag/2, lag)
+		case 5:
+			for range 3 {
+				reorg(1, lag/2, lag)
+				sleep(ctx, between(rng, 0, 0.1))
+			}
+		case 6:
+			r.order(call{Method: "dev_reorg", Params: params{Depth: lag + 2}, WantCode: -32000})
+		case 7:
+			r.order(call{Method: "dev_pause"})
+			sleep(ctx, between(rng, 2, 12))
+			if rng.IntN(2) == 0 {
+				reorg(1, lag)
+				sleep(ctx, between(rng, 0, 6))
+			}
+			r.order(call{Method: "dev_resume"})
+		default:
+			value := blob(strings.Repeat(string(be(rng.Int64(), 1)), pick(rng, 1, 8, 8, 8, 32, 32, 300, r.largestValue)))
+			r.order(call{Method: "dev_put", Params: params{Key: ownKey(rng), Value: pick(rng, encode(value), encode(value), encode(nil))}})
+		}
+	}
+}
+
+func (r *run) order(c call) {
+	c = send(r.net.Sequencer.RPC, c)
+	var head ref
+	if c.ok() && decode(c.Result, &head) == nil {
+		// A reply means published, and the sequencer's node serves the block a little later.
+		for !r.witness(head.Hash, r.net.Sequencer.RPC) && now() < c.Got+followMs {
+			time.Sleep(2 * time.Millisecond)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rec.Orders = append(r.rec.Orders, c)
+}

@@ -1,0 +1,176 @@
+// Command audit holds a real devnet to docs/promises.md from the outside.
+//
+// It records what clients send and get back while nodes fail and the chain
+// reorganises, and then checks the record against its own replay of the chain.
+// It was written from the documents, and shares no code with the node.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	tessel, dir                              string
+	seed                                     uint64
+	nodes, clients, blockBytes, history, lag int
+	largestValue                             int
+	faults, calm, interval, gap              time.Duration
+}
+
+type run struct {
+	options
+	net struct { // devnet.json
+		Genesis   string
+		Sequencer struct{ RPC string }
+		Nodes     []struct {
+			RPC, Datadir string
+			Pid          int
+			Command      []string
+		}
+	}
+
+	mu  sync.Mutex
+	rec record
+
+	witnessing sync.Mutex
+	witnessed  sync.Map // hashes of the blocks in rec
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.tessel, "tessel", "", "the program to audit (default: build ./cmd/tessel)")
+	flag.Uint64Var(&o.seed, "seed", 1, "decides the blocks, the faults and the queries, though not their timing")
+	flag.IntVar(&o.nodes, "nodes", 5, "how many nodes; the last is spared all faults")
+	flag.IntVar(&o.clients, "clients", 2, "clients of each node")
+	flag.IntVar(&o.blockBytes, "block-bytes", 4096, "the size of a block")
+	flag.IntVar(&o.history, "history", 40, "blocks signed before the nodes start")
+	flag.IntVar(&o.lag, "finality-lag", 20, "blocks by which finality trails the tip")
+	flag.IntVar(&o.largestValue, "largest-value", 1<<16, "the most bytes in a value that the audit writes")
+	flag.DurationVar(&o.faults, "for", 45*time.Second, "how long faults go on")
+	flag.DurationVar(&o.calm, "calm", catchUpMs*time.Millisecond+2*time.Second, "how long clients go on after that")
+	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
+	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
+	saved := flag.String("check", "", "check this record instead of making one")
+	keep := flag.Bool("keep", false, "keep the record and the logs of a clean run too")
+	flag.Parse()
+
+	var rec *record
+	var err error
+	if *saved != "" {
+		rec, err = load(*saved)
+	} else if o.dir, err = os.MkdirTemp("", "tessel-audit-"); err == nil {
+		rec, err = o.record()
+	}
+	if err == nil {
+		err = check(rec).report(os.Stdout)
+	}
+	if o.dir != "" && (err != nil || *keep) {
+		fmt.Println("The record and the logs are in", o.dir)
+		if rec != nil {
+			err = errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")))
+		}
+	} else {
+		err = errors.Join(err, os.RemoveAll(o.dir))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func (o options) record() (*record, error) {
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	if o.tessel == "" {
+		o.tessel = filepath.Join(o.dir, "tessel")
+		if out, err := exec.Command("go", "build", "-o", o.tessel, "./cmd/tessel").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("building the node: %w: %s", err, out)
+		}
+	}
+	r := &run{options: o, rec: record{Seed: o.seed, FinalityLag: int64(o.lag)}}
+	dir, started := filepath.Join(o.dir, "devnet"), now()
+	devnet := exec.Command(o.tessel, "devnet", "--dir", dir, "--nodes", fmt.Sprint(o.nodes), "--seed", fmt.Sprint(o.seed),
+		"--history", fmt.Sprint(o.history), "--block-bytes", fmt.Sprint(o.blockBytes),
+		"--finality-lag", fmt.Sprint(o.lag), "--interval", o.interval.String())
+	devnet.Stderr = os.Stderr
+	if err := devnet.Start(); err != nil {
+		return nil, err
+	}
+	defer func() { _, _ = devnet.Process.Signal(syscall.SIGTERM), devnet.Wait() }()
+	for readJSON(filepath.Join(dir, "devnet.json"), &r.net) != nil {
+		if !sleep(ctx, 20*time.Millisecond) || now()-started > 120_000 {
+			return nil, errors.New("the devnet did not start")
+		}
+	}
+	if err := readJSON(r.net.Genesis, &r.rec.Genesis); err != nil {
+		return nil, err
+	}
+	_, tip := statusOf(r.net.Sequencer.RPC)
+	if r.witness(tip.Head.Hash, r.net.Sequencer.RPC); len(r.rec.Blocks) == 0 {
+		return nil, errors.New("the sequencer serves no block")
+	}
+	return &r.rec, errors.Join(r.drive(ctx, started), ctx.Err())
+}
+
+// drive runs the clients and the faults, and ends every node.
+func (r *run) drive(ctx context.Context, started int64) error {
+	faulty, endFaults := context.WithTimeout(ctx, r.faults)
+	defer endFaults()
+	loaded, endLoad := context.WithTimeout(ctx, r.faults+r.calm)
+	defer endLoad()
+	var streams uint64
+	dice := func() *rand.Rand { streams++; return rand.New(rand.NewPCG(r.seed, streams)) }
+	var group sync.WaitGroup
+	follow := func(node int, url string) {
+		for sleep(loaded, 20*time.Millisecond) {
+			r.subscribe(loaded, node, url)
+		}
+	}
+	orders := dice()
+	group.Go(func() { r.direct(faulty, orders) })
+	group.Go(func() { follow(-1, r.net.Sequencer.RPC) })
+	victims, errs := make([]*victim, r.nodes), make([]error, r.nodes)
+	for i, node := range r.net.Nodes {
+		v := &victim{run: r, index: i, rng: dice()}
+		v.process, _ = os.FindProcess(node.Pid) // cannot fail on Unix
+		v.begin(&life{Node: i, Start: started, Disk: "wiped", settings: settings{History: int64(min(i, 1)) * defaultHistory, MaxHeadAge: defaultHeadAge}})
+		if victims[i] = v; i < r.nodes-1 {
+			group.Go(func() { errs[i] = v.torment(faulty) })
+		}
+		group.Go(func() { follow(i, node.RPC) })
+		for range r.clients {
+			rng := dice()
+			group.Go(func() { r.query(loaded, i, rng) })
+		}
+	}
+	<-loaded.Done()
+	ended := now()
+	group.Wait()
+	_, tip := statusOf(r.net.Sequencer.RPC)
+	r.witness(tip.Head.Hash, r.net.Sequencer.RPC)
+	for _, v := range victims {
+		errs = append(errs, v.end(syscall.SIGTERM))
+		v.life.End = ended
+	}
+	return errors.Join(errs...)
+}
+
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, v)
+}
