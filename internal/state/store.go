@@ -20,14 +20,18 @@ type limits struct {
 	// for their refs, and larger ones more reading and hashing for each write.
 	bucketEntries, bucketBytes int
 	patches                    int // at most maxPatches
-	segmentBytes               uint64
+	// To prove a key of the past, all the buckets that its own has since split
+	// into are read. Beyond regrown of them, a stranger could make a young
+	// chain's node read its whole state into memory.
+	regrown      int
+	segmentBytes uint64
 	// spareBytes of garbage are never cleaned, and checkpoints are at least
 	// checkpointBytes of writing apart, so that a small state is left in peace.
 	spareBytes, checkpointBytes int64
 }
 
 var defaultLimits = limits{
-	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches,
+	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches, regrown: 4096,
 	segmentBytes: 8<<20 - 256<<10, spareBytes: 16 << 20, checkpointBytes: 32 << 20,
 }
 

@@ -17,6 +17,7 @@ type View struct {
 	store     *Store
 	now, then ref // the root of the head that the view looks back from, and its own
 	mark      address
+	age       uint64 // in blocks
 	pin       pin
 }
 
@@ -35,7 +36,7 @@ func (s *Store) View(height uint64) (*View, error) {
 		s.release(p)
 		return nil, err
 	}
-	return &View{then.block, then.root.hash, s, v.root, then.root, mark, p}, nil
+	return &View{then.block, then.root.hash, s, v.root, then.root, mark, v.block.Height - then.block.Height, p}, nil
 }
 
 // Close releases the view.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -10,6 +11,9 @@ import (
 	"github.com/tessel-network/tessel/internal/batchhash"
 	"github.com/tessel-network/tessel/proof"
 )
+
+// provableBlocks is how many of the newest blocks have proofs whatever they cost.
+const provableBlocks = 32
 
 // walker unfolds, as far as it is asked to, the binary tree of a view. After an
 // error every subtree that it has yet to unfold looks empty.
@@ -152,7 +156,12 @@ func (w *walker) contents(now []ref) []entry {
 	entries := make([]entry, 0, w.store.limits.bucketEntries)
 	before, seen := map[string][]byte{}, map[address]bool{}
 	var undone []undoRecord
+	buckets := 0
 	w.eachBucket(now, func(r *ref) {
+		if buckets++; buckets > w.store.limits.regrown && w.age >= provableBlocks {
+			w.err = fmt.Errorf("%w: the state has grown too much since block %s to prove anything there", ErrNotRetained, w.Block)
+			return
+		}
 		if w.fetched[r.at] == nil {
 			w.fetch([]ref{*r})
 		}
