@@ -23,7 +23,7 @@ asking 16 neighbours covers about 800 nodes, in one round trip and with no state
 
 | | Median node | Slowest node | Archives' copies of what the leaders had |
 |---|---|---|---|
-| Search only when nobody has the next block (`1ef6127`) | 30 Mbit/s | 5 Mbit/s | about 4.5 |
+| Search only when nobody has the next block (`1ef6127`) | 30 Mbit/s | 5 Mbit/s | about 4 |
 | Also search, near first, while the link is idle; ask an archive only for what no peer claims (`937f6d2`) | 74 Mbit/s | 38 Mbit/s, of a 50 Mbit/s link | about 3.5 |
 
 At 0.1% loss a connection's rate is inversely proportional to its round trip, so a node in São Paulo with five herd neighbours in Europe starves however willing they are.

@@ -116,6 +116,9 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 		s.owed = true
 		f.telling.alarm.within(max(0, statusGap-f.env.Now().Sub(s.toldAt)))
 	}
+	if s.strikes < 2 && (m.Following != s.following || !slices.Equal(m.Blocks, s.blocks)) {
+		s.restUntil = time.Time{} // it may have just got what it refused
+	}
 	s.headers, s.blocks, s.following, s.archive = m.Headers, m.Blocks, m.Following, m.Archive
 	if m.Certificate != nil {
 		f.takeCertificate(s, m.Certificate)
