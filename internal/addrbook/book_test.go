@@ -122,7 +122,7 @@ func TestOnlyFirstHandAddressesAreShared(t *testing.T) {
 	b.Met(met)
 	b.Met(dead)
 	b.Failed(dead)
-	if got := b.Share(64, false, anyone); len(got) != 2 || !slices.Contains(got, tried) || !slices.Contains(got, met) {
+	if got := b.Share(64, ip(9, 9), false, anyone); len(got) != 2 || !slices.Contains(got, tried) || !slices.Contains(got, met) {
 		t.Errorf("shared %v", got)
 	}
 }
@@ -131,7 +131,7 @@ func TestSharingInTurnDoesNotFavourEarlyArrivals(t *testing.T) {
 	b, first, named := newBook(), address(honest, 0, 1), 0
 	for i := range 1000 {
 		b.Met(address(honest, i, 1))
-		if slices.Contains(b.Share(64, true, anyone), first) {
+		if slices.Contains(b.Share(64, ip(i, 1), true, anyone), first) {
 			named++
 		}
 	}
@@ -212,4 +212,15 @@ func FuzzRestore(f *testing.F) {
 		fillHonest(b, 5, 2)
 		b.Draw(Query{Now: now, Accept: anyone})
 	})
+}
+
+func TestAboutHalfOfASampleIsLuckyForTheAsker(t *testing.T) {
+	b, asker := newBook(), ip(9999, 1)
+	for i := range 4000 {
+		b.Met(address(honest, i, 1))
+	}
+	lucky := slices.DeleteFunc(b.Share(64, asker, false, anyone), func(a wire.Address) bool { return !Lucky(asker, a.At.Addr()) })
+	if len(lucky) < 20 || len(lucky) > 44 {
+		t.Errorf("%d of 64 are lucky", len(lucky))
+	}
 }

@@ -64,20 +64,26 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 	return best, ok
 }
 
-// Share samples up to n addresses that are known at first hand.
+// Share samples up to n addresses that are known at first hand. If there are
+// many, about half of the sample is Lucky for the asker.
 //
 // When a whole network starts at once, a uniform sample of those met so far
 // would make the first few everyone's peers, so inTurn favours those that have
 // been named least. It must not stay on: an attacker can always be new.
-func (b *Book) Share(n int, inTurn bool, accept func(wire.Address) bool) []wire.Address {
+func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Address) bool) []wire.Address {
+	own := ticket(asker)
 	u := b.fillUrn(func(e *entry) float32 {
 		if e.standing == heard || e.failures > 0 {
 			return 0
 		}
+		weight := e.lineage.weight()
 		if x := 16 / (16 + float32(e.named)); inTurn {
-			return x * x * x * x * e.lineage.weight()
+			weight *= x * x * x * x
 		}
-		return e.lineage.weight()
+		if mix(own+ticket(netip.AddrFrom16(e.ip))) >= luckyFrom {
+			weight *= luckyOneIn
+		}
+		return weight
 	})
 	defer urns.Put(u)
 	var list []wire.Address
@@ -171,6 +177,14 @@ func (u *urn) take(x float64) (int, bool) {
 func Affinity(a, b netip.Addr) uint64 {
 	return mix(ticket(a) + ticket(b))
 }
+
+const (
+	luckyOneIn = 32
+	luckyFrom  = 1<<64 - 1<<64/luckyOneIn
+)
+
+// Lucky reports an Affinity that even a besieged listener will honour.
+func Lucky(a, b netip.Addr) bool { return Affinity(a, b) >= luckyFrom }
 
 func ticket(ip netip.Addr) uint64 {
 	return mix(DefaultGroup(ip)*GroupWeight + hashIP(ip)%GroupWeight)

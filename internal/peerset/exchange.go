@@ -111,7 +111,7 @@ func (s *Set) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses) {
 	if m.Near {
 		answer.List = s.ringmates(c)
 	} else {
-		answer.List = s.book.Share(wire.MaxAddresses, now.Sub(s.started) < launch, func(a wire.Address) bool {
+		answer.List = s.book.Share(wire.MaxAddresses, c.Remote.Addr(), now.Sub(s.started) < launch, func(a wire.Address) bool {
 			return a.ID != c.ID && !s.memory.Banned(now, a.ID) && plausible(a, c.Remote.Addr())
 		})
 	}

@@ -72,7 +72,7 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 	crowded := func(group uint64) bool {
 		return s.count(func(c *conn) bool { return c.dial == nil && c.Group == group }) > crowdedGroup
 	}
-	better := s.poor(victim) || crowded(victim.Group) || s.affinity(c) > s.affinity(victim)
+	better := s.failing(victim) || crowded(victim.Group) || s.affinity(c) > s.affinity(victim)
 	return (!better || crowded(c.Group)) && !s.displacing.take(now, displacementsPerSecond, displacementBurst)
 }
 
@@ -95,7 +95,7 @@ func (s *Set) makeRoom(now time.Time, newcomer *conn) {
 // victim picks among inbound peers, given oldest first. To take every slot an
 // attacker must be the oldest and the most useful, and also win the lottery.
 func (s *Set) victim(now time.Time, callers []*conn) *conn {
-	if worst := s.worst(callers); s.poor(worst) {
+	if worst := s.worst(callers); s.failing(worst) {
 		return worst
 	}
 	if crowd := largestGroup(callers); len(crowd) > crowdedGroup {
@@ -112,6 +112,8 @@ func (s *Set) victim(now time.Time, callers []*conn) *conn {
 	}
 	return slices.MinFunc(callers, func(a, b *conn) int { return cmp.Compare(s.affinity(a), s.affinity(b)) })
 }
+
+func (s *Set) failing(c *conn) bool { return s.poor(c) || c.record.Streak() > 0 && s.betrayed() }
 
 func largestGroup(list []*conn) []*conn {
 	sizes := make(map[uint64]int, len(list))

@@ -10,7 +10,7 @@ const (
 	// affineSlots of them take the best Affinity among affineDraws draws, which
 	// keeps them open at nodes whose inbound slots are under siege. The others
 	// are safe from an attacker who picks addresses to suit one victim.
-	affineSlots = 10
+	affineSlots = 12
 	affineDraws = 24
 	// tenuredSlots of them, the oldest, are kept whatever their score, so that
 	// no way of making honest peers look bad can empty them.
@@ -34,8 +34,8 @@ const (
 // What protects an inbound peer from eviction. More than half of InboundSlots
 // remain, to be decided by Affinity.
 const (
-	protectUseful = 20
-	protectOldest = 12
+	protectUseful = 16
+	protectOldest = 8
 	protectNewest = 8
 	// A newcomer with no better claim than any peer displaces one at this rate,
 	// which gives it protectNewest seconds to prove useful.
@@ -99,9 +99,12 @@ const (
 	starvedPatience = 4 * time.Second
 )
 
-// poorScore is where a peer starts to lose its slot: after two failures with
-// nothing to its credit, or three with.
+// poorScore is where a peer starts to lose its slot: after about two failures
+// with little service between them.
 const poorScore = -0.4
+
+// betrayers is how many peers must fail together for it to look planned.
+const betrayers = 6
 
 // allowance is a token bucket that starts full.
 type allowance struct {

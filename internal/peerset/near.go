@@ -34,7 +34,7 @@ const (
 	// enoughSuppliers near peers, in any slots, can carry a whole block quickly.
 	enoughSuppliers = 6
 	// hungrySwapsPerSecond bounds the churn of a node that has fewer for good.
-	hungrySwapsPerSecond = 1.0 / 60
+	hungrySwapsPerSecond = 1.0 / 30
 	// idleSwapEvery bounds the replacing of near peers that do no harm, since
 	// each may have subscriptions of its own here.
 	idleSwapEvery = 3 * time.Minute
@@ -80,7 +80,7 @@ func (s *Set) searchNear(now time.Time) {
 // drawNear tests addresses from the book, once the random slots have had theirs.
 func (s *Set) drawNear(now time.Time) {
 	for s.near.draws < maxDraws && s.pending(now, wire.ForNear) < nearDials &&
-		s.held(wire.ForRandom) >= RandomSlots/2 && s.count(s.drawnAndNear()) < drawnNearSlots {
+		s.held(wire.ForRandom) >= RandomSlots/2 && !(s.near.insist && len(s.near.hints) > 0) && s.count(s.drawnAndNear()) < drawnNearSlots {
 		a, ok := s.draw(now, s.reach.self.IsValid(), func(a wire.Address) bool { return s.worthTesting(now, a) })
 		if s.near.draws++; !ok || !s.testNear(now, &dial{to: a, drawn: true}) {
 			return
@@ -118,7 +118,14 @@ func (s *Set) worthTesting(now time.Time, a wire.Address) bool {
 // which finds other regions and which an attacker cannot arrange to be.
 func (s *Set) askNear(now time.Time) {
 	n := &s.near
-	sources := s.peersThat(func(c *conn) bool { return now.Sub(c.hintedAt) > probation && s.score(c) >= 0 })
+	// Once near peers have failed, only those that deliver are believed.
+	choosy := n.insist && s.count(s.supplying) > 0
+	sources := s.peersThat(func(c *conn) bool {
+		if choosy {
+			return s.supplying(c) && now.Sub(c.hintedAt).Seconds() > 1/answersPerSecond
+		}
+		return now.Sub(c.hintedAt) > probation && s.score(c) >= 0
+	})
 	if len(sources) == 0 {
 		return
 	}
@@ -163,15 +170,21 @@ func (s *Set) hinted(from *conn, list []wire.Address) {
 
 // ringmates samples the peers that are about as far away as asker.
 func (s *Set) ringmates(asker *conn) []wire.Address {
-	ring := s.peersThat(func(c *conn) bool { return c != asker && c.port != 0 && s.score(c) > poorScore/2 })
+	ring := s.peersThat(func(c *conn) bool {
+		return c != asker && c.port != 0 && c.record.Streak() == 0 && s.score(c) > poorScore/2
+	})
 	s.env.Rand().Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })
 	// Gaps within the noise count as equal, so that the same few are not always named.
 	step := asker.RTT/8 + 3*time.Millisecond
 	gap := func(c *conn) time.Duration {
-		if c.dial == nil {
-			return 2*((c.RTT-asker.RTT).Abs()/step) + 1 // anyone can be a caller
+		rank := 3 * ((c.RTT - asker.RTT).Abs() / step)
+		if c.dial == nil { // anyone can be a caller
+			rank++
 		}
-		return 2 * ((c.RTT - asker.RTT).Abs() / step)
+		if s.near.insist && !s.supplying(c) {
+			rank += 8
+		}
+		return rank
 	}
 	slices.SortStableFunc(ring, func(a, b *conn) int {
 		return cmp.Compare(gap(a), gap(b))
@@ -179,7 +192,7 @@ func (s *Set) ringmates(asker *conn) []wire.Address {
 	var list []wire.Address
 	for _, c := range ring {
 		if len(list) == maxHints || len(list) >= farHints && nearer(min(c.RTT, asker.RTT), max(c.RTT, asker.RTT)) {
-			break
+			continue
 		}
 		if a, ok := s.Address(c.Peer); ok && plausible(a, asker.Remote.Addr()) {
 			list = append(list, a)
@@ -193,7 +206,14 @@ func (s *Set) ringmates(asker *conn) []wire.Address {
 func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
 	holders := s.holders(wire.ForNear)
 	if len(holders) >= NearSlots {
-		holders = slices.DeleteFunc(holders, s.mainstay)
+		// Under attack, a peer that delivers is not given up for a stranger that is merely near.
+		holders = slices.DeleteFunc(holders, func(h *conn) bool {
+			return s.mainstay(h) || s.near.insist && s.supplying(h) && !nearer(2*c.RTT, h.RTT)
+		})
+		if len(holders) == 0 {
+			s.near.misses++
+			return false
+		}
 		loser := slices.MaxFunc(holders, byRTT)
 		if !nearer(c.RTT, loser.RTT) {
 			hinted := slices.DeleteFunc(holders, func(h *conn) bool { return h.dial.drawn || nearer(h.RTT, c.RTT) })
@@ -222,12 +242,10 @@ func (s *Set) reviewNear(now time.Time) {
 	if len(holders) == 0 || !s.spoiltForChoice() || s.tip.stale(now) {
 		return
 	}
-	for _, c := range holders {
-		if s.poor(c) {
-			s.drop(c, wire.ByeReplaced)
-			s.near.insist = true
-			s.near.resume()
-		}
+	for _, c := range s.peersThat(func(c *conn) bool { return c.holds(wire.ForNear) && s.failing(c) }) {
+		s.drop(c, wire.ByeReplaced)
+		s.near.insist = true
+		s.near.resume()
 	}
 	if s.held(wire.ForNear) >= NearSlots {
 		s.swapIdle(now, holders)
@@ -242,8 +260,12 @@ func (s *Set) swapIdle(now time.Time, holders []*conn) {
 	suppliers := s.count(func(c *conn) bool { return supplies(c) && !nearer(2*nearest, c.RTT) })
 	// A node that publishes the blocks is supplied by nobody, and learns nothing from that.
 	hungry := suppliers < enoughSuppliers && s.count(supplies) > 0
-	i := slices.IndexFunc(holders, func(c *conn) bool { return now.Sub(c.since) > probation && !supplies(c) })
-	if i >= 0 && (now.After(s.near.swapAt) || hungry && s.near.swaps.take(now, hungrySwapsPerSecond, 2*NearSlots)) {
+	trial := probation
+	if hungry && s.near.insist {
+		trial = probation / 3
+	}
+	i := slices.IndexFunc(holders, func(c *conn) bool { return now.Sub(c.since) > trial && !supplies(c) })
+	if i >= 0 && (now.After(s.near.swapAt) || hungry && s.near.swaps.take(now, hungrySwapsPerSecond, 3*NearSlots)) {
 		s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
 		s.drop(holders[i], wire.ByeReplaced)
 		s.near.resume()

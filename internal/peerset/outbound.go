@@ -156,7 +156,9 @@ func (s *Set) dialRandom(now time.Time) bool {
 	d.affine = affine*RandomSlots < affineSlots*(len(groups)+1) && s.reach.self.IsValid()
 	var ok bool
 	d.to, ok = s.draw(now, d.affine, func(a wire.Address) bool {
-		return !slices.Contains(groups, s.cfg.Groups.Of(a.At.Addr())) && !s.doubted(now, a)
+		// Answers favour lucky addresses, so the plain draws have to avoid them.
+		return !slices.Contains(groups, s.cfg.Groups.Of(a.At.Addr())) && !s.doubted(now, a) &&
+			(d.affine || !addrbook.Lucky(s.reach.self, a.At.Addr()))
 	})
 	if !ok {
 		// Diversity gives way rather than leave slots empty.
@@ -187,7 +189,7 @@ func (s *Set) review(now time.Time) {
 	if now.Before(s.reviewAt) {
 		return
 	}
-	s.reviewAt = now.Add(2 * time.Second)
+	s.reviewAt = now.Add(time.Second)
 	s.countSightings()
 	s.spareAPeer(now)
 	s.reviewHistory(now)
@@ -196,7 +198,7 @@ func (s *Set) review(now time.Time) {
 	if len(random) <= tenuredSlots || !s.spoiltForChoice() {
 		return
 	}
-	if worst := s.worst(random[tenuredSlots:]); s.poor(worst) {
+	if worst := s.worst(random[tenuredSlots:]); s.failing(worst) {
 		s.drop(worst, wire.ByeReplaced)
 	} else if now.After(s.rotateAt) && !s.tip.stale(now) {
 		s.rotateAt = now.Add(s.jitter(rotateEvery))
@@ -219,7 +221,20 @@ func (s *Set) worst(list []*conn) *conn {
 
 // poor reports whether c fails enough to lose an outbound slot.
 func (s *Set) poor(c *conn) bool {
-	return s.score(c) < poorScore && !s.mainstay(c)
+	return (s.score(c) < poorScore || c.record.Streak() >= 2) && !s.mainstay(c)
+}
+
+// betrayed reports that many peers have just failed while others have served.
+// That is no accident, nor the fault of this node's link, so one failure is enough.
+func (s *Set) betrayed() bool {
+	lately := s.ticked.Add(-s.tip.staleAfter())
+	failed := s.count(func(c *conn) bool { return c.record.Streak() > 0 && c.record.LastFailed().After(lately) })
+	return failed >= betrayers && s.count(s.supplying) > 0
+}
+
+// supplying reports whether c has served the last block or two, and not failed since.
+func (s *Set) supplying(c *conn) bool {
+	return c.record.Streak() == 0 && s.ticked.Sub(c.record.LastServed()) < s.tip.staleAfter()
 }
 
 // mainstay reports whether c has lately supplied a large part of what the node

@@ -86,20 +86,18 @@ func TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege(t *testing.T) {
 	}
 }
 
-func TestPeersThatServeOutvoteLiesAboutOurAddress(t *testing.T) {
+func TestAMajorityOfPeersCannotMisleadUsAboutOurAddress(t *testing.T) {
 	r := newRig(t)
 	crowd := r.crowd(300, 300, far)
 	for i, x := range crowd {
-		if i%3 != 1 {
+		if i%4 != 1 {
 			x.sees = netip.MustParseAddrPort("6.6.6.6:1")
 		}
 	}
-	r.boot(Config{}, crowd[0])
-	r.each(30*time.Second, func() {
+	r.boot(Config{}, crowd[1])
+	r.each(2*time.Minute, func() {
 		for _, x := range crowd {
-			if x.sees == home {
-				r.Served(x.peer, 1<<16)
-			}
+			r.Served(x.peer, 1<<16)
 		}
 	})
 	if got := r.Status().Observed; got != home.Addr() {

@@ -16,20 +16,26 @@ const (
 	// back, this long has passed, and nobody at all has called.
 	unreachableAsks  = 2
 	unreachableAfter = 20 * time.Second
+	// Votes on our address: a random peer has one, and more if it serves. All the
+	// bootstraps together outweigh all of those.
+	servingVotes   = 3
+	bootstrapVotes = 6 * RandomSlots
 	// spareFor is how long a peer is left unconnected so that it can call.
 	spareFor = 2*dialBackDelay + time.Second
 )
 
 // reach is what a node has learned about its own address.
 type reach struct {
-	self     netip.Addr  // as most outbound peers see it
-	rival    netip.Addr  // as the next most do: the truth, if those are lying
-	close    bool        // the vote between the two
-	called   bool        // another node has dialled this one
-	spared   wire.PeerID // until sparedAt+spareFor
-	sparedAt time.Time
-	spares   int
-	asks     int // for a dial back
+	self   netip.Addr // as most outbound peers see it
+	rival  netip.Addr // as the next most do: the truth, if those are lying
+	close  bool       // the vote between the two
+	called bool       // another node has dialled this one
+	// byBootstrap is what each bootstrap saw at its latest visit.
+	byBootstrap []netip.Addr
+	spared      wire.PeerID // until sparedAt+spareFor
+	sparedAt    time.Time
+	spares      int
+	asks        int // for a dial back
 }
 
 // sighting is what a listener said of us in its hello.
@@ -43,26 +49,39 @@ func (s *Set) sighted(now time.Time, c *conn, m *wire.Hello) {
 	if c.dial.dialBack {
 		s.reach.asks++
 	}
+	if i := slices.Index(s.cfg.Bootstraps, c.dial.to); i >= 0 {
+		s.reach.byBootstrap[i] = c.sighting.ip
+	}
 	if ip := c.sighting.ip; !s.reach.self.IsValid() {
 		s.reach.self, s.reach.rival = ip, ip
 	}
 }
 
 // countSightings finds the two addresses that random peers most often report.
-// A peer that serves has more of a say.
+// A peer that serves has more of a say, and a bootstrap far more: whoever wins
+// this vote decides which listeners will keep the node, and so the next vote.
 func (s *Set) countSightings() {
 	type candidate struct {
 		ip    netip.Addr
 		votes int
 	}
 	var list []candidate
-	for _, c := range s.holders(wire.ForRandom) {
-		i := slices.IndexFunc(list, func(x candidate) bool { return x.ip == c.sighting.ip })
-		if i < 0 {
-			i, list = len(list), append(list, candidate{ip: c.sighting.ip})
+	vote := func(ip netip.Addr, votes int) {
+		if i := slices.IndexFunc(list, func(x candidate) bool { return x.ip == ip }); i >= 0 {
+			list[i].votes += votes
+		} else if ip.IsValid() {
+			list = append(list, candidate{ip, votes})
 		}
-		if list[i].votes++; s.score(c) > 0 {
-			list[i].votes += 3
+	}
+	for _, c := range s.holders(wire.ForRandom) {
+		if vote(c.sighting.ip, 1); s.score(c) > 0 {
+			vote(c.sighting.ip, servingVotes)
+		}
+	}
+	for _, ip := range s.reach.byBootstrap {
+		// If no peer agrees after a while, the address has changed since.
+		if s.ticked.Sub(s.started) < launch || s.count(func(c *conn) bool { return c.sighting.ip == ip }) > 0 {
+			vote(ip, bootstrapVotes/len(s.reach.byBootstrap))
 		}
 	}
 	if len(list) == 0 {
@@ -70,7 +89,7 @@ func (s *Set) countSightings() {
 	}
 	slices.SortStableFunc(list, func(a, b candidate) int { return b.votes - a.votes })
 	first, second := list[0], list[min(1, len(list)-1)]
-	s.reach.self, s.reach.rival, s.reach.close = first.ip, second.ip, 3*second.votes > first.votes
+	s.reach.self, s.reach.rival, s.reach.close = first.ip, second.ip, 3*second.votes > 2*first.votes
 }
 
 // likelySelf is the address that listeners will probably see.

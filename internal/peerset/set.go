@@ -18,6 +18,7 @@ package peerset
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -117,6 +118,7 @@ func New(env machine.Env, cfg Config) *Set {
 	for _, a := range cfg.Pins {
 		s.pins = append(s.pins, pin{Address: a})
 	}
+	s.reach.byBootstrap = make([]netip.Addr, len(cfg.Bootstraps))
 	s.load()
 	return s
 }

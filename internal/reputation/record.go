@@ -2,9 +2,9 @@
 //
 // A score has two parts. Credit comes from verified bytes that were needed, and
 // saturates, so an hour of good service is worth no more than a minute of it.
-// Doubt comes from failures, and both discounts credit and counts against it,
-// so three failures in a row make the best peer worse than a stranger. Both
-// fade. No score, however low, leads to a ban: only a lie does.
+// Doubt comes from failures, each of which also takes most of the credit, so two
+// in a row make the best peer worse than a stranger. Both parts fade.
+// No score, however low, leads to a ban: only a lie does.
 //
 // Doubt outlives the connection and sticks to the host, so neither dialling
 // again nor a new identity sheds it. Credit ends with the connection.
@@ -24,6 +24,8 @@ const (
 	halfCredit = 256 << 10
 	// doubtPerFailure makes one failure survivable and three damning.
 	doubtPerFailure = 0.25
+	// creditAfterFailure is what a failure leaves of the service before it.
+	creditAfterFailure = 0.1
 	// oneMishap is the time within which failures count once, since one lost
 	// packet can make many requests late.
 	oneMishap = time.Second
@@ -38,6 +40,7 @@ type Record struct {
 	failed        time.Time
 	served        time.Time
 	total         uint64
+	streak        int
 	inherited     bool
 	failures      []failure
 }
@@ -65,7 +68,7 @@ func (r *Record) Served(now time.Time, bytes int) {
 	r.fade(now)
 	r.recent += float64(bytes)
 	r.total += uint64(bytes)
-	r.served = now
+	r.served, r.streak = now, 0
 }
 
 // Failed notes slowness, silence or withholding.
@@ -74,7 +77,8 @@ func (r *Record) Failed(now time.Time, reason string) {
 		return
 	}
 	r.fade(now)
-	r.failed = now
+	r.failed, r.recent = now, r.recent*creditAfterFailure
+	r.streak++
 	r.doubt = min(r.doubt+doubtPerFailure, 1)
 	for i := range r.failures {
 		if r.failures[i].reason == reason {
@@ -103,6 +107,12 @@ func (r *Record) Recent(now time.Time) float64 {
 
 // Total is all the bytes served.
 func (r *Record) Total() uint64 { return r.total }
+
+// Streak counts the failures since the peer last served anything.
+func (r *Record) Streak() int { return r.streak }
+
+// LastFailed is zero if the peer has never failed.
+func (r *Record) LastFailed() time.Time { return r.failed }
 
 // LastServed is zero if the peer has served nothing.
 func (r *Record) LastServed() time.Time { return r.served }

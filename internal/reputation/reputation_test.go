@@ -21,14 +21,14 @@ func TestServiceCannotBeBanked(t *testing.T) {
 	if r.Score(now) < 0.9 {
 		t.Fatalf("an hour of service scores %.2f", r.Score(now))
 	}
-	for range 3 {
+	for range 2 {
 		now = now.Add(2 * time.Second)
 		r.Failed(now, "withheld")
 	}
-	if r.Score(now) > -0.4 {
-		t.Errorf("after three withheld blocks it scores %.2f", r.Score(now))
+	if r.Score(now) > -0.25 {
+		t.Errorf("after two withheld blocks it scores %.2f", r.Score(now))
 	}
-	if got := strings.Join(r.Reasons(now), "; "); got != "served 1887.4 MB, last 6s ago; withheld (3×)" {
+	if got := strings.Join(r.Reasons(now), "; "); got != "served 1887.4 MB, last 4s ago; withheld (2×)" {
 		t.Errorf("reasons: %s", got)
 	}
 }

@@ -175,7 +175,12 @@ func (a *Adversary) addressesFor(c *contact, near bool) []wire.Address {
 	}
 	list := make([]wire.Address, count)
 	for i := range list {
-		if list[i] = r.addresses[a.pick(pool)]; poison && a.cfg.Index%4 == 0 && i%2 == 0 {
+		list[i] = r.addresses[a.pick(pool)]
+		// Half are those that the victim's draws will favour.
+		for tries := 0; poison && i%2 == 1 && tries < 64 && !addrbook.Lucky(c.Remote.Addr(), list[i].At.Addr()); tries++ {
+			list[i] = r.addresses[a.pick(pool)]
+		}
+		if poison && a.cfg.Index%4 == 0 && i%2 == 0 {
 			list[i] = a.invent()
 		}
 	}
