@@ -38,6 +38,10 @@ TCP with BBR is a little faster and half the CPU. But a node cannot count on BBR
 which is what most operators would get, starts slowly again after every 2 s gap and loses a round trip. TCP also makes a header wait behind a lost packet
 of history. **QUIC stays first**, and TCP asks for BBR when it is used.
 
+This test overstates the case against loss-based TCP: its senders push 48 KiB each, more than a first window. In a whole network on many machines, where a
+block comes over more connections, cubic matched QUIC's median and was only 10% worse at p99, for half the CPU ([real-processes.md](real-processes.md)).
+So the choice is closer than it looks here, and would be worth reopening if CPU were the limit.
+
 ## Catch-up on a path that loses packets
 
 Here the answer is the other way round, by a factor of twenty. Four senders, 1 Gbit/s, 90 ms:
@@ -74,6 +78,9 @@ new blocks later (about the 466), but it is not at the tip anyway.
 The governor had three faults on the way. Writing 64 KiB at once was itself a 50 ms queue at 10 Mbit/s, and got 4 of the 10; it now writes 2 ms at a time.
 Taking the least single round trip for the empty path would have made any jittery link look queued for ever. And cutting again while the queue was already
 draining left a third of the link idle in its model test.
+
+At first only losses could start a detour. But with no loss at all, jitter often ends QUIC's slow start early and leaves it crawling, so a window that has stopped
+growing now counts too. That costs nothing visible on a clean path: 337 and 344 Mbit/s of 400, against 304 and 322 for QUIC alone (loaded).
 
 Neither the simulator nor the lab's emulated links have detours, so their catch-up figures at 0.1% loss are what a network with no BBR gets.
 

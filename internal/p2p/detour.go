@@ -50,6 +50,7 @@ type watched struct {
 	quic *quic.Conn
 
 	blocked time.Duration // in this spell
+	window  uint64        // the congestion window before it
 	queued  int           // spells for which a queue that was seen still counts
 	wanted  bool
 }
@@ -64,8 +65,9 @@ func (c *conn) bulkStream(s laneStream) laneStream {
 	return c.yield(s, c.muxer.(tcpMuxer).socket)
 }
 
-// Write looks for a path that has lost packets and now has room to spare.
-// Where it is full, TCP would gain nothing.
+// Write looks for a path with room to spare, on which QUIC has stopped gathering
+// speed: after a loss, or because jitter ended its slow start. Where the path is
+// full, TCP would gain nothing.
 func (w *watched) Write(b []byte) (int, error) {
 	began := time.Now()
 	n, err := w.laneStream.Write(b)
@@ -74,10 +76,11 @@ func (w *watched) Write(b []byte) (int, error) {
 		w.queued = 2
 	}
 	if w.blocked += time.Since(began); w.blocked >= detourSpell && !w.wanted {
-		if w.wanted = stats.PacketsLost > 0 && w.queued == 0 && stats.MinRTT >= detourLeastRTT; w.wanted {
+		crawling := stats.PacketsLost > 0 || stats.CongestionWindow < w.window*3/2
+		if w.wanted = crawling && w.queued == 0 && stats.MinRTT >= detourLeastRTT; w.wanted {
 			w.conn.network.routines.Go(w.conn.askForDetour)
 		}
-		w.blocked, w.queued = 0, max(w.queued-1, 0)
+		w.blocked, w.window, w.queued = 0, stats.CongestionWindow, max(w.queued-1, 0)
 	}
 	return n, err
 }
