@@ -22,11 +22,18 @@ import (
 )
 
 type options struct {
-	tessel, dir                              string
+	keep, badSigner                          bool
+	tessel, dir, saved                       string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
 	largestValue                             int
 	faults, calm, interval, gap              time.Duration
+}
+
+type member struct {
+	RPC, Datadir string
+	Pid          int
+	Command      []string
 }
 
 type run struct {
@@ -34,11 +41,7 @@ type run struct {
 	net struct { // devnet.json
 		Genesis   string
 		Sequencer struct{ RPC string }
-		Nodes     []struct {
-			RPC, Datadir string
-			Pid          int
-			Command      []string
-		}
+		Nodes     []member
 	}
 
 	mu  sync.Mutex
@@ -62,43 +65,54 @@ func main() {
 	flag.DurationVar(&o.calm, "calm", catchUpMs*time.Millisecond+2*time.Second, "how long clients go on after that")
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
-	saved := flag.String("check", "", "check this record instead of making one")
-	keep := flag.Bool("keep", false, "keep the record and the logs of a clean run too")
+	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
+	flag.StringVar(&o.saved, "check", "", "check this record instead of making one")
+	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs of a clean run too")
 	flag.Parse()
 
-	var rec *record
-	var err error
-	if *saved != "" {
-		rec, err = load(*saved)
-	} else if o.dir, err = os.MkdirTemp("", "tessel-audit-"); err == nil {
-		rec, err = o.record()
-	}
-	if err == nil {
-		err = check(rec).report(os.Stdout)
-	}
-	if o.dir != "" && (err != nil || *keep) {
-		fmt.Println("The record and the logs are in", o.dir)
-		if rec != nil {
-			err = errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")))
-		}
-	} else {
-		err = errors.Join(err, os.RemoveAll(o.dir))
-	}
-	if err != nil {
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	if err := o.audit(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)
 	}
 }
 
-func (o options) record() (*record, error) {
-	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer cancel()
+func (o options) audit(ctx context.Context) (err error) {
+	if o.saved != "" {
+		rec, err := load(o.saved)
+		if err != nil {
+			return err
+		}
+		return check(rec).report(os.Stdout)
+	}
+	if o.dir, err = os.MkdirTemp("", "tessel-audit-"); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil || o.keep {
+			fmt.Println("The evidence is in", o.dir)
+		} else {
+			err = os.RemoveAll(o.dir)
+		}
+	}()
 	if o.tessel == "" {
 		o.tessel = filepath.Join(o.dir, "tessel")
 		if out, err := exec.Command("go", "build", "-o", o.tessel, "./cmd/tessel").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("building the node: %w: %s", err, out)
+			return fmt.Errorf("building the node: %w: %s", err, out)
 		}
 	}
+	if o.badSigner {
+		return o.tell(ctx)
+	}
+	rec, err := o.record(ctx)
+	if rec == nil {
+		return err
+	}
+	return errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")), check(rec).report(os.Stdout))
+}
+
+func (o options) record(ctx context.Context) (*record, error) {
 	r := &run{options: o, rec: record{Seed: o.seed, FinalityLag: int64(o.lag)}}
 	dir, started := filepath.Join(o.dir, "devnet"), now()
 	devnet := exec.Command(o.tessel, "devnet", "--dir", dir, "--nodes", fmt.Sprint(o.nodes), "--seed", fmt.Sprint(o.seed),
