@@ -65,7 +65,7 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 	if len(callers) < InboundSlots {
 		return false
 	}
-	if s.score(c) < poorScore {
+	if s.score(c) < poorScore/2 {
 		return true
 	}
 	victim := s.victim(now, callers)
@@ -104,13 +104,21 @@ func (s *Set) victim(now time.Time, callers []*conn) *conn {
 		return s.worst(crowd)
 	}
 	callers = callers[protectOldest : len(callers)-protectNewest]
+	byAffinity := func(a, b *conn) int { return cmp.Compare(s.affinity(a), s.affinity(b)) }
+	if now.Sub(s.betrayedAt) < grudge {
+		// The attackers have shown that they do not deliver, so whoever does is kept.
+		idle := slices.DeleteFunc(slices.Clone(callers), func(c *conn) bool { return s.score(c) > 0 })
+		if len(idle) > 0 {
+			return slices.MinFunc(idle, byAffinity)
+		}
+	}
 	slices.SortStableFunc(callers, func(a, b *conn) int {
 		return cmp.Compare(b.record.Recent(now), a.record.Recent(now))
 	})
 	for n := 0; n < protectUseful && callers[0].record.Recent(now) > 0; n++ {
 		callers = callers[1:]
 	}
-	return slices.MinFunc(callers, func(a, b *conn) int { return cmp.Compare(s.affinity(a), s.affinity(b)) })
+	return slices.MinFunc(callers, byAffinity)
 }
 
 func (s *Set) failing(c *conn) bool { return s.poor(c) || c.record.Streak() > 0 && s.betrayed() }

@@ -55,6 +55,25 @@ func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
 	}
 }
 
+func TestAfterABetrayalEveryPeerThatDeliversIsKept(t *testing.T) {
+	r, _ := settled(t)
+	callers := byAffinity(r.crowd(600, 600, time.Millisecond))
+	honest, attackers := callers[:2*protectUseful], callers[2*protectUseful:]
+	r.besiege(attackers[:InboundSlots-len(honest)])
+	r.besiege(honest)
+	for _, x := range honest {
+		r.Served(x.peer, 1<<14)
+	}
+	for _, x := range attackers[:betrayers] {
+		r.Failed(x.peer, "withheld")
+	}
+	r.run(time.Second)
+	r.besiege(attackers)
+	if lost := slices.DeleteFunc(honest, r.has); len(lost) > 0 {
+		t.Errorf("%d peers that delivered were evicted", len(lost))
+	}
+}
+
 func TestACrowdedSubnetEvictsOnlyItself(t *testing.T) {
 	r, _ := settled(t)
 	honest := r.crowd(InboundSlots-10, InboundSlots-10, near)

@@ -106,6 +106,9 @@ const poorScore = -0.4
 // betrayers is how many peers must fail together for it to look planned.
 const betrayers = 6
 
+// grudge is how long a betrayal makes service count for more than luck.
+const grudge = 2 * time.Minute
+
 // allowance is a token bucket that starts full.
 type allowance struct {
 	used float64

@@ -190,6 +190,9 @@ func (s *Set) review(now time.Time) {
 		return
 	}
 	s.reviewAt = now.Add(time.Second)
+	if s.betrayed() {
+		s.betrayedAt = now
+	}
 	s.countSightings()
 	s.spareAPeer(now)
 	s.reviewHistory(now)

@@ -53,6 +53,7 @@ type Set struct {
 	saving    saving
 
 	started, ticked time.Time
+	betrayedAt      time.Time
 	reviewAt        time.Time
 	rotateAt        time.Time
 	timer           machine.Timer
