@@ -52,6 +52,9 @@ type exchange struct {
 	queue  []uint8    // of those, the ones still waiting
 	told   coding.Set // what it was last told that this node holds
 
+	came coding.Set
+	// got leaves out duplicates that were not asked for: anyone can send a node's
+	// own chunks back, so those earn nothing.
 	got      coding.Set
 	lastAt   millis // when the last of those came
 	receipts []byte
@@ -153,11 +156,15 @@ func stop(t *machine.Timer) {
 // history remembers which headers were relayed, so that none is flooded twice.
 type history struct {
 	hashes   [rememberedHeaders]chain.Hash
+	weights  [rememberedHeaders]uint64
 	next     int
 	newestMs uint64
+	// forgotten is the greatest weight among those that have been pushed out.
+	forgotten uint64
 }
 
 func (p *history) add(h *chain.Header) {
+	p.forgotten, p.weights[p.next] = max(p.forgotten, p.weights[p.next]), h.Weight
 	p.hashes[p.next], p.next = h.Hash(), (p.next+1)%len(p.hashes)
 	p.newestMs = max(p.newestMs, h.TimeMs)
 }
@@ -165,7 +172,7 @@ func (p *history) add(h *chain.Header) {
 // isNews reports whether a header is worth relaying: anyone can replay nine
 // million old ones. Age is reckoned from the newest signed time or the local
 // clock, whichever is earlier, so that neither alone can make news look old.
-func (p *history) isNews(h *chain.Header, now time.Time) bool {
-	reference := min(p.newestMs, uint64(max(0, now.UnixMilli())))
+func (p *history) isNews(h, best *chain.Header, now time.Time) bool {
+	reference := min(max(p.newestMs, best.TimeMs), uint64(max(0, now.UnixMilli())))
 	return (h.TimeMs >= reference || reference-h.TimeMs <= newsWithinMs) && !slices.Contains(p.hashes[:], h.Hash())
 }

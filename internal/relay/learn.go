@@ -56,6 +56,9 @@ type parent struct {
 	serial     uint32
 	awaited    uint32 // the serial that asked last for more
 	spare      int
+
+	revoked   int // stripes that it has taken back since the last block began
+	revokedAt time.Time
 }
 
 // rate is the uplink that it claims, in bytes a millisecond.
@@ -221,7 +224,7 @@ func (r *Relay) makeOffers(b *block) {
 		x, standing := b.with(l), r.standing(l)
 		l.child.credit = max(grantsPerRound, l.child.stripes.Len(), x.queued.Len())
 		// Most neighbours neither give nor take, and need only an occasional word.
-		if x.got.Empty() && l.child.stripes.Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
+		if x.came.Empty() && l.child.stripes.Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
 			continue
 		}
 		l.child.offers++

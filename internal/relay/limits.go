@@ -18,7 +18,7 @@ const (
 	maxBlocks = 16
 	keepBlock = 6 * time.Second
 	// rememberedHeaders outlasts newsWithinMs at four times the usual block rate,
-	// so a replayed header is either remembered or too old.
+	// so except after a burst a replayed header is either remembered or too old.
 	rememberedHeaders = 128
 	newsWithinMs      = 60_000
 	// Unknown headers beyond this rate, from one peer, are dropped unchecked.
@@ -76,6 +76,8 @@ const (
 	congestedLateness millis  = 400
 	silentStrike      float32 = 0.35
 	atonement         float32 = 0.9
+	// Honest parents revoke in the round after a block, well before the next.
+	fairNotice = 400 * time.Millisecond
 	// Each trial that succeeds costs one more chunk, once.
 	trialsPerRound = 3
 )

@@ -42,6 +42,10 @@ type node struct {
 	failures map[wire.PeerID]int
 	// tamper rewrites what the node sends; nil drops it.
 	tamper func(to *machine.Peer, m wire.Message) wire.Message
+	// intercept sees what the node receives, and reports whether to keep it from the relay.
+	intercept func(from *machine.Peer, m wire.Message) bool
+	headers   map[chain.Hash]bool // in its ledger
+	best      *chain.Header
 }
 
 func newMesh(t *testing.T, groups string) *mesh {
@@ -55,6 +59,7 @@ func newMesh(t *testing.T, groups string) *mesh {
 	}
 	for i, host := range m.net.Hosts {
 		n := &node{mesh: m, host: host, got: map[chain.Hash]time.Time{}, banned: map[wire.PeerID]bool{}, failures: map[wire.PeerID]int{}}
+		n.headers, n.best = map[chain.Hash]bool{}, new(chain.Header)
 		m.nodes = append(m.nodes, n)
 		host.Start(func(env machine.Env) machine.Machine {
 			n.Env = env
@@ -82,7 +87,7 @@ func (m *mesh) sign(size int, change func(*chain.Fields, *[coding.Total][]byte))
 	b := &chain.Block{Body: chain.BodyOf(bytes.Repeat([]byte{byte(1 + len(m.encoded))}, size)), Diff: chain.DiffOf(nil)}
 	honest := coding.Encode(b.Body, b.Diff)
 	fields := chain.Fields{
-		ChainID: m.keys.Genesis.ChainID, Height: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
+		ChainID: m.keys.Genesis.ChainID, Height: m.height, Weight: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
 		BodyHash: b.Body.Hash(), BodyLen: uint32(size), DiffHash: b.Diff.Hash(), ChunkRoot: honest.Root(),
 	}
 	signed := honest
@@ -201,9 +206,14 @@ func (n *node) Connected(p *machine.Peer) {
 	n.relay.Joined(p)
 }
 
-func (n *node) Received(p *machine.Peer, m wire.Message) { n.relay.Received(p, m) }
-func (n *node) Garbled(*machine.Peer, error)             {}
-func (n *node) Disconnected(p *machine.Peer)             { n.relay.Left(p) }
+func (n *node) Received(p *machine.Peer, m wire.Message) {
+	if n.intercept == nil || !n.intercept(p, m) {
+		n.relay.Received(p, m)
+	}
+}
+
+func (n *node) Garbled(*machine.Peer, error) {}
+func (n *node) Disconnected(p *machine.Peer) { n.relay.Left(p) }
 
 func (n *node) Served(*machine.Peer, int)        {}
 func (n *node) Score(*machine.Peer) float64      { return 0 }
@@ -214,8 +224,16 @@ func (n *node) Lied(p *machine.Peer, _ string) {
 	n.Close(p)
 }
 
-func (n *node) OfferHeaders(...*chain.Header) int { return 0 }
-func (n *node) Finalized() *chain.Header          { return new(chain.Header) }
+func (n *node) OfferHeaders(headers ...*chain.Header) int {
+	before := len(n.headers)
+	for _, h := range headers {
+		n.headers[h.Hash()] = true
+	}
+	return len(n.headers) - before
+}
+
+func (n *node) Best() *chain.Header      { return n.best }
+func (n *node) Finalized() *chain.Header { return new(chain.Header) }
 
 func (n *node) OfferBlock(b *chain.Block) (int, error) {
 	n.got[b.Header.Hash()] = n.Now()

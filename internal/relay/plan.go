@@ -196,6 +196,9 @@ func (r *Relay) onGrant(l *link, m *wire.Grant) {
 	p := &l.parent
 	var gained coding.Set
 	lost := p.stripes.Without(m.Stripes)
+	if !lost.Empty() {
+		p.revoked, p.revokedAt = p.revoked+lost.Len(), r.env.Now()
+	}
 	if m.Serial >= p.awaited {
 		gained = p.asked.And(m.Stripes)
 		lost = lost.Or(p.asked.Without(m.Stripes))

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/coding"
@@ -26,12 +27,12 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 		r.judge.Lied(l.peer, "announced a header with a bad signature")
 		return
 	}
-	if h.Height > r.ledger.Finalized().Height && r.past.isNews(h, now) {
+	if r.admit(h, now) {
 		r.source.active = false
 		b := r.begin(h, l)
-		r.ledger.OfferHeaders(h)
 		r.expect(b)
 		for other := range r.neighbours {
+			r.judgeRevocations(other)
 			if m := other.earlyHave; m != nil && m.Block == h.Hash() {
 				other.earlyHave = nil
 				r.onHave(other, m)
@@ -40,6 +41,16 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 		r.review(b)
 	}
 	r.config.Announced(l.peer, h)
+}
+
+// admit gives the ledger a header that is news, and reports whether to relay it.
+// After a burst the history may have forgotten one that it relayed, and then only
+// the ledger can tell. Otherwise a replay of the burst would flood for ever.
+func (r *Relay) admit(h *chain.Header, now time.Time) bool {
+	if h.Height <= r.ledger.Finalized().Height || !r.past.isNews(h, r.ledger.Best(), now) || r.source.awaits(h) {
+		return false
+	}
+	return r.ledger.OfferHeaders(h) > 0 || h.Weight > r.past.forgotten
 }
 
 func (r *Relay) onChunk(l *link, m *wire.Chunk) {
@@ -52,14 +63,17 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 		return
 	}
 	x, i, now := b.with(l), m.Chunk.Index(), r.age(b)
-	if x.got.Has(i) {
+	if x.came.Has(i) {
 		r.judge.Failed(l.peer, "sent a chunk twice")
 		return
 	}
-	x.got.Add(i)
+	x.came.Add(i)
 	x.lastAt = now
 	x.has.Add(i)
 	x.receipts = binary.BigEndian.AppendUint16(append(x.receipts, byte(i)), uint16(min(now, 65535)))
+	if !b.have.Has(i) || b.asked(x, i) {
+		x.got.Add(i)
+	}
 	b.noteArrival(x, i, now)
 
 	if b.done || b.have.Has(i) {

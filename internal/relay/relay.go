@@ -50,6 +50,7 @@ type Ledger interface {
 	// Needs is false for parts that are held, or of a block that is ruled out.
 	Needs(*chain.Header) (body, diff bool)
 	Finalized() *chain.Header
+	Best() *chain.Header
 }
 
 // Codec does the coding. The simulator looks results up instead.

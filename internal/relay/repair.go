@@ -65,6 +65,13 @@ func (r *Relay) expect(b *block) {
 	slices.SortStableFunc(b.supplies, byExpected)
 }
 
+// asked reports whether a neighbour was pulled from or subscribed to for a chunk.
+func (b *block) asked(x *exchange, i int) bool {
+	p := &x.link.parent
+	return x.pulled.Has(i) || p.stripes.Has(i) || p.asked.Has(i) ||
+		slices.ContainsFunc(b.supplies, func(s supply) bool { return s.stripe == i && s.from == x })
+}
+
 func (b *block) noteArrival(x *exchange, stripe int, now millis) {
 	lateness := millis(0)
 	if x.pulled.Has(stripe) {
@@ -144,7 +151,7 @@ func (r *Relay) grace(b *block) millis {
 func (r *Relay) adaptGrace(b *block) {
 	received, pulled := 0, 0
 	for x := range b.others {
-		received += x.got.Len()
+		received += x.came.Len()
 		pulled += x.pulled.Len()
 	}
 	t := &r.timing
@@ -170,7 +177,7 @@ func (x *exchange) runLate() {
 	x.overdue = true
 }
 
-func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.got) }
+func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.came) }
 
 // review makes sure that enough chunks are on their way.
 func (r *Relay) review(b *block) {
@@ -342,7 +349,7 @@ func (r *Relay) onHave(l *link, m *wire.Have) {
 		return
 	}
 	x := b.with(l)
-	x.has = m.Chunks.Or(x.got)
+	x.has = m.Chunks.Or(x.came)
 	switch {
 	case x.need == wire.Done || x.need == m.Need:
 	case m.Need == wire.Done:

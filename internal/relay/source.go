@@ -17,6 +17,11 @@ type source struct {
 
 func (s *source) boosted(chunks int) int { return int(float32(chunks) * (1 + s.boost)) }
 
+// awaits reports whether a block's turn to be published has yet to come.
+func (s *source) awaits(h *chain.Header) bool {
+	return slices.ContainsFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Hash() == h.Hash() })
+}
+
 // starvesAfter is when a peer that still pulls from the source is short for want
 // of other suppliers, and not just because a link is thin.
 func (r *Relay) starvesAfter(x *exchange) millis {
@@ -58,7 +63,7 @@ func (r *Relay) publishNext() {
 	for !s.busy && len(s.waiting) > 0 {
 		whole := s.waiting[0]
 		s.waiting = slices.Delete(s.waiting, 0, 1)
-		if !r.past.isNews(whole.Header, r.env.Now()) {
+		if !r.past.isNews(whole.Header, r.ledger.Best(), r.env.Now()) {
 			continue
 		}
 		s.busy = true

@@ -101,6 +101,19 @@ func (r *Relay) judgeGaps(x *exchange, withheld int) {
 	}
 }
 
+// judgeRevocations charges, as a block begins, for stripes that were taken back
+// too late to be replaced. They cost as much as withheld ones, and a neighbour
+// could otherwise win them again in every round.
+func (r *Relay) judgeRevocations(l *link) {
+	p := &l.parent
+	if p.revoked > 0 && r.env.Now().Sub(p.revokedAt) < fairNotice {
+		kept := p.stripes.Len()
+		p.strikes = min(p.strikes+silentStrike*float32(p.revoked)/float32(p.revoked+kept), maxStrikes)
+		p.proven = min(p.proven, max(kept, p.proven/2))
+	}
+	p.revoked = 0
+}
+
 // try gives a few neighbours who have delivered nothing one extra stripe each,
 // on which nothing depends. They are drawn at random, since the best offers are
 // the false ones, from those whose offers are of use and those who subscribe
