@@ -179,6 +179,18 @@ func (a *answer) fill(wants []wire.Want) error {
 				return err
 			}
 		}
+		// The header of an invalid block may understate, and a peer takes an answer
+		// that is too long for garbage.
+		carried := 0
+		if w.Body {
+			carried += len(b.Body.Bytes())
+		}
+		if w.Diff {
+			carried += len(b.Diff.Bytes())
+		}
+		if a.room -= max(0, carried-size); a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes) {
+			return nil
+		}
 		if w.Body {
 			a.bodies = append(a.bodies, b.Body)
 		}
