@@ -246,3 +246,26 @@ func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
 		}
 	})
 }
+
+func TestScatteredWantsArePaidForThoughTheyYieldNothing(t *testing.T) {
+	b := newBench(Config{})
+	scattered := make([]wire.Want, wire.MaxWants) // of no parts: a seek each, and an empty answer
+	for i := range scattered {
+		scattered[i].Block.Height = topHeight + 1 + 2*uint64(i)
+	}
+	honest := &machine.Peer{Group: 1}
+	var seekers []*machine.Peer
+	for group := range uint64(maxReading) {
+		seekers = append(seekers, &machine.Peer{Group: 2 + group})
+	}
+	for range 500 {
+		for _, p := range seekers {
+			b.Received(p, &wire.GetPayloads{Wants: scattered})
+		}
+		b.ask(honest, 1, false)
+		b.run(time.Millisecond)
+	}
+	if answers, each := b.answers(honest), int(b.Counters().NotHeld)/len(seekers); answers < each {
+		t.Errorf("an honest peer got %d reads, and each of the others %d times %d", answers, each, len(scattered))
+	}
+}

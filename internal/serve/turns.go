@@ -99,11 +99,25 @@ func (s *Server) start(c *client, j *job) {
 		return
 	}
 	// The size is not known until the data is read, so the most is charged now.
-	c.group.bytes += jobBytes + wire.MaxAnswerBytes
+	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
 	s.pace.debt += wire.MaxAnswerBytes
 	c.reading = append(c.reading, j)
 	s.reading++
 	s.read(j.request, func(answer wire.Message) { s.finish(c, j, answer) })
+}
+
+// seeks counts the places on disk that a request can touch. Each is charged for,
+// since two thousand of them may yield no bytes at all.
+func seeks(request wire.Message) uint64 {
+	count := uint64(1)
+	if m, ok := request.(*wire.GetPayloads); ok {
+		for i := 1; i < len(m.Wants); i++ {
+			if w := m.Wants[i]; w.Block.Height != m.Wants[i-1].Block.Height+1 || !w.Body && !w.Diff {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // read passes done the answer to a request, or nil if the data is not held.
