@@ -99,8 +99,9 @@ type Fetcher struct {
 	plannedAt  time.Time
 	surveyedAt time.Time // when a plan last looked at the whole window
 	planning   alarm
-	probeDepth uint64  // headers that the next probe asks for
-	stateBytes float64 // the size of the snapshot, judged by its last chunk
+	probeDepth uint64    // headers that the next probe asks for
+	stateBytes float64   // the size of the snapshot, judged by its last chunk
+	stateAt    time.Time // when a chunk was last imported, or the first was asked for
 
 	relayed *chain.Header // the newest that the relay has taken up
 

@@ -138,6 +138,29 @@ func TestAWithheldBlockAtTheTipIsSoonAskedOfAnother(t *testing.T) {
 	w.reach(tip(next), 2*time.Second, n)
 }
 
+func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) {
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 5, kb)
+	n, hostile, honest := w.holder(tip(blocks)), w.holder(tip(blocks)), w.holder(tip(blocks))
+	hostile.tamper = func(m wire.Message, send sender) {
+		answer, ok := m.(*wire.Payloads)
+		if !ok {
+			send(m)
+			return
+		}
+		send(&wire.Payloads{Bodies: answer.Bodies}) // in answer to nothing
+		for i := range time.Duration(200) {
+			hostile.After(i*100*time.Millisecond, func() { send(&wire.Snapshot{Chunk: make([]byte, 30*kb)}) })
+		}
+	}
+	n.dial(hostile, honest)
+	w.run(time.Second)
+	next := w.grow(tip(blocks), 1, 1000*kb)
+	honest.publish(next)
+	hostile.publish(next, n)
+	w.reach(tip(next), 5*time.Second, n)
+}
+
 // FuzzMessages has one peer send any sequence of messages during a catch-up
 // from another. Each input byte string is cut into messages at 0xff bytes.
 func FuzzMessages(f *testing.F) {

@@ -28,7 +28,9 @@ func (r *round) planState() {
 			depth := math.Ceil(math.Log2(max(1, r.stateBytes/(0.8*float64(s.requestBytes())))))
 			part, _ := r.uncovered(prefix, uint8(min(depth, proof.MaxPrefixBits)))
 			q := &request{source: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
-			r.assign(q)
+			if r.assign(q); r.stateAt.IsZero() {
+				r.stateAt = r.now
+			}
 			r.env.Send(s.peer, &wire.GetSnapshot{ID: q.id, MinHeight: minHeight, Path: part.Bits, Len: part.Len})
 		}
 	}
@@ -85,16 +87,29 @@ func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
 		return
 	}
 	f.arrived(r, len(m.Chunk))
+	// A sliver leaves up to 64 parts to ask for in place of one, each of which can
+	// be cut again. But keys can be ground to make a true chunk this small, so one
+	// is taken when nothing better has come for a long time.
+	sliver := chunk.Prefix != *r.prefix && len(chunk.Entries) < minRequestBytes
+	if now := f.env.Now(); sliver && now.Sub(f.stateAt) < stuckAfter {
+		f.retire(r)
+		s.strike(now)
+		f.wake()
+		return
+	}
 	f.ledger.OfferChunk(m.Block, chunk, func(err error) {
 		f.retire(r)
 		f.wake()
+		if err == nil {
+			f.stateAt = f.env.Now()
+		}
 		switch {
 		case errors.Is(err, chain.ErrMismatch):
 			f.lied(s, "sent state that its root does not prove")
 		case err != nil:
 			s.strike(f.env.Now()) // its final block may be newer than this node's
-		case chunk.Prefix != *r.prefix && len(chunk.Entries) < minRequestBytes:
-			s.strike(f.env.Now()) // slivers would make the download endless
+		case sliver:
+			s.strike(f.env.Now())
 		default:
 			f.credit(s, len(m.Chunk))
 			if len(chunk.Entries) >= minRequestBytes/4 {

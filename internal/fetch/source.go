@@ -124,7 +124,8 @@ func (s *source) remaining(r *request, now time.Time) time.Duration {
 			break
 		}
 	}
-	return seconds(float64(max(bytes, 0)) / (s.inflow.rate(now) + 1))
+	// Bytes beyond what was asked for are junk, and must not make it look done.
+	return seconds(float64(max(bytes, -bytes)) / (s.inflow.rate(now) + 1))
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

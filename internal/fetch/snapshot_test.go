@@ -1,0 +1,101 @@
+package fetch_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/fetch"
+	"github.com/tessel-network/tessel/internal/serve"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// importer is a ledger that lacks the whole state, and finds every chunk true.
+type importer struct {
+	*stages.Stages
+	missing []proof.Prefix
+}
+
+func (l *importer) MissingState() (uint64, []proof.Prefix) { return 0, l.missing }
+
+func (l *importer) OfferChunk(_ chain.Ref, c *proof.Chunk, done func(error)) {
+	var rest []proof.Prefix
+	for _, p := range l.missing {
+		rest = append(rest, p.Without(c.Prefix)...)
+	}
+	l.missing = rest
+	done(nil)
+}
+
+// exporter is a ledger that cuts chunks as a test says.
+type exporter struct {
+	*stages.Stages
+	cut func(proof.Prefix) *proof.Chunk
+}
+
+func (l exporter) ReadChunk(_ uint64, p proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+	done(chain.Ref{}, l.cut(p))
+}
+
+func (w *world) importer() (*node, *importer) {
+	n := w.holder(nil)
+	l := &importer{n.stages, []proof.Prefix{{}}}
+	n.host.Call(func() {
+		n.fetcher = fetch.New(n, l, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis})
+	})
+	return n, l
+}
+
+func (w *world) exporter(cut func(proof.Prefix) *proof.Chunk) *node {
+	n := w.holder(nil)
+	n.server = serve.New(n, exporter{n.stages, cut}, n.fetcher, serve.Config{})
+	return n
+}
+
+// evenly cuts a state of 4 MB that is spread evenly.
+func evenly(p proof.Prefix) *proof.Chunk {
+	p.Len = max(p.Len, 3)
+	return &proof.Chunk{Prefix: p, Entries: make([]byte, 4<<20>>p.Len)}
+}
+
+func (l *importer) finish(w *world, limit time.Duration) {
+	w.t.Helper()
+	for end := w.net.Now() + limit; len(l.missing) > 0; w.run(time.Second) {
+		if w.net.Now() > end {
+			w.t.Fatalf("after %v the state lacks %d parts", limit, len(l.missing))
+		}
+	}
+}
+
+func TestTrueSliversOfStateDoNotMakeTheDownloadEndless(t *testing.T) {
+	w := newWorld(t, 22)
+	n, state := w.importer()
+	for range 20 {
+		n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+			if p.Len < 50 { // the rest cost nothing, and wipe out the strikes
+				p.Len = proof.MaxPrefixBits
+			}
+			return evenly(p)
+		}))
+	}
+	honest := w.exporter(evenly)
+	honest.host.SetLink(scenario.Link{Down: 4e6, Up: 4e6})
+	n.dial(honest)
+	state.finish(w, 30*time.Second) // its link alone needs 9
+}
+
+func TestAStateWhoseFirstChunkIsTrulyASliverStillArrives(t *testing.T) {
+	w := newWorld(t, 2)
+	n, state := w.importer()
+	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+		c := evenly(p)
+		if p.Bits == 0 {
+			c.Entries = nil
+		}
+		return c
+	}))
+	state.finish(w, 40*time.Second)
+}
