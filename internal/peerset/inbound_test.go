@@ -213,6 +213,33 @@ func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	}
 }
 
+// A decoded message pins its whole frame, and unknown fields do not show in its size.
+func TestAnswersBeforeAnyRequestAreNotHeld(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	frame := wire.Append(nil, &wire.Snapshot{Chunk: []byte{1}})
+	padded, err := wire.Decode(append(append(frame, 15<<3|2, 0x80, 0x80, 0x40), make([]byte, 1<<20)...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Received(r.connect(x, false), padded)
+	if r.run(0); x.peer != nil {
+		t.Errorf("a megabyte is held for a stranger, and counted as %d bytes", wire.Size(padded))
+	}
+}
+
+func TestRequestsThatOvertakeAHelloAreBounded(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	p := r.connect(x, false)
+	for range maxEarly / 2 {
+		r.Received(p, &wire.GetPayloads{Wants: slices.Repeat([]wire.Want{{Body: true, Diff: true}}, wire.MaxWants)})
+	}
+	if r.run(0); x.peer != nil {
+		t.Error("they are all held")
+	}
+}
+
 func TestLiarsCannotFillTheLog(t *testing.T) {
 	r, _ := settled(t)
 	for _, x := range r.crowd(1000, 1000, near) {

@@ -198,6 +198,10 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 		s.handle(c, m)
 	case c.phase == joined:
 		s.part.Received(p, m)
+	case m.Kind().Lane() == wire.Bulk:
+		// Nothing has been asked for yet, and an answer can pin a megabyte of
+		// padding that its size does not show.
+		s.drop(c, wire.ByeFlooding)
 	default:
 		c.early = append(c.early, m)
 		if c.earlyBytes += wire.Size(m); c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly {
