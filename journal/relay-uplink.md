@@ -36,6 +36,10 @@ ordered by standing and emptied when a peer is done.
   round trips had been measured under load, up to 45 ms too long, and that was subtracted from each receipt. Young
   connections are now measured more often. With that and a budget that follows the rate, its network's p99 went
   from 866 to between 600 and 730 ms (200 nodes).
+- In networks of 8 to 32 nodes a gigabit source believed in 40 Mbit/s, in real processes too (24 nodes, seed 2: p99 811 ms).
+  Everyone had dialled it first, so only two peers were familiar, and they measured their own paths. A source with fewer
+  than 8 now hears strangers as well. Simulated p99 on four seeds: 12 nodes, 504 to 912 ms → 421 to 493; 32 nodes, 385 to 1,126 →
+  335 to 385; 24 nodes at 1% loss, about 2,000 → 900. `scenarios/tip-24.yaml` holds it.
 
 ## What is left
 

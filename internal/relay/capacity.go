@@ -50,9 +50,10 @@ func (r *Relay) measureUplink(b *block) {
 	b.sends = nil
 	floors := make([]float32, len(b.exchanges)) // by slot
 	var best, offered float32                   // the highest floor, and how fast its run was handed over
+	trusted := r.witnesses(b)
 	for i, s := range sends {
 		l := s.to.link
-		if s.left == 0 || r.standing(l) != familiar {
+		if s.left == 0 || r.standing(l) > trusted {
 			continue
 		}
 		for run := shortestRun; run <= i+1; run *= 2 {
@@ -78,4 +79,20 @@ func (r *Relay) measureUplink(b *block) {
 		// The link was pressed and did not keep up, so the floor is near the truth.
 		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(best/u.rate), uplinkFall)))
 	}
+}
+
+// witnesses is the worst standing whose receipts count. In a small network
+// everyone has dialled the source before it could dial them, and its two or
+// three familiar peers would measure their own paths and not its uplink.
+func (r *Relay) witnesses(b *block) standing {
+	known := 0
+	for l := range r.neighbours {
+		if r.standing(l) == familiar {
+			known++
+		}
+	}
+	if b.own && known < leastSeeds {
+		return stranger
+	}
+	return familiar
 }
