@@ -178,6 +178,19 @@ func (n *network) outlivesItsBootstraps(t *testing.T) {
 	awaitStatus(t, n.nodes[1], "a killed node's return", liveAt(n.tip(t)+1))
 }
 
+// A wiped node has a new identity, so the addresses of the bootstrap nodes may all be void.
+func TestADevnetNodeCanBeWipedWhenItsBootstrapNodesAreGone(t *testing.T) {
+	t.Parallel()
+	n := startDevnet(t, "--nodes", "4", "--interval", "200ms", "--block-bytes", "1000")
+	for _, node := range n.Nodes {
+		check(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		await(t, "the node's end", func() bool { return syscall.Kill(node.PID, 0) != nil })
+	}
+	check(t, os.RemoveAll(n.Nodes[3].Datadir))
+	launch(t, n.Nodes[3].Command[1:]...)
+	awaitStatus(t, n.nodes[3], "the wiped node's return", liveAt(n.tip(t)+1))
+}
+
 func (n *network) stopsCleanly(t *testing.T) {
 	if code := n.process.stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)

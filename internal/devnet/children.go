@@ -39,11 +39,8 @@ type child struct {
 // the addresses of those before, and then the rest together.
 func (d *devnet) startChildren(ctx context.Context) error {
 	for i := range d.Nodes {
-		bootstrap := d.bootstraps()
-		if i < bootstrapNodes {
-			bootstrap = append(bootstrap, d.own.Addresses()[0])
-		}
-		c, err := d.startChild(i, bootstrap)
+		// A wiped node takes a new identity, so only the sequencer's address is sure to last.
+		c, err := d.startChild(i, append(d.bootstraps(), d.own.Addresses()[0]))
 		if err != nil {
 			return err
 		}
