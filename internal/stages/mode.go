@@ -29,6 +29,7 @@ type liveness struct {
 	// A refusal lasts while the node is behind and lastData is recent.
 	behind   bool
 	lastData time.Time
+	lastFed  *node // the block whose data last renewed the refusal
 	timer    machine.Timer
 	// withheld is the first block that was missing when patience last ran out.
 	// While it still is, headers above it start no new refusal.
@@ -74,7 +75,7 @@ func (s *Stages) fed(n *node) {
 	onBest := s.tree.OnBest(n)
 	s.wanting.fed = s.wanting.fed || onBest
 	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.inDoubt()) {
-		s.liveness.lastData, s.liveness.behind = s.env.Now(), true
+		s.liveness.lastData, s.liveness.lastFed, s.liveness.behind = s.env.Now(), n, true
 	}
 }
 
@@ -86,10 +87,13 @@ func (s *Stages) fetching() bool {
 		l.lastData = now
 	}
 	if l.behind = behind; !behind {
+		l.lastFed = nil
 		return false
 	}
 	if s.distant(s.tree.BestReady()) {
 		l.lastData = now // the data is here, and being applied
+	} else if s.onlyWithheldIsLeft() {
+		l.lastData = time.Time{}
 	}
 	left := dataPatience - now.Sub(l.lastData)
 	if left > 0 && l.timer == nil {
@@ -116,6 +120,18 @@ func (s *Stages) stillWithheld() bool {
 		return false
 	}
 	return !tip.Attached() && tip.Height > w.Height && !w.Attached() || s.tree.Ancestor(tip, w.Height) == w
+}
+
+// onlyWithheldIsLeft reports whether the data that renewed the refusal was for a
+// chain that has now been applied, and not for the one that has had its time.
+func (s *Stages) onlyWithheldIsLeft() bool {
+	fed := s.liveness.lastFed
+	if fed == nil || s.liveness.withheld == nil || s.inDoubt() || !s.stillWithheld() {
+		return false
+	}
+	w, best := s.liveness.withheld, s.tree.Best()
+	applied := s.tree.Ancestor(s.head, fed.Height) == fed && s.tree.Ancestor(w, fed.Height) != fed
+	return applied && (!s.distant(best) || s.tree.Ancestor(best, w.Height) == w)
 }
 
 // mode decides whether queries may be answered.

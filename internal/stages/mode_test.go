@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +84,22 @@ func TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem(t *testing.T) {
 	n.push(withheld.at(9))
 	n.wantMode(stages.Syncing)
 	n.pass(10 * time.Second)
+	n.wantMode(stages.Live)
+}
+
+func TestAnotherChainsDataDoesNotRenewTheRefusalForAWithheldOne(t *testing.T) {
+	w, n, tip := following(t, 5)
+	for _, b := range w.grow(tip, 6, heavier(100)).after(6) { // with a gap at 6
+		n.OfferHeaders(b.Header)
+	}
+	n.pass(10 * time.Second)
+	n.wantMode(stages.Live)
+
+	honest := w.grow(tip, 6)
+	blocks := honest.after(5)
+	slices.Reverse(blocks)
+	n.push(blocks...)
+	n.wantHead(honest)
 	n.wantMode(stages.Live)
 }
 
