@@ -197,7 +197,7 @@ func (c *checker) refusal(b bracket, ask call) {
 	case ask.Code == -32003 && state && ask.Params.MaxAgeMs > 0:
 		c.hold("max-age", l == nil || ask.Got+1-l.Time > ask.Params.MaxAgeMs, "refused a young block: %s", ask.Message)
 	case ask.Code == -32002:
-		c.hold("retained", !b.mustHave(ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
+		c.hold("retained", !c.mustHave(b, ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
 			ask.Method, ask.Params.Block, b.after.Finalized, b.after.Head, ask.Message)
 	default:
 		c.hold("codes", false, "%s gave %d: %s", ask.Method, ask.Code, ask.Message)
@@ -205,7 +205,7 @@ func (c *checker) refusal(b bracket, ask call) {
 }
 
 // mustHave reports whether the documents oblige the node to hold what was asked for.
-func (b bracket) mustHave(ask call, l *link) bool {
+func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 	param := string(ask.Params.Block)
 	if ask.Method != "tessel_getBlock" && (param == "" || param == `"latest"` || param == `"finalized"`) {
 		return true
@@ -217,10 +217,28 @@ func (b bracket) mustHave(ask call, l *link) bool {
 	case "tessel_getHeader":
 		return b.Checkpoint == nil || l.Height >= b.Checkpoint.Height
 	case "tessel_getBlock":
-		recent := b.History == 0 || l.Height > b.after.Head.Height-b.History || l.Height > b.after.Finalized.Height
+		recent := b.History == 0 || l.Height > c.peak(b)-b.History || l.Height > b.after.Finalized.Height
 		return recent && l.Height > b.after.Base.Height
 	}
 	return l.Height >= b.after.Finalized.Height && (!ask.Params.Proof || l.Height > b.after.Head.Height-32)
+}
+
+// peak is the greatest height that the node's disk has seen. What --history
+// pruned then does not come back when finality unwinds the head.
+func (c *checker) peak(b bracket) int64 {
+	var ever, onDisk int64
+	for _, l := range c.Lives {
+		if l.Node != b.Node || l.Start > b.Start {
+			continue
+		}
+		onDisk = map[string]int64{"kept": onDisk, "old": ever}[l.Disk]
+		for _, v := range c.heads[l] {
+			if v.Sent <= b.after.Got {
+				ever, onDisk = max(ever, v.Head.Height), max(onDisk, v.Head.Height)
+			}
+		}
+	}
+	return max(onDisk, b.after.Head.Height)
 }
 
 // mustRemember reports whether the call was for a removed block that the node must still serve.

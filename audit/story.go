@@ -43,17 +43,20 @@ func (o options) tell(ctx context.Context) (err error) {
 	for _, node := range s.net.Nodes {
 		watchers.Go(func() { stop(s.watch(ctx, node.RPC)) })
 	}
-	steps := 0
+	steps, slowest := 0, map[string]int64{}
 	for end := time.Now().Add(o.faults); time.Now().Before(end); steps++ {
+		began := now()
 		what, err := s.step()
 		if err = errors.Join(err, s.settle(ctx)); err != nil {
 			return fmt.Errorf("%s, step %d, %s: %w", clock(now()), steps, what, err)
 		}
+		kind, _, _ := strings.Cut(what, ":")
+		slowest[kind] = max(slowest[kind], now()-began)
 	}
 	if err := s.contradict(ctx); err != nil {
 		return fmt.Errorf("%s, conflicting finality: %w", clock(now()), err)
 	}
-	fmt.Printf("seed %d: %d steps to height %d, and a halt, with no promise broken\n", o.seed, steps, s.head.Height)
+	fmt.Printf("seed %d: %d steps to height %d, and a halt, with no promise broken\nslowest to settle, in ms: %v\n", o.seed, steps, s.head.Height, slowest)
 	return nil
 }
 
