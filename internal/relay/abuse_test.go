@@ -45,7 +45,7 @@ func TestReplayingMoreHeadersThanAreRememberedFloodsNothing(t *testing.T) {
 func TestHeadersThatAreOldToTheLedgerAreNotNewsToAFreshRelay(t *testing.T) {
 	m := newMesh(t, "{count: 2}")
 	old, victim := m.sign(100, nil).Header, m.nodes[1]
-	m.run(2 * newsWithinMs * time.Millisecond)
+	m.run(2 * (newsWithinMs + backlogLeadMs) * time.Millisecond)
 	victim.best = m.sign(100, nil).Header // learnt by catching up with a chain that has stopped
 	m.nodes[2].shout(&wire.Announce{Header: old})
 	if m.run(500 * time.Millisecond); victim.relay.find(old.Hash()) != nil {
@@ -126,5 +126,48 @@ func TestRevokingStripesJustBeforeEachBlockLosesThem(t *testing.T) {
 	}
 	if left := stripesFrom(fickle, honest); left > trusted/4 {
 		t.Errorf("they had %d subscriptions and keep %d; a block took %v, and now takes %v", trusted, left, settled, last)
+	}
+}
+
+func TestBlocksAreStillRelayedAfterTheSignersClockStepsBack(t *testing.T) {
+	m := newMesh(t, "{count: 3}")
+	m.follow(m.nodes[1:], 1)
+	for range 3 {
+		b := m.sign(1000, func(f *chain.Fields, _ *[coding.Total][]byte) {
+			f.Parent, f.TimeMs = m.last.Header.Hash(), f.TimeMs-10*newsWithinMs
+		})
+		if m.publish(m.nodes[1:], b) == time.Hour {
+			t.Fatalf("block %d was taken for old", m.height)
+		}
+	}
+}
+
+func TestChunksOfAnImpossibleLengthDoNotBookTheUplink(t *testing.T) {
+	m := newMesh(t, "{count: 8}")
+	m.follow(m.nodes[1:], 5)
+	huge := m.sign(1000, func(f *chain.Fields, _ *[coding.Total][]byte) { f.BodyLen = 1<<32 - 1 }).Header
+	m.nodes[8].shout(&wire.Announce{Header: huge})
+	for _, c := range m.encoded[huge.Hash()] {
+		m.nodes[8].shout(&wire.Chunk{Block: huge.Hash(), Chunk: c})
+	}
+	m.run(time.Second)
+	for i, n := range m.nodes {
+		if booked := n.relay.uplink.freeAt.Sub(n.Now()); booked > 0 {
+			t.Errorf("node %d will send nothing for %v", i, booked)
+		}
+	}
+}
+
+func TestABacklogIsNewsEvenIfItsEndIsKnownFirst(t *testing.T) {
+	m := newMesh(t, "{count: 3}")
+	m.follow(m.nodes[1:], 1)
+	first := m.sign(1000, nil)
+	m.run(maxBacklog * 2 * time.Second)
+	end := m.sign(1000, nil)
+	for _, n := range m.nodes {
+		n.best = end.Header
+	}
+	if m.publish(m.nodes[1:], first, end) == time.Hour {
+		t.Error("its beginning was taken for old")
 	}
 }

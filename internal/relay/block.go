@@ -155,10 +155,10 @@ func stop(t *machine.Timer) {
 
 // history remembers which headers were relayed, so that none is flooded twice.
 type history struct {
-	hashes   [rememberedHeaders]chain.Hash
-	weights  [rememberedHeaders]uint64
-	next     int
-	newestMs uint64
+	hashes  [rememberedHeaders]chain.Hash
+	weights [rememberedHeaders]uint64
+	next    int
+	best    *chain.Header
 	// forgotten is the greatest weight among those that have been pushed out.
 	forgotten uint64
 }
@@ -166,13 +166,28 @@ type history struct {
 func (p *history) add(h *chain.Header) {
 	p.forgotten, p.weights[p.next] = max(p.forgotten, p.weights[p.next]), h.Weight
 	p.hashes[p.next], p.next = h.Hash(), (p.next+1)%len(p.hashes)
-	p.newestMs = max(p.newestMs, h.TimeMs)
+	if p.best == nil || h.Beats(p.best) {
+		p.best = h
+	}
 }
 
+func (p *history) has(h *chain.Header) bool { return slices.Contains(p.hashes[:], h.Hash()) }
+
 // isNews reports whether a header is worth relaying: anyone can replay nine
-// million old ones. Age is reckoned from the newest signed time or the local
-// clock, whichever is earlier, so that neither alone can make news look old.
+// million old ones. Age is reckoned from the time of the best header known or the
+// local clock, whichever is earlier, so that neither alone can make news look old.
 func (p *history) isNews(h, best *chain.Header, now time.Time) bool {
-	reference := min(max(p.newestMs, best.TimeMs), uint64(max(0, now.UnixMilli())))
-	return (h.TimeMs >= reference || reference-h.TimeMs <= newsWithinMs) && !slices.Contains(p.hashes[:], h.Hash())
+	// The ledger may have heard of the end of a backlog that is still to be relayed.
+	reference := best.TimeMs - min(best.TimeMs, backlogLeadMs)
+	switch {
+	case p.best == nil:
+	case p.best.Beats(best):
+		best, reference = p.best, p.best.TimeMs
+	default:
+		reference = max(reference, min(p.best.TimeMs, best.TimeMs))
+	}
+	reference = min(reference, uint64(max(0, now.UnixMilli())))
+	recent := h.TimeMs >= reference || reference-h.TimeMs <= newsWithinMs
+	// If it follows the best and is yet older, the signer's clock has stepped back.
+	return (recent || h.Parent == best.Hash()) && !p.has(h)
 }

@@ -21,6 +21,8 @@ const (
 	// so except after a burst a replayed header is either remembered or too old.
 	rememberedHeaders = 128
 	newsWithinMs      = 60_000
+	// With newsWithinMs, backlogLeadMs covers maxBacklog blocks at the usual rate.
+	backlogLeadMs = 70_000
 	// Unknown headers beyond this rate, from one peer, are dropped unchecked.
 	headerBurst      = 64
 	headersPerSecond = 32

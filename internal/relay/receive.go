@@ -55,7 +55,7 @@ func (r *Relay) admit(h *chain.Header, now time.Time) bool {
 
 func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 	b := r.find(m.Block)
-	if b == nil {
+	if b == nil || !b.coded() { // the uplink would be paced by a length that no chunk has
 		return
 	}
 	if m.Chunk.Root() != b.header.ChunkRoot {

@@ -63,7 +63,7 @@ func (r *Relay) publishNext() {
 	for !s.busy && len(s.waiting) > 0 {
 		whole := s.waiting[0]
 		s.waiting = slices.Delete(s.waiting, 0, 1)
-		if !r.past.isNews(whole.Header, r.ledger.Best(), r.env.Now()) {
+		if r.past.has(whole.Header) {
 			continue
 		}
 		s.busy = true
