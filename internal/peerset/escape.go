@@ -23,6 +23,8 @@ const (
 	minTrial = 3 * time.Second
 	// oldHead is an age that no ordinary delay or clock error explains.
 	oldHead = 15 * time.Second
+	// maxAge keeps sums of ages from overflowing, whatever time is signed.
+	maxAge = 100 * 365 * 24 * time.Hour
 )
 
 // tipWatch decides whether the head is keeping up. It compares the age of each
@@ -52,8 +54,9 @@ func (t *tipWatch) stale(now time.Time) bool { return t.staleFor(now) > 0 }
 func (s *Set) HeadChanged(h *chain.Header) {
 	t, now := &s.tip, s.env.Now()
 	signed := time.UnixMilli(int64(h.TimeMs))
-	age := now.Sub(signed)
-	if t.changedAt.IsZero() {
+	age := min(max(now.Sub(signed), -maxAge), maxAge)
+	// If the signer's clock has gone back, the ages before say nothing of those to come.
+	if t.changedAt.IsZero() || signed.Add(t.staleAfter()).Before(t.signed) {
 		t.usualAge = age
 	} else if h.Height == t.height+1 && t.height > 0 {
 		t.interval += (min(max(signed.Sub(t.signed), 0), maxInterval, 2*t.staleAfter()) - t.interval) / 8

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -132,5 +133,21 @@ func TestANodeThatWasPausedKeepsItsPeers(t *testing.T) {
 	// The tick is due before the answers that were waiting are read.
 	if r.run(5 * time.Second); r.Counters().Leaves > 0 {
 		t.Errorf("%d peers were dropped", r.Counters().Leaves)
+	}
+}
+
+func TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching(t *testing.T) {
+	for _, timeMs := range []func(now uint64) uint64{
+		func(now uint64) uint64 { return now + 3_600_000 },
+		func(uint64) uint64 { return math.MaxInt64 },
+		func(uint64) uint64 { return math.MaxInt64 + 1 },
+	} {
+		r, _ := settled(t)
+		r.height++
+		odd := &chain.Header{Fields: chain.Fields{Height: r.height, Weight: r.height, TimeMs: timeMs(uint64(r.now.UnixMilli()))}}
+		r.HeadChanged(odd)
+		if r.run(20 * time.Second); r.Status().Searching {
+			t.Errorf("after time %d, no head counts as fresh", odd.TimeMs)
+		}
 	}
 }
