@@ -224,3 +224,16 @@ func TestAboutHalfOfASampleIsLuckyForTheAsker(t *testing.T) {
 		t.Errorf("%d of 64 are lucky", len(lucky))
 	}
 }
+
+func TestABootstrapsOwnWordOutweighsGossipAndCallers(t *testing.T) {
+	gossip, callers := newBook(), newBook()
+	fillHonest(gossip, 64, 3)
+	fillHonest(callers, 64, 2)
+	for i := range 500 {
+		gossip.Heard(address(hostile, 1000+i, 1), ip(1000+i, 1), Lineage(3).Onward())
+		callers.Met(address(hostile, 1000+i, 1))
+	}
+	if a, b := honestShare(gossip), honestShare(callers); a < 0.68 || b < 0.72 {
+		t.Errorf("honest nodes win %.2f of draws against gossip, and %.2f against callers", a, b)
+	}
+}

@@ -72,10 +72,10 @@ func (s *Set) HeadChanged(h *chain.Header) {
 func (s *Set) scout(now time.Time) {
 	t := &s.tip
 	s.judgeScouts(now)
-	if stale := t.stale(now); stale != t.searching {
+	if stale := t.stale(now) || s.hangsByAThread(now); stale != t.searching {
 		t.searching, t.scoutAt = stale, now
 		if stale {
-			s.log("no fresh head: looking for better peers", "height", t.height, "peers", len(s.peers))
+			s.log("new blocks come late or from too few: looking for better peers", "height", t.height, "peers", len(s.peers))
 		} else {
 			t.scoutAt = now.Add(s.jitter(feelEvery))
 		}
@@ -93,13 +93,27 @@ func (s *Set) scout(now time.Time) {
 	}
 }
 
+// hangsByAThread reports that peers have been failing, and that very few supply
+// the node. One distant peer can be a little slower than the chain, and then
+// the head falls behind too gently to look stale.
+func (s *Set) hangsByAThread(now time.Time) bool {
+	if now.Sub(s.failedAt) > grudge || !s.spoiltForChoice() {
+		return false
+	}
+	n := s.suppliers(now)
+	return n > 0 && n < enoughSuppliers/2
+}
+
+func (s *Set) suppliers(now time.Time) int {
+	return s.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < s.tip.staleAfter() })
+}
+
 func (s *Set) scoutGap(now time.Time) time.Duration {
 	if !s.tip.searching {
 		return s.jitter(feelEvery)
 	}
-	// Verified bytes prove that the chain has not halted. If they come from very
-	// few peers, those may be too slow, and the node may be all but eclipsed.
-	if n := s.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < minStaleAfter }); n > 0 && n < enoughSuppliers {
+	// Verified bytes prove that the chain has not halted.
+	if n := s.suppliers(now); n > 0 && n < enoughSuppliers {
 		return tickEvery / 4
 	}
 	return min(max(s.tip.staleFor(now)/scoutPace, tickEvery/4), feelEvery)
@@ -127,7 +141,7 @@ func (s *Set) sendScout(now time.Time) bool {
 
 func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 	behind := s.tip.stale(now) || now.Sub(s.tip.signed) > oldHead
-	if !behind || m.Weight <= s.tip.weight {
+	if !(behind && m.Weight > s.tip.weight || s.hangsByAThread(now) && m.Weight >= s.tip.weight) {
 		return false
 	}
 	if holders := s.holders(wire.ForScout); len(holders) >= scoutSlots {

@@ -84,6 +84,18 @@ func TestHeadsThatComeEverLaterAreStale(t *testing.T) {
 	}
 }
 
+func TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail(t *testing.T) {
+	r, _ := settled(t)
+	peers := r.inSlot(wire.ForRandom)
+	supply := func() { r.Served(peers[0].peer, 1<<19) }
+	r.each(20*time.Second, supply)
+	calm := r.Counters().Scouts
+	r.Failed(peers[1].peer, "withheld")
+	if r.each(20*time.Second, supply); calm > 0 || r.Counters().Scouts < 50 {
+		t.Errorf("%d scouts before the failure, and %d after", calm, r.Counters().Scouts)
+	}
+}
+
 func TestAWrongClockOrCatchingUpIsNotStale(t *testing.T) {
 	r := newRig(t)
 	r.lag = time.Hour
@@ -149,5 +161,17 @@ func TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching(t *testing.T) {
 		if r.run(20 * time.Second); r.Status().Searching {
 			t.Errorf("after time %d, no head counts as fresh", odd.TimeMs)
 		}
+	}
+}
+
+func TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
+	r, crowd := settled(t)
+	eclipse(r, crowd)
+	r.run(6 * time.Second)
+	scouts := r.inSlot(wire.ForScout)
+	scouts[0].arrived = 100 << 10
+	sending, idle := scouts[0].peer, scouts[1].peer
+	if r.run(8 * time.Second); r.conns[sending] == nil || r.conns[idle] != nil {
+		t.Errorf("kept the one that is sending: %v; the idle one: %v", r.conns[sending] != nil, r.conns[idle] != nil)
 	}
 }

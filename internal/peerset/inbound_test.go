@@ -249,3 +249,41 @@ func TestLiarsCannotFillTheLog(t *testing.T) {
 		t.Errorf("%d lines", lines)
 	}
 }
+
+func TestAHostThatHasJustFailedDisplacesNobody(t *testing.T) {
+	r, _ := settled(t)
+	callers := byAffinity(r.crowd(InboundSlots+1, InboundSlots+1, time.Millisecond))
+	failed := callers[InboundSlots]
+	r.call(failed, wire.ForRandom)
+	r.Failed(failed.peer, "withheld")
+	r.Close(failed.peer)
+	if r.besiege(callers[:InboundSlots]); r.call(failed, wire.ForRandom) {
+		t.Error("it was admitted to a full node")
+	}
+}
+
+func TestIdlersCannotKeepOutThoseWhoComeForNearness(t *testing.T) {
+	r, _ := settled(t)
+	callers := r.crowd(nearInbound+1, nearInbound+1, time.Millisecond)
+	for _, x := range callers[1:] {
+		r.call(x, wire.ForNear)
+	}
+	early := r.call(callers[0], wire.ForNear)
+	r.run(probation + time.Second)
+	if late := r.call(callers[0], wire.ForNear); early || !late {
+		t.Errorf("admitted among fresh callers: %v; among idle ones: %v", early, late)
+	}
+}
+
+func TestCallersCannotMakeANodeDialWithoutBound(t *testing.T) {
+	r, _ := settled(t)
+	callers := r.crowd(100, 100, near)
+	for _, x := range callers {
+		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, ListenPort: x.At.Port(), DialBack: true})
+		r.Close(x.peer)
+	}
+	r.run(dialBackDelay + time.Second)
+	if n := len(slices.DeleteFunc(callers, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n == 0 || n > dialBackBurst+1 {
+		t.Errorf("%d were dialled back", n)
+	}
+}

@@ -15,7 +15,8 @@ func (s *Set) Served(p *machine.Peer, bytes int) {
 // Failed implements machine.Judge.
 func (s *Set) Failed(p *machine.Peer, reason string) {
 	if c := s.conns[p]; c != nil {
-		c.record.Failed(s.env.Now(), reason)
+		s.failedAt = s.env.Now()
+		c.record.Failed(s.failedAt, reason)
 	}
 }
 

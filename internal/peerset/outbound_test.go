@@ -214,7 +214,7 @@ func TestHintsCannotWinMostNearSlots(t *testing.T) {
 	}
 	r.boot(Config{}, crowd[0])
 	r.run(15 * time.Second)
-	if got := r.inSlot(wire.ForNear); len(got) != NearSlots || among(got, allies) > NearSlots-drawnNearSlots {
+	if got := r.inSlot(wire.ForNear); len(got) != NearSlots || among(got, allies) > NearSlots/3 {
 		t.Errorf("hints won %d of %d near slots", among(got, allies), len(got))
 	}
 }
@@ -238,5 +238,19 @@ func TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew(t *testing.T) {
 		if len(before) < drawnNearSlots || suppliers == 1 && kept > 3 || suppliers > 1 && kept < len(before)-1 {
 			t.Errorf("with %d suppliers, %d of %d silent peers were kept", suppliers, kept, len(before))
 		}
+	}
+}
+
+func TestBeingFullDoesNotCountAgainstAnAddress(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(10, 10, near)
+	for _, x := range crowd[1:] {
+		x.full = true
+	}
+	r.boot(Config{}, crowd[0])
+	r.run(5 * time.Second)
+	r.Received(crowd[0].peer, &wire.GetAddresses{})
+	if got := sent[*wire.Addresses](crowd[0])[0].List; len(got) != len(crowd)-1 {
+		t.Errorf("the node vouches for %d of the full nodes", len(got))
 	}
 }

@@ -46,12 +46,14 @@ func (t *rigTimer) Stop() { t.f = nil }
 // remote is another node, which answers whatever it is asked after its rtt.
 type remote struct {
 	wire.Address
-	rtt    time.Duration
-	silent bool
-	weight uint64
-	knows  []*remote // a sample is its answer to GetAddresses
-	hints  []*remote // the same for near ones
-	sees   netip.AddrPort
+	rtt     time.Duration
+	silent  bool
+	full    bool
+	arrived int64 // bytes of its answers
+	weight  uint64
+	knows   []*remote // a sample is its answer to GetAddresses
+	hints   []*remote // the same for near ones
+	sees    netip.AddrPort
 
 	peer  *machine.Peer
 	heard []wire.Message
@@ -220,6 +222,9 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 		if !x.peer.Outbound {
 			return &wire.Pong{Echo: m.Nonce, ListenPort: x.At.Port()}
 		}
+		if x.full {
+			return &wire.Goodbye{Reason: wire.ByeFull}
+		}
 		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
 			Observed: x.sees, Weight: x.weight, TimeMs: uint64(r.now.Add(x.rtt / 2).UnixMilli())}
 	case *wire.GetAddresses:
@@ -237,7 +242,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 
 func (r *rig) Recall(*machine.Peer, wire.Lane, func(wire.Message) bool) {}
 func (r *rig) Queued(*machine.Peer, wire.Lane) int                      { return 0 }
-func (r *rig) Arrived(*machine.Peer, wire.Lane) int64                   { return 0 }
+func (r *rig) Arrived(p *machine.Peer, _ wire.Lane) int64               { return r.byPeer[p].arrived }
 
 func (r *rig) Do(job machine.Job, done func()) {
 	r.After(0, func() { job.Run(); done() })

@@ -53,6 +53,7 @@ type Set struct {
 	saving    saving
 
 	started, ticked time.Time
+	failedAt        time.Time // when any peer last did
 	betrayedAt      time.Time
 	reviewAt        time.Time
 	rotateAt        time.Time

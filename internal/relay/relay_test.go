@@ -149,6 +149,31 @@ func TestFalseOffersWinFewStripes(t *testing.T) {
 	}
 }
 
+func TestParentsThatSkipAThirdOfTheirChunksLoseTheirStripes(t *testing.T) {
+	m := newMesh(t, tempting)
+	honest, skimpers := m.nodes[1:21], m.nodes[21:]
+	for _, n := range skimpers {
+		sent := 0
+		n.tamper = func(_ *machine.Peer, message wire.Message) wire.Message {
+			if offer, ok := message.(*wire.Offer); ok {
+				boast := *offer
+				boast.Ready = make([]byte, coding.Total)
+				return &boast
+			}
+			if _, ok := message.(*wire.Chunk); ok {
+				if sent++; sent%3 == 0 {
+					return nil
+				}
+			}
+			return message
+		}
+	}
+	m.follow(honest, 15)
+	if each := stripesFrom(skimpers, honest) / len(honest); each > 2*(wantedStripes-coding.Needed) {
+		t.Errorf("they hold %d stripes of each node", each)
+	}
+}
+
 func TestABadChunkBansItsSenderAndSpoilsNothing(t *testing.T) {
 	m := newMesh(t, plain)
 	m.follow(m.nodes[1:], 3)
