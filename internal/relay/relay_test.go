@@ -169,7 +169,7 @@ func TestParentsThatSkipAThirdOfTheirChunksLoseTheirStripes(t *testing.T) {
 		}
 	}
 	m.follow(honest, 15)
-	if each := stripesFrom(skimpers, honest) / len(honest); each > 2*(wantedStripes-coding.Needed) {
+	if each := stripesFrom(skimpers, honest) / len(honest); each > 2 {
 		t.Errorf("they hold %d stripes of each node", each)
 	}
 }
