@@ -108,6 +108,7 @@ type Fetcher struct {
 	telling  telling
 	finality finality
 	search   search
+	renewal  renewal
 	counters Counters
 }
 
@@ -129,7 +130,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
-	s := &source{peer: p}
+	s := &source{peer: p, joinedAt: f.env.Now()}
 	f.sources = append(f.sources, s)
 	f.sendStatus(s, f.holdings(), false)
 }

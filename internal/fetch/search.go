@@ -66,10 +66,13 @@ func (r *round) seek() {
 	r.explain()
 	stalled := r.now.Sub(s.progressAt) > patience
 	long := r.status.Target.Height > r.status.Head.Height+longDownload
+	hungry := long && r.waiting > 0 && r.proven+r.strangers < r.budget
+	if hungry {
+		r.renew()
+	}
 	if r.now.Before(s.nextAt) {
 		return
 	}
-	hungry := long && r.waiting > 0 && r.proven+r.strangers < r.budget
 	switch {
 	case hungry && r.holdersOf(r.waiting) < enoughHolders && (r.unheld.height == 0 || r.counters.Searches%3 > 0):
 		r.askForHolders(r.waiting, searchFanout, true)

@@ -12,8 +12,9 @@ import (
 
 // source is what is known about one peer.
 type source struct {
-	peer *machine.Peer
-	gone bool
+	peer     *machine.Peer
+	joinedAt time.Time
+	gone     bool
 
 	// What it has shown and claimed.
 	best      *chain.Header // verified
