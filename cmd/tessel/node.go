@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/monitor"
@@ -34,7 +33,6 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
-	limitMemory(int64(c.Memory))
 	n, err := start(ctx, cfg)
 	if n == nil {
 		return err
@@ -45,15 +43,6 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	}
 	cfg.Log.Info("stopped")
 	return nil
-}
-
-// limitMemory has the collector work harder rather than let garbage double the
-// heap. The margin is for what the budget leaves out, such as peers and RPC.
-func limitMemory(budget int64) {
-	const leastMargin = 256 << 20
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget + max(budget/3, leastMargin))
-	}
 }
 
 // start returns neither a node nor an error if ctx ends first. Recovery after a
