@@ -46,6 +46,9 @@ func (n *Node[T]) Ready() bool { return n.ready }
 // Dead reports whether the block is ruled out, or has left the tree.
 func (n *Node[T]) Dead() bool { return n.dead }
 
+// ChainBytes is the payload of an attached block's chain, from an arbitrary start.
+func (n *Node[T]) ChainBytes() uint64 { return n.bytes }
+
 // BytesSince is how many more payload bytes n's chain has than another's. Both
 // are attached.
 func (n *Node[T]) BytesSince(other *Node[T]) int64 { return int64(n.bytes - other.bytes) }

@@ -32,6 +32,7 @@ type applier struct {
 	checkingBytes int
 	gather        machine.Timer
 	gathered      bool
+	spent         time.Duration
 	// The state on disk may be on a branch that left the chain at forkHeight,
 	// until it has been written at a height above forkUntil.
 	forkHeight, forkUntil uint64
@@ -131,6 +132,7 @@ func (s *Stages) isUsable(n *node, unsaved bool) bool {
 func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) error) {
 	blocks, cost := s.source(path)
 	s.applier.busy = true
+	began := s.env.Now()
 	var reached chain.Ref
 	var err error
 	s.do(machine.Apply, cost, func() {
@@ -139,6 +141,7 @@ func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) erro
 		reached = s.state.Head()
 	}, func() {
 		s.applier.busy = false
+		s.applier.spent += s.env.Now().Sub(began)
 		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
 			s.at = path[i]
 			for _, n := range path[:i+1] {

@@ -30,6 +30,7 @@ const (
 
 type finality struct {
 	spill   []*node // final, and too far from the head to stay in memory
+	spilled extent  // what has left memory since the start, and not come back
 	loading bool
 	audits  int
 }
@@ -244,6 +245,7 @@ func (s *Stages) spillFinal() {
 			return false
 		}
 		s.tree.Remove(n)
+		s.finality.spilled.add(n.Header)
 		return true
 	})
 	if len(s.finality.spill) == 0 {
@@ -281,6 +283,7 @@ func (s *Stages) loadFinal() {
 				n.Notes.final = true
 			} else if e.Header.Height > s.tree.Root().Height {
 				s.add(e).Notes.final = true
+				s.finality.spilled.remove(e.Header)
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
@@ -229,4 +230,19 @@ func TestALongInvalidBranchDoesNotHideTheGapBelowADistantTip(t *testing.T) {
 	tip := w.grow(w.genesis, 40)
 	n.announce(tip)
 	n.wantHead(tip)
+}
+
+func TestThePayloadAheadIsKnownFromHeadersThatHaveLeftMemory(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.grow(w.genesis, 100), 100, func(f *chain.Fields) { f.BodyLen = 50_000 })
+	n := start(t, w, stages.Config{WindowHeaders: 16})
+	var ahead float64
+	for _, b := range tip.after(0) {
+		n.withheld[b.ref()] = true
+		ahead += float64(b.Header.PayloadBytes())
+	}
+	n.certify(tip)
+	if bytes := n.Status().Bytes; math.Abs(float64(bytes.Target-bytes.Head)/ahead-1) > 0.02 {
+		t.Errorf("%.0f bytes are ahead, but the status has %+v", ahead, bytes)
+	}
 }

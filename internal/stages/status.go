@@ -2,6 +2,7 @@ package stages
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
@@ -27,7 +28,12 @@ type Status struct {
 	// of it has been, from 0 to 1.
 	Snapshot      bool
 	SnapshotShare float64
-	Counters      Counters
+	// Bytes places the stages on the best chain by its payload, from an arbitrary
+	// start. Target is an estimate while not all headers are in memory.
+	Bytes struct{ Head, Bodies, Diffs, Target uint64 }
+	// Applying is how long the state has spent on blocks since the start.
+	Applying time.Duration
+	Counters Counters
 }
 
 // Counters count since the start.
@@ -71,6 +77,8 @@ func (s *Stages) publish() {
 	if p.found { // until a snapshot is complete, there is no base to count from
 		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
 		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
+		p.Bytes.Head, p.Bytes.Bodies, p.Bytes.Diffs = s.head.ChainBytes(), to.bodies.ChainBytes(), to.diffs.ChainBytes()
+		p.Bytes.Target, p.Applying = s.chainBytesAt(p.Target.Height), s.applier.spent
 	}
 	p.HeadersMissing = s.headersMissing(p.Target.Height)
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
@@ -96,6 +104,31 @@ func (p *published) leftSince(before *published) []*chain.Header {
 		left = append(left, h)
 	}
 	return left[max(0, len(left)-maxLeft):]
+}
+
+// chainBytesAt takes the blocks beyond those in memory to be like the headers
+// that have passed through to the disk, or after a restart like those in memory.
+func (s *Stages) chainBytesAt(target uint64) uint64 {
+	best, root, like := s.tree.Best(), s.tree.Root(), s.finality.spilled
+	if like.blocks == 0 {
+		like = extent{best.Height - root.Height, uint64(best.BytesSince(root))}
+	}
+	return best.ChainBytes() + (target-min(target, best.Height))*(like.bytes/max(like.blocks, 1))
+}
+
+// extent is the size of some blocks.
+type extent struct{ blocks, bytes uint64 }
+
+func (e *extent) add(h *chain.Header) {
+	e.blocks, e.bytes = e.blocks+1, e.bytes+uint64(h.PayloadBytes())
+}
+
+func (e *extent) remove(h *chain.Header) {
+	if bytes := uint64(h.PayloadBytes()); e.blocks > 1 && e.bytes >= bytes {
+		e.blocks, e.bytes = e.blocks-1, e.bytes-bytes
+	} else {
+		*e = extent{}
+	}
 }
 
 func (s *Stages) headersMissing(target uint64) uint64 {
