@@ -27,6 +27,7 @@ const (
 type narrator struct {
 	log      *slog.Logger
 	lastLine time.Time
+	live     bool
 	behind   time.Time            // since when; zero at the tip
 	told     map[string]time.Time // by finding
 	open     []string             // findings told of, and not yet of their end
@@ -39,8 +40,12 @@ func newNarrator(log *slog.Logger, now time.Time) narrator {
 func (n *narrator) tell(now time.Time, r api.Report) {
 	n.tellFindings(now, r.Findings)
 	peers := r.Peers.Inbound + r.Peers.Outbound
+	wasLive := n.live
+	if n.live = r.State == api.Live; n.live && !wasLive {
+		n.log.Info("live, and answering queries", "head", r.Head.Height, "peers", peers)
+	}
 	if r.State != api.Syncing || r.Target.Height <= r.Head.Height {
-		if n.behind = (time.Time{}); r.State == api.Live && now.Sub(n.lastLine) >= quietEvery && r.Lag != nil {
+		if n.behind = (time.Time{}); n.live && now.Sub(n.lastLine) >= quietEvery && r.Lag != nil {
 			n.lastLine = now
 			n.log.Info("following the tip", "head", r.Head.Height, "finalized", r.Finalized.Height, "lag", units.Ms(r.Lag.Median), "peers", peers)
 		}

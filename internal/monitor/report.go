@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/p2p"
@@ -19,7 +20,8 @@ const (
 // StatusOf is the result of tessel_status.
 func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Status {
 	if c.Mode == stages.Syncing && peers == (api.PeerCounts{}) {
-		c.Reason = "no peer is connected; " + c.Reason
+		waitingFor, _, _ := strings.Cut(c.Reason, "; ") // the rest is advice for a node that has peers
+		c.Reason = "no peer is connected; " + waitingFor
 	}
 	// The stages count on the best chain, which in a reorg forks below the head.
 	// The head's own chain is saved all the same.

@@ -15,3 +15,10 @@ func TestTheHeadCountsAsSavedWhileARivalIsFetched(t *testing.T) {
 		t.Errorf("with the head at 42, it reports %+v", got)
 	}
 }
+
+func TestANodeWithNoPeersIsNotAdvisedToStartStale(t *testing.T) {
+	c := stages.Status{Mode: stages.Syncing, Reason: "waiting for a block; use --allow-stale-start", Head: headerAt(0, epoch), Finalized: headerAt(0, epoch)}
+	if got := StatusOf(c, api.PeerCounts{}, nil).Reason; got != "no peer is connected; waiting for a block" {
+		t.Errorf("its reason is %q", got)
+	}
+}
