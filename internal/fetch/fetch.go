@@ -90,7 +90,6 @@ type Fetcher struct {
 	asked           map[chain.Hash]asking // blocks in requests that are not overdue
 	inflow          meter                 // all bytes of answers, as they trickle in
 	peak            float64               // of inflow
-	intake          meter                 // all useful bytes
 	floor           int                   // the least budget, in bytes
 	letdowns        int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered

@@ -12,13 +12,11 @@ type Counters struct {
 type Status struct {
 	// Stuck says, for an operator, why nothing has arrived for a while although
 	// something is missing. Otherwise it is empty.
-	Stuck          string
-	OpenRequests   int
-	BytesPerSecond float64
-	Counters       Counters
+	Stuck    string
+	Counters Counters
 }
 
 // Status describes the download.
 func (f *Fetcher) Status() Status {
-	return Status{f.search.stuck, len(f.requests), f.intake.rate(f.env.Now()), f.counters}
+	return Status{f.search.stuck, f.counters}
 }

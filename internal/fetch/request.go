@@ -127,7 +127,6 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 func (f *Fetcher) credit(s *source, bytes int) {
 	now := f.env.Now()
 	s.strikes, f.search.progressAt = 0, now
-	f.intake.add(now, bytes)
 	if !s.archive {
 		f.shared.add(now, bytes)
 	}
