@@ -3,7 +3,7 @@
 ## The problem
 
 Every block's fsync is on the way to its first answer, and catch-up writes 680 GB of blocks beside a state that wants the whole disk.
-The store must also survive what the contract lists: a power cut anywhere, a full disk, a failed fsync, and flipped bytes, which must be
+The store must also survive what the promises list: a power cut anywhere, a full disk, a failed fsync, and flipped bytes, which must be
 fetched again and not end in a resync.
 
 ## Options

@@ -90,5 +90,5 @@ supplies stopped the node for good, for four separate reasons:
 
 - Headers above finality stay in memory. If finality stalls that is about 20 MB a day; undo grows on disk.
 - A node that has just started stays `syncing` for as long as it knows of a heavier signed header, even one whose payload nobody has. The ten-second
-  rule frees only a node that has been live. That is the contract as written, and the cautious side.
+  rule frees only a node that has been live. That is promise 3 as written, and the cautious side.
 - `--checkpoint` starts a snapshot only on a node with no state. On any other it is one more final block.

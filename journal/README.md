@@ -1,0 +1,28 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The runs themselves are in [results/](../results).
+
+| | |
+|---|---|
+| [baseline.md](baseline.md) | The first whole node, on stock GossipSub, against which the rest is measured |
+| **New blocks** | |
+| [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
+| [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |
+| [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
+| [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
+| [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
+| **Catching up** | |
+| [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
+| [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |
+| [moving-the-head.md](moving-the-head.md) | Knowing which of nine million headers are final, and one owner for the head |
+| **Disk** | |
+| [block-store.md](block-store.md) | Why blocks are in a log and not a database |
+| [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
+| **The outside** | |
+| [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
+| [operators.md](operators.md) | Telling an operator what is wrong, and how long is left |
+| [second-client.md](second-client.md) | What writing a client from the specification alone found |
+| **Instruments** | |
+| [simulator.md](simulator.md) | A simulator that is fast enough to design with |
+| [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
+| [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
