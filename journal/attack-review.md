@@ -1,0 +1,76 @@
+# Reading the node as an attacker
+
+The adversaries in `lab/adversary` were written by the people who wrote the defences. This review read the code that
+handles peer input afresh, at 9514058, as a peer that knows the source, has no signing key and may replay anything
+signed, and as a sequencer that signs odd things. It was a reading, with a test for each suspicion. No fuzzer was run
+beyond its seeds, and no attack was run against real processes. All figures are simulated.
+
+## Found and fixed
+
+Most serious first. Each test failed before its fix.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Answer a request for state with a true, empty chunk 64 bits deep. Each leaves up to 64 parts to ask for, and answering some of those wipes out the strike | With 20 such peers and one honest, a 9 s download still lacked 310 parts after 30 s | A sliver is imported only after 10 s with no other chunk | `TestTrueSliversOfStateDoNotMakeTheDownloadEndless` |
+| Before finishing the hello, send answers padded with an unknown field | Each pinned 1 MB and counted as 4 bytes, 64 to a connection | Bulk messages before joining end the connection | `TestAnswersBeforeAnyRequestAreNotHeld` |
+| After a burst of more than 128 headers, replay them in a ring | Every node flooded every one again, and they pushed live blocks out of the relay | One that may have been forgotten is relayed only if the ledger finds it new | `TestReplayingMoreHeadersThanAreRememberedFloodsNothing` |
+| Ask for 2,048 scattered blocks, and no part of any | A seek each, charged as 4 KB in all: an honest peer got 8 turns to each attacker's 498 | Each seek is charged | `TestScatteredWantsArePaidForThoughTheyYieldNothing` |
+| Take a request, and send junk on the bulk lane | The block looked nearly done, so nobody else was asked: 9.8 s for a block at the tip | Excess bytes count against the peer: 3.2 s | `TestJunkInPlaceOfABlockDoesNotPassForProgress` |
+| Send a node its own chunks back | 20 echoes bought trust for 24 stripes, and first turn at the uplink | Duplicates that were not asked for earn nothing | `TestEchoingANodesOwnChunksEarnsNothing` |
+| Grant stripes, and revoke them just before each block | No strike. After 8 blocks they kept 304 of 523 subscriptions, and a block took 419 ms in place of 319 | Late revocation is a strike: 4 kept, 337 ms | `TestRevokingStripesJustBeforeEachBlockLosesThem` |
+| Fetch a waiting header from a source with a backlog, and announce it back | The source never seeded that block | It ignores announcements of what waits | `TestASourceStillSeedsWhatIsAnnouncedBackToIt` |
+| Announce old headers, in order, to a node that has relayed nothing (the chain has stopped) | Each was flooded, and holds back the download of all above it | Age is also reckoned from the ledger's best header | `TestHeadersThatAreOldToTheLedgerAreNotNewsToAFreshRelay` |
+| *Sequencer:* understate a body's length | An honest server's answer passed the limit of its kind, which is a ban | Answers are measured by their bytes | `TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer` |
+| *Sequencer:* sign a length of 4 GB over real chunks | Uplinks were paced by that length, and were booked for up to 6.6 s | Such chunks are dropped | `TestChunksOfAnImpossibleLengthDoNotBookTheUplink` |
+| *Sequencer:* step its clock back by more than a minute | Nothing was relayed until the clock had caught up | A child of the best header is always news | `TestBlocksAreStillRelayedAfterTheSignersClockStepsBack` |
+| *Sequencer:* date one block an hour ahead | No later head counted as fresh, so every node searched for better peers | The usual age starts afresh when signed time goes back | `TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching` |
+
+What the relay's fixes cost: nothing that shows above the spread between seeds. 400 nodes, 15 blocks after 40 s, tip lag
+in ms. The later commit also has an unrelated change to how a source measures its uplink.
+
+| Scenario | Seed | Before: p50, p99, copies | At 2dca160 |
+|---|---|---|---|
+| tip-4000 | 1 | 253, 390, 1.224 | 266, 385, 1.223 |
+| | 2 | 267, 385, 1.221 | 264, 391, 1.224 |
+| sybil-30 | 1 | 367, 486, 1.48 | 399, 530, 1.49 |
+| | 2 | 518, 862, 1.56 | 435, 615, 1.52 |
+| | 3 | 405, 572, 1.47 | 390, 515, 1.49 |
+| | 4 | 370, 491, 1.44 | 339, 446, 1.50 |
+
+## Wrong guesses
+
+- **Declining pulls.** Claiming a block and declining every pull earns no strike, so it looked far better than silence.
+  With 90 such peers around 12 honest ones a block took 689 ms against 578 for silence, and with fewer the two were equal.
+  Left alone.
+- The first fix for echoes ignored every unasked chunk once a block was done. A node that had stopped wanting blocks then
+  earned no parent from a source's seeds, and an existing test caught it subscribing too slowly. Only duplicates are ignored.
+- The first fix for old headers took the ledger's best header at face value. The end of a long backlog can reach the
+  ledger first, which made its beginning look old (`TestABacklogIsNewsEvenIfItsEndIsKnownFirst`).
+
+## Not fixed
+
+These come from reading, and have no test unless a figure is given.
+
+- **A signed, heavier header that leads nowhere keeps a restarted node `syncing`** until the chain outweighs it or finality
+  reaches its height, since a starting node must know of nothing better. With a huge weight and height that is for ever. It
+  is saved, and any peer can replay it. Nodes that are running lose 10 s. `--allow-stale-start` is the way out.
+- A peer can fetch a source's backlog of headers early and announce them to everyone else. Those nodes begin the blocks too
+  soon, keep 16 for 6 s, and then fetch by hash, which is slower.
+- Junk on the bulk lane still holds a block at the tip for 3.2 s, and it counts as the node's own intake, which lengthens
+  every request's excuse.
+- One fresh chunk in a block, or one trial delivered once, makes a peer familiar, and that does not fade while it is idle.
+- Announced headers are checked on the policies' goroutine: 32 a second from each of 124 peers is an estimated quarter of a core.
+- Before it has joined, each of 512 connections can hold a frame of 1.1 MB and a receive window of 1.5 MB, for 10 to 30 s.
+- On a stopped chain, a fresh node still takes the last 130 s of headers for news, and each can hold back those above it for a few seconds.
+
+## Looked for and not found
+
+- A panic from peer input: indexes from receipts, sets and chunks; empty lists given to `MinFunc`; slots reused in mid-block;
+  heights near 2^64 in gaps, spans and reads; prefixes of 64 bits; missing fields.
+- A way for a peer without keys to get an honest node banned. Everything that is passed on has been checked first, and a
+  known header is replaced by the stored one, so a bad signature cannot ride on a good hash.
+- A wrong answer, a false proof of a chunk of state, or a halt from a replayed certificate.
+- A way to have saved data requested again, or to make a request for pruned data pass for damage on disk.
+- Logging without bound: lines about peers are rationed, and the rest need the sequencer's key.
+
+The address book's draws and the libraries under the transport were not reviewed.
