@@ -33,7 +33,7 @@ func (n *Node) serve(port net.Listener) error {
 		Metrics:   n.metrics,
 		Log:       n.cfg.Log,
 	})
-	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged}) })
+	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged, Changed: server.StatusChanged}) })
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)
 		if err != nil {

@@ -31,6 +31,14 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintf(w, "ready: live at block %s\n", status.Head.Ref())
 }
 
+// StatusChanged starts the steady time when the node recovers, and not at the
+// next probe. A drop that no probe saw sent no client away, so it does not count.
+func (s *Server) StatusChanged() {
+	if status := s.cfg.Chain.Status(); status.Mode == stages.Live && !status.Stale {
+		s.readiness.observe(time.Now(), "")
+	}
+}
+
 // unready says why clients should be sent elsewhere, or nothing.
 func unready(status stages.Status, now time.Time) string {
 	switch {

@@ -3,6 +3,8 @@ package rpc
 import (
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
 )
 
 func TestReadinessReturnsAtOnceUnlessItFlaps(t *testing.T) {
@@ -24,5 +26,20 @@ func TestReadinessReturnsAtOnceUnlessItFlaps(t *testing.T) {
 	later := now.Add(flapWindow)
 	if r.observe(later, "syncing") == "" || r.observe(later.Add(time.Second), "") != "" {
 		t.Error("a lone drop, long after the flapping, was held against the node")
+	}
+}
+
+type liveChain struct{ Chain }
+
+func (liveChain) Status() stages.Status { return stages.Status{Mode: stages.Live} }
+
+func TestTheSteadyTimeRunsFromRecoveryAndNotFromTheNextProbe(t *testing.T) {
+	s := &Server{cfg: Config{Chain: liveChain{}}}
+	for _, reason := range []string{"", "syncing", "", "syncing"} {
+		s.readiness.observe(time.Now(), reason)
+	}
+	s.StatusChanged()
+	if reason := s.readiness.observe(time.Now().Add(steadyFor), ""); reason != "" {
+		t.Error(reason)
 	}
 }
