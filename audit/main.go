@@ -109,7 +109,10 @@ func (o options) audit(ctx context.Context) (err error) {
 	if rec == nil {
 		return err
 	}
-	return errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")), check(rec).report(os.Stdout))
+	if err = errors.Join(err, check(rec).report(os.Stdout)); err == nil && !o.keep {
+		return nil
+	}
+	return errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")))
 }
 
 func (o options) record(ctx context.Context) (*record, error) {
