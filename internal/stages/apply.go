@@ -22,7 +22,7 @@ const (
 	// gatherTime is how long replay waits for a window to fill. A window costs
 	// much the same whatever its size; if replay is the slowest stage, windows
 	// grow by themselves.
-	gatherTime = 2 * time.Second
+	gatherTime = 5 * time.Second
 )
 
 type applier struct {
