@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/durable"
 )
 
 // What a data directory holds.
@@ -36,15 +37,7 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return syncDir(fs, parent)
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return durable.SyncDir(fs, parent)
 }
 
 // file is a small private file that is replaced whole.
@@ -84,7 +77,7 @@ func (f file) Save(data []byte) error {
 	if err := f.fs.Rename(next, f.path()); err != nil {
 		return err
 	}
-	return syncDir(f.fs, f.dir)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 // loadKey reads the node's identity, and makes one on the first start.

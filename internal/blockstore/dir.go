@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/durable"
 )
 
 // Format is the version of everything in a store's directory.
@@ -41,13 +42,7 @@ type dir struct {
 
 func (d dir) join(name string) string { return d.fs.PathJoin(d.path, name) }
 
-func (d dir) sync() error {
-	f, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d dir) sync() error { return durable.SyncDir(d.fs, d.path) }
 
 // create makes the directory, and makes that survive a power cut.
 func (d dir) create() error {
@@ -56,7 +51,7 @@ func (d dir) create() error {
 	}
 	for path := d.path; d.fs.PathDir(path) != path; {
 		path = d.fs.PathDir(path)
-		if err := (dir{d.fs, path}).sync(); errors.Is(err, fs.ErrPermission) {
+		if err := durable.SyncDir(d.fs, path); errors.Is(err, fs.ErrPermission) {
 			break // so this process did not make it
 		} else if err != nil {
 			return err

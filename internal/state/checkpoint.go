@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/durable"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -69,22 +70,14 @@ func (v *version) save(fs vfs.FS, dir string) (int64, error) {
 	w.flush()
 	// The first sync of the directory is for new segments, which must be there
 	// whenever the new checkpoint is.
-	err = errors.Join(w.err, file.Sync(), file.Close(), syncDir(fs, dir))
+	err = errors.Join(w.err, file.Sync(), file.Close(), durable.SyncDir(fs, dir))
 	if err == nil {
 		err = fs.Rename(draft, fs.PathJoin(dir, checkpointName))
 	}
 	if err == nil {
-		err = syncDir(fs, dir)
+		err = durable.SyncDir(fs, dir)
 	}
 	return int64(w.offset), err
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
 
 type checkpointWriter struct {

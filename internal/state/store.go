@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/durable"
 )
 
 const defaultMemoryBytes = 192 << 20
@@ -108,7 +109,7 @@ func (s *Store) load() error {
 	}
 	// After a crash without a power cut, the checkpoint in view may be one
 	// whose rename is not yet durable.
-	if err := errors.Join(syncDir(fs, fs.PathDir(dir)), syncDir(fs, dir)); err != nil {
+	if err := errors.Join(durable.SyncDir(fs, fs.PathDir(dir)), durable.SyncDir(fs, dir)); err != nil {
 		return err
 	}
 	c, size, err := loadCheckpoint(fs, dir)
@@ -149,7 +150,7 @@ func Reset(fs vfs.FS, dir string) error {
 	if err := fs.RemoveAll(fs.PathJoin(dir, checkpointName)); err != nil {
 		return err
 	}
-	return syncDir(fs, dir)
+	return durable.SyncDir(fs, dir)
 }
 
 // Close flushes and closes. Views that are still open then fail.
