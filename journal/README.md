@@ -11,6 +11,9 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
 | [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
+| **Peers** | |
+| [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
+| [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |

@@ -40,14 +40,33 @@ We recorded real catch-ups on 12,000 history blocks, once a second, and replayed
 | one core, 128 MiB | 53 s | −28%, 24/30 | −22%, 28/30 | +37%, 27/30 |
 | one core, 256 MiB, the last 900 blocks not final | 49 s | −69%, 0/29 | −70%, 0/29 | −69%, 2/29 |
 
-**The aim is met when the link is the limit, and missed when the processor is.** There are two causes. A block costs more as the state outgrows memory:
+So the aim was met when the link was the limit, and missed when the processor was. There are two causes. A block costs more as the state outgrows memory:
 2.3 ms in the first quarter and 4 ms in the second half. And blocks above finality are applied one at a time, several times slower; that was 10 s of the last run,
 and would be as many seconds of a run of hours. Fitting a power law to the slowdown turned some of the optimism into as much pessimism, and would overreact to
 any dip in speed, so we left it out. The window was chosen on these same five records, and no run longer than 76 s has been checked.
 
 From a checkpoint at 120 Mbit/s (38 s), the estimate was steadily 2 to 3 s short: it leaves out rolling the state forward, and the blocks after the base.
 
-Worth trying next: weigh blocks by their bytes, which the headers give in advance. Today a chain whose early blocks are nearly empty gets too short an estimate until it is past them.
+### Weighing the blocks ahead
+
+The estimate now also knows what lies ahead (13dd20c). It scales by the size of the blocks that are left, which their headers give. It times the state's own
+work, and counts a block above finality as five, so that the slow end adds time only if the state would then be the bottleneck. And it names no time on the
+strength of a few early blocks, which had a newcomer told "32 min 41 s" with 20 s to go.
+
+The first guess for that factor was 3, from full blocks; three catch-ups of 12,000 blocks (seed 1) measured 4.3 to 5.5. The table is of five other records, made
+after it was fixed: 16,000 blocks, seed 2, the last 900 not final, on one machine at a load of 60 to 120 on 32 cores. Each was replayed through both estimators.
+
+| Limited by | Length | Before | Now |
+|---|---|---|---|
+| a 200 Mbit/s link | 58 s | −26%, 29/32 | −27%, 29/32 |
+| four cores, 1 GiB | 18 s | −7%, 2/2 | −6%, 2/2 |
+| two cores, 128 MiB | 28 s | −44%, 0/11 | −21%, 10/11 |
+| one core, 256 MiB | 44 s | −90%, 0/23 | −31%, 18/23 |
+| one core, 1 GiB | 44 s | −37%, 0/5 | +24%, 2/5 |
+
+**Where the processor is the limit, 32 of 41 samples are now within 20%, against 2. The aim is for all, so it is still missed.** The slowdown as the state outgrows memory
+is still not foreseen, and a first window that shares one core with the download misleads the other way: in the last run the estimate was twice the truth at 23% done.
+The weighing by size has only a unit test behind it, since the reference history is much the same throughout.
 
 ## Readiness
 
