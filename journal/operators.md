@@ -24,6 +24,9 @@ and the node gives up one connection for a moment to ask. At first that gave the
 address and UDP port that the node had just dialled, and so got through. Dials now leave from a port of their own ([transport.md](transport.md)).
 A node with no peers also gave "waiting for a fresh block; try `--allow-stale-start`" as its reason, which is just the wrong advice, so the lack of peers now comes first.
 
+A reader who had only the guide repeated this at 4c3d55e and the commits just before. The firewalled node was now told `unreachable`. One new way got no answer: with a
+`--max-head-age` shorter than the lag, a node stayed `syncing` for ever while the doctor found nothing wrong. That is now `never-fresh`.
+
 ## The time left
 
 The aim was within 20% once a quarter is done. The state moves in windows that can be minutes apart, so a moving average of each second's rate would

@@ -46,7 +46,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, lonely, stuck, noNewBlocks, invalidBlock, slowDisk, lagging, damage, unreachable,
+		halted, diskSpace, clock, lonely, stuck, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, unreachable,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -64,6 +64,16 @@ func (e evidence) peers() int { return e.Peers.Inbound + e.Peers.Outbound }
 func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
 
 func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
+
+// headAge is by the peers' clocks.
+func (e evidence) headAge() time.Duration {
+	return e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+}
+
+// waiting reports that the node has all that it knows of, and is still not live.
+func (e evidence) waiting() bool {
+	return e.Chain.Mode == stages.Syncing && e.Chain.Target.Height <= e.Chain.Head.Height
+}
 
 func halted(e evidence) *api.Finding {
 	if e.Chain.Mode != stages.Halted {
@@ -161,11 +171,10 @@ func stuck(e evidence) *api.Finding {
 }
 
 func noNewBlocks(e evidence) *api.Finding {
-	waiting := e.Chain.Mode == stages.Syncing && e.Chain.Target.Height <= e.Chain.Head.Height
 	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || e.Chain.Target.Height > e.Chain.Head.Height+1 {
 		return nil
 	}
-	age := e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+	age, waiting := e.headAge(), e.waiting()
 	if age < settleTime || !waiting && age < e.MaxHeadAge {
 		return nil
 	}
@@ -175,6 +184,15 @@ func noNewBlocks(e evidence) *api.Finding {
 	}
 	return finding(api.Problem, "no-new-blocks",
 		fmt.Sprintf("The newest block that any of %d peers has shown is %s old.", e.peers(), units.Duration(age)), advice)
+}
+
+func neverFresh(e evidence) *api.Finding {
+	if age := e.headAge(); !e.settled() || !e.waiting() || e.clockIsOff() || age >= settleTime || age <= e.MaxHeadAge {
+		return nil
+	}
+	return finding(api.Problem, "never-fresh",
+		fmt.Sprintf("New blocks arrive, but are already older than --max-head-age, which is %s.", e.MaxHeadAge),
+		"Raise it to several times the interval between blocks.")
 }
 
 func invalidBlock(e evidence) *api.Finding {

@@ -1,4 +1,4 @@
-// Package stages is the one owner of a node's head. Gossip, catch-up and RPC all
+// Package stages is the one owner of a node's head. The relay, catch-up and RPC all
 // hand it signed data, which then takes one way:
 //
 //	offer.go     keep what is new and not ruled out
