@@ -13,7 +13,7 @@ import (
 
 // patience is longer than the stages ever wait for more data before they act on
 // what they have.
-const patience = 3 * time.Second
+const patience = stages.GatherTime + time.Second
 
 // runner drives the stages with no network.
 type runner struct {

@@ -19,10 +19,10 @@ const (
 	// maxBatch bounds the blocks above finality that are applied between two
 	// moves of the head, and so how long a reorg can be kept waiting.
 	maxBatch = 32
-	// gatherTime is how long replay waits for a window to fill. A window costs
+	// GatherTime is how long replay waits for a window to fill. A window costs
 	// much the same whatever its size; if replay is the slowest stage, windows
 	// grow by themselves.
-	gatherTime = 5 * time.Second
+	GatherTime = 5 * time.Second
 )
 
 type applier struct {
@@ -85,7 +85,7 @@ func (s *Stages) replay(target *node) {
 		end.BytesSince(s.at) >= min(2*window, s.windowBytes()/2)
 	if !full && !a.gathered && s.footing.recovered {
 		if a.gather == nil {
-			a.gather = s.after(gatherTime, func() { a.gather, a.gathered = nil, true })
+			a.gather = s.after(GatherTime, func() { a.gather, a.gathered = nil, true })
 		}
 		return
 	}
