@@ -26,7 +26,8 @@ The first 8,000 seeds, on code that passed its own tests:
 The worst of them, a node stuck for good, showed in one seed of 1,250. A few hundred seeds in CI
 catch regressions; finding bugs takes thousands.
 
-After the fixes, seeds 1 to 10,000 broke no promise and missed no block (`39942ff`).
+After the fixes, seeds 1 to 10,000 broke no promise and missed no block (`39942ff`), nor did
+40,001 to 45,000 (`39db0ae`).
 
 ## Where the lab itself was wrong
 
