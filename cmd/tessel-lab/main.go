@@ -19,6 +19,7 @@ import (
 type commands struct {
 	Run       runCommand       `cmd:"" help:"Run a scenario. Exits non-zero on a broken promise or a missed limit."`
 	Report    reportCommand    `cmd:"" help:"Judge a record, or merge and judge those of many hosts."`
+	Compare   compareCommand   `cmd:"" help:"Plot the tip lag of several records together."`
 	Node      nodeCommand      `cmd:"" hidden:""`
 	Swarm     swarmCommand     `cmd:"" help:"Run many small random scenarios on the real stores, looking for a broken promise."`
 	Calibrate calibrateCommand `cmd:"" help:"Compare the simulated transport with real QUIC on emulated links."`

@@ -122,15 +122,20 @@ func (t *timeline) charts() []*chart {
 
 // lagDistribution has a logarithmic axis, because the tail is what matters.
 func (t *timeline) lagDistribution() *chart {
-	c, lags := newChart("Tip lag", "ms", "share of pairs that took longer"), t.whole().lagsMs()
-	var points plotter.XYs
-	for longer := 1.0; longer*float64(len(lags)) >= 1; longer *= 0.95 {
-		points = append(points, plotter.XY{X: float64(quantile(lags, 1-longer)), Y: longer})
-	}
-	if c.line("", blue, points); c.Y.Min < c.Y.Max {
+	c := newChart("Tip lag", "ms", "share of pairs that took longer")
+	if c.line("", blue, t.lagTail()); c.Y.Min < c.Y.Max {
 		c.Y.Scale, c.Y.Tick.Marker, c.X.Min = plot.LogScale{}, plot.LogTicks{Prec: -1}, 0
 	}
 	return c
+}
+
+// lagTail gives, for each lag, the share of pairs that took longer.
+func (t *timeline) lagTail() (points plotter.XYs) {
+	lags := t.whole().lagsMs()
+	for longer := 1.0; longer*float64(len(lags)) >= 1; longer *= 0.95 {
+		points = append(points, plotter.XY{X: float64(quantile(lags, 1-longer)), Y: longer})
+	}
+	return points
 }
 
 func (t *timeline) lagOverTime() *chart {

@@ -151,3 +151,16 @@ func TestThePageHasItsPlotsAndNeedsNothingElse(t *testing.T) {
 		t.Fatalf("the page has %d plots and %d bytes", n, len(page))
 	}
 }
+
+func TestAComparisonNamesEachRunAndNeedsBlocks(t *testing.T) {
+	quick, slow := tenBlocks(), tenBlocks()
+	follower(quick, 100*ms, 10)
+	follower(slow, 900*ms, 7)
+	svg, err := Compare("lag", []string{"hare", "tortoise"}, []*record.Run{quick, slow})
+	if err != nil || !strings.Contains(string(svg), "hare") || !strings.Contains(string(svg), "tortoise") {
+		t.Errorf("a run is missing from the plot: %v", err)
+	}
+	if _, err := Compare("lag", []string{"empty"}, []*record.Run{tenBlocks()}); err == nil {
+		t.Error("plotted a run with no nodes")
+	}
+}
