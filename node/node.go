@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,6 +35,7 @@ type Node struct {
 	metrics  *prometheus.Registry
 	timeline *monitor.Timeline
 	monitor  *monitor.Monitor
+	live     atomic.Bool // when the head last moved
 	rpcURL   string
 	listened []string // the addresses, less any mapped one
 
@@ -124,7 +126,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 		return err
 	}
 	n.closers = append(n.closers, tree.Close)
-	policies.Store, policies.State = timedStore{store, n.timeline}, tree
+	policies.Store, policies.State = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}, tree
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
 	return nil
 }
@@ -137,14 +139,23 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	if adjust := n.cfg.Seams.Policies; adjust != nil {
 		adjust(&policies, n.network)
 	}
+	collector := newQuietCollector()
+	n.onClose(collector.stop)
 	honest := func(env machine.Env) machine.Machine {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
 		}
 		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
 		if n.cfg.ownsRuntime {
-			threads := new(spareThreads)
-			n.core.Stages.Listen(stages.Listener{Changed: func() { threads.adjust(n.core.Stages.Status()) }})
+			threads, room := new(spareThreads), new(heapRoom)
+			n.core.Stages.Listen(stages.Listener{
+				Head: func(stages.HeadChange) { collector.headMoved() },
+				Changed: func() {
+					status := n.core.Stages.Status()
+					threads.adjust(status)
+					room.adjust(status)
+				},
+			})
 		}
 		return n.core
 	}

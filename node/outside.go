@@ -89,7 +89,9 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 }
 
 func (n *Node) headChanged(change stages.HeadChange) {
-	n.timeline.HeadChanged(change, n.core.Stages.Status().Mode)
+	mode := n.core.Stages.Status().Mode
+	n.live.Store(mode == stages.Live)
+	n.timeline.HeadChanged(change, mode)
 }
 
 // timedStore tells the monitor how long saving takes.

@@ -9,9 +9,15 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// gcPercent is half of Go's default. The heap is mostly blocks and pages with
-// no pointers in them, so collecting twice as often costs next to nothing.
-const gcPercent = 50
+const (
+	// gcPercent is half of Go's default, for a node that is catching up. Its heap
+	// is large, and mostly blocks and pages with no pointers in them, so
+	// collecting twice as often costs next to nothing.
+	gcPercent = 50
+	// liveGCPercent gives a quietCollector, which collects early, the room to do
+	// so no more often.
+	liveGCPercent = 100
+)
 
 // tipThreads read sockets while a new block is hashed on every core. Go would
 // leave a packet waiting for up to 10 ms, and the kernel does not.
@@ -33,6 +39,23 @@ func (c *Config) TuneRuntime() {
 	// It has a margin for what the budget does not count, such as connections.
 	if budget := cmp.Or(c.MemoryBytes, DefaultMemoryBytes); os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(budget + max(budget/3, 256<<20)))
+	}
+}
+
+// heapRoom sets how far the heap may grow, by whether the node is live.
+type heapRoom struct{ live bool }
+
+func (r *heapRoom) adjust(status stages.Status) {
+	live := status.Mode == stages.Live
+	if live == r.live {
+		return
+	}
+	switch r.live = live; {
+	case os.Getenv("GOGC") != "":
+	case live:
+		debug.SetGCPercent(liveGCPercent)
+	default:
+		debug.SetGCPercent(gcPercent)
 	}
 }
 

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// At the tip a node is busy for a few tens of milliseconds in every two seconds,
+// and all of those are lag. This file keeps other work out of them.
+
+const (
+	// tidyDelay is several times what applying a full block takes.
+	tidyDelay = 150 * time.Millisecond
+	// quietDelay after a new head, the block has been passed on and the state has
+	// cleaned up after it, and the next one is still a second away.
+	quietDelay = 700 * time.Millisecond
+	// Go starts to collect when the heap has used up some of its room to grow,
+	// but never less than this share.
+	earliestTrigger = 0.7
+	// blockMargin allows for the next block allocating more than the last.
+	blockMargin = 1.25
+)
+
+// patientStore holds back the block store's upkeep at the tip. That comes due
+// when a block has been saved, which is while the block is still being applied,
+// and pruning a segment takes a core for longer than the block does.
+type patientStore struct {
+	stages.Store
+	stopped <-chan struct{}
+	live    *atomic.Bool
+}
+
+func (s patientStore) Tidy(keep blockstore.Retention) error {
+	if s.live.Load() {
+		select {
+		case <-time.After(tidyDelay):
+		case <-s.stopped:
+		}
+	}
+	return s.Store.Tidy(keep)
+}
+
+// quietCollector collects garbage between blocks. Go collects when the heap
+// grows, and that is while a block is applied, which then takes twice as long:
+// the tree is copied under the write barrier, on fewer cores.
+type quietCollector struct {
+	timer     *time.Timer
+	allocated atomic.Uint64 // by the last quiet moment
+}
+
+func newQuietCollector() *quietCollector {
+	c := new(quietCollector)
+	c.timer = time.AfterFunc(time.Hour, c.collectIfDue)
+	c.stop()
+	return c
+}
+
+// headMoved puts off the quiet moment, so a node that is catching up has none.
+func (c *quietCollector) headMoved() { c.timer.Reset(quietDelay) }
+
+func (c *quietCollector) stop() { c.timer.Stop() }
+
+func (c *quietCollector) collectIfDue() {
+	h := readHeap()
+	if h.wouldCollectWithin(h.allocated - c.allocated.Swap(h.allocated)) {
+		runtime.GC()
+	}
+}
+
+// heap is Go's heap, in bytes.
+type heap struct {
+	live      uint64 // at the last collection
+	used      uint64 // now, with the garbage
+	goal      uint64 // by which the next collection must have ended
+	allocated uint64 // ever
+}
+
+func readHeap() heap {
+	s := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	metrics.Read(s)
+	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64()}
+}
+
+// wouldCollectWithin says whether another block like the last could set off a
+// collection.
+func (h heap) wouldCollectWithin(blockBytes uint64) bool {
+	trigger := float64(h.live) + earliestTrigger*(float64(h.goal)-float64(h.live))
+	return float64(h.used)+blockMargin*float64(blockBytes) > trigger
+}
