@@ -26,7 +26,7 @@ type nodeCommand struct {
 	Seed    uint64 `default:"1"`
 	History int    `default:"90000" help:"History blocks under the node's full ones."`
 	Blocks  uint64 `default:"60" help:"Blocks in each phase."`
-	Rate    int    `default:"20000" help:"Queries a second in the second phase."`
+	Rate    int    `default:"20000" help:"Queries a second in the second phase; 0 leaves it out."`
 
 	node *client.Client
 }
@@ -48,7 +48,7 @@ func (c *nodeCommand) Run() error {
 	if _, err := c.await(ctx, uint64(c.History)+12); err != nil {
 		return err
 	}
-	if err := c.phase(ctx, "idle"); err != nil {
+	if err := c.phase(ctx, "idle"); err != nil || c.Rate == 0 {
 		return err
 	}
 	loading, stop := context.WithCancel(ctx)
