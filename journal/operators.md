@@ -58,6 +58,7 @@ strength of a few early blocks, which had a newcomer told "32 min 41 s" with 20 
 
 The first guess for that factor was 3, from full blocks; three catch-ups of 12,000 blocks (seed 1) measured 4.3 to 5.5. The table is of five other records, made
 after it was fixed: 16,000 blocks, seed 2, the last 900 not final, on one machine at a load of 60 to 120 on 32 cores. Each was replayed through both estimators.
+Replay then gathered a window for 2 s; it now waits 5, and the records were not made again.
 
 | Limited by | Length | Before | Now |
 |---|---|---|---|
