@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
+| [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
 | [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |
 | [moving-the-head.md](moving-the-head.md) | Knowing which of nine million headers are final, and one owner for the head |
 | **Disk** | |
