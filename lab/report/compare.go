@@ -15,7 +15,7 @@ import (
 // Compare plots the tip lag of several runs, each under its name, as SVG. A
 // line that ends above the bottom is of a run in which some blocks never came.
 func Compare(title string, names []string, runs []*record.Run) ([]byte, error) {
-	c := newChart(title, "tip lag, ms", "share of (node, block) pairs that took longer")
+	c := newChart(title, "tip lag, ms", "share of pairs that took longer")
 	colours := []color.Color{blue, orange, green, red}
 	for i, run := range runs {
 		points := newTimeline(run, scenario.Reference()).lagTail()
@@ -27,7 +27,7 @@ func Compare(title string, names []string, runs []*record.Run) ([]byte, error) {
 	for _, axis := range []*plot.Axis{&c.X, &c.Y} {
 		axis.Scale, axis.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 	}
-	c.Legend.Top = false
+	c.Legend.Top, c.Legend.Padding = false, 4
 	svg, err := c.svg()
 	return []byte(svg), err
 }
