@@ -39,6 +39,8 @@ type tipWatch struct {
 	freshAt        time.Time
 	scoutAt        time.Time
 	searching      bool
+	leads          []wire.Address // from a peer that supplies, to be scouted first
+	leadsAt        time.Time
 	everFresh      bool // it has had a head that was signed since the start
 }
 
@@ -80,6 +82,7 @@ func (s *Set) scout(now time.Time) {
 			t.scoutAt = now.Add(s.jitter(feelEvery))
 		}
 	}
+	s.askForLeads(now)
 	// A scout that does not answer has told us nothing, and is made up for.
 	for _, d := range s.dials {
 		if age := now.Sub(d.began); t.searching && d.purpose == wire.ForScout && age >= hedgeAfter && age < hedgeAfter+tickEvery {
@@ -104,6 +107,38 @@ func (s *Set) hangsByAThread(now time.Time) bool {
 	return n > 0 && n < enoughSuppliers/2
 }
 
+// askForLeads asks a supplier whom it knows. Its sample is free of whatever has
+// poisoned this node's book, and would be lost among the rest if put there.
+func (s *Set) askForLeads(now time.Time) {
+	t := &s.tip
+	if !t.searching || len(t.leads) > 0 || now.Sub(t.leadsAt).Seconds() < 1/answersPerSecond {
+		return
+	}
+	suppliers := s.peersThat(func(c *conn) bool { return c.dial != nil && now.Sub(c.record.LastServed()) < t.staleAfter() })
+	if n := len(suppliers); n > 0 && n < enoughSuppliers {
+		c := suppliers[s.env.Rand().IntN(n)]
+		c.askedLeads, t.leadsAt = true, now
+		s.askFar(c)
+	}
+}
+
+// nextScout follows a lead three times in four. No address gets a second try
+// while others have had none.
+func (s *Set) nextScout(now time.Time) (wire.Address, bool) {
+	untried := func(a wire.Address) bool { return s.book.Dialled(a).Before(now.Add(-patience)) }
+	for t, follow := &s.tip, s.env.Rand().IntN(4) > 0; follow && len(t.leads) > 0; {
+		a := t.leads[0]
+		if t.leads = t.leads[1:]; untried(a) && s.free(now, a) && !s.doubted(now, a) {
+			return a, true
+		}
+	}
+	affine := s.env.Rand().IntN(2) == 0 && s.reach.self.IsValid()
+	if a, ok := s.draw(now, affine, untried); ok {
+		return a, true
+	}
+	return s.draw(now, affine, func(wire.Address) bool { return true })
+}
+
 func (s *Set) suppliers(now time.Time) int {
 	return s.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < s.tip.staleAfter() })
 }
@@ -123,12 +158,7 @@ func (s *Set) sendScout(now time.Time) bool {
 	if s.held(wire.ForScout)+s.pending(now, wire.ForScout) >= scoutSlots {
 		return false
 	}
-	// No address gets a second try while others have had none.
-	affine := s.env.Rand().IntN(2) == 0 && s.reach.self.IsValid()
-	a, ok := s.draw(now, affine, func(a wire.Address) bool { return s.book.Dialled(a).Before(now.Add(-patience)) })
-	if !ok {
-		a, ok = s.draw(now, affine, func(wire.Address) bool { return true })
-	}
+	a, ok := s.nextScout(now)
 	d := &dial{to: a, purpose: wire.ForScout, dialBack: !s.reach.called && !s.tip.searching}
 	if !ok || !s.start(now, d) {
 		return false
@@ -154,6 +184,9 @@ func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 // peer that has delivered less.
 func (s *Set) judgeScouts(now time.Time) {
 	trial := min(max(s.tip.staleFor(now)/4, minTrial), starvedTimeout)
+	if s.suppliers(now) > 0 {
+		trial = minTrial // another slow peer is not what is missing
+	}
 	for _, c := range s.holders(wire.ForScout) {
 		// A first block over a new, long connection takes longer than a trial.
 		age, arrived := now.Sub(c.since), s.env.Arrived(c.Peer, wire.Bulk)

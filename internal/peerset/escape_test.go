@@ -96,6 +96,19 @@ func TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail(t *testing.T) {
 	}
 }
 
+func TestASoleSupplierLeadsToOthersThatThePoisonedBookWouldHide(t *testing.T) {
+	r := newRig(t)
+	hostile, others := r.crowd(3000, 3000, near), r.crowd(500, 500, far)
+	r.boot(Config{}, hostile[0])
+	r.run(20 * time.Second)
+	supplier := r.inSlot(wire.ForRandom)[0]
+	supplier.knows, r.halted, r.dialled = others, true, nil
+	r.each(25*time.Second, func() { r.Served(supplier.peer, 1<<16) })
+	if n := len(slices.DeleteFunc(others, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n < 64 {
+		t.Errorf("%d of the nodes that it knows were tried", n)
+	}
+}
+
 func TestAWrongClockOrCatchingUpIsNotStale(t *testing.T) {
 	r := newRig(t)
 	r.lag = time.Hour

@@ -2,6 +2,7 @@ package peerset
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -128,6 +129,10 @@ func (s *Set) onAddresses(now time.Time, c *conn, m *wire.Addresses) {
 	case !m.Near && c.askedFar:
 		c.askedFar = false
 		s.learn(c, m.List)
+		if c.askedLeads {
+			c.askedLeads = false
+			s.tip.leads = slices.DeleteFunc(slices.Clone(m.List), func(a wire.Address) bool { return !plausible(a, c.Remote.Addr()) })
+		}
 		if c.phase == visiting {
 			s.drop(c, wire.ByeDone)
 		}

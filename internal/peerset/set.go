@@ -98,6 +98,7 @@ type conn struct {
 	earlyBytes int
 
 	askedFar, askedNear bool // and not yet answered
+	askedLeads          bool // the far addresses are to be scouted
 	hintedAt            time.Time
 
 	messages, chatter, answers allowance
