@@ -23,7 +23,7 @@ threads than workers (`node/runtime.go`). Together they moved the early rate and
 has work to give out and budget to spare, the node reconnects to the slowest every 4 s, and ever more rarely if that gains nothing (`internal/fetch/renew.go`). It never drops its only archive.
 This is a workaround. It also moves that archive out of a random slot, if it held one. Where the sender's kernel has BBR the [detour](transport.md) is the better cure, but the lab's links carry only UDP.
 
-At 0.1% loss, 3,000 blocks took 30 s with renewal and 48 s without (loaded machine, one run each). That is about 75 and 40 Mbit/s.
+At 0.1% loss, 3,000 blocks took 30 s with renewal and 48 s without (loaded machine, one run each). That is about 60 and 40 Mbit/s.
 
 Smaller windows also cost more: the first 67,000 blocks took 355 CPU-seconds with windows of two seconds' download, and all 90,000 took 335 with five. Renewal, the longer wait and some work on the state went in
 between the same two runs, so we cannot split the gain between them.
@@ -32,5 +32,5 @@ Not tried: holding replay's threads at a lower priority, and a second QUIC conne
 
 ## Making the history
 
-The lab first fed history to a node over RPC: two minutes for 15,000 blocks, and hopeless for nine million. It now signs with the real state store behind it and writes the block store directly, in about 70 s
+The lab first fed history to a node over RPC: two minutes for 15,000 blocks, and hopeless for nine million. It now signs with the real state store behind it and writes the block store directly, in about a minute
 for 90,000 blocks. So in these runs the archives and the signer share the node's tree code; the checker's own replay covers only histories of up to 12 million writes.
