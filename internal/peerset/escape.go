@@ -139,6 +139,9 @@ func (s *Set) nextScout(now time.Time) (wire.Address, bool) {
 	return s.draw(now, affine, func(wire.Address) bool { return true })
 }
 
+// Starved reports that the node is looking for peers and has next to no suppliers.
+func (s *Set) Starved() bool { return s.tip.searching && s.suppliers(s.ticked) < enoughSuppliers/2 }
+
 func (s *Set) suppliers(now time.Time) int {
 	return s.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < s.tip.staleAfter() })
 }
