@@ -106,3 +106,13 @@ The first version left victims of `sybil-restart` stuck, for five separate reaso
 5. One far peer carries about 400 KB/s, less than the chain grows. Finding *an* honest peer is not enough, so the search keeps its pace until there are six.
 
 In a halt a node makes about 160 hellos in the first minute, ever more slowly, and loses no peer.
+
+## Bootstraps can be knocked to death
+
+One seed of `tip-16000` (202, simulated, 625108d) left 13,514 nodes with no peer for the whole run. Its three
+bootstraps all had 100 Mbit/s. A node with no peers knocked about once a second at first and every 10 s for ever, and
+each knock costs the bootstrap a 10 KB handshake, so every answer came after its caller had given up. We first guessed
+islands that never merged; counting the nodes with no peers at all showed otherwise. The wait now doubles, up to 30 s.
+On the same seed the queue drains after 20 s and everyone joins. The price is that a node whose bootstraps were all down
+may notice their return up to a minute or two late. The simulator never drops a handshake from a full queue, so a real
+bootstrap would probably have let some through.

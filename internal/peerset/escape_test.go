@@ -188,3 +188,19 @@ func TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
 		t.Errorf("kept the one that is sending: %v; the idle one: %v", r.conns[sending] != nil, r.conns[idle] != nil)
 	}
 }
+
+func TestANodeWithNoPeersDoesNotHammerItsBootstraps(t *testing.T) {
+	r := newRig(t)
+	bootstraps := r.crowd(3, 3, far)
+	for _, b := range bootstraps {
+		b.silent = true
+	}
+	r.boot(Config{}, bootstraps...)
+	if r.run(time.Minute); r.Counters().Dials > 12 {
+		t.Errorf("%d dials in the first minute", r.Counters().Dials)
+	}
+	bootstraps[0].silent = false
+	if r.run(5 * bootstrapWhenAlone); !r.has(bootstraps[0]) {
+		t.Error("it did not find the bootstrap that came back")
+	}
+}

@@ -21,6 +21,9 @@ const (
 	// bootstrapWhenStale is how long a stale node leaves the bootstraps alone.
 	// When the chain halts, every node is stale at once.
 	bootstrapWhenStale = 20 * time.Second
+	// bootstrapWhenAlone is the longest that a node with no peers waits between
+	// visits. 16,000 of them then cost three bootstraps 15 Mbit/s each.
+	bootstrapWhenAlone = 30 * time.Second
 )
 
 // discovery paces the asking for addresses.
@@ -88,9 +91,11 @@ func (s *Set) visitBootstrap(now time.Time) {
 	}
 	wait := bootstrapGap
 	switch needy := now.Sub(d.needySince); {
-	case d.visits < n || starved && d.round%n != 0:
+	case d.visits < n:
 	case len(s.peers) == 0:
-		wait = min(max(wait, needy/8), 10*time.Second)
+		// Thousands may be knocking, and then the knocking is why nobody answers.
+		wait = min(max(wait, needy), bootstrapWhenAlone)
+	case starved && d.round%n != 0:
 	case lonely:
 		wait = min(max(wait, needy/4), patience)
 	default:
