@@ -68,6 +68,33 @@ Patches halve the CPU and cut the writing to a fifth. Larger buckets change litt
 
 Together, on the quiet machine, a full block on 3 GB went from 38 ms and 138 ms of CPU (9e2f3c5) to 30 ms and 111 ms (18a43f8).
 
+## The slowest blocks of a whole node
+
+The store alone took 30 ms a block and 40 to 62 at worst, but in a node the worst was 90. A throwaway build logged the time, CPU, page faults and
+collections of every block and every round of upkeep (7601b74, shared at a load of 30 to 50, 4 workers, no emulation). It found two causes.
+
+- **Garbage collection.** A block allocates 13 MB, 7 of it pages, and the heap had 60 MB of room: 26 collections in 95 blocks. Go collects when the heap
+  grows, so they start inside a block or just before it. The 12 blocks in which one ended took a median of 44 ms and 129 ms of CPU, and the others 28 and 76.
+  In the profile the write barrier cost as much as the marking, because every ref that is copied has room for a pointer.
+- **The block store's upkeep** was meant to fall just after a block, but fell just after its *saving*, 4 ms into the 30 of applying. It prunes a 64 MB segment
+  about every 64 blocks, which is often enough for the 99th percentile. This was read from the code and the profile (7% of the CPU); its effect on a block was not measured apart.
+
+| tried | collections, and how many ended inside a block | |
+|---|---|---|
+| as it was | 17 in 66 blocks, 7 | |
+| collect 700 ms after a block, if another like it could set off a collection | 21 in 42 blocks, none | twice as many, at 30 to 40 ms of CPU each |
+| the same, with `GOGC` 100 in place of 50 while live | 6 in 30 blocks, none | **kept**; peak resident 231 MB against 208 |
+
+Tidying now waits 150 ms in a live node. Both changes are in `node/quiet.go`. Together, on the quiet machine, they took the worst of 120 blocks from 77 to 45 ms (3df76e7 → 9a99110).
+I expected most of the CPU over the limit to be the lab's link emulation, but without it a block still takes 174 to 207 ms there. Under heavy queries the heap fills several times between blocks, so collections
+fall where they will and this gains nothing. A program that embeds the node and does not call `TuneRuntime` keeps Go's own timing.
+
+Cleaning, the other suspect, was innocent: in these first few hundred blocks it took 5 to 20 ms, half a second after the block. A checkpoint comes every 50 blocks or so, starts up to a second after a block
+and took 0.5 to 0.7 s; on a slower disk it would run into the next block's fsync, and should then start earlier.
+
+The median was left alone. A trace shows all four workers busy from the first millisecond to nearly the last, and the profile is flat: of the node's CPU, reads from the page cache are 23%,
+hashing 10%, copying pages 9% and Reed-Solomon 5%.
+
 ## Wrong guesses
 
 - **The budget was 9 µs a write, and the first version took 30.** I counted hashes and system calls, and forgot that every one of them starts
