@@ -107,6 +107,15 @@ The first version left victims of `sybil-restart` stuck, for five separate reaso
 
 In a halt a node makes about 160 hellos in the first minute, ever more slowly, and loses no peer.
 
+Fresh seeds then showed two more, which seed 1 had hidden:
+
+6. The search had slowed to two nodes a second, since trials grew longer the longer the node was stale, and it drew from a book that was almost all hostile.
+   A node with one supplier now scouts the addresses that the supplier names. The slowest victim went from never to 26 s.
+7. On a path slower than the chain the head never moved at all: new blocks' chunks have priority, and filled it. A starved node that is far behind now declines them.
+   That also took `one-honest-peer` from 267 s to 244.
+
+We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain.
+
 ## Bootstraps can be knocked to death
 
 One seed of `tip-16000` (202, simulated, 625108d) left 13,514 nodes with no peer for the whole run. Its three
@@ -116,12 +125,3 @@ islands that never merged; counting the nodes with no peers at all showed otherw
 On the same seed the queue drains after 20 s and everyone joins. The price is that a node whose bootstraps were all down
 may notice their return up to a minute or two late. The simulator never drops a handshake from a full queue, so a real
 bootstrap would probably have let some through.
-
-Fresh seeds then showed two more, which seed 1 had hidden:
-
-6. The search had slowed to two nodes a second, since trials grew longer the longer the node was stale, and it drew from a book that was almost all hostile.
-   A node with one supplier now scouts the addresses that the supplier names. The slowest victim went from never to 26 s.
-7. On a path slower than the chain the head never moved at all: new blocks' chunks have priority, and filled it. A starved node that is far behind now declines them.
-   That also took `one-honest-peer` from 267 s to 244.
-
-We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain.
