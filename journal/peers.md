@@ -125,3 +125,9 @@ islands that never merged; counting the nodes with no peers at all showed otherw
 On the same seed the queue drains after 20 s and everyone joins. The price is that a node whose bootstraps were all down
 may notice their return up to a minute or two late. The simulator never drops a handshake from a full queue, so a real
 bootstrap would probably have let some through.
+
+## A dead book kept a storm going
+
+The flood test failed one run in six under the race detector: two nodes with a stopped chain and 300 dead addresses had 134
+dials in flight between them, and went on so for ever. After 64 unanswered dials in a row a node now keeps 16 in flight, until
+one is answered. The test is unchanged, and passed 16 runs of 16.

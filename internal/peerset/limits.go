@@ -68,6 +68,10 @@ const (
 	dialsPerSecond = 24
 	dialBurst      = 64
 	maxDials       = 96
+	// After deadStreak dials in a row have failed, the book is dead or the link is
+	// down, and haste would only keep up a storm. One answer lifts this.
+	deadStreak       = 64
+	maxHopelessDials = 16
 	// Dials that other nodes ask for, to learn whether they are reachable.
 	dialBacksPerSecond = 0.5
 	dialBackBurst      = 4

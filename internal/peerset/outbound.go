@@ -54,7 +54,11 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	if d.to.ID == s.reach.spared && now.Sub(s.reach.sparedAt) < spareFor && !d.dialBack {
 		return false
 	}
-	if !d.bootstrap && (len(s.dials) >= maxDials || !s.dialling.take(now, dialsPerSecond, dialBurst)) {
+	most := maxDials
+	if s.unanswered >= deadStreak {
+		most = maxHopelessDials
+	}
+	if !d.bootstrap && (len(s.dials) >= most || !s.dialling.take(now, dialsPerSecond, dialBurst)) {
 		return false
 	}
 	d.began = now
@@ -68,12 +72,13 @@ func (s *Set) start(now time.Time, d *dial) bool {
 func (s *Set) dialled(d *dial, c *conn, err error) {
 	switch {
 	case err != nil && s.byID[d.to.ID] == nil:
+		s.unanswered++
 		s.dialFailed(d, err.Error())
 	case c == nil || !c.Outbound || c.phase != awaitHello || c.dial != nil:
 		// The other side dialled at the same time, and its connection won.
 		s.dials = without(s.dials, d)
 	default:
-		c.dial, c.purpose = d, d.purpose
+		c.dial, c.purpose, s.unanswered = d, d.purpose, 0
 		s.sendHello(s.env.Now(), c, 0)
 		if d.ask {
 			s.askFar(c)

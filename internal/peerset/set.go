@@ -62,6 +62,7 @@ type Set struct {
 	running         bool
 
 	dialling, dialBacks, displacing, lines allowance
+	unanswered                             int // dials in a row
 	counters                               Counters
 	lastFailure                            string
 }
