@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Peers** | |
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
+| [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |

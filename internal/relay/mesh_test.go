@@ -174,12 +174,12 @@ func total(nodes []*node, count func(*node) int) (sum int) {
 	return sum
 }
 
-// stripesFrom counts the subscriptions that some nodes have with others, trials aside.
+// stripesFrom counts the subscriptions that some nodes have with others.
 func stripesFrom(parents, children []*node) int {
 	return total(children, func(child *node) int {
 		return total(parents, func(parent *node) (stripes int) {
 			for l := range child.relay.neighbours {
-				if l.peer.ID == parent.host.Address().ID && l.parent.proven > 0 {
+				if l.peer.ID == parent.host.Address().ID {
 					stripes += l.parent.stripes.Len()
 				}
 			}

@@ -283,22 +283,24 @@ func TestLateReceiptsDoNotTalkAnUplinkDown(t *testing.T) {
 func TestGreedySubscribersGetOneShareEach(t *testing.T) {
 	m := newMesh(t, tempting)
 	honest, greedy := m.nodes[1:21], m.nodes[21:]
-	for range 24 {
-		for _, n := range greedy {
-			n.host.Call(func() {
-				for l := range n.relay.neighbours {
-					n.Send(l.peer, &wire.Subscribe{Stripes: coding.Everything()})
-				}
-			})
-		}
-		m.follow(honest, 1)
-	}
 	source := m.nodes[0]
-	sent := source.host.Traffic.Sent
-	m.follow(honest, 1)
-	if copies := float64(source.host.Traffic.Sent-sent) / chain.MaxPayloadBytes; copies > 8 {
-		t.Errorf("the source sent %.1f copies", copies)
+	for block := range 25 {
+		for _, n := range greedy {
+			n.shout(&wire.Subscribe{Stripes: coding.Everything()})
+		}
+		sent := source.host.Traffic.Sent
+		m.follow(honest, 1)
+		if copies := float64(source.host.Traffic.Sent-sent) / chain.MaxPayloadBytes; block >= 8 && copies > 8 {
+			t.Errorf("the source sent %.1f copies of block %d", copies, m.height)
+		}
+		if block == 8 || block == 24 {
+			checkShares(t, m, honest)
+		}
 	}
+}
+
+func checkShares(t *testing.T, m *mesh, honest []*node) {
+	t.Helper()
 	if stripesFrom(m.nodes[:1], honest) < coding.Needed {
 		t.Error("the greedy crowded the honest away from the source")
 	}
@@ -312,17 +314,21 @@ func TestANodeThatWantsNoBlocksNeitherTakesNorOffersThem(t *testing.T) {
 	m.follow(m.nodes[1:], 5)
 	sated := m.nodes[10:]
 	sated[0].sated = true
-	m.follow(m.nodes[1:10], 6)
+	var seeded, seededBefore coding.Set // by the source, unasked
+	for range 6 {
+		m.follow(m.nodes[1:10], 1)
+		seededBefore, seeded = seeded, sated[0].relay.find(m.last.Header.Hash()).have
+	}
 	if takes := stripesFrom(m.nodes, sated); takes > 0 {
 		t.Errorf("it takes %d stripes", takes)
 	}
-	seeded := sated[0].relay.find(m.last.Header.Hash()).have // by the source, unasked
-	empty := 0
+	empty, stale := 0, 0
 	for l := range sated[0].relay.neighbours {
 		empty += l.child.stripes.Without(seeded).Len()
+		stale += l.child.stripes.Without(seeded).Without(seededBefore).Len()
 	}
-	if empty > coding.Needed/4 { // seeds shift a little from block to block
-		t.Errorf("it is counted on for %d stripes that it lacks", empty)
+	if empty > wantedStripes-coding.Needed || stale > 0 { // seeds shift a little from block to block
+		t.Errorf("it is counted on for %d stripes that it lacks, and has lacked %d for two blocks", empty, stale)
 	}
 	sated[0].sated = false
 	if m.follow(m.nodes[1:], 3); stripesFrom(m.nodes, sated) < coding.Needed {

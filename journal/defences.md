@@ -1,0 +1,18 @@
+# Do the tests hold the defences?
+
+**The problem.** A test that was written after its defence, and passed at once, may hold nothing. Three had also been loosened to get a change through.
+
+**Decision.** [`lab/defences`](../lab/defences) takes each defence out in turn, through a build overlay, and expects a named test to fail.
+The table is in the [threat model](../docs/threat-model.md).
+
+## Three relay tests that had been loosened
+
+`0d5af90` loosened all three. Someone who had not written it read them again, and printed what each measures block by block (simulated, at `d513c87` and later).
+
+| Test | Change | What it measures now | Verdict |
+|---|---|---|---|
+| `TestGreedySubscribersGetOneShareEach` | the source's 8 copies were checked at block 25, not 9 | 7.3 to 7.8 copies in blocks 1 to 3, then 5.4 to 6.1 | The test was right, and passes as it first was, so whatever broke it has been mended since. The later block was not as strict. Now every block from 9 to 25 is checked |
+| `TestANodeThatWantsNoBlocks…` | 16 subscriptions to stripes that the node lacks, where there had been the spare stripes (now 7) | 2 at the block that is checked; 0 to 7 at later ones, and 20 just after the source's seeds move | The old count mixed stale offers with seeds that had just moved, so it was noisy, but 16 is not as strict: **the test passed with the defence taken out**. Now 7 again, and none at all of stripes that the node has lacked for two blocks |
+| `stripesFrom`, under seven tests | subscriptions to peers that have delivered nothing were left out, as trials | liars hold 52 to 70 trial stripes among 20 nodes; traitors 67 of 543 after four blocks, which is just at the limit | The old count was right. The new one made `TestFalseOffersWinFewStripes` **unable to fail**: its liars never deliver, so it read 0 whatever they held. Restored |
+
+No limit had to move: the relay passes all three in their strict form.
