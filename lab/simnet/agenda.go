@@ -5,17 +5,16 @@ import "time"
 // event is something that happens on one host.
 type event interface{ fire(h *Host) }
 
-// agenda is a host's events in order of time, and then of scheduling. Each host
-// has its own, which is small enough to stay in the cache while the host runs.
+// agenda is events in order of time, and then of scheduling.
 type agenda struct {
-	heap  []entry // four children to a parent
-	count uint64
+	heap []entry // four children to a parent
 }
 
 type entry struct {
 	at    time.Duration
 	order uint64
 	event event
+	slot  int // of its host, in the shard
 }
 
 func (e *entry) before(other *entry) bool {
@@ -29,15 +28,14 @@ func (a *agenda) first() time.Duration {
 	return a.heap[0].at
 }
 
-func (a *agenda) push(at time.Duration, ev event) {
-	a.count++
+func (a *agenda) push(e entry) {
 	a.heap = append(a.heap, entry{})
 	i := len(a.heap) - 1
-	for i > 0 && at < a.heap[(i-1)/4].at {
+	for i > 0 && e.at < a.heap[(i-1)/4].at {
 		a.heap[i] = a.heap[(i-1)/4]
 		i = (i - 1) / 4
 	}
-	a.heap[i] = entry{at, a.count, ev}
+	a.heap[i] = e
 }
 
 func (a *agenda) pop() entry {

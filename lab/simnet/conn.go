@@ -22,12 +22,15 @@ const maxTrain = 64
 
 // conn is one end of a connection.
 type conn struct {
+	peer machine.Peer // first, for connOf
+
 	host    *Host
 	farHost *Host
 	far     *conn
 	process *process
 	delay   time.Duration // one way
 	state   connState
+	known   bool  // to the machine
 	unsent  bool  // listed in host.unsent
 	waiting uint8 // a bit for each lane that has something to send
 	probes  uint8
@@ -54,7 +57,6 @@ type conn struct {
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
 
-	peer    machine.Peer
 	since   time.Duration
 	dialled func(*machine.Peer, error)
 }
@@ -196,6 +198,9 @@ func (c *conn) launch(s span) {
 	size := s.weigh(all)
 	t := c.newTrain(data)
 	t.span, t.first, t.mask = s, c.lastSent+1, all
+	if l := &c.out[s.lane]; l.last != nil && s.end() == l.begun {
+		t.parcel, t.message = l.last, l.lastMessage
+	}
 	if h.now < c.ackDue {
 		t.savedAck, c.ackDue = true, h.now
 	}

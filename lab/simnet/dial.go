@@ -114,7 +114,7 @@ func (c *conn) establish() bool {
 	}
 	c.state, c.since, c.heard = open, now, now
 	c.rtt.sample(min(c.peer.RTT, 2*c.delay+c.host.net.paths.Queue))
-	p.conns, p.byPeer[&c.peer] = append(p.conns, c), c
+	p.conns, c.known = append(p.conns, c), true
 	p.machine.Connected(&c.peer)
 	return true
 }

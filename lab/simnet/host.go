@@ -18,12 +18,11 @@ type Host struct {
 	region int
 	loss   float64
 	jitter time.Duration
-	_      [24]byte // keeps them on a cache line that is not written
+	slot   int      // in shard.hosts
+	_      [16]byte // keeps them on a cache line that is not written
 
 	net       *Network
-	slot      int // in shard.hosts
 	now       time.Duration
-	agenda    agenda
 	rand      *rand.Rand
 	up, down  link
 	stackFree time.Duration // when the network stack has handled what has arrived
@@ -56,8 +55,7 @@ func (h *Host) Start(build func(machine.Env) machine.Machine) {
 	h.now = h.Now()
 	p := &process{
 		host: h, id: h.id, at: h.at, zero: Epoch.Add(h.Skew),
-		rand:   rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
-		byPeer: make(map[*machine.Peer]*conn),
+		rand: rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
 	}
 	h.process = p
 	p.After(time.Duration(h.rand.Int64N(int64(sweepEvery))), p.sweep)
@@ -117,26 +115,16 @@ func (h *Host) SetLink(l scenario.Link) {
 	h.loss, h.jitter = l.Loss, l.Jitter
 }
 
-func (h *Host) schedule(at time.Duration, ev event) {
-	h.agenda.push(at, ev)
-	if s := h.shard; at < s.next[h.slot] {
-		s.next[h.slot], s.earliest = at, min(s.earliest, at)
-	}
-}
+func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, at, ev) }
 
-// run handles the events before end, and returns the time of the next one.
-func (h *Host) run(end time.Duration) time.Duration {
-	for h.agenda.first() < end {
-		next := h.agenda.pop()
-		h.now = next.at
-		h.shard.handled++
-		if h.paused {
-			h.held = append(h.held, next.event)
-			continue
-		}
-		next.event.fire(h)
+func (h *Host) handle(e entry) {
+	h.now = e.at
+	h.shard.handled++
+	if h.paused {
+		h.held = append(h.held, e.event)
+	} else {
+		e.event.fire(h)
 	}
-	return h.agenda.first()
 }
 
 // settle follows every call into the machine. Sending only now lets the
@@ -155,8 +143,11 @@ func (h *Host) settle() {
 // Working returns the jobs that have begun and not ended. None of their effects
 // exists yet, so whoever cuts the power may run a part of them first.
 func (h *Host) Working() (runs []func()) {
-	for _, e := range h.agenda.heap {
-		if j, ok := e.event.(*job); ok && j.process == h.process && j.Run != nil {
+	if h.process == nil {
+		return nil
+	}
+	for _, j := range h.process.working {
+		if j.Run != nil {
 			runs = append(runs, j.Run)
 		}
 	}

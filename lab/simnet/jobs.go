@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -64,7 +65,7 @@ func (p *process) dispatch(queue machine.Queue) {
 		next := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.running++
-		p.working++
+		p.working = append(p.working, next)
 		p.host.schedule(p.host.Now()+p.duration(next.Cost), next)
 	}
 }
@@ -78,7 +79,7 @@ func (p *process) duration(c machine.Cost) time.Duration {
 		costs.StateWrite*time.Duration(c.StateWrites)*4/min(cores, 4)
 	disk := perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes) +
 		(costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
-	return costs.Job + cpu*max(time.Duration(p.working), cores)/cores + disk
+	return costs.Job + cpu*max(time.Duration(len(p.working)), cores)/cores + disk
 }
 
 // fire runs a job at the instant when it ends, so that its effects never show
@@ -88,11 +89,11 @@ func (j *job) fire(h *Host) {
 	if !p.alive() {
 		return
 	}
+	p.working = slices.DeleteFunc(p.working, func(other *job) bool { return other == j })
 	if j.Run != nil {
 		j.Run()
 	}
 	p.queues[j.Queue].running--
-	p.working--
 	p.dispatch(j.Queue)
 	if j.done != nil && p.alive() {
 		j.done()

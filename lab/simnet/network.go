@@ -16,7 +16,6 @@ package simnet
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -84,7 +83,9 @@ func New(plan *scenario.Plan, options Options) *Network {
 		n.delay, n.lookahead = append(n.delay, row), min(n.lookahead, slices.Min(row))
 	}
 	for i := range min(maxShards, 1+len(plan.Nodes)/hostsPerShard) {
-		n.shards = append(n.shards, &shard{index: i, earliest: never})
+		s := &shard{index: i, posted: never, end: outsideWindow}
+		s.calendar.start(n.now, n.lookahead)
+		n.shards = append(n.shards, s)
 	}
 	seeds := plan.Rand("simnet")
 	for i := range plan.Nodes {
@@ -99,7 +100,7 @@ func (n *Network) add(node *scenario.Node, r *rand.Rand) {
 	h.up.free, h.down.free, h.stackFree = n.now, n.now, n.now
 	h.SetLink(node.Link)
 	h.Move(AddressOf(node.Subnet, node.Host, node.Identity))
-	s.hosts, s.next = append(s.hosts, h), append(s.next, never)
+	s.hosts = append(s.hosts, h)
 	n.Hosts = append(n.Hosts, h)
 }
 
@@ -127,7 +128,7 @@ func (n *Network) RunUntil(until time.Duration) {
 	for {
 		start := never
 		for _, s := range n.shards {
-			start = min(start, s.earliest)
+			start = min(start, s.earliest())
 		}
 		if start >= until {
 			n.now = max(n.now, until)
@@ -155,76 +156,6 @@ func (n *Network) window(end time.Duration) {
 	work()
 	workers.Wait()
 	n.busy = n.Events()-before >= parallelEvents
-}
-
-// shard is a fixed set of hosts that one worker runs at a time.
-type shard struct {
-	index    int
-	hosts    []*Host
-	next     []time.Duration // for each host, its first event
-	earliest time.Duration   // of those, and of the trains in the outboxes
-	handled  int64
-
-	// Trains for other hosts wait in outbox, by their shard, until the next
-	// window. Mail has a bit for each shard that holds some for this one.
-	outbox [2][maxShards][]*train
-	mail   [2]atomic.Uint64
-
-	trains  pool[train]
-	parcels pool[parcel]
-}
-
-func (s *shard) run(n *Network, end time.Duration) {
-	filled := n.side ^ 1
-	for mail := s.mail[filled].Swap(0); mail != 0; mail &= mail - 1 {
-		box := &n.shards[bits.TrailingZeros64(mail)].outbox[filled][s.index]
-		for _, t := range *box {
-			t.host.schedule(t.head, t)
-		}
-		*box = (*box)[:0]
-	}
-	s.earliest = never
-	earliest := never
-	for i, next := range s.next {
-		if next < end {
-			next = s.hosts[i].run(end)
-			s.next[i] = next
-		}
-		earliest = min(earliest, next)
-	}
-	s.earliest = min(s.earliest, earliest)
-}
-
-func (s *shard) post(n *Network, t *train) {
-	to := t.host.shard
-	box := &s.outbox[n.side][to.index]
-	if len(*box) == 0 {
-		to.mail[n.side].Or(1 << s.index)
-	}
-	*box = append(*box, t)
-	s.earliest = min(s.earliest, t.head)
-}
-
-// pool recycles the small objects of which every message needs a few.
-type pool[T any] struct{ free []*T }
-
-// maxPooled keeps a shard that receives more than it sends from hoarding.
-const maxPooled = 1 << 15
-
-func (p *pool[T]) get() *T {
-	if len(p.free) == 0 {
-		return new(T)
-	}
-	v := p.free[len(p.free)-1]
-	p.free = p.free[:len(p.free)-1]
-	return v
-}
-
-func (p *pool[T]) put(v *T) {
-	if len(p.free) < maxPooled {
-		*v = *new(T)
-		p.free = append(p.free, v)
-	}
 }
 
 // Rule changes the paths from some hosts to others, in that direction.
@@ -265,4 +196,4 @@ func (t *Traffic) Transport() int64 {
 func (h *Host) Address() wire.Address { return wire.Address{ID: h.id, At: h.at} }
 
 // Far returns the host at the other end of one of the machine's connections.
-func (h *Host) Far(p *machine.Peer) *Host { return h.process.byPeer[p].farHost }
+func (h *Host) Far(p *machine.Peer) *Host { return connOf(p).farHost }

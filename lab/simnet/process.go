@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
@@ -24,18 +25,29 @@ type process struct {
 	zero    time.Time // what its clock reads at time zero
 	rand    *rand.Rand
 
-	conns  []*conn // the open ones
-	byPeer map[*machine.Peer]*conn
+	conns []*conn // the open ones
 
 	// One message often goes to many peers in a row.
 	sized     wire.Message
 	sizedSize int
 
 	queues  [machine.Queues]jobQueue
-	working int // jobs in progress, in all queues
+	working []*job // jobs in progress, in all queues
 }
 
 func (p *process) alive() bool { return p.host.process == p }
+
+// connOf finds the connection that begins with a Peer. Only an Env makes Peers,
+// so there always is one, and a map would cost every message two cache misses.
+func connOf(peer *machine.Peer) *conn { return (*conn)(unsafe.Pointer(peer)) }
+
+// known returns a peer's connection, or nil if the machine has heard of its end.
+func (p *process) known(peer *machine.Peer) *conn {
+	if c := connOf(peer); c != nil && c.known && c.process == p {
+		return c
+	}
+	return nil
+}
 
 func (p *process) Now() time.Time { return p.zero.Add(p.host.Now()) }
 
@@ -62,10 +74,14 @@ func (t *timer) fire(h *Host) {
 }
 
 func (p *process) Send(to *machine.Peer, m wire.Message) {
-	c := p.byPeer[to]
+	prefetchAll(connOf(to))
+	c := p.known(to)
 	if c == nil || c.state != open {
 		return
 	}
+	prefetchSlice(c.flight)
+	prefetchAll(c.out[m.Kind().Lane()].last)
+	prefetch(unsafe.Pointer(c.farHost), 1)
 	h := p.host
 	if h.Tap != nil {
 		h.Tap(to, m)
@@ -93,28 +109,28 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 }
 
 func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Message) bool) {
-	if c := p.byPeer[to]; c != nil {
+	if c := p.known(to); c != nil {
 		c.out[lane].recall(match)
 		c.relist(lane)
 	}
 }
 
 func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
-	if c := p.byPeer[to]; c != nil {
+	if c := p.known(to); c != nil {
 		return c.out[lane].queued
 	}
 	return 0
 }
 
 func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
-	if c := p.byPeer[from]; c != nil {
+	if c := p.known(from); c != nil {
 		return c.in[lane].have
 	}
 	return 0
 }
 
 func (p *process) Close(peer *machine.Peer) {
-	if c := p.byPeer[peer]; c != nil && c.state == open {
+	if c := p.known(peer); c != nil && c.state == open {
 		c.pump()
 		c.signal(goodbye)
 		c.state = closed
@@ -125,10 +141,10 @@ func (p *process) Close(peer *machine.Peer) {
 // forget tells the machine, once, that a connection has ended.
 func (p *process) forget(c *conn) {
 	c.state = closed
-	if p.byPeer[&c.peer] == nil || !p.alive() {
+	if !c.known || !p.alive() {
 		return
 	}
-	delete(p.byPeer, &c.peer)
+	c.known = false
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
 	p.machine.Disconnected(&c.peer)
 }

@@ -41,9 +41,10 @@ func (s span) slice(first, count int) span {
 
 // outLane is the sending end of a lane.
 type outLane struct {
-	head, tail  *parcel // not begun: these can be recalled
-	first, last *parcel // begun
-	begun       int64   // offset of the end of last
+	head, tail  *parcel      // not begun: these can be recalled
+	first, last *parcel      // begun
+	lastMessage wire.Message // for prefetch
+	begun       int64        // offset of the end of last
 	sent        int64
 	queued      int
 }
@@ -82,7 +83,7 @@ func (l *outLane) begin(upTo int64, t *Traffic) {
 		} else {
 			l.last.next = p
 		}
-		l.last = p
+		l.last, l.lastMessage = p, p.message
 	}
 }
 

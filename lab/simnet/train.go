@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
 )
 
 type trainKind uint8
@@ -34,6 +35,8 @@ const handshakeRetry = 200 * time.Millisecond
 type train struct {
 	host     *Host // where it is going
 	to, from *conn
+	parcel   *parcel      // that it completes, if known; only for prefetch
+	message  wire.Message // likewise
 	span
 	first      int64         // packet number
 	mask       uint64        // the packets that have got this far

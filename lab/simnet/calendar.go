@@ -1,0 +1,91 @@
+package simnet
+
+import (
+	"math/bits"
+	"time"
+)
+
+// calendarDays is how far ahead a calendar files events by day: 8 seconds on
+// the reference network. The few later ones wait in a heap.
+const calendarDays = 2048
+
+// calendar holds the events of a shard's hosts that come after the current
+// window. Filing one only appends to a list, where a heap for each host would
+// touch several lines of memory that have long left the cache.
+type calendar struct {
+	earliest time.Duration
+	dayBits  int           // a day is 1<<dayBits nanoseconds
+	today    time.Duration // no event is on an earlier day
+	days     [calendarDays]day
+	later    agenda
+	spare    [][]entry
+}
+
+// day is some events, in no order.
+type day struct {
+	entries  []entry
+	earliest time.Duration
+}
+
+// start makes days a little shorter than a window.
+func (c *calendar) start(now, window time.Duration) {
+	c.dayBits = max(bits.Len64(uint64(window))-2, 0)
+	c.earliest, c.today = never, now>>c.dayBits
+}
+
+func (c *calendar) day(number time.Duration) *day { return &c.days[number&(calendarDays-1)] }
+
+func (c *calendar) add(e entry) {
+	c.earliest = min(c.earliest, e.at)
+	number := max(e.at>>c.dayBits, c.today)
+	if number >= c.today+calendarDays {
+		c.later.push(e)
+		return
+	}
+	d := c.day(number)
+	if d.entries == nil {
+		d.earliest = never
+		if n := len(c.spare) - 1; n >= 0 {
+			d.entries, c.spare = c.spare[n], c.spare[:n]
+		}
+	}
+	d.entries, d.earliest = append(d.entries, e), min(d.earliest, e.at)
+}
+
+// take moves the events before end to a list.
+func (c *calendar) take(end time.Duration, due []entry) []entry {
+	last := max((end-1)>>c.dayBits, c.today)
+	for number := c.today; number <= min(last, c.today+calendarDays-1); number++ {
+		if d := c.day(number); d.entries != nil && d.earliest < end {
+			due = c.takeFrom(d, end, due)
+		}
+	}
+	for c.later.first() < end {
+		due = append(due, c.later.pop())
+	}
+	c.today, c.earliest = last, c.later.first()
+	for number := last; number < last+calendarDays; number++ {
+		if d := c.day(number); d.entries != nil {
+			c.earliest = min(c.earliest, d.earliest)
+			break
+		}
+	}
+	return due
+}
+
+func (c *calendar) takeFrom(d *day, end time.Duration, due []entry) []entry {
+	kept := d.entries[:0]
+	d.earliest = never
+	for _, e := range d.entries {
+		if e.at < end {
+			due = append(due, e)
+		} else {
+			kept, d.earliest = append(kept, e), min(d.earliest, e.at)
+		}
+	}
+	clear(d.entries[len(kept):])
+	if d.entries = kept; len(kept) == 0 {
+		d.entries, c.spare = nil, append(c.spare, kept)
+	}
+	return due
+}

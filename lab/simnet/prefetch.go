@@ -1,0 +1,97 @@
+package simnet
+
+import (
+	"unsafe"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Thousands of hosts take turns, so nearly all that an event touches has left
+// the cache. A window's events are known beforehand, and what each will need is
+// asked for while earlier ones run, in three steps because each step follows the
+// pointers that the last one fetched. These are only hints: nothing in this file
+// can change an outcome.
+
+// lookAhead is how many events before its turn the first step is taken.
+const lookAhead = 9
+
+// prefetch is called as the event at an index of due is about to run.
+func (s *shard) prefetch(index int) {
+	if i := index + lookAhead; i < len(s.due) {
+		e := &s.due[i]
+		if i == 0 || s.due[i-1].slot != e.slot {
+			h := s.hosts[e.slot]
+			prefetch(unsafe.Pointer(h), unsafe.Offsetof(h.Traffic)+cacheLine)
+		}
+		prefetchEvent(e.event)
+	}
+	if i := index + lookAhead*2/3; i >= 0 && i < len(s.due) {
+		prefetchTargets(s.due[i].event)
+	}
+	if i := index + lookAhead/3; i >= 0 && i < len(s.due) {
+		if t, ok := s.due[i].event.(*train); ok && t.to != nil {
+			prefetchBeyond(t)
+		}
+	}
+}
+
+func prefetchEvent(ev event) {
+	switch ev := ev.(type) {
+	case *train:
+		prefetchAll(ev)
+	case *alarmEvent:
+		prefetch(unsafe.Pointer(&ev.state), unsafe.Offsetof(ev.pacer)-unsafe.Offsetof(ev.state))
+	case *paceEvent:
+		prefetchAll(ev)
+	case *timer:
+		prefetchAll(ev)
+	case *job:
+		prefetchAll(ev)
+	}
+}
+
+func prefetchTargets(ev event) {
+	t, ok := ev.(*train)
+	if !ok || t.to == nil {
+		return
+	}
+	c := t.to
+	if t.kind == ack {
+		prefetch(unsafe.Pointer(&c.host), unsafe.Offsetof(c.out)-unsafe.Offsetof(c.host))
+		return
+	}
+	prefetch(unsafe.Pointer(c), unsafe.Offsetof(c.flight))
+	prefetchAll(&c.in[t.lane])
+	prefetchAll(t.parcel)
+	prefetchMessage(t.message)
+}
+
+func prefetchBeyond(t *train) {
+	if c := t.to; t.kind == ack {
+		prefetchSlice(c.flight)
+	} else {
+		prefetchAll(c.in[t.lane].delivered)
+		prefetch(unsafe.Pointer(c.farHost), 1)
+	}
+}
+
+const cacheLine = 64
+
+func prefetchAll[T any](p *T) {
+	if p != nil {
+		prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p))
+	}
+}
+
+// prefetchSlice asks for the beginning, after which the processor follows by itself.
+func prefetchSlice[T any](s []T) {
+	if cap(s) > 0 {
+		prefetch(unsafe.Pointer(unsafe.SliceData(s)), min(uintptr(len(s)+1)*unsafe.Sizeof(s[0]), 4*cacheLine))
+	}
+}
+
+func prefetchMessage(m wire.Message) {
+	if m != nil {
+		prefetch((*[2]unsafe.Pointer)(unsafe.Pointer(&m))[1], cacheLine)
+	}
+}

@@ -1,0 +1,174 @@
+package simnet
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// shard is a fixed set of hosts that one worker runs at a time.
+type shard struct {
+	index   int
+	hosts   []*Host
+	handled int64
+	count   uint64 // of events scheduled, which orders those of one instant
+
+	// While a window runs, due is its events, host by host and in order of
+	// time, and soon is those that the running host has added to it.
+	end      time.Duration
+	due      []entry
+	soon     agenda
+	unsorted []entry
+	starts   []int
+
+	trains  pool[train]
+	parcels pool[parcel]
+
+	// Trains for other hosts wait in outbox, by their shard, until the next
+	// window. Mail has a bit for each shard that holds some for this one.
+	posted time.Duration // when the first of them arrives
+	outbox [2][maxShards][]letter
+	mail   [2]atomic.Uint64
+
+	calendar calendar
+}
+
+// letter lets a shard file a train without reading it.
+type letter struct {
+	train *train
+	at    time.Duration
+	slot  int
+}
+
+// outsideWindow is a shard's end while it is not running.
+const outsideWindow = -never
+
+func (s *shard) earliest() time.Duration { return min(s.posted, s.calendar.earliest) }
+
+func (s *shard) schedule(slot int, at time.Duration, ev event) {
+	s.count++
+	if e := (entry{at, s.count, ev, slot}); at < s.end {
+		s.soon.push(e)
+	} else {
+		s.calendar.add(e)
+	}
+}
+
+func (s *shard) post(n *Network, t *train) {
+	to := t.host.shard
+	box := &s.outbox[n.side][to.index]
+	if len(*box) == 0 {
+		to.mail[n.side].Or(1 << s.index)
+	}
+	*box = append(*box, letter{t, t.head, t.host.slot})
+	s.posted = min(s.posted, t.head)
+}
+
+func (s *shard) collectMail(n *Network) {
+	filled := n.side ^ 1
+	senders := s.mail[filled].Swap(0)
+	box := func(mail uint64) *[]letter { return &n.shards[bits.TrailingZeros64(mail)].outbox[filled][s.index] }
+	for mail := senders; mail != 0; mail &= mail - 1 {
+		prefetchSlice(*box(mail))
+	}
+	for mail := senders; mail != 0; mail &= mail - 1 {
+		letters := box(mail)
+		for _, l := range *letters {
+			s.schedule(l.slot, l.at, l.train)
+		}
+		*letters = (*letters)[:0]
+	}
+}
+
+// run handles the events before end, one host after another.
+func (s *shard) run(n *Network, end time.Duration) {
+	s.collectMail(n)
+	if s.posted = never; s.calendar.earliest >= end {
+		return
+	}
+	s.unsorted = s.calendar.take(end, s.unsorted[:0])
+	s.sortDue()
+	s.end = end
+	for i := -lookAhead; i < 0; i++ {
+		s.prefetch(i)
+	}
+	for i := range s.due {
+		s.prefetch(i)
+		e := &s.due[i]
+		h := s.hosts[e.slot]
+		for s.soon.first() < e.at {
+			h.handle(s.soon.pop())
+		}
+		h.handle(*e)
+		if i+1 == len(s.due) || s.due[i+1].slot != e.slot {
+			for s.soon.first() < end {
+				h.handle(s.soon.pop())
+			}
+		}
+	}
+	s.end = outsideWindow
+}
+
+// sortDue fills due from unsorted.
+func (s *shard) sortDue() {
+	starts := append(s.starts[:0], make([]int, len(s.hosts)+1)...)
+	for i := range s.unsorted {
+		starts[s.unsorted[i].slot+1]++
+	}
+	for slot := range s.hosts {
+		starts[slot+1] += starts[slot]
+	}
+	s.starts, s.due = starts, slices.Grow(s.due[:0], len(s.unsorted))[:len(s.unsorted)]
+	for _, e := range s.unsorted {
+		s.due[starts[e.slot]] = e
+		starts[e.slot]++
+	}
+	from := 0
+	for _, to := range starts[:len(s.hosts)] {
+		sortEntries(s.due[from:to])
+		from = to
+	}
+}
+
+// sortEntries is quick for what is usual: a few dozen, in order of their days.
+func sortEntries(entries []entry) {
+	if len(entries) > 100 {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.order, b.order)) })
+		return
+	}
+	for i := 1; i < len(entries); i++ {
+		e, j := entries[i], i
+		for ; j > 0 && e.before(&entries[j-1]); j-- {
+			entries[j] = entries[j-1]
+		}
+		entries[j] = e
+	}
+}
+
+// pool recycles the small objects of which every message needs a few.
+type pool[T any] struct{ free []*T }
+
+// maxPooled keeps a shard that receives more than it sends from hoarding.
+const maxPooled = 1 << 15
+
+func (p *pool[T]) get() *T {
+	n := len(p.free) - 1
+	if n < 0 {
+		return new(T)
+	}
+	if n >= 4 {
+		prefetchAll(p.free[n-4])
+	}
+	v := p.free[n]
+	p.free = p.free[:n]
+	return v
+}
+
+func (p *pool[T]) put(v *T) {
+	if len(p.free) < maxPooled {
+		*v = *new(T)
+		p.free = append(p.free, v)
+	}
+}
