@@ -52,12 +52,13 @@ func (n *Node) serve(port net.Listener) error {
 func (n *Node) startMonitor() (err error) {
 	self := n.network.Self()
 	n.monitor, err = monitor.New(monitor.Facts{
-		ID:         p2p.LibP2PID(self.ID).String(),
-		Genesis:    n.cfg.Genesis.Block().Header,
-		Port:       self.At.Port(),
-		Contacts:   len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
-		Hidden:     n.cfg.Hidden,
-		MaxHeadAge: n.cfg.MaxHeadAge,
+		ID:          p2p.LibP2PID(self.ID).String(),
+		Genesis:     n.cfg.Genesis.Block().Header,
+		Port:        self.At.Port(),
+		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
+		Hidden:      n.cfg.Hidden,
+		MaxHeadAge:  n.cfg.MaxHeadAge,
+		BufferBytes: n.network.ReceiveBufferBytes(),
 	}, n.timeline, n.sample, n.metrics, n.cfg.Log)
 	if err != nil {
 		return err

@@ -29,6 +29,9 @@ const (
 	slowSaveSyncing = 2 * time.Second
 	// slowLagMs is a block's interval: beyond it the node is never at the tip.
 	slowLagMs = 2000
+	// smallBufferBytes cannot hold a full block, since the kernel charges each
+	// packet about twice its size.
+	smallBufferBytes = 2 << 20
 	// leastForecast is how many blocks show how fast catching up fills the disk.
 	leastForecast = 2000
 )
@@ -46,7 +49,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, lonely, stuck, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, unreachable,
+		halted, diskSpace, clock, lonely, stuck, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -226,6 +229,15 @@ func damage(e evidence) *api.Finding {
 	}
 	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have failed their checksums.", e.Chain.Counters.Damaged),
 		"The node fetches them again and never serves them, but the disk may be failing. With the node stopped, `tessel db check --repair` finds any more.")
+}
+
+func smallBuffer(e evidence) *api.Finding {
+	if e.BufferBytes == 0 || e.BufferBytes >= smallBufferBytes {
+		return nil
+	}
+	return finding(api.Warning, "small-buffer",
+		fmt.Sprintf("The system allows a UDP buffer of only %s, so packets are lost whenever the node is busy for a moment.", units.Bytes(e.BufferBytes)),
+		"As root, run `sysctl -w net.core.rmem_max=7500000 net.core.wmem_max=7500000` (on macOS, kern.ipc.maxsockbuf=8441037), and restart the node.")
 }
 
 func unreachable(e evidence) *api.Finding {

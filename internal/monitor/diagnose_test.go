@@ -56,6 +56,7 @@ var ailments = []struct {
 	{"slow-disk", func(e *evidence) { e.saveTime = time.Second }},
 	{"lagging", func(e *evidence) { e.lag = &api.Lag{Median: 5000, Blocks: 60} }},
 	{"damaged-data", func(e *evidence) { e.Chain.Counters.Damaged = 1 }},
+	{"small-buffer", func(e *evidence) { e.BufferBytes = 2 * 212_992 }},
 	{"unreachable", func(e *evidence) { e.Peers.Reachability = peerset.Unreachable }},
 }
 

@@ -48,12 +48,13 @@ type Disk struct{ FreeBytes, TotalBytes uint64 }
 
 // Facts are what never changes about a node.
 type Facts struct {
-	ID         string
-	Genesis    *chain.Header
-	Port       uint16
-	Contacts   int // bootstrap and pinned addresses given
-	Hidden     bool
-	MaxHeadAge time.Duration
+	ID          string
+	Genesis     *chain.Header
+	Port        uint16
+	Contacts    int // bootstrap and pinned addresses given
+	Hidden      bool
+	MaxHeadAge  time.Duration
+	BufferBytes int // of the UDP socket; zero if not known
 }
 
 // Monitor is safe for concurrent use.

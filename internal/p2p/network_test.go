@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -247,5 +248,16 @@ func TestAddressesSurviveTheirTextAndBadOnesAreRefused(t *testing.T) {
 		if _, err := ParseListen(text); err == nil {
 			t.Errorf("%q passed as an address to listen on", text)
 		}
+	}
+}
+
+func TestTheReceiveBufferIsReportedAsTheSystemGrantedIt(t *testing.T) {
+	const asked = 50_000 // Linux grants twice as much
+	h := start(t, Config{})
+	if err := h.quic.socket.(*net.UDPConn).SetReadBuffer(asked); err != nil {
+		t.Fatal(err)
+	}
+	if got := h.ReceiveBufferBytes(); got < asked || got > 2*asked {
+		t.Errorf("%d bytes are reported", got)
 	}
 }
