@@ -101,11 +101,22 @@ func (s *sources) load(ctx *kong.Context) error {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.file)) {
-		if !s.known[key] {
+		if meant := strings.ToLower(strings.ReplaceAll(key, "_", "-")); !s.known[key] && s.known[meant] {
+			return fmt.Errorf("%s: unknown setting %q; did you mean %q?", s.path, key, meant)
+		} else if !s.known[key] {
 			return fmt.Errorf("%s: unknown setting %q; `tessel config` lists them all", s.path, key)
 		}
 	}
 	return nil
+}
+
+// blame says where a value came from that the parser takes for a flag's.
+func (s *sources) blame(err error) error {
+	flag, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "--"), ":")
+	if origin := s.origin[flag]; origin != "" {
+		return fmt.Errorf("%w (from %s)", err, origin)
+	}
+	return fmt.Errorf("%w (see --help)", err)
 }
 
 // strayVariables lists TESSEL_ variables that mean nothing. They are worth a

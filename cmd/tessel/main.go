@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -43,16 +44,25 @@ var errReported = errors.New("failed")
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // so that a second signal kills at once
-	args := os.Args[1:]
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	if err := run(ctx, args, os.Stdout); err != nil {
+	// The library's warning would break a JSON log. The node gives its own.
+	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
+	if err := run(ctx, asFlags(os.Args[1:]), os.Stdout); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "tessel:", err)
 		}
 		os.Exit(1)
 	}
+}
+
+// asFlags accepts `help [COMMAND]` and `version`, which people try first.
+func asFlags(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help" || args[0] == "version":
+		return append(slices.Clone(args[1:]), "--"+args[0])
+	}
+	return args
 }
 
 // run gives a command's Run method its choice of the context, the output, the
@@ -75,7 +85,7 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	if sources.err != nil {
 		return sources.err
 	} else if err != nil {
-		return fmt.Errorf("%w (see --help)", err)
+		return sources.blame(err)
 	}
 	return command.Run()
 }

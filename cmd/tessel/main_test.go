@@ -112,28 +112,35 @@ func TestWhatConfigPrintsIsASettingsFile(t *testing.T) {
 func TestBadSettingsGetOneClearError(t *testing.T) {
 	s := newShell(t)
 	s.write("typo.toml", "bootstraps = []")
+	s.write("snake.toml", "allow_net = []")
 	s.write("broken.toml", "\nrpc = ")
 	s.write("list.toml", "rpc = ['a', 'b']")
 	s.write("value.toml", "history = 'some'")
 	for line, want := range map[string]string{
-		"node -c typo.toml":            `typo.toml: unknown setting "bootstraps"`,
-		"node -c broken.toml":          "broken.toml:2:",
-		"node -c list.toml":            "rpc takes one value",
-		"node -c value.toml":           `--history: "some" is neither`,
-		"node -c none.toml":            "no such file",
-		"node":                         "--genesis",
-		"node --genesis typo.toml":     "malformed genesis",
-		"node --checkpoint 5":          "a colon",
-		"node --history 0":             "from 1 up",
-		"node --memory 512":            "at least 32MiB",
-		"node --memory lots":           "such as 500MB",
-		"node --allow-net 10.0.0.1":    "such as 10.0.0.0/8",
-		"node --max-head-age 0s":       "above zero",
-		"devnet --nodes 0":             "--nodes",
-		"devnet --block-bytes 2000000": "--block-bytes",
+		"node -c typo.toml":             `typo.toml: unknown setting "bootstraps"`,
+		"node -c broken.toml":           "broken.toml:2:",
+		"node -c list.toml":             "rpc takes one value",
+		"node -c value.toml":            `--history: "some" is neither all nor a number of blocks from 1 up (from value.toml)`,
+		"node -c snake.toml":            `did you mean "allow-net"?`,
+		"node --rpc-origin example.org": "such as https://",
+		"node -c none.toml":             "no such file",
+		"node":                          "--genesis",
+		"node --genesis typo.toml":      "malformed genesis",
+		"node --checkpoint 5":           "a colon",
+		"node --history 0":              "from 1 up",
+		"node --memory 512":             "at least 32MiB",
+		"node --memory lots":            "such as 500MB",
+		"node --allow-net 10.0.0.1":     "such as 10.0.0.0/8",
+		"node --max-head-age 0s":        "above zero",
+		"devnet --nodes 0":              "--nodes",
+		"devnet --block-bytes 2000000":  "--block-bytes",
 	} {
 		s.expect(line, "error: ", want)
 	}
+}
+
+func TestAnOriginIsSpeltAsBrowsersSendIt(t *testing.T) {
+	newShell(t).expect("config --rpc-origin https://App.example.org:443/,http://localhost:3000,*", `["https://app.example.org", "http://localhost:3000", "*"]`)
 }
 
 func TestADevnetLeavesOtherPeoplesFilesAlone(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -59,7 +60,7 @@ type settings struct {
 	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
 
 	RPC         string   `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
-	RPCOrigin   []string `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, or '*' for all."`
+	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
 
 	LogFormat string     `group:"Log" enum:"text,json" default:"text" help:"text or json."`
@@ -90,11 +91,13 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		PortMapping:          s.PortMapping,
 		NoUDP:                s.NoUDP,
 		UploadBytesPerSecond: int(s.UploadLimit),
-		RPCOrigins:           s.RPCOrigin,
 		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
 	}
 	if s.RPC != "off" {
 		cfg.RPC = s.RPC
+	}
+	for _, allowed := range s.RPCOrigin {
+		cfg.RPCOrigins = append(cfg.RPCOrigins, allowed.String())
 	}
 	for _, allowed := range s.AllowNet {
 		cfg.AllowNet = append(cfg.AllowNet, allowed.Prefix)
@@ -111,7 +114,7 @@ func adminSocket(given, datadir string) string {
 
 func readGenesis(path string) (*chain.Genesis, error) {
 	if path == "" {
-		return nil, errors.New("no genesis was given: name the chain's file with --genesis, or try `tessel devnet`")
+		return nil, errors.New("no genesis was given: name the chain's file with --genesis, or the node's settings with --config (to try Tessel out, run `tessel devnet`)")
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -177,6 +180,23 @@ func (c *cidr) UnmarshalText(text []byte) (err error) {
 	}
 	return nil
 }
+
+// origin is kept as a browser sends it, since no other spelling would ever match.
+type origin struct{ text string }
+
+func (o *origin) UnmarshalText(text []byte) error {
+	if o.text = strings.ToLower(strings.TrimSuffix(string(text), "/")); o.text == "*" {
+		return nil
+	}
+	u, err := url.Parse(o.text)
+	if err != nil || u.Host == "" || o.text != u.Scheme+"://"+u.Host || strings.Contains(u.Host, "*") {
+		return fmt.Errorf("%q is neither * nor an origin such as https://app.example.org", text)
+	}
+	o.text = strings.TrimSuffix(o.text, map[string]string{"http": ":80", "https": ":443"}[u.Scheme])
+	return nil
+}
+
+func (o origin) String() string { return o.text }
 
 type byteSize int
 
