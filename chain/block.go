@@ -124,12 +124,19 @@ func (d *Diff) check() {
 // Body is the hash of the block's diff, the diff's entry count in 4 bytes, and
 // then each transaction behind its length in 4 bytes.
 type Body struct {
-	raw  []byte
-	hash Hash
+	raw    []byte
+	hash   Hash
+	formed int // bytes, up to the first malformed transaction
 }
 
 // BodyOf takes ownership of encoded bytes, which need not be well formed.
-func BodyOf(raw []byte) *Body { return &Body{raw: raw, hash: sha256.Sum256(raw)} }
+func BodyOf(raw []byte) *Body {
+	b := &Body{raw: raw, hash: sha256.Sum256(raw), formed: BodyOverheadBytes}
+	for tx := range b.Transactions() {
+		b.formed += TransactionOverheadBytes + len(tx)
+	}
+	return b
+}
 
 // NewBody encodes transactions and declares the diff that they produce.
 func NewBody(transactions [][]byte, diff *Diff) *Body {
@@ -172,14 +179,10 @@ func (h *Header) CheckBody(b *Body) error {
 	if b.hash != h.BodyHash {
 		return fmt.Errorf("body of block %s: %w", h.Ref(), ErrMismatch)
 	}
-	size := BodyOverheadBytes
-	for tx := range b.Transactions() {
-		size += TransactionOverheadBytes + len(tx)
-	}
 	switch {
 	case len(b.raw) != int(h.BodyLen):
 		return invalid("the body has %d bytes and the header says %d", len(b.raw), h.BodyLen)
-	case size != len(b.raw):
+	case b.formed != len(b.raw):
 		return invalid("the body is malformed")
 	case Hash(b.raw[:32]) != h.DiffHash:
 		return invalid("body and header declare different diffs")
