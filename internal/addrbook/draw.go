@@ -86,7 +86,7 @@ func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Addr
 		return weight
 	})
 	defer urns.Put(u)
-	var list []wire.Address
+	list := make([]wire.Address, 0, min(n, len(b.entries)))
 	for len(list) < n {
 		i, more := u.take(b.rand.Float64())
 		if !more {

@@ -130,7 +130,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
 	s := &source{peer: p, joinedAt: f.env.Now()}
-	f.sources = append(f.sources, s)
+	f.sources, p.Notes[machine.Fetcher] = append(f.sources, s), s
 	f.sendStatus(s, f.holdings(), false)
 }
 
@@ -141,7 +141,7 @@ func (f *Fetcher) Left(p *machine.Peer) {
 		return
 	}
 	f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
-	s.gone = true
+	s.gone, p.Notes[machine.Fetcher] = true, nil
 	for len(s.requests) > 0 {
 		f.retire(s.requests[0])
 		f.wake()
@@ -195,14 +195,7 @@ func (f *Fetcher) Changed() {
 	f.wake()
 }
 
-func (f *Fetcher) source(p *machine.Peer) *source {
-	for _, s := range f.sources {
-		if s.peer == p {
-			return s
-		}
-	}
-	return nil
-}
+func (f *Fetcher) source(p *machine.Peer) *source { return machine.Note[source](p, machine.Fetcher) }
 
 // alarm is a timer that rings once, at the earliest time that it was set for.
 type alarm struct {

@@ -31,6 +31,29 @@ type Peer struct {
 	RTT    time.Duration // least recent round trip; known before Part.Joined
 	Group  uint64        // network group of Remote
 	Random bool          // holds an outbound slot that only chance can win
+
+	// Notes are what each policy keeps about the connection. Every message needs
+	// them, and a map would cost several cache misses to find each.
+	Notes [Owners]any
+}
+
+// Owner is a policy that has a place in Peer.Notes, which no other touches.
+type Owner uint8
+
+const (
+	PeerSet Owner = iota
+	Relay
+	Fetcher
+	Owners // how many there are
+)
+
+// Note returns what a policy has noted about p, or nil if nothing or p is nil.
+func Note[T any](p *Peer, owner Owner) *T {
+	if p == nil {
+		return nil
+	}
+	note, _ := p.Notes[owner].(*T)
+	return note
 }
 
 // Env is all that a policy can see and do. None of its methods blocks or calls

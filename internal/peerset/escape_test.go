@@ -184,8 +184,8 @@ func TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
 	scouts := r.inSlot(wire.ForScout)
 	scouts[0].arrived = 100 << 10
 	sending, idle := scouts[0].peer, scouts[1].peer
-	if r.run(8 * time.Second); r.conns[sending] == nil || r.conns[idle] != nil {
-		t.Errorf("kept the one that is sending: %v; the idle one: %v", r.conns[sending] != nil, r.conns[idle] != nil)
+	if r.run(8 * time.Second); connOf(sending) == nil || connOf(idle) != nil {
+		t.Errorf("kept the one that is sending: %v; the idle one: %v", connOf(sending) != nil, connOf(idle) != nil)
 	}
 }
 

@@ -178,7 +178,7 @@ func plausible(a wire.Address, other netip.Addr) bool {
 
 // Address is where others may dial p, if they may.
 func (s *Set) Address(p *machine.Peer) (wire.Address, bool) {
-	c := s.conns[p]
+	c := connOf(p)
 	if c == nil || c.port == 0 {
 		return wire.Address{}, false
 	}

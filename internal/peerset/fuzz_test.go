@@ -35,8 +35,8 @@ func FuzzSequences(f *testing.F) {
 		}
 		r.Status()
 		r.Stop(nil)
-		if r.run(time.Minute); len(r.conns)+len(r.byID)+len(r.peers)+len(r.greeting)+len(r.dials)+len(r.admitted) > 0 {
-			t.Fatalf("left over: %d connections, %d dials", len(r.conns), len(r.dials))
+		if r.run(time.Minute); len(r.byID)+len(r.peers)+len(r.greeting)+len(r.dials)+len(r.admitted) > 0 {
+			t.Fatalf("left over: %d connections, %d dials", len(r.byID), len(r.dials))
 		}
 	})
 }

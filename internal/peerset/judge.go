@@ -7,14 +7,14 @@ import (
 
 // Served implements machine.Judge.
 func (s *Set) Served(p *machine.Peer, bytes int) {
-	if c := s.conns[p]; c != nil {
+	if c := connOf(p); c != nil {
 		c.record.Served(s.ticked, bytes)
 	}
 }
 
 // Failed implements machine.Judge.
 func (s *Set) Failed(p *machine.Peer, reason string) {
-	if c := s.conns[p]; c != nil {
+	if c := connOf(p); c != nil {
 		s.failedAt = s.env.Now()
 		c.record.Failed(s.failedAt, reason)
 	}
@@ -40,7 +40,7 @@ func (s *Set) Lied(p *machine.Peer, reason string) {
 
 // Score implements machine.Judge.
 func (s *Set) Score(p *machine.Peer) float64 {
-	if c := s.conns[p]; c != nil {
+	if c := connOf(p); c != nil {
 		return s.score(c)
 	}
 	return 0

@@ -65,7 +65,7 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	s.dials = append(s.dials, d)
 	s.counters.Dials++
 	s.book.Dialling(d.to, now)
-	s.env.Dial(d.to, func(p *machine.Peer, err error) { s.dialled(d, s.conns[p], err) })
+	s.env.Dial(d.to, func(p *machine.Peer, err error) { s.dialled(d, connOf(p), err) })
 	return true
 }
 

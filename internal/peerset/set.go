@@ -38,7 +38,6 @@ type Set struct {
 	book   *addrbook.Book
 	memory reputation.Memory
 
-	conns    map[*machine.Peer]*conn
 	byID     map[wire.PeerID]*conn
 	greeting []*conn // oldest first
 	peers    []*conn // that have joined and are not being closed, oldest first
@@ -82,14 +81,16 @@ type conn struct {
 	*machine.Peer
 	phase     phase
 	purpose   wire.Purpose // the dialler's
-	dial      *dial        // nil if inbound
 	announced bool         // the Part knows it
 	port      uint16       // where it says that it listens
-	since     time.Time    // of the phase
-	record    reputation.Record
-	sighting  sighting
-
+	dial      *dial        // nil if inbound
 	heard     time.Time
+	messages  allowance
+	record    reputation.Record
+
+	since    time.Time // of the phase
+	sighting sighting
+
 	nonce     uint64 // awaiting its echo, or 0
 	pinged    time.Time
 	measureAt time.Time
@@ -102,8 +103,11 @@ type conn struct {
 	askedLeads          bool // the far addresses are to be scouted
 	hintedAt            time.Time
 
-	messages, chatter, answers allowance
+	chatter, answers allowance
 }
+
+// connOf is nil unless p is connected.
+func connOf(p *machine.Peer) *conn { return machine.Note[conn](p, machine.PeerSet) }
 
 // holds reports whether c was dialled for a slot of this kind.
 func (c *conn) holds(p wire.Purpose) bool { return c.dial != nil && c.purpose == p }
@@ -115,9 +119,8 @@ func New(env machine.Env, cfg Config) *Set {
 	}
 	s := &Set{
 		env: env, cfg: cfg,
-		book:  addrbook.New(cfg.Groups, env.Rand()),
-		conns: make(map[*machine.Peer]*conn),
-		byID:  make(map[wire.PeerID]*conn),
+		book: addrbook.New(cfg.Groups, env.Rand()),
+		byID: make(map[wire.PeerID]*conn),
 	}
 	for _, a := range cfg.Pins {
 		s.pins = append(s.pins, pin{Address: a})
@@ -173,7 +176,7 @@ func (s *Set) Connected(p *machine.Peer) {
 	now := s.env.Now()
 	p.Group = s.cfg.Groups.Of(p.Remote.Addr())
 	c := &conn{Peer: p, since: now, heard: now, record: s.memory.Open(now, p.Remote.Addr())}
-	s.conns[p], s.byID[p.ID] = c, c
+	p.Notes[machine.PeerSet], s.byID[p.ID] = c, c
 	s.greeting = append(s.greeting, c)
 	if why, refused := s.refuses(now, c); refused {
 		s.counters.Refusals++
@@ -185,7 +188,7 @@ func (s *Set) Connected(p *machine.Peer) {
 
 // Received implements machine.Machine.
 func (s *Set) Received(p *machine.Peer, m wire.Message) {
-	c := s.conns[p]
+	c := connOf(p)
 	if c == nil || c.phase == closing {
 		return
 	}
@@ -238,7 +241,7 @@ func (s *Set) Garbled(p *machine.Peer, err error) { s.Lied(p, "sent bytes that a
 
 // Disconnected implements machine.Machine.
 func (s *Set) Disconnected(p *machine.Peer) {
-	c := s.conns[p]
+	c := connOf(p)
 	if c == nil {
 		return
 	}
@@ -248,7 +251,7 @@ func (s *Set) Disconnected(p *machine.Peer) {
 		s.part.Left(p)
 	}
 	s.memory.Close(s.env.Now(), p.Remote.Addr(), &c.record)
-	delete(s.conns, p)
+	p.Notes[machine.PeerSet] = nil
 	if s.byID[p.ID] == c {
 		delete(s.byID, p.ID)
 	}
@@ -291,7 +294,7 @@ func (s *Set) holders(p wire.Purpose) []*conn {
 }
 
 func (s *Set) peersThat(match func(*conn) bool) []*conn {
-	var list []*conn
+	list := make([]*conn, 0, len(s.peers))
 	for _, c := range s.peers {
 		if match(c) {
 			list = append(list, c)

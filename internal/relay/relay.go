@@ -104,8 +104,7 @@ type Relay struct {
 	log    *slog.Logger
 	config Config
 
-	links  []*link // by slot; nil where free
-	byPeer map[*machine.Peer]*link
+	links []*link // by slot; nil where free
 
 	blocks []*block // in flight or recent, oldest first
 	past   history  // every header that was relayed lately
@@ -138,7 +137,7 @@ func New(env machine.Env, judge machine.Judge, ledger Ledger, log *slog.Logger, 
 	if config.Codec == nil {
 		config.Codec = reedSolomon{}
 	}
-	r := &Relay{env: env, judge: judge, ledger: ledger, log: log, config: config, byPeer: map[*machine.Peer]*link{}}
+	r := &Relay{env: env, judge: judge, ledger: ledger, log: log, config: config}
 	r.uplink.rate = assumedUplink
 	return r
 }
@@ -152,16 +151,16 @@ func (r *Relay) Joined(p *machine.Peer) {
 	if l.slot < 0 {
 		l.slot, r.links = len(r.links), append(r.links, nil)
 	}
-	r.links[l.slot], r.byPeer[p] = l, l
+	r.links[l.slot], p.Notes[machine.Relay] = l, l
 }
 
 // Left replaces whatever the peer supplied.
 func (r *Relay) Left(p *machine.Peer) {
-	l := r.byPeer[p]
+	l := machine.Note[link](p, machine.Relay)
 	if l == nil {
 		return
 	}
-	delete(r.byPeer, p)
+	p.Notes[machine.Relay] = nil
 	r.links[l.slot], l.gone = nil, true
 	r.lose(l, l.parent.stripes)
 }
@@ -171,7 +170,7 @@ func (r *Relay) Received(p *machine.Peer, m wire.Message) {
 	if m.Kind() < wire.KindAnnounce || m.Kind() > wire.KindGrant {
 		return
 	}
-	l := r.byPeer[p]
+	l := machine.Note[link](p, machine.Relay)
 	if l == nil {
 		return
 	}

@@ -40,7 +40,6 @@ type Adversary struct {
 	attack  scenario.Attack
 	victims *victims
 
-	contacts map[*machine.Peer]*contact
 	byID     map[wire.PeerID]*contact
 	joined   []*contact
 	dialler  dialler
@@ -59,6 +58,9 @@ type contact struct {
 	freeAt  time.Time // when the next drip may leave
 }
 
+// contactOf is nil unless p is connected. The adversary takes the peer set's place.
+func contactOf(p *machine.Peer) *contact { return machine.Note[contact](p, machine.PeerSet) }
+
 const (
 	tickEvery   = 500 * time.Millisecond
 	rotateEvery = 20 * time.Second
@@ -69,8 +71,7 @@ const (
 func New(env machine.Env, cfg Config, honest func(machine.Env) machine.Machine) (*Adversary, error) {
 	a := &Adversary{
 		env: env, cfg: cfg, node: &cfg.Roster.plan.Nodes[cfg.Index],
-		contacts: make(map[*machine.Peer]*contact),
-		byID:     make(map[wire.PeerID]*contact),
+		byID: make(map[wire.PeerID]*contact),
 	}
 	inner := honest(filter{env, a})
 	var ok bool
@@ -88,7 +89,7 @@ func New(env machine.Env, cfg Config, honest func(machine.Env) machine.Machine) 
 func (a *Adversary) Set(attack scenario.Attack) {
 	a.attack, a.victims = attack, a.cfg.Roster.choose(attack.Victims)
 	a.rotateAt = a.env.Now().Add(rotateEvery/2 + time.Duration(a.env.Rand().Int64N(int64(rotateEvery))))
-	for _, c := range a.contacts {
+	for _, c := range a.byID {
 		c.victim = a.victims.ids[c.ID]
 	}
 	a.aim()
@@ -111,12 +112,12 @@ func (a *Adversary) tick() {
 // Connected implements machine.Machine.
 func (a *Adversary) Connected(p *machine.Peer) {
 	c := &contact{Peer: p, victim: a.victims.ids[p.ID]}
-	a.contacts[p], a.byID[p.ID] = c, c
+	p.Notes[machine.PeerSet], a.byID[p.ID] = c, c
 }
 
 // Received implements machine.Machine.
 func (a *Adversary) Received(p *machine.Peer, m wire.Message) {
-	switch c := a.contacts[p]; {
+	switch c := contactOf(p); {
 	case c == nil:
 	case m.Kind() < wire.KindAnnounce:
 		a.converse(c, m)
@@ -133,11 +134,11 @@ func (a *Adversary) Garbled(*machine.Peer, error) {}
 
 // Disconnected implements machine.Machine.
 func (a *Adversary) Disconnected(p *machine.Peer) {
-	c := a.contacts[p]
+	c := contactOf(p)
 	if c == nil {
 		return
 	}
-	delete(a.contacts, p)
+	p.Notes[machine.PeerSet] = nil
 	if a.byID[p.ID] == c {
 		delete(a.byID, p.ID)
 	}
@@ -168,7 +169,7 @@ func (f filter) Dial(_ wire.Address, done func(*machine.Peer, error)) {
 }
 
 func (f filter) Send(p *machine.Peer, m wire.Message) {
-	if c := f.a.contacts[p]; c != nil && c.victim {
+	if c := contactOf(p); c != nil && c.victim {
 		f.a.betray(c, m)
 	} else {
 		f.Env.Send(p, m)

@@ -109,7 +109,7 @@ func (a *Adversary) call(node int, purpose wire.Purpose) bool {
 		return false
 	}
 	a.env.Dial(to, func(p *machine.Peer, err error) {
-		if c := a.contacts[p]; err == nil && c != nil {
+		if c := contactOf(p); err == nil && c != nil {
 			a.hello(c, purpose, 0)
 		}
 	})
