@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -125,7 +126,10 @@ func judge(run *record.Run, s *scenario.Scenario, path string, out io.Writer) er
 }
 
 // heapPerNode is about what a simulated node needs, with the collector's slack.
-const heapPerNode = 2 << 20
+const heapPerNode = 4 << 20
+
+// gcPercent trades memory for time: at the default the collector takes an eighth.
+const gcPercent = 200
 
 // progressEvery is how often a long run says how far it has come.
 const progressEvery = 20 * time.Second
@@ -141,6 +145,9 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 			return nil, err
 		}
 		defer pprof.StopCPUProfile()
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
 	preferHugePages(len(plan.Nodes) * heapPerNode)
 	said := time.Now()

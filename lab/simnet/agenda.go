@@ -12,13 +12,13 @@ type agenda struct {
 
 type entry struct {
 	at    time.Duration
-	order uint64
 	event event
-	slot  int // of its host, in the shard
+	order uint32 // wraps around
+	slot  int32  // of its host, in the shard
 }
 
 func (e *entry) before(other *entry) bool {
-	return e.at < other.at || e.at == other.at && e.order < other.order
+	return e.at < other.at || e.at == other.at && int32(e.order-other.order) < 0
 }
 
 func (a *agenda) first() time.Duration {

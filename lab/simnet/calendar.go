@@ -18,13 +18,22 @@ type calendar struct {
 	today    time.Duration // no event is on an earlier day
 	days     [calendarDays]day
 	later    agenda
-	spare    [][]entry
+	pages    pool[page]
 }
 
 // day is some events, in no order.
 type day struct {
-	entries  []entry
-	earliest time.Duration
+	first, last *page
+	used        int // of the last page
+	earliest    time.Duration
+}
+
+// pageEntries makes a page just under 512 bytes.
+const pageEntries = 15
+
+type page struct {
+	next    *page
+	entries [pageEntries]entry
 }
 
 // start makes days a little shorter than a window.
@@ -42,21 +51,28 @@ func (c *calendar) add(e entry) {
 		c.later.push(e)
 		return
 	}
-	d := c.day(number)
-	if d.entries == nil {
-		d.earliest = never
-		if n := len(c.spare) - 1; n >= 0 {
-			d.entries, c.spare = c.spare[n], c.spare[:n]
-		}
+	c.file(c.day(number), e)
+}
+
+func (c *calendar) file(d *day, e entry) {
+	switch {
+	case d.first == nil:
+		d.first = c.pages.get()
+		d.last, d.earliest = d.first, e.at
+	case d.used == pageEntries:
+		d.last.next = c.pages.get()
+		d.last, d.used = d.last.next, 0
 	}
-	d.entries, d.earliest = append(d.entries, e), min(d.earliest, e.at)
+	d.last.entries[d.used] = e
+	d.used++
+	d.earliest = min(d.earliest, e.at)
 }
 
 // take moves the events before end to a list.
 func (c *calendar) take(end time.Duration, due []entry) []entry {
 	last := max((end-1)>>c.dayBits, c.today)
 	for number := c.today; number <= min(last, c.today+calendarDays-1); number++ {
-		if d := c.day(number); d.entries != nil && d.earliest < end {
+		if d := c.day(number); d.first != nil && d.earliest < end {
 			due = c.takeFrom(d, end, due)
 		}
 	}
@@ -65,7 +81,7 @@ func (c *calendar) take(end time.Duration, due []entry) []entry {
 	}
 	c.today, c.earliest = last, c.later.first()
 	for number := last; number < last+calendarDays; number++ {
-		if d := c.day(number); d.entries != nil {
+		if d := c.day(number); d.first != nil {
 			c.earliest = min(c.earliest, d.earliest)
 			break
 		}
@@ -74,18 +90,24 @@ func (c *calendar) take(end time.Duration, due []entry) []entry {
 }
 
 func (c *calendar) takeFrom(d *day, end time.Duration, due []entry) []entry {
-	kept := d.entries[:0]
-	d.earliest = never
-	for _, e := range d.entries {
-		if e.at < end {
-			due = append(due, e)
-		} else {
-			kept, d.earliest = append(kept, e), min(d.earliest, e.at)
+	first, last, used := d.first, d.last, d.used
+	*d = day{}
+	for p := first; p != nil; {
+		prefetchAll(p.next)
+		entries := p.entries[:]
+		if p == last {
+			entries = entries[:used]
 		}
-	}
-	clear(d.entries[len(kept):])
-	if d.entries = kept; len(kept) == 0 {
-		d.entries, c.spare = nil, append(c.spare, kept)
+		for _, e := range entries {
+			if e.at < end {
+				due = append(due, e)
+			} else {
+				c.file(d, e)
+			}
+		}
+		done := p
+		p = p.next
+		c.pages.put(done)
 	}
 	return due
 }

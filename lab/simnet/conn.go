@@ -33,6 +33,7 @@ type conn struct {
 	known   bool  // to the machine
 	unsent  bool  // listed in host.unsent
 	waiting uint8 // a bit for each lane that has something to send
+	tcp     bool  // as in peer, which is on other cache lines
 	probes  uint8
 	lossRun int32 // packets that the current burst of loss will still take
 
@@ -42,6 +43,7 @@ type conn struct {
 	pathFree    time.Duration // for a rule's rate
 
 	flight       []flight
+	fewFlights   [2]flight // at first the array behind flight
 	resend       []span
 	inFlight     int
 	lastSent     int64 // packet number
@@ -84,12 +86,13 @@ func lowBits(n int) uint64 { return 1<<n - 1 }
 func (p *process) newConn(far *Host, peer machine.Peer) *conn {
 	h := p.host
 	c := &conn{
-		host: h, farHost: far, process: p, peer: peer, delay: h.net.delay[h.region][far.region],
+		host: h, farHost: far, process: p, peer: peer, tcp: peer.TCP, delay: h.net.delay[h.region][far.region],
 		since: h.now, ackDue: h.now, lastArrival: h.now, pathFree: h.now, sentAt: h.now,
 		lossAt: never, alarmAt: never, paceAt: never,
 		pacer: pacer{burstPackets * packetBytes, h.now},
 		reno:  reno{window: initialWindow, threshold: maxWindow},
 	}
+	c.flight = c.fewFlights[:0]
 	if peer.TCP {
 		c.reno.window = tcpInitialWindow
 	}
@@ -102,7 +105,7 @@ func (c *conn) pump() {
 		return
 	}
 	h := c.host
-	if c.peer.TCP && c.inFlight == 0 && h.now-c.sentAt > c.rtt.smoothed+200*time.Millisecond {
+	if c.tcp && c.inFlight == 0 && h.now-c.sentAt > c.rtt.smoothed+200*time.Millisecond {
 		c.reno.window = min(c.reno.window, tcpInitialWindow) // TCP starts afresh after a pause
 	}
 	for next, ok := c.pending(); ok && c.inFlight < c.reno.window; next, ok = c.pending() {

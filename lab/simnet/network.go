@@ -54,6 +54,7 @@ type Network struct {
 	rules     []*Rule
 
 	shards []*shard
+	desks  []desk // one for each worker
 	now    time.Duration
 	side   int // which of the two sets of outboxes is being filled
 	busy   bool
@@ -87,6 +88,7 @@ func New(plan *scenario.Plan, options Options) *Network {
 		s.calendar.start(n.now, n.lookahead)
 		n.shards = append(n.shards, s)
 	}
+	n.desks = make([]desk, min(options.Workers, len(n.shards)))
 	seeds := plan.Rand("simnet")
 	for i := range plan.Nodes {
 		n.add(&plan.Nodes[i], rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())))
@@ -142,18 +144,18 @@ func (n *Network) window(end time.Duration) {
 	before := n.Events()
 	n.side ^= 1
 	var claimed atomic.Int32
-	work := func() {
+	work := func(d *desk) {
 		for i := int(claimed.Add(1)); i <= len(n.shards); i = int(claimed.Add(1)) {
-			n.shards[i-1].run(n, end)
+			n.shards[i-1].run(n, d, end)
 		}
 	}
 	var workers sync.WaitGroup
 	if n.busy {
-		for range min(n.options.Workers, len(n.shards)) - 1 {
-			workers.Go(work)
+		for i := 1; i < len(n.desks); i++ {
+			workers.Go(func() { work(&n.desks[i]) })
 		}
 	}
-	work()
+	work(&n.desks[0])
 	workers.Wait()
 	n.busy = n.Events()-before >= parallelEvents
 }

@@ -3,7 +3,7 @@ package simnet
 import (
 	"unsafe"
 
-	"github.com/tessel-network/tessel/wire"
+	"github.com/tessel-network/tessel/internal/machine"
 )
 
 // Thousands of hosts take turns, so nearly all that an event touches has left
@@ -63,7 +63,7 @@ func prefetchTargets(ev event) {
 	prefetch(unsafe.Pointer(c), unsafe.Offsetof(c.flight))
 	prefetchAll(&c.in[t.lane])
 	prefetchAll(t.parcel)
-	prefetchMessage(t.message)
+	prefetchValue(&t.message, cacheLine)
 }
 
 func prefetchBeyond(t *train) {
@@ -72,10 +72,16 @@ func prefetchBeyond(t *train) {
 	} else {
 		prefetchAll(c.in[t.lane].delivered)
 		prefetch(unsafe.Pointer(c.farHost), 1)
+		for owner := range c.peer.Notes {
+			prefetchValue(&c.peer.Notes[owner], noteBytes[owner])
+		}
 	}
 }
 
 const cacheLine = 64
+
+// noteBytes is about how much of each policy's note a message needs.
+var noteBytes = [machine.Owners]uintptr{machine.PeerSet: 3 * cacheLine, machine.Relay: 4 * cacheLine, machine.Fetcher: 1}
 
 func prefetchAll[T any](p *T) {
 	if p != nil {
@@ -90,8 +96,9 @@ func prefetchSlice[T any](s []T) {
 	}
 }
 
-func prefetchMessage(m wire.Message) {
-	if m != nil {
-		prefetch((*[2]unsafe.Pointer)(unsafe.Pointer(&m))[1], cacheLine)
+// prefetchValue asks for what an interface holds.
+func prefetchValue[I any](i *I, bytes uintptr) {
+	if value := (*[2]unsafe.Pointer)(unsafe.Pointer(i))[1]; value != nil {
+		prefetch(value, bytes)
 	}
 }

@@ -13,15 +13,11 @@ type shard struct {
 	index   int
 	hosts   []*Host
 	handled int64
-	count   uint64 // of events scheduled, which orders those of one instant
+	count   uint32 // of events scheduled, which orders those of one instant
 
-	// While a window runs, due is its events, host by host and in order of
-	// time, and soon is those that the running host has added to it.
-	end      time.Duration
-	due      []entry
-	soon     agenda
-	unsorted []entry
-	starts   []int
+	// These are set while a worker runs the shard.
+	end time.Duration
+	*desk
 
 	trains  pool[train]
 	parcels pool[parcel]
@@ -33,6 +29,15 @@ type shard struct {
 	mail   [2]atomic.Uint64
 
 	calendar calendar
+}
+
+// desk is a worker's room for the events of one shard and window.
+type desk struct {
+	due      []entry // host by host, and in order of time
+	soon     agenda  // what the running host has added
+	unsorted []entry
+	starts   []int
+	_        [cacheLine]byte // keeps workers from sharing one
 }
 
 // letter lets a shard file a train without reading it.
@@ -49,7 +54,7 @@ func (s *shard) earliest() time.Duration { return min(s.posted, s.calendar.earli
 
 func (s *shard) schedule(slot int, at time.Duration, ev event) {
 	s.count++
-	if e := (entry{at, s.count, ev, slot}); at < s.end {
+	if e := (entry{at, ev, s.count, int32(slot)}); at < s.end {
 		s.soon.push(e)
 	} else {
 		s.calendar.add(e)
@@ -83,11 +88,12 @@ func (s *shard) collectMail(n *Network) {
 }
 
 // run handles the events before end, one host after another.
-func (s *shard) run(n *Network, end time.Duration) {
+func (s *shard) run(n *Network, d *desk, end time.Duration) {
 	s.collectMail(n)
 	if s.posted = never; s.calendar.earliest >= end {
 		return
 	}
+	s.desk = d
 	s.unsorted = s.calendar.take(end, s.unsorted[:0])
 	s.sortDue()
 	s.end = end
@@ -108,7 +114,7 @@ func (s *shard) run(n *Network, end time.Duration) {
 			}
 		}
 	}
-	s.end = outsideWindow
+	s.end, s.desk = outsideWindow, nil
 }
 
 // sortDue fills due from unsorted.
@@ -135,7 +141,7 @@ func (s *shard) sortDue() {
 // sortEntries is quick for what is usual: a few dozen, in order of their days.
 func sortEntries(entries []entry) {
 	if len(entries) > 100 {
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.order, b.order)) })
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.at, b.at), int(int32(a.order-b.order))) })
 		return
 	}
 	for i := 1; i < len(entries); i++ {
