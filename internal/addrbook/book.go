@@ -7,8 +7,9 @@
 //   - Every address is traced back to the bootstrap through which it was
 //     learned, and each such lineage has an equal chance in a draw. Two hostile
 //     bootstraps of three win two draws in three, however much they say.
-//   - A network group weighs as its members do, up to GroupWeight. Packing a
-//     subnet gains nothing, and neither does spreading out.
+//   - A host weighs as one node, however many ports it listens on, and a network
+//     group as its hosts do, up to GroupWeight. Packing a subnet gains nothing,
+//     and neither does spreading out.
 //   - One source fills at most MaxPerSource entries, and they weigh only as much
 //     as its addresses have proved to answer.
 //   - Hearsay never displaces an address that answered when last dialled, and is
@@ -19,6 +20,7 @@ package addrbook
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -39,6 +41,9 @@ const (
 	// network inside one subnet still finds all of itself.
 	MaxPerGroup = 32
 	roomyBelow  = 256
+	// MaxPerHost then holds for callers too, or a few hosts could call from
+	// enough ports to push every other caller out of a bootstrap's book.
+	MaxPerHost = 2
 	// GroupWeight is how many members of a group count.
 	GroupWeight = 8
 )
@@ -79,6 +84,14 @@ func (e *entry) address() wire.Address {
 	return wire.Address{ID: e.id, At: netip.AddrPortFrom(netip.AddrFrom16(e.ip).Unmap(), e.port)}
 }
 
+// host is the IPv4 address, or the /64 of an IPv6 one.
+func (e *entry) host() uint64 {
+	if high := binary.BigEndian.Uint64(e.ip[:8]); high != 0 {
+		return high
+	}
+	return binary.BigEndian.Uint64(e.ip[8:])
+}
+
 // source is the record of one group's word.
 type source struct{ entries, alive, dead uint16 }
 
@@ -90,7 +103,7 @@ type Book struct {
 	key      uint64
 	groups   *Groups
 	rand     *rand.Rand
-	entries  []entry // sorted by group
+	entries  []entry // sorted by group, and then by host
 	sources  map[uint32]source
 	lineages [256]uint16 // entries in each
 	tried    int
@@ -225,7 +238,12 @@ func (b *Book) add(a wire.Address, teller uint32, l Lineage, s standing) {
 	e := entry{id: a.ID, ip: a.At.Addr().As16(), port: a.At.Port(),
 		group: b.groupOf(a.At.Addr()), source: teller, lineage: l, standing: s}
 	first, end := b.span(e.group)
+	host, hostEnd := b.hostSpan(&e)
 	switch {
+	case s == met && hostEnd-host >= MaxPerHost && len(b.entries) >= roomyBelow:
+		if !b.displace(host, hostEnd, &e) {
+			return
+		}
 	case end-first >= MaxPerGroup && len(b.entries) >= roomyBelow:
 		if !b.displace(first, end, &e) {
 			return
@@ -240,7 +258,7 @@ func (b *Book) add(a wire.Address, teller uint32, l Lineage, s standing) {
 }
 
 func (b *Book) insert(e entry) {
-	_, end := b.span(e.group)
+	_, end := b.hostSpan(&e)
 	b.entries = slices.Insert(b.entries, end, e)
 	b.count(&e, +1)
 }
@@ -296,6 +314,26 @@ func (b *Book) endOfGroup(i int, group uint32) int {
 		i++
 	}
 	return i
+}
+
+// hostSpan is the range of entries at e's host.
+func (b *Book) hostSpan(e *entry) (first, end int) {
+	first, groupEnd := b.span(e.group)
+	for first < groupEnd && b.entries[first].host() < e.host() {
+		first++
+	}
+	if first == groupEnd || b.entries[first].host() != e.host() {
+		return first, first
+	}
+	return first, b.endOfHost(first, groupEnd)
+}
+
+func (b *Book) endOfHost(first, groupEnd int) int {
+	end := first + 1
+	for end < groupEnd && b.entries[end].host() == b.entries[first].host() {
+		end++
+	}
+	return end
 }
 
 // find returns a pointer that is valid until an entry is added or removed.

@@ -79,6 +79,54 @@ func TestAPackedSubnetWeighsAsEight(t *testing.T) {
 	}
 }
 
+// onPort is another node at a's host.
+func onPort(a wire.Address, n int) wire.Address {
+	a.ID[9], a.At = byte(n), netip.AddrPortFrom(a.At.Addr(), uint16(1000+n))
+	return a
+}
+
+func TestAHostWeighsAsOneHoweverManyPortsItHas(t *testing.T) {
+	b := newBook()
+	fillHonest(b, 64, 2)
+	for i := range 64 * GroupWeight {
+		b.Heard(onPort(address(hostile, 500+i%64, 1), i/64), ip(600+i, 1), 2)
+	}
+	if share := honestShare(b); share < 0.42 {
+		t.Errorf("half of the hosts win %.2f of draws", share)
+	}
+}
+
+func TestCallingFromManyPortsPushesNobodyOutOfABootstrapsBook(t *testing.T) {
+	b := newBook()
+	for i := range 1000 {
+		b.Met(address(honest, i, 1))
+	}
+	for i := range 400 * MaxPerGroup {
+		b.Met(onPort(address(hostile, 2000+i%400, 1), i/400))
+	}
+	named := 0
+	for i := range 20 {
+		named += len(slices.DeleteFunc(b.Share(50, ip(5000+i, 1), false, anyone), func(a wire.Address) bool { return a.ID[0] != honest }))
+	}
+	if named < 630 { // they are 71% of the hosts
+		t.Errorf("%d of 1,000 that it names are honest", named)
+	}
+}
+
+func TestInventedNeighboursDoNotDiluteWhatABootstrapSaid(t *testing.T) {
+	b := newBook()
+	fillHonest(b, 32, 3)
+	for i := range 32 {
+		b.Heard(address(hostile, 500+i, 1), ip(0, 1), 3)
+	}
+	for i := range 32 * (MaxPerGroup - 1) {
+		b.Heard(address(hostile, i%32, 2+i/32), ip(1000+i, 1), 2)
+	}
+	if share := honestShare(b); share < 0.31 { // half of three quarters
+		t.Errorf("honest nodes win %.2f of draws", share)
+	}
+}
+
 func TestASourceOfDeadAddressesLosesItsSay(t *testing.T) {
 	b := newBook()
 	fillHonest(b, 64, 2)

@@ -47,7 +47,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 		n := float32(b.lineages[e.lineage])
 		weight := b.promise(e) * min(n, lineageWeight) / n
 		return weight * e.lineage.weight()
-	})
+	}, nil)
 	defer urns.Put(u)
 	for left := max(q.BestOf, 1); left > 0; {
 		i, more := u.take(b.rand.Float64())
@@ -76,7 +76,9 @@ func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Addr
 		if e.standing == heard || e.failures > 0 {
 			return 0
 		}
-		weight := e.lineage.weight()
+		return e.lineage.weight()
+	}, func(e *entry) float32 {
+		weight := float32(1)
 		if x := 16 / (16 + float32(e.named)); inTurn {
 			weight *= x * x * x * x
 		}
@@ -127,27 +129,49 @@ type urn struct{ sums []float64 }
 
 var urns = sync.Pool{New: func() any { return new(urn) }}
 
-// fillUrn weighs the entries, and scales down the groups that have more than
-// GroupWeight of them in the draw.
-func (b *Book) fillUrn(weigh func(*entry) float32) *urn {
+// fillUrn weighs the entries, so that no host weighs more than its heaviest
+// entry, and no group more than GroupWeight of its heaviest host. Counting
+// entries instead would let a crowd of worthless ones dilute a good neighbour.
+// Favour, if not nil, multiplies the result.
+func (b *Book) fillUrn(weigh, favour func(*entry) float32) *urn {
 	u, n := urns.Get().(*urn), len(b.entries)
 	u.sums = slices.Grow(u.sums[:0], 2*n)[:2*n]
+	leaves := u.sums[n:]
+	for i := range leaves {
+		leaves[i] = float64(weigh(&b.entries[i]))
+	}
 	for first, end := 0, 0; first < n; first = end {
-		end = b.endOfGroup(first, b.entries[first].group)
-		leaves, members := u.sums[n+first:n+end], 0.0
-		for i := range leaves {
-			if leaves[i] = float64(weigh(&b.entries[first+i])); leaves[i] > 0 {
-				members++
-			}
+		if end = b.endOfGroup(first, b.entries[first].group); end == first+1 {
+			continue
 		}
-		for i := 0; members > GroupWeight && i < len(leaves); i++ {
-			leaves[i] *= GroupWeight / members
+		heaviest := 0.0
+		for host, next := first, 0; host < end; host = next {
+			next = b.endOfHost(host, end)
+			weight := slices.Max(leaves[host:next])
+			limitSum(leaves[host:next], weight)
+			heaviest = max(heaviest, weight)
+		}
+		limitSum(leaves[first:end], GroupWeight*heaviest)
+	}
+	for i := 0; favour != nil && i < n; i++ {
+		if leaves[i] > 0 {
+			leaves[i] *= float64(favour(&b.entries[i]))
 		}
 	}
 	for i := n - 1; i > 0; i-- {
 		u.sums[i] = u.sums[2*i] + u.sums[2*i+1]
 	}
 	return u
+}
+
+func limitSum(weights []float64, limit float64) {
+	sum := 0.0
+	for _, w := range weights {
+		sum += w
+	}
+	for i := 0; sum > limit && i < len(weights); i++ {
+		weights[i] *= limit / sum
+	}
 }
 
 // take removes the index that x, in [0, 1), selects.
