@@ -2,6 +2,7 @@ package stages
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -155,7 +156,7 @@ func (s *Stages) mode() (Mode, string) {
 	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
 		signed := time.UnixMilli(int64(s.head.TimeMs))
 		switch {
-		case s.heaviest().Beats(s.head.Header) || s.finalTop().Height > s.head.Height:
+		case s.knowsBetter() || s.finalTop().Height > s.head.Height:
 			return Syncing, "waiting for peers to send the blocks of a heavier chain"
 		case s.head.Height == 0 || signed.Before(l.start.Truncate(time.Millisecond)) || isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge):
 			return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
@@ -163,6 +164,28 @@ func (s *Stages) mode() (Mode, string) {
 		l.started = true
 	}
 	return Live, ""
+}
+
+// knowsBetter reports whether some signed header beats the head, and may be on a
+// chain that fork choice allows.
+func (s *Stages) knowsBetter() bool {
+	top := s.heaviest()
+	if !top.Beats(s.head.Header) {
+		return false
+	}
+	return top == s.far && !s.predatesFinality(top) || slices.ContainsFunc(s.tree.Tips(), func(tip *node) bool {
+		return tip.Beats(s.head.Header) && (tip.Attached() || !s.predatesFinality(tip.Header))
+	})
+}
+
+// predatesFinality reports whether a header was signed well before the finalized
+// block, and so cannot descend from it. Headers would prove that too, but nobody
+// may have them, and then a height that finality never reaches would keep every
+// node that starts from answering. The margin is for a signer's clock that steps
+// back. Nothing is ruled out by this: the chain is still fetched.
+func (s *Stages) predatesFinality(h *chain.Header) bool {
+	final := min(s.tree.Root().TimeMs, s.head.TimeMs)
+	return h.TimeMs < final && final-h.TimeMs > uint64(s.config.MaxHeadAge.Milliseconds())
 }
 
 func (s *Stages) snapshotReason() string {

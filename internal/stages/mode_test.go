@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -26,6 +27,35 @@ func TestANodeSyncsUntilItsBestHeadWasSignedAfterItStarted(t *testing.T) {
 	n.push(fresh.parent)
 	n.wantMode(stages.Syncing)
 	n.push(fresh)
+	n.wantMode(stages.Live)
+}
+
+func TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt(t *testing.T) {
+	w := newWorld()
+	absurd := func(f *chain.Fields) { f.Height, f.Weight, f.Parent = 1<<60, 1<<60, chain.Hash{1} }
+	n := start(t, w, stages.Config{})
+	n.OfferHeaders(w.grow(w.genesis, 1, absurd).Header)
+	tip := w.genesis
+	extend := func(at time.Duration) {
+		n.pass(epoch.Add(at).Sub(n.env.Now()))
+		tip = w.grow(tip, 1, signedAt(at))
+		n.push(tip)
+		n.pass(11 * time.Second)
+	}
+	extend(30 * time.Second)
+	n.certify(tip) // within the margin for clocks
+	n.wantMode(stages.Syncing)
+	extend(2 * time.Minute)
+	n.wantMode(stages.Syncing)
+
+	// A lighter header that is recent still counts.
+	next := w.grow(tip, 2, signedAt(2*time.Minute))
+	n.OfferHeaders(next.Header)
+	n.OfferCertificate(tip.certificate())
+	n.pass(time.Second)
+	n.wantMode(stages.Syncing)
+	n.push(next.parent, next)
+	n.pass(11 * time.Second)
 	n.wantMode(stages.Live)
 }
 
