@@ -102,7 +102,8 @@ type Fetcher struct {
 	stateBytes float64   // the size of the snapshot, judged by its last chunk
 	stateAt    time.Time // when a chunk was last imported, or the first was asked for
 
-	relayed *chain.Header // the newest that the relay has taken up
+	relayed   *chain.Header // the newest that the relay has taken up
+	relayedMs uint64        // when that was signed, or else when this node started
 
 	telling  telling
 	finality finality
@@ -121,7 +122,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}
-	f.telling.movedAt = env.Now()
+	f.telling.movedAt, f.relayedMs = env.Now(), uint64(max(env.Now().UnixMilli(), 0))
 	env.After(quietPoll, f.pollIfQuiet)
 	f.Changed()
 	return f
@@ -180,8 +181,10 @@ func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
 	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
 	}
-	if h != f.relayed && (f.relayed == nil || h.TimeMs >= f.relayed.TimeMs) && f.config.Relaying(h.Hash()) {
-		f.relayed = h
+	// A header from before this node's start promises nothing: anyone can replay
+	// those of a stopped chain, one after another.
+	if h != f.relayed && h.TimeMs >= f.relayedMs && f.config.Relaying(h.Hash()) {
+		f.relayed, f.relayedMs = h, h.TimeMs
 	}
 	if f.ledger.Header(h.Ref()) == nil {
 		f.ledger.OfferHeaders(h)

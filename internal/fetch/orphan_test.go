@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/model"
 )
@@ -46,4 +48,22 @@ func TestOrphansThatLeadNowhereDoNotStarveCatchUp(t *testing.T) {
 	}
 	n.dial(w.holder(tip(held)))
 	w.reach(tip(held), 30*time.Second, n)
+}
+
+func TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 60, kb)
+	w.run(time.Minute)
+	n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n.dial(source)
+	for _, b := range blocks[1:4] {
+		n.host.Call(func() {
+			n.replayed = b.Header.Hash()
+			n.fetcher.Announced(new(machine.Peer), b.Header)
+		})
+		w.run(time.Second)
+	}
+	if !n.saved[tip(blocks).Hash()] {
+		t.Errorf("the head is at %d, and the last block has not been fetched", n.stages.Head().Height)
+	}
 }

@@ -99,6 +99,7 @@ type node struct {
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper   func(m wire.Message, send func(wire.Message))
 	relaying bool
+	replayed chain.Hash // a block that the relay is receiving in any case
 
 	liars map[wire.PeerID]bool
 	saved map[chain.Hash]bool
@@ -128,7 +129,7 @@ func (n *node) boot() {
 		if err != nil {
 			panic(err)
 		}
-		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relaying: func(chain.Hash) bool { return n.relaying }})
+		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relaying: func(h chain.Hash) bool { return n.relaying || h == n.replayed }})
 		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n

@@ -53,6 +53,22 @@ func TestHeadersThatAreOldToTheLedgerAreNotNewsToAFreshRelay(t *testing.T) {
 	}
 }
 
+func TestAFloodOfOldHeadersCostsFewSignatureChecksAndHidesNoNewOne(t *testing.T) {
+	m := newMesh(t, "{count: 1}")
+	old, victim, checked := m.sign(100, nil).Header, m.nodes[1], 0
+	m.run(2 * newsWithinMs * time.Millisecond)
+	m.follow(m.nodes[1:], 1)
+	victim.relay.config.Announced = func(*machine.Peer, *chain.Header) { checked++ }
+	for range 1000 {
+		m.nodes[0].shout(&wire.Announce{Header: old})
+		m.run(10 * time.Millisecond)
+	}
+	if checked > 25 {
+		t.Errorf("%d were checked in 10 s", checked)
+	}
+	m.follow(m.nodes[1:], 1)
+}
+
 func TestASourceStillSeedsWhatIsAnnouncedBackToIt(t *testing.T) {
 	m := newMesh(t, "{count: 5}")
 	m.follow(m.nodes[1:], 3)

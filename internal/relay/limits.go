@@ -26,6 +26,9 @@ const (
 	// Unknown headers beyond this rate, from one peer, are dropped unchecked.
 	headerBurst      = 64
 	headersPerSecond = 32
+	// One that is not news counts as this many, so 124 peers that replay old
+	// headers cause 250 checks a second, and not 4,000.
+	oldHeaderCost = 16
 )
 
 // Subscribing.

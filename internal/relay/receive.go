@@ -19,10 +19,16 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 	}
 	now := r.env.Now()
 	l.headerCredit = min(headerBurst, l.headerCredit+now.Sub(l.creditAt).Seconds()*headersPerSecond)
-	if l.creditAt = now; l.headerCredit < 1 {
+	// Anyone can replay old headers, and checking them holds up every policy. They
+	// cost more, and never the credit that a backlog of new ones needs.
+	cost, reserve := 1.0, 0.0
+	if !r.isNews(h, now) {
+		cost, reserve = oldHeaderCost, headerBurst/2
+	}
+	if l.creditAt = now; l.headerCredit < cost+reserve {
 		return
 	}
-	l.headerCredit--
+	l.headerCredit -= cost
 	if r.config.Genesis.VerifyHeader(h) != nil {
 		r.judge.Lied(l.peer, "announced a header with a bad signature")
 		return
@@ -47,10 +53,11 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 // After a burst the history may have forgotten one that it relayed, and then only
 // the ledger can tell. Otherwise a replay of the burst would flood for ever.
 func (r *Relay) admit(h *chain.Header, now time.Time) bool {
-	if h.Height <= r.ledger.Finalized().Height || !r.past.isNews(h, r.ledger.Best(), now) || r.source.awaits(h) {
-		return false
-	}
-	return r.ledger.OfferHeaders(h) > 0 || h.Weight > r.past.forgotten
+	return r.isNews(h, now) && (r.ledger.OfferHeaders(h) > 0 || h.Weight > r.past.forgotten)
+}
+
+func (r *Relay) isNews(h *chain.Header, now time.Time) bool {
+	return h.Height > r.ledger.Finalized().Height && r.past.isNews(h, r.ledger.Best(), now) && !r.source.awaits(h)
 }
 
 func (r *Relay) onChunk(l *link, m *wire.Chunk) {
