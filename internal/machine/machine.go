@@ -31,6 +31,9 @@ type Peer struct {
 	RTT    time.Duration // least recent round trip; known before Part.Joined
 	Group  uint64        // network group of Remote
 	Random bool          // holds an outbound slot that only chance can win
+	// Stranger holds from Machine.Connected until the peer is admitted. The Env
+	// need not keep much for it.
+	Stranger bool
 
 	// Notes are what each policy keeps about the connection. Every message needs
 	// them, and a map would cost several cache misses to find each.

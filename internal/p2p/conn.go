@@ -59,9 +59,11 @@ func (n *Network) adopt(s *session, outbound bool, done func(*machine.Peer, erro
 			old.forget()
 		}
 		adopted = true
-		p := n.newConn(s, outbound).peer
-		n.machine.Connected(p)
-		done(p, nil)
+		c := n.newConn(s, outbound)
+		if n.machine.Connected(c.peer); c.peer.Stranger {
+			n.watchStranger(c)
+		}
+		done(c.peer, nil)
 	})
 	if !adopted {
 		s.close()
@@ -136,6 +138,7 @@ func (n *Network) Close(p *machine.Peer) {
 		return
 	}
 	c.abandon()
+	n.watchStranger(c)
 	for id := range wire.Lanes {
 		c.lanes[id].finish()
 	}

@@ -47,8 +47,12 @@ func (g *gate) enter(from netip.Addr, verified bool, underWay *int) (leave func(
 	if verified {
 		s = g.sourceOf(from)
 	}
+	share := maxSourceHandshakes
+	if *underWay >= maxHandshakes/2 {
+		share = 1
+	}
 	if g.connections.Load() >= maxConnections || *underWay >= maxHandshakes ||
-		verified && (s.handshakes >= maxSourceHandshakes || !s.rate.Allow()) {
+		verified && (s.handshakes >= share || !s.rate.Allow()) {
 		g.refused.Add(1)
 		return nil, false
 	}

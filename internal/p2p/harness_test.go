@@ -49,6 +49,7 @@ type host struct {
 	notes    []*note
 	garbled  []error
 	left     int
+	wary     bool                       // it admits nobody
 	received func(*machine.Peer, *note) // in place of remembering, if set
 }
 
@@ -56,7 +57,7 @@ func (h *host) Connected(p *machine.Peer) {
 	if h.peers[p.ID] != nil {
 		h.t.Error("two connections to one peer at once")
 	}
-	h.peers[p.ID] = p
+	h.peers[p.ID], p.Stranger = p, h.wary
 }
 
 func (h *host) Received(p *machine.Peer, m wire.Message) {

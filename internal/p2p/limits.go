@@ -8,13 +8,14 @@ import (
 
 // What strangers can make the node hold before the machine has a say.
 const (
-	// maxConnections is far above the peer set's slots. The rest is for
-	// newcomers that it has yet to judge and for those that are saying goodbye.
-	maxConnections = 512
+	// maxConnections is above the peer set's slots and maxStrangers together, so
+	// peers cannot reach it.
+	maxConnections = 768
 	// maxHandshakes bounds the inbound handshakes under way on each transport.
 	maxHandshakes = 256
 	// maxSourceHandshakes keeps one source from taking all of those, and still
-	// lets a rack of nodes behind one address start together.
+	// lets a rack of nodes behind one address start together. Once half are taken
+	// a source gets only one, so taking the rest needs as many addresses.
 	maxSourceHandshakes = 32
 	// A handshake costs about a millisecond of CPU, so one source can take 2%
 	// of a core at most.

@@ -67,15 +67,16 @@ type Network struct {
 	routines sync.WaitGroup
 	workers  [machine.Queues]jobQueue
 
-	turn    sync.Mutex // guards the machine and all below
-	machine machine.Machine
-	closed  bool
-	rand    *rand.Rand
-	clock   clock
-	conns   map[*machine.Peer]*conn
-	byID    map[wire.PeerID]*conn
-	soon    []func() // to run before this turn ends
-	written []*lane  // whose writers are to be woken when it does
+	turn      sync.Mutex // guards the machine and all below
+	machine   machine.Machine
+	closed    bool
+	rand      *rand.Rand
+	clock     clock
+	conns     map[*machine.Peer]*conn
+	byID      map[wire.PeerID]*conn
+	strangers strangers
+	soon      []func() // to run before this turn ends
+	written   []*lane  // whose writers are to be woken when it does
 }
 
 var _ machine.Env = (*Network)(nil)

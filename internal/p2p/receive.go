@@ -109,6 +109,13 @@ func (n *Network) Arrived(p *machine.Peer, lane wire.Lane) int64 {
 // not during the machine's turn.
 func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 	n := c.network
+	if lane == wire.Bulk {
+		if _, err := r.Peek(1); err != nil {
+			return err
+		} else if !c.mayAnswer() {
+			return errTooEarly
+		}
+	}
 	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
 	for count := 1; ; count++ {
 		m, err := n.readFrame(lane, r)

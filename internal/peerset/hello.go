@@ -90,7 +90,7 @@ func (s *Set) join(now time.Time, c *conn) {
 	c.phase, c.since, c.announced = joined, now, true
 	// The first round trip may have waited behind other handshakes.
 	c.measureAt = now.Add(s.jitter(4 * time.Second))
-	c.Random = c.holds(wire.ForRandom)
+	c.Random, c.Stranger = c.holds(wire.ForRandom), false
 	s.counters.Joins++
 	early := c.early
 	c.early = nil

@@ -205,6 +205,9 @@ func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	r.Received(r.connect(big, false), &wire.Snapshot{Chunk: make([]byte, maxEarlyBytes)})
 	r.run(0)
 	open := slices.DeleteFunc(oneHost, func(x *remote) bool { return x.peer == nil })
+	if slices.ContainsFunc(r.greeting, func(c *conn) bool { return !c.Stranger }) {
+		t.Error("the transport was not told to keep little for them")
+	}
 	if len(r.greeting) > maxGreeting || len(open) > maxGreetingPerHost || big.peer != nil {
 		t.Errorf("%d are waiting, %d from one host", len(r.greeting), len(open))
 	}

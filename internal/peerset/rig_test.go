@@ -254,7 +254,7 @@ func (r *rig) Save(data []byte) error { r.stored = data; return nil }
 type part struct{ r *rig }
 
 func (p part) expect(peer *machine.Peer, admitted bool, event string) {
-	if _, ok := p.r.admitted[peer]; ok != admitted || peer.RTT <= 0 {
+	if _, ok := p.r.admitted[peer]; ok != admitted || peer.RTT <= 0 || peer.Stranger {
 		p.r.t.Fatalf("%s for a peer with admitted=%v and round trip %v", event, ok, peer.RTT)
 	}
 }

@@ -174,7 +174,7 @@ func (s *Set) tick() {
 // Connected implements machine.Machine.
 func (s *Set) Connected(p *machine.Peer) {
 	now := s.env.Now()
-	p.Group = s.cfg.Groups.Of(p.Remote.Addr())
+	p.Group, p.Stranger = s.cfg.Groups.Of(p.Remote.Addr()), true
 	c := &conn{Peer: p, since: now, heard: now, record: s.memory.Open(now, p.Remote.Addr())}
 	p.Notes[machine.PeerSet], s.byID[p.ID] = c, c
 	s.greeting = append(s.greeting, c)

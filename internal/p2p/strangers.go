@@ -1,0 +1,84 @@
+package p2p
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// A connection that the machine has yet to admit, or has closed, costs its maker
+// nothing but a handshake. So all of them share one allowance of places and one
+// of bytes, and when either runs out it is one of them that goes. Refusing the
+// next instead would let a few addresses shut everyone out.
+const (
+	// maxStrangers is above the peer set's own limit, which knows better whom to keep.
+	maxStrangers = 576
+	// strangersBytes is several times what as many handshakes and hellos take.
+	// Receive windows alone would let them hold a gigabyte, behind gaps that
+	// keep it from ever being read.
+	strangersBytes = 24 << 20
+	weighEvery     = 100 * time.Millisecond
+)
+
+var (
+	errCrowded  = errors.New("too many connections have not been admitted")
+	errTooEarly = errors.New("the peer sent too much before it was admitted")
+)
+
+// strangers belongs to the turn.
+type strangers struct {
+	conns    []*conn // oldest first
+	weighing bool
+}
+
+// watchStranger counts c among the strangers until it is admitted or has ended.
+func (n *Network) watchStranger(c *conn) {
+	s := &n.strangers
+	if s.prune(); slices.Contains(s.conns, c) {
+		return
+	}
+	if s.conns = append(s.conns, c); len(s.conns) > maxStrangers {
+		i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.closing })
+		if i < 0 {
+			i = max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.peer.Outbound }), 0)
+		}
+		s.conns[i].cancel(errCrowded)
+	}
+	if !s.weighing {
+		s.weighing = true
+		n.After(weighEvery, n.weighStrangers)
+	}
+}
+
+func (s *strangers) prune() {
+	s.conns = slices.DeleteFunc(s.conns, func(c *conn) bool { return !c.peer.Stranger && !c.closing || c.ctx.Err() != nil })
+}
+
+// weighStrangers ends the connections that have been sent the most, until the
+// rest are within their allowance.
+func (n *Network) weighStrangers() {
+	s := &n.strangers
+	s.prune()
+	if s.weighing = len(s.conns) > 0; s.weighing {
+		n.After(weighEvery, n.weighStrangers)
+	}
+	received, total := make([]uint64, len(s.conns)), uint64(0)
+	for i, c := range s.conns {
+		if c.peer.Stranger {
+			received[i], _ = c.wireBytes()
+			total += received[i]
+		}
+	}
+	for total > strangersBytes {
+		i := slices.Index(received, slices.Max(received))
+		s.conns[i].cancel(errTooEarly)
+		total, received[i] = total-received[i], 0
+	}
+}
+
+// mayAnswer reports whether c may use the bulk lane. Nothing has been asked of a
+// stranger, and the mere length of an answer would allocate a megabyte.
+func (c *conn) mayAnswer() (may bool) {
+	c.network.Call(func() { may = !c.peer.Stranger })
+	return may
+}
