@@ -11,6 +11,7 @@ package adversary
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,7 +25,8 @@ import (
 // Config places an adversary in its network.
 type Config struct {
 	Roster *Roster
-	Index  int // in the plan
+	Index  int            // in the plan
+	At     netip.AddrPort // which is not the roster's once the node has moved
 	// Rotate, if not nil, starts the node again under a new identity.
 	Rotate func()
 }

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -43,7 +44,7 @@ func NewRoster(plan *scenario.Plan, address func(*scenario.Node) wire.Address) *
 		if n.Honest() {
 			r.honest[r.addresses[i].ID] = n
 		}
-		if n.NAT {
+		if n.NAT || !n.Honest() && moves(plan, n.Group) {
 			continue
 		}
 		r.everyone, r.regions[n.Region] = append(r.everyone, i), append(r.regions[n.Region], i)
@@ -52,6 +53,11 @@ func NewRoster(plan *scenario.Plan, address func(*scenario.Node) wire.Address) *
 		}
 	}
 	return r
+}
+
+// moves reports whether a group rents addresses, which are then not worth naming.
+func moves(plan *scenario.Plan, g *scenario.Group) bool {
+	return slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Do == scenario.NewAddress && e.Group == g.Name })
 }
 
 func (r *Roster) hostileCount() int { return len(r.addresses) - len(r.honest) }

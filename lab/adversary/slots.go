@@ -54,7 +54,7 @@ func (a *Adversary) aim() {
 		return
 	}
 	// Each attacker takes the victims at which its lottery number is best.
-	self := r.addresses[a.cfg.Index].At.Addr()
+	self := a.cfg.At.Addr()
 	targets := slices.Clone(a.victims.reachable)
 	slices.SortStableFunc(targets, func(x, y int) int {
 		return cmp.Compare(addrbook.Affinity(self, r.addresses[y].At.Addr()), addrbook.Affinity(self, r.addresses[x].At.Addr()))
@@ -116,7 +116,7 @@ func (a *Adversary) call(node int, purpose wire.Purpose) bool {
 	return true
 }
 
-func (a *Adversary) port() uint16 { return a.cfg.Roster.addresses[a.cfg.Index].At.Port() }
+func (a *Adversary) port() uint16 { return a.cfg.At.Port() }
 
 func (a *Adversary) hello(c *contact, purpose wire.Purpose, echo uint64) {
 	c.greeted, c.visit = a.env.Now(), c.Outbound && purpose == wire.ForVisit

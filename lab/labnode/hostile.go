@@ -14,18 +14,20 @@ import (
 
 func (p *process) hostile() bool { return !p.self.Honest() && !p.Alone }
 
-// key is the plan's, until the node rotates its identity.
+// key is the plan's, until a hostile node rotates its identity or moves.
 func (p *process) key() ed25519.PrivateKey {
-	if p.Rotations == 0 {
+	changes := p.Rotations + p.World.Moves[p.Index]
+	if changes == 0 || !p.hostile() {
 		return p.self.Key
 	}
-	seed := sha256.Sum256(fmt.Append(p.self.Key.Seed(), p.Rotations))
+	seed := sha256.Sum256(fmt.Append(p.self.Key.Seed(), changes))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 func (p *process) newAdversary(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
 	roster := adversary.NewRoster(p.plan, func(n *scenario.Node) wire.Address { return wire.Address{ID: n.ID(), At: p.Layout.address(n, 0)} })
-	a, err := adversary.New(env, adversary.Config{Roster: roster, Index: p.Index, Rotate: func() { p.note(Note{Rotate: true}) }}, honest)
+	at := p.Layout.address(p.self, p.World.Moves[p.Index])
+	a, err := adversary.New(env, adversary.Config{Roster: roster, Index: p.Index, At: at, Rotate: func() { p.note(Note{Rotate: true}) }}, honest)
 	if err != nil {
 		panic(err) // the lab reports the crash
 	}

@@ -145,7 +145,9 @@ func (n *node) tamper(step *scenario.Step) {
 	switch step.Event.Do {
 	case scenario.NewAddress:
 		n.sim.plan.Subnets++
-		n.host.Move(simnet.AddressOf(n.sim.plan.Subnets, 0, 0))
+		if n.host.Move(simnet.AddressOf(n.sim.plan.Subnets, 0, 0)); !n.Honest() {
+			n.rename()
+		}
 		return
 	case scenario.Wipe:
 		n.disk, _ = n.newDisk(n.sim.history[:1]) // writes nothing, so cannot fail

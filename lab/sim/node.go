@@ -161,7 +161,7 @@ func (n *node) build(env machine.Env, cfg core.Config) (m machine.Machine, err e
 		return n.watch(env), nil
 	}
 	rotate := func() { env.After(0, n.rotate) }
-	hostile, failure := adversary.New(env, adversary.Config{Roster: n.sim.roster, Index: n.Index, Rotate: rotate}, honest)
+	hostile, failure := adversary.New(env, adversary.Config{Roster: n.sim.roster, Index: n.Index, At: n.host.Address().At, Rotate: rotate}, honest)
 	if n.hostile = hostile; failure == nil && n.attack != nil {
 		hostile.Set(*n.attack)
 	}
@@ -171,10 +171,14 @@ func (n *node) build(env machine.Env, cfg core.Config) (m machine.Machine, err e
 // rotate starts a hostile node again under a new identity.
 func (n *node) rotate() {
 	n.stop(killed)
+	n.rename()
+	n.start()
+}
+
+func (n *node) rename() {
 	var seed [ed25519.SeedSize]byte
 	binary.BigEndian.PutUint64(seed[:], n.rand.Uint64())
 	n.host.Rename(wire.PeerID(ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey)))
-	n.start()
 }
 
 // ending is how a process ends.
