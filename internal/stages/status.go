@@ -29,8 +29,9 @@ type Status struct {
 	Snapshot      bool
 	SnapshotShare float64
 	// Bytes places the stages on the best chain by its payload, from an arbitrary
-	// start. Target is an estimate while not all headers are in memory.
-	Bytes struct{ Head, Bodies, Diffs, Target uint64 }
+	// start. Certified and Target are estimates while not all headers are in memory.
+	// During a snapshot, Head is the block that it began at.
+	Bytes struct{ Head, Bodies, Diffs, Certified, Target uint64 }
 	// Applying is how long the state has spent on blocks since the start.
 	Applying time.Duration
 	Counters Counters
@@ -77,8 +78,12 @@ func (s *Stages) publish() {
 	if p.found { // until a snapshot is complete, there is no base to count from
 		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
 		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
+	}
+	if s.rooted() {
+		s.wholeHeight() // which moves the cursors
 		p.Bytes.Head, p.Bytes.Bodies, p.Bytes.Diffs = s.head.ChainBytes(), to.bodies.ChainBytes(), to.diffs.ChainBytes()
-		p.Bytes.Target, p.Applying = s.chainBytesAt(p.Target.Height), s.applier.spent
+		p.Bytes.Certified, p.Bytes.Target = s.chainBytesAt(p.Certified.Height), s.chainBytesAt(p.Target.Height)
+		p.Applying = s.applier.spent
 	}
 	p.HeadersMissing = s.headersMissing(p.Target.Height)
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
@@ -110,6 +115,9 @@ func (p *published) leftSince(before *published) []*chain.Header {
 // that have passed through to the disk, or after a restart like those in memory.
 func (s *Stages) chainBytesAt(target uint64) uint64 {
 	best, root, like := s.tree.Best(), s.tree.Root(), s.finality.spilled
+	if target < best.Height {
+		return s.tree.BestAt(max(target, root.Height)).ChainBytes()
+	}
 	if like.blocks == 0 {
 		like = extent{best.Height - root.Height, uint64(best.BytesSince(root))}
 	}
