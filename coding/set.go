@@ -5,65 +5,45 @@ import (
 	"math/bits"
 )
 
-// Set is a set of chunk indexes, or of stripes.
-type Set [Total / 64]uint64
+// Set is a set of chunk indexes, or of stripes. Unlike an array, a struct of two
+// words stays in registers.
+type Set struct{ Low, High uint64 }
+
+var _ = [Total]bool([2 * 64]bool{}) // two words are enough
 
 // Everything holds every index.
-func Everything() (s Set) {
-	for w := range s {
-		s[w] = ^uint64(0)
-	}
-	return s
-}
+func Everything() Set { return Set{^uint64(0), ^uint64(0)} }
+
+func only(i int) Set { return Set{1 << uint(i), 1 << uint(i-64)} }
 
 // Has reports whether i is in the set.
-func (s *Set) Has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
+func (s Set) Has(i int) bool { return !s.And(only(i)).Empty() }
 
 // Add puts i in the set.
-func (s *Set) Add(i int) { s[i/64] |= 1 << (i % 64) }
+func (s *Set) Add(i int) { *s = s.Or(only(i)) }
 
 // Remove takes i out of the set.
-func (s *Set) Remove(i int) { s[i/64] &^= 1 << (i % 64) }
+func (s *Set) Remove(i int) { *s = s.Without(only(i)) }
 
 // Empty reports whether the set holds nothing.
-func (s Set) Empty() bool { return s == Set{} }
+func (s Set) Empty() bool { return s.Low|s.High == 0 }
 
 // Len counts the set.
-func (s Set) Len() (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
+func (s Set) Len() int { return bits.OnesCount64(s.Low) + bits.OnesCount64(s.High) }
 
 // Or is the union.
-func (s Set) Or(t Set) Set {
-	for w := range s {
-		s[w] |= t[w]
-	}
-	return s
-}
+func (s Set) Or(t Set) Set { return Set{s.Low | t.Low, s.High | t.High} }
 
 // And is the intersection.
-func (s Set) And(t Set) Set {
-	for w := range s {
-		s[w] &= t[w]
-	}
-	return s
-}
+func (s Set) And(t Set) Set { return Set{s.Low & t.Low, s.High & t.High} }
 
 // Without is the difference.
-func (s Set) Without(t Set) Set {
-	for w := range s {
-		s[w] &^= t[w]
-	}
-	return s
-}
+func (s Set) Without(t Set) Set { return Set{s.Low &^ t.Low, s.High &^ t.High} }
 
 // All yields the indexes in rising order.
 func (s Set) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for w, word := range s {
+		for w, word := range [...]uint64{s.Low, s.High} {
 			for ; word != 0; word &= word - 1 {
 				if !yield(w*64 + bits.TrailingZeros64(word)) {
 					return

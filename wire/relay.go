@@ -165,12 +165,9 @@ func (m *Grant) Fields(c *Codec) { (*Subscribe)(m).Fields(c) }
 // setField holds index i in bit i%8 of byte i/8.
 func setField(c *Codec, n Number, s *coding.Set) {
 	var b [coding.Total / 8]byte
-	for w, word := range s {
-		binary.LittleEndian.PutUint64(b[8*w:], word)
-	}
+	binary.LittleEndian.PutUint64(b[:], s.Low)
+	binary.LittleEndian.PutUint64(b[8:], s.High)
 	if c.Fixed(n, b[:]); c.Decoding() {
-		for w := range s {
-			s[w] = binary.LittleEndian.Uint64(b[8*w:])
-		}
+		s.Low, s.High = binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
 	}
 }

@@ -51,7 +51,7 @@ func FuzzMessageSequences(f *testing.F) {
 }
 
 func babble(n *node, to *machine.Peer, h *chain.Header, w [5]byte) {
-	set := coding.Set{uint64(w[2]) * 0x0101010101010101, uint64(w[3]) * 0x0101010101010101}
+	set := coding.Set{Low: uint64(w[2]) * 0x0101010101010101, High: uint64(w[3]) * 0x0101010101010101}
 	hash := h.Hash()
 	if w[0] == 255 {
 		n.Close(to)
