@@ -24,7 +24,7 @@ type calendar struct {
 // day is some events, in no order.
 type day struct {
 	first, last *page
-	used        int // of the last page
+	room        []entry // in the last page, which can so be written without being read
 	earliest    time.Duration
 }
 
@@ -58,13 +58,12 @@ func (c *calendar) file(d *day, e entry) {
 	switch {
 	case d.first == nil:
 		d.first = c.pages.get()
-		d.last, d.earliest = d.first, e.at
-	case d.used == pageEntries:
-		d.last.next = c.pages.get()
-		d.last, d.used = d.last.next, 0
+		d.last, d.room, d.earliest = d.first, d.first.entries[:], e.at
+	case len(d.room) == 0:
+		next := c.pages.get()
+		d.last.next, d.last, d.room = next, next, next.entries[:]
 	}
-	d.last.entries[d.used] = e
-	d.used++
+	d.room[0], d.room = e, d.room[1:]
 	d.earliest = min(d.earliest, e.at)
 }
 
@@ -90,7 +89,7 @@ func (c *calendar) take(end time.Duration, due []entry) []entry {
 }
 
 func (c *calendar) takeFrom(d *day, end time.Duration, due []entry) []entry {
-	first, last, used := d.first, d.last, d.used
+	first, last, used := d.first, d.last, pageEntries-len(d.room)
 	*d = day{}
 	for p := first; p != nil; {
 		prefetchAll(p.next)

@@ -54,7 +54,7 @@ func (h *Host) Start(build func(machine.Env) machine.Machine) {
 	h.Kill()
 	h.now = h.Now()
 	p := &process{
-		host: h, id: h.id, at: h.at, zero: Epoch.Add(h.Skew),
+		host: h, id: h.id, at: h.at, zero: monotonicEpoch.Add(h.Skew),
 		rand: rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
 	}
 	h.process = p

@@ -34,6 +34,13 @@ const never = time.Duration(math.MaxInt64)
 // Epoch is what a right clock reads at time zero.
 var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// monotonicEpoch is Epoch with a monotonic reading, as a real clock's times have.
+// Differences between such times are several times cheaper.
+var monotonicEpoch = func() time.Time {
+	now := time.Now()
+	return now.Add(Epoch.Sub(now))
+}()
+
 // Options are what a plan leaves open. The zero value is fine.
 type Options struct {
 	Workers int   // default: GOMAXPROCS

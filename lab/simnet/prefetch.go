@@ -21,7 +21,7 @@ func (s *shard) prefetch(index int) {
 		e := &s.due[i]
 		if i == 0 || s.due[i-1].slot != e.slot {
 			h := s.hosts[e.slot]
-			prefetch(unsafe.Pointer(h), unsafe.Offsetof(h.Traffic)+cacheLine)
+			prefetchPart(h, 0, unsafe.Offsetof(h.Traffic)+cacheLine)
 		}
 		prefetchEvent(e.event)
 	}
@@ -40,7 +40,7 @@ func prefetchEvent(ev event) {
 	case *train:
 		prefetchAll(ev)
 	case *alarmEvent:
-		prefetch(unsafe.Pointer(&ev.state), unsafe.Offsetof(ev.pacer)-unsafe.Offsetof(ev.state))
+		prefetchPart(ev, unsafe.Offsetof(ev.state), unsafe.Offsetof(ev.pacer))
 	case *paceEvent:
 		prefetchAll(ev)
 	case *timer:
@@ -57,10 +57,10 @@ func prefetchTargets(ev event) {
 	}
 	c := t.to
 	if t.kind == ack {
-		prefetch(unsafe.Pointer(&c.host), unsafe.Offsetof(c.out)-unsafe.Offsetof(c.host))
+		prefetchPart(c, unsafe.Offsetof(c.host), unsafe.Offsetof(c.out))
 		return
 	}
-	prefetch(unsafe.Pointer(c), unsafe.Offsetof(c.flight))
+	prefetchPart(c, 0, unsafe.Offsetof(c.flight))
 	prefetchAll(&c.in[t.lane])
 	prefetchAll(t.parcel)
 	prefetchValue(&t.message, cacheLine)
@@ -87,6 +87,12 @@ func prefetchAll[T any](p *T) {
 	if p != nil {
 		prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
+}
+
+// prefetchPart takes offsets, because the address of a field costs a nil check,
+// which waits for the very memory that is wanted.
+func prefetchPart[T any](p *T, from, to uintptr) {
+	prefetch(unsafe.Add(unsafe.Pointer(p), from), to-from)
 }
 
 // prefetchSlice asks for the beginning, after which the processor follows by itself.
