@@ -3,14 +3,19 @@ package main
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/state"
 )
 
 type replayCommand struct {
 	storeFlags
-	File   string `arg:""`
-	Blocks uint64 `default:"1000000000" help:"Stop after so many."`
+	File    string `arg:""`
+	Blocks  uint64 `required:"" help:"How many of the file's blocks."`
+	NoSpill bool   `help:"Keep every window in memory."`
+	Windows bool   `help:"Report after each spilled window."`
 }
 
 func (c *replayCommand) Run() error {
@@ -18,20 +23,55 @@ func (c *replayCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	s.Finalize(1 << 62)
+	s.Finalize(c.Blocks)
 	writes, peakDisk, start := 0, int64(0), used()
+	summary := func(what string) {
+		report(what, slices.Concat([]any{"blocks", s.Head().Height, "writes", writes}, start.since(), sizes(s))...)
+	}
 	done := make(chan error)
-	go func() {
-		done <- errors.Join(s.Apply(context.Background(), readHistory(c.File, c.Blocks, &writes)), s.Flush())
-	}()
+	go func() { done <- errors.Join(c.replay(s, readHistory(c.File, c.Blocks, &writes), summary), s.Flush()) }()
 	for {
 		select {
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(50 * time.Millisecond):
 			peakDisk = max(peakDisk, s.Stats().DiskBytes)
 		case err := <-done:
-			report("replay", slices.Concat([]any{"blocks", s.Head().Height, "writes", writes}, start.since(), sizes(s),
-				[]any{"peak_disk_mb", peakDisk / megabyte, "writes_per_s", int(float64(writes) / time.Since(start.at).Seconds())})...)
+			summary("replay")
+			report("replay", "peak_disk_mb", peakDisk/megabyte, "writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))
 			return errors.Join(err, closeStore())
 		}
 	}
+}
+
+// replay sizes windows as a node does whose download is always ahead.
+func (c *replayCommand) replay(s *state.Store, blocks state.Blocks, summary func(string)) (err error) {
+	next, stop := iter.Pull2(blocks)
+	defer stop()
+	readBlocks, readBytes := int64(0), int64(0)
+	upTo := func(last uint64, bytes int64) state.Blocks {
+		return func(yield func(state.Block, error) bool) {
+			for end := readBytes + bytes; uint64(readBlocks) < last && readBytes < end; {
+				b, err, ok := next()
+				if !ok {
+					err = errors.New("the file has too few blocks")
+				} else if err == nil {
+					readBlocks, readBytes = readBlocks+1, readBytes+int64(len(b.Diff.Bytes()))
+				}
+				if !yield(b, err) {
+					return
+				}
+			}
+		}
+	}
+	for head := uint64(0); err == nil && head < c.Blocks; head = s.Head().Height {
+		plan := s.Plan(c.Blocks)
+		if plan.SpillBytes == 0 || c.NoSpill {
+			err = s.Apply(context.Background(), upTo(c.Blocks, int64(s.WindowBytes())))
+			continue
+		}
+		last := min(head+plan.SpillBlocks, c.Blocks)
+		if err = s.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {}); c.Windows {
+			summary("window")
+		}
+	}
+	return err
 }

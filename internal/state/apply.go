@@ -118,7 +118,9 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 		}
 		return next, &WrongRootError{b.Ref, b.Root, roots[i]}
 	}
-	next.name(window[len(window)-1].Ref, keepUndo)
+	if next.name(window[len(window)-1].Ref, keepUndo); !keepUndo {
+		s.noteGrowth(v, next)
+	}
 	return next, nil
 }
 
@@ -147,7 +149,7 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 }
 
 func (s *Store) newUpdate(v *version) *update {
-	u := &update{disk: &s.disk, window: new(window), resident: residencyFor(v.buckets, s.pageBudgetBytes())}
+	u := &update{disk: &s.disk, window: new(window), totals: new(totals), resident: residencyFor(v.buckets, s.pageBudgetBytes())}
 	if v.importing != nil {
 		u.resident = importResidency
 	}
@@ -172,22 +174,29 @@ func (u *update) sweep(v *version, bytes int64) {
 
 // derive runs an update, and returns a copy of the version with the new tree.
 func (s *Store) derive(v *version, u *update, handles []handle) (*version, []chain.Hash, error) {
-	next, before, undoBefore := *v, s.tree.end.Load(), s.undo.end.Load()
+	before, undoBefore := s.tree.end.Load(), s.undo.end.Load()
 	root, roots, err := u.run(v.root, handles)
 	if err != nil {
 		return nil, nil, err
 	}
-	next.root, next.treeEnd, next.undoEnd = root, s.tree.end.Load(), s.undo.end.Load()
-	next.buckets += u.buckets.Load()
-	next.liveBytes += u.liveBytes.Load()
+	next := s.successor(v, u, root)
 	written := int64(next.treeEnd - before)
 	if len(handles) > 0 || u.rewindTo != 0 {
-		s.owe(&next, written-u.movedBytes.Load())
+		s.owe(next, written-u.movedBytes.Load())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unsavedBytes += written + int64(next.undoEnd-undoBefore) + int64(len(roots))*blockWorkBytes
-	return &next, roots, nil
+	return next, roots, nil
+}
+
+// successor is a copy of a version with the tree that an update has made.
+func (s *Store) successor(v *version, u *update, root ref) *version {
+	next := *v
+	next.root, next.treeEnd, next.undoEnd = root, s.tree.end.Load(), s.undo.end.Load()
+	next.buckets += u.buckets.Load()
+	next.liveBytes += u.liveBytes.Load()
+	return &next
 }
 
 // RootAfter is the root that a diff would lead to from the head.
@@ -235,8 +244,16 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 }
 
 func (s *Store) advance(step func(*version, int64) (*version, error), diffBytes int) error {
+	return s.moveHead(s.endSpilling, step, diffBytes)
+}
+
+// moveHead is advance, with something to be done on disk beforehand.
+func (s *Store) moveHead(prepare func() error, step func(*version, int64) (*version, error), diffBytes int) error {
 	s.writing.Lock()
 	v, _, err := s.current()
+	if err == nil {
+		err = prepare()
+	}
 	if err == nil {
 		if v, err = step(v, s.overdueBytes(diffBytes)); v != nil {
 			s.publish(v)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -170,6 +171,41 @@ func (m *modelled) apply(t *rapid.T) {
 	m.head = tip
 }
 
+// applySpilled replays a window that may have a wrong root, or a source that fails.
+func (m *modelled) applySpilled(t *rapid.T) {
+	tip := m.draw(t, m.draw(t, m.head))
+	blocks, last := tip.after(m.head.Ref.Height), tip.Ref.Height
+	good, source, want := len(blocks), Each(blocks...), error(nil)
+	switch rapid.IntRange(0, 3).Draw(t, "trouble") {
+	case 2:
+		good, want = rapid.IntRange(0, good-1).Draw(t, "bad"), chain.ErrInvalid
+		blocks[good].Root[0]++
+	case 3:
+		good, want = rapid.IntRange(0, good-1).Draw(t, "lost"), io.ErrUnexpectedEOF
+		source = failingAfter(blocks[:good], want)
+	}
+	m.final = max(m.final, last)
+	m.store.Finalize(m.final)
+	err := m.store.ApplySpilled(t.Context(), source, last, func(float64) {})
+	if wrong := new(WrongRootError); !errors.Is(err, want) || errors.As(err, &wrong) && wrong.Block != blocks[good].Ref {
+		t.Fatalf("got %v, want %v after %d blocks", err, want, good)
+	}
+	if m.head = tip.at(m.head.Ref.Height + uint64(good)); m.store.Durable() != m.head.Ref {
+		t.Fatalf("durable at %s after a spilled window to %s", m.store.Durable(), m.head.Ref)
+	}
+}
+
+func failingAfter(blocks []Block, err error) Blocks {
+	return func(yield func(Block, error) bool) {
+		for _, b := range blocks {
+			if !yield(b, nil) {
+				return
+			}
+		}
+		yield(Block{}, err)
+	}
+}
+
 func (m *modelled) applyWrongRoot(t *rapid.T) {
 	tip := m.draw(t, m.head)
 	blocks := tip.after(m.head.Ref.Height)
@@ -222,17 +258,20 @@ func (m *modelled) holdView(t *rapid.T) {
 }
 
 func (m *modelled) powerCut(t *rapid.T) {
-	durable := m.store.Durable()
+	durable, head := m.store.Durable(), m.head
 	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rapid.IntRange(0, 100).Draw(t, "kept"), RNG: m.random})
 	m.open(t)
 	if m.head.Ref != durable {
 		t.Fatalf("came back at %s, but %s was durable", m.head.Ref, durable)
 	}
+	if m.store.Resuming() && m.head != head {
+		t.Fatalf("resumes at %s, but had been at %s", m.head.Ref, head.Ref)
+	}
 }
 
 func (m *modelled) open(t *rapid.T) {
 	var err error
-	m.options.FS, m.options.MemoryBytes = m.fs, rapid.SampledFrom([]int{1, 8 << 10, 1 << 20}).Draw(t, "memory")
+	m.options.FS, m.options.MemoryBytes = m.fs, rapid.SampledFrom([]int{1, 8 << 10, 64 << 10, 1 << 20}).Draw(t, "memory")
 	m.store, err = open(m.options, m.limits)
 	must(t, err)
 	m.head, m.final, m.views = m.known[m.store.Head()], m.store.Oldest(), nil
@@ -262,7 +301,7 @@ func agreesWithModel(t *rapid.T) {
 	m.open(t)
 	t.Repeat(map[string]func(*rapid.T){
 		"": m.check, "apply": m.apply, "apply again": m.apply, "wrong root": m.applyWrongRoot, "finalize": m.finalize,
-		"unwind": m.unwind, "rival": m.rival, "hold view": m.holdView, "power cut": m.powerCut,
+		"unwind": m.unwind, "rival": m.rival, "hold view": m.holdView, "power cut": m.powerCut, "spilled": m.applySpilled,
 		"flush": func(t *rapid.T) { must(t, m.store.Flush()) },
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,6 +85,10 @@ type Store struct {
 	savedBytes   int64       // the size of the last checkpoint
 	failed       error
 
+	spilling    atomic.Bool  // see spillingName
+	spillBytes  atomic.Int64 // of the window under way
+	growthBytes atomic.Int64 // of the live data, for each block of the last window
+
 	background
 }
 
@@ -112,6 +117,9 @@ func (s *Store) load() error {
 	if err := errors.Join(durable.SyncDir(fs, fs.PathDir(dir)), durable.SyncDir(fs, dir)); err != nil {
 		return err
 	}
+	if err := s.loadSpilling(); err != nil {
+		return err
+	}
 	c, size, err := loadCheckpoint(fs, dir)
 	if err != nil {
 		return err
@@ -127,6 +135,7 @@ func (s *Store) load() error {
 	}
 	s.head, s.savedBytes = c, size
 	s.saved = withoutTree(s.head)
+	s.growthBytes.Store(c.liveBytes / int64(c.block.Height+1))
 	return nil
 }
 
@@ -147,10 +156,10 @@ func Reset(fs vfs.FS, dir string) error {
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := fs.RemoveAll(fs.PathJoin(dir, checkpointName)); err != nil {
+	if err := removeDurably(fs, dir, spillingName); err != nil {
 		return err
 	}
-	return durable.SyncDir(fs, dir)
+	return removeDurably(fs, dir, checkpointName)
 }
 
 // Close flushes and closes. Views that are still open then fail.
@@ -247,6 +256,7 @@ func (s *Store) release(p pin) {
 type Stats struct {
 	DiskBytes    int64 // all files
 	UndoBytes    int64 // of those, undo
+	SpillBytes   int64 // of those, a window of blocks that is being replayed
 	LiveBytes    int64 // what the head would take without garbage
 	MemoryBytes  int64 // pages in memory at the last checkpoint
 	WrittenBytes int64 // to the logs, since the state was empty
@@ -256,9 +266,9 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	undo := s.undo.diskBytes()
+	undo, spill := s.undo.diskBytes(), s.spillBytes.Load()
 	return Stats{
-		DiskBytes: s.tree.diskBytes() + undo + s.savedBytes, UndoBytes: undo, LiveBytes: s.head.liveBytes,
+		DiskBytes: s.tree.diskBytes() + undo + spill + s.savedBytes, UndoBytes: undo, SpillBytes: spill, LiveBytes: s.head.liveBytes,
 		MemoryBytes:  s.savedBytes * refMemoryBytes / refBytes,
 		WrittenBytes: int64(s.tree.end.Load() + s.undo.end.Load()),
 	}

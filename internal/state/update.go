@@ -34,6 +34,10 @@ type update struct {
 	taskWrites int
 	running    chan struct{}
 
+	*totals
+}
+
+type totals struct {
 	buckets, liveBytes atomic.Int64 // what the new tree has more of
 	movedBytes         atomic.Int64 // written only to clean
 }
@@ -44,34 +48,27 @@ type outcome struct {
 	history []snapshot
 }
 
-// snapshot is a moment whose hash has been computed.
-type snapshot struct {
-	hash  chain.Hash
-	block int32
-	keys  population
-}
-
 // run returns the new tree, and its root after each block of the window.
 func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
-	u.taskWrites = maxTaskWrites
-	if n := len(handles); n > 0 {
-		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*n/u.window.bytes)
-	}
-	if u.workers > 1 {
-		u.running = make(chan struct{}, 2*maxTasks)
-	}
+	u.sizeTasks(len(handles))
+	u.allowGoroutines()
 	out, err := u.subtree([]ref{root}, position{}, handles)
 	if err != nil {
 		return ref{}, nil, err
 	}
-	roots, history := make([]chain.Hash, len(u.window.diffs)), out.history
-	for i := range roots {
-		if len(history) > 1 && history[1].block == int32(i) {
-			history = history[1:]
-		}
-		roots[i] = history[0].hash
+	return out.refs[0], rootsOf(out.history, len(u.window.diffs)), nil
+}
+
+func (u *update) sizeTasks(writes int) {
+	if u.taskWrites = maxTaskWrites; writes > 0 {
+		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
-	return out.refs[0], roots, nil
+}
+
+func (u *update) allowGoroutines() {
+	if u.workers > 1 {
+		u.running = make(chan struct{}, 2*maxTasks)
+	}
 }
 
 // sweeps says whether the update visits a subtree even without writes to it.
@@ -118,21 +115,36 @@ func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, er
 	if err != nil {
 		return outcome{}, err
 	}
+	written := 0
+	for i := 0; u.keepUndo && len(refs) == 1 && i < len(handles); i++ {
+		written |= 1 << handles[i].bitsAt(at.depth, pageBits)
+	}
+	return u.parent(refs, inner, at, left, right, written)
+}
+
+// parent joins the outcomes of a subtree's halves, which inner tiled. written
+// has a bit for each slot of a page that needs undo.
+func (u *update) parent(refs, inner []ref, at position, left, right outcome, written int) (outcome, error) {
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
+	var long []snapshot
+	if len(left.history)+len(right.history) > longHistory {
+		long = mergeHistories(&t.batch, left.history, right.history)
+		left.history, right.history = ends(left.history), ends(right.history)
+	}
 	t.adopt(left)
 	t.adopt(right)
 	t.merge()
 	if len(refs) == 1 {
-		written := 0
-		for i := 0; u.keepUndo && i < len(handles); i++ {
-			written |= 1 << handles[i].bitsAt(at.depth, pageBits)
-		}
 		if err := t.replacePage(&refs[0], inner, at, 0, written); err != nil {
 			return outcome{}, err
 		}
 	}
-	return t.finish()
+	out, err := t.finish()
+	if long != nil {
+		out.history = long
+	}
+	return out, err
 }
 
 // both updates the two halves of a subtree, at once if there is room.
@@ -149,13 +161,19 @@ func (u *update) both(refs []ref, at position, handles []handle) (left, right ou
 			done <- err
 		}()
 		left, err = u.subtree(leftRefs, at.child(0), leftHandles)
-		if other := <-done; err == nil || errors.Is(other, ErrCorrupt) {
-			err = other
-		}
+		err = worse(err, <-done)
 	default:
 		if left, err = u.subtree(leftRefs, at.child(0), leftHandles); err == nil {
 			right, err = u.subtree(rightRefs, at.child(1), rightHandles)
 		}
 	}
 	return left, right, err
+}
+
+// worse prefers corruption, which calls for more than other errors do.
+func worse(a, b error) error {
+	if a == nil || errors.Is(b, ErrCorrupt) {
+		return b
+	}
+	return a
 }

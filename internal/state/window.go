@@ -32,6 +32,10 @@ type handle uint64
 
 const handleBits = 32
 
+func handleOf(path *chain.Hash, index int) handle {
+	return handle(binary.BigEndian.Uint32(path[:]))<<handleBits | handle(index)
+}
+
 func (h handle) bitsAt(depth, n int) int { return int(h << depth >> (64 - n)) }
 
 // write is one write at hand.
@@ -81,7 +85,7 @@ func (w *window) index(handles []handle, from, to, first int) {
 	}
 	batch.Flush()
 	for i := first; i < next; i++ {
-		handles[i] = handle(binary.BigEndian.Uint32(w.places[i].path[:]))<<handleBits | handle(i)
+		handles[i] = handleOf(&w.places[i].path, i)
 	}
 }
 
