@@ -19,10 +19,6 @@ const (
 	// maxBatch bounds the blocks above finality that are applied between two
 	// moves of the head, and so how long a reorg can be kept waiting.
 	maxBatch = 32
-	// GatherTime is how long replay waits for a window to fill. A window costs
-	// much the same whatever its size; if replay is the slowest stage, windows
-	// grow by themselves.
-	GatherTime = 5 * time.Second
 )
 
 type applier struct {
@@ -30,8 +26,6 @@ type applier struct {
 	warm          []loose
 	unchecked     []loose
 	checkingBytes int
-	gather        machine.Timer
-	gathered      bool
 	spent         time.Duration
 	// The state on disk may be on a branch that left the chain at forkHeight,
 	// until it has been written at a height above forkUntil.
@@ -76,34 +70,6 @@ func (s *Stages) extend(target *node) {
 	}
 }
 
-// replay applies a window of final blocks, which need no undo.
-func (s *Stages) replay(target *node) {
-	a := &s.applier
-	final, window := s.durable.Final[0].Last, int64(s.state.WindowBytes())
-	end := s.tree.Ancestor(target, min(target.Height, final))
-	full := end.Height == final || end == s.tree.Best() || end.Height-s.at.Height >= uint64(s.config.WindowHeaders/2) ||
-		end.BytesSince(s.at) >= min(2*window, s.windowBytes()/2)
-	if !full && !a.gathered && s.footing.recovered {
-		if a.gather == nil {
-			a.gather = s.after(GatherTime, func() { a.gather, a.gathered = nil, true })
-		}
-		return
-	}
-	if !s.isUsable(s.tree.Ancestor(end, s.at.Height+1), false) {
-		return
-	}
-	path := s.usable(forkchoice.Path(s.at, end), false)
-	var diffBytes int64
-	if i := slices.IndexFunc(path, func(n *node) bool { diffBytes += int64(n.DiffLen); return diffBytes >= window }); i >= 0 {
-		path = path[:i+1]
-	}
-	if a.gathered = false; a.gather != nil {
-		a.gather.Stop()
-		a.gather = nil
-	}
-	s.change(path, path[len(path)-1].Height, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
-}
-
 // switchTo validates a rival branch, out of the readers' sight, as far as the
 // first block that wins. If any block fails, the state has not moved.
 func (s *Stages) switchTo(fork, target *node) {
@@ -128,8 +94,9 @@ func (s *Stages) isUsable(n *node, unsaved bool) bool {
 	return !n.Notes.checking && (n.Notes.saved.Has(blockstore.Whole) || unsaved && s.warm(n) != nil)
 }
 
-// change moves the state along a path, having told it what is final.
-func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) error) {
+// change moves the state along a path, having told it what is final. Whether or
+// not that succeeds, it then calls any of afterwards.
+func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) error, afterwards ...func()) {
 	blocks, cost := s.source(path)
 	s.applier.busy = true
 	began := s.env.Now()
@@ -149,6 +116,9 @@ func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) erro
 				s.counters.BlocksApplied++
 				s.counters.WritesApplied += uint64(n.Notes.writes)
 			}
+		}
+		for _, f := range afterwards {
+			f()
 		}
 		s.applyFailed(err)
 	})

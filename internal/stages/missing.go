@@ -91,7 +91,7 @@ func (s *Stages) addGaps(tip chain.Ref) {
 		floor = runs[above-1].Last + 1
 	}
 	reach := uint64(s.config.WindowHeaders)
-	if s.tree.Len() > crowdFactor/2*s.config.WindowHeaders {
+	if s.tree.Len() > crowdFactor/2*s.headerRoom() {
 		reach = min(reach, wire.MaxHeaders)
 	}
 	if above > 0 {
@@ -211,7 +211,7 @@ func (s *Stages) toFetch(tip *node) iter.Seq[*node] {
 }
 
 func (s *Stages) windowBytes() int64 {
-	return int64(cmp.Or(s.config.WindowBytes, max(4*s.state.WindowBytes(), 256<<20)))
+	return cmp.Or(int64(s.config.WindowBytes), max(4*int64(s.state.WindowBytes()), spilledAhead*s.replayer.plan.SpillBytes, 256<<20))
 }
 
 // inWindow reports whether a block is near enough to be asked for. Those that

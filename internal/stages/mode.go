@@ -151,13 +151,13 @@ func (s *Stages) mode() (Mode, string) {
 	case s.head.Dead() || s.tree.Ancestor(s.at, s.head.Height) != s.head:
 		return Unwinding, "leaving a branch that finality has ruled out"
 	case s.fetching():
-		return Syncing, "fetching a heavier chain"
+		return Syncing, "fetching a heavier chain" + s.replayer.diskAdvice()
 	}
 	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
 		signed := time.UnixMilli(int64(s.head.TimeMs))
 		switch {
 		case s.knowsBetter() || s.finalTop().Height > s.head.Height:
-			return Syncing, "waiting for peers to send the blocks of a heavier chain"
+			return Syncing, "waiting for peers to send the blocks of a heavier chain" + s.replayer.diskAdvice()
 		case s.head.Height == 0 || signed.Before(l.start.Truncate(time.Millisecond)) || isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge):
 			return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
 		}

@@ -24,6 +24,7 @@ type promises struct {
 	head      *chain.Header
 	certified uint64
 	headers   uint64 // Status.Saved's
+	diffs     uint64 // likewise, of final blocks
 }
 
 func (p promises) clone() promises {
@@ -43,6 +44,8 @@ type node struct {
 	config   stages.Config
 	store    *blockstore.Store
 	state    *stages.OnDisk
+	plan     state.Plan // in place of the state's own, which is far too small to spill
+	spills   []uint64   // the size of each spilled window
 	changes  []stages.HeadChange
 	fatal    error
 	withheld map[chain.Ref]bool // payloads that the peer will not send
@@ -77,7 +80,7 @@ func (n *node) boot() (err error) {
 	if n.state, err = stages.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
-	if n.Stages, err = stages.New(n.env, n.store, n.state, slog.New(slog.DiscardHandler), n.config); err != nil {
+	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.DiscardHandler), n.config); err != nil {
 		return err
 	}
 	n.fatal, n.changes = nil, nil
@@ -136,6 +139,9 @@ func (n *node) checkKept(p promises) {
 	if status.Saved.Headers < p.headers && p.head.Height == 0 { // no reorg can be the cause
 		n.t.Fatalf("the saved headers fell from %d to %d", p.headers, status.Saved.Headers)
 	}
+	if status.Saved.Diffs < p.diffs && n.plan.SpillBytes > 0 {
+		n.t.Fatalf("the saved diffs fell from %d to %d", p.diffs, status.Saved.Diffs)
+	}
 	kept := n.store.Progress().Kept
 	for ref := range p.saved {
 		_, bodyErr := n.store.Body(ref)
@@ -159,6 +165,9 @@ func (n *node) checkAnswers() {
 	status := n.Status()
 	if n.recovered() {
 		n.head, n.headers = status.Head, status.Saved.Headers
+		if final := n.store.Progress().Final; len(final) > 0 {
+			n.diffs = min(status.Saved.Diffs, final[0].Last)
+		}
 	}
 	head := n.world.blocks[status.Head.Ref()]
 	if head.at(status.Finalized.Height).ref() != status.Finalized.Ref() {

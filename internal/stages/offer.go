@@ -53,10 +53,10 @@ func (s *Stages) isNew(h *chain.Header) bool {
 // roomFor decides whether headers that came together may be kept. Those that
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stages) roomFor(headers []*chain.Header) bool {
-	if len(headers) > 1 && s.tree.Len() < crowdFactor*s.config.WindowHeaders {
+	if len(headers) > 1 && s.tree.Len() < crowdFactor*s.headerRoom() {
 		return true
 	}
-	if s.tree.Len() < s.config.WindowHeaders && len(s.tree.Bottoms()) < maxFragments {
+	if s.tree.Len() < s.headerRoom() && len(s.tree.Bottoms()) < maxFragments {
 		return true
 	}
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
@@ -74,7 +74,11 @@ func (s *Stages) horizon() uint64 {
 	if s.snapshot != nil {
 		height = max(height, s.snapshot.Highest)
 	}
-	return height + uint64(s.config.WindowHeaders)
+	if s.footing.resuming && !s.footing.recovered { // to find all that was reported as saved
+		to := &s.saver.savedUpTo
+		height = max(s.savedHeight(&to.bodies, blockstore.Body), s.savedHeight(&to.diffs, blockstore.Diff))
+	}
+	return height + uint64(s.headerRoom())
 }
 
 // keep adds a new header to the tree and has it saved.

@@ -21,6 +21,7 @@ type footing struct {
 	found     bool // the state is at s.at
 	unwind    bool // it is at a block that the store cannot vouch for
 	reset     bool // it is corrupt
+	resuming  bool // it is amid spilled windows, and so no lower than it ever was
 	recovered bool
 	former    *chain.Header // the head when the state was found corrupt
 }
@@ -110,6 +111,8 @@ type ground struct {
 	at       chain.Ref
 	snapshot bool // replay cannot go on from there
 	imported state.Progress
+	resuming bool
+	plan     state.Plan // if resuming
 }
 
 // survey is one attempt to find a footing.
@@ -151,6 +154,9 @@ func (s *Stages) readGround(p blockstore.Progress) (g ground, err error) {
 		_, err = s.readFinalHeader(run, run.First) // a checkpoint's own header is fetched as if lost
 		return g, err
 	}
+	if g.resuming = s.state.Resuming() && height+tipBlocks < run.Last; g.resuming {
+		g.plan = s.state.Plan(run.Last)
+	}
 	g.root, err = s.readFinalHeader(run, height)
 	return g, err
 }
@@ -181,7 +187,8 @@ func (s *Stages) readFinalHeader(run blockstore.Run, height uint64) (*chain.Head
 
 // stand builds on what a survey has found, or asks for another.
 func (s *Stages) stand(g ground) {
-	if g.root != nil {
+	s.footing.resuming = g.resuming
+	if s.adopt(g.plan, usualBlockBytes); g.root != nil {
 		s.reroot(g.root)
 	}
 	if g.snapshot {

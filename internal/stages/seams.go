@@ -45,6 +45,9 @@ type State interface {
 	Finalize(height uint64)
 	Durable() chain.Ref
 	WindowBytes() int
+	Plan(goal uint64) state.Plan
+	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
+	Resuming() bool
 	// Reset empties a state that has failed with state.ErrCorrupt.
 	Reset() error
 
@@ -75,11 +78,11 @@ type Config struct {
 	// 64 MiB.
 	MemoryBytes int
 	// WindowBytes bounds how far ahead of the head payloads are asked for. They
-	// wait on disk. Default four of the state's windows, and at least 256 MiB.
+	// wait on disk. Default a few of the state's windows, and at least 256 MiB.
 	WindowBytes int
 	// WindowHeaders bounds, within a small factor, the headers held in memory
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
-	// least 65,536.
+	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
 }
 

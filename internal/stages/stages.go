@@ -5,6 +5,7 @@
 //	finality.go  link headers to certificates, from the top down
 //	save.go      make it durable, many arrivals to one fsync
 //	apply.go     check every rule and root, and move the head
+//	replay.go    do that for final blocks, in windows that grow with the state
 //	mode.go      decide whether queries may be answered
 //	view.go      publish the result to other goroutines
 //
@@ -69,6 +70,7 @@ type Stages struct {
 	finality finality
 	saver    saver
 	applier  applier
+	replayer replayer
 	footing  footing
 	snapshot *snapshot // nil unless the state is being fetched
 	mending  mending

@@ -31,7 +31,9 @@ type Status struct {
 	// Bytes places the stages on the best chain by its payload, from an arbitrary
 	// start. Certified and Target are estimates while not all headers are in memory.
 	// During a snapshot, Head is the block that it began at.
-	Bytes struct{ Head, Bodies, Diffs, Certified, Target uint64 }
+	// Replayed is Head, plus the share of a Window that is done.
+	Bytes  struct{ Head, Replayed, Bodies, Diffs, Certified, Target uint64 }
+	Window Window
 	// Applying is how long the state has spent on blocks since the start.
 	Applying time.Duration
 	Counters Counters
@@ -84,6 +86,7 @@ func (s *Stages) publish() {
 		p.Bytes.Head, p.Bytes.Bodies, p.Bytes.Diffs = s.head.ChainBytes(), to.bodies.ChainBytes(), to.diffs.ChainBytes()
 		p.Bytes.Certified, p.Bytes.Target = s.chainBytesAt(p.Certified.Height), s.chainBytesAt(p.Target.Height)
 		p.Applying = s.applier.spent
+		s.reportWindow(&p.Status)
 	}
 	p.HeadersMissing = s.headersMissing(p.Target.Height)
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {

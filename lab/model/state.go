@@ -41,6 +41,17 @@ func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }
 
+// Plan never asks for a window larger than memory.
+func (s *State) Plan(uint64) state.Plan { return state.Plan{} }
+
+// ApplySpilled is Apply.
+func (s *State) ApplySpilled(ctx context.Context, blocks state.Blocks, _ uint64, _ func(float64)) error {
+	return s.Apply(ctx, blocks)
+}
+
+// Resuming reports that the head may have fallen.
+func (s *State) Resuming() bool { return false }
+
 // Finalize gives up reading and unwinding below a height.
 func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
 

@@ -1,0 +1,166 @@
+package stages
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/units"
+)
+
+// Final blocks need no undo, and are applied in windows. While the state is small
+// a window fits in memory and takes seconds. Later the state plans windows of a
+// share of its own size, which it spills to disk; one may then take many minutes,
+// during which the head stands still and the next is downloaded.
+
+const (
+	// GatherTime is how long replay waits for a window to fill. A window costs
+	// much the same whatever its size; if replay is the slowest stage, windows
+	// grow by themselves.
+	GatherTime = 5 * time.Second
+	// spilledAhead times a spilled window's diffs are downloaded ahead of the
+	// head: with bodies of the usual size, that window and the next.
+	spilledAhead = 3
+	// shareUnits is the resolution of a window's progress.
+	shareUnits = 1 << 20
+)
+
+type replayer struct {
+	gather   machine.Timer
+	gathered bool
+	plan     state.Plan
+	// planBlocks is about how many blocks the planned window will take.
+	planBlocks uint64
+	spilled    *spilledWindow // nil unless one is under way
+}
+
+type spilledWindow struct {
+	last  *node
+	began time.Time
+	done  atomic.Uint32 // in shareUnits
+}
+
+// Window describes the replay of final blocks in windows larger than memory.
+type Window struct {
+	// Last is the height that the head will jump to, or zero if no such window is
+	// under way. Bytes is the payload up to there, and Share how much of the work
+	// is done, from 0 to 1.
+	Last, Bytes uint64
+	Share       float64
+	// Plan is what the state wants next, and how much disk it lacks.
+	Plan state.Plan
+}
+
+// replay applies a window of final blocks, once enough are saved.
+func (s *Stages) replay(target *node) {
+	r := &s.replayer
+	final, window := s.durable.Final[0].Last, max(int64(s.state.WindowBytes()), r.plan.SpillBytes)
+	end := s.tree.Ancestor(target, min(target.Height, final))
+	full := end.Height == final || end == s.tree.Best() || end.Height-s.at.Height >= uint64(s.headerRoom()/2) ||
+		end.BytesSince(s.at) >= min(2*window, s.windowBytes()/2)
+	// Recovery replays all that is saved, unless the head cannot have fallen.
+	if s.footing.recovered && !full && !r.gathered || !s.footing.recovered && s.footing.resuming {
+		if r.gather == nil {
+			r.gather = s.after(GatherTime, func() { r.gather, r.gathered = nil, true })
+		}
+		return
+	}
+	if !s.isUsable(s.tree.Ancestor(end, s.at.Height+1), false) {
+		return
+	}
+	if r.gathered = false; r.gather != nil {
+		r.gather.Stop()
+		r.gather = nil
+	}
+	path := s.usable(forkchoice.Path(s.at, end), false)
+	spilled, bytes := leading(path[:min(uint64(len(path)), r.plan.SpillBlocks)], r.plan.SpillBytes)
+	if bytes >= r.plan.SpillFromBytes && len(spilled) > 0 {
+		s.replaySpilled(spilled)
+		return
+	}
+	path, _ = leading(path, int64(s.state.WindowBytes()))
+	s.replayWindow(path, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
+}
+
+// leading is the shortest start of a path with so many bytes of diffs, or all of it.
+func leading(path []*node, diffBytes int64) (_ []*node, bytes int64) {
+	if i := slices.IndexFunc(path, func(n *node) bool { bytes += int64(n.DiffLen); return bytes >= diffBytes }); i >= 0 {
+		path = path[:i+1]
+	}
+	return path, bytes
+}
+
+func (s *Stages) replaySpilled(path []*node) {
+	w := &spilledWindow{last: path[len(path)-1], began: s.env.Now()}
+	s.replayer.spilled = w
+	last := w.last.Height
+	s.log.Info("replaying a window of blocks from disk", "from", path[0].Height, "to", last)
+	s.replayWindow(path, func(blocks state.Blocks) error {
+		return s.state.ApplySpilled(s.ctx, blocks, last, func(share float64) { w.done.Store(max(w.done.Load(), uint32(share*shareUnits))) })
+	})
+	s.watchWindow(w)
+}
+
+// watchWindow keeps the status fresh while nothing else may be happening.
+func (s *Stages) watchWindow(w *spilledWindow) {
+	if s.replayer.spilled == w {
+		s.after(time.Second, func() { s.watchWindow(w) })
+	}
+}
+
+// replayWindow applies a path, and has the state plan the next.
+func (s *Stages) replayWindow(path []*node, apply func(state.Blocks) error) {
+	goal, last := s.durable.Final[0].Last, path[len(path)-1].Height
+	var plan state.Plan
+	s.change(path, last, func(blocks state.Blocks) error {
+		err := apply(blocks)
+		if last+tipBlocks < goal {
+			plan = s.state.Plan(goal)
+		}
+		return err
+	}, func() {
+		_, bytes := leading(path, 1<<62)
+		s.adopt(plan, bytes/int64(len(path)))
+	})
+}
+
+// adopt takes up a plan, for blocks with diffs of about some size.
+func (s *Stages) adopt(plan state.Plan, diffBytes int64) {
+	r := &s.replayer
+	if plan.LackingBytes > 0 && r.plan.LackingBytes == 0 {
+		s.log.Warn("the disk will fill before the node has caught up", "lacking", units.Bytes(plan.LackingBytes))
+	}
+	r.plan, r.planBlocks, r.spilled = plan, min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1))), nil
+	s.wanting.gapsKnown = false
+}
+
+// headerRoom is how many headers above the head are wanted in memory: besides the
+// usual, those of a spilled window and the next. The plan bounds them by the
+// memory budget.
+func (s *Stages) headerRoom() int { return s.config.WindowHeaders + 2*int(s.replayer.planBlocks) }
+
+// diskAdvice is what to add to the reason for syncing, if the disk is too small.
+func (r *replayer) diskAdvice() string {
+	switch {
+	case r.plan.LackingBytes > 0:
+		return fmt.Sprintf(", but the disk is about %s too small for the state; free some space", units.Bytes(r.plan.LackingBytes))
+	case r.plan.CrampedBytes > 0:
+		return fmt.Sprintf(", slowly for want of disk; %s more would allow full speed", units.Bytes(r.plan.CrampedBytes))
+	}
+	return ""
+}
+
+// reportWindow adds a spilled window's progress to a status.
+func (s *Stages) reportWindow(status *Status) {
+	status.Bytes.Replayed, status.Window.Plan = status.Bytes.Head, s.replayer.plan
+	if w := s.replayer.spilled; w != nil {
+		status.Window.Last, status.Window.Bytes = w.last.Height, uint64(w.last.BytesSince(s.head))
+		status.Window.Share = float64(w.done.Load()) / shareUnits
+		status.Bytes.Replayed += uint64(status.Window.Share * float64(status.Window.Bytes))
+		status.Applying += s.env.Now().Sub(w.began)
+	}
+}

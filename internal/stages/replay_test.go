@@ -1,0 +1,166 @@
+package stages_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// planned is the real state with a test's plan. If that spills, a window in
+// memory is one block.
+type planned struct {
+	*stages.OnDisk
+	node *node
+}
+
+func (p planned) Plan(uint64) state.Plan { return p.node.plan }
+
+func (p planned) WindowBytes() int {
+	if p.node.plan.SpillBytes > 0 {
+		return 1
+	}
+	return p.OnDisk.WindowBytes()
+}
+
+func (p planned) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(float64)) error {
+	p.node.spills = append(p.node.spills, last-p.Head().Height)
+	return p.OnDisk.ApplySpilled(ctx, blocks, last, progress)
+}
+
+// spilling makes a node whose windows are more blocks than its usual headers.
+func spilling(t testing.TB, w *world, fs vfs.FS) *node {
+	n := newNode(t, w, fs, stages.Config{WindowHeaders: 12, MemoryBytes: 8 << 10, History: 6})
+	n.plan = state.Plan{SpillBytes: 1 << 30, SpillBlocks: 30, SpillFromBytes: 200}
+	return n
+}
+
+func catchUp(n *node, tip *block) {
+	n.OfferCertificate(tip.at(tip.Header.Height - 5).certificate())
+	for range 4 {
+		n.announce(tip)
+		n.pass(stages.GatherTime)
+	}
+}
+
+// serveUntil serves a node with its state held up, and lets one job of the state's
+// through at a time, until something holds.
+func serveUntil(n *node, tip *block, holds func(stages.Status) bool) {
+	n.OfferCertificate(tip.at(tip.Header.Height - 5).certificate())
+	for range 20 {
+		n.stuck[machine.Apply] = true
+		n.announce(tip)
+		if n.pass(stages.GatherTime); holds(n.Status()) {
+			return
+		}
+		head := n.Head()
+		for n.stuck[machine.Apply] = false; n.Head() == head && n.step(); {
+		}
+	}
+	n.t.Fatalf("stuck at %+v", n.Status())
+}
+
+func TestSpilledWindowsReachBeyondTheUsualHeadersAndHistoryIsStillPruned(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 200), spilling(t, w, vfs.NewCrashableMem())
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Head.Height > 100 })
+	if _, err := n.store.Diff(tip.at(20).ref()); slices.Max(n.spills) != 30 || err == nil || n.Status().Saved.Diffs == 200 {
+		t.Fatalf("windows of %v, old diffs give %v, and %+v are saved", n.spills, err, n.Status().Saved)
+	}
+	n.stuck[machine.Apply] = false
+	catchUp(n, tip)
+	n.wantHead(tip)
+}
+
+func TestAWrongRootInASpilledWindowHaltsJustBelowIt(t *testing.T) {
+	w := newWorld()
+	bad := w.grow(w.grow(w.genesis, 50), 1, wrongRoot)
+	tip, n := w.grow(bad, 60), spilling(t, w, vfs.NewCrashableMem())
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Last > bad.Header.Height })
+	n.stuck[machine.Apply] = false
+	for range 2 {
+		catchUp(n, tip)
+		n.wantHead(bad.parent)
+		n.wantMode(stages.Halted)
+		n.cutPower()
+	}
+}
+
+func TestAPowerCutAtAnyDurableWriteAmidSpilledWindowsLosesNothingSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	var cuts []cut
+	tip, first := w.grow(w.genesis, 70), spilling(t, w, nil)
+	cutEverywhere(first, vfs.NewCrashableMem(), new(int), &cuts)
+	first.mustBoot()
+	serveUntil(first, tip, func(s stages.Status) bool { return s.Window.Last == 65 })
+	first.stuck[machine.Apply] = false
+	catchUp(first, tip)
+	for i, c := range cuts {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			n := spilling(t, w, c.fs)
+			n.promises = c.promises
+			n.mustBoot()
+			n.cutPower()
+			catchUp(n, tip)
+			n.wantHead(tip)
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestARestartAmidSpilledWindowsDoesNotWaitForThemAndKnowsWhatIsSaved(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 200), spilling(t, w, vfs.NewCrashableMem())
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return len(n.spills) > 1 && s.Saved.Diffs > s.Head.Height+50 })
+	before := n.Status()
+	n.plan.SpillBlocks = 5 // as if the disk had filled meanwhile
+	n.cutPower()
+	if n.wantHead(tip.at(before.Head.Height)); n.Status().Saved != before.Saved {
+		t.Fatalf("%+v were saved, and now %+v", before.Saved, n.Status().Saved)
+	}
+	n.pass(time.Minute) // with no peer
+	n.wantHead(tip.at(before.Saved.Diffs))
+}
+
+func TestTheStatusMovesWithinASpilledWindow(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Last > 0 })
+	before, job := n.Status(), n.queues[machine.Apply][0]
+	job.run()
+	n.pass(2 * time.Second)
+	if s := n.Status(); s.Head != before.Head || s.Applying < before.Applying+time.Second || s.Window.Share != 1 ||
+		s.Bytes.Replayed != s.Bytes.Head+s.Window.Bytes || s.Window.Bytes == 0 {
+		t.Fatalf("from %+v to %+v", before, s)
+	}
+}
+
+func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
+	for want, plan := range map[string]state.Plan{"too small for the state": {LackingBytes: 5e9}, "for want of disk": {CrampedBytes: 5e9}} {
+		w := newWorld()
+		tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
+		n.plan = plan
+		n.mustBoot()
+		serveUntil(n, tip, func(s stages.Status) bool { return s.Head.Height > 0 })
+		if reason := n.Status().Reason; !strings.Contains(reason, want) || !strings.Contains(reason, "GB") {
+			t.Errorf("the reason is %q", reason)
+		}
+		n.stuck[machine.Apply] = false
+		if catchUp(n, tip); n.Status().Window != (stages.Window{}) {
+			t.Errorf("at the tip: %+v", n.Status().Window)
+		}
+	}
+}
