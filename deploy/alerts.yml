@@ -30,6 +30,7 @@ groups:
             increase(tessel_chain_events_total{event=~"blocks_applied|state_bytes_imported"}[10m])
           ) == 0
           and ignoring (state, event) rate(tessel_chain_events_total{event="headers_saved"}[10m]) < 10
+          unless ignoring (state, of) changes(tessel_height{of="replayed"}[10m]) > 0
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -20,6 +20,11 @@ tests:
       - {series: 'tessel_stale{instance="replaying"}', values: 1x180}
       - {series: 'tessel_chain_events_total{instance="replaying",event="blocks_applied"}', values: 0+9000x180}
       - {series: 'tessel_chain_events_total{instance="replaying",event="headers_saved"}', values: 0+30x180}
+      - {series: 'tessel_state{instance="in-one-window",state="syncing"}', values: 1x180}
+      - {series: 'tessel_chain_events_total{instance="in-one-window",event="blocks_applied"}', values: 7x180}
+      - {series: 'tessel_chain_events_total{instance="in-one-window",event="headers_saved"}', values: 0+30x180}
+      - {series: 'tessel_height{instance="in-one-window",of="replayed"}', values: 7+9000x180}
+      - {series: 'tessel_height{instance="stuck",of="replayed"}', values: 7x180}
       - {series: 'tessel_state{instance="linking",state="syncing"}', values: 1x180}
       - {series: 'tessel_chain_events_total{instance="linking",event="blocks_applied"}', values: 0x180}
       - {series: 'tessel_chain_events_total{instance="linking",event="headers_saved"}', values: 0+90000x180}

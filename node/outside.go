@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -56,6 +58,8 @@ func (n *Node) startMonitor() (err error) {
 		Genesis:     n.cfg.Genesis.Block().Header,
 		Port:        self.At.Port(),
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
+		Archive:     n.cfg.History == AllHistory,
+		Cores:       cmp.Or(n.cfg.Cores, runtime.GOMAXPROCS(0)),
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		BufferBytes: n.network.ReceiveBufferBytes(),

@@ -46,10 +46,15 @@ func (p painter) headline(r api.Report) string {
 		return fmt.Sprintf("%s at block %s, signed %s ago", p.in(green, "live"), units.Count(r.Head.Height), headAge(r))
 	case r.State == api.Halted:
 		return p.in(red, "halted") + ": " + r.Reason
-	case r.EtaMs != nil:
-		return fmt.Sprintf("%s, %s left: %s", p.in(yellow, string(r.State)), units.Ms(*r.EtaMs), r.Reason)
 	}
-	return p.in(yellow, string(r.State)) + ": " + r.Reason
+	line := p.in(yellow, string(r.State))
+	if r.Target.Height > r.Head.Height && r.Head.Height > 0 {
+		line += fmt.Sprintf(" at block %s of %s", units.Count(r.Head.Height), units.Count(r.Target.Height))
+	}
+	if r.EtaMs != nil {
+		line += fmt.Sprintf(", %s left", units.Left(*r.EtaMs))
+	}
+	return line + ": " + r.Reason
 }
 
 // bars has a line for each stage, or none at the tip.
@@ -71,7 +76,7 @@ func (p painter) bars(r api.Report) string {
 			}
 		}
 		if s.EtaMs != nil {
-			b.WriteString("  " + units.Ms(*s.EtaMs))
+			b.WriteString("  " + units.Left(*s.EtaMs))
 		}
 		b.WriteByte('\n')
 	}

@@ -32,8 +32,8 @@ const (
 	// smallBufferBytes cannot hold a full block, since the kernel charges each
 	// packet about twice its size.
 	smallBufferBytes = 2 << 20
-	// leastForecast is how many blocks show how fast catching up fills the disk.
-	leastForecast = 2000
+	// So large a share of a catch-up, and so many blocks, show how fast it fills the disk.
+	leastForecast, leastForecastBlocks = 0.005, 2000
 )
 
 // evidence is all that a diagnosis rests on.
@@ -43,13 +43,14 @@ type evidence struct {
 	first    Sample // at the start
 	lag      *api.Lag
 	saveTime time.Duration
+	losing   *rates // if the tip is the faster
 }
 
 // diagnose lists what is wrong, causes before their effects.
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, lonely, stuck, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
+		halted, diskSpace, clock, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -100,17 +101,33 @@ func DiskSpace(d Disk) *api.Finding {
 }
 
 func diskSpace(e evidence) *api.Finding {
-	done, left := minus(e.Chain.Head.Height, e.first.Chain.Head.Height), minus(e.Chain.Target.Height, e.Chain.Head.Height)
-	if f := DiskSpace(e.Disk); f != nil || done < leastForecast || e.Disk.TotalBytes == 0 || e.Chain.Base != e.first.Chain.Base {
+	if f := DiskSpace(e.Disk); f != nil || e.Disk.TotalBytes == 0 {
 		return f
 	}
-	need := float64(minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes)) / float64(done) * float64(left)
-	if need <= float64(e.Disk.FreeBytes) {
+	// A node that prunes fills its disk fastest at first, so only the state's own forecast holds for it.
+	lacking := float64(e.Chain.Window.Plan.LackingBytes)
+	if done, left := e.diskShares(); done > leastForecast*(done+left) {
+		lacking = max(lacking, float64(minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes))*left/done-float64(e.Disk.FreeBytes))
+	}
+	if lacking <= 0 {
 		return nil
 	}
 	return finding(api.Warning, "disk-too-small",
-		fmt.Sprintf("At this rate catching up needs %s more of the disk, and %s is free.", units.Bytes(need), units.Bytes(e.Disk.FreeBytes)),
+		fmt.Sprintf("At this rate the disk will fill before the node has caught up. It needs about %s more than the %s that is free.", units.Bytes(lacking), units.Bytes(e.Disk.FreeBytes)),
 		"Move the data directory to a larger disk, or keep fewer blocks with --history.")
+}
+
+// diskShares is how much has been done since the start, and how much is left, of
+// a catch-up that fills the disk evenly.
+func (e evidence) diskShares() (done, left float64) {
+	now, first := e.Chain, e.first.Chain
+	switch {
+	case now.Snapshot:
+		return now.SnapshotShare - first.SnapshotShare, 1 - now.SnapshotShare
+	case e.Archive && now.Base == first.Base && now.Saved.Diffs > first.Saved.Diffs+leastForecastBlocks:
+		return float64(now.Saved.Diffs - first.Saved.Diffs), float64(minus(now.Target.Height, now.Saved.Diffs))
+	}
+	return 0, 0
 }
 
 func clock(e evidence) *api.Finding {
@@ -171,6 +188,19 @@ func stuck(e evidence) *api.Finding {
 	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",
 		"The node keeps searching. Point it at an archive with `tessel peers add`, or start from a recent --checkpoint. "+
 			"If you gave a checkpoint, check that it is this chain's.")
+}
+
+func fallingBehind(e evidence) *api.Finding {
+	v := e.losing
+	if v == nil || e.Fetch.Stuck != "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+		return nil
+	}
+	verb, each, advice := "downloads", v.link, "Give it a faster link, or see what else uses it. If the link has room, its peers are slow: add a good one with `tessel peers add`."
+	if v.tip*v.link < 1 {
+		verb, each, advice = "applies", max(v.lone, v.replay), "Give it more cores, more --memory or a faster disk, or see what else uses them."
+	}
+	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s, and the chain grows by %s/s.",
+		verb, units.Bytes(1/each), units.Bytes(v.tip)), advice)
 }
 
 func noNewBlocks(e evidence) *api.Finding {

@@ -27,6 +27,11 @@ func (e *evidence) alone(c peerset.Counters) { e.Peers.Counters, e.Chain.Mode = 
 
 func (e *evidence) headIs(age time.Duration) { e.Chain.Head = headerAt(10_000, e.At.Add(-age)) }
 
+func (e *evidence) fills(bytes uint64) {
+	e.Disk.FreeBytes -= bytes
+	e.Chain.Saved.Diffs, e.Chain.Target.Height = 50_000, 9_000_000
+}
+
 var ailments = []struct {
 	code  string // empty if nothing is wrong
 	cause func(*evidence)
@@ -40,7 +45,11 @@ var ailments = []struct {
 	{"halted", func(e *evidence) { e.Chain.Mode = stages.Halted; e.headIs(time.Hour) }},
 	{"disk-full", func(e *evidence) { e.Disk.FreeBytes = 1 << 20 }},
 	{"disk-low", func(e *evidence) { e.Disk.FreeBytes = 1 << 30 }},
-	{"disk-too-small", func(e *evidence) { e.Disk.FreeBytes -= 1 << 30; e.Chain.Target.Height = 9_000_000 }},
+	{"", func(e *evidence) { e.fills(5 << 30) }},
+	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Archive = true }},
+	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Chain.Snapshot, e.Chain.SnapshotShare = true, 0.02 }},
+	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
+	{"falling-behind", func(e *evidence) { e.losing = &rates{tip: 500_000, link: 1.0 / 300_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
 	{"wrong-clock", func(e *evidence) { e.headIs(-time.Hour) }},
 	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},

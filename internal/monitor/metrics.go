@@ -65,9 +65,10 @@ func (out sink) chain(s Sample, r api.Report) {
 	out.put("head_age_seconds", "Time since the head was signed.", (float64(r.TimeMs)-float64(r.HeadTimeMs))/1000)
 	for of, height := range map[string]uint64{
 		"head": r.Head.Height, "finalized": r.Finalized.Height, "base": r.Base.Height, "target": r.Target.Height,
-		"headers": r.Saved.Headers, "bodies": r.Saved.Bodies, "diffs": r.Saved.Diffs,
+		"headers": r.Saved.Headers, "bodies": r.Saved.Bodies, "diffs": r.Saved.Diffs, "replayed": replayed(s.Chain),
 	} {
-		out.put("height", "Height of a block, or that a stage has saved. The target is the best signed header known.", float64(height), "of", of)
+		out.put("height", "Height of a block, or that a stage has saved. The target is the best signed header known. "+
+			"Replayed runs ahead of the head during a long window of replay.", float64(height), "of", of)
 	}
 	if r.EtaMs != nil {
 		out.put("sync_eta_seconds", "Time left until the tip. Absent at the tip, or if unknown.", float64(*r.EtaMs)/1000)

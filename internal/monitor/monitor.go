@@ -53,6 +53,8 @@ type Facts struct {
 	Port        uint16
 	Contacts    int // bootstrap and pinned addresses given
 	Hidden      bool
+	Archive     bool
+	Cores       int
 	MaxHeadAge  time.Duration
 	BufferBytes int // of the UDP socket; zero if not known
 }
@@ -113,7 +115,10 @@ func (m *Monitor) tick() {
 
 func (m *Monitor) record(s Sample) {
 	m.latest = s
-	m.progress.observe(s)
+	r := readingOf(s, m.first.At, m.facts.Cores)
+	if m.progress.follow(s.Chain, r); len(m.progress.past) > 0 {
+		m.narrator.log.Debug("progress", "reading", r) // from which a poor forecast can be replayed
+	}
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
 		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
 }

@@ -70,7 +70,7 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 	}
 	eta := "unknown"
 	if r.EtaMs != nil {
-		eta = units.Ms(*r.EtaMs)
+		eta = units.Left(*r.EtaMs)
 	}
 	n.log.Info(ProgressMessage, append(attrs, "download", units.Bytes(r.Traffic.In)+"/s", "peers", peers, "eta", eta)...)
 }

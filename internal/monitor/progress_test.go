@@ -16,111 +16,134 @@ func headerAt(height uint64, signed time.Time) *chain.Header {
 	return &chain.Header{Fields: chain.Fields{Height: height, TimeMs: unixMs(signed)}}
 }
 
-// catchUp plays a sync, one sample a second, while the tip moves on. Blocks
-// arrive at rate and are applied in windows.
-func catchUp(blocks, window uint64, rate func(second int) float64) (samples []Sample) {
-	for second, saved := 0, 0.0; ; second++ {
-		target := blocks + uint64(second/2)
-		saved += rate(second)
-		c := stages.Status{Mode: stages.Syncing, Target: chain.Ref{Height: target}, Head: headerAt(uint64(saved)/window*window, epoch)}
-		if uint64(saved) >= target {
-			return samples
-		}
-		c.Saved.Headers, c.Saved.Bodies, c.Saved.Diffs = target, uint64(saved), uint64(saved)
-		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c})
-	}
+// catchUp is a node in outline, for runs that are too long or too odd to record.
+// The tip gains a block every two seconds.
+type catchUp struct {
+	from, blocks float64
+	blockBytes   float64
+	link         func(second float64) float64 // bytes a second
+	replay       float64                      // bytes a second, of final blocks
+	window       float64                      // blocks; the download runs two ahead
+	newestFirst  float64                      // so many blocks are saved before the rest
 }
 
-// replay plays a sync in which a block of size(height) bytes takes seconds(height),
-// all of them spent applying it if the state is the bottleneck, and otherwise part.
-func replay(blocks, final uint64, stateBound bool, size func(uint64) uint64, seconds func(uint64) float64) (samples []Sample) {
-	c := stages.Status{Mode: stages.Syncing, Target: chain.Ref{Height: blocks}, Certified: chain.Ref{Height: final}}
-	for height := range blocks {
-		c.Bytes.Target += size(height)
-	}
-	var elapsed time.Duration
-	for height := range blocks {
-		if elapsed >= time.Duration(len(samples))*time.Second {
-			c.Head, c.Saved.Headers, c.Saved.Bodies, c.Saved.Diffs = headerAt(height, epoch), blocks, height, height
-			c.Bytes.Bodies, c.Bytes.Diffs = c.Bytes.Head, c.Bytes.Head
-			if stateBound {
-				c.Applying, c.Saved.Bodies, c.Saved.Diffs = elapsed, blocks, blocks
-			}
-			samples = append(samples, Sample{At: epoch.Add(elapsed), Chain: c})
+const (
+	finalityLag = 900
+	loneRate    = 1 / loneSeconds
+)
+
+func steady(rate float64) func(float64) float64 { return func(float64) float64 { return rate } }
+
+// play takes a sample each second until the node is at the tip, or for a day.
+func (u catchUp) play() (samples []Sample) {
+	c := stages.Status{Mode: stages.Syncing}
+	head, applied, saved, stray, last, received := u.from, u.from, u.from, 0.0, u.from, 0.0
+	for second, top := 0.0, u.blocks; second < 86_400 && head < top; second++ {
+		top = u.blocks + math.Floor(second/2)
+		final, more := top-finalityLag, u.link(second)/u.blockBytes
+		if more = min(more, top-saved-stray, head+2*u.window-saved); saved < u.blocks-u.newestFirst && stray < u.newestFirst*(1+(top-u.blocks)/finalityLag) {
+			stray += more
+		} else if saved += more; saved >= u.blocks-u.newestFirst {
+			saved, stray = saved+stray, 0
 		}
-		c.Bytes.Head += size(height)
-		took := time.Duration(seconds(height) * float64(time.Second))
-		elapsed, c.Applying = elapsed+took, c.Applying+from(final, took/7, took*2/3)(height)
+		received += more
+		rate := u.replay
+		if applied == last && head < final {
+			last = min(saved, final, head+u.window)
+		}
+		if head >= final && applied == head {
+			last, rate = min(saved, head+loneRate/u.blockBytes), loneRate
+		}
+		step := min(rate/u.blockBytes, last-applied)
+		c.Applying += time.Duration(step * u.blockBytes / rate * float64(time.Second))
+		if applied = min(applied+step+1e-9, last); applied == last {
+			head = applied
+		}
+		bytes := func(height float64) uint64 { return uint64(height * u.blockBytes) }
+		c.Head, c.Target.Height, c.Certified.Height = headerAt(uint64(head), epoch), uint64(top), uint64(final)
+		c.Saved.Headers, c.Saved.Bodies, c.Saved.Diffs = uint64(top), uint64(saved), uint64(saved)
+		c.Bytes.Replayed, c.Bytes.Bodies, c.Bytes.Diffs = bytes(applied), bytes(saved), bytes(saved)
+		c.Bytes.Certified, c.Bytes.Target, c.Counters.PayloadBytesSaved = bytes(final), bytes(top), bytes(received)
+		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
+		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c})
 	}
 	return samples
 }
 
-// from is one value below a height, and another from there on.
-func from[T any](height uint64, below, above T) func(uint64) T {
-	return func(h uint64) T {
-		if h < height {
-			return below
-		}
-		return above
+func (p *progress) see(samples ...Sample) {
+	for _, s := range samples {
+		p.follow(s.Chain, readingOf(s, epoch, 1))
 	}
 }
 
-func TestTheETAIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
+func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	for name, samples := range map[string][]Sample{
-		"steady":                                       catchUp(90_000, 1, func(int) float64 { return 900 }),
-		"in bursts":                                    catchUp(900_000, 1, func(int) float64 { return 2000 * rng.Float64() }),
-		"in windows of half a minute":                  catchUp(900_000, 30_000, func(int) float64 { return 1000 }),
-		"after a slow start":                           catchUp(900_000, 1000, func(s int) float64 { return min(1000, 10*float64(s)) }),
-		"barely faster than the tip":                   catchUp(1500, 1, func(int) float64 { return 1 }),
-		"with larger blocks ahead":                     replay(20_000, 19_100, false, from[uint64](12_000, 20_000, 200_000), from(12_000, 0.005, 0.05)),
-		"slower above finality":                        replay(6000, 5100, true, from[uint64](0, 0, 76_000), from(5100, 0.01, 0.045)),
-		"on a slow link, which finality does not slow": replay(6000, 5100, false, from[uint64](0, 0, 76_000), from(0, 0, 0.01)),
+	for name, u := range map[string]catchUp{
+		"on a slow link":                {blocks: 300_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000},
+		"in bursts":                     {blocks: 300_000, blockBytes: 76e3, link: func(float64) float64 { return 12e6 + 8e6*rng.NormFloat64()/3 }, replay: 80e6, window: 5000},
+		"in windows of twenty minutes":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 40e6, window: 600_000},
+		"only twice as fast as the tip": {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
+		"with the newest blocks first":  {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
+		"after a slow start":            {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
 	} {
 		var p progress
-		for i, s := range samples {
-			p.observe(s)
+		samples := u.play()
+		for i, s := range samples[:len(samples)-1] {
+			p.see(s)
 			left := float64(len(samples) - i)
-			if s.Chain.Head.Height < s.Chain.Target.Height/4 {
+			if i < len(samples)/4 {
 				continue
 			}
-			_, eta := p.stages(s)
-			if eta == nil {
-				t.Fatalf("%s: no ETA with %.0f s left", name, left)
-			}
 			// In the last seconds a single burst is more than a fifth of what is left.
-			if math.Abs(float64(*eta)/1000-left) > max(left/5, 5) {
-				t.Errorf("%s: with %.0f s of %d left, the ETA is %v ms", name, left, len(samples), *eta)
+			if _, eta := p.stages(s); eta == nil || math.Abs(float64(*eta)/1000-left) > max(left/5, 5) {
+				t.Errorf("%s: with %.0f s of %d left, the forecast is %.0f s", name, left, len(samples), p.outlook().all)
 				break
 			}
 		}
-		if marks := len(p["bodies"].marks); marks > 3*paceMarks {
-			t.Errorf("%s: %d marks are kept", name, marks)
+		if len(p.past) > keptTotals {
+			t.Errorf("%s: %d totals are kept", name, len(p.past))
 		}
+	}
+}
+
+func TestTheETAFollowsALinkThatChangesForGood(t *testing.T) {
+	const change, settled = 3000, 3300
+	link := func(second float64) float64 { return map[bool]float64{true: 12e6, false: 4e6}[second < change] }
+	samples := catchUp{blocks: 900_000, blockBytes: 76e3, link: link, replay: 80e6, window: 5000}.play()
+	var p progress
+	p.see(samples[:settled]...)
+	if got, left := p.outlook().all, float64(len(samples)-settled); math.Abs(got-left) > left/5 {
+		t.Errorf("with %.0f s left, the forecast is %.0f s", left, got)
+	}
+}
+
+func TestANodeThatIsSlowerThanTheTipSaysSoAndNamesNoTime(t *testing.T) {
+	samples := catchUp{from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(0.3e6), replay: 40e6, window: 500}.play()[:2*changedFor]
+	var p progress
+	p.see(samples...)
+	if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil {
+		t.Errorf("the forecast is %+v", p.outlook())
 	}
 }
 
 func TestAStalledSyncNamesNoTime(t *testing.T) {
+	samples := catchUp{blocks: 90_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000}.play()[:50]
 	var p progress
-	samples := catchUp(90_000, 1, func(int) float64 { return 900 })[:50]
-	for _, s := range samples {
-		p.observe(s)
-	}
+	p.see(samples...)
 	stalled := samples[49]
-	stalled.At = stalled.At.Add(stalledAfter + time.Second)
-	p.observe(stalled)
+	stalled.At = stalled.At.Add((stalledAfter + 1) * time.Second)
+	p.see(stalled)
 	if all, eta := p.stages(stalled); eta != nil || all[1].PerSecond != 0 {
 		t.Errorf("still promising %+v", all)
 	}
 }
 
-func TestAFewEarlyBlocksNameNoTime(t *testing.T) {
+func TestBarsMeasureThisCatchUpAndMoveWithinAWindow(t *testing.T) {
+	samples := catchUp{from: 8_000_000, blocks: 9_000_000, blockBytes: 76e3, link: steady(1e12), replay: 76e6, window: 600_000}.play()[:300]
 	var p progress
-	samples := catchUp(3000, 1, func(int) float64 { return 2 })[:4]
-	for _, s := range samples {
-		p.observe(s)
-	}
-	if _, eta := p.stages(samples[3]); eta != nil {
-		t.Errorf("%d ms are promised on the strength of six blocks", *eta)
+	p.see(samples...)
+	all, _ := p.stages(samples[299])
+	if state := all[3]; state.Total/1000 != 1000 || math.Abs(float64(state.Done)-300_000) > 2000 || math.Abs(state.PerSecond-1000) > 10 {
+		t.Errorf("after 300 s at 1,000 blocks a second, the state's bar is %+v", state)
 	}
 }

@@ -151,7 +151,7 @@ func (s *Stages) mode() (Mode, string) {
 	case s.head.Dead() || s.tree.Ancestor(s.at, s.head.Height) != s.head:
 		return Unwinding, "leaving a branch that finality has ruled out"
 	case s.fetching():
-		return Syncing, "fetching a heavier chain" + s.replayer.diskAdvice()
+		return Syncing, s.fetchingReason() + s.replayer.diskAdvice()
 	}
 	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
 		signed := time.UnixMilli(int64(s.head.TimeMs))
@@ -186,6 +186,20 @@ func (s *Stages) knowsBetter() bool {
 func (s *Stages) predatesFinality(h *chain.Header) bool {
 	final := min(s.tree.Root().TimeMs, s.head.TimeMs)
 	return h.TimeMs < final && final-h.TimeMs > uint64(s.config.MaxHeadAge.Milliseconds())
+}
+
+func (s *Stages) fetchingReason() string {
+	switch whole, top := s.wholeHeight(), s.heaviest().Height; {
+	case !s.tree.OnBest(s.head):
+		return "fetching a heavier chain"
+	case s.replayer.spilled != nil:
+		return "applying a large window of blocks; the head moves when it is done"
+	case whole <= s.head.Height && s.headersMissing(top) > tipBlocks:
+		return "fetching headers; the blocks come next"
+	case whole+tipBlocks >= top:
+		return "applying the blocks that it has fetched"
+	}
+	return "fetching and applying blocks"
 }
 
 func (s *Stages) snapshotReason() string {

@@ -34,6 +34,8 @@ type Status struct {
 	// Replayed is Head, plus the share of a Window that is done.
 	Bytes  struct{ Head, Replayed, Bodies, Diffs, Certified, Target uint64 }
 	Window Window
+	// FarAhead says that no more will be downloaded until the head has moved.
+	FarAhead bool
 	// Applying is how long the state has spent on blocks since the start.
 	Applying time.Duration
 	Counters Counters
@@ -82,7 +84,7 @@ func (s *Stages) publish() {
 		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
 	}
 	if s.rooted() {
-		s.wholeHeight() // which moves the cursors
+		p.FarAhead = s.farAhead(s.wholeHeight()) && s.snapshot == nil
 		p.Bytes.Head, p.Bytes.Bodies, p.Bytes.Diffs = s.head.ChainBytes(), to.bodies.ChainBytes(), to.diffs.ChainBytes()
 		p.Bytes.Certified, p.Bytes.Target = s.chainBytesAt(p.Certified.Height), s.chainBytesAt(p.Target.Height)
 		p.Applying = s.applier.spent
@@ -96,6 +98,14 @@ func (s *Stages) publish() {
 		p.left = p.leftSince(before)
 	}
 	s.view.latest.Store(p)
+}
+
+// farAhead reports whether the block above a height is out of the download's reach.
+func (s *Stages) farAhead(height uint64) bool {
+	if next := s.tree.BestAt(height + 1); next != nil {
+		return !s.inWindow(next, s.windowBytes())
+	}
+	return height >= s.horizon()
 }
 
 // maxLeft bounds the removed blocks that clients can still ask for. It is

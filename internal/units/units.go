@@ -4,6 +4,7 @@ package units
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -51,4 +52,18 @@ func Duration(d time.Duration) string {
 // Ms is Duration for milliseconds.
 func Ms[N ~int64 | ~uint64 | ~float64](ms N) string {
 	return Duration(time.Duration(float64(ms) * float64(time.Millisecond)))
+}
+
+// Left writes an estimate in milliseconds, without digits that would only flicker.
+func Left(ms uint64) string {
+	switch d := time.Duration(ms) * time.Millisecond; {
+	case d < 100*time.Second:
+		return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))
+	case d < 5*time.Minute:
+		return strings.TrimSuffix(Duration(d.Round(10*time.Second)), " 0 s")
+	case d < 100*time.Minute:
+		return fmt.Sprintf("%.0f min", d.Minutes())
+	default:
+		return strings.TrimSuffix(Duration(d.Round(10*time.Minute)), " 0 min")
+	}
 }

@@ -1,0 +1,209 @@
+package monitor
+
+import "math"
+
+const (
+	// A rate is taken over as many seconds as it has to hold for, but at least
+	// leastLookBack, and never over the start of the run, which is not typical.
+	leastLookBack = 10
+	mostLookBack  = 0.8 // of the run
+	// A link that has been changedBy times faster or slower for changedFor seconds
+	// has changed, and what it did before no longer counts.
+	changedBy  = 1.5
+	changedFor = 60
+	// leastEvidence is how many seconds make more than a wild guess.
+	leastEvidence = 4
+	// After stalledAfter seconds without a move, no time can honestly be named.
+	stalledAfter = 20
+	// The blocks above finality come last, so their cost must be guessed until
+	// then. A unit of work took 100 to 120 ns on one core, and 25 to 50 on four.
+	loneSeconds = 100e-9
+	loneScaling = 0.75 // the power of the cores by which that falls
+	// windowGain is about how much cheaper a block is in a window.
+	windowGain = 4
+	// nearBlocks is how far a node may be behind, and yet answer.
+	nearBlocks = 3
+)
+
+// forecast says how long a catch-up will still take. The link and the state work
+// side by side, so that is the longer of two times: to apply all that is left,
+// and to download all that is left and then apply what could not be before.
+// Each is an amount, known from the headers, over a rate that is measured apart
+// from the other's, less the pace of the tip.
+type forecast struct {
+	last  reading
+	now   totals
+	past  past
+	begun bool // the headers are linked, or blocks are coming all the same
+	// strayBytes are saved beyond a gap. Pruned peers supply the newest blocks
+	// long before an archive has got to them.
+	strayBytes float64
+	// Importing so many bytes has brought in so large a share of a snapshot.
+	importedBytes, importedShare float64
+	busyThen                     float64 // reading.busy when the state last moved
+	movedAt                      float64
+}
+
+func (f *forecast) observe(r reading) {
+	before := f.last
+	if f.last = r; len(f.past) == 0 {
+		f.busyThen, f.movedAt, before = r.busy, r.at, r
+	}
+	payload, state, elapsed := r.payloadBytes-before.payloadBytes, r.stateBytes-before.stateBytes, r.at-before.at
+	if payload+state > 0 || r.busy > before.busy || r.headersMissing < before.headersMissing {
+		f.movedAt = r.at
+	}
+	if !f.begun && (r.headersMissing <= nearBlocks || r.saved.bytes > before.saved.bytes) && payload+state+r.busy-before.busy > 0 {
+		f.begun, f.past = true, nil
+	}
+	f.now.at, f.now.heights = r.at, heights{r.target.blocks, r.target.blocks - r.headersMissing, r.saved.blocks, r.applied.blocks}
+	f.now.waiting += elapsed * max(min(r.saved.bytes, r.certified.bytes)-r.applied.bytes, 0)
+	if r.held+before.held == 0 && (r.stateMissing > 0 || f.missing(before) > before.blockBytes()) {
+		f.now.link.add(effort{payload + state, elapsed})
+	}
+	if r.stateMissing > 0 && before.stateMissing > 0 {
+		f.importedBytes += state
+		f.importedShare += before.stateMissing - r.stateMissing
+	}
+	if (r.stateMissing > 0) != (before.stateMissing > 0) || r.applied.bytes < before.applied.bytes {
+		f.busyThen = r.busy // places now count from another start
+	} else {
+		f.strayBytes += payload - (r.saved.bytes - before.saved.bytes)
+		f.noteApplied(before, r)
+	}
+	f.strayBytes = min(max(f.strayBytes, 0), r.target.above(r.saved).bytes)
+	f.past.add(f.now)
+}
+
+// missing is the payload that is still to be downloaded.
+func (f *forecast) missing(r reading) float64 { return r.target.above(r.saved).bytes - f.strayBytes }
+
+// noteApplied learns nothing from a step that has blocks of both kinds.
+func (f *forecast) noteApplied(before, r reading) {
+	if r.applied.bytes == before.applied.bytes {
+		return
+	}
+	step := effort{r.applied.above(before.applied).work(), r.busy - f.busyThen}
+	switch f.busyThen = r.busy; {
+	case r.applied.blocks <= r.certified.blocks:
+		f.now.replay.add(step)
+	case before.applied.blocks+nearBlocks >= before.certified.blocks:
+		f.now.lone.add(step)
+	}
+}
+
+// run is the seconds that the past covers, or zero if it says nothing of the future.
+func (f *forecast) run() float64 {
+	if len(f.past) == 0 || f.now.at-f.past[0].at < leastEvidence || f.now.at-f.movedAt > stalledAfter {
+		return 0
+	}
+	return f.now.at - f.past[0].at
+}
+
+func (f *forecast) ago(seconds float64) totals {
+	return f.past.before(func(t totals) bool { return t.at <= f.now.at-seconds })
+}
+
+// pace is in blocks a second.
+func (f *forecast) pace() heights {
+	if f.run() == 0 {
+		return heights{}
+	}
+	first, then, now := f.past[0], f.ago(max(f.run()/2, leastLookBack)), f.now.heights
+	rate := func(now, was float64) float64 { return max(now-was, 0) / (f.now.at - then.at) }
+	return heights{
+		tip:     max(now.tip-first.heights.tip, 0) / f.run(),
+		headers: rate(now.headers, then.heights.headers),
+		saved:   rate(now.saved, then.heights.saved),
+		applied: rate(now.applied, then.heights.applied),
+	}
+}
+
+// outlook is in seconds from now. Zero is unknown, and infinity never.
+type outlook struct{ headers, download, all float64 }
+
+func (f *forecast) outlook() (o outlook) {
+	r, run := f.last, f.run()
+	if run > 0 && f.begun && (r.stateMissing == 0 || f.importedShare > 0) {
+		o = f.at(f.rates(run * mostLookBack))
+		o = f.at(f.rates(min(max(o.all, leastLookBack), run*mostLookBack)))
+	}
+	if pace := f.pace(); pace.headers > pace.tip {
+		o.headers = r.headersMissing / (pace.headers - pace.tip)
+	}
+	return o
+}
+
+// rates are what the past says of the future.
+type rates struct {
+	tip                float64 // bytes a second
+	link, replay, lone float64 // seconds for a byte, or for a unit of work
+	waiting            float64 // final bytes that are usually saved and not applied
+}
+
+func (f *forecast) rates(lookBack float64) (v rates) {
+	r, now, then := f.last, f.now, f.ago(lookBack)
+	v.tip = f.pace().tip * r.blockBytes()
+	v.waiting = (now.waiting - then.waiting) / (now.at - then.at)
+	v.link = f.linkOver(lookBack)
+	for back := lookBack / 4; back >= changedFor; back /= 4 {
+		if lately := f.linkOver(back); lately > v.link*changedBy || lately < v.link/changedBy {
+			v.link = lately
+		}
+	}
+	if v.lone = loneSeconds / math.Pow(r.cores, loneScaling); now.lone.work > 0 {
+		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
+	}
+	if v.replay = v.lone / windowGain; now.replay.work > 0 {
+		v.replay = now.replay.since(f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work/2 }).replay)
+	}
+	return v
+}
+
+// linkOver is the seconds that a byte has taken, or zero if the link was never the limit.
+func (f *forecast) linkOver(seconds float64) float64 {
+	then := f.past.before(func(t totals) bool { return t.link.seconds <= f.now.link.seconds-seconds }).link
+	if then.seconds == f.now.link.seconds {
+		return 0
+	}
+	return f.now.link.since(then)
+}
+
+// chase is how long some work takes while the tip adds to it.
+func (v rates) chase(work, secondsEach float64) float64 {
+	if work <= 0 {
+		return 0
+	}
+	if gain := 1 - v.tip*secondsEach; gain > 0 {
+		return work * secondsEach / gain
+	}
+	return math.Inf(1)
+}
+
+func (f *forecast) at(v rates) (o outlook) {
+	r := f.last
+	final, top, missing := r.certified.above(r.applied), r.top(), f.missing(r)
+	if r.stateMissing > 0 { // nothing can be applied until it is complete
+		o.download = v.chase(missing+r.stateMissing*f.importedBytes/f.importedShare, v.link)
+		o.all = o.download + v.chase(final.work()+v.tip*o.download, v.replay) + v.chase(top.work(), v.lone)
+		return o
+	}
+	running := r.busy - f.busyThen
+	o.all = max(v.chase(final.work(), v.replay)+v.chase(top.work(), v.lone)-running, 1)
+	if missing <= 0 {
+		return o
+	}
+	o.download = v.chase(missing, v.link)
+	stray := min(f.strayBytes, top.bytes)
+	after := min(v.waiting+f.strayBytes-stray, final.bytes)*v.replay + top.work()*v.lone - (top.bytes-stray)*v.link
+	o.all = max(o.all, o.download+v.chase(max(after/v.lone, stray), v.lone))
+	return o
+}
+
+// losing returns the rates of a run that has for a while been no faster than the tip.
+func (f *forecast) losing() *rates {
+	if f.run() < changedFor || !math.IsInf(f.outlook().all, 1) {
+		return nil
+	}
+	return new(f.rates(f.run() * mostLookBack))
+}

@@ -1,0 +1,55 @@
+package monitor
+
+import "slices"
+
+// keptTotals bounds a past, however long the run.
+const keptTotals = 128
+
+// totals are sums since a catch-up began, so that any two give a rate.
+type totals struct {
+	at      float64
+	heights heights
+	waiting float64 // byte-seconds for which final blocks were saved and not applied
+	link    effort  // leaving out the time that it was held back, or had nothing to fetch
+	replay  effort  // on final blocks, in windows
+	lone    effort  // on the others, one by one
+}
+
+// heights are of the tip and of each stage, or their rates.
+type heights struct{ tip, headers, saved, applied float64 }
+
+// effort is some work, and the seconds spent on it.
+type effort struct{ work, seconds float64 }
+
+func (e *effort) add(more effort) { e.work, e.seconds = e.work+more.work, e.seconds+more.seconds }
+
+// since is the seconds that a unit of work has taken.
+func (e effort) since(then effort) float64 { return (e.seconds - then.seconds) / (e.work - then.work) }
+
+// past holds totals, oldest first, and the more sparsely the older they are.
+type past []totals
+
+func (p *past) add(now totals) {
+	all := append(*p, now)
+	if len(all) > keptTotals {
+		gap := func(i int) float64 { return (all[i+1].at - all[i-1].at) / (now.at - all[i-1].at) }
+		least := 1
+		for i := 2; i < len(all)-1; i++ {
+			if gap(i) < gap(least) {
+				least = i
+			}
+		}
+		all = slices.Delete(all, least, least+1)
+	}
+	*p = all
+}
+
+// before returns the latest totals that are old enough, or else the oldest.
+func (p past) before(oldEnough func(totals) bool) totals {
+	for _, t := range slices.Backward(p) {
+		if oldEnough(t) {
+			return t
+		}
+	}
+	return p[0]
+}

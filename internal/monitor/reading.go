@@ -1,0 +1,79 @@
+package monitor
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// blockWorkBytes is what applying an empty block costs, as so much payload.
+const blockWorkBytes = 1000
+
+// place is a point on the best chain, or the distance between two.
+type place struct{ blocks, bytes float64 }
+
+func (p place) above(q place) place {
+	return place{max(p.blocks-q.blocks, 0), max(p.bytes-q.bytes, 0)}
+}
+
+// work is in proportion to the time that applying so much takes.
+func (p place) work() float64 { return p.bytes + p.blocks*blockWorkBytes }
+
+func higher(p, q place) place { return place{max(p.blocks, q.blocks), max(p.bytes, q.bytes)} }
+
+// reading is all of a sample that a forecast uses.
+type reading struct {
+	at                                float64 // seconds since the node started
+	applied, saved, certified, target place   // saved has no gap below it
+	headersMissing                    float64
+	stateMissing                      float64 // the share of a snapshot; zero only if there is none
+	payloadBytes, stateBytes          float64 // received since the start, in any order
+	busy                              float64 // seconds spent applying
+	cores                             float64
+	held                              float64 // 1 if the download must wait for the state, or else 0
+}
+
+func readingOf(s Sample, started time.Time, cores int) reading {
+	c := s.Chain
+	at := func(height, bytes uint64) place { return place{float64(height), float64(bytes)} }
+	r := reading{
+		at:             s.At.Sub(started).Seconds(),
+		applied:        at(replayed(c), c.Bytes.Replayed),
+		saved:          at(min(c.Saved.Bodies, c.Saved.Diffs), min(c.Bytes.Bodies, c.Bytes.Diffs)),
+		certified:      at(c.Certified.Height, c.Bytes.Certified),
+		target:         at(c.Target.Height, c.Bytes.Target),
+		headersMissing: float64(c.HeadersMissing),
+		payloadBytes:   float64(c.Counters.PayloadBytesSaved),
+		stateBytes:     float64(c.Counters.StateBytesImported),
+		busy:           c.Applying.Seconds(),
+		cores:          float64(cores),
+		held:           truth(c.FarAhead),
+	}
+	if c.Snapshot {
+		// No block has a place until the state has one, so those ahead count from finality.
+		r.stateMissing, r.applied.blocks = max(1-c.SnapshotShare, 1e-6), r.certified.blocks
+	}
+	return r
+}
+
+// top is what is left to apply above finality.
+func (r reading) top() place { return r.target.above(higher(r.certified, r.applied)) }
+
+// blockBytes is the size of the newest blocks, and so of those yet to be signed.
+func (r reading) blockBytes() float64 { return r.top().bytes / max(r.top().blocks, 1) }
+
+func (r *reading) numbers() []*float64 {
+	return []*float64{
+		&r.at, &r.applied.blocks, &r.applied.bytes, &r.saved.blocks, &r.saved.bytes, &r.certified.blocks, &r.certified.bytes,
+		&r.target.blocks, &r.target.bytes, &r.headersMissing, &r.stateMissing, &r.payloadBytes, &r.stateBytes, &r.busy, &r.cores, &r.held,
+	}
+}
+
+// String is a line of the debug log, and of the records in testdata.
+func (r reading) String() string {
+	var fields []string
+	for _, n := range r.numbers() {
+		fields = append(fields, strconv.FormatFloat(*n, 'g', 9, 64))
+	}
+	return strings.Join(fields, ",")
+}
