@@ -22,11 +22,16 @@ type Query struct {
 
 // Query draws a query of the reference mix over the keys made so far.
 func (w Workload) Query(rng *rand.Rand) Query {
+	return Query{Key: w.KeyToQuery(rng, absentShare), Proof: rng.Float64() < proofShare}
+}
+
+// KeyToQuery draws a key made so far or, with some chance, one that never is.
+func (w Workload) KeyToQuery(rng *rand.Rand, absent float64) []byte {
 	number := firstAbsentKey | rng.Uint64()
-	if w.Keys > 0 && rng.Float64() >= absentShare {
+	if w.Keys > 0 && rng.Float64() >= absent {
 		number = newZipf(w.Keys, w.Skew).draw(rng)
 	}
-	return Query{Key: w.Key(number), Proof: rng.Float64() < proofShare}
+	return w.Key(number)
 }
 
 // zipf draws from [0, n), the oldest key most often. It inverts the continuous

@@ -121,6 +121,13 @@ func TestQueriesAreSkewedAndSomeAreAbsent(t *testing.T) {
 			proofs++
 		}
 	}
+	for share, want := range map[float64]bool{0: true, 1: false} {
+		for range 100 {
+			if _, exists := number[string(w.KeyToQuery(rng, share))]; exists != want {
+				t.Fatalf("with a share of %v absent, a key's existence is %v", share, exists)
+			}
+		}
+	}
 	near(t, "absent share", absent/queries, 0.1, 0.1)
 	near(t, "proof share", proofs/queries, 0.1, 0.1)
 	near(t, "hot share", hot/queries, 0.45, 0.1)

@@ -189,7 +189,7 @@ func (s *sequencer) query(rng *rand.Rand) api.Query {
 	if w == nil {
 		w = new(refchain.New(s.r.plan.Seed, refchain.Reference))
 	}
-	key := w.Query(rng).Key
+	key := w.KeyToQuery(rng, mix.Absent)
 	return api.Query{Keys: []chain.Bytes{key}, Proof: rng.Float64() < mix.Proofs}
 }
 

@@ -197,10 +197,7 @@ func (n *node) ask(load scenario.Queries) error {
 		_, err := view.State(stages.Selector{}, nil, false) // there are no values to check
 		return err
 	}
-	keys := [][]byte{n.sim.keys.Query(n.rand).Key}
-	if n.rand.Float64() < load.Absent {
-		keys[0] = []byte{byte(n.rand.Uint32())}
-	}
+	keys := [][]byte{n.sim.keys.KeyToQuery(n.rand, load.Absent)}
 	if key := n.sim.checker.ContestedKey(n.rand); key != nil {
 		keys = append(keys, key)
 	}
