@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/wire"
@@ -92,6 +93,11 @@ func (s *story) asksFor(h *chain.Header) {
 	s.Sent(s.now, &wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: h.Ref(), Body: true}}})
 }
 
+func (s *story) pulls(h *chain.Header) {
+	s.now += time.Millisecond
+	s.Sent(s.now, &wire.Pull{Block: h.Hash(), Chunks: coding.Set{Low: 1}})
+}
+
 func saved(height uint64) func(*Status) {
 	return func(s *Status) { s.Headers, s.Bodies, s.Diffs = height, height, height }
 }
@@ -132,6 +138,15 @@ func TestStories(t *testing.T) {
 			s.says(live, s.branch(s.a[8], 3)[3])
 			s.says(live, s.branch(s.a[10], 2)[2])
 			s.asksFor(s.a[9])
+		}},
+		{"a pull of a saved block", "2: it pulled 1 chunks of 7", func(s *story) {
+			s.says(syncing, s.a[2], saved(8))
+			s.pulls(s.a[9])
+			s.pulls(s.a[7])
+		}},
+		{"a pull of a block whose diff is missing", "", func(s *story) {
+			s.says(syncing, s.a[2], saved(8), func(st *Status) { st.Diffs = 6 })
+			s.pulls(s.a[7])
 		}},
 		{"a request for a rival at a saved height", "", func(s *story) {
 			rival := s.branch(s.a[4], 7)

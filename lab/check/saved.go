@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -110,7 +111,7 @@ func (t *blockTree) mayLeave(b *block, height uint64) bool {
 // Concerns reports whether Sent or Received has any use for messages of a kind.
 func Concerns(kind wire.Kind) bool {
 	switch kind {
-	case wire.KindGetHeaders, wire.KindGetPayloads, wire.KindCancel, wire.KindRefusal, wire.KindPayloads, wire.KindSnapshot:
+	case wire.KindGetHeaders, wire.KindGetPayloads, wire.KindPull, wire.KindCancel, wire.KindRefusal, wire.KindPayloads, wire.KindSnapshot:
 		return true
 	}
 	return false
@@ -126,6 +127,9 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Cancel:
 		delete(n.asked, m.ID)
+	case *wire.Pull:
+		n.c.checked["pulls"]++
+		n.pulled(at, n.c.chain.byHash[m.Block], m.Chunks.Len())
 	case *wire.GetHeaders:
 		n.c.checked["requests"]++
 		tip := n.c.chain.byHash[m.Tip.Hash]
@@ -151,7 +155,7 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 }
 
 func (n *Node) requested(at time.Duration, b *block, stage stages, bytes int) {
-	if at < n.since || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b) {
+	if n.mayLack(at, b) {
 		return
 	}
 	if n.saved(b, stage, at) {
@@ -161,6 +165,20 @@ func (n *Node) requested(at time.Duration, b *block, stage stages, bytes int) {
 		n.c.again += int64(bytes)
 		n.broke(2, at, "it requested %s again that had arrived %.1f s before, from %s", stage, (at - arrived).Seconds(), b.Ref)
 	}
+}
+
+// pulled judges a request for chunks. Each mixes the body and the diff, so a node
+// that lacks either has a use for it.
+func (n *Node) pulled(at time.Duration, b *block, chunks int) {
+	if b != nil && !n.mayLack(at, b) && n.saved(b, bodies, at) && n.saved(b, diffs, at) {
+		n.c.again += int64(chunks * coding.ChunkBytes(int(b.bodyLen)+int(b.diffLen)))
+		n.broke(2, at, "it pulled %d chunks of %s, which it had saved", chunks, b.Ref)
+	}
+}
+
+// mayLack reports whether the node has an excuse for no longer holding b.
+func (n *Node) mayLack(at time.Duration, b *block) bool {
+	return at < n.since || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b)
 }
 
 func (n *Node) mayHaveDiscarded(b *block) bool {
