@@ -28,6 +28,7 @@ type runCommand struct {
 
 	logFlags `group:"Simulator"`
 	Workers  int    `group:"Simulator" help:"Cores to use; all by default. The outcome is the same."`
+	Take     uint64 `group:"Simulator" help:"Keep the seed's placement, events and chain, but draw all other chances anew."`
 	Profile  string `group:"Simulator" placeholder:"FILE" help:"Write a CPU profile."`
 
 	realFlags
@@ -42,6 +43,9 @@ type planFlags struct {
 	Blocks int           `group:"Variations" help:"Measure so many blocks."`
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
+
+	Machines   string        `group:"Variations" placeholder:"COUNTxCORES" help:"In the simulator, have the nodes share the cores of so many machines."`
+	StateWrite time.Duration `group:"Variations" help:"In the simulator, charge so much for applying a write."`
 }
 
 // plan names a varied scenario after its variations, so that its report cannot
@@ -72,6 +76,16 @@ func (f *planFlags) plan() (*scenario.Plan, error) {
 	if f.Relay != "" {
 		s.Relay = scenario.Relay(f.Relay)
 		vary("relay", f.Relay)
+	}
+	if f.Machines != "" {
+		if _, err := fmt.Sscanf(f.Machines, "%dx%d", &s.Machines.Count, &s.Machines.Cores); err != nil {
+			return nil, fmt.Errorf("--machines is %q, not like 125x8", f.Machines)
+		}
+		vary("machines", f.Machines)
+	}
+	if f.StateWrite > 0 {
+		s.StateWrite = f.StateWrite
+		vary("state-write", f.StateWrite)
 	}
 	if err := s.Complete(); err != nil {
 		return nil, err
@@ -149,6 +163,9 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	if c.Take > 0 {
+		plan.Name += fmt.Sprint(" --take ", c.Take)
+	}
 	preferHugePages(len(plan.Nodes) * heapPerNode)
 	said := time.Now()
 	progress := func(at time.Duration, _ []*core.Core) {
@@ -157,5 +174,5 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 			fmt.Fprintf(os.Stderr, "simulated %v of %v\n", at+plan.Warmup, plan.Warmup+plan.Duration()+plan.Settle)
 		}
 	}
-	return sim.Run(ctx, plan, sim.Options{Network: simnet.Options{Workers: c.Workers}, Log: c.handler, Watch: progress})
+	return sim.Run(ctx, plan, sim.Options{Network: simnet.Options{Workers: c.Workers, Take: c.Take}, Log: c.handler, Watch: progress})
 }

@@ -22,6 +22,11 @@ type Scenario struct {
 	// Storage tells the simulator what keeps a node's data. Real processes
 	// always use the real stores.
 	Storage Storage `yaml:"storage"`
+	// Machines tells the simulator which cores the nodes share, if any.
+	Machines Machines `yaml:"machines"`
+	// StateWrite tells it how long four cores take to apply a write, if the state
+	// is not the 3 GB for which that was measured.
+	StateWrite time.Duration `yaml:"state_write"`
 
 	Nodes   []Group `yaml:"nodes"`
 	Network Network `yaml:"network"`
@@ -33,6 +38,13 @@ type Scenario struct {
 
 // Duration is the length of the measured time.
 func (s *Scenario) Duration() time.Duration { return time.Duration(s.Blocks) * s.Chain.Interval }
+
+// Machines are so many computers alike, to which the nodes are dealt in turn, as
+// real ones are to hosts. With none, every node has idle cores of its own.
+type Machines struct {
+	Count int `yaml:"count"`
+	Cores int `yaml:"cores"`
+}
 
 // Relay is how new blocks spread.
 type Relay string

@@ -44,6 +44,8 @@ func (s *Scenario) validate() error {
 	f.need(s.Blocks > 0 && s.Warmup >= 0 && s.Settle >= 0, "blocks must be positive, and warmup and settle not negative")
 	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
 	oneOf(f, "storage", s.Storage, Modelled, Real)
+	f.need(s.Machines == Machines{} || s.Machines.Count > 0 && s.Machines.Cores > 0, "machines needs a count and cores")
+	f.need(s.StateWrite >= 0, "state_write is negative")
 	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
 	f.share("queries.absent", s.Queries.Absent)
 	f.share("queries.proofs", s.Queries.Proofs)

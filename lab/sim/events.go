@@ -198,15 +198,9 @@ func (n *node) switchAttack(attack *scenario.Attack) {
 	n.host.Call(func() { n.hostile.Set(*attack) })
 }
 
-// setClock restarts the node with a wrong clock. A running one would measure
-// intervals by a monotonic clock, which virtual time does not have.
 func (n *node) setClock(skew time.Duration) {
-	if n.host.Skew = skew; n.Honest() {
+	if n.host.SetClock(skew); n.Honest() {
 		n.check.Skewed(skew)
-	}
-	if n.core != nil {
-		n.stop(killed)
-		n.start()
 	}
 }
 

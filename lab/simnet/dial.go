@@ -18,6 +18,8 @@ const (
 	crossing = 2 * time.Second
 	// tcpRoundTrips are those that TCP and Noise need beyond QUIC's one.
 	tcpRoundTrips = 2
+	// handshakeRetry is what a lost packet costs a handshake. It doubles each time.
+	handshakeRetry = 200 * time.Millisecond
 )
 
 var (
@@ -60,6 +62,33 @@ func (c *conn) fail(err error) {
 	if done := c.dialled; done != nil {
 		c.dialled, c.state = nil, closed
 		done(nil, err)
+	}
+}
+
+// turnedAway drops a step of a handshake if it comes to a full queue. The sender's
+// repeats are the same train coming to that queue again, until the dial times out.
+func (t *train) turnedAway(l *link, h *Host, again event) bool {
+	if t.kind != hello && t.kind != welcome && t.kind != finished {
+		return false
+	}
+	if l.free-h.now+l.time(packetBytes) <= max(h.net.paths.Queue, l.time(leastQueuePackets*packetBytes)) {
+		return false
+	}
+	h.Traffic.Dropped += int64(t.bytes/packetBytes) + 1
+	wait := handshakeRetry << t.retries
+	if t.retries++; 2*wait-handshakeRetry < dialTimeout {
+		h.schedule(h.now+wait, again)
+	} else {
+		h.shard.trains.put(t)
+	}
+	return true
+}
+
+type uplinkRetry train
+
+func (e *uplinkRetry) fire(h *Host) {
+	if t := (*train)(e); t.from.process.alive() && t.from.state != closed {
+		t.from.transmit(t, int(t.bytes))
 	}
 }
 

@@ -26,6 +26,9 @@ type Host struct {
 	rand      *rand.Rand
 	up, down  link
 	stackFree time.Duration // when the network stack has handled what has arrived
+	sendFree  time.Duration // and what is to leave, if the cores are shared
+	computer  *computer     // nil if they are not
+	zero      time.Time     // what its clock reads at time zero
 	process   *process
 	unsent    []*conn // that the current event gave something to send
 	paused    bool
@@ -34,8 +37,6 @@ type Host struct {
 	id wire.PeerID
 	at netip.AddrPort
 
-	// Skew is how far ahead the clock is for the next process that starts.
-	Skew time.Duration
 	// Tap, if set, sees every message that the host's machine sends.
 	Tap func(to *machine.Peer, m wire.Message)
 	// Settled, if set, is called after the machine has handled anything.
@@ -54,7 +55,7 @@ func (h *Host) Start(build func(machine.Env) machine.Machine) {
 	h.Kill()
 	h.now = h.Now()
 	p := &process{
-		host: h, id: h.id, at: h.at, zero: monotonicEpoch.Add(h.Skew),
+		host: h, id: h.id, at: h.at,
 		rand: rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
 	}
 	h.process = p
@@ -116,16 +117,6 @@ func (h *Host) SetLink(l scenario.Link) {
 }
 
 func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, at, ev) }
-
-func (h *Host) handle(e entry) {
-	h.now = e.at
-	h.shard.handled++
-	if h.paused {
-		h.held = append(h.held, e.event)
-	} else {
-		e.event.fire(h)
-	}
-}
 
 // settle follows every call into the machine. Sending only now lets the
 // messages of one call share packets, as they do behind a real writer.

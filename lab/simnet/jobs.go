@@ -34,7 +34,10 @@ var Measured = Costs{
 	Wakeup:     700 * time.Microsecond,
 }
 
-const parallelReads = 4
+const (
+	parallelReads = 4
+	stateThreads  = 4 // on which StateWrite was measured
+)
 
 type jobQueue struct {
 	waiting []*job
@@ -45,11 +48,14 @@ type job struct {
 	machine.Job
 	process *process
 	done    func()
+
+	cpu, disk time.Duration // still to come, on shared cores
+	threads   int           // that it keeps busy
 }
 
 func (p *process) Do(work machine.Job, done func()) {
 	q := &p.queues[work.Queue]
-	q.waiting = append(q.waiting, &job{work, p, done})
+	q.waiting = append(q.waiting, &job{Job: work, process: p, done: done})
 	p.dispatch(work.Queue)
 }
 
@@ -66,20 +72,40 @@ func (p *process) dispatch(queue machine.Queue) {
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.running++
 		p.working = append(p.working, next)
-		p.host.schedule(p.host.Now()+p.duration(next.Cost), next)
+		next.begin()
 	}
 }
 
-// duration charges a job for the cores that it shares with those in progress.
-func (p *process) duration(c machine.Cost) time.Duration {
-	costs, group := &p.host.net.options.Costs, p.host.Node.Group
+// begin charges a job for the node's cores, which it shares with those in progress.
+func (j *job) begin() {
+	h, c := j.process.host, j.Cost
+	costs, group := &h.net.options.Costs, h.Node.Group
 	perMiB := func(d time.Duration, bytes int) time.Duration { return d * time.Duration(bytes) >> 20 }
 	cores := time.Duration(group.Cores)
 	cpu := costs.Signature*time.Duration(c.Signatures) + perMiB(costs.CodedMiB, c.CodedBytes) +
-		costs.StateWrite*time.Duration(c.StateWrites)*4/min(cores, 4)
-	disk := perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes) +
+		costs.StateWrite*time.Duration(c.StateWrites)*stateThreads/min(cores, stateThreads)
+	j.cpu = costs.Job + cpu*max(time.Duration(len(j.process.working)), cores)/cores
+	j.disk = perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes) +
 		(costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
-	return costs.Job + cpu*max(time.Duration(len(p.working)), cores)/cores + disk
+	if h.computer == nil {
+		h.schedule(h.Now()+j.cpu+j.disk, j)
+		return
+	}
+	if j.threads = 1; c.StateWrites > 0 {
+		j.threads = min(group.Cores, stateThreads)
+	}
+	j.advance()
+}
+
+// advance gives a job on shared cores its next slice of them, or else the disk.
+func (j *job) advance() {
+	h, slice := j.process.host, min(j.cpu, timeSlice)
+	if j.cpu -= slice; slice > 0 {
+		h.schedule(h.Now()+h.slowed(slice), j)
+	} else {
+		j.threads = 0
+		h.schedule(h.Now()+j.disk, j)
+	}
 }
 
 // fire runs a job at the instant when it ends, so that its effects never show
@@ -87,6 +113,10 @@ func (p *process) duration(c machine.Cost) time.Duration {
 func (j *job) fire(h *Host) {
 	p := j.process
 	if !p.alive() {
+		return
+	}
+	if j.threads > 0 {
+		j.advance()
 		return
 	}
 	p.working = slices.DeleteFunc(p.working, func(other *job) bool { return other == j })

@@ -31,22 +31,14 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// Epoch is what a right clock reads at time zero.
-var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-// monotonicEpoch is Epoch with a monotonic reading, as a real clock's times have.
-// Differences between such times are several times cheaper.
-var monotonicEpoch = func() time.Time {
-	now := time.Now()
-	return now.Add(Epoch.Sub(now))
-}()
-
 // Options are what a plan leaves open. The zero value is fine.
 type Options struct {
 	Workers int   // default: GOMAXPROCS
 	Costs   Costs // default: Measured
 	// Reencode passes every message through its encoding, which is slow.
 	Reencode bool
+	// Take varies the losses, and every choice that a machine leaves to chance.
+	Take uint64
 }
 
 // Network is a set of hosts and the paths between them.
@@ -59,6 +51,8 @@ type Network struct {
 	lookahead time.Duration
 	listeners map[netip.AddrPort]*Host
 	rules     []*Rule
+
+	computers []computer // if hosts share them
 
 	shards []*shard
 	desks  []desk // one for each worker
@@ -79,6 +73,7 @@ const (
 func New(plan *scenario.Plan, options Options) *Network {
 	options.Workers = cmp.Or(options.Workers, runtime.GOMAXPROCS(0))
 	options.Costs = cmp.Or(options.Costs, Measured)
+	options.Costs.StateWrite = cmp.Or(plan.StateWrite, options.Costs.StateWrite)
 	n := &Network{
 		options: options, paths: plan.Network, lookahead: never, now: -plan.Warmup,
 		listeners: make(map[netip.AddrPort]*Host),
@@ -90,7 +85,11 @@ func New(plan *scenario.Plan, options Options) *Network {
 		}
 		n.delay, n.lookahead = append(n.delay, row), min(n.lookahead, slices.Min(row))
 	}
-	for i := range min(maxShards, 1+len(plan.Nodes)/hostsPerShard) {
+	shards := min(maxShards, 1+len(plan.Nodes)/hostsPerShard)
+	if m := plan.Machines; m.Count > 0 {
+		shards, n.computers = min(shards, m.Count), slices.Repeat([]computer{{cores: m.Cores, countAt: n.now}}, m.Count)
+	}
+	for i := range shards {
 		s := &shard{index: i, posted: never, end: outsideWindow}
 		s.calendar.start(n.now, n.lookahead)
 		n.shards = append(n.shards, s)
@@ -98,18 +97,25 @@ func New(plan *scenario.Plan, options Options) *Network {
 	n.desks = make([]desk, min(options.Workers, len(n.shards)))
 	seeds := plan.Rand("simnet")
 	for i := range plan.Nodes {
-		n.add(&plan.Nodes[i], rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())))
+		n.add(&plan.Nodes[i], rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()+options.Take)))
 	}
 	return n
 }
 
 func (n *Network) add(node *scenario.Node, r *rand.Rand) {
-	s := n.shards[node.Index%len(n.shards)]
-	h := &Host{Node: node, net: n, shard: s, slot: len(s.hosts), region: node.Region, rand: r, now: n.now, id: node.ID()}
-	h.up.free, h.down.free, h.stackFree = n.now, n.now, n.now
+	h := &Host{Node: node, net: n, region: node.Region, rand: r, now: n.now, zero: monotonicEpoch, id: node.ID()}
+	place := node.Index
+	if len(n.computers) > 0 {
+		place %= len(n.computers)
+		h.computer = &n.computers[place]
+		h.computer.hosts = append(h.computer.hosts, h)
+	}
+	s := n.shards[place%len(n.shards)]
+	h.shard, h.slot = s, len(s.hosts)
+	h.up.free, h.down.free, h.stackFree, h.sendFree = n.now, n.now, n.now, n.now
 	h.SetLink(node.Link)
 	h.Move(AddressOf(node.Subnet, node.Host, node.Identity))
-	s.hosts = append(s.hosts, h)
+	s.hosts, s.turns = append(s.hosts, h), append(s.turns, place/len(n.shards))
 	n.Hosts = append(n.Hosts, h)
 }
 

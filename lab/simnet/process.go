@@ -22,7 +22,6 @@ type process struct {
 	machine machine.Machine
 	id      wire.PeerID
 	at      netip.AddrPort
-	zero    time.Time // what its clock reads at time zero
 	rand    *rand.Rand
 
 	conns []*conn // the open ones
@@ -49,7 +48,7 @@ func (p *process) known(peer *machine.Peer) *conn {
 	return nil
 }
 
-func (p *process) Now() time.Time { return p.zero.Add(p.host.Now()) }
+func (p *process) Now() time.Time { return p.host.zero.Add(p.host.Now()) }
 
 func (p *process) Rand() *rand.Rand { return p.rand }
 

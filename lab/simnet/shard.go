@@ -12,6 +12,7 @@ import (
 type shard struct {
 	index   int
 	hosts   []*Host
+	turns   []int // for each host, when in a window it runs; those of one computer run together
 	handled int64
 	count   uint32 // of events scheduled, which orders those of one instant
 
@@ -33,7 +34,7 @@ type shard struct {
 
 // desk is a worker's room for the events of one shard and window.
 type desk struct {
-	due      []entry // host by host, and in order of time
+	due      []entry // turn by turn, and in order of time
 	soon     agenda  // what the running host has added
 	unsorted []entry
 	starts   []int
@@ -103,33 +104,44 @@ func (s *shard) run(n *Network, d *desk, end time.Duration) {
 	for i := range s.due {
 		s.prefetch(i)
 		e := &s.due[i]
-		h := s.hosts[e.slot]
 		for s.soon.first() < e.at {
-			h.handle(s.soon.pop())
+			s.handle(s.soon.pop())
 		}
-		h.handle(*e)
-		if i+1 == len(s.due) || s.due[i+1].slot != e.slot {
+		s.handle(*e)
+		if i+1 == len(s.due) || s.turns[s.due[i+1].slot] != s.turns[e.slot] {
 			for s.soon.first() < end {
-				h.handle(s.soon.pop())
+				s.handle(s.soon.pop())
 			}
 		}
 	}
 	s.end, s.desk = outsideWindow, nil
 }
 
+func (s *shard) handle(e entry) {
+	h := s.hosts[e.slot]
+	h.now = e.at
+	s.handled++
+	if h.paused {
+		h.held = append(h.held, e.event)
+	} else {
+		e.event.fire(h)
+	}
+}
+
 // sortDue fills due from unsorted.
 func (s *shard) sortDue() {
 	starts := append(s.starts[:0], make([]int, len(s.hosts)+1)...)
 	for i := range s.unsorted {
-		starts[s.unsorted[i].slot+1]++
+		starts[s.turns[s.unsorted[i].slot]+1]++
 	}
-	for slot := range s.hosts {
-		starts[slot+1] += starts[slot]
+	for turn := range s.hosts {
+		starts[turn+1] += starts[turn]
 	}
 	s.starts, s.due = starts, slices.Grow(s.due[:0], len(s.unsorted))[:len(s.unsorted)]
 	for _, e := range s.unsorted {
-		s.due[starts[e.slot]] = e
-		starts[e.slot]++
+		next := &starts[s.turns[e.slot]]
+		s.due[*next] = e
+		*next++
 	}
 	from := 0
 	for _, to := range starts[:len(s.hosts)] {

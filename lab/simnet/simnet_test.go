@@ -269,6 +269,44 @@ func TestSavesWaitForEachOtherAndComputationsDoNot(t *testing.T) {
 	within(t, "saving", done[machine.Save], 30, 30)
 }
 
+func TestAStormOfDialsOverflowsAThinLinkAndLeavesNoBacklog(t *testing.T) {
+	// The hub can answer 12 a second. An endless queue would take 25 s to drain.
+	n, p := build(t, "nodes: [{role: sequencer, links: [{down: 1Gbit, up: 1Mbit}]}, {count: 301}]", Options{})
+	for _, caller := range p[2:] {
+		caller.dial(p[0])
+	}
+	n.RunUntil(n.Now() + dialTimeout)
+	admitted, late := len(p[0].peers), p[1].dial(p[0])
+	n.RunUntil(n.Now() + 2*dialTimeout)
+	if dropped := p[0].host.Traffic.Dropped; dropped == 0 || admitted < 5 || admitted > 60 || *late != nil {
+		t.Errorf("%d packets dropped, %d admitted, and a later dial gave %v", dropped, admitted, *late)
+	}
+}
+
+func TestAClockStepsWithoutStretchingIntervals(t *testing.T) {
+	n, hub, _ := star(t, 1, "1Gbit", 0)
+	before := hub.env.Now()
+	hub.host.SetClock(-time.Hour)
+	n.RunUntil(time.Second)
+	after := hub.env.Now()
+	if wall := time.Duration(after.UnixNano() - before.UnixNano()); wall != time.Second-time.Hour || after.Sub(before) != time.Second {
+		t.Errorf("the clock moved by %v, and measured %v", wall, after.Sub(before))
+	}
+}
+
+func TestNodesOnOneMachineWaitForItsCores(t *testing.T) {
+	n, probes := build(t, "machines: {count: 2, cores: 4}\nnodes: [{count: 7}]", Options{Costs: Costs{StateWrite: 10 * time.Millisecond}})
+	n.RunUntil(0)
+	for _, p := range []*probe{probes[0], probes[1], probes[3], probes[5]} {
+		p.host.Call(func() {
+			p.env.Do(machine.Job{Queue: machine.Apply, Cost: machine.Cost{StateWrites: 3}}, func() { p.lastAt = p.host.Now() })
+		})
+	}
+	n.RunUntil(time.Second)
+	within(t, "a job on a machine to itself", probes[0].lastAt, 30, 30)
+	within(t, "one of three", probes[3].lastAt, 88, 92)
+}
+
 // flood has every node pass each new note to a few peers and mention it to one.
 func flood(t testing.TB, nodes, blocks int, options Options) (*Network, []*probe) {
 	n, probes := build(t, fmt.Sprintf("nodes: [{count: %d}]", nodes), options)

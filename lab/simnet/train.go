@@ -27,9 +27,6 @@ var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodby
 // leastQueuePackets lets even the thinnest link hold a first burst.
 const leastQueuePackets = 16
 
-// handshakeRetry is what a lost packet costs a handshake.
-const handshakeRetry = 200 * time.Millisecond
-
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.
 type train struct {
@@ -44,8 +41,9 @@ type train struct {
 	spread     time.Duration // for acks: from the first packet's arrival to the last's
 	bytes      int32
 	kind       trainKind
-	queued     bool // it is in the downlink's queue
-	savedAck   bool // it carries an ack that has been counted as a packet of its own
+	retries    uint8 // of a handshake
+	queued     bool  // it is in the downlink's queue
+	savedAck   bool  // it carries an ack that has been counted as a packet of its own
 }
 
 // link is one direction of an access link: a queue that drains at a fixed rate.
@@ -86,13 +84,16 @@ func (c *conn) signal(kind trainKind) { c.transmit(c.newTrain(kind), int(signalB
 func (c *conn) transmit(t *train, bytes int) {
 	h, far, n := c.host, c.farHost, c.host.net
 	t.bytes, t.head, t.tail, t.queued = int32(bytes), 0, 0, false
-	start, dropped := h.up.pass(t, h.now, n.paths.Queue)
+	if t.turnedAway(&h.up, h, (*uplinkRetry)(t)) {
+		return
+	}
+	start, dropped := h.up.pass(t, h.sealed(bytes/packetBytes), n.paths.Queue)
 	h.Traffic.Sent += int64(t.bytes)
 	h.Traffic.Dropped += int64(dropped)
 	if t.savedAck {
 		h.Traffic.Sent -= ackBytes - ackFrameBytes
 	}
-	t.head, t.tail = start+h.up.time(min(int(t.bytes), packetBytes)), h.up.free
+	t.head, t.tail = start+h.up.time(min(int(t.bytes), packetBytes)), max(h.up.free, h.sendFree)
 
 	path := Rule{Delay: c.delay, Loss: n.paths.Loss + h.loss + far.loss}
 	if len(n.rules) > 0 {
@@ -167,6 +168,9 @@ func (t *train) fire(h *Host) {
 		t.land(h)
 		return
 	}
+	if t.turnedAway(&h.down, h, t) {
+		return
+	}
 	start, dropped := h.down.pass(t, h.now, h.net.paths.Queue)
 	h.Traffic.Received += int64(t.bytes)
 	h.Traffic.Dropped += int64(dropped)
@@ -184,9 +188,9 @@ func (t *train) fire(h *Host) {
 		return
 	}
 	costs := &h.net.options.Costs
-	h.stackFree = max(h.stackFree, h.now) + costs.Packet*time.Duration(bits.OnesCount64(t.mask))
+	h.stackFree = max(h.stackFree, h.now) + h.slowed(costs.Packet*time.Duration(bits.OnesCount64(t.mask)))
 	t.spread = through - start
-	h.schedule(max(through, h.stackFree)+costs.Wakeup, t)
+	h.schedule(max(through, h.stackFree)+h.slowed(costs.Wakeup), t)
 }
 
 func (t *train) land(h *Host) {

@@ -1,0 +1,65 @@
+package simnet
+
+import "time"
+
+// computer is cores that several hosts share. Their threads that have work take
+// equal turns, so while there are more of those than cores, all run slower alike.
+// Its hosts are in one shard, and their events run in one order of time.
+type computer struct {
+	cores int
+	hosts []*Host
+
+	crowding float64 // threads to a core, or 1
+	countAt  time.Duration
+}
+
+// timeSlice is how long a job or a count of threads stands before it is looked at again.
+const timeSlice = 500 * time.Microsecond
+
+// stackThreads is how many threads a busy direction of the stack stands for. A
+// real node spends three times Costs.Packet on a packet, its ack and waking for
+// them, but on the goroutines of many connections.
+const stackThreads = 3
+
+// slowed is how long some work takes if the host's cores stay as crowded as now.
+func (h *Host) slowed(work time.Duration) time.Duration {
+	c := h.computer
+	if c == nil {
+		return work
+	}
+	if now := h.Now(); now >= c.countAt {
+		threads := 0
+		for _, other := range c.hosts {
+			threads += other.threads(now)
+		}
+		c.crowding, c.countAt = max(1, float64(threads)/float64(c.cores)), now+timeSlice
+	}
+	return time.Duration(float64(work) * c.crowding)
+}
+
+// threads counts those that want a core.
+func (h *Host) threads(now time.Duration) (n int) {
+	if h.process == nil || h.paused {
+		return 0
+	}
+	for _, busyUntil := range [...]time.Duration{h.stackFree, h.sendFree} {
+		if busyUntil > now {
+			n += stackThreads
+		}
+	}
+	for _, j := range h.process.working {
+		n += j.threads
+	}
+	return n
+}
+
+// sealed returns when the host's stack can start on some packets that are to be
+// sent. On idle cores the uplink's rate has allowed for that work.
+func (h *Host) sealed(packets int) time.Duration {
+	if h.computer == nil {
+		return h.now
+	}
+	start := max(h.now, h.sendFree)
+	h.sendFree = start + h.slowed(h.net.options.Costs.Packet*time.Duration(packets))
+	return start
+}
