@@ -13,18 +13,23 @@ import (
 )
 
 type calibrateCommand struct {
-	Seed   uint64 `default:"1" help:"Decides which packets are lost."`
-	Rounds int    `default:"30" help:"How many two-second rounds to measure."`
+	Seed      uint64 `default:"1" help:"Decides which packets are lost."`
+	Rounds    int    `default:"30" help:"How many two-second rounds to measure."`
+	Downloads bool   `help:"Compare the rates of bulk data instead."`
 }
 
 // stagger keeps the patterns' bursts from competing for cores.
 const stagger = 250 * time.Millisecond
 
 func (c *calibrateCommand) Run(ctx context.Context, out io.Writer) error {
-	measured := make([]calibrate.Result, len(calibrate.Patterns))
+	patterns, heading := calibrate.Patterns, "p50 ms\tp90\tp99\tbytes forward\tback"
+	if c.Downloads {
+		patterns, heading = calibrate.Downloads, "rate"
+	}
+	measured := make([]calibrate.Result, len(patterns))
 	errs := make([]error, len(measured))
 	var running sync.WaitGroup
-	for i, p := range calibrate.Patterns {
+	for i, p := range patterns {
 		running.Go(func() { measured[i], errs[i] = p.Measure(ctx, c.Seed, c.Rounds) })
 		time.Sleep(stagger)
 	}
@@ -33,8 +38,8 @@ func (c *calibrateCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "pattern\ttransport\tp50 ms\tp90\tp99\tbytes forward\tback")
-	for i, p := range calibrate.Patterns {
+	fmt.Fprintln(table, "pattern\ttransport\t"+heading)
+	for i, p := range patterns {
 		simulated, err := p.Simulate(c.Seed, c.Rounds)
 		if err != nil {
 			return err

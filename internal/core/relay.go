@@ -23,14 +23,11 @@ type relayLedger struct {
 
 func (l relayLedger) OfferBlock(b *chain.Block) (int, error) { return l.core.OfferBlock(b) }
 
-// farBehind is more blocks than a node at the tip ever lacks.
-const farBehind = 8
-
-// Needs declines new blocks while the node is far behind with only a peer or
-// two. Their chunks go ahead of everything else on a connection, so on a slow
-// one they would leave no room for the blocks that the head is waiting for.
+// Needs declines new blocks while the node is behind with only a peer or two.
+// Their chunks go ahead of everything else on a connection, and at Reno's pace,
+// which on one long path is below the chain's. Fetched blocks can take a detour.
 func (l relayLedger) Needs(h *chain.Header) (body, diff bool) {
-	if h.Height > l.Head().Height+farBehind && l.core.Peers.Starved() {
+	if h.Height > l.Head().Height+1 && l.core.Peers.Starved() {
 		return false, false
 	}
 	return l.Stages.Needs(h)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -19,9 +18,7 @@ type conn struct {
 	since   time.Time
 	lanes   [wire.Lanes]lane
 
-	detour      atomic.Pointer[detour]
-	detoured    chan struct{} // closed once there is one
-	detourTried atomic.Bool
+	detours detours
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -83,11 +80,11 @@ func (c *conn) outranks(newIsOutbound bool) bool {
 
 func (n *Network) newConn(s *session, outbound bool) *conn {
 	c := &conn{
-		session:  s,
-		network:  n,
-		peer:     &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
-		since:    time.Now(),
-		detoured: make(chan struct{}),
+		session: s,
+		network: n,
+		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
+		since:   time.Now(),
+		detours: detours{opened: make(chan struct{})},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c

@@ -2,39 +2,171 @@ package p2p
 
 import (
 	"bufio"
-	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
 	"io"
-	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
 
-	"github.com/tessel-network/tessel/wire"
+	"github.com/tessel-network/tessel/internal/governor"
 )
 
-// A detour is a TCP connection beside a QUIC one, to which the bulk lane moves.
+// A detour takes the bulk lane round QUIC's congestion window.
 //
 // QUIC here has Reno, which takes every loss for congestion: at 90 ms and 0.1%
-// loss a connection carries 7 Mbit/s. New blocks do not mind, being spread over
-// dozens of connections, but catching up from a few archives does. The kernel's
-// BBR fills the same path. So a sender that has BBR, and finds QUIC slow on a
-// path with no queue in it, ends its bulk stream and carries on over TCP. The
+// loss a connection carries 5 Mbit/s, hardly more than the chain grows by. New
+// blocks do not mind, being spread over dozens of connections, but catching up
+// from a few peers does. So a sender that is held up on a path with no queue
+// cuts the lane into numbered pieces. A stream of the connection carries as many
+// as Reno allows, and whatever else the path has room for goes in sealed
+// datagrams between the same two ports (detour_out.go, detour_in.go). On a
+// congested path that is nothing, and the connection has its one fair share.
+//
+// The stream also carries the key, and polls that ask what is missing. The
 // policies see one lane throughout, in order.
-const detourProtocol = "/tessel/detour/1"
+const detourProtocol = "/tessel/detour/2"
 
 const (
-	// The path is judged each time that it has held up the writer for a spell.
-	detourSpell = time.Second
-	// Below this round trip Reno recovers from losses quickly enough.
-	detourLeastRTT = 25 * time.Millisecond
+	// datagramBytes is the size of the connection's own first packets, which the
+	// path has therefore carried.
+	datagramBytes = 1280
+	// A datagram starts with detourMark, which no QUIC packet does, the detour's
+	// id, and the piece's number. The last two are the nonce.
+	detourMark      = 0
+	detourIDBytes   = 4
+	datagramHeader  = 1 + detourIDBytes + 8
+	detourKeyBytes  = 16
+	sealBytes       = 16
+	maxContentBytes = datagramBytes - datagramHeader - sealBytes
+
+	// firstPieces, about a full block, is the window that every detour may have,
+	// so that no peer can slow another to less by using up detourBudget.
+	firstPieces = 1024
+	maxPieces   = 16 * firstPieces
+	// detourBudget bounds the growth of all windows together, in both directions.
+	// It is a gigabit for three round trips of 170 ms, which a repair takes.
+	detourBudget = 64 << 20
+
+	// maxGaps bounds a report. The rest wait for a later one.
+	maxGaps = 512
+	// leastPollGap holds the work that a peer's polls cause to a trifle.
+	leastPollGap = 5 * time.Millisecond
+	// paceTick is the shortest sleep between datagrams, so that they go in batches.
+	paceTick = time.Millisecond
 )
 
-type detour struct {
-	net.Conn // secured
-	socket   *countedConn
+var errDetour = errors.New("the peer broke the rules of a detour")
+
+// detours is a connection's, one each way at most.
+type detours struct {
+	in             atomic.Pointer[detourIn]
+	opened         chan struct{} // closed once there is one coming in
+	received, sent atomic.Uint64 // of datagrams, at the IP layer
 }
 
-func (detour) CloseWrite() error { return nil } // the connection's end closes it
+// piece is part of a lane.
+type piece struct {
+	// content is a random byte, the salt, and then the lane's bytes. A receiver
+	// reports the sum of the salts, so it cannot pretend to a path that is wider
+	// than it is.
+	content []byte
+	sends   int
+	sentAt  time.Time // zero unless it is in a datagram that may have been lost
+	buffer  [maxContentBytes]byte
+}
+
+var piecePool = sync.Pool{New: func() any { return new(piece) }}
+
+func newPiece() *piece {
+	p := piecePool.Get().(*piece)
+	p.content, p.sends, p.sentAt = p.buffer[:0], 0, time.Time{}
+	return p
+}
+
+// pieceWindow is the pieces that one end of a detour holds.
+type pieceWindow struct {
+	first  uint64
+	pieces []*piece // nil where one has not arrived
+	extra  int      // room beyond firstPieces, taken from the budget
+	budget *budget
+}
+
+func (w *pieceWindow) size() int { return firstPieces + w.extra }
+
+func (w *pieceWindow) end() uint64 { return w.first + uint64(len(w.pieces)) }
+
+func (w *pieceWindow) at(number uint64) *piece {
+	if number < w.first || number >= w.end() {
+		return nil
+	}
+	return w.pieces[number-w.first]
+}
+
+func (w *pieceWindow) dropFirst() {
+	piecePool.Put(w.pieces[0])
+	w.pieces[0] = nil
+	w.first, w.pieces = w.first+1, w.pieces[1:]
+}
+
+func (w *pieceWindow) grow() {
+	more := min(w.size()/2, maxPieces-w.size())
+	if w.budget != nil && w.budget.take(int64(more)*datagramBytes, detourBudget) {
+		w.extra += more
+	}
+}
+
+func (w *pieceWindow) shrink() {
+	if w.extra > 0 {
+		w.budget.give(int64(w.extra) * datagramBytes)
+	}
+	w.extra = 0
+}
+
+// release gives the budget back for good.
+func (w *pieceWindow) release() {
+	w.shrink()
+	w.budget = nil
+}
+
+// ticket is what a receiver hands out: the id and the key of its datagrams.
+type ticket [detourIDBytes + detourKeyBytes]byte
+
+func (t *ticket) id() uint32 { return binary.BigEndian.Uint32(t[:]) }
+
+func (t *ticket) cipher() cipher.AEAD {
+	block, _ := aes.NewCipher(t[detourIDBytes:]) // fails only for a key of the wrong size
+	gcm, _ := cipher.NewGCM(block)
+	return gcm
+}
+
+// readNumbers fills in varints.
+func readNumbers(r *bufio.Reader, numbers ...*uint64) (err error) {
+	for _, n := range numbers {
+		if *n, err = binary.ReadUvarint(r); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
 
 // laneStream is what a lane is written to.
 type laneStream interface {
@@ -46,113 +178,71 @@ type laneStream interface {
 // watched is the bulk lane's QUIC stream, while a detour might serve it better.
 type watched struct {
 	laneStream
-	conn *conn
-	quic *quic.Conn
-
+	conn    *conn
+	quic    *quic.Conn
 	blocked time.Duration // in this spell
-	window  uint64        // the congestion window before it
-	queued  int           // spells for which a queue that was seen still counts
-	wanted  bool
+	asked   bool
+	offered atomic.Pointer[detourOut]
 }
 
-// bulkStream adds to the bulk lane's stream what BBR needs, or makes possible.
+// bulkStream puts the bulk lane's stream in the care that its transport needs.
 func (c *conn) bulkStream(s laneStream) laneStream {
-	if tcp := c.network.tcp; tcp == nil || !tcp.bbr {
-		return s
-	} else if m, ok := c.muxer.(quicMuxer); ok {
+	if m, ok := c.muxer.(quicMuxer); ok {
 		return &watched{laneStream: s, conn: c, quic: m.conn}
+	} else if c.network.tcp.bbr {
+		return c.yield(s, c.muxer.(tcpMuxer).socket)
 	}
-	return c.yield(s, c.muxer.(tcpMuxer).socket)
+	return s
 }
 
-// Write looks for a path with room to spare, on which QUIC has stopped gathering
-// speed: after a loss, or because jitter ended its slow start. Where the path is
-// full, TCP would gain nothing.
+func pathOf(c *quic.Conn) governor.Path {
+	s := c.ConnectionStats()
+	return governor.Path{RTT: s.SmoothedRTT, LeastRTT: s.MinRTT, Lost: s.BytesLost, Fair: int(s.CongestionWindow)}
+}
+
+// Write asks for a detour, once. If the peer declines, the lane stays where it is.
 func (w *watched) Write(b []byte) (int, error) {
+	if d := w.offered.Swap(nil); d != nil {
+		w.CloseWrite()
+		w.laneStream = d
+		d.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
 	began := time.Now()
 	n, err := w.laneStream.Write(b)
-	stats := w.quic.ConnectionStats()
-	if stats.SmoothedRTT > stats.MinRTT*9/8+queueTarget {
-		w.queued = 2
-	}
-	if w.blocked += time.Since(began); w.blocked >= detourSpell && !w.wanted {
-		crawling := stats.PacketsLost > 0 || stats.CongestionWindow < w.window*3/2
-		if w.wanted = crawling && w.queued == 0 && stats.MinRTT >= detourLeastRTT; w.wanted {
-			w.conn.network.routines.Go(w.conn.askForDetour)
+	w.blocked += time.Since(began)
+	if path := pathOf(w.quic); !w.asked && w.blocked >= path.Spell() {
+		if w.blocked, w.asked = 0, path.Spare(); w.asked {
+			w.conn.network.routines.Go(func() { w.conn.runDetour(w.quic, &w.offered) })
 		}
-		w.blocked, w.window, w.queued = 0, stats.CongestionWindow, max(w.queued-1, 0)
 	}
 	return n, err
 }
 
-// onward is the stream to go on with. It is asked between frames.
-func (w *watched) onward() laneStream {
-	d := w.conn.detour.Load()
-	if !w.wanted || d == nil {
-		return w
-	}
-	w.CloseWrite()
-	return w.conn.yield(d, d.socket)
+// bulkReader is the bulk lane's stream and then, if that ends, its detour.
+type bulkReader struct {
+	io.Reader
+	conn     *conn
+	detoured bool
 }
 
-// askForDetour leaves the dialling to the side that dialled before, since the
-// other may be behind NAT. An empty stream is the request.
-func (c *conn) askForDetour() {
-	if c.peer.Outbound {
-		c.dialDetour()
-	} else if s, err := c.openStream(wire.Control, detourProtocol); err == nil {
-		s.CloseWrite()
+func (r *bulkReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if err != io.EOF || r.detoured {
+		return n, err
+	} else if n > 0 {
+		return n, nil
 	}
-}
-
-// dialDetour tries once. If it fails, the lane stays where it is.
-func (c *conn) dialDetour() {
-	n := c.network
-	if !c.peer.Outbound || c.tcp || n.tcp == nil || c.detourTried.Swap(true) {
-		return
-	}
-	if d, err := n.tcp.dialDetour(c.ctx, wire.Address{ID: c.id, At: c.remote}); err == nil {
-		c.attach(d)
-	}
-}
-
-func (n *Network) acceptDetour(from wire.PeerID, d *detour) {
-	var c *conn
-	if n.Call(func() { c = n.byID[from] }); c == nil || c.tcp || c.peer.Outbound {
-		d.Close()
-		return
-	}
-	c.attach(d)
-}
-
-func (c *conn) attach(d *detour) {
-	if !c.detour.CompareAndSwap(nil, d) {
-		d.Close()
-		return
-	}
-	context.AfterFunc(c.ctx, func() { d.Close() })
-	close(c.detoured)
-}
-
-// readDetour goes on with the bulk lane after its stream has ended.
-func (c *conn) readDetour() error {
 	select {
-	case <-c.ctx.Done():
-		return c.ctx.Err()
-	case <-c.detoured:
+	case <-r.conn.ctx.Done():
+		return 0, r.conn.ctx.Err()
+	case <-r.conn.detours.opened:
 	}
-	err := c.read(wire.Bulk, bufio.NewReaderSize(counted{c.detour.Load(), &c.lanes[wire.Bulk].arrived}, readBufferBytes))
-	if err == io.EOF {
-		return io.ErrUnexpectedEOF
-	}
-	return err
+	r.Reader, r.detoured = r.conn.detours.in.Load(), true
+	return r.Read(b)
 }
 
-// wireBytes is the session's and the detour's together.
+// wireBytes is the session's and the detours' together.
 func (c *conn) wireBytes() (in, out uint64) {
 	in, out = c.session.wireBytes()
-	if d := c.detour.Load(); d != nil {
-		in, out = in+d.socket.in.Load(), out+d.socket.out.Load()
-	}
-	return in, out
+	return in + c.detours.received.Load(), out + c.detours.sent.Load()
 }

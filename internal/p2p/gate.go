@@ -80,8 +80,8 @@ func (g *gate) sourceOf(ip netip.Addr) *source {
 // budget is the memory by which a transport's receive windows may still grow.
 type budget struct{ spent atomic.Int64 }
 
-func (b *budget) take(bytes int64) bool {
-	if b.spent.Add(bytes) > windowBudget {
+func (b *budget) take(bytes, most int64) bool {
+	if b.spent.Add(bytes) > most {
 		b.spent.Add(-bytes)
 		return false
 	}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessel-network/tessel/internal/governor"
 )
 
 // useBBR fails unless the kernel has the module tcp_bbr loaded.
@@ -11,10 +13,10 @@ func useBBR(socket int) bool {
 	return unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") == nil
 }
 
-func measurePath(socket int) (path, bool) {
+func measurePath(socket int) governor.Path {
 	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return path{}, false
+		return governor.Path{}
 	}
-	return path{rtt: time.Duration(info.Rtt) * time.Microsecond, sent: info.Bytes_sent, resent: info.Bytes_retrans}, true
+	return governor.Path{RTT: time.Duration(info.Rtt) * time.Microsecond, LeastRTT: time.Duration(info.Min_rtt) * time.Microsecond, Lost: info.Bytes_retrans}
 }

@@ -2,5 +2,7 @@
 
 package p2p
 
-func useBBR(int) bool              { return false }
-func measurePath(int) (path, bool) { return path{}, false }
+import "github.com/tessel-network/tessel/internal/governor"
+
+func useBBR(int) bool               { return false }
+func measurePath(int) governor.Path { return governor.Path{} }

@@ -29,6 +29,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/multiformats/go-multistream"
 
+	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -58,7 +59,7 @@ type Network struct {
 	protocols *multistream.MultistreamMuxer[string]
 	guests    sync.Map // protocol name to its handler
 	traffic   meter
-	live      rightOfWay
+	live      governor.RightOfWay
 	mapped    atomic.Pointer[netip.AddrPort]
 	udpMisses atomic.Int32 // connections in a row that only TCP could make
 
@@ -149,7 +150,7 @@ func (n *Network) Start(build func(machine.Env) machine.Machine) {
 		n.routines.Go(func() { n.quic.serve(n.ctx, n.accept) })
 	}
 	if n.tcp != nil {
-		n.routines.Go(func() { n.tcp.serve(n.ctx, n.accept, n.acceptDetour) })
+		n.routines.Go(func() { n.tcp.serve(n.ctx, n.accept) })
 	}
 	if n.cfg.PortMapping {
 		n.routines.Go(n.mapPort)

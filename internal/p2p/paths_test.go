@@ -2,10 +2,10 @@ package p2p
 
 import (
 	"bytes"
+	"crypto/rand"
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,38 +33,16 @@ func (d delayed) after(delay time.Duration, f func()) {
 	}{time.Now().Add(delay), f}
 }
 
-// lossySocket delays what it sends, and loses every fiftieth packet.
-type lossySocket struct {
-	net.PacketConn
-	line delayed
-	sent atomic.Int64
-}
-
-func (s *lossySocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	if packet := bytes.Clone(b); s.sent.Add(1)%50 != 0 {
-		s.line.after(30*time.Millisecond, func() { s.PacketConn.WriteTo(packet, to) })
-	}
-	return len(b), nil
-}
-
-func startLossy(t *testing.T, bbr bool) *host {
-	line := make(delayed, 1<<16)
-	go line.run()
-	t.Cleanup(func() { close(line) })
-	h := start(t, Config{ListenUDP: func(at netip.AddrPort) (net.PacketConn, error) {
-		c, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
-		return &lossySocket{PacketConn: c, line: line}, err
-	}})
-	h.Call(func() { h.tcp.bbr = bbr })
-	return h
-}
-
 // pour sends count notes down the bulk lane, and checks that they arrive in order.
 func pour(from, to *host, p *machine.Peer, count, size int) {
 	sent, got, data := 0, 0, make([]byte, size)
+	rand.Read(data)
 	to.Call(func() {
 		to.received = func(_ *machine.Peer, m *note) {
-			if got++; int(m.Number) != got {
+			if m.lane != wire.Bulk {
+				return
+			}
+			if got++; int(m.Number) != got || !bytes.Equal(m.Data, data) {
 				to.t.Errorf("note %d came in place of %d", m.Number, got)
 			}
 		}
@@ -78,37 +56,6 @@ func pour(from, to *host, p *machine.Peer, count, size int) {
 	}
 	from.Call(refill)
 	to.await("all that was poured", func() bool { return got == count })
-}
-
-// QUIC alone would need two minutes.
-func TestOnALossyPathTheBulkLaneMovesToTCPAndKeepsItsOrder(t *testing.T) {
-	for _, senderDials := range []bool{true, false} {
-		sender, receiver := startLossy(t, true), startLossy(t, false)
-		var p *machine.Peer
-		if senderDials {
-			p, _ = connect(sender, receiver)
-		} else {
-			_, p = connect(receiver, sender)
-		}
-		pour(sender, receiver, p, 400, 64<<10)
-		if in := receiver.Traffic().WireIn; in < 400*64<<10 || p.TCP {
-			t.Errorf("%d bytes were counted, from %+v", in, p)
-		}
-		sender.Call(func() { sender.conns[p].detour.Load().Close() })
-		receiver.await("a broken detour to end the connection", func() bool { return receiver.left == 1 })
-	}
-}
-
-func TestADetourFromAStrangerIsClosed(t *testing.T) {
-	victim := start(t, Config{})
-	d, err := start(t, Config{}).tcp.dialDetour(t.Context(), victim.Self())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer d.Close()
-	if _, err := d.Read(make([]byte, 1)); err == nil {
-		t.Fatal("it was sent something")
-	}
 }
 
 // longPath forwards one TCP connection, with a delay each way.

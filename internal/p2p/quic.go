@@ -30,6 +30,9 @@ type quicTransport struct {
 	handshakes int // guarded by the gate
 	windows    budget
 
+	detours       sync.Map // from the id in its datagrams to a *detourIn
+	detourWindows budget
+
 	mu    sync.Mutex
 	grown map[*quic.Conn]int64 // what each session has taken from windows
 }
@@ -55,7 +58,7 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 	// at their first packet, and peers need not wait for a timeout.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
 	t.transport = &quic.Transport{
-		Conn:                polite(t.socket),
+		Conn:                polite(t.socket, t.divert),
 		StatelessResetKey:   &resetKey,
 		VerifySourceAddress: func(net.Addr) bool { return !g.unverified.Allow() },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
@@ -96,7 +99,7 @@ func (t *quicTransport) openDialer(cfg Config) error {
 			return err
 		}
 	}
-	t.dialer = &quic.Transport{Conn: polite(socket), StatelessResetKey: t.transport.StatelessResetKey}
+	t.dialer = &quic.Transport{Conn: polite(socket, t.divert), StatelessResetKey: t.transport.StatelessResetKey}
 	// A transport reads its socket, and so sends resets, only once it has been used.
 	done, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -133,7 +136,7 @@ func (t *quicTransport) serverTLS() *tls.Config {
 func (t *quicTransport) grow(c *quic.Conn, bytes uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, open := t.grown[c]; !open || !t.windows.take(int64(bytes)) {
+	if _, open := t.grown[c]; !open || !t.windows.take(int64(bytes), windowBudget) {
 		return false
 	}
 	t.grown[c] += int64(bytes)
@@ -185,6 +188,14 @@ func (t *quicTransport) session(c *quic.Conn) (*session, error) {
 	return s, nil
 }
 
+// socketFor is the socket of the connections in one direction.
+func (t *quicTransport) socketFor(outbound bool) net.PacketConn {
+	if outbound {
+		return t.dialer.Conn
+	}
+	return t.transport.Conn
+}
+
 func (t *quicTransport) close() {
 	if t == nil {
 		return
@@ -214,11 +225,16 @@ func (m quicMuxer) accept() (Stream, error) {
 	return quicStream{s}, err
 }
 
-func (m quicMuxer) wireBytes() (in, out uint64) {
-	headers := uint64(20 + 8)
-	if addrPortOf(m.conn.RemoteAddr()).Addr().Is6() {
-		headers = 40 + 8
+// headerBytes is what IP and UDP add to a packet.
+func headerBytes(remote netip.AddrPort) uint64 {
+	if remote.Addr().Is6() {
+		return 40 + 8
 	}
+	return 20 + 8
+}
+
+func (m quicMuxer) wireBytes() (in, out uint64) {
+	headers := headerBytes(addrPortOf(m.conn.RemoteAddr()))
 	s := m.conn.ConnectionStats()
 	return s.BytesReceived + headers*s.PacketsReceived, s.BytesSent + headers*s.PacketsSent
 }

@@ -47,8 +47,7 @@ func (c *conn) serveStream(s Stream) {
 	if i := slices.Index(laneProtocols[:], protocol); i >= 0 {
 		c.serveLane(wire.Lane(i), s)
 	} else if protocol == detourProtocol {
-		s.Reset()
-		c.dialDetour()
+		c.serveDetour(s)
 	} else {
 		c.serveGuest(protocol, s)
 	}
@@ -56,11 +55,12 @@ func (c *conn) serveStream(s Stream) {
 
 func (c *conn) serveLane(lane wire.Lane, s Stream) {
 	var err error = garbled{errLaneTwice}
-	if l := &c.lanes[lane]; !l.reading.Swap(true) {
-		err = c.read(lane, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
+	var from io.Reader = s
+	if lane == wire.Bulk {
+		from = &bulkReader{Reader: s, conn: c}
 	}
-	if err == io.EOF && lane == wire.Bulk {
-		err = c.readDetour()
+	if l := &c.lanes[lane]; !l.reading.Swap(true) {
+		err = c.read(lane, bufio.NewReaderSize(counted{from, &l.arrived}, readBufferBytes))
 	}
 	if g, ok := err.(garbled); ok {
 		c.network.Call(func() {

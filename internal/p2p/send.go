@@ -105,12 +105,7 @@ func (l *lane) finish() {
 	l.wake()
 }
 
-func (l *lane) wake() {
-	select {
-	case l.woken <- struct{}{}:
-	default:
-	}
-}
+func (l *lane) wake() { signal(l.woken) }
 
 // write feeds the lane's stream until the lane is finished or fails.
 func (l *lane) write() error {
@@ -128,13 +123,10 @@ func (l *lane) write() error {
 		var finished bool
 		if batch, finished = l.next(batch); len(batch) > 0 {
 			if l.id == wire.Live {
-				c.network.live.sending(time.Now())
+				c.network.live.Sending(time.Now())
 			}
 			if err := c.network.writeFrames(s, batch); err != nil {
 				return err
-			}
-			if w, ok := s.(*watched); ok {
-				s = w.onward()
 			}
 			continue
 		} else if finished {

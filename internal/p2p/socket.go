@@ -27,30 +27,56 @@ func (y *manners) count(packets int) {
 }
 
 // polite wraps a socket, keeping the methods by which quic-go finds its features.
-func polite(socket net.PacketConn) net.PacketConn {
+// Packets that divert takes are not passed on.
+func polite(socket net.PacketConn, divert func([]byte) bool) net.PacketConn {
 	switch s := socket.(type) {
 	case *net.UDPConn:
-		return &politeUDP{UDPConn: s, batches: ipv4.NewPacketConn(s)}
+		return &politeUDP{UDPConn: s, batches: ipv4.NewPacketConn(s), plain: politePlain{PacketConn: s, divert: divert}}
 	case tunable:
-		return &politeOther{tunable: s}
+		return &politeOther{s, politePlain{PacketConn: socket, divert: divert}}
 	}
-	return socket
+	return &politePlain{PacketConn: socket, divert: divert}
+}
+
+type politePlain struct {
+	net.PacketConn
+	divert func([]byte) bool
+	manners
+}
+
+func (s *politePlain) ReadFrom(b []byte) (int, net.Addr, error) {
+	for {
+		s.count(1)
+		if n, from, err := s.PacketConn.ReadFrom(b); err != nil || !s.divert(b[:n]) {
+			return n, from, err
+		}
+	}
 }
 
 type politeUDP struct {
 	*net.UDPConn
 	batches *ipv4.PacketConn
-	manners
+	plain   politePlain
 }
 
-func (s *politeUDP) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
-	n, err := s.batches.ReadBatch(messages, flags)
-	s.count(n)
-	return n, err
+func (s *politeUDP) ReadFrom(b []byte) (int, net.Addr, error) { return s.plain.ReadFrom(b) }
+
+func (s *politeUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, err error) {
+	for n := 0; kept == 0 && err == nil; s.plain.count(n) {
+		n, err = s.batches.ReadBatch(messages, flags)
+		for _, m := range messages[:max(n, 0)] {
+			if !s.plain.divert(m.Buffers[0][:m.N]) {
+				to := &messages[kept] // whose buffers quic-go knows by their place
+				to.N, to.NN = copy(to.Buffers[0], m.Buffers[0][:m.N]), copy(to.OOB, m.OOB[:m.NN])
+				to.Addr, to.Flags = m.Addr, m.Flags
+				kept++
+			}
+		}
+	}
+	return kept, err
 }
 
 type tunable interface {
-	net.PacketConn
 	syscall.Conn
 	SetReadBuffer(int) error
 	SetWriteBuffer(int) error
@@ -58,10 +84,5 @@ type tunable interface {
 
 type politeOther struct {
 	tunable
-	manners
-}
-
-func (s *politeOther) ReadFrom(b []byte) (int, net.Addr, error) {
-	s.count(1)
-	return s.tunable.ReadFrom(b)
+	politePlain
 }

@@ -25,7 +25,7 @@ import (
 // neither recalled nor overtaken by a more urgent lane.
 const unsentBytes = 32 << 10
 
-// tcpTransport is libp2p's TCP with Noise, for where UDP is blocked and for detours.
+// tcpTransport is libp2p's TCP with Noise, for where UDP is blocked.
 type tcpTransport struct {
 	listener   *net.TCPListener
 	dialer     net.Dialer
@@ -39,9 +39,8 @@ type tcpTransport struct {
 // secured is a TCP connection after the Noise handshake.
 type secured struct {
 	sec.SecureConn
-	socket   *countedConn
-	id       wire.PeerID
-	protocol string // that the connection was opened with
+	socket *countedConn
+	id     wire.PeerID
 }
 
 func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate) (*tcpTransport, error) {
@@ -72,7 +71,7 @@ func tune(socket syscall.Conn) (bbr bool) {
 	return bbr
 }
 
-func (t *tcpTransport) serve(ctx context.Context, accept func(*session), acceptDetour func(wire.PeerID, *detour)) {
+func (t *tcpTransport) serve(ctx context.Context, accept func(*session)) {
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	for {
@@ -90,10 +89,8 @@ func (t *tcpTransport) serve(ctx context.Context, accept func(*session), acceptD
 		}
 		handshakes.Go(func() {
 			defer leave()
-			if s, err := t.secure(ctx, c, nil, noise.ID, detourProtocol); err != nil {
+			if s, err := t.secure(ctx, c, nil); err != nil {
 				return
-			} else if s.protocol == detourProtocol {
-				acceptDetour(s.id, &detour{s, s.socket})
 			} else if session, err := t.multiplex(s, false); err == nil {
 				accept(session)
 			}
@@ -102,7 +99,15 @@ func (t *tcpTransport) serve(ctx context.Context, accept func(*session), acceptD
 }
 
 func (t *tcpTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
-	s, rtt, err := t.connect(ctx, to, noise.ID)
+	connecting, cancel := context.WithTimeout(ctx, quicPatience)
+	defer cancel()
+	start := time.Now()
+	c, err := t.dialer.DialContext(connecting, "tcp", to.At.String())
+	if err != nil {
+		return nil, err
+	}
+	rtt := time.Since(start)
+	s, err := t.secure(ctx, c.(*net.TCPConn), &to.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -113,29 +118,8 @@ func (t *tcpTransport) dial(ctx context.Context, to wire.Address) (*session, err
 	return session, err
 }
 
-func (t *tcpTransport) dialDetour(ctx context.Context, to wire.Address) (*detour, error) {
-	s, _, err := t.connect(ctx, to, detourProtocol)
-	if err != nil {
-		return nil, err
-	}
-	return &detour{s, s.socket}, nil
-}
-
-func (t *tcpTransport) connect(ctx context.Context, to wire.Address, protocol string) (s *secured, rtt time.Duration, err error) {
-	connecting, cancel := context.WithTimeout(ctx, quicPatience)
-	defer cancel()
-	start := time.Now()
-	c, err := t.dialer.DialContext(connecting, "tcp", to.At.String())
-	if err != nil {
-		return nil, 0, err
-	}
-	rtt = time.Since(start)
-	s, err = t.secure(ctx, c.(*net.TCPConn), &to.ID, protocol)
-	return s, rtt, err
-}
-
 // secure shakes hands on c, or closes it. Dialled is nil if c is inbound.
-func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire.PeerID, protocols ...string) (s *secured, err error) {
+func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire.PeerID) (s *secured, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
@@ -146,7 +130,7 @@ func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire
 	}()
 	tune(c)
 	s = &secured{socket: &countedConn{Conn: c}}
-	if s.protocol, err = agree(s.socket, dialled != nil, protocols...); err != nil {
+	if err = agree(s.socket, dialled != nil, noise.ID); err != nil {
 		return nil, err
 	}
 	if dialled == nil {
@@ -154,8 +138,8 @@ func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire
 	} else {
 		s.SecureConn, err = t.noise.SecureOutbound(ctx, s.socket, LibP2PID(*dialled))
 	}
-	if err == nil && s.protocol == noise.ID && s.ConnState().StreamMultiplexer == "" { // not settled within Noise
-		_, err = agree(s, dialled != nil, yamuxProtocol)
+	if err == nil && s.ConnState().StreamMultiplexer == "" { // not settled within Noise
+		err = agree(s, dialled != nil, yamuxProtocol)
 	}
 	if err != nil {
 		return nil, err
@@ -164,17 +148,15 @@ func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire
 	return s, err
 }
 
-// agree runs multistream-select, proposing the first protocol or accepting any.
-func agree(c io.ReadWriteCloser, propose bool, protocols ...string) (string, error) {
+// agree runs multistream-select, proposing a protocol or accepting it.
+func agree(c io.ReadWriteCloser, propose bool, protocol string) error {
 	if propose {
-		return protocols[0], multistream.SelectProtoOrFail(protocols[0], c)
+		return multistream.SelectProtoOrFail(protocol, c)
 	}
 	offer := multistream.NewMultistreamMuxer[string]()
-	for _, name := range protocols {
-		offer.AddHandler(name, nil)
-	}
-	name, _, err := offer.Negotiate(brief{c, io.LimitReader(c, maxProposalBytes)})
-	return name, err
+	offer.AddHandler(protocol, nil)
+	_, _, err := offer.Negotiate(brief{c, io.LimitReader(c, maxProposalBytes)})
+	return err
 }
 
 func (t *tcpTransport) close() {

@@ -89,7 +89,7 @@ func (w *window) ReserveMemory(bytes int, priority uint8) error {
 	if priority == 255 { // a stream's first window, which maxStreams bounds
 		return nil
 	}
-	if w.done || !w.budget.take(int64(bytes)) {
+	if w.done || !w.budget.take(int64(bytes), windowBudget) {
 		return errors.New("receive windows are at their budget")
 	}
 	w.taken += int64(bytes)

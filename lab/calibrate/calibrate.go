@@ -52,9 +52,14 @@ type Result struct {
 	// Forward and Back are the IP bytes that receivers and senders got, over
 	// the bytes of the messages.
 	Forward, Back float64
+	// Mbit is what a download delivers in a second.
+	Mbit float64
 }
 
 func (r Result) String() string {
+	if r.Mbit > 0 {
+		return fmt.Sprintf("%.2f Mbit/s", r.Mbit)
+	}
 	return fmt.Sprintf("%d\t%d\t%d\t%.3f\t%.3f", r.P50.Milliseconds(), r.P90.Milliseconds(), r.P99.Milliseconds(), r.Forward, r.Back)
 }
 
@@ -79,6 +84,7 @@ type station struct {
 	env    machine.Env
 	peers  []*machine.Peer
 	delays []time.Duration
+	poured int // bytes received of a download
 }
 
 func (s *station) Connected(p *machine.Peer)    { s.peers = append(s.peers, p) }
@@ -86,7 +92,9 @@ func (s *station) Garbled(*machine.Peer, error) {}
 func (s *station) Disconnected(*machine.Peer)   {}
 
 func (s *station) Received(_ *machine.Peer, m wire.Message) {
-	if at := m.(*stamped).sentAt; at != 0 {
+	if a, ok := m.(*wire.Snapshot); ok {
+		s.poured += len(a.Chunk)
+	} else if at := m.(*stamped).sentAt; at != 0 {
 		s.delays = append(s.delays, s.env.Now().Sub(time.Unix(0, int64(at))))
 	}
 }
@@ -111,6 +119,9 @@ func (p Pattern) run(w world, rounds int) Result {
 		}
 	}
 	w.wait(settling)
+	if p.Messages == 0 {
+		return download(w, stations, rounds)
+	}
 	sends := func(i int) bool { return (i > 0) == p.Inward }
 	before, filler := make([]int64, len(stations)), make([]byte, p.Bytes)
 	for round := -warmRounds; round < rounds; round++ {

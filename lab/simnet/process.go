@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -29,6 +30,9 @@ type process struct {
 	// One message often goes to many peers in a row.
 	sized     wire.Message
 	sizedSize int
+
+	way     governor.RightOfWay
+	detours bool // whether any has been opened
 
 	queues  [machine.Queues]jobQueue
 	working []*job // jobs in progress, in all queues
@@ -96,6 +100,9 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 		next.garbled = fmt.Errorf("%s: %d bytes, above the limit", kind, size)
 	} else if h.net.options.Reencode {
 		next.message, next.garbled = wire.Decode(wire.Append(nil, m))
+	}
+	if kind.Lane() == wire.Live && p.detours {
+		p.way.Sending(Epoch.Add(h.now))
 	}
 	lane := &c.out[kind.Lane()]
 	lane.add(next)

@@ -237,17 +237,25 @@ func (c *conn) receive(t *train) {
 		in.add(t.slice(first, run))
 		mask &^= lowBits(first + run)
 	}
-	// Every second packet is acknowledged, and an odd one after a wait, unless
-	// another packet comes or goes first. That ack is counted now.
-	packets, counted := bits.OnesCount64(t.mask), 0
-	if h.now < c.ackDue {
-		packets, counted = packets+1, 1
-	}
-	c.ackDue = h.now + maxAckDelay*time.Duration(packets%2)
 	t.kind, t.host, t.to, t.from, t.savedAck = ack, c.farHost, c.far, c, false
-	c.transmit(t, ((packets+1)/2-counted)*ackBytes)
+	if t.first < 0 {
+		c.transmit(t, datagramAckBytes)
+	} else {
+		c.transmit(t, c.acks(bits.OnesCount64(t.mask))*ackBytes)
+	}
 	if in.have > before {
 		c.deliver(lane)
 		h.settle()
 	}
+}
+
+// acks is how many some packets cause. Every second packet is acknowledged, and an
+// odd one after a wait, unless another comes or goes first. That ack is counted now.
+func (c *conn) acks(packets int) int {
+	counted := 0
+	if c.host.now < c.ackDue {
+		packets, counted = packets+1, 1
+	}
+	c.ackDue = c.host.now + maxAckDelay*time.Duration(packets%2)
+	return (packets+1)/2 - counted
 }

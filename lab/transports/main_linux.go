@@ -29,7 +29,7 @@ import (
 )
 
 type options struct {
-	Over        string        `enum:"quic,tcp,both" default:"both" help:"With both, as in a node, bulk data may take a detour over TCP."`
+	Over        string        `enum:"quic,tcp" default:"quic"`
 	Bulk        int           `help:"How many senders send as fast as they can."`
 	Senders     int           `default:"24" help:"How many share the chunks of each block."`
 	Chunks      int           `default:"72" help:"Sent of each block, in all."`
@@ -146,7 +146,7 @@ func run(o options) error {
 		fmt.Printf("blocks: p50 %d ms, p90 %d ms, worst %d ms; ", took[len(took)/2], took[len(took)*9/10], took[len(took)-1])
 	}
 	megabits := func(bytes int64) float64 { return float64(bytes) * 8 / 1e6 / time.Since(began).Seconds() }
-	fmt.Printf("bulk %.0f Mbit/s; all IP packets %.2f Mbit/s\n", megabits(bulkBytes.Load()), megabits(l.arrived.Load()))
+	fmt.Printf("bulk %.1f Mbit/s; all IP packets %.2f Mbit/s\n", megabits(bulkBytes.Load()), megabits(l.arrived.Load()))
 	return nil
 }
 
