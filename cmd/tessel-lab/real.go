@@ -20,6 +20,7 @@ import (
 type realFlags struct {
 	Dir          string `group:"Real processes" type:"path" help:"Keep the nodes' data and logs in this empty directory."`
 	NodeProgram  string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Take the nodes from another build of tessel-lab, such as an older commit's."`
+	LimitMemory  string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Make a group's memory include the page cache, with a program such as bench/limited.sh."`
 	ProfileNodes bool   `group:"Real processes" help:"Write each node's CPU profile into --dir."`
 	Verbose      bool   `group:"Real processes" help:"Have the nodes log at debug level."`
 
@@ -32,7 +33,7 @@ type realFlags struct {
 }
 
 func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
-	opts := local.Options{Dir: c.Dir, Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr}
+	opts := local.Options{Dir: c.Dir, LimitMemory: c.LimitMemory, Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr}
 	program, err := os.Executable()
 	if c.NodeProgram != "" {
 		program, err = c.NodeProgram, nil

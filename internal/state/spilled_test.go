@@ -221,3 +221,11 @@ func TestWindowsGrowWithTheStateAndShrinkToFitTheDisk(t *testing.T) {
 		t.Fatalf("with no room for the state: %+v", p)
 	}
 }
+
+func TestALongWindowOverAnEmptiedTreeHasTheRootsOfLoneKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	tip, s := modelGenesis.child(random, modelKeys, 0), openTiny(t, vfs.NewMem())
+	must(t, spillTo(t.Context(), s, tip, ignore))
+	tip = tip.child(random, modelKeys, 1).grow(random, 200, 8, 0.99)
+	must(t, spillTo(t.Context(), s, tip, ignore))
+}

@@ -109,6 +109,13 @@ func (m *member) spec() labnode.Spec {
 	return spec
 }
 
+func (m *member) command() []string {
+	if m.r.LimitMemory == "" || m.Group.Memory == 0 {
+		return m.r.Command
+	}
+	return append([]string{m.r.LimitMemory, fmt.Sprint(int64(m.Group.Memory) / 1e6)}, m.r.Command...)
+}
+
 func (m *member) start() {
 	if m.process != nil {
 		return
@@ -117,7 +124,7 @@ func (m *member) start() {
 	if m.checker != nil {
 		m.checker.Started(at, m.disk)
 	}
-	p, err := spawn(m.r.Command, m.spec(), m.dir+".log", m.heard)
+	p, err := spawn(m.command(), m.spec(), m.dir+".log", m.heard)
 	if err != nil {
 		m.crashed(err)
 		return

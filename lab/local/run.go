@@ -38,6 +38,9 @@ type Options struct {
 	// Command starts a process that calls labnode.Serve. It may be a build of
 	// another commit.
 	Command []string
+	// LimitMemory, if set, starts each node whose group has a memory limit. It is
+	// a program that takes the megabytes and a command, and becomes the command.
+	LimitMemory string
 	// Dir holds data and logs. If it is empty they are temporary.
 	Dir string
 
