@@ -51,6 +51,11 @@ type process struct {
 
 func launch(t testing.TB, args ...string) *process {
 	t.Helper()
+	return launchWith(t, program, args...)
+}
+
+func launchWith(t testing.TB, program string, args ...string) *process {
+	t.Helper()
 	log, err := os.CreateTemp(t.TempDir(), "log")
 	check(t, err)
 	defer log.Close()

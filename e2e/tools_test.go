@@ -1,6 +1,6 @@
 //go:build tools
 
-// These tests need Prometheus and Chromium on the PATH. .ci/operations installs
+// These tests need Prometheus, Chromium and QEMU on the PATH. .ci/operations installs
 // them and runs these.
 
 package e2e
@@ -141,4 +141,29 @@ func TestTheStatusPageFollowsTheNodeWithoutAReload(t *testing.T) {
 	check(t, n.sequencer.Call(t.Context(), "dev_pause", nil, nil))
 	launch(t, n.Nodes[4].Command[1:]...)
 	shows("why it is not live", `text("state") === "syncing" && text("findings").includes("--allow-stale-start")`)
+}
+
+// The hashing, the erasure code and the sockets all take other paths there.
+func TestTheARMReleaseCatchesUpAndProvesAValue(t *testing.T) {
+	release := exec.Command("../deploy/release", "e2e", "linux/arm64")
+	t.Cleanup(func() { exec.Command("sh", "-c", "rm -r ../dist/tessel-e2e*").Run() })
+	if out, err := release.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	const emulator, arm = "qemu-aarch64", "../dist/tessel-e2e-linux-arm64/tessel"
+	n := startDevnet(t, "--nodes", "3", "--interval", "500ms", "--history", "100", "--finality-lag", "30")
+	at := newPlace(t, n.Genesis)
+	node := launchWith(t, emulator, append([]string{arm}, at.args("--bootstrap", n.Bootstrap[0])...)...)
+	awaitStatus(t, at.Client, "it to catch up", liveAt(n.tip(t)))
+
+	check(t, n.sequencer.Call(t.Context(), "dev_put", map[string]chain.Bytes{"key": []byte("hello"), "value": []byte("world")}, nil))
+	await(t, "a proved value", func() bool {
+		out, _ := exec.Command(emulator, arm, "get", "--genesis", n.Genesis, "--rpc", at.rpc, "hello").Output()
+		return strings.Contains(string(out), `"world"`)
+	})
+	check(t, n.sequencer.Call(t.Context(), "dev_reorg", map[string]int{"depth": 5}, nil))
+	awaitStatus(t, at.Client, "it to follow a reorg", liveAt(n.tip(t)+1))
+	if code := node.stop(syscall.SIGTERM); code != 0 {
+		t.Errorf("it exited with %d", code)
+	}
 }
