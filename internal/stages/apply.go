@@ -37,7 +37,7 @@ func (s *Stages) moveOn() {
 	if s.applier.busy || !s.footing.found {
 		return
 	}
-	if s.at.Dead() {
+	if s.reviewBranch(); s.at.Dead() {
 		s.unwind()
 		return
 	}
@@ -48,6 +48,7 @@ func (s *Stages) moveOn() {
 	target := s.tree.BestReady()
 	switch fork := s.tree.Fork(s.at, target); {
 	case !target.Beats(s.at.Header):
+		s.rehearse()
 	case fork != s.at:
 		s.switchTo(fork, target)
 	case s.durable.Final[0].Last > s.at.Height+tipBlocks:
@@ -70,18 +71,6 @@ func (s *Stages) extend(target *node) {
 	}
 }
 
-// switchTo validates a rival branch, out of the readers' sight, as far as the
-// first block that wins. If any block fails, the state has not moved.
-func (s *Stages) switchTo(fork, target *node) {
-	path := forkchoice.Path(fork, target)
-	path = path[:1+slices.IndexFunc(path, func(n *node) bool { return n.Beats(s.at.Header) })]
-	if len(s.usable(path, false)) == len(path) {
-		s.leaving(s.at.Height, fork.Height)
-		height := fork.Height
-		s.change(path, s.tree.Root().Height, func(blocks state.Blocks) error { return s.state.Switch(s.ctx, height, blocks) })
-	}
-}
-
 // usable is the leading part of a path that can be applied now.
 func (s *Stages) usable(path []*node, unsaved bool) []*node {
 	if i := slices.IndexFunc(path, func(n *node) bool { return !s.isUsable(n, unsaved) }); i >= 0 {
@@ -98,30 +87,39 @@ func (s *Stages) isUsable(n *node, unsaved bool) bool {
 // not that succeeds, it then calls any of afterwards.
 func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) error, afterwards ...func()) {
 	blocks, cost := s.source(path)
+	s.move(path, final, cost, func() error { return move(blocks) }, afterwards...)
+}
+
+// move is change for a job that has its blocks already.
+func (s *Stages) move(path []*node, final uint64, cost machine.Cost, job func() error, afterwards ...func()) {
 	s.applier.busy = true
 	began := s.env.Now()
 	var reached chain.Ref
 	var err error
 	s.do(machine.Apply, cost, func() {
 		s.state.Finalize(final)
-		err = move(blocks)
+		err = job()
 		reached = s.state.Head()
 	}, func() {
 		s.applier.busy = false
 		s.applier.spent += s.env.Now().Sub(began)
 		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
 			s.at = path[i]
-			for _, n := range path[:i+1] {
-				n.Notes.checked = true
-				s.counters.BlocksApplied++
-				s.counters.WritesApplied += uint64(n.Notes.writes)
-			}
+			s.noteApplied(path[:i+1])
 		}
 		for _, f := range afterwards {
 			f()
 		}
 		s.applyFailed(err)
 	})
+}
+
+func (s *Stages) noteApplied(path []*node) {
+	for _, n := range path {
+		n.Notes.checked = true
+		s.counters.BlocksApplied++
+		s.counters.WritesApplied += uint64(n.Notes.writes)
+	}
 }
 
 // applyFailed finds who is to blame for an error from the state, if there is one.
@@ -142,9 +140,9 @@ func (s *Stages) applyFailed(err error) {
 
 // unwind leaves a branch that finality has ruled out, even for a lighter one.
 func (s *Stages) unwind() {
-	to, cost := s.at, machine.Cost{}
-	for ; to.Dead(); to = to.Previous() {
-		cost.StateWrites += int(to.Notes.writes)
+	to := s.at
+	for to.Dead() {
+		to = to.Previous()
 	}
 	s.leaving(s.at.Height, to.Height)
 	if s.head.Dead() {
@@ -153,7 +151,7 @@ func (s *Stages) unwind() {
 	s.applier.busy = true
 	height := to.Height
 	var err error
-	s.do(machine.Apply, cost, func() { err = s.state.Unwind(height) }, func() {
+	s.do(machine.Apply, undoing(s.at, to), func() { err = s.state.Unwind(height) }, func() {
 		if s.applier.busy = false; err == nil {
 			s.at = to
 		} else {

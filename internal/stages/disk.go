@@ -1,7 +1,6 @@
 package stages
 
 import (
-	"context"
 	"errors"
 	"sync"
 
@@ -59,17 +58,13 @@ func (d *OnDisk) Close() error {
 	return d.Store.Close()
 }
 
-// Switch implements State.
-func (d *OnDisk) Switch(ctx context.Context, height uint64, blocks state.Blocks) error {
+// Branch implements State.
+func (d *OnDisk) Branch(height uint64) (Branch, error) {
 	branch, err := d.Fork(height)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer branch.Discard()
-	if err := branch.Apply(ctx, blocks); err != nil {
-		return err
-	}
-	return branch.Commit()
+	return branch, nil
 }
 
 // Durable implements State.

@@ -43,7 +43,7 @@ func flush(n *node) {
 func stories(t *testing.T) map[string]story {
 	w := newWorld()
 	main := w.grow(w.genesis, 44)
-	rival := w.grow(main.at(38), 7)
+	rival := w.grow(main.at(38), 7, signedAt(2*time.Millisecond))
 	back := w.grow(main, 3)
 	light := w.grow(back.at(41), 2)
 	end := w.grow(light, 12)
@@ -67,6 +67,7 @@ func stories(t *testing.T) map[string]story {
 	return map[string]story{
 		"sync, reorgs, unwind and pruning": {w, small, []func(*node){
 			certify(main.at(36)), announce(main), flush,
+			func(n *node) { n.push(rival.at(41).after(38)...) }, flush,
 			announce(rival), flush, announce(back), flush,
 			announce(w.grow(w.grow(back.at(45), 1, wrongRoot), 3)),
 			certify(light), announce(end), certify(end.at(52)),

@@ -45,9 +45,10 @@ func (p *play) best() *block {
 
 func (p *play) sign(parent *block, count int, bad bool) {
 	for range count {
-		b := p.world.grow(parent, 1, heavier(uint64(p.next(3))))
+		later := signedAt(time.Duration(len(p.signed)) * time.Millisecond)
+		b := p.world.grow(parent, 1, later, heavier(uint64(p.next(3))))
 		if bad {
-			b = p.world.grow(parent, 1, wrongRoot)
+			b = p.world.grow(parent, 1, later, wrongRoot)
 		}
 		p.signed, p.invalid[b] = append(p.signed, b), bad || p.invalid[parent]
 		parent, bad = b, false

@@ -170,6 +170,7 @@ func (s *Stages) arrived(n *node, put blockstore.Put) {
 	}
 	s.tree.SetWhole(n, n.Notes.held.Has(blockstore.Payload))
 	s.fed(n)
+	s.noteRival(n)
 }
 
 // Needs says which parts of a block's payload would be kept if they were

@@ -120,6 +120,7 @@ func (s *Stages) survey() (run, done func()) {
 	f, progress := s.footing, s.durable
 	s.footing.found, s.footing.unwind, s.footing.reset = false, false, false
 	s.applier.busy, s.snapshot = true, nil
+	s.dropBranch()
 	var g ground
 	var err error
 	run = func() {

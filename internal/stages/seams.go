@@ -39,8 +39,8 @@ type Store interface {
 type State interface {
 	Head() chain.Ref
 	Apply(ctx context.Context, blocks state.Blocks) error
-	// Switch replaces the blocks above a height with others, all or nothing.
-	Switch(ctx context.Context, height uint64, blocks state.Blocks) error
+	// Branch starts a private line of blocks at the head's ancestor at a height.
+	Branch(height uint64) (Branch, error)
 	Unwind(height uint64) error
 	Finalize(height uint64)
 	Durable() chain.Ref
@@ -59,6 +59,14 @@ type State interface {
 	Import(chunks ...*proof.Chunk) error
 	Importing() (state.Progress, bool)
 	FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error
+}
+
+// Branch is a line of blocks that readers do not see until it is committed.
+// *state.Branch is the real one.
+type Branch interface {
+	Apply(ctx context.Context, blocks state.Blocks) error
+	Commit() error
+	Discard()
 }
 
 // Config is what an operator or embedder decides. Only Genesis is required.

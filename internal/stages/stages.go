@@ -6,6 +6,7 @@
 //	save.go      make it durable, many arrivals to one fsync
 //	apply.go     check every rule and root, and move the head
 //	replay.go    do that for final blocks, in windows that grow with the state
+//	rival.go     do it for another branch, out of sight and while it arrives
 //	mode.go      decide whether queries may be answered
 //	view.go      publish the result to other goroutines
 //
@@ -70,6 +71,7 @@ type Stages struct {
 	finality finality
 	saver    saver
 	applier  applier
+	rivalry  rivalry
 	replayer replayer
 	footing  footing
 	snapshot *snapshot // nil unless the state is being fetched

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -68,19 +69,32 @@ func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
 	return err
 }
 
-// Switch replaces the blocks above a height with others, all or nothing.
-func (s *State) Switch(ctx context.Context, height uint64, blocks state.Blocks) error {
+// Branch starts a private line of blocks at the head's ancestor at a height.
+func (s *State) Branch(height uint64) (stages.Branch, error) {
 	from, err := s.retained(height)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	head, err := s.replay(ctx, from, blocks)
-	if err == nil {
-		s.head = head
-		s.flush()
-	}
+	return &branch{s, from}, nil
+}
+
+type branch struct {
+	state *State
+	head  *block
+}
+
+func (b *branch) Apply(ctx context.Context, blocks state.Blocks) (err error) {
+	b.head, err = b.state.replay(ctx, b.head, blocks)
 	return err
 }
+
+func (b *branch) Commit() error {
+	b.state.head = b.head
+	b.state.flush()
+	return nil
+}
+
+func (b *branch) Discard() {}
 
 // Unwind moves the head back to one of its ancestors.
 func (s *State) Unwind(height uint64) error {
