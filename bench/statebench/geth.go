@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,6 +23,7 @@ type gethCommand struct {
 	Dir      string        `required:""`
 	MemoryMB int           `default:"768" help:"Shared equally by Pebble's cache, the clean nodes and the write buffer."`
 	For      time.Duration `default:"2m" help:"Stop after this long. The trie is fastest while it is small."`
+	Blocks   uint64        `default:"1000000000" help:"Or after so many."`
 	File     string        `arg:""`
 }
 
@@ -40,7 +40,7 @@ func (c *gethCommand) Run() error {
 		report("geth", append(append([]any{"blocks", blocks, "writes", writes}, start.since()...),
 			"writes_per_s", int(float64(writes)/time.Since(start.at).Seconds()))...)
 	}
-	for b, err := range readHistory(c.File, math.MaxUint64, &writes) {
+	for b, err := range readHistory(c.File, c.Blocks, &writes) {
 		if err == nil {
 			root, err = applyToTrie(db, root, b)
 		}

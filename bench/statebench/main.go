@@ -15,12 +15,13 @@ func main() {
 	var cli struct {
 		Profile string `help:"Write a CPU profile to this file."`
 
-		History  historyCommand  `cmd:"" help:"Write the diffs and roots of a reference history to a file."`
-		Replay   replayCommand   `cmd:"" help:"Replay a history into a new state, checking every root."`
-		Geth     gethCommand     `cmd:"" help:"Apply a history to go-ethereum's trie, with a root for every block."`
-		Tip      tipCommand      `cmd:"" help:"Apply full blocks to a replayed state, then query and unwind it."`
-		Snapshot snapshotCommand `cmd:"" help:"Copy a state by exporting, verifying and importing chunks."`
-		Node     nodeCommand     `cmd:"" help:"Watch a running node at the tip, idle and then under queries."`
+		History historyCommand `cmd:"" help:"Write the diffs and roots of a reference history to a file."`
+		Replay  replayCommand  `cmd:"" help:"Replay a history into a new state, checking every root."`
+		Geth    gethCommand    `cmd:"" help:"Apply a history to go-ethereum's trie, with a root for every block."`
+		Tip     tipCommand     `cmd:"" help:"Apply full blocks to a replayed state, then query and unwind it."`
+		Export  exportCommand  `cmd:"" help:"Write a state's chunks to a file, as a server would send them."`
+		Import  importCommand  `cmd:"" help:"Verify a file's chunks and build a new state of them."`
+		Node    nodeCommand    `cmd:"" help:"Watch a running node at the tip, idle and then under queries."`
 	}
 	ctx := kong.Parse(&cli)
 	if cli.Profile != "" {

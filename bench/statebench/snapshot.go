@@ -1,62 +1,129 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
+	"os"
 	"slices"
-	"time"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/proof"
 )
 
-type snapshotCommand struct {
+// A snapshot file has the state's root, and then each chunk after its length in
+// 4 bytes. The chunks of several streams are mixed, as they reach a node.
+const streamBits = 3
+
+type exportCommand struct {
 	storeFlags
-	To string `arg:"" help:"The new state's directory."`
+	File string `arg:""`
 }
 
-// Run copies the state at the oldest height, one chunk at a time.
-func (c *snapshotCommand) Run() error {
-	from, closeFrom, err := c.open()
+func (c *exportCommand) Run() error {
+	s, closeStore, err := c.open()
 	if err != nil {
 		return err
 	}
-	to, err := state.Open(state.Options{FS: vfs.Default, Dir: c.To, MemoryBytes: c.MemoryMB << 20})
+	defer closeStore()
+	v, err := s.View(s.Oldest())
 	if err != nil {
-		return errors.Join(err, closeFrom())
+		return err
 	}
-	v, err := from.View(from.Oldest())
-	if err == nil {
-		err = copyState(v, to)
-		v.Close()
+	defer v.Close()
+	file, err := os.Create(c.File)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, to.Close(), closeFrom())
+	start, errs := used(), make([]error, 1<<streamBits+1)
+	_, errs[1<<streamBits] = file.Write(v.Root[:])
+	var streams sync.WaitGroup
+	for i := range 1 << streamBits {
+		streams.Go(func() { errs[i] = export(v, proof.Prefix{Bits: uint64(i) << (64 - streamBits), Len: streamBits}, file) })
+	}
+	streams.Wait()
+	report("export", slices.Concat(start.since(), sizes(s))...)
+	return errors.Join(append(errs, file.Sync(), file.Close())...)
 }
 
-func copyState(v *state.View, to *state.Store) (err error) {
-	var spent [3]time.Duration
-	start, bytes, chunks := used(), 0, 0
-	for missing := []proof.Prefix{{}}; len(missing) > 0; chunks++ {
-		var chunk *proof.Chunk
-		for i, step := range []func(){
-			func() { chunk, err = v.Export(missing[0], proof.MaxChunkBytes) },
-			func() { err = chunk.Verify(v.Root) },
-			func() { err = to.Import(chunk) },
-		} {
-			before := time.Now()
-			if step(); err != nil {
-				return err
-			}
-			spent[i] += time.Since(before)
+func export(v *state.View, prefix proof.Prefix, file *os.File) error {
+	for missing := []proof.Prefix{prefix}; len(missing) > 0; {
+		chunk, err := v.Export(missing[0], proof.MaxChunkBytes)
+		if err != nil {
+			return err
 		}
-		progress, _ := to.Importing()
-		missing, bytes = progress.Missing, bytes+len(chunk.Encode())
+		encoded := chunk.Encode()
+		if _, err := file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)); err != nil {
+			return err
+		}
+		missing = append(missing[0].Without(chunk.Prefix), missing[1:]...)
 	}
-	err = to.FinishImport(context.Background(), state.Each(), v.Block, v.Root)
-	report("snapshot", slices.Concat([]any{
-		"chunks", chunks, "chunk_mb", bytes / megabyte, "export_s", spent[0].Seconds(), "verify_s", spent[1].Seconds(), "import_s", spent[2].Seconds(),
-	}, start.since(), sizes(to))...)
-	return err
+	return nil
+}
+
+type importCommand struct {
+	storeFlags
+	File string `arg:""`
+}
+
+// Run verifies on several cores and imports one chunk at a time, as a node does.
+func (c *importCommand) Run() error {
+	s, closeStore, err := c.open()
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	in, start, base, bytes := bufio.NewReader(file), used(), chain.Ref{}, 0
+	var root chain.Hash
+	_, err = io.ReadFull(in, root[:])
+	turns, errs := make(chan struct{}, 1<<streamBits), make(chan error, 1)
+	var importing sync.Mutex
+	var chunks sync.WaitGroup
+	for err == nil && len(errs) == 0 {
+		var chunk *proof.Chunk
+		if chunk, err = readChunk(in); err != nil {
+			break
+		}
+		base.Height, bytes = chunk.Height, bytes+len(chunk.Entries)
+		turns <- struct{}{}
+		chunks.Go(func() {
+			defer func() { <-turns }()
+			err := chunk.Verify(root)
+			importing.Lock()
+			defer importing.Unlock()
+			if err == nil {
+				err = s.Import(chunk)
+			}
+			if err != nil && len(errs) == 0 {
+				errs <- err
+			}
+		})
+	}
+	if chunks.Wait(); len(errs) > 0 {
+		err = <-errs
+	} else if err == io.EOF {
+		err = s.FinishImport(context.Background(), state.Each(), base, root)
+	}
+	report("import", slices.Concat([]any{"chunk_mb", bytes / megabyte}, start.since(), sizes(s))...)
+	return errors.Join(err, closeStore())
+}
+
+func readChunk(in io.Reader) (*proof.Chunk, error) {
+	var size [4]byte
+	if _, err := io.ReadFull(in, size[:]); err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, binary.BigEndian.Uint32(size[:]))
+	if _, err := io.ReadFull(in, encoded); err != nil {
+		return nil, err
+	}
+	return proof.DecodeChunk(encoded)
 }
