@@ -134,6 +134,7 @@ func (w *spilledWindow) pass(v *version) (*version, []chain.Hash, error) {
 	s, u := w.store, w.store.newUpdate(v)
 	u.clean(v, int64(v.treeEnd-v.treeFloor())-int64(keptLogShare*float64(v.liveBytes))-s.limits.spareBytes)
 	u.allowGoroutines()
+	u.dense = w.size.Load() > int64(minSpillShare*float64(v.liveBytes))
 	w.done, s.debtBytes = 0, 0
 	out, err := w.subtree(u, new(loader), []ref{v.root}, position{})
 	if err != nil {

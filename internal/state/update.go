@@ -25,6 +25,7 @@ type update struct {
 
 	keepUndo   bool    // write undo records; the window is then one block
 	dry        bool    // only compute the roots
+	dense      bool    // the window writes to most buckets
 	cleanBelow uint32  // an era
 	rewindTo   address // a block's mark, or zero
 
