@@ -104,6 +104,7 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 			v.importing = &Progress{[]proof.Prefix{{}}, chunks[0].Height, chunks[0].Height}
 		}
 		u := s.newUpdate(v)
+		u.importing = true
 		var handles []handle
 		u.window, handles = newWindow(entries, counts, s.workers)
 		next, _, err := s.derive(v, u, handles)

@@ -40,7 +40,7 @@ func TestChunksOfManyHeightsRollForwardToOneStateAcrossPowerCuts(t *testing.T) {
 				prefix = prefix.Child(random.IntN(2))
 			}
 			chunk := export(t, server, 4+random.Uint64N(6), prefix, random.IntN(3000))
-			must(t, client.Import(slices.Repeat([]*proof.Chunk{chunk}, 1+random.IntN(2))...))
+			must(t, client.Import(slices.Repeat([]*proof.Chunk{chunk}, []int{1, 2, 40}[random.IntN(3)])...))
 			if progress, _ = client.Importing(); random.IntN(8) == 0 {
 				disk = disk.CrashClone(vfs.CrashCloneCfg{})
 				client = openTiny(t, disk)

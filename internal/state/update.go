@@ -25,6 +25,7 @@ type update struct {
 
 	keepUndo   bool    // write undo records; the window is then one block
 	dry        bool    // only compute the roots
+	importing  bool    // the window is chunks of a snapshot
 	dense      bool    // the window writes to most buckets
 	cleanBelow uint32  // an era
 	rewindTo   address // a block's mark, or zero
@@ -87,8 +88,11 @@ func (u *update) sweepsAny(refs []ref) bool {
 func (u *update) rewinds(r *ref) bool { return u.rewindTo != 0 && r.undo >= u.rewindTo }
 
 func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
-	if len(refs) == 1 && !refs[0].isPage || depth+pageBits > handleBits {
+	if depth+pageBits > handleBits {
 		return false
+	}
+	if len(refs) == 1 && !refs[0].isPage { // which a chunk is sure to split
+		return u.importing && refs[0].keys == none && writes > max(u.taskWrites, u.limits.bucketEntries)
 	}
 	return writes > u.taskWrites || depth < u.sweepDepth && u.sweepsAny(refs)
 }
@@ -106,7 +110,13 @@ func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, er
 		return t.finish()
 	}
 	inner := refs
-	if len(refs) == 1 {
+	if len(refs) == 1 && !refs[0].isPage {
+		half := ref{depth: uint8(at.depth + 1), era: noEra}
+		if inner = []ref{half, half}; at.depth%pageBits != 0 {
+			refs = inner // they lie in the bucket's own page
+		}
+		u.buckets.Add(1)
+	} else if len(refs) == 1 {
 		var err error
 		if inner, err = refs[0].open(u.tree, new(scratch)); err != nil {
 			return outcome{}, err
