@@ -16,11 +16,11 @@ const (
 	// After stalledAfter seconds without a move, no time can honestly be named.
 	stalledAfter = 20
 	// The blocks above finality come last, so their cost must be guessed until
-	// then. A unit of work took 100 to 120 ns on one core, and 25 to 50 on four.
+	// then. A unit of work took 100 to 130 ns on one core and 25 to 50 on four,
+	// which was 3 to 5 times as long as in a window. The guess is between the two.
 	loneSeconds = 100e-9
 	loneScaling = 0.75 // the power of the cores by which that falls
-	// windowGain is about how much cheaper a block is in a window.
-	windowGain = 4
+	windowGain  = 3.5
 	// nearBlocks is how far a node may be behind, and yet answer.
 	nearBlocks = 3
 )
@@ -151,11 +151,12 @@ func (f *forecast) rates(lookBack float64) (v rates) {
 			v.link = lately
 		}
 	}
-	if v.lone = loneSeconds / math.Pow(r.cores, loneScaling); now.lone.work > 0 {
-		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
-	}
-	if v.replay = v.lone / windowGain; now.replay.work > 0 {
+	usual := loneSeconds / math.Pow(r.cores, loneScaling)
+	if v.replay = usual / windowGain; now.replay.work > 0 {
 		v.replay = now.replay.since(f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work/2 }).replay)
+	}
+	if v.lone = math.Sqrt(usual * v.replay * windowGain); now.lone.work > 0 {
+		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
 	}
 	return v
 }

@@ -47,6 +47,8 @@ function duration(ms) {
   return s < 172_800 ? `${Number((s / 3600).toFixed(1))} h` : `${Math.round(s / 86_400)} days`;
 }
 
+const timeLeft = (ms) => duration(1000 * Math.max(1, Math.round(ms / 1000)));
+
 // chart draws the axes and the reorgs, and between them whatever marks returns.
 function chart(id, report, low, high, label, marks) {
   const { width, height } = $(id).getBoundingClientRect();
@@ -124,7 +126,8 @@ function showState(name, className, why) {
 
 function drawState(r) {
   const age = duration(r.time - r.headTime);
-  if (r.state !== "live") showState(r.state, r.state === "halted" ? "problem" : "warning", `Refusing queries: ${r.reason}.`);
+  const left = r.etaMs ? `About ${timeLeft(r.etaMs)} left. ` : "";
+  if (r.state !== "live") showState(r.state, r.state === "halted" ? "problem" : "warning", `${left}Refusing queries: ${r.reason}.`);
   else if (r.stale) showState("stale", "warning", `Answering queries, but from a block that is ${age} old.`);
   else showState("live", "good", `Answering queries at a block that was signed ${age} ago.`);
   document.title = `${r.state} at ${count(r.head.height)} · Tessel`;
@@ -135,7 +138,7 @@ function drawState(r) {
 
 function drawFigures(r) {
   const figure = (id, value, note) => (put(id, value), put(`${id}-note`, note));
-  figure("head", count(r.head.height), short(r.head.hash));
+  figure("head", count(r.head.height), r.target.height > r.head.height + 1 ? `of ${count(r.target.height)}` : short(r.head.hash));
   figure("finalized", count(r.finalized.height), `${count(r.head.height - r.finalized.height)} below the head`);
   figure("lag", r.lagMs ? duration(r.lagMs.median) : "–", r.lagMs ? `${duration(r.lagMs.max)} at worst` : "no new blocks");
   figure("peers", r.peers.inbound + r.peers.outbound, `${r.peers.outbound} out, ${r.peers.inbound} in`);
@@ -144,11 +147,11 @@ function drawFigures(r) {
 }
 
 function drawTables(r) {
-  put("eta", r.etaMs ? `${duration(r.etaMs)} left` : "");
+  put("eta", r.etaMs ? `${timeLeft(r.etaMs)} left` : "");
   put("stages", ...r.stages.map((s) => {
     const share = s.total ? s.done / s.total : 1, inBlocks = s.unit === "blocks";
     return row("td", s.name, bar(share, share < 1 ? "s1" : "s3", inBlocks ? `${count(s.done)} of ${count(s.total)}` : `${Math.floor(100 * share)}%`),
-      s.perSecond && inBlocks ? `${count(s.perSecond)}/s` : "", s.etaMs ? duration(s.etaMs) : "");
+      s.perSecond && inBlocks ? `${count(s.perSecond)}/s` : "", s.etaMs ? timeLeft(s.etaMs) : "");
   }));
 
   const reorgs = r.reorgs.toReversed().slice(0, 4).map((e) => row("td", `${duration(r.time - e.time)} ago`, `${count(e.depth)} blocks replaced`,
