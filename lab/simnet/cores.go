@@ -17,9 +17,9 @@ type computer struct {
 const timeSlice = 500 * time.Microsecond
 
 // stackThreads is how many threads a busy direction of the stack stands for. A
-// real node spends three times Costs.Packet on a packet, its ack and waking for
-// them, but on the goroutines of many connections.
-const stackThreads = 3
+// real node spends twice Costs.Packet on a packet and its ack, but on
+// the goroutines of many connections.
+const stackThreads = 2
 
 // slowed is how long some work takes if the host's cores stay as crowded as now.
 func (h *Host) slowed(work time.Duration) time.Duration {

@@ -85,8 +85,8 @@ func (j *job) begin() {
 	cpu := costs.Signature*time.Duration(c.Signatures) + perMiB(costs.CodedMiB, c.CodedBytes) +
 		costs.StateWrite*time.Duration(c.StateWrites)*stateThreads/min(cores, stateThreads)
 	j.cpu = costs.Job + cpu*max(time.Duration(len(j.process.working)), cores)/cores
-	j.disk = perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes) +
-		(costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
+	copying := perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes)
+	j.cpu, j.disk = j.cpu+copying, (costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
 	if h.computer == nil {
 		h.schedule(h.Now()+j.cpu+j.disk, j)
 		return
