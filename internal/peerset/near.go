@@ -110,7 +110,10 @@ func (s *Set) worthTesting(now time.Time, a wire.Address) bool {
 	if slices.Contains(s.near.tested, fingerprint(a.ID)) || s.doubted(now, a) || s.pinned(a.ID) {
 		return false
 	}
-	group := s.cfg.Groups.Of(a.At.Addr())
+	return s.hasNearRoom(s.cfg.Groups.Of(a.At.Addr()))
+}
+
+func (s *Set) hasNearRoom(group uint64) bool {
 	return nearPerGroup > s.count(func(c *conn) bool { return c.holds(wire.ForNear) && c.Group == group })
 }
 
@@ -204,6 +207,9 @@ func (s *Set) ringmates(asker *conn) []wire.Address {
 // claimNearSlot gives c an empty slot, or that of a peer that is clearly farther.
 // If c was drawn, it also takes that of a hinted peer that is not clearly nearer.
 func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
+	if !s.hasNearRoom(c.Group) { // several were tested at once
+		return false
+	}
 	holders := s.holders(wire.ForNear)
 	if len(holders) >= NearSlots {
 		// Under attack, a peer that delivers is not given up for a stranger that is merely near.
