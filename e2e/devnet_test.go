@@ -69,6 +69,7 @@ func TestADevnet(t *testing.T) {
 	n := startDevnet(t, "--nodes", "5", "--history", fmt.Sprint(*history), "--interval", "200ms", "--block-bytes", "20000", "--finality-lag", "100")
 	_ = t.Run("makes a written key readable on every node, with a proof", n.provesAPut) &&
 		t.Run("lets a newcomer catch up, refusing queries until it has", n.admitsANewcomer) &&
+		t.Run("lets a node without UDP follow, serve and relay", n.reachesThroughANodeWithoutUDP) &&
 		t.Run("is exact on every node after a reorg", n.isExactAfterAReorg) &&
 		t.Run("follows the tip without its bootstrap nodes", n.outlivesItsBootstraps) &&
 		t.Run("stops all its nodes on SIGTERM", n.stopsCleanly)

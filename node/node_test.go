@@ -205,6 +205,18 @@ func vandalise(t *testing.T, victim *Node, from netip.Addr) {
 	<-v.gone
 }
 
+// census counts the connections that something still refers to.
+type census struct {
+	machine.Machine
+	held *atomic.Int64
+}
+
+func (c census) Connected(p *machine.Peer) {
+	c.held.Add(1)
+	runtime.AddCleanup(p, func(held *atomic.Int64) { held.Add(-1) }, c.held)
+	c.Machine.Connected(p)
+}
+
 type countingWriter struct{ lines atomic.Int64 }
 
 func (w *countingWriter) Write(b []byte) (int, error) {
@@ -224,6 +236,10 @@ func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
 	const waves, width = 25, 12
 	source, cfg, log := run(t, config(vfs.NewMem())), config(vfs.NewMem()), new(countingWriter)
 	cfg.Bootstrap, cfg.Log = source.Addresses()[:1], slog.New(slog.NewTextHandler(log, nil))
+	held := new(atomic.Int64)
+	cfg.Seams.Machine = func(env machine.Env, policies func(machine.Env) machine.Machine) machine.Machine {
+		return census{policies(env), held}
+	}
 	victim := run(t, cfg)
 	extend(t, source, victim)
 	goroutines, heap := runtime.NumGoroutine(), heapBytes()
@@ -251,6 +267,7 @@ func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
 		return runtime.NumGoroutine() < goroutines+20+min(dials, mostDials)*goroutinesPerDial
 	})
 	await(t, "its memory to be freed", func() bool { return heapBytes() < heap+8<<20 })
+	await(t, "the vandals to be forgotten", func() bool { runtime.GC(); return held.Load() < waves*width/5 })
 	if lines := log.lines.Load(); lines > waves*width/5 {
 		t.Errorf("%d vandals caused %d lines of log", waves*width, lines)
 	}

@@ -162,6 +162,36 @@ func TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed(t *testing.T) {
 	}
 }
 
+func TestALiarCannotBuryAddressesByNamingThemFirst(t *testing.T) {
+	b, liar := newBook(), ip(999, 1)
+	for i := range 64 {
+		b.Heard(address(honest, i, 1), liar, 2)
+		b.Heard(address(hostile, 500+i, 1), liar, 2)
+		b.Failed(address(hostile, 500+i, 1))
+		b.Heard(address(hostile, 700+i, 1), ip(998, 1), 2)
+	}
+	fillHonest(b, 64, 2)
+	if share := honestShare(b); share < 0.42 {
+		t.Errorf("honest nodes win %.2f of draws", share)
+	}
+}
+
+func TestATriedAddressGivesUpItsPlaceOnlyOnceItHasFailed(t *testing.T) {
+	b, newcomer := newBook(), address(hostile, MaxTried, 1)
+	fillHonest(b, MaxTried, 2)
+	for i := range MaxTried {
+		b.Answered(address(honest, i, 1))
+	}
+	b.Met(newcomer)
+	if b.Answered(newcomer); b.find(newcomer).standing == tried {
+		t.Fatal("it took the place of one that works")
+	}
+	b.Failed(address(honest, 7, 1))
+	if b.Answered(newcomer); b.find(newcomer).standing != tried || b.find(address(honest, 7, 1)).standing == tried {
+		t.Error("it did not take the place of the one that failed")
+	}
+}
+
 func TestOnlyFirstHandAddressesAreShared(t *testing.T) {
 	b := newBook()
 	fillHonest(b, 10, 2)

@@ -83,6 +83,9 @@ func TestOneSlowHonestPeerIsEnough(t *testing.T) {
 			if n.blames(honest) {
 				t.Error("the honest peer was called a liar")
 			}
+			if target := n.stages.Status().Target; target != tip(blocks).Ref() {
+				t.Errorf("it is still waiting for block %s", target)
+			}
 			if blamed := len(n.liars) > 0; blamed != attack.isLie {
 				t.Errorf("%d peers were called liars", len(n.liars))
 			}

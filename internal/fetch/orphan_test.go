@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/model"
@@ -65,5 +66,37 @@ func TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem(t *testing.T)
 	}
 	if !n.saved[tip(blocks).Hash()] {
 		t.Errorf("the head is at %d, and the last block has not been fetched", n.stages.Head().Height)
+	}
+}
+
+func TestAFloodOfClaimsCausesFewSignatureChecks(t *testing.T) {
+	w := newWorld(t, 2)
+	trunk := w.grow(nil, 5, kb)
+	n, hostile := w.holder(tip(trunk)), w.holder(nil)
+	hostile.tamper = func(wire.Message, sender) {}
+	n.dial(hostile)
+	w.run(time.Second)
+	for _, b := range w.grow(tip(trunk), 500, 1) {
+		hostile.host.Call(func() { hostile.Env.Send(hostile.peers[0], &wire.Status{Best: b.Header}) })
+		w.run(4 * time.Millisecond)
+	}
+	if n.checked == 0 || n.checked > 50 {
+		t.Errorf("%d signatures were checked in 2 s", n.checked)
+	}
+}
+
+func TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore(t *testing.T) {
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 50, kb)
+	n, denier, withholder := w.holder(nil), w.holder(tip(blocks)), w.holder(tip(blocks))
+	denier.tamper = func(m wire.Message, send sender) { attacks[3].tamper(denier, m, send) }
+	withholder.tamper = func(m wire.Message, send sender) { attacks[1].tamper(withholder, m, send) }
+	n.dial(denier, withholder)
+	w.run(30 * time.Second)
+	if refusals := n.fetcher.Status().Counters.Refusals; refusals == 0 || refusals > 30 {
+		t.Errorf("%d requests were refused", refusals)
+	}
+	if !n.failed[withholder.host.Address().ID] || len(n.liars) > 0 {
+		t.Errorf("%d peers lost score, and %d were called liars", len(n.failed), len(n.liars))
 	}
 }

@@ -101,13 +101,15 @@ type node struct {
 	relaying bool
 	replayed chain.Hash // a block that the relay is receiving in any case
 
-	liars map[wire.PeerID]bool
-	saved map[chain.Hash]bool
+	checked       int // signatures
+	liars, failed map[wire.PeerID]bool
+	saved         map[chain.Hash]bool
 }
 
 // add starts a node. It is an archive if start.History is zero.
 func (w *world) add(start model.Start) *node {
 	n := &node{w: w, host: w.net.Hosts[len(w.nodes)], start: start, liars: map[wire.PeerID]bool{}, saved: map[chain.Hash]bool{}}
+	n.failed = map[wire.PeerID]bool{}
 	n.host.SetLink(scenario.Link{Down: 100e6, Up: 100e6})
 	n.store, n.state = w.chain.NewDisk(start)
 	w.nodes = append(w.nodes, n)
@@ -178,6 +180,11 @@ func (n *node) Send(p *machine.Peer, m wire.Message) {
 	n.tamper(m, func(m wire.Message) { n.Env.Send(p, m) })
 }
 
+func (n *node) Do(job machine.Job, done func()) {
+	n.checked += job.Cost.Signatures
+	n.Env.Do(job, done)
+}
+
 func (n *node) sent(kind wire.Kind) int64     { return n.host.Traffic.SentByKind[kind] }
 func (n *node) received(kind wire.Kind) int64 { return n.host.Traffic.ReceivedByKind[kind] }
 func (n *node) blames(other *node) bool       { return n.liars[other.host.Address().ID] }
@@ -199,12 +206,12 @@ func (n *node) Disconnected(p *machine.Peer) {
 	n.server.Left(p)
 }
 
-func (n *node) Garbled(*machine.Peer, error)   {}
-func (n *node) Served(*machine.Peer, int)      {}
-func (n *node) Failed(*machine.Peer, string)   {}
-func (n *node) Lied(p *machine.Peer, _ string) { n.liars[p.ID] = true }
-func (n *node) Score(*machine.Peer) float64    { return 0 }
-func (n *node) Seek(a wire.Address)            { n.Dial(a, func(*machine.Peer, error) {}) }
+func (n *node) Garbled(*machine.Peer, error)     {}
+func (n *node) Served(*machine.Peer, int)        {}
+func (n *node) Failed(p *machine.Peer, _ string) { n.failed[p.ID] = true }
+func (n *node) Lied(p *machine.Peer, _ string)   { n.liars[p.ID] = true }
+func (n *node) Score(*machine.Peer) float64      { return 0 }
+func (n *node) Seek(a wire.Address)              { n.Dial(a, func(*machine.Peer, error) {}) }
 
 func (n *node) Address(p *machine.Peer) (wire.Address, bool) {
 	return wire.Address{ID: p.ID, At: p.Remote}, true

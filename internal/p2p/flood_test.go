@@ -128,7 +128,7 @@ func TestAFloodOfStreamsHoldsFewGoroutines(t *testing.T) {
 			}
 		}
 		<-ctx.Done()
-		if after := runtime.NumGoroutine(); after > before+maxStreams+15 {
+		if after := runtime.NumGoroutine(); after > before+23 {
 			t.Fatalf("goroutines went from %d to %d", before, after)
 		}
 	})

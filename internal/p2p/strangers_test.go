@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/wire"
 )
@@ -55,5 +56,18 @@ func TestAFewSourcesCannotTakeEveryHandshake(t *testing.T) {
 	}
 	if underWay > maxHandshakes-32 {
 		t.Errorf("64 sources hold %d", underWay)
+	}
+}
+
+func TestHandshakesAreRationedForEachSource(t *testing.T) {
+	g, underWay, began, admitted := newGate(), 0, time.Now(), 0
+	for range 10_000 {
+		if leave, ok := g.enter(netip.MustParseAddr("10.0.0.1"), true, &underWay); ok {
+			admitted++
+			leave()
+		}
+	}
+	if took := time.Since(began); float64(admitted) > sourceHandshakeBurst+1+took.Seconds()*sourceHandshakesPerSecond {
+		t.Errorf("%d in %v", admitted, took)
 	}
 }

@@ -29,6 +29,7 @@ type rig struct {
 	admitted map[*machine.Peer][]wire.Message
 	dialled  []wire.Address
 	stored   []byte
+	saves    int
 	logged   bytes.Buffer
 
 	height uint64
@@ -249,7 +250,7 @@ func (r *rig) Do(job machine.Job, done func()) {
 }
 
 func (r *rig) Load() ([]byte, error)  { return r.stored, nil }
-func (r *rig) Save(data []byte) error { r.stored = data; return nil }
+func (r *rig) Save(data []byte) error { r.stored, r.saves = data, r.saves+1; return nil }
 
 type part struct{ r *rig }
 

@@ -269,3 +269,14 @@ func TestScatteredWantsArePaidForThoughTheyYieldNothing(t *testing.T) {
 		t.Errorf("an honest peer got %d reads, and each of the others %d times %d", answers, each, len(scattered))
 	}
 }
+
+func TestSearchesForHoldersAreRationed(t *testing.T) {
+	b, p := newBench(Config{}), new(machine.Peer)
+	for id := range uint64(1000) {
+		b.Received(p, &wire.GetHolders{ID: id})
+		b.run(time.Millisecond)
+	}
+	if n := len(slices.DeleteFunc(b.replies[p], func(m wire.Message) bool { return m.Kind() != wire.KindHolders })); n == 0 || n > 3 {
+		t.Errorf("%d searches in a second", n)
+	}
+}

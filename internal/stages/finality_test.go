@@ -142,6 +142,25 @@ func TestReplayedHeadersNeitherFillMemoryNorStallCatchUp(t *testing.T) {
 	}
 }
 
+// Headers near finality are always kept, since the tip is expected there.
+func TestHeadersFarFromFinalityThatAttachToNothingAreFewAndStallNothing(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 100)
+	n := start(t, w, stages.Config{WindowHeaders: 16})
+	kept := 0
+	for _, b := range tip.after(0) {
+		kept += n.OfferHeaders(w.grow(b, 1, func(f *chain.Fields) { f.Height += 1 << 20 }).Header)
+	}
+	if kept > 16 {
+		t.Fatalf("%d stray headers were kept", kept)
+	}
+	n.OfferCertificate(tip.certificate())
+	for range 500 { // serving gives up whenever it draws a few of their gaps in a row
+		n.announce(tip)
+	}
+	n.wantHead(tip)
+}
+
 func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
 	w := newWorld()
 	n := start(t, w, stages.Config{History: 10, MemoryBytes: 8 << 10, Slice: blockstore.Slice{Blocks: 4, Every: 25, Index: 2}})

@@ -1,4 +1,479 @@
-# Each entry takes one defence out of the node; see main.go.
+# Each entry takes one defence out of the node; see main.go. An entry without a file has that of the one before.
+
+# Truth.
+- name: Every fetched header's signature is checked
+  file: internal/fetch/headers.go
+  never: 'genesis.VerifyHeader(h) != nil'
+  test: TestOneSlowHonestPeerIsEnough
+- name: A claimed tip's signature is checked
+  file: internal/fetch/status.go
+  never: 'h != nil && genesis.VerifyHeader(h) != nil'
+  test: TestOneSlowHonestPeerIsEnough
+- name: A claimed height is never a target (CVE-2025-24371)
+  old: 'last := uint64(0)'
+  new: 'last := uint64(0); f.ledger.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
+  test: TestOneSlowHonestPeerIsEnough
+- name: A certificate's signature is checked
+  never: 'c != nil && genesis.VerifyCertificate(c) != nil'
+  test: TestOneSlowHonestPeerIsEnough
+- name: A peer's claims cause few signature checks
+  old: 'wait := verifyGap -'
+  new: 'wait := 0 -'
+  test: TestAFloodOfClaimsCausesFewSignatureChecks
+- name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
+  file: internal/stages/offer.go
+  never: 'body != nil && body.Hash() != h.BodyHash || diff != nil && diff.Hash() != h.DiffHash'
+  test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing
+- name: Headers that attach to nothing are bounded
+  old: 'room := s.roomFor(headers)'
+  new: 'room := true'
+  test: TestHeadersFarFromFinalityThatAttachToNothingAreFewAndStallNothing
+- name: A chunk of state is proved whole by the root (a snapshot field that no root covers)
+  file: proof/chunk.go
+  never: 'hash != root'
+  test: TestAChunkWithAKeyLeftOutAddedOrMovedFails
+- name: An answer is measured by its bytes, so an honest server is never banned
+  file: internal/stages/read.go
+  never: 'a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes)'
+  test: TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer
+- name: A withheld chain costs 10 s of refusals
+  file: internal/stages/mode.go
+  old: 'return left > 0'
+  new: 'return true'
+  test: TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem
+- name: Finality dismisses a header that leads nowhere
+  never: 'h.TimeMs < final'
+  test: TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt
+
+# The address book.
+- name: One source fills at most 128 entries
+  file: internal/addrbook/book.go
+  never: 'b.sources[teller].entries >= MaxPerSource'
+  test: TestOneSourceCannotFlood
+- name: The book is bounded (CVE-2023-40583)
+  never: 'len(b.entries) >= MaxEntries'
+  test: TestHostileBootstrapsWinOnlyTheirShare
+- name: A subnet fills at most 32 entries
+  never: 'end-first >= MaxPerGroup'
+  test: TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed
+- name: A calling host fills at most two
+  never: 'hostEnd-host >= MaxPerHost'
+  test: TestCallingFromManyPortsPushesNobodyOutOfABootstrapsBook
+- name: Hearsay displaces nothing that works
+  never: 'e.failures == 0 && e.standing > newcomer.standing'
+  test: TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed
+- name: New identities at one endpoint do not multiply it
+  never: 'old.At == a.At && old.ID != a.ID'
+  test: TestChangingIdentityDoesNotMultiplyANode
+- name: A liar cannot bury an address by naming it first
+  never: 'e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust()'
+  test: TestALiarCannotBuryAddressesByNamingThemFirst
+- name: A tried address gives up its place only after it has failed
+  old: 'e.standing == tried && e.failures > 0'
+  new: 'e.standing == tried'
+  test: TestATriedAddressGivesUpItsPlaceOnlyOnceItHasFailed
+- name: Each bootstrap's lineage has an equal chance
+  file: internal/addrbook/draw.go
+  old: 'min(n, lineageWeight) / n'
+  new: 'n / n'
+  test: TestHostileBootstrapsWinOnlyTheirShare
+- name: A bootstrap's own word outweighs gossip
+  old: 'return directWeight'
+  new: 'return 1'
+  test: TestABootstrapsOwnWordOutweighsGossipAndCallers
+- name: Callers weigh little
+  old: 'return callerWeight'
+  new: 'return 1'
+  test: TestABootstrapsOwnWordOutweighsGossipAndCallers
+- name: A host weighs as one node
+  old: 'limitSum(leaves[host:next], weight)'
+  test: TestAHostWeighsAsOneHoweverManyPortsItHas
+- name: A subnet weighs as eight
+  old: 'limitSum(leaves[first:end], GroupWeight*heaviest)'
+  test: TestAPackedSubnetWeighsAsEight
+- name: A source of dead addresses loses its say
+  old: 'min(p, b.sources[e.source].trust())'
+  new: 'min(p, 1)'
+  test: TestASourceOfDeadAddressesLosesItsSay
+- name: Hearsay is not passed on
+  never: 'e.standing == heard || e.failures > 0'
+  test: TestOnlyFirstHandAddressesAreShared
+- name: A subnet has eight lottery tickets
+  old: 'hashIP(ip)%GroupWeight'
+  new: 'hashIP(ip)'
+  test: TestAGroupHoldsOnlyEightTickets
+- name: An IPv4 address does not buy an IPv6 group
+  file: internal/addrbook/groups.go
+  never: 'ip.Is6() && b[0] == 0x20 && b[1] == 0x02'
+  test: TestGroups
+- name: The operator's group file is obeyed
+  always: 'g == nil'
+  test: TestGroups
+
+# Reputation.
+- name: Service cannot be banked
+  file: internal/reputation/record.go
+  old: 'r.recent*creditAfterFailure'
+  new: 'r.recent'
+  test: TestServiceCannotBeBanked
+- name: One mishap counts once
+  never: 'now.Sub(r.failed) < oneMishap'
+  test: TestOneMishapCountsOnceAndFades
+- name: Doubt covers an IPv6 /64
+  file: internal/reputation/memory.go
+  old: 'netip.PrefixFrom(ip, 64)'
+  new: 'netip.PrefixFrom(ip, 128)'
+  test: TestDoubtCoversAWholeIPv6Host
+- name: Bans and records are bounded (CVE-2023-40583)
+  never: 'len(t.keys) == maxRemembered'
+  test: TestLiarsOverflowNeitherMemoryNorTheOperatorsBans
+- name: Doubt outlives the connection and the identity
+  never: 'score < -doubtPerFailure/2'
+  package: internal/peerset
+  test: TestANewIdentityDoesNotWashARecordClean
+- name: Three bans shun a host
+  never: 'h.strikes >= hostStrikes'
+  package: internal/peerset
+  test: TestANewIdentityDoesNotWashARecordClean
+- name: A ban ends
+  old: 'Ban{reason, now.Add(BanTime)}'
+  new: 'Ban{reason, now.Add(1000 * BanTime)}'
+  package: internal/peerset
+  test: TestALiarIsBannedForABoundedTimeEvenIfItHasLeft
+
+# Outbound slots.
+- name: Random peers are in different groups
+  file: internal/peerset/outbound.go
+  old: '!slices.Contains(groups, s.cfg.Groups.Of(a.At.Addr()))'
+  new: 'true'
+  test: TestRandomPeersAreInDifferentGroups
+- name: Speed wins no random slot
+  old: 's.pending(now, wire.ForRandom); n < want'
+  new: 's.pending(now, wire.ForRandom)/4; n < want'
+  test: TestFastNodesWinNoMoreRandomSlotsThanTheirShare
+- name: Most random peers are drawn for their lottery number
+  old: 'q.BestOf = affineDraws'
+  test: TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege
+- name: Failing peers lose their slots
+  old: 's.failing(worst)'
+  new: 'false'
+  test: TestFailingPeersAreReplacedButNotTheTenured
+- name: The oldest random peers keep theirs whatever their score
+  old: 's.worst(random[tenuredSlots:])'
+  new: 's.worst(random)'
+  test: TestFailingPeersAreReplacedButNotTheTenured
+- name: A host that has done badly is not drawn again
+  never: '-s.memory.Doubt(now, a.At.Addr()) < poorScore/2'
+  test: TestAHostThatDidBadlyIsNotDrawnAgainWhileThereAreOthers
+- name: Random slots are redrawn now and then
+  never: 'now.After(s.rotateAt)'
+  test: TestRandomSlotsAreRedrawnSlowlyButNotTheAnchors
+- name: A node's main supplier is kept, however slow
+  never: 'c.record.Recent(s.ticked) > total/4'
+  test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
+- name: Anchors are dialled first after a restart
+  never: 'len(s.anchors) > 0'
+  test: TestAnchorsAndBansSurviveAPowerCut
+- name: Dials are rate-limited
+  old: '!s.dialling.take(now, dialsPerSecond, dialBurst)'
+  new: 'false'
+  test: TestDialsAreRationedHoweverOftenPeersHangUp
+- name: Few dials are kept up against a dead book
+  never: 's.unanswered >= deadStreak'
+  test: TestADeadBookKeepsFewDialsInFlight
+- name: 'Nothing outside `--allow-net` is dialled'
+  always: 'len(s.cfg.AllowNets) == 0'
+  test: TestNothingOutsideTheAllowedNetsIsDialled
+- name: Hints cannot win most near slots
+  file: internal/peerset/near.go
+  old: 's.drawNear(now)'
+  test: TestHintsCannotWinMostNearSlots
+- name: One subnet gets two near slots
+  old: '!s.hasNearRoom(c.Group)'
+  new: 'false'
+  test: TestOneSubnetGetsFewNearSlots
+- name: Silent near peers go quickly while suppliers are few
+  never: 'suppliers < enoughSuppliers'
+  test: TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew
+- name: Near peers that fail together go at once
+  never: 'c.holds(wire.ForNear) && s.failing(c)'
+  test: TestNearPeersThatFailTogetherGoAtOnce
+- name: Private addresses are taken only from private peers
+  file: internal/peerset/exchange.go
+  always: 'other.IsPrivate() || other.IsLoopback()'
+  test: TestAStrangerCannotAimDialsAtAPrivateNetwork
+- name: Requests for addresses are rationed
+  old: '!c.answers.take(now, answersPerSecond, answerBurst)'
+  new: 'false'
+  test: TestFloodsStayBounded
+- name: Addresses that were not asked for are ignored
+  always: '!m.Near && c.askedFar'
+  test: TestFloodsStayBounded
+- name: A node that starts into an eclipse tries its bootstraps
+  never: 's.tip.stale(now) && !s.tip.everFresh'
+  test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
+- name: Lonely nodes do not knock the bootstraps to death
+  old: 'wait = min(max(wait, needy), bootstrapWhenAlone)'
+  test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
+- name: Bootstraps outvote peers about a node's own address
+  file: internal/peerset/reach.go
+  old: 'bootstrapVotes/len(s.reach.byBootstrap)'
+  new: '0'
+  test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
+- name: Dial-backs are rationed
+  always: 's.dialBacks.take(now, dialBacksPerSecond, dialBackBurst)'
+  test: TestCallersCannotMakeANodeDialWithoutBound
+- name: A hidden node's port is not passed on
+  old: 's.cfg.Hidden || s.reachability()'
+  new: 's.reachability()'
+  test: TestAHiddenNodeTalksOnlyToItsPins
+- name: Anchors and bans are saved while running
+  file: internal/peerset/saved.go
+  never: 'since >= every && len(s.peers) > 0 || since >= saveGap && s.saving.urgent'
+  test: TestAnchorsAndBansSurviveAPowerCut
+- name: An eclipse does not replace the anchors
+  never: 's.tip.searching && len(s.saving.anchors) > 0'
+  test: TestAnEclipseDoesNotReplaceTheAnchors
+- name: Peers cannot wear the disk
+  old: 'since >= saveGap && s.saving.urgent'
+  new: 's.saving.urgent'
+  test: TestBansAreSavedOnlyEveryFewSeconds
+
+# Inbound slots.
+- name: A full node evicts for a newcomer
+  file: internal/peerset/inbound.go
+  old: '!s.displacing.take(now, displacementsPerSecond, displacementBurst)'
+  new: 'true'
+  test: TestAFullNodeAdmitsANewcomer
+- name: Without a better claim, callers displace one peer a second
+  never: '!better || crowded(c.Group)'
+  test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
+- name: The lottery decides who is evicted
+  old: 'return cmp.Compare(s.affinity(a), s.affinity(b))'
+  new: 'return 0'
+  test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
+- name: The oldest callers are protected
+  old: 'callers[protectOldest :'
+  new: 'callers[0 :'
+  test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
+- name: The newest callers are protected
+  old: 'len(callers)-protectNewest]'
+  new: 'len(callers)]'
+  test: TestANewcomerHasTimeToProveUseful
+- name: The most useful callers are protected
+  never: 'n < protectUseful'
+  test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
+- name: After a betrayal, whoever delivers is kept
+  never: 'now.Sub(s.betrayedAt) < grudge'
+  test: TestAfterABetrayalEveryPeerThatDeliversIsKept
+- name: A crowded subnet evicts only itself
+  never: 'len(crowd) > crowdedGroup'
+  test: TestACrowdedSubnetEvictsOnlyItself
+- name: A host that has just failed displaces nobody
+  never: 's.score(c) < poorScore/2'
+  test: TestAHostThatHasJustFailedDisplacesNobody
+- name: Idlers cannot use up the room for near callers
+  always: 'now.Sub(c.since) < probation || s.score(c) > 0'
+  test: TestIdlersCannotKeepOutThoseWhoComeForNearness
+- name: A pin is never evicted
+  old: 'c.dial == nil && !s.pinned(c.ID)'
+  new: 'c.dial == nil'
+  test: TestAPinIsNeverEvicted
+- name: A hidden node admits only its pins
+  old: 's.cfg.Hidden || c.ID'
+  new: 'c.ID'
+  test: TestAHiddenNodeTalksOnlyToItsPins
+- name: A banned identity is refused
+  never: 's.memory.Banned(now, c.ID)'
+  test: TestALiarIsBannedForABoundedTimeEvenIfItHasLeft
+- name: Unfinished hellos are bounded
+  never: 'len(s.greeting) > maxGreeting'
+  test: TestUnfinishedHellosStayBoundedAndExpire
+- name: and so are one host's
+  never: 'sameHost > maxGreetingPerHost'
+  test: TestUnfinishedHellosStayBoundedAndExpire
+- name: A round trip cannot be shortened by answering early
+  file: internal/peerset/hello.go
+  never: 'm.Echo != c.nonce'
+  test: TestARoundTripCannotBeShortenedByAnsweringEarly
+- name: Being full does not count against an address
+  never: 'm.Reason == wire.ByeFull'
+  test: TestBeingFullDoesNotCountAgainstAnAddress
+- name: A dead peer is dropped
+  never: 'c.nonce != 0 && silent > quiet'
+  test: TestADeadPeerIsNoticedWithoutPingingTheLiving
+- name: Pings and the like are rationed (CVE-2023-40591)
+  file: internal/peerset/set.go
+  old: '!c.chatter.take(s.ticked, chatterPerSecond, chatterBurst)'
+  new: 'false'
+  test: TestFloodsStayBounded
+- name: All messages are rationed
+  old: '!c.messages.take(s.ticked, messagesPerSecond, messageBurst)'
+  new: 'false'
+  test: TestFloodsStayBounded
+- name: What overtakes a hello is bounded
+  never: 'c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly'
+  test: TestRequestsThatOvertakeAHelloAreBounded
+- name: An answer before any request is not held
+  never: 'm.Kind().Lane() == wire.Bulk'
+  test: TestAnswersBeforeAnyRequestAreNotHeld
+- name: Log lines are rationed (CVE-2025-54605)
+  always: 's.lines.take(s.ticked, linesPerSecond, lineBurst)'
+  test: TestLiarsCannotFillTheLog
+- name: and so a real node's log stays small under a flood
+  always: 's.lines.take(s.ticked, linesPerSecond, lineBurst)'
+  package: node
+  test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
+- name: A real node's memory comes back after a flood
+  old: 's.part.Left(p)'
+  package: node
+  test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
+
+# Escape.
+- name: A stale tip starts a search
+  file: internal/peerset/escape.go
+  never: 't.stale(now) || s.hangsByAThread(now)'
+  test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
+- name: Heads that come ever later are stale
+  always: 'age < t.usualAge+t.staleAfter()'
+  test: TestHeadsThatComeEverLaterAreStale
+- name: A halted chain causes no storm
+  old: 's.tip.staleFor(now)/scoutPace'
+  new: '0'
+  test: TestAHaltedChainCausesNoStorm
+- name: A scout stays only if it claims more
+  old: 'behind && m.Weight > s.tip.weight'
+  new: 'behind'
+  test: TestAHaltedChainCausesNoStorm
+- name: A node with one supplier keeps looking
+  never: 'n > 0 && n < enoughSuppliers/2'
+  test: TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail
+- name: and follows that supplier's leads
+  old: 's.askForLeads(now)'
+  test: TestASoleSupplierLeadsToOthersThatThePoisonedBookWouldHide
+- name: A scout is not dropped in the middle of its first block
+  never: 'c.record.Total() == 0 && arrived > 0'
+  test: TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock
+- name: An absurd signed time does not leave a node searching
+  never: 'signed.Add(t.staleAfter()).Before(t.signed)'
+  test: TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching
+- name: Feelers test the book while the tip is fresh
+  old: 'feelEvery = 45 * time.Second'
+  new: 'feelEvery = 45 * time.Hour'
+  test: TestFeelersTestTheBookAndDisturbNoPeer
+
+# The transport.
+- name: A frame's length allocates nothing above its kind's limit (CVE-2024-32972)
+  file: internal/p2p/receive.go
+  never: 'size > spec.MaxBytes'
+  test: TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle
+- name: Tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591)
+  never: 'count%paceBatch == 0'
+  test: TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines
+- name: A lane is opened once
+  always: '!l.reading.Swap(true)'
+  test: TestALaneCannotBeOpenedTwice
+- name: A stranger cannot begin an answer
+  old: '!c.mayAnswer()'
+  new: 'false'
+  test: TestAStrangerCannotBeginAnAnswer
+- name: A count allocates nothing above its field's limit (CVE-2024-32972)
+  file: wire/codec.go
+  never: 'len(*list) == limit'
+  test: TestMalformedMessagesAreRejected
+- name: Streams are bounded
+  file: internal/p2p/limits.go
+  old: 'maxStreams       = 8'
+  new: 'maxStreams = 800'
+  test: TestAFloodOfStreamsHoldsFewGoroutines
+- name: Replies do not pile up for a peer that never reads
+  file: internal/p2p/send.go
+  never: 'l.bytes+size+queueEntryBytes*len(l.waiting) > maxQueuedBytes[l.id]'
+  test: TestRepliesDoNotPileUpForAPeerThatNeverReads
+- name: One source holds few handshakes and descriptors
+  file: internal/p2p/gate.go
+  never: 's.handshakes >= share'
+  test: TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut
+- name: A few sources cannot take every handshake
+  never: '*underWay >= maxHandshakes/2'
+  test: TestAFewSourcesCannotTakeEveryHandshake
+- name: One source's handshakes are rate-limited
+  old: '!s.rate.Allow()'
+  new: 'false'
+  test: TestHandshakesAreRationedForEachSource
+- name: Strangers give way to newcomers
+  file: internal/p2p/strangers.go
+  never: 'len(s.conns) > maxStrangers'
+  test: TestACrowdOfStrangersDoesNotShutOutANewcomer
+- name: Strangers share one allowance of bytes
+  never: 'total > strangersBytes'
+  test: TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay
+- name: Connections that end leave nothing behind (CVE-2023-40583)
+  file: internal/p2p/conn.go
+  old: 'delete(n.conns, c.peer)'
+  test: TestChurnLeavesNothingBehind
+- name: 'The transport too dials nothing outside `--allow-net`'
+  file: internal/p2p/dial.go
+  never: 'len(n.cfg.Allow) > 0'
+  test: TestADialFailsUnlessTheAddressIsAllowedAndTheIdentityRight
+
+# Fetching and serving.
+- name: A peer that claims and denies is asked ever less
+  file: internal/fetch/source.go
+  old: 's.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))'
+  test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
+- name: Junk does not pass for progress
+  old: 'max(bytes, -bytes)'
+  new: 'max(bytes, 0)'
+  test: TestJunkInPlaceOfABlockDoesNotPassForProgress
+- name: What is announced and withheld is asked of another (CVE-2024-52922)
+  file: internal/fetch/request.go
+  never: '!r.overdue && r.late(now, excuse)'
+  test: TestOneSlowHonestPeerIsEnough
+- name: A late answer is used, and not punished
+  old: 'r.id == id && !r.answered'
+  new: 'r.id == id && !r.answered && !r.overdue'
+  test: TestAnAnswerIsUsedHoweverLateItComes
+- name: Withholding lowers the one score that a peer has
+  old: 'f.peers.Failed(s.peer, "did not answer a request in time")'
+  test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
+- name: The block that holds up the window is asked of a second peer
+  file: internal/fetch/payloads.go
+  always: 'remaining < tolerated+hedgeAfter'
+  test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+- name: Strangers cannot pass the most urgent block among themselves
+  never: 'r.strangersFailed >= strangersDoubted'
+  test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+- name: True slivers of state do not make a download endless
+  file: internal/fetch/snapshot.go
+  never: 'sliver && now.Sub(f.stateAt) < stuckAfter'
+  test: TestTrueSliversOfStateDoNotMakeTheDownloadEndless
+- name: Replayed headers of a stopped chain hold up nothing above them
+  file: internal/fetch/fetch.go
+  old: 'uint64(max(env.Now().UnixMilli(), 0))'
+  new: '0'
+  test: TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem
+- name: Groups, and not identities, take turns at a server
+  file: internal/serve/serve.go
+  never: 'c.peer.Group == p.Group'
+  test: TestACappedServerGivesEachGroupOneShare
+- name: A peer's requests are bounded
+  never: 'len(c.queue) > 0'
+  test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
+- name: Searches for holders are rationed
+  never: 'now.Sub(c.holdersAt) < holdersGap'
+  test: TestSearchesForHoldersAreRationed
+- name: A peer that never reads is read no more answers
+  file: internal/serve/turns.go
+  never: 'held > 0'
+  test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
+- name: Each seek is charged for
+  old: 'jobBytes*seeks(j.request)'
+  new: 'jobBytes'
+  test: TestScatteredWantsArePaidForThoughTheyYieldNothing
+- name: History waits for a new block
+  never: 'yielding && !s.urgent(c.queue[0])'
+  test: TestHistoryWaitsForANewBlockButNotForLong
 
 # The relay.
 - name: A node that wants no blocks stops offering them

@@ -11,7 +11,6 @@ package main
 
 import (
 	"cmp"
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -21,13 +20,13 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"gopkg.in/yaml.v3"
 )
 
-//go:embed defences.yaml
-var listed []byte
+const list = "lab/defences/defences.yaml"
 
 // defence says how to take one rule out. Its text must occur once in the file.
 type defence struct {
@@ -66,12 +65,16 @@ func (d *defence) check(scratch string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	test := []string{"test", "-vet=off", "-timeout=5m", "-run", "^" + d.Test, "./" + d.testedIn()}
+	if out, err := exec.Command("go", test...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("the test fails even with it:\n%.600s", out)
+	}
 	changed, overlay := filepath.Join(scratch, "changed.go"), filepath.Join(scratch, "overlay.json")
 	replace, _ := json.Marshal(map[string]map[string]string{"Replace": {d.File: changed}})
 	if err := errors.Join(os.WriteFile(changed, []byte(text), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return nil, err
 	}
-	out, err := exec.Command("go", "test", "-vet=off", "-count=1", "-timeout=5m", "-overlay", overlay, "-run", "^"+d.Test, "./"+d.testedIn()).CombinedOutput()
+	out, err := exec.Command("go", slices.Insert(test, 1, "-overlay", overlay)...).CombinedOutput()
 	if err == nil {
 		return nil, errors.New("no test fails without it")
 	}
@@ -87,6 +90,10 @@ func (d *defence) check(scratch string) ([]string, error) {
 
 func run(only string) error {
 	var all []defence
+	listed, err := os.ReadFile(list)
+	if err != nil {
+		return err
+	}
 	pattern, err := regexp.Compile(only)
 	if err := errors.Join(err, yaml.Unmarshal(listed, &all)); err != nil {
 		return err
@@ -98,7 +105,10 @@ func run(only string) error {
 	defer os.RemoveAll(scratch)
 	fmt.Println("| Defence | Fails without it |\n|---|---|")
 	var errs []error
+	file := ""
 	for _, d := range all {
+		d.File = cmp.Or(d.File, file)
+		file = d.File
 		if !pattern.MatchString(d.File + " " + d.Name + " " + d.Test) {
 			continue
 		}

@@ -95,3 +95,25 @@ chain: {interval: 1s, eras: [{bytes: 2KB}]}`)
 		t.Fail()
 	}
 }
+
+// The leaf can reach nobody but a node behind NAT, which has to dial it.
+func TestANodeBehindNATFollowsServesAndRelays(t *testing.T) {
+	p := plan(t, `
+warmup: 4s
+blocks: 10
+settle: 15s
+nodes:
+  - {name: open, bootstraps: 1}
+  - {name: home, nat: 1, behind: 20, bootstrap_from: {open: 1, leaf: 1}}
+  - {name: leaf, behind: 20}
+chain: {interval: 1s, history: [{blocks: 20, bytes: 2KB}], eras: [{bytes: 64KB}]}
+events: [{do: reach, at: -4s, group: leaf, others: {group: home}}]`)
+	run, err := Run(t.Context(), p, Options{Command: []string{os.Args[0], "node"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf := run.Nodes[slices.IndexFunc(run.Nodes, func(n *record.Node) bool { return n.Group == "leaf" })]
+	if len(run.Violations) > 0 || leaf.Steps[len(leaf.Steps)-1].Height < 30 {
+		t.Errorf("found %v; the leaf took these steps: %v", run.Violations, leaf.Steps)
+	}
+}
