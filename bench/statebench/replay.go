@@ -14,6 +14,7 @@ type replayCommand struct {
 	storeFlags
 	File    string `arg:""`
 	Blocks  uint64 `required:"" help:"How many of the file's blocks."`
+	Lag     uint64 `help:"So many more blocks follow, which are not final."`
 	NoSpill bool   `help:"Keep every window in memory."`
 	Windows bool   `help:"Report after each spilled window."`
 }
@@ -29,7 +30,9 @@ func (c *replayCommand) Run() error {
 		report(what, slices.Concat([]any{"blocks", s.Head().Height, "writes", writes}, start.since(), sizes(s))...)
 	}
 	done := make(chan error)
-	go func() { done <- errors.Join(c.replay(s, readHistory(c.File, c.Blocks, &writes), summary), s.Flush()) }()
+	go func() {
+		done <- errors.Join(c.replay(s, readHistory(c.File, c.Blocks+c.Lag, &writes), summary), s.Flush())
+	}()
 	for {
 		select {
 		case <-time.After(50 * time.Millisecond):
@@ -72,6 +75,10 @@ func (c *replayCommand) replay(s *state.Store, blocks state.Blocks, summary func
 		if err = s.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {}); c.Windows {
 			summary("window")
 		}
+	}
+	if err == nil && c.Lag > 0 {
+		summary("final")
+		err = s.Apply(context.Background(), upTo(c.Blocks+c.Lag, 1<<60))
 	}
 	return err
 }
