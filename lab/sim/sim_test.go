@@ -42,15 +42,15 @@ events:
 `
 
 func TestASeedGivesOneRecordOnAnyNumberOfCores(t *testing.T) {
-	for _, storage := range []string{"model", "real"} {
-		text := eventful + "storage: " + storage
+	for _, variant := range []string{"storage: model", "storage: real", "machines: {count: 5, cores: 2}"} {
+		text := eventful + variant
 		one, r := simulate(t, text, Options{Network: simnet.Options{Workers: 1}})
 		many, _ := simulate(t, text, Options{Network: simnet.Options{Workers: 3}})
 		if !reflect.DeepEqual(one, many) {
-			t.Errorf("storage %s: the records differ", storage)
+			t.Errorf("%s: the records differ", variant)
 		}
 		if err := r.Err(); err != nil || r.TipLagMs.Pairs < 100 {
-			t.Errorf("storage %s: %v, with %d pairs", storage, err, r.TipLagMs.Pairs)
+			t.Errorf("%s: %v, with %d pairs", variant, err, r.TipLagMs.Pairs)
 		}
 	}
 }
