@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -94,6 +95,7 @@ func cutGroup(b []byte) (hash *chain.Hash, run, rest []byte) {
 type bucket struct {
 	size, count int
 	records     int
+	base        address // of the oldest record, if there are patches
 	groups      [groups]group
 }
 
@@ -110,6 +112,7 @@ func (b *bucket) decode(records *bucketRecords) {
 		if b.records == 0 {
 			b.size, b.count = h.size, h.count
 		}
+		b.base = cmp.Or(h.older, b.base)
 		for left := h.present; left != 0; left &= left - 1 {
 			i := bits.TrailingZeros8(left)
 			g := &b.groups[i]
@@ -127,19 +130,34 @@ func (b *bucket) decode(records *bucketRecords) {
 	}
 }
 
-// entries appends the group's entries, in no order.
-func (g *group) entries(all []entry) []entry {
-	start := len(all)
-	for i := range g.runs {
-		newer := all[start:]
-		for run := g.runs[i]; len(run) > 0; {
+// patchBytes is the size of the entries in all of the bucket's patches.
+func (b *bucket) patchBytes() (n int) {
+	for g := range b.groups {
+		for _, run := range b.groups[g].runs[:b.records-1] {
+			n += len(run)
+		}
+	}
+	return n
+}
+
+// overlay appends what the newest so many records hold of the group, deletions
+// included, but for the keys that all has from start on.
+func (g *group) overlay(all []entry, start, records int) []entry {
+	for _, run := range g.runs[:records] {
+		for newer := all[start:]; len(run) > 0; {
 			var e entry
 			if e, run = cutEntry(run); !hasKey(newer, e.key) {
 				all = append(all, e)
 			}
 		}
 	}
-	if !g.patched {
+	return all
+}
+
+// entries appends the group's entries, in no order.
+func (g *group) entries(all []entry) []entry {
+	start := len(all)
+	if all = g.overlay(all, start, len(g.runs)); !g.patched {
 		return all
 	}
 	return all[:start+len(slices.DeleteFunc(all[start:], func(e entry) bool { return e.value == nil }))]

@@ -150,7 +150,7 @@ func (r *checkpointReader) pages(at *ref) error {
 	if err != nil {
 		return err
 	}
-	at.hold(decodePage(b))
+	at.holdWithQuarters(decodePage(b))
 	for i := 0; err == nil && i < len(at.held()); i++ {
 		err = r.pages(&at.held()[i])
 	}

@@ -19,7 +19,8 @@ const (
 	refBytes       = 3 + 32 + 8 + 8 + 4 // on disk
 	refMemoryBytes = 64
 
-	allocatorOverhead = 1.05
+	// pageOverhead is for the quarters and the allocator.
+	pageOverhead = 1.17
 
 	noEra = math.MaxUint32
 )
@@ -45,7 +46,7 @@ type ref struct {
 	depth  uint8
 	keys   population
 	isPage bool
-	count  uint8 // of the refs at first
+	count  uint8 // of the refs at first, and hasQuarters
 }
 
 var emptyTree = ref{era: noEra}
@@ -59,7 +60,7 @@ type page []ref
 
 // held returns the ref's page if it is in memory, and otherwise nil. A slice
 // in the ref would push it past one cache line.
-func (r *ref) held() page { return unsafe.Slice(r.first, r.count) }
+func (r *ref) held() page { return unsafe.Slice(r.first, r.count&^hasQuarters) }
 
 func (r *ref) hold(p page) { r.first, r.count = unsafe.SliceData(p), uint8(len(p)) }
 
@@ -184,7 +185,7 @@ func residencyFor(buckets int64, budgetBytes int) residency {
 		pages := math.Ldexp(1, depth)
 		// Half of a level's pages exist when it has 1.5 buckets for each.
 		refs := min(pages*pageSlots, float64(buckets), 2*max(0, float64(buckets)-pages))
-		cost := refs * refMemoryBytes * allocatorOverhead
+		cost := refs * refMemoryBytes * pageOverhead
 		if cost > left || refs == 0 {
 			return residency{depth, min(1, left/max(cost, 1))}
 		}

@@ -53,6 +53,8 @@ func (p *pool) put(t *task) {
 	// Whatever points into an old tree or window would keep it alive.
 	clear(t.writes)
 	clear(t.placed)
+	clear(t.owed)
+	t.owed = t.owed[:0]
 	clear(t.pages)
 	clear(t.values)
 	t.drafts, t.items, t.entries = wiped(t.drafts), wiped(t.items), wiped(t.entries)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -162,7 +163,7 @@ func (t *task) split(d draft, at position, items []item) {
 	t.split(d, at.child(1), right)
 	t.merge()
 	if at.depth%pageBits == 0 {
-		t.makePage(draft{ref: ref{undo: d.undo}, pending: d.pending}, at, first)
+		t.makePage(draft{ref: ref{undo: d.undo}, pending: d.pending}, at, first, nil)
 	}
 }
 
@@ -230,26 +231,45 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 			t.merge()
 		}
 	}
-	patch := r.old.records > 0 && r.old.records <= t.limits.patches && d.era >= t.cleanBelow && 2*patchBytes < r.size
+	stays := r.old.records > 0 && d.era >= t.cleanBelow
 	switch {
-	case t.dry || patch && r.opened == 0:
+	case t.dry || stays && r.opened == 0:
 	case r.count == 0:
 		d.at, d.era = 0, noEra
-	case patch:
-		d.at, d.pending = t.encodeBucket(d.at, r, &revised), d.pending|needsAddress
+	case stays && t.keepUndo && t.limits.patches > 0 && solePatchShare*(patchBytes+r.old.patchBytes()) < r.size:
+		d.at, d.pending = t.encodeBucket(cmp.Or(r.old.base, d.at), solePatch, r, &revised), d.pending|needsAddress
+	case stays && !t.keepUndo && r.old.records <= t.limits.patches && 2*patchBytes < r.size:
+		d.at, d.pending = t.encodeBucket(d.at, furtherPatch, r, &revised), d.pending|needsAddress
 	default:
-		d.at, d.era, d.pending = t.encodeBucket(0, r, &revised), noEra, d.pending|needsAddress
+		d.at, d.era, d.pending = t.encodeBucket(0, wholeBucket, r, &revised), noEra, d.pending|needsAddress
 	}
 	t.buckets++
 	t.liveBytes += liveBytes(r.size)
 	t.addDraft(d, at)
 }
 
+// form is what a bucket's new record holds.
+type form uint8
+
+const (
+	wholeBucket form = iota
+	// furtherPatch holds only the window's writes. Replay prefers it: writing is
+	// what limits it, and it reads neighbouring records together.
+	furtherPatch
+	// solePatch takes in the patches before it, so that the bucket is two reads.
+	// The tip prefers it, as each read is a system call and a string of cache misses.
+	solePatch
+)
+
+// solePatchShare is the part of a bucket at which rewriting it whole costs no
+// more than rewriting the patch again and again.
+const solePatchShare = 3
+
 // encodeBucket encodes a patch to an older record, or else the whole bucket.
-func (t *task) encodeBucket(older address, r *revision, revised *[groups]revisedGroup) address {
+func (t *task) encodeBucket(older address, f form, r *revision, revised *[groups]revisedGroup) address {
 	h := bucketHeader{older: older, size: r.size, count: r.count}
 	for g := range groups {
-		if older != 0 && r.opened>>g&1 == 1 || older == 0 && revised[g].keys != none {
+		if f != wholeBucket && r.opened>>g&1 == 1 || f == wholeBucket && revised[g].keys != none || f == solePatch && r.old.groups[g].patched {
 			h.present |= 1 << g
 		}
 		if revised[g].keys == one {
@@ -266,8 +286,10 @@ func (t *task) encodeBucket(older address, r *revision, revised *[groups]revised
 		t.holes = append(t.holes, hole{len(t.out.b), revised[g].hash})
 		t.out.b = append(t.out.b, make([]byte, len(chain.Hash{}))...)
 		switch old := &r.old.groups[g]; {
+		case f == solePatch:
+			t.encodeEntries(old.overlay(changedOrAll(t.entries[:0], revised[g].items, true), 0, r.old.records-1))
 		case r.opened>>g&1 == 1:
-			t.encodeEntries(changedOrAll(t.entries[:0], revised[g].items, older != 0))
+			t.encodeEntries(changedOrAll(t.entries[:0], revised[g].items, f == furtherPatch))
 		case old.patched:
 			t.encodeEntries(old.entries(t.entries[:0]))
 		default:

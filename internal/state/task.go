@@ -14,6 +14,7 @@ type task struct {
 	timelines
 	drafts []draft
 	placed []placement // drafts that have their place in a page; children first
+	owed   []owedQuarters
 
 	space       scratch
 	out, undone records // for the tree's log and the undo log
@@ -140,10 +141,17 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	for i := 0; t.keepUndo && i < len(writes); i++ {
 		written |= 1 << bitsAt(&writes[i].path, at.depth, pageBits)
 	}
+	if len(inner) == pageSlots && !t.dry && t.resident.holds(at) {
+		quarters, err := t.visitQuarters(old, inner, at, writes)
+		if err != nil {
+			return err
+		}
+		return t.replacePage(old, inner, at, first, written, &quarters)
+	}
 	if err := t.visit(inner, at, writes); err != nil {
 		return err
 	}
-	return t.replacePage(old, inner, at, first, written)
+	return t.replacePage(old, inner, at, first, written, nil)
 }
 
 // keep stacks a subtree that does not change.
@@ -172,8 +180,8 @@ func (t *task) adopt(o outcome) {
 }
 
 // replacePage makes the drafts from first on into the successor of a page.
-// written has a bit for each slot that needs undo.
-func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written int) (err error) {
+// written has a bit for each slot that needs undo, and quarters may be nil.
+func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written int, quarters *[4]cell) (err error) {
 	t.top()[0].hash = t.known(&old.hash, old.keys)
 	d := draft{ref: ref{undo: old.undo}}
 	if written != 0 {
@@ -181,14 +189,17 @@ func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written 
 	} else if t.rewinds(old) {
 		d.undo, err = walkUndo(t.undo, old.undo, t.rewindTo, &t.space, func([]byte) {})
 	}
-	t.makePage(d, at, first)
+	t.makePage(d, at, first, quarters)
 	return err
 }
 
-func (t *task) makePage(d draft, at position, first int) {
+func (t *task) makePage(d draft, at position, first int, quarters *[4]cell) {
 	if !t.dry {
 		d.isPage = true
-		d.hold(t.place(t.drafts[first:]))
+		d.hold(t.place(t.drafts[first:], quarters != nil))
+	}
+	if quarters != nil {
+		t.oweQuarters(&d.ref, quarters)
 	}
 	if d.pending |= needsEra; !t.resident.holds(at) {
 		d.pending |= needsEviction
@@ -205,13 +216,18 @@ func (t *task) addDraft(d draft, at position) {
 }
 
 // place gives drafts their lasting place in memory.
-func (t *task) place(drafts []draft) []ref {
+func (t *task) place(drafts []draft, withQuarters bool) []ref {
 	n, holdsPages := 0, false
 	for i := range drafts {
 		d := &drafts[i]
 		n, holdsPages = n+max(1, len(d.kept)), holdsPages || d.first != nil || d.kept.holdsPages()
 	}
-	refs := newPage(n, holdsPages)
+	var refs page
+	if withQuarters {
+		refs = newFullPage(holdsPages)
+	} else {
+		refs = newPage(n, holdsPages)
+	}
 	for i := range drafts {
 		d := &drafts[i]
 		if d.kept != nil {
@@ -226,7 +242,7 @@ func (t *task) place(drafts []draft) []ref {
 
 // finish hashes, writes, and completes the drafts.
 func (t *task) finish() (outcome, error) {
-	out := outcome{t.place(t.drafts), make([]snapshot, len(t.moments))}
+	out := outcome{t.place(t.drafts, false), make([]snapshot, len(t.moments))}
 	for _, m := range t.moments {
 		t.want(m.hash)
 	}
@@ -237,6 +253,7 @@ func (t *task) finish() (outcome, error) {
 	if t.dry {
 		return out, nil
 	}
+	t.fillQuarters()
 	for _, h := range t.holes {
 		copy(t.out.b[h.offset:], t.hashes[h.cell][:])
 	}

@@ -27,6 +27,7 @@ type update struct {
 	dry        bool    // only compute the roots
 	importing  bool    // the window is chunks of a snapshot
 	dense      bool    // the window writes to most buckets
+	alone      bool    // leave the other cores to queries
 	cleanBelow uint32  // an era
 	rewindTo   address // a block's mark, or zero
 
@@ -68,7 +69,7 @@ func (u *update) sizeTasks(writes int) {
 }
 
 func (u *update) allowGoroutines() {
-	if u.workers > 1 {
+	if u.workers > 1 && !u.alone {
 		u.running = make(chan struct{}, 2*maxTasks)
 	}
 }
@@ -147,7 +148,7 @@ func (u *update) parent(refs, inner []ref, at position, left, right outcome, wri
 	t.adopt(right)
 	t.merge()
 	if len(refs) == 1 {
-		if err := t.replacePage(&refs[0], inner, at, 0, written); err != nil {
+		if err := t.replacePage(&refs[0], inner, at, 0, written, nil); err != nil {
 			return outcome{}, err
 		}
 	}

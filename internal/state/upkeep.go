@@ -145,6 +145,7 @@ func (s *Store) cleanStep() (done bool, err error) {
 	}
 	s.debtBytes -= cleanStepBytes
 	u := s.newUpdate(v)
+	u.alone = true
 	u.clean(v, cleanStepBytes)
 	if v, _, err = s.derive(v, u, nil); err == nil {
 		s.publish(v)
