@@ -1,9 +1,6 @@
 package p2p
 
-import (
-	"net"
-	"syscall"
-)
+import "syscall"
 
 // ReceiveBufferBytes is the room that the system has granted for UDP packets
 // that wait to be read, or zero if there is no such socket. QUIC asks for
@@ -12,7 +9,7 @@ func (n *Network) ReceiveBufferBytes() (bytes int) {
 	if n.quic == nil {
 		return 0
 	}
-	socket, ok := n.quic.socket.(*net.UDPConn)
+	socket, ok := n.quic.socket.(udpSocket)
 	if !ok {
 		return 0
 	}

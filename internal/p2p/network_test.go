@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -254,7 +253,7 @@ func TestAddressesSurviveTheirTextAndBadOnesAreRefused(t *testing.T) {
 func TestTheReceiveBufferIsReportedAsTheSystemGrantedIt(t *testing.T) {
 	const asked = 50_000 // Linux grants twice as much
 	h := start(t, Config{})
-	if err := h.quic.socket.(*net.UDPConn).SetReadBuffer(asked); err != nil {
+	if err := h.quic.socket.(udpSocket).SetReadBuffer(asked); err != nil {
 		t.Fatal(err)
 	}
 	if got := h.ReceiveBufferBytes(); got < asked || got > 2*asked {

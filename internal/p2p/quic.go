@@ -49,7 +49,7 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 	if cfg.ListenUDP != nil {
 		t.socket, err = cfg.ListenUDP(cfg.Listen)
 	} else {
-		t.socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(cfg.Listen))
+		t.socket, err = listenUDP(net.UDPAddrFromAddrPort(cfg.Listen))
 	}
 	if err != nil {
 		return nil, err
@@ -92,10 +92,10 @@ func (t *quicTransport) openDialer(cfg Config) error {
 	const first, count = 61_000, 4_500
 	id := IDOf(cfg.Key)
 	at := &net.UDPAddr{IP: cfg.Listen.Addr().AsSlice(), Port: first + int(binary.BigEndian.Uint32(id[:])%count)}
-	socket, err := net.ListenUDP("udp", at)
+	socket, err := listenUDP(at)
 	if err != nil {
 		at.Port = 0
-		if socket, err = net.ListenUDP("udp", at); err != nil {
+		if socket, err = listenUDP(at); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
 )
 
@@ -30,8 +31,8 @@ func (y *manners) count(packets int) {
 // Packets that divert takes are not passed on.
 func polite(socket net.PacketConn, divert func([]byte) bool) net.PacketConn {
 	switch s := socket.(type) {
-	case *net.UDPConn:
-		return &politeUDP{UDPConn: s, batches: ipv4.NewPacketConn(s), plain: politePlain{PacketConn: s, divert: divert}}
+	case udpSocket:
+		return &politeUDP{s, politePlain{PacketConn: s, divert: divert}}
 	case tunable:
 		return &politeOther{s, politePlain{PacketConn: socket, divert: divert}}
 	}
@@ -53,17 +54,31 @@ func (s *politePlain) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
+// udpSocket is a real one, with all that quic-go can make use of.
+type udpSocket interface {
+	quic.OOBCapablePacketConn
+	tunable
+	ReadBatch([]ipv4.Message, int) (int, error)
+}
+
+func listenUDP(at *net.UDPAddr) (udpSocket, error) {
+	c, err := net.ListenUDP("udp", at)
+	if err != nil {
+		return nil, err
+	}
+	return adoptUDP(c)
+}
+
 type politeUDP struct {
-	*net.UDPConn
-	batches *ipv4.PacketConn
-	plain   politePlain
+	udpSocket
+	plain politePlain
 }
 
 func (s *politeUDP) ReadFrom(b []byte) (int, net.Addr, error) { return s.plain.ReadFrom(b) }
 
 func (s *politeUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, err error) {
 	for n := 0; kept == 0 && err == nil; s.plain.count(n) {
-		n, err = s.batches.ReadBatch(messages, flags)
+		n, err = s.udpSocket.ReadBatch(messages, flags)
 		for _, m := range messages[:max(n, 0)] {
 			if !s.plain.divert(m.Buffers[0][:m.N]) {
 				to := &messages[kept] // whose buffers quic-go knows by their place

@@ -1,0 +1,226 @@
+package p2p
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+)
+
+// moderatedUDP is a socket that Go's poller does not watch. That poller wakes a
+// thread for every packet that arrives or has left, whether or not anyone waits,
+// and each of Go's system calls wakes its monitor thread as well. So the calls
+// here are raw, which they may be as they never block, and the reader waits on a
+// gate that opens for a packet or for a tick, as the moderator chooses.
+type moderatedUDP struct {
+	local  *net.UDPAddr
+	v6     bool
+	file   *os.File
+	socket syscall.RawConn
+
+	// The rest belongs to the one reader.
+	gate      *os.File // an epoll set of the timer and, while it is armed, the socket
+	waits     syscall.RawConn
+	fd, timer int // open for as long as the gate is
+	armed     bool
+	emptied   bool
+	moderator
+	headers [8]multiHeader
+	vectors [8]unix.Iovec
+	names   [8]unix.RawSockaddrInet6
+}
+
+// multiHeader is Linux's struct mmsghdr.
+type multiHeader struct {
+	unix.Msghdr
+	length uint32
+}
+
+// adoptUDP takes over a socket, and closes the original.
+func adoptUDP(c *net.UDPConn) (_ udpSocket, err error) {
+	defer c.Close()
+	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr), timer: -1}
+	raw, _ := c.SyscallConn() // fails only for a nil socket
+	if failed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); failed != nil || err != nil {
+		return nil, errors.Join(failed, err)
+	}
+	err = unix.SetNonblock(s.fd, false) // or the file would be given to the poller
+	s.file = os.NewFile(uintptr(s.fd), "udp")
+	s.socket, _ = s.file.SyscallConn()
+	family, familyErr := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	s.v6 = family == unix.AF_INET6
+	if err := errors.Join(err, familyErr, s.openGate()); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *moderatedUDP) openGate() error {
+	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(gate, true)
+	s.gate = os.NewFile(uintptr(gate), "udp gate")
+	s.waits, _ = s.gate.SyscallConn()
+	if err == nil {
+		s.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	}
+	if err != nil {
+		return err
+	}
+	return unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, s.timer, &unix.EpollEvent{Events: unix.EPOLLIN})
+}
+
+func (s *moderatedUDP) Close() error {
+	if s.gate.Close() == nil && s.timer >= 0 { // the first time, and once the reader has left
+		unix.Close(s.timer)
+	}
+	return s.file.Close()
+}
+
+// clockZero is where all sockets count their ticks from.
+var clockZero = time.Now()
+
+// ReadBatch waits for packets, and reads each into the first buffer of a message.
+func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
+	messages = messages[:min(len(messages), len(s.headers))]
+	failed := s.waits.Read(func(gate uintptr) (done bool) {
+		now := time.Since(clockZero)
+		pause := s.pauseUntil(now)
+		if !s.emptied || pause == 0 {
+			n, err = s.receive(messages)
+		}
+		if s.emptied = n > 0 && n < len(messages); n > 0 {
+			s.received(now, n)
+		} else if err == nil {
+			err = s.arm(int(gate), pause)
+		}
+		return n > 0 || err != nil
+	})
+	if failed != nil {
+		return 0, &net.OpError{Op: "read", Net: "udp", Source: s.local, Err: failed}
+	}
+	return n, err
+}
+
+// arm makes the gate open at a time or, if that is zero, at a packet.
+func (s *moderatedUDP) arm(gate int, at time.Duration) (err error) {
+	if wanted := at == 0; wanted != s.armed {
+		change := unix.EPOLL_CTL_DEL
+		if s.armed = wanted; wanted {
+			change = unix.EPOLL_CTL_ADD
+		}
+		err = unix.EpollCtl(gate, change, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
+	}
+	if err == nil && at != 0 {
+		// A timer of Go's would wake a thread to be set, and is only good to a millisecond.
+		left := max(at-time.Since(clockZero), 1)
+		err = unix.TimerfdSettime(s.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil)
+	}
+	return err
+}
+
+func (s *moderatedUDP) receive(messages []ipv4.Message) (int, error) {
+	for i, m := range messages {
+		s.headers[i].Msghdr = message(&s.vectors[i], m.Buffers[0], m.OOB, &s.names[i], unix.SizeofSockaddrInet6)
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.headers)), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
+	if errno == unix.EAGAIN {
+		return 0, nil
+	} else if errno != 0 {
+		return 0, os.NewSyscallError("recvmmsg", errno)
+	}
+	for i := range n {
+		m, h := &messages[i], &s.headers[i]
+		m.N, m.NN, m.Flags, m.Addr = int(h.length), int(h.Controllen), int(h.Flags), decodeName(&s.names[i])
+	}
+	return int(n), nil
+}
+
+func message(vector *unix.Iovec, b, oob []byte, name *unix.RawSockaddrInet6, nameBytes uint32) unix.Msghdr {
+	vector.Base = unsafe.SliceData(b)
+	vector.SetLen(len(b))
+	h := unix.Msghdr{Name: (*byte)(unsafe.Pointer(name)), Namelen: nameBytes, Iov: vector, Iovlen: 1, Control: unsafe.SliceData(oob)}
+	h.SetControllen(len(oob))
+	return h
+}
+
+// Both families keep the port in the same place, high byte first.
+func portOf(name *unix.RawSockaddrInet6) *[2]byte { return (*[2]byte)(unsafe.Pointer(&name.Port)) }
+
+func decodeName(name *unix.RawSockaddrInet6) *net.UDPAddr {
+	ip, port := netip.AddrFrom16(name.Addr), portOf(name)
+	if name.Family == unix.AF_INET {
+		ip = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(name)).Addr)
+	}
+	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, uint16(port[0])<<8|uint16(port[1])))
+}
+
+// encodeName leaves it to the kernel to refuse IPv6 on a socket for IPv4.
+func (s *moderatedUDP) encodeName(name *unix.RawSockaddrInet6, to *net.UDPAddr) (bytes uint32) {
+	*portOf(name) = [2]byte{byte(to.Port >> 8), byte(to.Port)}
+	if ip := to.IP.To4(); ip != nil && !s.v6 {
+		name.Family, (*unix.RawSockaddrInet4)(unsafe.Pointer(name)).Addr = unix.AF_INET, [4]byte(ip)
+		return unix.SizeofSockaddrInet4
+	}
+	name.Family = unix.AF_INET6
+	copy(name.Addr[:], to.IP.To16())
+	return unix.SizeofSockaddrInet6
+}
+
+func (s *moderatedUDP) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, _ error) {
+	var errno syscall.Errno
+	err := s.socket.Control(func(fd uintptr) {
+		var name unix.RawSockaddrInet6
+		h := message(new(unix.Iovec), b, oob, &name, s.encodeName(&name, to))
+		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&h)), unix.MSG_DONTWAIT)
+		for errno == unix.EAGAIN || errno == unix.EINTR { // until the link has made room
+			_, _, errno = unix.Syscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&h)), 0)
+		}
+	})
+	if errno != 0 {
+		err = os.NewSyscallError("sendmsg", errno)
+	}
+	if err != nil {
+		return 0, 0, &net.OpError{Op: "write", Net: "udp", Source: s.local, Addr: to, Err: err}
+	}
+	return len(b), len(oob), nil
+}
+
+func (s *moderatedUDP) WriteTo(b []byte, to net.Addr) (int, error) {
+	n, _, err := s.WriteMsgUDP(b, nil, to.(*net.UDPAddr))
+	return n, err
+}
+
+func (s *moderatedUDP) ReadMsgUDP(b, oob []byte) (n, oobn, flags int, from *net.UDPAddr, err error) {
+	m := []ipv4.Message{{Buffers: [][]byte{b}, OOB: oob}}
+	_, err = s.ReadBatch(m, 0)
+	from, _ = m[0].Addr.(*net.UDPAddr)
+	return m[0].N, m[0].NN, m[0].Flags, from, err
+}
+
+func (s *moderatedUDP) ReadFrom(b []byte) (int, net.Addr, error) {
+	n, _, _, from, err := s.ReadMsgUDP(b, nil)
+	return n, from, err
+}
+
+func (s *moderatedUDP) setOption(option, value int) (err error) {
+	failed := s.socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, value) })
+	return errors.Join(failed, err)
+}
+
+func (s *moderatedUDP) SetReadBuffer(bytes int) error         { return s.setOption(unix.SO_RCVBUF, bytes) }
+func (s *moderatedUDP) SetWriteBuffer(bytes int) error        { return s.setOption(unix.SO_SNDBUF, bytes) }
+func (s *moderatedUDP) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
+func (s *moderatedUDP) LocalAddr() net.Addr                   { return s.local }
+func (s *moderatedUDP) SetDeadline(t time.Time) error         { return s.SetReadDeadline(t) }
+func (s *moderatedUDP) SetReadDeadline(t time.Time) error     { return s.gate.SetReadDeadline(t) }
+func (s *moderatedUDP) SetWriteDeadline(time.Time) error      { return os.ErrNoDeadline }
