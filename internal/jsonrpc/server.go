@@ -32,6 +32,8 @@ type Config struct {
 // Server answers on one listener.
 type Server struct {
 	methods Methods
+	origins originPolicy
+	front   *front
 	http    *http.Server
 	budget  *semaphore.Weighted
 	sockets *semaphore.Weighted
@@ -44,13 +46,13 @@ type Server struct {
 // Serve takes over a listener, and answers on it until Close.
 func Serve(listener net.Listener, cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{methods: cfg.Methods, stop: stop, heavy: make(chan struct{}, heavySlots),
+	s := &Server{methods: cfg.Methods, origins: newOriginPolicy(listener.Addr(), cfg.Origins), stop: stop, heavy: make(chan struct{}, heavySlots),
 		budget: semaphore.NewWeighted(budgetBytes), sockets: semaphore.NewWeighted(maxWebSockets)}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s.http = &http.Server{
-		Handler:        s.tracked(newOriginPolicy(listener.Addr(), cfg.Origins).guard(s.routes(cfg.Routes))),
+		Handler:        s.tracked(s.origins.guard(s.routes(cfg.Routes))),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ReadTimeout:    transferTimeout,
 		WriteTimeout:   2 * transferTimeout, // it starts before the body is read
@@ -58,8 +60,9 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
 	}
+	s.front = newFront(ctx, netutil.LimitListener(listener, MaxConnections), s)
 	s.serving.Go(func() {
-		if err := s.http.Serve(netutil.LimitListener(listener, MaxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(s.front); !errors.Is(err, http.ErrServerClosed) {
 			cfg.Log.Error("the RPC port has stopped accepting", "error", err)
 		}
 	})
@@ -71,6 +74,7 @@ func (s *Server) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeGrace)
 	defer cancel()
 	_ = s.http.Shutdown(ctx) // whoever is left is cut off next
+	s.front.wait(ctx)
 	s.stop()
 	_ = s.http.Close()
 	s.serving.Wait()
@@ -127,10 +131,8 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 // exchange reads one message and sends its reply, if it needs one. size is the
 // message's length, or negative if that is unknown.
 func (s *Server) exchange(ctx context.Context, from io.Reader, size int64, send func([]byte) error) error {
-	in, out := borrow(), borrow()
+	in := borrow()
 	defer giveBack(in)
-	defer giveBack(out)
-
 	if _, err := in.ReadFrom(io.LimitReader(from, smallBytes)); err != nil {
 		return err
 	}
@@ -150,17 +152,25 @@ func (s *Server) exchange(ctx context.Context, from io.Reader, size int64, send 
 			return errors.Join(refuse(errTooLarge, send), errTooLarge)
 		}
 	}
+	return s.respond(ctx, in.Bytes(), func(reply []byte) error {
+		if len(reply) == 0 {
+			return nil
+		}
+		return send(reply)
+	})
+}
 
-	s.answer(ctx, out, in.Bytes())
+// respond sends the reply to a message, which is empty if it needs none.
+func (s *Server) respond(ctx context.Context, message []byte, send func([]byte) error) error {
+	out := borrow()
+	defer giveBack(out)
+	s.answer(ctx, out, message)
 	if held := int64(out.Cap()); out.Len() > smallBytes {
 		if !s.budget.TryAcquire(held) {
 			*out = bytes.Buffer{}
 			return refuse(errBusy, send)
 		}
 		defer s.budget.Release(held)
-	}
-	if out.Len() == 0 {
-		return nil
 	}
 	return send(out.Bytes())
 }
