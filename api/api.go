@@ -201,7 +201,8 @@ func UnpackBlock(packed []byte) (*chain.Block, error) {
 	if len(payload) != header.PayloadBytes() {
 		return nil, fmt.Errorf("%d bytes follow a header that declares %d", len(payload), header.PayloadBytes())
 	}
-	return &chain.Block{Header: header, Body: chain.BodyOf(payload[:split:split]), Diff: chain.DiffOf(payload[split:])}, nil
+	body, diff := chain.PayloadOf(payload[:split:split], payload[split:])
+	return &chain.Block{Header: header, Body: body, Diff: diff}, nil
 }
 
 // Query is the parameters of tessel_getState.

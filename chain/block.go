@@ -1,11 +1,14 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"iter"
+	"math/bits"
 	"sync"
 )
 
@@ -107,18 +110,35 @@ func WritesOf(raw []byte) iter.Seq[Write] {
 }
 
 func (d *Diff) check() {
-	seen := make(map[string]struct{}, len(d.raw)/128)
 	size := 0
 	for w := range d.Writes() {
 		d.count++
 		size += WriteOverheadBytes + len(w.Key) + len(w.Value)
-		seen[string(w.Key)] = struct{}{}
 	}
 	if size != len(d.raw) {
 		d.err = invalid("write %d of the diff is malformed", d.count)
-	} else if len(seen) != d.count {
+	} else if d.repeatsAKey() {
 		d.err = invalid("the diff writes a key twice")
 	}
+}
+
+// repeatsAKey is on every new block's way to the head, and a map of strings
+// takes several times as long.
+func (d *Diff) repeatsAKey() bool {
+	// Each slot is where a key starts, or zero. Half stay free.
+	slots, seed, at := make([]uint32, 1<<bits.Len(uint(2*d.count))), maphash.MakeSeed(), WriteOverheadBytes
+	mask := uint64(len(slots) - 1)
+	for w := range d.Writes() {
+		i := maphash.Bytes(seed, w.Key) & mask
+		for ; slots[i] != 0; i = (i + 1) & mask {
+			other := d.raw[slots[i]-WriteOverheadBytes:]
+			if bytes.Equal(w.Key, other[WriteOverheadBytes:][:binary.BigEndian.Uint16(other)]) {
+				return true
+			}
+		}
+		slots[i], at = uint32(at), at+len(w.Key)+len(w.Value)+WriteOverheadBytes
+	}
+	return false
 }
 
 // Body is the hash of the block's diff, the diff's entry count in 4 bytes, and
@@ -136,6 +156,19 @@ func BodyOf(raw []byte) *Body {
 		b.formed += TransactionOverheadBytes + len(tx)
 	}
 	return b
+}
+
+// PayloadOf is BodyOf and DiffOf, side by side if both are large.
+func PayloadOf(body, diff []byte) (b *Body, d *Diff) {
+	const worthACore = 128 << 10
+	if min(len(body), len(diff)) < worthACore {
+		return BodyOf(body), DiffOf(diff)
+	}
+	var other sync.WaitGroup
+	other.Go(func() { b = BodyOf(body) })
+	d = DiffOf(diff)
+	other.Wait()
+	return b, d
 }
 
 // NewBody encodes transactions and declares the diff that they produce.

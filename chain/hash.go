@@ -22,7 +22,10 @@ func (h Hash) String() string { return "0x" + hex.EncodeToString(h[:]) }
 func (h Hash) Short() string { return hex.EncodeToString(h[:4]) }
 
 // MarshalText writes the hash as 0x hex.
-func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+func (h Hash) MarshalText() ([]byte, error) { return h.AppendText(nil) }
+
+// AppendText is MarshalText without the garbage.
+func (h Hash) AppendText(to []byte) ([]byte, error) { return Bytes(h[:]).AppendText(to) }
 
 // UnmarshalText reads 0x hex.
 func (h *Hash) UnmarshalText(text []byte) error {
@@ -41,7 +44,12 @@ func (h *Hash) UnmarshalText(text []byte) error {
 type Bytes []byte
 
 // MarshalText writes 0x hex.
-func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0x"), b), nil }
+func (b Bytes) MarshalText() ([]byte, error) { return b.AppendText(nil) }
+
+// AppendText is MarshalText without the garbage.
+func (b Bytes) AppendText(to []byte) ([]byte, error) {
+	return hex.AppendEncode(append(to, "0x"...), b), nil
+}
 
 // UnmarshalText reads 0x hex.
 func (b *Bytes) UnmarshalText(text []byte) error {

@@ -20,6 +20,7 @@ type Chunk struct {
 	index int
 	data  []byte
 	proof []byte // siblings, from the leaf upwards
+	leaf  chain.Hash
 	root  chain.Hash
 }
 
@@ -29,7 +30,8 @@ func NewChunk(index int, data, proof []byte) (*Chunk, error) {
 	if index < 0 || index >= Total || len(data) == 0 || len(data) > MaxChunkBytes || len(proof) != ProofBytes {
 		return nil, fmt.Errorf("malformed chunk: index %d, %d bytes, proof of %d", index, len(data), len(proof))
 	}
-	hash := leafHash(index, data)
+	leaf := leafHash(index, data)
+	hash := leaf
 	for level := range depth {
 		if sibling := proof[level*nodeBytes:]; index>>level&1 == 0 {
 			hash = innerHash(hash[:], sibling)
@@ -37,7 +39,7 @@ func NewChunk(index int, data, proof []byte) (*Chunk, error) {
 			hash = innerHash(sibling, hash[:])
 		}
 	}
-	return &Chunk{index, data, proof, hash}, nil
+	return &Chunk{index, data, proof, leaf, hash}, nil
 }
 
 // Index is the chunk's place in its block, and so its stripe.
@@ -54,10 +56,16 @@ func (c *Chunk) Root() chain.Hash { return c.root }
 
 // Commit builds the Merkle tree over shards, whether or not they are a codeword.
 func Commit(shards *[Total][]byte) *Encoding {
-	var tree [2 * Total]chain.Hash // node i has children 2i and 2i+1
+	var leaves [Total]chain.Hash
 	for i, data := range shards {
-		tree[Total+i] = leafHash(i, data)
+		leaves[i] = leafHash(i, data)
 	}
+	return commit(shards, &leaves)
+}
+
+func commit(shards *[Total][]byte, leaves *[Total]chain.Hash) *Encoding {
+	var tree [2 * Total]chain.Hash // node i has children 2i and 2i+1
+	copy(tree[Total:], leaves[:])
 	for i := Total - 1; i > 0; i-- {
 		tree[i] = innerHash(tree[2*i][:], tree[2*i+1][:])
 	}
@@ -67,7 +75,7 @@ func Commit(shards *[Total][]byte) *Encoding {
 		for node := Total + i; node > 1; node /= 2 {
 			proof = append(proof, tree[node^1][:nodeBytes]...)
 		}
-		e[i] = &Chunk{i, data, proof, tree[1]}
+		e[i] = &Chunk{i, data, proof, leaves[i], tree[1]}
 	}
 	return e
 }

@@ -12,9 +12,6 @@ package coding
 
 import (
 	"errors"
-	"sync"
-
-	"github.com/klauspost/reedsolomon"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -30,22 +27,22 @@ const (
 	depth = 7
 )
 
+// dataChunks are the payload itself.
+var dataChunks = func() (s Set) {
+	for i := range Needed {
+		s.Add(i)
+	}
+	return s
+}()
+
+var errTooFew = errors.New("too few chunks to rebuild a block")
+
 // ErrInconsistent means that authentic chunks do not give the signed payload.
 // The sequencer is at fault. The block may be valid, and is fetched by hash.
 var ErrInconsistent = errors.New("the signed chunks do not encode the signed payload")
 
 // ChunkBytes is the size of each chunk of a payload.
 func ChunkBytes(payloadBytes int) int { return max(1, (payloadBytes+Needed-1)/Needed) }
-
-var code = sync.OnceValue(func() reedsolomon.Encoder {
-	// Every block misses different chunks, so cached inverses would only pile up.
-	c, err := reedsolomon.New(Needed, Total-Needed, reedsolomon.WithCauchyMatrix(),
-		reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
-	if err != nil {
-		panic(err)
-	}
-	return c
-})
 
 // Encoding is all the chunks of a block, by index.
 type Encoding [Total]*Chunk
@@ -54,18 +51,44 @@ type Encoding [Total]*Chunk
 func (e *Encoding) Root() chain.Hash { return e[0].root }
 
 // Encode cuts a payload into chunks.
-func Encode(body *chain.Body, diff *chain.Diff) *Encoding {
-	size := ChunkBytes(len(body.Bytes()) + len(diff.Bytes()))
-	buf := make([]byte, Total*size)
-	copy(buf[copy(buf, body.Bytes()):], diff.Bytes())
+func Encode(body *chain.Body, diff *chain.Diff) *Encoding { return Complete(body, diff, new(Encoding)) }
+
+// Complete is Encode for one who holds some of the chunks, and works out only
+// the others. If Root is then that of the held chunks, all are the signed ones.
+func Complete(body *chain.Body, diff *chain.Diff, held *Encoding) *Encoding {
+	front, back := body.Bytes(), diff.Bytes()
+	size := ChunkBytes(len(front) + len(back))
 	var shards [Total][]byte
-	for i := range shards {
-		shards[i] = buf[i*size : (i+1)*size : (i+1)*size]
+	var leaves [Total]chain.Hash
+	missing := Everything()
+	for i, c := range held {
+		if c != nil && len(c.data) == size {
+			shards[i], leaves[i] = c.data, c.leaf
+			missing.Remove(i)
+		}
 	}
-	if err := code().Encode(shards[:]); err != nil {
-		panic(err) // only for shards of unequal size
+	room := make([]byte, missing.Len()*size)
+	for i := range missing.All() {
+		if shards[i], room = room[:size:size], room[size:]; i < Needed {
+			n := copy(shards[i], front[min(i*size, len(front)):])
+			copy(shards[i][n:], back[min(max(i*size-len(front), 0), len(back)):])
+		}
 	}
-	return Commit(&shards)
+	// Every node waits for the source, which holds none. The others are also
+	// applying the block, and that should have the cores.
+	cores := 1
+	if missing == Everything() {
+		cores = coresFor(size)
+	}
+	derive(&shards, dataChunks, missing.Without(dataChunks), cores)
+	inParallel(cores, func(core int) {
+		for i := core; i < Total; i += cores {
+			if missing.Has(i) {
+				leaves[i] = leafHash(i, shards[i])
+			}
+		}
+	})
+	return commit(&shards, &leaves)
 }
 
 // Decode rebuilds a block from at least Needed chunks under its chunk root;
@@ -77,30 +100,31 @@ func Decode(h *chain.Header, chunks *Encoding) (*chain.Block, error) {
 	}
 	size := ChunkBytes(h.PayloadBytes())
 	payload := make([]byte, Needed*size)
-	shards := make([][]byte, Total)
+	var shards [Total][]byte
+	var known Set
 	for i, c := range chunks {
 		if i < Needed {
-			shards[i] = payload[i*size : i*size : (i+1)*size] // rebuilt in place
+			shards[i] = payload[i*size:][:size] // rebuilt in place
 		}
 		switch {
-		case c == nil:
+		case c == nil || known.Len() == Needed:
+			continue
 		case len(c.data) != size:
 			return nil, ErrInconsistent
 		case i < Needed:
-			shards[i] = append(shards[i], c.data...)
+			copy(shards[i], c.data)
 		default:
 			shards[i] = c.data
 		}
+		known.Add(i)
 	}
-	if err := code().ReconstructData(shards); err != nil {
-		return nil, err
+	if known.Len() < Needed {
+		return nil, errTooFew
 	}
-	end := h.PayloadBytes()
-	b := &chain.Block{
-		Header: h,
-		Body:   chain.BodyOf(payload[:h.BodyLen:h.BodyLen]),
-		Diff:   chain.DiffOf(payload[h.BodyLen:end:end]),
-	}
+	derive(&shards, known, dataChunks.Without(known), coresFor(size))
+
+	b, end := &chain.Block{Header: h}, h.PayloadBytes()
+	b.Body, b.Diff = chain.PayloadOf(payload[:h.BodyLen:h.BodyLen], payload[h.BodyLen:end:end])
 	if b.Body.Hash() != h.BodyHash || b.Diff.Hash() != h.DiffHash {
 		return nil, ErrInconsistent
 	}

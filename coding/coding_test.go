@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -37,6 +38,10 @@ func TestAnyHalfOfTheChunksRebuildsTheBlock(t *testing.T) {
 		got, err := Decode(b.Header, keep(e, order[:Needed]))
 		if err != nil || !bytes.Equal(got.Body.Bytes(), b.Body.Bytes()) || !bytes.Equal(got.Diff.Bytes(), b.Diff.Bytes()) {
 			t.Fatalf("not rebuilt: %v", err)
+		}
+		held := keep(e, order[:rapid.IntRange(0, Total).Draw(t, "held")])
+		if again := Complete(b.Body, b.Diff, held); !reflect.DeepEqual(again, e) {
+			t.Fatal("completing some chunks does not give them all")
 		}
 		if _, err := Decode(b.Header, keep(e, order[:Needed-1])); err == nil {
 			t.Fatal("rebuilt from too few chunks")
@@ -80,6 +85,14 @@ func BenchmarkEncodeFullBlock(b *testing.B) {
 	block := randomBlock(1<<19, 1<<19)
 	for b.Loop() {
 		Encode(block.Body, block.Diff)
+	}
+}
+
+func BenchmarkCompleteFullBlock(b *testing.B) {
+	block := randomBlock(1<<19, 1<<19)
+	some := keep(Encode(block.Body, block.Diff), rand.Perm(Total)[:Needed])
+	for b.Loop() {
+		Complete(block.Body, block.Diff, some)
 	}
 }
 

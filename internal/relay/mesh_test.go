@@ -110,7 +110,7 @@ func (m *mesh) sign(size int, change func(*chain.Fields, *[coding.Total][]byte))
 
 // Encode gives the signed chunks only to the source, which has the very block
 // that was signed, unless they are the true ones anyway.
-func (m *mesh) Encode(b *chain.Block) *coding.Encoding {
+func (m *mesh) Encode(b *chain.Block, _ *coding.Encoding) *coding.Encoding {
 	if _, consistent := m.blocks[b.Header.Hash()]; consistent || b == m.last {
 		return m.encoded[b.Header.Hash()]
 	}

@@ -135,13 +135,14 @@ func (r *Relay) rebuild(b *block) {
 		if _, err := r.ledger.OfferBlock(whole); err != nil {
 			r.log.Error("a rebuilt block was refused", "block", b.header.Ref(), "err", err)
 		}
-		r.encode(whole, func(e *coding.Encoding) { r.holdAll(b, e) })
+		r.encode(b, whole)
 	})
 }
 
-func (r *Relay) encode(whole *chain.Block, done func(*coding.Encoding)) {
+func (r *Relay) encode(b *block, whole *chain.Block) {
 	var e *coding.Encoding
-	r.env.Do(codingJob(whole.Header, func() { e = r.config.Codec.Encode(whole) }), func() { done(e) })
+	held := b.chunks
+	r.env.Do(codingJob(whole.Header, func() { e = r.config.Codec.Encode(whole, &held) }), func() { r.holdAll(b, e) })
 }
 
 func codingJob(h *chain.Header, run func()) machine.Job {
@@ -158,7 +159,7 @@ func (r *Relay) holdAll(b *block, e *coding.Encoding) {
 	for i := range missing.All() {
 		r.hold(b, e[i], now)
 	}
-	b.chunks = *e // lets go of the received copies
+	b.chunks = *e
 	for x := range b.others {
 		for i := range x.wanted.And(missing).All() {
 			r.enqueue(x, i)

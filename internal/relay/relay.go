@@ -55,13 +55,16 @@ type Ledger interface {
 
 // Codec does the coding. The simulator looks results up instead.
 type Codec interface {
-	Encode(*chain.Block) *coding.Encoding
+	// Encode gives all of a block's chunks to one who holds some, or none.
+	Encode(b *chain.Block, held *coding.Encoding) *coding.Encoding
 	Decode(*chain.Header, *coding.Encoding) (*chain.Block, error)
 }
 
 type reedSolomon struct{}
 
-func (reedSolomon) Encode(b *chain.Block) *coding.Encoding { return coding.Encode(b.Body, b.Diff) }
+func (reedSolomon) Encode(b *chain.Block, held *coding.Encoding) *coding.Encoding {
+	return coding.Complete(b.Body, b.Diff, held)
+}
 
 func (reedSolomon) Decode(h *chain.Header, chunks *coding.Encoding) (*chain.Block, error) {
 	return coding.Decode(h, chunks)

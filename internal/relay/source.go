@@ -121,5 +121,5 @@ func (r *Relay) seed(b *block, whole *chain.Block) {
 	for _, x := range b.children {
 		b.pledged += x.push.Len()
 	}
-	r.encode(whole, func(e *coding.Encoding) { r.holdAll(b, e) })
+	r.encode(b, whole)
 }

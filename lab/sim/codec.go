@@ -32,7 +32,7 @@ func (c *codec) add(b signer.Signed) {
 	c.byHash[b.Header.Hash()], c.order = b, append(c.order, b.Header.Hash())
 }
 
-func (c *codec) Encode(b *chain.Block) *coding.Encoding {
+func (c *codec) Encode(b *chain.Block, _ *coding.Encoding) *coding.Encoding {
 	if known, ok := c.byHash[b.Header.Hash()]; ok {
 		chunks := *known.Chunks
 		return &chunks
