@@ -36,6 +36,7 @@ type Node struct {
 	timeline *monitor.Timeline
 	monitor  *monitor.Monitor
 	live     atomic.Bool // when the head last moved
+	server   *rpc.Server // touched only within network.Call; nil until it serves
 	rpcURL   string
 	listened []string // the addresses, less any mapped one
 
@@ -135,7 +136,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	self := n.network.Self()
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
-	policies.Passed = n.timeline.Passed
+	policies.Passed = n.passed
 	if adjust := n.cfg.Seams.Policies; adjust != nil {
 		adjust(&policies, n.network)
 	}

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/relay"
@@ -35,7 +37,10 @@ func (n *Node) serve(port net.Listener) error {
 		Metrics:   n.metrics,
 		Log:       n.cfg.Log,
 	})
-	n.network.Call(func() { n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged, Changed: server.StatusChanged}) })
+	n.network.Call(func() {
+		n.server = server
+		n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged, Changed: server.StatusChanged})
+	})
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)
 		if err != nil {
@@ -91,6 +96,13 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
 	return s, err
+}
+
+func (n *Node) passed(step core.Step, h *chain.Header) {
+	n.timeline.Passed(step, h)
+	if step == core.Complete && n.server != nil && h.Parent == n.core.Stages.Head().Hash() {
+		n.server.BlockComplete()
+	}
 }
 
 func (n *Node) headChanged(change stages.HeadChange) {

@@ -19,6 +19,9 @@ const (
 	liveGCPercent = 100
 )
 
+// tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
+const tipHeapBytes = 320 << 20
+
 // tipThreads read sockets while a new block is hashed on every core. Go would
 // leave a packet waiting for up to 10 ms, and the kernel does not.
 const tipThreads = 2
@@ -32,6 +35,7 @@ func (c *Config) TuneRuntime() {
 		c.Cores = cmp.Or(c.Cores, cores)
 		runtime.GOMAXPROCS(cores + tipThreads)
 	}
+	preferHugePages(tipHeapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

@@ -34,6 +34,7 @@ func unsubscribe(ctx context.Context, p unsubscribeParams) (bool, error) {
 
 // HeadChanged tells subscribers. It never waits for them.
 func (s *Server) HeadChanged(change stages.HeadChange) {
+	s.blocks.end()
 	if len(change.Removed) > 0 {
 		s.heads.Publish(api.HeadEvent{Type: "reorg", Header: api.HeaderOf(change.Head), Removed: refs(change.Removed), Added: refs(change.Added)})
 		return

@@ -82,6 +82,7 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error)
 			return nil, err
 		}
 	}
+	s.blocks.wait()
 	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys, q.Proof)
 	if err != nil {
 		return nil, Refusal(err)

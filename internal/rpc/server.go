@@ -60,6 +60,7 @@ type Server struct {
 	routes    map[string]http.Handler
 	heads     jsonrpc.Topic
 	readiness readiness
+	blocks    rightOfWay
 }
 
 // New makes a server that listens nowhere yet.
