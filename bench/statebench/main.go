@@ -21,7 +21,6 @@ func main() {
 		Tip     tipCommand     `cmd:"" help:"Apply full blocks to a replayed state, then query and unwind it."`
 		Export  exportCommand  `cmd:"" help:"Write a state's chunks to a file, as a server would send them."`
 		Import  importCommand  `cmd:"" help:"Verify a file's chunks and build a new state of them."`
-		Node    nodeCommand    `cmd:"" help:"Watch a running node at the tip, idle and then under queries."`
 	}
 	ctx := kong.Parse(&cli)
 	if cli.Profile != "" {

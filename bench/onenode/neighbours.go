@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/lab/model"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
+)
+
+const interval = 2 * time.Second
+
+var loopback = netip.MustParsePrefix("127.0.0.0/8")
+
+// neighbours are the rest of the network, in this process. They run the node's
+// policies and transport, but share a model of the disk and do no coding, so
+// that dozens of them fit on a machine.
+type neighbours struct {
+	plan
+	links   *links
+	shared  *model.Chain
+	headers []*chain.Header
+	nodes   []*node.Node // the first is the sequencer's
+	signed  sync.Map     // of *signedBlock, by hash
+}
+
+type signedBlock struct {
+	block  *chain.Block
+	chunks *coding.Encoding
+}
+
+// startNeighbours carries on the chain in a data directory that is not in use.
+// They run until the process ends.
+func startNeighbours(dir string, count int) (*neighbours, error) {
+	// Each node has a /16 of its own, and this run its own place in them.
+	place := byte(1 + rand.IntN(250))
+	address := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, byte(1 + i), place, 1}) }
+	n := &neighbours{links: &links{watched: address(count), of: map[netip.Addr]*link{}}}
+	for i := range count + 1 {
+		n.links.of[address(i)] = new(link)
+	}
+	if err := n.load(dir); err != nil {
+		return nil, err
+	}
+	go n.links.feedWatched()
+	n.shared = model.NewChain(network.Genesis)
+	for _, h := range n.headers[1:] {
+		n.shared.Add(&chain.Block{Header: h})
+	}
+	start := model.Start{Head: n.headers[len(n.headers)-1], Certificate: finalBelow(n.headers), History: finalityLag}
+	for i := range count {
+		started, err := node.Start(node.Config{
+			Genesis: network.Genesis, DataDir: "/data", Listen: listenAt(address(i)), NoTCP: true,
+			Bootstrap: n.bootstraps(), AllowNet: []netip.Prefix{loopback},
+			Seams: node.Seams{
+				FS:        vfs.NewMem(),
+				ListenUDP: n.links.listen,
+				Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
+					return honest(inTurn{env})
+				},
+				Policies: func(cfg *core.Config, _ *p2p.Network) {
+					cfg.Store, cfg.State = n.shared.NewDisk(start)
+					cfg.Propagation = core.Relay(n)
+				},
+			},
+		})
+		if err != nil {
+			return nil, err
+		}
+		n.nodes = append(n.nodes, started)
+	}
+	return n, nil
+}
+
+func listenAt(a netip.Addr) string { return fmt.Sprintf("/ip4/%s/udp/7340/quic-v1", a) }
+
+func (n *neighbours) load(dir string) error {
+	encoded, err := os.ReadFile(filepath.Join(dir, planFile))
+	if err := errors.Join(err, json.Unmarshal(encoded, &n.plan)); err != nil {
+		return err
+	}
+	store, err := openBlocks(dir)
+	if err != nil {
+		return err
+	}
+	entries, err := store.Entries(1, math.MaxUint64)
+	n.headers = []*chain.Header{network.Genesis.Block().Header}
+	for _, e := range entries {
+		n.headers = append(n.headers, e.Header)
+	}
+	return errors.Join(err, store.Close())
+}
+
+func (n *neighbours) bootstraps() (addresses []string) {
+	for _, b := range n.nodes[:min(3, len(n.nodes))] {
+		addresses = append(addresses, b.Addresses()[0])
+	}
+	return addresses
+}
+
+// inTurn runs jobs as turns, since the model is not for concurrent use.
+type inTurn struct{ machine.Env }
+
+func (e inTurn) Do(job machine.Job, done func()) {
+	e.Env.Do(machine.Job{Queue: job.Queue}, func() {
+		for _, f := range []func(){job.Run, done} {
+			if f != nil {
+				f()
+			}
+		}
+	})
+}
+
+// Encode implements relay.Codec.
+func (n *neighbours) Encode(b *chain.Block, _ *coding.Encoding) *coding.Encoding {
+	return n.find(b.Header).chunks
+}
+
+// Decode implements relay.Codec.
+func (n *neighbours) Decode(h *chain.Header, _ *coding.Encoding) (*chain.Block, error) {
+	return n.find(h).block, nil
+}
+
+func (n *neighbours) find(h *chain.Header) *signedBlock {
+	b, _ := n.signed.Load(h.Hash())
+	return b.(*signedBlock)
+}
+
+// publish signs the next block at a time, and returns once the network has
+// finished with it.
+func (n *neighbours) publish(at time.Time) error {
+	if len(n.Roots) == 0 {
+		return fmt.Errorf("a run has at most %d blocks", futureBlocks)
+	}
+	draft := seal.Draft{Parent: n.headers[len(n.headers)-1], StateRoot: n.Roots[0]}
+	draft.Body, draft.Diff = n.Workload.Next(refchain.Full)
+	b, err := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return at }}.Seal(draft)
+	if err != nil {
+		return err
+	}
+	n.shared.Add(b)
+	n.signed.Store(b.Header.Hash(), &signedBlock{b, coding.Encode(b.Body, b.Diff)})
+	n.Roots, n.headers = n.Roots[1:], append(n.headers, b.Header)
+	time.Sleep(time.Until(at))
+	ctx := context.Background()
+	err = errors.Join(n.nodes[0].SubmitBlock(ctx, b), n.nodes[0].SubmitCertificate(ctx, finalBelow(n.headers)))
+	if err != nil {
+		return errors.Join(err, n.nodes[0].Close()) // which says why it stopped
+	}
+	time.Sleep(time.Until(at.Add(interval * 3 / 4)))
+	return nil
+}

@@ -1,0 +1,175 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/refchain"
+)
+
+// connections is well above what the rate of queries needs at a millisecond each.
+const connections = 100
+
+type runCommand struct {
+	Dir        string   `arg:"" help:"What prepare made. It is not changed."`
+	Command    []string `arg:"" passthrough:"" help:"What starts tessel, such as: taskset -c 0-3 ./tessel"`
+	Neighbours int      `default:"55"`
+	Warmup     int      `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
+	Idle       int      `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
+	Loaded     int      `default:"30" help:"Blocks with queries."`
+	Rate       int      `default:"20000" help:"Queries a second."`
+
+	others *neighbours
+	node   *client.Client
+	pid    int
+	next   time.Time // of the next block
+}
+
+func (c *runCommand) Run() (err error) {
+	// Collections in this process would show up as the node's latency.
+	debug.SetGCPercent(1000)
+	dir := filepath.Clean(c.Dir) + ".run"
+	defer os.RemoveAll(dir)
+	if err := copyDir(dir, c.Dir); err != nil {
+		return err
+	}
+	if c.others, err = startNeighbours(dir, c.Neighbours); err != nil {
+		return err
+	}
+	stop, err := c.startNode(dir)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	c.next = time.Now().Add(2 * interval)
+	if err := errors.Join(c.publish(c.Warmup), c.phase("idle", c.Idle)); err != nil || c.Loaded == 0 {
+		return err
+	}
+	loading, stopLoad := context.WithCancel(context.Background())
+	var load sync.WaitGroup
+	workload := c.others.Workload
+	load.Go(func() { c.load(loading, workload) })
+	defer load.Wait()
+	defer stopLoad()
+	return c.phase("loaded", c.Loaded)
+}
+
+func (c *runCommand) startNode(dir string) (stop func(), _ error) {
+	genesisFile, rpc := filepath.Join(dir, "genesis.json"), fmt.Sprintf("%s:7341", c.others.links.watched)
+	genesis, err := json.Marshal(network.Genesis)
+	if err := errors.Join(err, os.WriteFile(genesisFile, genesis, 0o644)); err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(c.Command[0], append(c.Command[1:], "node", "--genesis", genesisFile, "--datadir", dir, "--rpc", rpc,
+		"--listen", listenAt(c.others.links.watched), "--allow-net", loopback.String(),
+		"--bootstrap", strings.Join(c.others.bootstraps(), ","), "--log-level", "warn")...)
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	c.node, c.pid = client.New(rpc), cmd.Process.Pid
+	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, nil
+}
+
+func (c *runCommand) publish(blocks int) (err error) {
+	for i := 0; i < blocks && err == nil; i++ {
+		err, c.next = c.others.publish(c.next), c.next.Add(interval)
+	}
+	return err
+}
+
+// phase prints times as median/p99/worst, in milliseconds.
+func (c *runCommand) phase(name string, blocks int) error {
+	from := c.others.Workload.Height
+	cpuBefore := c.cpu()
+	link := c.others.links.of[c.others.links.watched]
+	inBefore, outBefore := link.in.Load(), link.out.Load()
+	err := c.publish(blocks)
+	cpu := c.cpu() - cpuBefore
+	in, out := link.in.Load(), link.out.Load()
+	var r api.Report
+	if err := errors.Join(err, c.node.Call(context.Background(), "tessel_report", map[string]bool{"history": true}, &r)); err != nil {
+		return err
+	}
+	var saving, applying, lag []time.Duration
+	ms := func(v float64) time.Duration { return time.Duration(v * float64(time.Millisecond)) }
+	for _, b := range r.History.Blocks {
+		if complete, relayed := b.Steps["complete"]; relayed && b.Height > from {
+			saving = append(saving, ms(b.Steps["saved"]-complete))
+			applying = append(applying, ms(b.Steps["answerable"]-complete))
+			lag = append(lag, ms(b.Steps["answerable"]))
+		}
+	}
+	copies := func(bytes int64) float64 { return float64(bytes) / float64(blocks*chain.MaxPayloadBytes) }
+	fmt.Printf("%s blocks=%d/%d peers=%d copies_in=%.2f copies_out=%.2f save=%s save_and_root=%s lag=%s cpu_ms_per_block=%.1f peak_rss_mb=%d\n",
+		name, len(lag), blocks, r.Status.Peers.Inbound+r.Status.Peers.Outbound, copies(in-inBefore), copies(out-outBefore),
+		quantiles(saving), quantiles(applying), quantiles(lag), cpu.Seconds()*1000/float64(blocks), c.peakResidentBytes()/1e6)
+	return nil
+}
+
+// cpu is all that the node has used, or zero if it has gone.
+func (c *runCommand) cpu() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(int32(^c.pid<<3|2), &t) // as clock_getcpuclockid(3) names it
+	return time.Duration(t.Nano())
+}
+
+func (c *runCommand) peakResidentBytes() (bytes int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes << 10
+}
+
+// load asks at a fixed rate whatever the node does, and times each answer from
+// when its query was due, so that a stall counts for every query behind it.
+func (c *runCommand) load(ctx context.Context, workload refchain.Workload) {
+	var (
+		askers        sync.WaitGroup
+		mu            sync.Mutex
+		times         []time.Duration
+		failed, found int
+	)
+	due, start := make(chan time.Time, c.Rate), time.Now()
+	for i := range uint64(connections) {
+		askers.Go(func() {
+			random := rand.New(rand.NewPCG(1, i))
+			for at := range due {
+				q := workload.Query(random)
+				a, err := c.node.State(context.WithoutCancel(ctx), api.Query{Keys: []chain.Bytes{q.Key}, Proof: q.Proof})
+				mu.Lock()
+				if times = append(times, time.Since(at)); err != nil {
+					failed++
+				} else if a.Values[0] != nil {
+					found++
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	for sent := 0; ctx.Err() == nil; time.Sleep(100 * time.Microsecond) {
+		for ; float64(sent) < time.Since(start).Seconds()*float64(c.Rate); sent++ {
+			due <- start.Add(time.Duration(sent) * time.Second / time.Duration(c.Rate))
+		}
+	}
+	close(due)
+	askers.Wait()
+	fmt.Printf("queries per_s=%.0f failed=%d found_share=%.2f ms=%s\n", float64(len(times))/time.Since(start).Seconds(), failed,
+		float64(found)/float64(len(times)), quantiles(times))
+}
