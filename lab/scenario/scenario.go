@@ -44,6 +44,8 @@ func (s *Scenario) Duration() time.Duration { return time.Duration(s.Blocks) * s
 type Machines struct {
 	Count int `yaml:"count"`
 	Cores int `yaml:"cores"`
+	// Slowness multiplies the time that work takes on each machine, in turn.
+	Slowness []float64 `yaml:"slowness"`
 }
 
 // Relay is how new blocks spread.

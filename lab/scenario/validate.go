@@ -44,7 +44,7 @@ func (s *Scenario) validate() error {
 	f.need(s.Blocks > 0 && s.Warmup >= 0 && s.Settle >= 0, "blocks must be positive, and warmup and settle not negative")
 	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
 	oneOf(f, "storage", s.Storage, Modelled, Real)
-	f.need(s.Machines == Machines{} || s.Machines.Count > 0 && s.Machines.Cores > 0, "machines needs a count and cores")
+	f.machines(s.Machines)
 	f.need(s.StateWrite >= 0, "state_write is negative")
 	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
 	f.share("queries.absent", s.Queries.Absent)
@@ -63,6 +63,11 @@ func (s *Scenario) validate() error {
 		f.limit(&s.Limits[i])
 	}
 	return errors.Join(f.list...)
+}
+
+func (f *faults) machines(m Machines) {
+	f.need(m.Count == 0 && m.Cores == 0 || m.Count > 0 && m.Cores > 0, "machines needs a count and cores")
+	f.need(!slices.ContainsFunc(m.Slowness, func(x float64) bool { return !(x > 0) }), "machines.slowness must be positive")
 }
 
 func (f *faults) network(n *Network) {

@@ -1,16 +1,32 @@
 package simnet
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+)
 
 // computer is cores that several hosts share. Their threads that have work take
 // equal turns, so while there are more of those than cores, all run slower alike.
 // Its hosts are in one shard, and their events run in one order of time.
 type computer struct {
-	cores int
-	hosts []*Host
+	cores    int
+	slowness float64
+	hosts    []*Host
 
 	crowding float64 // threads to a core, or 1
 	countAt  time.Duration
+}
+
+func newComputers(m scenario.Machines, now time.Duration) []computer {
+	computers := make([]computer, m.Count)
+	for i := range computers {
+		computers[i] = computer{cores: m.Cores, slowness: 1, countAt: now}
+		if len(m.Slowness) > 0 {
+			computers[i].slowness = m.Slowness[i%len(m.Slowness)]
+		}
+	}
+	return computers
 }
 
 // timeSlice is how long a job or a count of threads stands before it is looked at again.
@@ -34,7 +50,7 @@ func (h *Host) slowed(work time.Duration) time.Duration {
 		}
 		c.crowding, c.countAt = max(1, float64(threads)/float64(c.cores)), now+timeSlice
 	}
-	return time.Duration(float64(work) * c.crowding)
+	return time.Duration(float64(work) * c.crowding * c.slowness)
 }
 
 // threads counts those that want a core.

@@ -87,7 +87,7 @@ func New(plan *scenario.Plan, options Options) *Network {
 	}
 	shards := min(maxShards, 1+len(plan.Nodes)/hostsPerShard)
 	if m := plan.Machines; m.Count > 0 {
-		shards, n.computers = min(shards, m.Count), slices.Repeat([]computer{{cores: m.Cores, countAt: n.now}}, m.Count)
+		shards, n.computers = min(shards, m.Count), newComputers(m, n.now)
 	}
 	for i := range shards {
 		s := &shard{index: i, posted: never, end: outsideWindow}

@@ -295,7 +295,7 @@ func TestAClockStepsWithoutStretchingIntervals(t *testing.T) {
 }
 
 func TestNodesOnOneMachineWaitForItsCores(t *testing.T) {
-	n, probes := build(t, "machines: {count: 2, cores: 4}\nnodes: [{count: 7}]", Options{Costs: Costs{StateWrite: 10 * time.Millisecond}})
+	n, probes := build(t, "machines: {count: 2, cores: 4, slowness: [2, 1]}\nnodes: [{count: 7}]", Options{Costs: Costs{StateWrite: 10 * time.Millisecond}})
 	n.RunUntil(0)
 	for _, p := range []*probe{probes[0], probes[1], probes[3], probes[5]} {
 		p.host.Call(func() {
@@ -303,7 +303,7 @@ func TestNodesOnOneMachineWaitForItsCores(t *testing.T) {
 		})
 	}
 	n.RunUntil(time.Second)
-	within(t, "a job on a machine to itself", probes[0].lastAt, 30, 30)
+	within(t, "a job alone on a slow machine", probes[0].lastAt, 60, 60)
 	within(t, "one of three", probes[3].lastAt, 88, 92)
 }
 
