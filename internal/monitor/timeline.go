@@ -34,7 +34,7 @@ type Timeline struct {
 	saveSeconds prometheus.Histogram
 
 	mu         sync.Mutex
-	liveFromMs uint64 // the time of the first head that the node answered from
+	liveFromMs uint64 // the time of the first head that the node answered from, or of the last reorg's
 	blocks     []api.BlockSteps
 	reorgs     []api.Reorg
 	saves      []time.Duration
@@ -90,6 +90,13 @@ func (t *Timeline) HeadChanged(change stages.HeadChange, mode stages.Mode) {
 		t.liveFromMs = change.Head.TimeMs
 	}
 	if depth := len(change.Removed); depth > 0 {
+		// A branch comes all at once, and would pass for so many slow blocks.
+		if t.liveFromMs > 0 {
+			t.liveFromMs = max(t.liveFromMs, change.Head.TimeMs)
+		}
+		t.blocks = slices.DeleteFunc(t.blocks, func(b api.BlockSteps) bool {
+			return slices.ContainsFunc(change.Added, func(h *chain.Header) bool { return h.Hash() == b.Hash })
+		})
 		t.reorgs = keepLast(t.reorgs, keptReorgs,
 			api.Reorg{TimeMs: unixMs(time.Now()), Depth: depth, OldHead: change.Removed[depth-1].Ref(), NewHead: change.Head.Ref()})
 	}

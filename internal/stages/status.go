@@ -90,7 +90,9 @@ func (s *Stages) publish() {
 		p.Applying = s.applier.spent
 		s.reportWindow(&p.Status)
 	}
-	p.HeadersMissing = s.headersMissing(p.Target.Height)
+	if p.HeadersMissing = s.headersMissing(p.Target.Height); !p.found && s.mending.headers != nil {
+		p.HeadersMissing = p.Target.Height // not even the checkpoint's has come
+	}
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
 		p.SnapshotShare = s.snapshot.stateShare()
 	}
