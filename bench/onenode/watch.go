@@ -35,20 +35,26 @@ type runCommand struct {
 	Loaded     int      `default:"30" help:"Blocks with queries."`
 	Rate       int      `default:"20000" help:"Queries a second."`
 
+	Offset time.Duration `help:"Of the blocks from even seconds, so that two runs can share a machine."`
+
 	others *neighbours
 	node   *client.Client
 	pid    int
 	next   time.Time // of the next block
 }
 
-func (c *runCommand) Run() (err error) {
+func (c *runCommand) Run() error {
 	// Collections in this process would show up as the node's latency.
 	debug.SetGCPercent(1000)
-	dir := filepath.Clean(c.Dir) + ".run"
+	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(c.Dir)), "run")
+	if err != nil {
+		return err
+	}
 	defer os.RemoveAll(dir)
 	if err := copyDir(dir, c.Dir); err != nil {
 		return err
 	}
+	unix.Sync() // or the copy would hold up the node's first fsyncs
 	if c.others, err = startNeighbours(dir, c.Neighbours); err != nil {
 		return err
 	}
@@ -57,7 +63,7 @@ func (c *runCommand) Run() (err error) {
 		return err
 	}
 	defer stop()
-	c.next = time.Now().Add(2 * interval)
+	c.next = time.Now().Add(2 * interval).Truncate(interval).Add(c.Offset)
 	if err := errors.Join(c.publish(c.Warmup), c.phase("idle", c.Idle)); err != nil || c.Loaded == 0 {
 		return err
 	}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
+)
+
+// codingCommand times the steps of a block's way that a node does not report.
+// Each follows a pause, as at the tip, where it takes longer than in a loop.
+type codingCommand struct {
+	Blocks int `default:"15"`
+}
+
+func (c *codingCommand) Run() error {
+	alone, err := node.Start(node.Config{Genesis: network.Genesis, DataDir: "/data", RPC: "127.0.0.1:0",
+		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{loopback}, Seams: node.Seams{FS: vfs.NewMem()}})
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
+	timed := func(times *[]time.Duration, f func()) {
+		time.Sleep(interval / 10)
+		start := time.Now()
+		f()
+		*times = append(*times, time.Since(start))
+	}
+	var handing, encoding, decoding []time.Duration
+	rpc, workload := client.New(alone.RPCURL()), refchain.New(1, refchain.Reference)
+	for range c.Blocks {
+		// A hand-over ends before the root is checked, so any root will do.
+		draft := seal.Draft{Parent: network.Genesis.Block().Header}
+		draft.Body, draft.Diff = workload.Next(refchain.Full)
+		b, err := seal.Sequencer{Key: network.SequencerKey}.Seal(draft)
+		if err != nil {
+			return err
+		}
+		var chunks *coding.Encoding
+		var decodeErr error
+		timed(&handing, func() { err = rpc.SubmitBlock(context.Background(), b) })
+		timed(&encoding, func() { chunks = coding.Encode(b.Body, b.Diff) })
+		for _, i := range rand.Perm(coding.Total)[coding.Needed:] {
+			chunks[i] = nil
+		}
+		timed(&decoding, func() { _, decodeErr = coding.Decode(b.Header, chunks) })
+		if err := errors.Join(err, decodeErr); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("coding hand_over=%s encode=%s decode=%s\n", quantiles(handing), quantiles(encoding), quantiles(decoding))
+	return nil
+}
