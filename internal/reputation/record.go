@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/units"
 )
 
 const (
@@ -121,7 +123,7 @@ func (r *Record) LastServed() time.Time { return r.served }
 func (r *Record) Reasons(now time.Time) []string {
 	var reasons []string
 	if r.total > 0 {
-		reasons = append(reasons, fmt.Sprintf("served %.1f MB, last %s ago", float64(r.total)/1e6, now.Sub(r.served).Round(time.Second)))
+		reasons = append(reasons, fmt.Sprintf("served %s, last %s ago", units.Bytes(r.total), now.Sub(r.served).Round(time.Second)))
 	}
 	if r.inherited {
 		reasons = append(reasons, "an earlier connection from its address did badly")

@@ -28,7 +28,7 @@ func TestServiceCannotBeBanked(t *testing.T) {
 	if r.Score(now) > -0.25 {
 		t.Errorf("after two withheld blocks it scores %.2f", r.Score(now))
 	}
-	if got := strings.Join(r.Reasons(now), "; "); got != "served 1887.4 MB, last 4s ago; withheld (2×)" {
+	if got := strings.Join(r.Reasons(now), "; "); got != "served 1.89 GB, last 4s ago; withheld (2×)" {
 		t.Errorf("reasons: %s", got)
 	}
 }
