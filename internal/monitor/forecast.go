@@ -21,6 +21,11 @@ const (
 	loneSeconds = 100e-9
 	loneScaling = 0.75 // the power of the cores by which that falls
 	windowGain  = 3.5
+	// Each unit of a window's spread adds spreadCost to the cost of its writes: 0.03
+	// was measured with the state cached, and 0.25 with it on disk. Beyond mostSpread
+	// a window no longer touches all of the state.
+	spreadCost = 0.1
+	mostSpread = 32
 	// nearBlocks is how far a node may be behind, and yet answer.
 	nearBlocks = 3
 )
@@ -87,6 +92,7 @@ func (f *forecast) noteApplied(before, r reading) {
 	switch f.busyThen = r.busy; {
 	case r.applied.blocks <= r.certified.blocks:
 		f.now.replay.add(step)
+		f.now.spread += step.work * min(before.spread, mostSpread)
 	case before.applied.blocks+nearBlocks >= before.certified.blocks:
 		f.now.lone.add(step)
 	}
@@ -138,12 +144,13 @@ func (f *forecast) outlook() (o outlook) {
 type rates struct {
 	tip                float64 // bytes a second
 	link, replay, lone float64 // seconds for a byte, or for a unit of work
+	slowing            float64 // of replay, on average until it ends
 	waiting            float64 // final bytes that are usually saved and not applied
 }
 
 func (f *forecast) rates(lookBack float64) (v rates) {
 	r, now, then := f.last, f.now, f.ago(lookBack)
-	v.tip = f.pace().tip * r.blockBytes()
+	v.slowing, v.tip = 1, f.pace().tip*r.blockBytes()
 	v.waiting = (now.waiting - then.waiting) / (now.at - then.at)
 	v.link = f.linkOver(lookBack)
 	for back := lookBack / 4; back >= changedFor; back /= 4 {
@@ -153,12 +160,23 @@ func (f *forecast) rates(lookBack float64) (v rates) {
 	}
 	usual := loneSeconds / math.Pow(r.cores, loneScaling)
 	if v.replay = usual / windowGain; now.replay.work > 0 {
-		v.replay = now.replay.since(f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work/2 }).replay)
+		v.replay, v.slowing = f.replayLately()
 	}
 	if v.lone = math.Sqrt(usual * v.replay * windowGain); now.lone.work > 0 {
 		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
 	}
 	return v
+}
+
+// replayLately is the seconds that a unit of work has taken, and how many times
+// longer it will take as the state grows and its windows do not.
+func (f *forecast) replayLately() (seconds, slowing float64) {
+	r, now := f.last, f.now
+	lookBack := min(max(r.certified.above(r.applied).work(), now.replay.work/8), now.replay.work/2)
+	then := f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work-lookBack })
+	spread := (now.spread - then.spread) / (now.replay.work - then.replay.work)
+	// Windows that were smaller than planned, for want of blocks, will stay so.
+	return now.replay.since(then.replay), max((1+spreadCost*min(r.spreadAhead, mostSpread))/(1+spreadCost*spread), 1)
 }
 
 // linkOver is the seconds that a byte has taken, or zero if the link was never the limit.
@@ -190,7 +208,7 @@ func (f *forecast) at(v rates) (o outlook) {
 		return o
 	}
 	running := r.busy - f.busyThen
-	o.all = max(v.chase(final.work(), v.replay)+v.chase(top.work(), v.lone)-running, 1)
+	o.all = max(v.chase(final.work(), v.replay*v.slowing)+v.chase(top.work(), v.lone)-running, 1)
 	if missing <= 0 {
 		return o
 	}

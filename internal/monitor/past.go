@@ -12,6 +12,7 @@ type totals struct {
 	waiting float64 // byte-seconds for which final blocks were saved and not applied
 	link    effort  // leaving out the time that it was held back, or had nothing to fetch
 	replay  effort  // on final blocks, in windows
+	spread  float64 // of those windows, times their work
 	lone    effort  // on the others, one by one
 }
 

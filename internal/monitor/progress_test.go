@@ -24,6 +24,7 @@ type catchUp struct {
 	link         func(second float64) float64 // bytes a second
 	replay       float64                      // bytes a second, of final blocks
 	window       float64                      // blocks; the download runs two ahead
+	spreadCost   float64                      // the true one, as the spread rises from 4 to 18 in the second half
 	newestFirst  float64                      // so many blocks are saved before the rest
 }
 
@@ -47,7 +48,8 @@ func (u catchUp) play() (samples []Sample) {
 			saved, stray = saved+stray, 0
 		}
 		received += more
-		rate := u.replay
+		spread := func(height float64) float64 { return 4 + 56*math.Pow(max(height/u.blocks-0.5, 0), 2) }
+		rate := u.replay / (1 + u.spreadCost*spread(head))
 		if applied == last && head < final {
 			last = min(saved, final, head+u.window)
 		}
@@ -65,6 +67,10 @@ func (u catchUp) play() (samples []Sample) {
 		c.Bytes.Replayed, c.Bytes.Bodies, c.Bytes.Diffs = bytes(applied), bytes(saved), bytes(saved)
 		c.Bytes.Certified, c.Bytes.Target, c.Counters.PayloadBytesSaved = bytes(final), bytes(top), bytes(received)
 		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
+		if u.spreadCost > 0 {
+			c.Window.Spread = spread(head)
+			c.Window.Plan.SpreadAhead = (spread(head) + 4*spread((head+u.blocks)/2) + spread(u.blocks)) / 6
+		}
 		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c})
 	}
 	return samples
@@ -79,12 +85,13 @@ func (p *progress) see(samples ...Sample) {
 func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for name, u := range map[string]catchUp{
-		"on a slow link":                {blocks: 300_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000},
-		"in bursts":                     {blocks: 300_000, blockBytes: 76e3, link: func(float64) float64 { return 12e6 + 8e6*rng.NormFloat64()/3 }, replay: 80e6, window: 5000},
-		"in windows of twenty minutes":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 40e6, window: 600_000},
-		"only twice as fast as the tip": {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
-		"with the newest blocks first":  {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
-		"after a slow start":            {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
+		"on a slow link":                  {blocks: 300_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000},
+		"in bursts":                       {blocks: 300_000, blockBytes: 76e3, link: func(float64) float64 { return 12e6 + 8e6*rng.NormFloat64()/3 }, replay: 80e6, window: 5000},
+		"in windows of twenty minutes":    {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 40e6, window: 600_000},
+		"only twice as fast as the tip":   {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
+		"with the newest blocks first":    {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
+		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, spreadCost: 0.25},
+		"after a slow start":              {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
 	} {
 		var p progress
 		samples := u.play()

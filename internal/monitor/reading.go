@@ -29,6 +29,7 @@ type reading struct {
 	stateMissing                      float64 // the share of a snapshot; zero only if there is none
 	payloadBytes, stateBytes          float64 // received since the start, in any order
 	busy                              float64 // seconds spent applying
+	spread, spreadAhead               float64 // see state.Plan
 	cores                             float64
 	held                              float64 // 1 if the download must wait for the state, or else 0
 }
@@ -46,6 +47,8 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 		payloadBytes:   float64(c.Counters.PayloadBytesSaved),
 		stateBytes:     float64(c.Counters.StateBytesImported),
 		busy:           c.Applying.Seconds(),
+		spread:         c.Window.Spread,
+		spreadAhead:    c.Window.Plan.SpreadAhead,
 		cores:          float64(cores),
 		held:           truth(c.FarAhead),
 	}
@@ -66,6 +69,7 @@ func (r *reading) numbers() []*float64 {
 	return []*float64{
 		&r.at, &r.applied.blocks, &r.applied.bytes, &r.saved.blocks, &r.saved.bytes, &r.certified.blocks, &r.certified.bytes,
 		&r.target.blocks, &r.target.bytes, &r.headersMissing, &r.stateMissing, &r.payloadBytes, &r.stateBytes, &r.busy, &r.cores, &r.held,
+		&r.spread, &r.spreadAhead,
 	}
 }
 

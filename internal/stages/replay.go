@@ -35,6 +35,7 @@ type replayer struct {
 	plan     state.Plan
 	// planBlocks is about how many blocks the planned window will take.
 	planBlocks uint64
+	spread     float64
 	spilled    *spilledWindow // nil unless one is under way
 }
 
@@ -51,6 +52,8 @@ type Window struct {
 	// is done, from 0 to 1.
 	Last, Bytes uint64
 	Share       float64
+	// Spread is that of the latest window, spilled or not; see state.Plan.
+	Spread float64
 	// Plan is what the state wants next, and how much disk it lacks.
 	Plan state.Plan
 }
@@ -115,6 +118,8 @@ func (s *Stages) watchWindow(w *spilledWindow) {
 // replayWindow applies a path, and has the state plan the next.
 func (s *Stages) replayWindow(path []*node, apply func(state.Blocks) error) {
 	goal, last := s.durable.Final[0].Last, path[len(path)-1].Height
+	_, bytes := leading(path, 1<<62)
+	s.replayer.spread = float64(s.replayer.plan.LiveBytes) / float64(max(bytes, 1))
 	var plan state.Plan
 	s.change(path, last, func(blocks state.Blocks) error {
 		err := apply(blocks)
@@ -122,10 +127,7 @@ func (s *Stages) replayWindow(path []*node, apply func(state.Blocks) error) {
 			plan = s.state.Plan(goal)
 		}
 		return err
-	}, func() {
-		_, bytes := leading(path, 1<<62)
-		s.adopt(plan, bytes/int64(len(path)))
-	})
+	}, func() { s.adopt(plan, bytes/int64(len(path))) })
 }
 
 // adopt takes up a plan, for blocks with diffs of about some size.
@@ -156,7 +158,7 @@ func (r *replayer) diskAdvice() string {
 
 // reportWindow adds a spilled window's progress to a status.
 func (s *Stages) reportWindow(status *Status) {
-	status.Bytes.Replayed, status.Window.Plan = status.Bytes.Head, s.replayer.plan
+	status.Bytes.Replayed, status.Window = status.Bytes.Head, Window{Spread: s.replayer.spread, Plan: s.replayer.plan}
 	if w := s.replayer.spilled; w != nil {
 		status.Window.Last, status.Window.Bytes = w.last.Height, uint64(w.last.BytesSince(s.head))
 		status.Window.Share = float64(w.done.Load()) / shareUnits

@@ -34,6 +34,10 @@ type Plan struct {
 	CrampedBytes int64
 	// LackingBytes more will be needed for the state itself, at its rate of growth.
 	LackingBytes int64
+	// LiveBytes over a window's diffs is its spread: the larger, the more each
+	// write costs. SpreadAhead is the mean for the windows from here to the goal.
+	LiveBytes   int64
+	SpreadAhead float64
 }
 
 // Plan sizes the next window of a replay that is to reach a height.
@@ -43,8 +47,16 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 	// A burst of new keys is not taken for a trend, nor is growth that has stopped.
 	growth := min(float64(s.growthBytes.Load()), live/float64(head.block.Height+1))
 	atGoal := live + max(growth, 0)*float64(goal-min(goal, head.block.Height))
-	bytes := min(max((diskGoal*atGoal-disk)/diskPerDiffByte, minSpillShare*live), maxSpillShare*live)
-	worthwhile := 1.5 * float64(s.WindowBytes())
+	bytes, worthwhile := spillFor(live, disk, atGoal), 1.5*float64(s.WindowBytes())
+	p.LiveBytes = head.liveBytes
+	const steps = 16
+	for step := range steps {
+		later, window := live+(atGoal-live)*(float64(step)+0.5)/steps, float64(s.WindowBytes())
+		if spill := spillFor(later, settledDisk*later, atGoal); spill > worthwhile {
+			window = spill
+		}
+		p.SpreadAhead += later / window / steps
+	}
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
 		free := float64(usage.AvailBytes)
 		p.LackingBytes = int64(max(settledDisk*atGoal-disk-free, 0))
@@ -57,6 +69,11 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 		p.SpillBlocks = uint64(s.options.MemoryBytes / 4 / spilledBytesPerBlock)
 	}
 	return p
+}
+
+// spillFor is the diffs that a window may take, if free space is no object.
+func spillFor(live, disk, liveAtGoal float64) float64 {
+	return min(max((diskGoal*liveAtGoal-disk)/diskPerDiffByte, minSpillShare*live), maxSpillShare*live)
 }
 
 // noteGrowth remembers how much each block of a window of final ones added.
