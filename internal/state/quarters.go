@@ -54,6 +54,13 @@ func (r *ref) holdWithQuarters(p page) {
 	}
 }
 
+func keysOf(refs []ref) (keys population) {
+	for i := range refs {
+		keys = keys.plus(refs[i].keys)
+	}
+	return keys
+}
+
 // hashOfEquals hashes the subtree that refs of one depth tile.
 func hashOfEquals(refs []ref) (chain.Hash, population) {
 	if len(refs) == 1 {
@@ -80,7 +87,7 @@ func (t *task) visitQuarters(old *ref, refs []ref, at position, writes []write) 
 			n++
 		}
 		if before != nil && n == 0 && !t.sweepsAny(part) {
-			t.push(0, part[0].keys.plus(part[1].keys).plus(part[2].keys).plus(part[3].keys))
+			t.push(0, keysOf(part))
 			t.drafts = append(t.drafts, draft{kept: part})
 		} else if err := t.visit(part, at.child(q>>1).child(q&1), writes[:n]); err != nil {
 			return cells, err

@@ -40,6 +40,10 @@ type node struct {
 	now, then []ref
 	// Within one, these are its contents, by path.
 	entries []entry
+	// A quarter of a page or a group of a bucket has its hash from there, and is
+	// hashed itself only if it is unfolded.
+	quarter bool
+	group   *group
 
 	children [2]*node
 }
@@ -119,15 +123,58 @@ func (n *node) join(left, right *node) {
 	}
 }
 
-// unfold reads a node that is just a ref, and checks what it finds against the
-// ref's hash. The node then has children or entries, unless it is empty.
+// overParts returns the node above equal parts of a subtree, which it has filled in.
+func (w *walker) overParts(at position, first, parts int, fill func(i int, part *node)) *node {
+	n := w.newNode(at)
+	if parts == 1 {
+		fill(first, n)
+	} else {
+		n.join(w.overParts(at.child(0), first, parts/2, fill), w.overParts(at.child(1), first+parts/2, parts/2, fill))
+	}
+	return n
+}
+
+// overQuarters is for a page that keeps them, and is as it was at the view's block.
+func (w *walker) overQuarters(at position, page *ref) *node {
+	return w.overParts(at, 0, len(page.quarters()), func(q int, n *node) {
+		n.now = page.held()[q*quarterSlots:][:quarterSlots]
+		n.then, n.quarter, n.hash, n.keys = n.now, true, page.quarters()[q], keysOf(n.now)
+	})
+}
+
+// overGroups is for a bucket that is as it was at the view's block.
+func (w *walker) overGroups(at position, refs []ref) *node {
+	if w.fetch(refs); w.err != nil {
+		return &node{}
+	}
+	b := new(bucket)
+	b.decode(w.fetched[refs[0].at])
+	return w.overParts(at, 0, groups, func(i int, n *node) {
+		if g := &b.groups[i]; g.keys != none {
+			n.group, n.hash, n.keys = g, *g.hash, g.keys
+		}
+	})
+}
+
+// unfold reads a node that is just a hash, and checks what it finds against
+// that. The node then has children or entries, unless it is empty.
 func (w *walker) unfold(n *node) *node {
-	if len(n.then) != 1 {
+	if len(n.then) != 1 && !n.quarter && n.group == nil {
 		return n
 	}
-	full := &node{}
+	// A scan unfolds everything, which is quicker in larger pieces.
+	full, asThen := &node{}, !w.scanning && len(n.now) == 1 && n.now[0].undo < w.mark && n.now[0].isPage == n.then[0].isPage
 	switch {
 	case w.err != nil || n.keys == none:
+	case n.quarter:
+		full = w.aboveBuckets(n.at, n.now, n.then)
+	case n.group != nil:
+		leaves, entries := w.byPath(n.group.entries(nil), n.at)
+		full = w.withinBucket(n.at, leaves, entries)
+	case asThen && n.now[0].quarters() != nil:
+		full = w.overQuarters(n.at, &n.now[0])
+	case asThen && !n.now[0].isPage:
+		full = w.overGroups(n.at, n.now)
 	case n.then[0].isPage:
 		var now, then []ref
 		if now, w.err = n.now[0].open(w.store.tree, &w.space); w.err == nil {
