@@ -20,7 +20,7 @@ import (
 
 // Config is the policies' settings and what they keep their data in.
 type Config struct {
-	Peers  peerset.Config // New fills in Network and Log
+	Peers  peerset.Config // New fills in Network, Log and Replaying
 	Stages stages.Config
 	Store  stages.Store
 	State  stages.State
@@ -90,6 +90,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 		return nil, err
 	}
 	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
+	cfg.Peers.Replaying = c.Stages.Replaying
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers
 	archive := cfg.Stages.History == 0

@@ -23,6 +23,8 @@ type Config struct {
 
 	Store Store        // nil keeps nothing across restarts
 	Log   *slog.Logger // nil logs nothing
+	// Replaying, if not nil, reports that the head waits for the node and not for its peers.
+	Replaying func() bool
 	// OnBan, if not nil, hears of each peer that is banned for lying.
 	OnBan func(id wire.PeerID, reason string)
 }

@@ -73,6 +73,9 @@ func (s *Set) HeadChanged(h *chain.Header) {
 
 func (s *Set) scout(now time.Time) {
 	t := &s.tip
+	if s.cfg.Replaying != nil && s.cfg.Replaying() {
+		t.freshAt = now
+	}
 	s.judgeScouts(now)
 	if stale := t.stale(now) || s.hangsByAThread(now); stale != t.searching {
 		t.searching, t.scoutAt = stale, now

@@ -120,6 +120,18 @@ func TestAWrongClockOrCatchingUpIsNotStale(t *testing.T) {
 	}
 }
 
+func TestAHeadThatWaitsForReplayIsNotStale(t *testing.T) {
+	r, replaying := newRig(t), true
+	r.halted = true
+	r.boot(Config{Replaying: func() bool { return replaying }}, r.crowd(300, 300, far)[0])
+	r.run(time.Minute)
+	during := r.Counters().Scouts
+	replaying = false
+	if r.run(10 * time.Second); during > 0 || r.Counters().Scouts == 0 {
+		t.Errorf("%d scouts during the replay, and %d after", during, r.Counters().Scouts)
+	}
+}
+
 func TestAVerySlowPeerIsKeptWhenThereIsNoOther(t *testing.T) {
 	r := newRig(t)
 	slow := r.crowd(1, 1, 12*time.Second)[0]

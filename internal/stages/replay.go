@@ -89,6 +89,13 @@ func (s *Stages) replay(target *node) {
 	s.replayWindow(path, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 }
 
+// Replaying reports that the head stands still for the node's own work: many
+// saved blocks are being applied, or gathered to be.
+func (s *Stages) Replaying() bool {
+	const many = 8
+	return (s.applier.busy || s.replayer.gather != nil) && s.Status().Saved.Diffs > s.head.Height+many
+}
+
 // leading is the shortest start of a path with so many bytes of diffs, or all of it.
 func leading(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 	if i := slices.IndexFunc(path, func(n *node) bool { bytes += int64(n.DiffLen); return bytes >= diffBytes }); i >= 0 {

@@ -357,6 +357,9 @@
 - name: An absurd signed time does not leave a node searching
   never: 'signed.Add(t.staleAfter()).Before(t.signed)'
   test: TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching
+- name: A head that waits for replay starts no search
+  never: 's.cfg.Replaying != nil'
+  test: TestAHeadThatWaitsForReplayIsNotStale
 - name: Feelers test the book while the tip is fresh
   old: 'feelEvery = 45 * time.Second'
   new: 'feelEvery = 45 * time.Hour'
