@@ -47,21 +47,46 @@ in ms. The later commit also has an unrelated change to how a source measures it
 - The first fix for old headers took the ledger's best header at face value. The end of a long backlog can reach the
   ledger first, which made its beginning look old (`TestABacklogIsNewsEvenIfItsEndIsKnownFirst`).
 
+## A second reading
+
+This one took what the first had left unfixed, and the address book's draws and the transport's gate, which it had not read. The figures are from the tests.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Listen on eight ports of each host. The book counted entries, and ports are free | Half of the hosts won 89% of draws | A host weighs as its heaviest entry | `TestAHostWeighsAsOneHoweverManyPortsItHas` |
+| Call a bootstrap from 32 ports of each host | With 71% of its callers' hosts honest, 3% of what it named was. Every other defence assumes that this sample is fair | A caller's host has two entries | `TestCallingFromManyPortsPushesNobodyOutOfABootstrapsBook` |
+| Invent neighbours in an honest node's subnet. They weigh next to nothing, but each counted towards the subnet's eight | Honest nodes won 16% of draws in place of 37% | A subnet is capped by weight, not by count | `TestInventedNeighboursDoNotDiluteWhatABootstrapSaid` |
+| Hold 512 silent connections | The transport refused every newcomer. The peer set would have evicted, but its limit of 512 left out the peers and was never reached. The simulator has no such gate, so no scenario showed it | Connections that are not admitted, or are closing, give way to new ones | `TestACrowdOfStrangersDoesNotShutOutANewcomer` |
+| Stall 32 handshakes from each of eight addresses | The same | Once half are taken, a source gets one | `TestAFewSourcesCannotTakeEveryHandshake` |
+| Fill the receive window and begin a large frame, before the hello | 2.6 MB for each of 512 connections, by reading | All of them share 24 MB of what comes off the wire; the heaviest go. None may begin an answer | `TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay`, `TestAStrangerCannotBeginAnAnswer` |
+| Announce old headers | 32 signature checks a second for each peer, on the policies' goroutine | One that is not news costs 16 times the credit, so 2 a second. Moving the check to a worker would have put a queue in every new header's way | `TestAFloodOfOldHeadersCostsFewSignatureChecksAndHidesNoNewOne` |
+| Announce the last headers of a stopped chain to a fresh node, in turn | Each held back all above it | Only a header signed since the node started does that | `TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem` |
+| Replay a signed header of absurd height and weight | Every starting node stayed `syncing` for ever | Below | `TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt` |
+
+### The header that leads nowhere
+
+A starting node may answer only once it knows of nothing better than its head. A running one that lacks a heavier chain answers *again* after 10 s.
+
+- **Give a starting node the same 10 s.** Rejected. The promise about a start has no such exception, and it is the stronger on purpose: a node that has just
+  come back, and sees a heavier header, would answer from a branch that the rest have left, if its peers merely held back the blocks.
+- **Prove that the header is not better.** Chosen. A better chain must contain the finalized block, and a header cannot descend from a block that was signed after it.
+  So a header that attaches to nothing, and is older by `--max-head-age` than both the finalized block and the head, no longer holds up a start. It is not marked invalid,
+  and its chain is still asked for. The local clock has no part in this.
+
+What is left: for as long as finality trails (half an hour), such a header still holds up nodes that start, and one that is also dated in the future does so until that date.
+
 ## Not fixed
 
 These come from reading, and have no test unless a figure is given.
 
-- **A signed, heavier header that leads nowhere keeps a restarted node `syncing`** until the chain outweighs it or finality
-  reaches its height, since a starting node must know of nothing better. With a huge weight and height that is for ever. It
-  is saved, and any peer can replay it. Nodes that are running lose 10 s. `--allow-stale-start` is the way out.
 - A peer can fetch a source's backlog of headers early and announce them to everyone else. Those nodes begin the blocks too
   soon, keep 16 for 6 s, and then fetch by hash, which is slower.
 - Junk on the bulk lane still holds a block at the tip for 3.2 s, and it counts as the node's own intake, which lengthens
   every request's excuse.
 - One fresh chunk in a block, or one trial delivered once, makes a peer familiar, and that does not fade while it is idle.
-- Announced headers are checked on the policies' goroutine: 32 a second from each of 124 peers is an estimated quarter of a core.
-- Before it has joined, each of 512 connections can hold a frame of 1.1 MB and a receive window of 1.5 MB, for 10 to 30 s.
-- On a stopped chain, a fresh node still takes the last 130 s of headers for news, and each can hold back those above it for a few seconds.
+- 132 addresses can still stall all of a transport's handshakes. A stalled QUIC handshake cannot be ended from outside the library.
+- An IPv6 /48 has enough /64s to weigh as a whole subnet, which is eight nodes.
+- What a bootstrap said is renewed only at a start. Honest nodes leave and Sybils stay, so over months that sample decays.
 
 ## Looked for and not found
 
@@ -73,4 +98,4 @@ These come from reading, and have no test unless a figure is given.
 - A way to have saved data requested again, or to make a request for pruned data pass for damage on disk.
 - Logging without bound: lines about peers are rationed, and the rest need the sequencer's key.
 
-The address book's draws and the libraries under the transport were not reviewed.
+The libraries under the transport were not reviewed.

@@ -16,3 +16,22 @@ The table is in the [threat model](../docs/threat-model.md).
 | `stripesFrom`, under seven tests | subscriptions to peers that have delivered nothing were left out, as trials | liars hold 52 to 70 trial stripes among 20 nodes; traitors 67 of 543 after four blocks, which is just at the limit | The old count was right. The new one made `TestFalseOffersWinFewStripes` **unable to fail**: its liars never deliver, so it read 0 whatever they held. Restored |
 
 No limit had to move: the relay passes all three in their strict form.
+
+## Everything else
+
+The first pass took 118 defences out, in the address book, reputation, peer set, transport, download and server.
+
+- **Thirteen had no test**, which showed in writing the list: a flood of signed claims, speed against random slots, a doubted host in the draw,
+  the slow redraw, both limits on dials, near slots for one subnet, near peers that fail together, anchors during an eclipse, the gap between saves,
+  a newcomer's time to prove useful, feelers, and the rate of handshakes.
+- **Eight more survived the run.** Five had no test either. Three had one that could not fail:
+
+| Test | Why it held nothing |
+|---|---|
+| `TestReplayedHeadersNeitherFillMemoryNorStallCatchUp` | It offered 280 headers and allowed 300, at heights where all are kept anyway |
+| `TestAFloodOfStreamsHoldsFewGoroutines` | Its limit was the constant under test |
+| `TestAFloodOfVandals…` | Never forgetting a peer leaks less than the 8 MB that it allowed. It now also counts the connections that the collector cannot free |
+
+- **One new test failed with its defence in.** A subnet was held to two near slots only when its nodes were tested one by one. Tested together, it won eight.
+
+**A wrong turn.** The tool at first only looked for a failure without the defence, and so passed a new test that failed either way. It now runs each test both ways.

@@ -131,3 +131,38 @@ bootstrap would probably have let some through.
 The flood test failed one run in six under the race detector: two nodes with a stopped chain and 300 dead addresses had 134
 dials in flight between them, and went on so for ever. After 64 unanswered dials in a row a node now keeps 16 in flight, until
 one is answered. The test is unchanged, and passed 16 runs of 16.
+
+## How many honest links are left
+
+We suspected that lag under attack came from honest nodes, above all those behind NAT, being short of honest links. It does not.
+1,000 nodes, `sybil-30-own`, seed 13, `49c48b8`, 80 s after the start; mean, and in brackets the least, p10 and p90.
+
+| Honest peers of | In all | Of 16 random | Of 12 near | Inbound | In its region |
+|---|---:|---:|---:|---:|---:|
+| a node behind NAT | 21.8 (15, 19, 25) | 11.1 | 10.7 | | 12.2 (6, 10, 15) |
+| a reachable node | 65 (29, 50, 79) | 10.9 | 10.7 | 43 (7, 28, 57) | 35 (11, 20, 47) |
+| the sequencer's node | 57 | **6** | **6** | 45 | 31 |
+
+Inbound load is uneven by a factor of two between p10 and p90, and Sybils fill what is left of the 96 slots. The node that stands out is the sequencer's.
+Everyone starts with five or six honest random peers and replaces those that fail, but nobody ever supplies the sequencer's node, so nobody fails it,
+and it kept its first draw for the whole run: 2, 4, 6 and 9 honest of 16 in four runs. Those are the peers that it seeds.
+
+## A healthy catch-up looked like an eclipse
+
+Replay moves the head in windows, at least 5 s apart, and 4 s without a fresh head start a search. A node with 6,000 blocks to fetch began 13 searches in 98 s,
+and a window at full size lasts minutes. The head now counts as fresh while more than eight saved blocks wait for the node's own replay: no searches, in the same time.
+
+## The list, on real processes
+
+Twelve `tessel node` processes in a network namespace, with the kernel's own NAT in front of one and all UDP dropped for another, neither of which was told (`9759fa3`).
+
+| Tried | Seen |
+|---|---|
+| Behind NAT | 10 outbound peers, at the tip, 1,128 chunks sent in 25 blocks; says `unreachable`, and `doctor` names the address that peers see |
+| UDP dropped | 5 peers each way, all TCP; at the tip, 1,118 chunks sent; says `reachable` |
+| A hidden sequencer with two pins | Not among a third node's peers. A third pin was added and the first two killed, and the chain went on |
+| The sequencer stopped for 40 s | A search within 8 s; 19 dials, and no peer lost to it |
+| `kill -9` of every node but the sequencer's, and a restart with no `--bootstrap` | All at the tip within 15 s; an operator's ban was still there |
+| A group file | Shown by `tessel peers` |
+
+Port mapping has never met a router.
