@@ -141,7 +141,9 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 		}
 	}
 	u.clean(v, cleanBytes)
-	next, roots, err := s.derive(v, u, u.load(diffs))
+	handles := u.load(diffs)
+	u.readAheadIfDense(v, len(handles))
+	next, roots, err := s.derive(v, u, handles)
 	if err == nil {
 		next.back = back
 	}

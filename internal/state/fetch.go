@@ -11,10 +11,7 @@ const (
 	// about one system call, and reading the second about one disk operation.
 	readGapBytes     = 1 << 10
 	prefetchGapBytes = 8 << 10
-	// denseGapBytes is for an update that reads nearly every bucket, so that
-	// what lies in a gap is soon wanted by the next round or the next task.
-	denseGapBytes = 64 << 10
-	maxSpanBytes  = 128 << 10
+	maxSpanBytes     = 128 << 10
 	// missTime is longer than a read from the page cache and shorter than one
 	// from a disk. A wrong guess costs only some hints to the kernel.
 	missTime = 30 * time.Microsecond
@@ -26,7 +23,7 @@ const (
 type fetcher struct {
 	buckets []bucketRecords
 	wanted  []wantedRecord
-	dense   bool // the update reads most of a state that is not in memory
+	scan    *readAhead // may be nil
 }
 
 // bucketRecords are the contents of a bucket's records, newest first.
@@ -53,6 +50,9 @@ func (f *fetcher) add(newest address) {
 func (f *fetcher) run(tree *log, space *scratch) error {
 	for age := 0; len(f.wanted) > 0; age++ {
 		slices.SortFunc(f.wanted, func(a, b wantedRecord) int { return cmp.Compare(a.at, b.at) })
+		for _, w := range f.wanted {
+			f.scan.reach(w.at)
+		}
 		if err := f.round(tree, space, age); err != nil {
 			return err
 		}
@@ -68,10 +68,7 @@ func (f *fetcher) run(tree *log, space *scratch) error {
 }
 
 func (f *fetcher) round(tree *log, space *scratch, age int) error {
-	start, last, hinted := time.Now(), time.Duration(0), f.dense
-	if f.dense {
-		prefetch(tree, f.wanted, denseGapBytes)
-	}
+	start, last, hinted := time.Now(), time.Duration(0), false
 	for rest := f.wanted; len(rest) > 0; {
 		n, size := span(rest, readGapBytes)
 		first := rest[0].at.offset()
@@ -89,16 +86,16 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 		if !hinted {
 			now := time.Since(start)
 			if hinted, last = now-last > missTime+time.Duration(size/2), now; hinted {
-				prefetch(tree, rest, prefetchGapBytes)
+				prefetch(tree, rest)
 			}
 		}
 	}
 	return nil
 }
 
-func prefetch(tree *log, wanted []wantedRecord, gapBytes int) {
+func prefetch(tree *log, wanted []wantedRecord) {
 	for len(wanted) > 0 {
-		n, size := span(wanted, gapBytes)
+		n, size := span(wanted, prefetchGapBytes)
 		tree.prefetch(wanted[0].at.offset(), size)
 		wanted = wanted[n:]
 	}

@@ -42,7 +42,7 @@ func (p *pool) take(u *update) (t *task) {
 	t.timelines.reset()
 	t.space.reset()
 	t.ahead.reset()
-	t.ahead.dense = u.dense
+	t.ahead.scan = u.scan
 	t.pages, t.pagesSeen, t.bucketsSeen = t.pages[:0], 0, 0
 	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
 	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// loaders lets one subtree be read while the cores work on another.
+	loaders = 2
 	// maxLoadBytes is where loading more of a spill at once stops paying. It
 	// leaves the rest of a large budget to the page cache.
 	maxLoadBytes = 256 << 20
@@ -35,7 +37,9 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 		if err != nil {
 			return nil, err
 		}
-		w := &spilledWindow{spill: file, ctx: ctx, store: s, progress: progress, loadBytes: min(s.WindowBytes()/2, maxLoadBytes)}
+		w := &spilledWindow{spill: file, store: s, progress: progress, loadBytes: min(s.WindowBytes()/loaders, maxLoadBytes)}
+		w.ctx, w.abandon = context.WithCancelCause(ctx)
+		defer w.abandon(nil)
 		next, err := w.apply(v, blocks, last)
 		return next, cmp.Or(err, file.remove())
 	}, 0)
@@ -48,9 +52,14 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 type spilledWindow struct {
 	*spill
 	ctx       context.Context
+	abandon   context.CancelCauseFunc
 	store     *Store
 	loadBytes int
 	blocks    []Block // without their diffs
+	writes    int
+
+	loaders  chan *loader // that are idle
+	starting sync.Mutex   // keeps one load's tasks from mixing with the next's
 
 	mu       sync.Mutex
 	progress func(float64)
@@ -58,9 +67,13 @@ type spilledWindow struct {
 }
 
 func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version, error) {
-	stopped, err := w.fill(blocks, v.block.Height, last)
+	stopped, err := w.fill(w.store.newUpdate(v), blocks, v.block.Height, last)
 	if err != nil {
 		return nil, err
+	}
+	w.loaders = make(chan *loader, loaders)
+	for range loaders {
+		w.loaders <- new(loader)
 	}
 	for len(w.blocks) > 0 {
 		next, roots, err := w.pass(v)
@@ -83,16 +96,16 @@ func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version,
 
 // fill spills the blocks above a height. If their source fails, that is stopped,
 // and the blocks before it are still good.
-func (w *spilledWindow) fill(blocks Blocks, height, last uint64) (stopped, err error) {
+func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (stopped, err error) {
 	var sorter sorter
 	var diffs []*chain.Diff
-	bytes, adding := 0, func() error { return nil }
+	bytes, adding := 0, settled(outcome{}, nil)
 	flush := func() error {
-		if err := adding(); err != nil || len(diffs) == 0 {
+		if _, err := adding(); err != nil || len(diffs) == 0 {
 			return err
 		}
 		these, first := diffs, len(w.blocks)-len(diffs)
-		diffs, bytes, adding = nil, 0, w.beside(func() error { return w.add(sorter.sort(these, first)) })
+		diffs, bytes, adding = nil, 0, u.later(func() (outcome, error) { return outcome{}, w.add(sorter.sort(these, first)) })
 		w.progress(sortingShare * float64(len(w.blocks)) / float64(last-height))
 		return nil
 	}
@@ -100,10 +113,11 @@ func (w *spilledWindow) fill(blocks Blocks, height, last uint64) (stopped, err e
 		if want := height + 1 + uint64(len(w.blocks)); failure == nil && (b.Ref.Height != want || want > last) {
 			failure = fmt.Errorf("block %s was given to the state in place of height %d, of up to %d", b.Ref, want, last)
 		}
-		if stopped, err = failure, w.ctx.Err(); stopped != nil || err != nil {
+		if stopped, err = failure, context.Cause(w.ctx); stopped != nil || err != nil {
 			break
 		}
 		w.blocks, diffs = append(w.blocks, Block{Ref: b.Ref, Root: b.Root}), append(diffs, b.Diff)
+		w.writes += b.Diff.Len()
 		if bytes += len(b.Diff.Bytes()) + b.Diff.Len()*loadedBytesPerWrite + windowBytesPerBlock; bytes >= w.loadBytes/2 {
 			if err = flush(); err != nil {
 				break
@@ -113,30 +127,17 @@ func (w *spilledWindow) fill(blocks Blocks, height, last uint64) (stopped, err e
 	if err == nil {
 		err = flush()
 	}
-	return stopped, cmp.Or(adding(), err)
-}
-
-// beside does some work on another goroutine, if the store may have any, and
-// returns the means to wait for it.
-func (w *spilledWindow) beside(work func() error) (wait func() error) {
-	var wg sync.WaitGroup
-	var err error
-	if w.store.workers > 1 {
-		wg.Go(func() { err = work() })
-	} else {
-		err = work()
-	}
-	return func() error { wg.Wait(); return err }
+	_, lastErr := adding()
+	return stopped, cmp.Or(lastErr, err)
 }
 
 // pass makes the version after the window's blocks, and the root after each.
 func (w *spilledWindow) pass(v *version) (*version, []chain.Hash, error) {
 	s, u := w.store, w.store.newUpdate(v)
 	u.clean(v, int64(v.treeEnd-v.treeFloor())-int64(keptLogShare*float64(v.liveBytes))-s.limits.spareBytes)
-	u.allowGoroutines()
-	u.dense = w.size.Load() > int64(minSpillShare*float64(v.liveBytes))
+	u.readAheadIfDense(v, w.writes)
 	w.done, s.debtBytes = 0, 0
-	out, err := w.subtree(u, new(loader), []ref{v.root}, position{})
+	out, err := w.subtree(u, []ref{v.root}, position{})()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -144,38 +145,27 @@ func (w *spilledWindow) pass(v *version) (*version, []chain.Hash, error) {
 }
 
 // subtree is update.subtree for one whose writes may not fit in memory.
-func (w *spilledWindow) subtree(u *update, l *loader, refs []ref, at position) (_ outcome, err error) {
+func (w *spilledWindow) subtree(u *update, refs []ref, at position) promise {
 	isBucket := len(refs) == 1 && !refs[0].isPage
 	if isBucket || at.depth == partBits || fitting(w.runs, stretchOf(at), w.loadBytes) == len(w.runs) {
-		return w.inTurns(u, l, refs, at)
-	}
-	inner := refs
-	if len(refs) == 1 {
-		if inner, err = refs[0].open(u.tree, new(scratch)); err != nil {
-			return outcome{}, err
-		}
-	}
-	leftRefs, rightRefs := halves(inner, at.depth)
-	var left, right outcome
-	other := func() (err error) {
-		right, err = w.subtree(u, l, rightRefs, at.child(1))
-		return err
-	}
-	if at.depth == 0 {
-		// With the two halves of the tree under way at once, the cores work on
-		// one while the other loads, or merges its last long timelines.
-		other = w.beside(func() (err error) {
-			right, err = w.subtree(u, new(loader), rightRefs, at.child(1))
-			return err
+		l := <-w.loaders
+		return u.later(func() (outcome, error) {
+			defer func() { w.loaders <- l }()
+			out, err := w.inTurns(u, l, refs, at)
+			if err != nil {
+				w.abandon(err)
+			}
+			return out, err
 		})
 	}
-	if left, err = w.subtree(u, l, leftRefs, at.child(0)); err == nil || at.depth == 0 {
-		err = worse(err, other())
-	}
+	refs, inner, err := u.unfold(refs, at)
 	if err != nil {
-		return outcome{}, err
+		w.abandon(err)
+		return settled(outcome{}, err)
 	}
-	return u.parent(refs, inner, at, left, right, 0)
+	leftRefs, rightRefs := halves(inner, at.depth)
+	left := w.subtree(u, leftRefs, at.child(0))
+	return u.both(refs, inner, at, left, w.subtree(u, rightRefs, at.child(1)), 0)
 }
 
 // inTurns updates a subtree with as many runs at a time as fit in memory. That
@@ -184,10 +174,13 @@ func (w *spilledWindow) inTurns(u *update, l *loader, refs []ref, at position) (
 	whole, part := outcome{refs: refs}, stretchOf(at)
 	for runs := w.runs; len(runs) > 0 && runs[0].first < len(w.blocks); {
 		n := fitting(runs, part, w.loadBytes)
-		if err := cmp.Or(w.ctx.Err(), l.load(w.spill, runs[:n], part, len(w.blocks))); err != nil {
+		if err := context.Cause(w.ctx); err != nil {
 			return outcome{}, err
 		}
-		out, err := u.with(&l.window, whole.refs, at, l.handles)
+		if err := l.load(w.spill, runs[:n], part, len(w.blocks)); err != nil {
+			return outcome{}, err
+		}
+		out, err := w.start(u, l, whole.refs, at)()
 		if err != nil {
 			return outcome{}, err
 		}
@@ -210,11 +203,12 @@ func (w *spilledWindow) inTurns(u *update, l *loader, refs []ref, at position) (
 	return whole, nil
 }
 
-// with does the part of an update that lies in one subtree, given a window with
-// the writes to it.
-func (u *update) with(w *window, refs []ref, at position, handles []handle) (outcome, error) {
+// start begins the part of an update that a loader holds the writes of.
+func (w *spilledWindow) start(u *update, l *loader, refs []ref, at position) promise {
+	w.starting.Lock()
+	defer w.starting.Unlock()
 	part := *u
-	part.window = w
-	part.sizeTasks(len(handles))
-	return part.subtree(refs, at, handles)
+	part.window = &l.window
+	part.sizeTasks(len(l.handles))
+	return part.subtree(refs, at, l.handles)
 }

@@ -87,6 +87,9 @@ func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
 		t.ahead.add(refs[0].at)
 		return nil
 	case len(refs) == 1:
+		if refs[0].first == nil {
+			t.scan.reach(refs[0].at)
+		}
 		if refs, err = refs[0].open(t.tree, &t.space); err != nil {
 			return err
 		}

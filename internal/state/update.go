@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
@@ -26,7 +27,6 @@ type update struct {
 	keepUndo   bool    // write undo records; the window is then one block
 	dry        bool    // only compute the roots
 	importing  bool    // the window is chunks of a snapshot
-	dense      bool    // the window writes to most buckets
 	alone      bool    // leave the other cores to queries
 	cleanBelow uint32  // an era
 	rewindTo   address // a block's mark, or zero
@@ -35,7 +35,7 @@ type update struct {
 	// update visits much that the window does not.
 	sweepDepth int
 	taskWrites int
-	running    chan struct{}
+	scan       *readAhead // nil unless the window writes to much of the tree
 
 	*totals
 }
@@ -54,8 +54,7 @@ type outcome struct {
 // run returns the new tree, and its root after each block of the window.
 func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
 	u.sizeTasks(len(handles))
-	u.allowGoroutines()
-	out, err := u.subtree([]ref{root}, position{}, handles)
+	out, err := u.subtree([]ref{root}, position{}, handles)()
 	if err != nil {
 		return ref{}, nil, err
 	}
@@ -65,12 +64,6 @@ func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
 func (u *update) sizeTasks(writes int) {
 	if u.taskWrites = maxTaskWrites; writes > 0 {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
-	}
-}
-
-func (u *update) allowGoroutines() {
-	if u.workers > 1 && !u.alone {
-		u.running = make(chan struct{}, 2*maxTasks)
 	}
 }
 
@@ -98,40 +91,85 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 	return writes > u.taskWrites || depth < u.sweepDepth && u.sweepsAny(refs)
 }
 
+// promise waits for an outcome.
+type promise func() (outcome, error)
+
+func settled(out outcome, err error) promise { return func() (outcome, error) { return out, err } }
+
+// inBackground does some work on a goroutine that the promise owns.
+func inBackground(work promise) promise {
+	var done sync.WaitGroup
+	var out outcome
+	var err error
+	done.Go(func() { out, err = work() })
+	return func() (outcome, error) { done.Wait(); return out, err }
+}
+
+// later does some work in the background, or at once if the update has one core.
+func (u *update) later(work promise) promise {
+	if u.workers > 1 && !u.alone {
+		return inBackground(work)
+	}
+	return settled(work())
+}
+
 // subtree updates the subtree that refs tile: as one task if that is little
-// work, and otherwise by halves.
-func (u *update) subtree(refs []ref, at position, handles []handle) (outcome, error) {
+// work, and otherwise by halves. It starts the tasks in path order, as the pool
+// has room, and returns once the last has started.
+func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	if !u.worthSplitting(refs, at.depth, len(handles)) {
 		t := u.tasks.take(u)
-		defer u.tasks.put(t)
-		t.writes = u.window.gather(t.writes, handles)
-		if err := t.work(refs, at, t.writes); err != nil {
-			return outcome{}, err
-		}
-		return t.finish()
+		return u.later(func() (outcome, error) {
+			defer u.tasks.put(t)
+			t.writes = u.window.gather(t.writes, handles)
+			if err := t.work(refs, at, t.writes); err != nil {
+				return outcome{}, err
+			}
+			return t.finish()
+		})
 	}
-	inner := refs
-	if len(refs) == 1 && !refs[0].isPage {
-		half := ref{depth: uint8(at.depth + 1), era: noEra}
-		if inner = []ref{half, half}; at.depth%pageBits != 0 {
-			refs = inner // they lie in the bucket's own page
-		}
-		u.buckets.Add(1)
-	} else if len(refs) == 1 {
-		var err error
-		if inner, err = refs[0].open(u.tree, new(scratch)); err != nil {
-			return outcome{}, err
-		}
-	}
-	left, right, err := u.both(inner, at, handles)
+	refs, inner, err := u.unfold(refs, at)
 	if err != nil {
-		return outcome{}, err
+		return settled(outcome{}, err)
 	}
 	written := 0
 	for i := 0; u.keepUndo && len(refs) == 1 && i < len(handles); i++ {
 		written |= 1 << handles[i].bitsAt(at.depth, pageBits)
 	}
-	return u.parent(refs, inner, at, left, right, written)
+	leftRefs, rightRefs := halves(inner, at.depth)
+	leftHandles, rightHandles := partition(handles, at.depth)
+	left := u.subtree(leftRefs, at.child(0), leftHandles)
+	return u.both(refs, inner, at, left, u.subtree(rightRefs, at.child(1), rightHandles), written)
+}
+
+// unfold returns two or more refs that tile the same subtree as some others. It
+// returns those too, or the same again unless they lie in a page of their own.
+func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error) {
+	switch {
+	case len(refs) > 1:
+		return refs, refs, nil
+	case refs[0].isPage:
+		inner, err = refs[0].open(u.tree, new(scratch))
+		return refs, inner, err
+	}
+	u.buckets.Add(1) // an empty bucket becomes two
+	half := ref{depth: uint8(at.depth + 1), era: noEra}
+	if inner = []ref{half, half}; at.depth%pageBits != 0 {
+		return inner, inner, nil
+	}
+	return refs, inner, nil
+}
+
+// both promises the parent of two halves.
+func (u *update) both(refs, inner []ref, at position, left, right promise, written int) promise {
+	return u.later(func() (outcome, error) {
+		l, leftErr := left()
+		r, err := right()
+		if err = worse(leftErr, err); err != nil {
+			return outcome{}, err
+		}
+		return u.parent(refs, inner, at, l, r, written)
+	})
 }
 
 // parent joins the outcomes of a subtree's halves, which inner tiled. written
@@ -157,29 +195,6 @@ func (u *update) parent(refs, inner []ref, at position, left, right outcome, wri
 		out.history = long
 	}
 	return out, err
-}
-
-// both updates the two halves of a subtree, at once if there is room.
-func (u *update) both(refs []ref, at position, handles []handle) (left, right outcome, err error) {
-	leftRefs, rightRefs := halves(refs, at.depth)
-	leftHandles, rightHandles := partition(handles, at.depth)
-	select {
-	case u.running <- struct{}{}:
-		done := make(chan error)
-		go func() {
-			var err error
-			right, err = u.subtree(rightRefs, at.child(1), rightHandles)
-			<-u.running
-			done <- err
-		}()
-		left, err = u.subtree(leftRefs, at.child(0), leftHandles)
-		err = worse(err, <-done)
-	default:
-		if left, err = u.subtree(leftRefs, at.child(0), leftHandles); err == nil {
-			right, err = u.subtree(rightRefs, at.child(1), rightHandles)
-		}
-	}
-	return left, right, err
 }
 
 // worse prefers corruption, which calls for more than other errors do.
