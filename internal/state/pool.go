@@ -27,9 +27,11 @@ func newPool(workers int) *pool {
 	return &pool{turns: make(chan struct{}, min(workers*tasksPerWorker, maxTasks))}
 }
 
-// take waits for a turn. A task never waits for another, so one comes.
+// wait waits for a turn. A task never waits for another, so one comes.
+func (p *pool) wait() { p.turns <- struct{}{} }
+
+// take uses a turn. The later that is, the warmer the buffers.
 func (p *pool) take(u *update) (t *task) {
-	p.turns <- struct{}{}
 	p.mu.Lock()
 	if n := len(p.idle); n > 0 {
 		t, p.idle = p.idle[n-1], p.idle[:n-1]

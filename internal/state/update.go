@@ -118,8 +118,9 @@ func (u *update) later(work promise) promise {
 // has room, and returns once the last has started.
 func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	if !u.worthSplitting(refs, at.depth, len(handles)) {
-		t := u.tasks.take(u)
+		u.tasks.wait()
 		return u.later(func() (outcome, error) {
+			t := u.tasks.take(u)
 			defer u.tasks.put(t)
 			t.writes = u.window.gather(t.writes, handles)
 			if err := t.work(refs, at, t.writes); err != nil {
@@ -175,6 +176,7 @@ func (u *update) both(refs, inner []ref, at position, left, right promise, writt
 // parent joins the outcomes of a subtree's halves, which inner tiled. written
 // has a bit for each slot of a page that needs undo.
 func (u *update) parent(refs, inner []ref, at position, left, right outcome, written int) (outcome, error) {
+	u.tasks.wait()
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
 	var long []snapshot
