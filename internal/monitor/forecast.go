@@ -46,6 +46,7 @@ type forecast struct {
 	// Importing so many bytes has brought in so large a share of a snapshot.
 	importedBytes, importedShare float64
 	busyThen                     float64 // reading.busy when the state last moved
+	longestStep                  float64 // of those between two moves
 	movedAt                      float64
 }
 
@@ -55,7 +56,8 @@ func (f *forecast) observe(r reading) {
 		f.busyThen, f.movedAt, before = r.busy, r.at, r
 	}
 	payload, state, elapsed := r.payloadBytes-before.payloadBytes, r.stateBytes-before.stateBytes, r.at-before.at
-	if payload+state > 0 || r.busy > before.busy || r.headersMissing < before.headersMissing {
+	if payload+state > 0 || r.headersMissing < before.headersMissing ||
+		r.busy > before.busy && (r.applied != before.applied || f.running() < 3*f.longestStep) {
 		f.movedAt = r.at
 	}
 	if !f.begun && (r.headersMissing <= nearBlocks || r.saved.bytes > before.saved.bytes) && payload+state+r.busy-before.busy > 0 {
@@ -83,13 +85,16 @@ func (f *forecast) observe(r reading) {
 // missing is the payload that is still to be downloaded.
 func (f *forecast) missing(r reading) float64 { return r.target.above(r.saved).bytes - f.strayBytes }
 
+// running is how long the state has worked since it last moved.
+func (f *forecast) running() float64 { return f.last.busy - f.busyThen }
+
 // noteApplied learns nothing from a step that has blocks of both kinds.
 func (f *forecast) noteApplied(before, r reading) {
 	if r.applied.bytes == before.applied.bytes {
 		return
 	}
 	step := effort{r.applied.above(before.applied).work(), r.busy - f.busyThen}
-	switch f.busyThen = r.busy; {
+	switch f.busyThen, f.longestStep = r.busy, max(f.longestStep, step.seconds); {
 	case r.applied.blocks <= r.certified.blocks:
 		f.now.replay.add(step)
 		f.now.spread += step.work * min(before.spread, mostSpread)
@@ -207,8 +212,7 @@ func (f *forecast) at(v rates) (o outlook) {
 		o.all = o.download + v.chase(final.work()+v.tip*o.download, v.replay) + v.chase(top.work(), v.lone)
 		return o
 	}
-	running := r.busy - f.busyThen
-	o.all = max(v.chase(final.work(), v.replay*v.slowing)+v.chase(top.work(), v.lone)-running, 1)
+	o.all = max(v.chase(final.work(), v.replay*v.slowing)+v.chase(top.work(), v.lone)-min(f.running(), f.longestStep), 1)
 	if missing <= 0 {
 		return o
 	}

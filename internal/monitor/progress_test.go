@@ -145,6 +145,22 @@ func TestAStalledSyncNamesNoTime(t *testing.T) {
 	}
 }
 
+func TestTheETACountsDownThroughALongWindowButNotOneThatHangs(t *testing.T) {
+	var p progress
+	c := stages.Status{Mode: stages.Syncing, FarAhead: true, Target: chain.Ref{Height: 10_000}, Certified: chain.Ref{Height: 10_000}}
+	c.Bytes.Diffs, c.Bytes.Bodies, c.Bytes.Certified, c.Bytes.Target = 1e9, 1e9, 1e9, 1e9
+	for second := range 900 {
+		windows, now := min(second/60, 5), epoch.Add(time.Duration(second)*time.Second) // the sixth never ends
+		c.Head, c.Bytes.Replayed = headerAt(uint64(windows*1000), epoch), uint64(windows*1e8)
+		c.Applying = time.Duration(windows) * time.Minute
+		c.ApplyingSince = epoch.Add(c.Applying)
+		p.see(Sample{At: now, Chain: c})
+		if got := p.outlook().all; second > 120 && second < 360 && math.Abs(got-float64(600-second)) > 2 || second > 600 && got != 0 {
+			t.Fatalf("after %d s the forecast is %.0f s", second, got)
+		}
+	}
+}
+
 func TestBarsMeasureThisCatchUpAndMoveWithinAWindow(t *testing.T) {
 	samples := catchUp{from: 8_000_000, blocks: 9_000_000, blockBytes: 76e3, link: steady(1e12), replay: 76e6, window: 600_000}.play()[:300]
 	var p progress

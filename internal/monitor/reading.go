@@ -52,6 +52,9 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 		cores:          float64(cores),
 		held:           truth(c.FarAhead),
 	}
+	if !c.ApplyingSince.IsZero() {
+		r.busy += max(s.At.Sub(c.ApplyingSince), 0).Seconds()
+	}
 	if c.Snapshot {
 		// No block has a place until the state has one, so those ahead count from finality.
 		r.stateMissing, r.applied.blocks = max(1-c.SnapshotShare, 1e-6), r.certified.blocks

@@ -27,6 +27,7 @@ type applier struct {
 	unchecked     []loose
 	checkingBytes int
 	spent         time.Duration
+	began         time.Time // of the move along a path that is under way, if one is
 	// The state on disk may be on a branch that left the chain at forkHeight,
 	// until it has been written at a height above forkUntil.
 	forkHeight, forkUntil uint64
@@ -93,7 +94,7 @@ func (s *Stages) change(path []*node, final uint64, move func(state.Blocks) erro
 // move is change for a job that has its blocks already.
 func (s *Stages) move(path []*node, final uint64, cost machine.Cost, job func() error, afterwards ...func()) {
 	s.applier.busy = true
-	began := s.env.Now()
+	s.applier.began = s.env.Now()
 	var reached chain.Ref
 	var err error
 	s.do(machine.Apply, cost, func() {
@@ -102,7 +103,7 @@ func (s *Stages) move(path []*node, final uint64, cost machine.Cost, job func() 
 		reached = s.state.Head()
 	}, func() {
 		s.applier.busy = false
-		s.applier.spent += s.env.Now().Sub(began)
+		s.applier.spent, s.applier.began = s.applier.spent+s.env.Now().Sub(s.applier.began), time.Time{}
 		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
 			s.at = path[i]
 			s.noteApplied(path[:i+1])

@@ -40,9 +40,8 @@ type replayer struct {
 }
 
 type spilledWindow struct {
-	last  *node
-	began time.Time
-	done  atomic.Uint32 // in shareUnits
+	last *node
+	done atomic.Uint32 // in shareUnits
 }
 
 // Window describes the replay of final blocks in windows larger than memory.
@@ -105,7 +104,7 @@ func leading(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 }
 
 func (s *Stages) replaySpilled(path []*node) {
-	w := &spilledWindow{last: path[len(path)-1], began: s.env.Now()}
+	w := &spilledWindow{last: path[len(path)-1]}
 	s.replayer.spilled = w
 	last := w.last.Height
 	s.log.Info("replaying a window of blocks from disk", "from", path[0].Height, "to", last)
@@ -170,6 +169,5 @@ func (s *Stages) reportWindow(status *Status) {
 		status.Window.Last, status.Window.Bytes = w.last.Height, uint64(w.last.BytesSince(s.head))
 		status.Window.Share = float64(w.done.Load()) / shareUnits
 		status.Bytes.Replayed += uint64(status.Window.Share * float64(status.Window.Bytes))
-		status.Applying += s.env.Now().Sub(w.began)
 	}
 }

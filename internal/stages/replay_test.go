@@ -142,7 +142,7 @@ func TestTheStatusMovesWithinASpilledWindow(t *testing.T) {
 	before, job := n.Status(), n.queues[machine.Apply][0]
 	job.run()
 	n.pass(2 * time.Second)
-	if s := n.Status(); s.Head != before.Head || s.Applying < before.Applying+time.Second || s.Window.Share != 1 ||
+	if s := n.Status(); s.Head != before.Head || s.ApplyingSince.IsZero() || s.Window.Share != 1 ||
 		s.Bytes.Replayed != s.Bytes.Head+s.Window.Bytes || s.Window.Bytes == 0 {
 		t.Fatalf("from %+v to %+v", before, s)
 	}

@@ -36,9 +36,11 @@ type Status struct {
 	Window Window
 	// FarAhead says that no more will be downloaded until the head has moved.
 	FarAhead bool
-	// Applying is how long the state has spent on blocks since the start.
-	Applying time.Duration
-	Counters Counters
+	// Applying is how long the state has spent on blocks since the start. If it is
+	// at work now, that leaves out the time from ApplyingSince.
+	Applying      time.Duration
+	ApplyingSince time.Time
+	Counters      Counters
 }
 
 // Counters count since the start.
@@ -87,7 +89,7 @@ func (s *Stages) publish() {
 		p.FarAhead = s.farAhead(s.wholeHeight()) && s.snapshot == nil
 		p.Bytes.Head, p.Bytes.Bodies, p.Bytes.Diffs = s.head.ChainBytes(), to.bodies.ChainBytes(), to.diffs.ChainBytes()
 		p.Bytes.Certified, p.Bytes.Target = s.chainBytesAt(p.Certified.Height), s.chainBytesAt(p.Target.Height)
-		p.Applying = s.applier.spent
+		p.Applying, p.ApplyingSince = s.applier.spent, s.applier.began
 		s.reportWindow(&p.Status)
 	}
 	if p.HeadersMissing = s.headersMissing(p.Target.Height); !p.found && s.mending.headers != nil {
