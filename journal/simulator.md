@@ -50,7 +50,7 @@ has always left the cache before its next turn.
 | A calendar for each shard in place of a heap for each host | Filing an event appends to a list, and a window's events are known before it runs |
 | Prefetch instructions, in three steps ahead of each event | The earlier reading ahead used loads, which wait; these overlap with work |
 | Policies' notes on a peer in the `Peer`, not in maps | Two maps and a list were searched for every message. Real nodes gain too |
-| A body's transactions walked once; chunk sets as two words; times with a monotonic reading | About 2% each |
+| A body's transactions walked once; chunk sets as two words; times with a monotonic reading | About 2% each, by the profile |
 | `GOGC` 200 | The collector took an eighth. It costs half as much memory again |
 
 Every report stayed the same, byte for byte. One machine, shared and busy; seed 1:
@@ -62,8 +62,8 @@ Every report stayed the same, byte for byte. One machine, shared and busy; seed 
 | `tip-4000 --nodes 600 --blocks 5 --warmup 30s` | 45 | 33 | half-way; side by side |
 
 That is 30%, where we had hoped for half. Two traps: the address of a field costs a nil check, which is a
-load of the very line that was to be prefetched; and days kept as growing slices took 500 MB more than
-pages do. What is left is flat, and over half is the policies themselves. Sybils triple the cost through
+load of the very line that was to be prefetched; and days kept as growing slices took 400 MB more than
+pages do at 600 nodes. What is left is flat, and over half is the policies themselves. Sybils triple the cost through
 real work: churned connections, and a relay that reviews its repairs at every `Have`.
 
 ## Calibration
@@ -125,7 +125,7 @@ It queues, and what helps is less CPU a block.
 
 Still wrong: real nodes complete a block sooner and save it later than simulated ones (116 ms from one to
 the other at four a core, against 39), and at four a core the simulator has 1.31 copies against 1.25.
-In the herd's reorg, shared cores give 7.2 s against 6.0 with idle ones, so they are not the main cause of the real 11.3.
+In the herd's reorg, shared cores give 7.3 s against 6.0 with idle ones, so they are not the main cause of the real 11.3.
 
 ## The median that was 24% too high
 
