@@ -63,7 +63,7 @@ Every report stayed the same, byte for byte. One machine, shared and busy; seed 
 
 That is 30%, where we had hoped for half. Two traps: the address of a field costs a nil check, which is a
 load of the very line that was to be prefetched; and days kept as growing slices took 400 MB more than
-pages do at 600 nodes. What is left is flat, and over half is the policies themselves. Sybils triple the cost through
+pages do at 600 nodes. A profile-guided build gained 3%, and was not kept. What is left is flat, and over half is the policies themselves. Sybils triple the cost through
 real work: churned connections, and a relay that reviews its repairs at every `Have`.
 
 ## Calibration
