@@ -55,7 +55,7 @@ This one took what the first had left unfixed, and the address book's draws and 
 |---|---|---|---|
 | Listen on eight ports of each host. The book counted entries, and ports are free | Half of the hosts won 89% of draws | A host weighs as its heaviest entry | `TestAHostWeighsAsOneHoweverManyPortsItHas` |
 | Call a bootstrap from 32 ports of each host | With 71% of its callers' hosts honest, 3% of what it named was. Every other defence assumes that this sample is fair | A caller's host has two entries | `TestCallingFromManyPortsPushesNobodyOutOfABootstrapsBook` |
-| Invent neighbours in an honest node's subnet. They weigh next to nothing, but each counted towards the subnet's eight | Honest nodes won 16% of draws in place of 37% | A subnet is capped by weight, not by count | `TestInventedNeighboursDoNotDiluteWhatABootstrapSaid` |
+| Invent neighbours in an honest node's subnet. They weigh next to nothing, but each counted towards the subnet's eight | Honest nodes won 16% of draws, where their share was 37% | A subnet is capped by weight, not by count | `TestInventedNeighboursDoNotDiluteWhatABootstrapSaid` |
 | Hold 512 silent connections | The transport refused every newcomer. The peer set would have evicted, but its limit of 512 left out the peers and was never reached. The simulator has no such gate, so no scenario showed it | Connections that are not admitted, or are closing, give way to new ones | `TestACrowdOfStrangersDoesNotShutOutANewcomer` |
 | Stall 32 handshakes from each of eight addresses | The same | Once half are taken, a source gets one | `TestAFewSourcesCannotTakeEveryHandshake` |
 | Fill the receive window and begin a large frame, before the hello | 2.6 MB for each of 512 connections, by reading | All of them share 24 MB of what comes off the wire; the heaviest go. None may begin an answer | `TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay`, `TestAStrangerCannotBeginAnAnswer` |

@@ -19,7 +19,7 @@ No limit had to move: the relay passes all three in their strict form.
 
 ## Everything else
 
-The first pass took 118 defences out, in the address book, reputation, peer set, transport, download and server.
+The first pass took 126 defences out, in the address book, reputation, peer set, transport, download and server.
 
 - **Thirteen had no test**, which showed in writing the list: a flood of signed claims, speed against random slots, a doubted host in the draw,
   the slow redraw, both limits on dials, near slots for one subnet, near peers that fail together, anchors during an eclipse, the gap between saves,
