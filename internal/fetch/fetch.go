@@ -108,7 +108,6 @@ type Fetcher struct {
 	telling  telling
 	finality finality
 	search   search
-	renewal  renewal
 	counters Counters
 }
 

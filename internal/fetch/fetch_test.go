@@ -194,18 +194,3 @@ func TestAnArchiveDoesNotReferANodeToItself(t *testing.T) {
 		t.Errorf("its only peer was referred %d times", shared)
 	}
 }
-
-func TestSlackConnectionsToArchivesAreRenewedButNeverTheOnlyOne(t *testing.T) {
-	for archives := 1; archives <= 2; archives++ {
-		w := newWorld(t, 3)
-		blocks := w.grow(nil, 1000, 30*kb)
-		n := w.holder(nil) // the first host is an ocean away from the others
-		for range archives {
-			n.dial(w.add(model.Start{Head: tip(blocks)}))
-		}
-		w.reach(tip(blocks), time.Minute, n)
-		if renewals := n.fetcher.Status().Counters.Renewals; (renewals > 0) != (archives > 1) {
-			t.Errorf("%d renewals with %d archives", renewals, archives)
-		}
-	}
-}

@@ -161,7 +161,7 @@ func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) {
 	next := w.grow(tip(blocks), 1, 1000*kb)
 	honest.publish(next)
 	hostile.publish(next, n)
-	w.reach(tip(next), 5*time.Second, n)
+	w.reach(tip(next), 2*time.Second, n)
 }
 
 // FuzzMessages has one peer send any sequence of messages during a catch-up

@@ -134,16 +134,3 @@ const (
 	// stuckAfter is how long the download may stand still before it says why.
 	stuckAfter = 10 * time.Second
 )
-
-// Renewing connections to archives.
-const (
-	// Below renewRTT, Reno recovers by itself within seconds.
-	renewRTT = 40 * time.Millisecond
-	// renewGap lets a new connection show what it can do. It doubles up to
-	// maxRenewGap unless the last try raised the inflow by renewGain, or the
-	// inflow is still below its peak by renewLoss.
-	renewGap    = 4 * time.Second
-	maxRenewGap = 2 * time.Minute
-	renewGain   = 1.15
-	renewLoss   = 1.4
-)

@@ -3,7 +3,7 @@ package fetch
 // Counters count since the start.
 type Counters struct {
 	Requests, Refusals, Timeouts, Hedges, Cancels uint64
-	Lies, Searches, Renewals                      uint64
+	Lies, Searches                                uint64
 	BytesReceived                                 uint64 // in answers
 	BytesKept                                     uint64 // of those, what was still needed
 }

@@ -213,6 +213,9 @@ func (r *round) hedge(waiting []stages.Need) {
 			continue
 		}
 		remaining := a.latest.source.remaining(a.latest, r.now)
+		if r.holdsUpTip(need, a.latest) {
+			remaining = silence
+		}
 		if remaining < tolerated+hedgeAfter || !r.available() {
 			continue
 		}
@@ -234,6 +237,15 @@ func (r *round) hedge(waiting []stages.Need) {
 		r.counters.Hedges++
 		r.askPayloads(q)
 	}
+}
+
+// holdsUpTip reports that a node at the tip has waited long for its next block. Bytes
+// cannot be checked until the last has come, so an answer that looks nearly done
+// may be junk, and one more copy is cheap beside the lag.
+func (r *round) holdsUpTip(need stages.Need, q *request) bool {
+	head := r.status.Head.Height
+	return need.Header.Height == head+1 && r.status.Target.Height <= head+followingSlack &&
+		r.now.Sub(q.sentAt) >= hedgeAfter+2*q.source.peer.RTT
 }
 
 func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {

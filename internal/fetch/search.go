@@ -67,9 +67,6 @@ func (r *round) seek() {
 	stalled := r.now.Sub(s.progressAt) > patience
 	long := r.status.Target.Height > r.status.Head.Height+longDownload
 	hungry := long && r.waiting > 0 && r.proven+r.strangers < r.budget
-	if hungry {
-		r.renew()
-	}
 	if r.now.Before(s.nextAt) {
 		return
 	}

@@ -41,11 +41,10 @@ const (
 type detourOut struct {
 	conn     *conn
 	quic     *quic.Conn
-	stream   quicStream
+	stream   Stream
 	ticket   ticket
 	cipher   cipher.AEAD
-	deadline time.Time   // the writer's
-	overdue  *time.Timer // for the next report
+	deadline time.Time // the writer's
 
 	room, forStream, forDatagrams chan struct{}
 
@@ -79,13 +78,12 @@ func (c *conn) runDetour(q *quic.Conn, offer *atomic.Pointer[detourOut]) {
 	}
 	s.SetDeadline(time.Time{})
 	d := &detourOut{
-		conn: c, quic: q, stream: s.(quicStream), ticket: ticket(answer[len(accepted):]),
+		conn: c, quic: q, stream: s, ticket: ticket(answer[len(accepted):]),
 		room: make(chan struct{}, 1), forStream: make(chan struct{}, 1), forDatagrams: make(chan struct{}, 1),
 		pieceWindow: pieceWindow{budget: &c.network.quic.detourWindows}, limit: firstPieces, rested: true,
 		governor: governor.New(time.Now(), pathOf(q)),
 	}
-	d.cipher, d.overdue = d.ticket.cipher(), time.AfterFunc(time.Hour, d.insist)
-	defer d.overdue.Stop()
+	d.cipher = d.ticket.cipher()
 	c.network.routines.Go(func() { c.cancel(d.pumpStream()) })
 	c.network.routines.Go(d.pumpDatagrams)
 	offer.Store(d)
@@ -100,9 +98,6 @@ func (d *detourOut) SetWriteDeadline(t time.Time) error { d.deadline = t; return
 func (d *detourOut) CloseWrite() error { return nil } // the connection's end closes it
 
 func (d *detourOut) Write(b []byte) (n int, err error) {
-	if d.idle() {
-		d.expectReport()
-	}
 	for n = d.cut(b); n < len(b); n += d.cut(b[n:]) {
 		select {
 		case <-d.room:
@@ -276,25 +271,7 @@ func (d *detourOut) readReports() error {
 		if !d.takeReport(r) {
 			return errDetour
 		}
-		d.stream.SetPriority(int8(wire.Bulk), false)
-		d.expectReport()
 	}
-}
-
-func (d *detourOut) expectReport() { d.overdue.Reset(2*pathOf(d.quic).RTT + 4*leastPollGap) }
-
-// insist lets the stream go first until the next report. Live messages that fill
-// Reno's window would otherwise keep the polls back, and so stop the datagrams.
-func (d *detourOut) insist() {
-	if !d.idle() {
-		d.stream.SetPriority(int8(wire.Control), false)
-	}
-}
-
-func (d *detourOut) idle() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.pieces) == 0
 }
 
 // takeReport frees what has arrived and queues what has not, unless it is false.

@@ -30,7 +30,8 @@ type liveness struct {
 	// A refusal lasts while the node is behind and lastData is recent.
 	behind   bool
 	lastData time.Time
-	lastFed  *node // the block whose data last renewed the refusal
+	lastFed  *node     // the block whose data last renewed the refusal
+	unfed    time.Time // what lastData was before
 	timer    machine.Timer
 	// withheld is the first block that was missing when patience last ran out.
 	// While it still is, headers above it start no new refusal.
@@ -76,7 +77,11 @@ func (s *Stages) fed(n *node) {
 	onBest := s.tree.OnBest(n)
 	s.wanting.fed = s.wanting.fed || onBest
 	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.inDoubt()) {
-		s.liveness.lastData, s.liveness.lastFed, s.liveness.behind = s.env.Now(), n, true
+		l, now := &s.liveness, s.env.Now()
+		if l.unfed = l.lastData; !l.behind {
+			l.unfed = now
+		}
+		l.lastData, l.lastFed, l.behind = now, n, true
 	}
 }
 
@@ -90,6 +95,9 @@ func (s *Stages) fetching() bool {
 	if l.behind = behind; !behind {
 		l.lastFed = nil
 		return false
+	}
+	if l.lastFed != nil && l.lastFed.Dead() {
+		l.lastData, l.lastFed = l.unfed, nil // a block that turns out invalid has earned no time
 	}
 	if s.distant(s.tree.BestReady()) {
 		l.lastData = now // the data is here, and being applied

@@ -148,3 +148,16 @@ func TestStateIsAnsweredFromFinalizedToHeadOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInvalidBlockDoesNotProlongTheWaitForAWithheldChain(t *testing.T) {
+	w, n, tip := following(t, 5)
+	n.OfferHeaders(w.grow(tip, 6, heavier(9)).Header)
+	light := w.grow(tip, 3)
+	n.push(light.after(5)...)
+	n.push(w.grow(w.genesis, 1, heavier(20))) // the head is now short and heavy
+	n.pass(9 * time.Second)
+	n.push(w.grow(light, 1, heavier(20), wrongRoot))
+	n.wantMode(stages.Syncing)
+	n.pass(time.Second)
+	n.wantMode(stages.Live)
+}
