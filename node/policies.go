@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/addrbook"
@@ -28,7 +30,7 @@ func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, MemoryBytes: c.payloadBytes()},
+			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * cmp.Or(c.Cores, runtime.GOMAXPROCS(0))},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Log:                  c.Log,
 	}

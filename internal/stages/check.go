@@ -118,18 +118,10 @@ func (s *Stages) source(path []*node) (state.Blocks, machine.Cost) {
 			cost.ReadBytes += int(n.DiffLen)
 		}
 	}
-	return func(yield func(state.Block, error) bool) {
-		for _, it := range items {
-			diff, err := s.checkedDiff(it.header, it.warm, it.checked)
-			if err != nil {
-				yield(state.Block{}, err)
-				return
-			}
-			if !yield(state.BlockOf(it.header, diff), nil) {
-				return
-			}
-		}
-	}, cost
+	return readInOrder(len(items), s.config.Readers, func(i int) (state.Block, error) {
+		diff, err := s.checkedDiff(items[i].header, items[i].warm, items[i].checked)
+		return state.BlockOf(items[i].header, diff), err
+	}), cost
 }
 
 // checkedDiff runs in a job.

@@ -38,7 +38,7 @@ func (p planned) ApplySpilled(ctx context.Context, blocks state.Blocks, last uin
 
 // spilling makes a node whose windows are more blocks than its usual headers.
 func spilling(t testing.TB, w *world, fs vfs.FS) *node {
-	n := newNode(t, w, fs, stages.Config{WindowHeaders: 12, MemoryBytes: 8 << 10, History: 6})
+	n := newNode(t, w, fs, stages.Config{WindowHeaders: 12, MemoryBytes: 8 << 10, History: 6, Readers: 3})
 	n.plan = state.Plan{SpillBytes: 1 << 30, SpillBlocks: 30, SpillFromBytes: 200}
 	return n
 }

@@ -85,6 +85,9 @@ type Config struct {
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default
 	// 64 MiB.
 	MemoryBytes int
+	// Readers is how many goroutines may read blocks back for the state. Zero
+	// leaves that to the job itself.
+	Readers int
 	// WindowBytes bounds how far ahead of the head payloads are asked for. They
 	// wait on disk. Default a few of the state's windows, and at least 256 MiB.
 	WindowBytes int

@@ -1,0 +1,35 @@
+package stages
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+func TestBlocksReadAtOnceComeInOrderUpToTheFirstThatFails(t *testing.T) {
+	const count, readers = 50, 3
+	for bad := range count + 1 {
+		var yielded atomic.Int64
+		var last error
+		for b, err := range readInOrder(count, readers, func(i int) (state.Block, error) {
+			if i >= int(yielded.Load())+readers*readerBlocks {
+				t.Errorf("block %d is read after only %d", i, yielded.Load())
+			}
+			if i == bad || i == bad+readerBlocks {
+				return state.Block{}, io.ErrUnexpectedEOF
+			}
+			return state.Block{Ref: chain.Ref{Height: uint64(i)}, Diff: chain.NewDiff(nil)}, nil
+		}) {
+			if last != nil || err == nil && int64(b.Ref.Height) != yielded.Add(1)-1 {
+				t.Fatalf("block %d came after %d and %v", b.Ref.Height, yielded.Load(), last)
+			}
+			last = err
+		}
+		if int(yielded.Load()) != bad || (last == nil) != (bad == count) {
+			t.Fatalf("%d blocks and %v, where block %d fails", yielded.Load(), last, bad)
+		}
+	}
+}
