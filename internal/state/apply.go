@@ -142,7 +142,9 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 	}
 	u.clean(v, cleanBytes)
 	handles := u.load(diffs)
-	u.readAheadIfDense(v, len(handles))
+	if u.readAheadIfDense(v, len(handles)); u.scan != nil {
+		s.cleanInAdvance(u, v, int64(u.window.bytes))
+	}
 	next, roots, err := s.derive(v, u, handles)
 	if err == nil {
 		next.back = back
@@ -183,7 +185,7 @@ func (s *Store) derive(v *version, u *update, handles []handle) (*version, []cha
 	}
 	next := s.successor(v, u, root)
 	written := int64(next.treeEnd - before)
-	if len(handles) > 0 || u.rewindTo != 0 {
+	if len(handles) > 0 && u.scan == nil || u.rewindTo != 0 {
 		s.owe(next, written-u.movedBytes.Load())
 	}
 	s.mu.Lock()

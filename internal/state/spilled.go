@@ -17,10 +17,6 @@ const (
 	maxLoadBytes = 256 << 20
 	// sortingShare is about how much of a spilled window's time goes on spilling.
 	sortingShare = 0.15
-	// keptLogShare of the live data is how much of the old log outlasts a spilled
-	// window. The window reads nearly every bucket anyway, so this is the
-	// cheapest time to move the rest.
-	keptLogShare = 1.0
 )
 
 // ApplySpilled applies the final blocks up to last as one window, however much
@@ -134,9 +130,9 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 // pass makes the version after the window's blocks, and the root after each.
 func (w *spilledWindow) pass(v *version) (*version, []chain.Hash, error) {
 	s, u := w.store, w.store.newUpdate(v)
-	u.clean(v, int64(v.treeEnd-v.treeFloor())-int64(keptLogShare*float64(v.liveBytes))-s.limits.spareBytes)
 	u.readAheadIfDense(v, w.writes)
-	w.done, s.debtBytes = 0, 0
+	s.cleanInAdvance(u, v, w.size.Load())
+	w.done = 0
 	out, err := w.subtree(u, []ref{v.root}, position{})()
 	if err != nil {
 		return nil, nil, err

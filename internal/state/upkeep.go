@@ -114,6 +114,16 @@ func (u *update) clean(v *version, bytes int64) {
 	}
 }
 
+// cleanInAdvance makes a large window do all the cleaning that its own writing
+// will call for. It reads most of the log anyway, so there is no cheaper time. The
+// caller holds writing.
+func (s *Store) cleanInAdvance(u *update, v *version, diffBytes int64) {
+	const writtenPerDiffByte = 3
+	kept := max(v.liveBytes, int64(settledDisk*float64(v.liveBytes))-writtenPerDiffByte*diffBytes)
+	u.clean(v, int64(v.treeEnd-v.treeFloor())-kept-s.limits.spareBytes)
+	s.debtBytes = 0
+}
+
 func (s *Store) cleanAndWake() error {
 	defer wake(s.wakeSaver)
 	return s.clean()
