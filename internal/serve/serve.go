@@ -79,9 +79,10 @@ type Server struct {
 	turn    uint64    // the bytes that the group last served had had
 	timer   machine.Timer
 
-	pace     pace
-	sent     recent
-	counters Counters
+	pace      pace
+	sent      recent
+	unclaimed recent // of those, what its asker may not have had time to claim
+	counters  Counters
 }
 
 // client is a peer that has asked for something.

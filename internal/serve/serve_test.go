@@ -209,6 +209,20 @@ func TestAnArchiveRefersRepeatsUnlessTheAskerInsists(t *testing.T) {
 	}
 }
 
+func TestAnArchiveDoesNotReferToAPeerThatHasPrunedTheBlock(t *testing.T) {
+	b := newBench(Config{Archive: true})
+	fast, slow := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
+	for height := uint64(1); height <= 15; height++ { // it stays busy, and claims nothing
+		b.ask(fast, height, false)
+		b.run(time.Second)
+	}
+	b.ask(slow, 1, false)
+	b.ask(slow, 15, false)
+	if b.run(time.Second); b.answers(slow) != 1 || b.Counters().Shared != 1 {
+		t.Errorf("%d answers and %d referrals", b.answers(slow), b.Counters().Shared)
+	}
+}
+
 func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBench(Config{Archive: rapid.Bool().Draw(t, "archive"), UploadBytesPerSec: rapid.IntRange(0, 1).Draw(t, "capped") * 100 * blockBytes})

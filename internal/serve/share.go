@@ -27,7 +27,8 @@ func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
 	if first > last || last > s.ledger.Finalized().Height {
 		return false
 	}
-	s.sent.age(s.env.Now())
+	s.sent.age(s.env.Now(), shareTime)
+	s.unclaimed.age(s.env.Now(), claimTime)
 	if fresh := s.sent.fresh(first); fresh > first && !m.Insist && s.sharedWithOthers(c, first) {
 		s.counters.Shared++
 		s.env.Send(c.peer, &wire.Refusal{ID: m.ID, Why: wire.Shared, Fresh: fresh})
@@ -37,17 +38,19 @@ func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
 	for _, want := range m.Wants {
 		if h := want.Block.Height; first <= h && h <= last {
 			s.sent.current.add(h)
+			s.unclaimed.current.add(h)
 		}
 	}
 	return false
 }
 
 // sharedWithOthers reports that there is somebody to refer a peer to. There is not
-// if the earlier asker has left, or is this one come back after a crash.
+// if the earlier asker has left or pruned the block, or is this one come back after a crash.
 func (s *Server) sharedWithOthers(c *client, height uint64) bool {
 	now := s.env.Now()
-	return slices.ContainsFunc(s.clients, func(other *client) bool { return other != c && now.Sub(other.sharedAt) < claimTime }) ||
-		slices.ContainsFunc(s.directory.Holders(height, c.peer), func(h wire.Holder) bool { return !h.Archive })
+	onItsWay := s.unclaimed.fresh(height) > height &&
+		slices.ContainsFunc(s.clients, func(other *client) bool { return other != c && now.Sub(other.sharedAt) < claimTime })
+	return onItsWay || slices.ContainsFunc(s.directory.Holders(height, c.peer), func(h wire.Holder) bool { return !h.Archive })
 }
 
 // recent is the heights that were sent in this period and the one before.
@@ -56,11 +59,11 @@ type recent struct {
 	since             time.Time
 }
 
-func (r *recent) age(now time.Time) {
+func (r *recent) age(now time.Time, period time.Duration) {
 	switch age := now.Sub(r.since); {
-	case age >= 2*shareTime:
+	case age >= 2*period:
 		*r = recent{since: now}
-	case age >= shareTime:
+	case age >= period:
 		*r = recent{previous: r.current, since: now}
 	}
 }
