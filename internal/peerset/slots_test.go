@@ -169,3 +169,21 @@ func TestFeelersTestTheBookAndDisturbNoPeer(t *testing.T) {
 		t.Errorf("before: %+v; after: %+v", before, after)
 	}
 }
+
+func TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers(t *testing.T) {
+	r := newRig(t)
+	honest := r.crowd(216, 216, far)
+	rented := byAffinity(r.crowd(20_000, 20_000, far))[20_000-184:] // 46% of the nodes, all with better numbers
+	r.remotes = slices.Concat(honest, rented)
+	r.mix()
+	kept := 0
+	for range 10 {
+		r.stored = nil
+		r.boot(Config{}, honest[0])
+		r.run(20 * time.Second)
+		kept += among(r.inSlot(wire.ForRandom), honest)
+	}
+	if kept < 36 { // the four slots that are not drawn for their numbers
+		t.Errorf("%.1f random peers are honest", float64(kept)/10)
+	}
+}

@@ -154,6 +154,13 @@
 - name: Most random peers are drawn for their lottery number
   old: 'q.BestOf = affineDraws'
   test: TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege
+- name: Four random slots ignore the lottery
+  old: 'affine*RandomSlots < affineSlots*(len(groups)+1)'
+  new: 'true'
+  test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
+- name: and avoid the addresses that it favours
+  always: 'd.affine || !addrbook.Lucky(s.reach.self, a.At.Addr())'
+  test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: Failing peers lose their slots
   old: 's.failing(worst)'
   new: 'false'
