@@ -147,6 +147,23 @@ Inbound load is uneven by a factor of two between p10 and p90, and Sybils fill w
 Everyone starts with five or six honest random peers and replaces those that fail, but nobody ever supplies the sequencer's node, so nobody fails it,
 and it kept its first draw for the whole run: 2, 4, 6 and 9 honest of 16 in four runs. Those are the peers that it seeds.
 
+## Renting addresses
+
+In `attacks/rented.yaml` half of the Sybils take a fresh address, subnet and identity about every 20 s. That sheds their doubt, which is what stops a Sybil
+from displacing one caller a second at every full node. The callers that go are those with low lottery numbers: the near peers that came by hints.
+At 1,000 nodes (seed 13, `0474242`) p99 was 677 ms against 661 without renting, but the worst node had 1,249 against 691, and one NAT'd node in a hundred had no honest peer in its region.
+
+Two guesses at a cure changed nothing. 600 nodes, `7891efb`, seeds 13 and 14:
+
+| | Honest of 12 near, behind NAT | p99, ms |
+|---|---:|---:|
+| as it is | 8.9, 8.6 | 573, 549 |
+| strangers that fail do not count as a betrayal, against a peer that has served | 8.7, 8.7 | 574, 693 |
+| and under attack a drawn peer does not replace a hinted one that is on probation | 8.7, 8.4 | 548, 644 |
+
+Counting why connections ended then showed that more of the near peers that deliver are lost to the listener's eviction than to any choice of the dialler's.
+That is the price of always admitting a newcomer, and we left it.
+
 ## A healthy catch-up looked like an eclipse
 
 Replay moves the head in windows, at least 5 s apart, and 4 s without a fresh head start a search. A node with 6,000 blocks to fetch began 13 searches in 98 s,

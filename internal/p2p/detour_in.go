@@ -39,7 +39,7 @@ type detourIn struct {
 // serveDetour accepts a peer's detour, and reads its stream.
 func (c *conn) serveDetour(s Stream) {
 	m, ok := c.muxer.(quicMuxer)
-	if !ok {
+	if !ok || !c.mayAnswer() { // a few bytes could fill its window with pieces
 		s.Reset()
 		return
 	}

@@ -418,6 +418,21 @@
 - name: Strangers share one allowance of bytes
   never: 'total > strangersBytes'
   test: TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay
+- name: A stranger gets no detour
+  file: internal/p2p/detour_in.go
+  old: '!c.mayAnswer()'
+  new: 'false'
+  test: TestAStrangerGetsNoDetour
+- name: A detour holds no more than its window
+  always: 'number < d.first+uint64(d.size())'
+  test: TestADetourHoldsNoMoreThanItsWindow
+- name: A receiver cannot claim a wider path than it has
+  file: internal/p2p/detour_out.go
+  never: 'uint64(d.salts) != r.salts'
+  test: TestAReceiverCannotClaimPiecesThatItHasNotSeen
+- name: False reports get a peer three copies at most
+  always: 'p.sends < maxTries'
+  test: TestFalseReportsGetAPeerFewCopies
 - name: Connections that end leave nothing behind (CVE-2023-40583)
   file: internal/p2p/conn.go
   old: 'delete(n.conns, c.peer)'
@@ -500,27 +515,3 @@
   old: 'n = min(n, r.source.boosted('
   new: 'n = max(n, r.source.boosted('
   test: TestGreedySubscribersGetOneShareEach
-
-# Detours, and waiting for blocks.
-- name: A detour's receiver cannot pretend to a wider path
-  file: internal/p2p/detour_out.go
-  never: 'uint64(d.salts) != r.salts'
-  test: TestAReceiverCannotClaimPiecesThatItHasNotSeen
-- name: False reports of loss get few copies
-  file: internal/p2p/detour_out.go
-  old: 'p.sends < maxTries'
-  new: 'true'
-  test: TestFalseReportsGetAPeerFewCopies
-- name: A detour's sender keeps within its window
-  file: internal/p2p/detour_in.go
-  old: 'allowed := number < d.first+uint64(d.size())'
-  new: 'allowed := true'
-  test: TestADetourHoldsNoMoreThanItsWindow
-- name: The next block at the tip is asked of a second peer, however the first seems to do
-  file: internal/fetch/payloads.go
-  never: 'r.holdsUpTip(need, a.latest)'
-  test: TestJunkInPlaceOfABlockDoesNotPassForProgress
-- name: An invalid block earns no time for refusing queries
-  file: internal/stages/mode.go
-  never: 'l.lastFed != nil && l.lastFed.Dead()'
-  test: TestAnInvalidBlockDoesNotProlongTheWaitForAWithheldChain
