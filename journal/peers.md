@@ -181,5 +181,6 @@ Twelve `tessel node` processes in a network namespace, with the kernel's own NAT
 | The sequencer stopped for 40 s | A search within 8 s; 19 dials, and no peer lost to it |
 | `kill -9` of every node but the sequencer's, and a restart with no `--bootstrap` | All at the tip within 15 s; an operator's ban was still there |
 | A group file | Shown by `tessel peers` |
+| Five nodes on IPv6 alone, the sequencer hidden and pinned at both ends | At the tip, grouped by /32, over QUIC and TCP; a third node knew three addresses, not four |
 
 Port mapping has never met a router.
