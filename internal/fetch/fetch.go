@@ -42,6 +42,7 @@ type Ledger interface {
 	Header(block chain.Ref) *chain.Header
 	Held() (headers wire.Span, blocks []wire.Span)
 	Busy() bool
+	Stuck(why string)
 
 	MissingHeaders() []stages.Gap
 	MissingPayloads() iter.Seq[stages.Need]

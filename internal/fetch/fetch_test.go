@@ -150,6 +150,19 @@ func TestTheHolderOfOldHistoryIsFoundThroughANeighbour(t *testing.T) {
 	}
 }
 
+func TestANodeThatWaitsForHeadersAboveEveryPeersSaysSo(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 50, kb)
+	n := w.holder(nil)
+	n.dial(w.holder(tip(blocks[:10])))
+	w.run(time.Second)
+	n.host.Call(func() { n.stages.OfferHeaders(tip(blocks)) })
+	w.run(15 * time.Second)
+	if why := n.fetcher.Status().Stuck; why != "no peer's chain reaches height 49" {
+		t.Errorf("the reason given is %q", why)
+	}
+}
+
 func TestAHerdFeedsItselfFromOneCopy(t *testing.T) {
 	w := newWorld(t, 9)
 	blocks := w.grow(nil, 1500, 40*kb)

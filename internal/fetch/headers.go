@@ -29,6 +29,9 @@ func (r *round) planHeaders() {
 			gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
 		}
 		r.shareOut(gap)
+		if gap == gaps[0] && !slices.ContainsFunc(r.sources, func(s *source) bool { return s.best != nil && s.best.Height >= gap.Last }) {
+			r.unreached = gap.Last
+		}
 		if urgent := gap.Last; r.unheld.height == 0 {
 			if gap.Rising {
 				urgent = gap.First

@@ -22,9 +22,10 @@ type round struct {
 
 	copies int // further copies that the most urgent request may have
 
-	missing bool   // something is, whether or not it has been asked for
-	waiting uint64 // the first block that no peer could be asked for now
-	unheld  lack   // the most urgent thing that no peer can be expected to supply
+	missing   bool   // something is, whether or not it has been asked for
+	waiting   uint64 // the first block that no peer could be asked for now
+	unreached uint64 // a missing header that is above every peer's best
+	unheld    lack   // the most urgent thing that no peer can be expected to supply
 }
 
 // wake plans soon, and no more often than planGap.

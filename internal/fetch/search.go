@@ -171,6 +171,8 @@ func (r *round) explain() {
 	case r.now.Sub(r.search.progressAt) < stuckAfter:
 	case len(r.sources) == 0:
 		why = "no peer is connected"
+	case r.unreached > 0:
+		why = fmt.Sprintf("no peer's chain reaches height %d", r.unreached)
 	case r.unheld.height > 0:
 		why = fmt.Sprintf("no peer supplies the %s at height %d; searching for one that does", r.unheld.what, r.unheld.height)
 	default:
@@ -179,5 +181,8 @@ func (r *round) explain() {
 	if why != "" && r.search.stuck == "" {
 		r.log.Warn("download is stuck", "reason", why)
 	}
-	r.search.stuck = why
+	if why != r.search.stuck {
+		r.search.stuck = why
+		r.ledger.Stuck(why)
+	}
 }

@@ -26,6 +26,7 @@ const (
 type liveness struct {
 	start    time.Time
 	started  bool   // the node has been live since its start
+	stuck    string // as the fetcher says
 	expelled uint64 // the height of a certificate that took the head away
 	// A refusal lasts while the node is behind and lastData is recent.
 	behind   bool
@@ -36,6 +37,13 @@ type liveness struct {
 	// withheld is the first block that was missing when patience last ran out.
 	// While it still is, headers above it start no new refusal.
 	withheld *node
+}
+
+// Stuck adds to a syncing node's reason why its download stands still, or with
+// an empty string, takes that back.
+func (s *Stages) Stuck(why string) {
+	s.liveness.stuck = why
+	s.publish()
 }
 
 // heaviest is the best signed header that is not known to be ruled out.

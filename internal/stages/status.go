@@ -62,7 +62,9 @@ type published struct {
 
 func (s *Stages) publish() {
 	p := &published{found: s.footing.found, recent: s.recent, final: s.durable.Final[0], kept: s.progress.Kept}
-	p.Mode, p.Reason = s.mode()
+	if p.Mode, p.Reason = s.mode(); p.Mode == Syncing && s.liveness.stuck != "" {
+		p.Reason += "; " + s.liveness.stuck
+	}
 	p.Base, p.Counters = s.progress.Base, s.counters
 	if !p.found {
 		p.recent, p.Base = []*chain.Header{s.genesis.Header}, chain.Ref{}

@@ -116,7 +116,7 @@ func (l *log) append(r *records) (base uint64, err error) {
 	base = l.end.Load()
 	r.place(base)
 	if _, err := l.open.file.Write(r.b); err != nil {
-		l.failed = fmt.Errorf("writing the state: %w", err)
+		l.failed = writeFailed(err)
 		return 0, l.failed
 	}
 	l.open.size.Add(uint64(len(r.b)))
@@ -132,7 +132,7 @@ func (l *log) makeRoom() error {
 	start := (end>>eraBits + 1) << eraBits
 	file, err := l.fs.Create(l.path(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return fmt.Errorf("writing the state: %w", err)
+		return writeFailed(err)
 	}
 	l.open = l.add(start, file)
 	l.end.Store(start)
@@ -240,4 +240,8 @@ func (l *log) close() (err error) {
 		err = errors.Join(err, s.file.Close())
 	}
 	return err
+}
+
+func writeFailed(err error) error {
+	return fmt.Errorf("writing the state: %w; nothing is lost: free space or check the disk, then restart", err)
 }
