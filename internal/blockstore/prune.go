@@ -70,12 +70,7 @@ func (t *tally) summary(seg segment) summary {
 // is expected.
 func (s *Store) Tidy(keep Retention) error {
 	return s.write(func() error {
-		var due []segment
-		for _, m := range *s.sealed.Load() {
-			if m.Due > 0 && m.Due < keep.From && len(due) < maxRetired {
-				due = append(due, m.Segment)
-			}
-		}
+		due := s.due(keep)
 		if s.active.size < s.segmentBytes && len(due) < maxRetired {
 			return nil
 		}
@@ -86,6 +81,18 @@ func (s *Store) Tidy(keep Retention) error {
 		}
 		return s.roll(due)
 	})
+}
+
+// Overdue reports whether Tidy would delete as much as one call may.
+func (s *Store) Overdue(keep Retention) bool { return len(s.due(keep)) == maxRetired }
+
+func (s *Store) due(keep Retention) (due []segment) {
+	for _, m := range *s.sealed.Load() {
+		if m.Due > 0 && m.Due < keep.From && len(due) < maxRetired {
+			due = append(due, m.Segment)
+		}
+	}
+	return due
 }
 
 // evacuate leaves nothing in a segment that the index refers to. What is needed

@@ -164,3 +164,17 @@ func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatCatchUpLeavesToPruneGoesWithinAFewSmallBlocks(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 300), spilling(t, w, vfs.NewCrashableMem())
+	n.config.MemoryBytes, n.config.WindowHeaders, n.plan.SpillBlocks = 64<<10, 300, 300
+	n.mustBoot()
+	serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Last == 295 })
+	n.stuck[machine.Apply] = false
+	catchUp(n, tip)
+	n.push(w.grow(tip, 4).after(300)...)
+	if _, err := n.store.Diff(tip.at(20).ref()); err == nil {
+		t.Fatal("old blocks are still on disk")
+	}
+}

@@ -55,6 +55,7 @@ type saver struct {
 
 	tidying    bool
 	untidy     int // bytes saved since the last upkeep
+	looked     int // what untidy was when upkeep was last considered
 	savedUpTo  struct{ headers, bodies, diffs *node }
 	savedAhead uint64 // see findSavedAhead
 }
@@ -184,12 +185,16 @@ func (s *Stages) retain() {
 // as far from the next as can be.
 func (s *Stages) tidy() {
 	w := &s.saver
-	if w.tidying || w.untidy < min(tidyBytes, s.config.MemoryBytes/4) {
+	if w.tidying || w.untidy == w.looked {
 		return
 	}
-	w.tidying, w.untidy = true, 0
 	keep := s.durable.Kept
 	keep.From = min(keep.From, s.replayFloor()+1)
+	// Catch-up ends with whole windows to prune, and then little more is saved.
+	if w.looked = w.untidy; w.untidy < min(tidyBytes, s.config.MemoryBytes/4) && !s.store.Overdue(keep) {
+		return
+	}
+	w.tidying, w.untidy, w.looked = true, 0, 0
 	var err error
 	s.do(machine.Chore, machine.Cost{}, func() { err = s.store.Tidy(keep) }, func() {
 		if w.tidying = false; err != nil {

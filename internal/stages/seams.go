@@ -28,6 +28,8 @@ type Store interface {
 	Commit(*blockstore.Batch) error
 	// Tidy does upkeep, and may drop the payloads that keep does not name.
 	Tidy(keep blockstore.Retention) error
+	// Overdue reports, without waiting, that Tidy has a backlog to drop.
+	Overdue(keep blockstore.Retention) bool
 }
 
 // State is the keys and values at one block, with the means to go back as far

@@ -162,3 +162,6 @@ func (s *Store) Tidy(keep blockstore.Retention) error {
 	}
 	return nil
 }
+
+// Overdue reports no backlog, as Tidy drops everything at once.
+func (s *Store) Overdue(blockstore.Retention) bool { return false }
