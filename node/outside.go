@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -94,6 +95,9 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 	s.At, s.Traffic, s.Addresses = time.Now(), n.network.Traffic(), n.Addresses()
 	if usage, err := n.cfg.Seams.FS.GetDiskUsage(n.cfg.DataDir); err == nil {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
+	}
+	if usage := new(syscall.Rusage); syscall.Getrusage(syscall.RUSAGE_SELF, usage) == nil {
+		s.Disk.ReadBytes = uint64(usage.Inblock) * 512 // too little on macOS, which counts reads
 	}
 	return s, err
 }

@@ -21,11 +21,13 @@ const (
 	loneSeconds = 100e-9
 	loneScaling = 0.75 // the power of the cores by which that falls
 	windowGain  = 3.5
-	// Each unit of a window's spread adds spreadCost to the cost of its writes: 0.03
-	// was measured with the state cached, and 0.25 with it on disk. Beyond mostSpread
-	// a window no longer touches all of the state.
-	spreadCost = 0.1
-	mostSpread = 32
+	// The cost of a write goes with a power of its window's spread, which was
+	// measured with the state in the page cache, and with it on disk. Below the
+	// bounds the state is a minor cost, and above them a window reads only part of it.
+	cachedPower, coldPower  = 0.2, 0.55
+	leastSpread, mostSpread = 1, 32
+	// steadiness is the share of the time left over which a change of mind is spread.
+	steadiness = 0.1
 	// nearBlocks is how far a node may be behind, and yet answer.
 	nearBlocks = 3
 )
@@ -36,6 +38,8 @@ const (
 // Each is an amount, known from the headers, over a rate that is measured apart
 // from the other's, less the pace of the tip.
 type forecast struct {
+	outlook outlook
+
 	last  reading
 	now   totals
 	past  past
@@ -64,6 +68,7 @@ func (f *forecast) observe(r reading) {
 		f.begun, f.past = true, nil
 	}
 	f.now.at, f.now.heights = r.at, heights{r.target.blocks, r.target.blocks - r.headersMissing, r.saved.blocks, r.applied.blocks}
+	f.now.read = r.readBytes
 	f.now.waiting += elapsed * max(min(r.saved.bytes, r.certified.bytes)-r.applied.bytes, 0)
 	if r.held+before.held == 0 && (r.stateMissing > 0 || f.missing(before) > before.blockBytes()) {
 		f.now.link.add(effort{payload + state, elapsed})
@@ -80,6 +85,17 @@ func (f *forecast) observe(r reading) {
 	}
 	f.strayBytes = min(max(f.strayBytes, 0), r.target.above(r.saved).bytes)
 	f.past.add(f.now)
+	f.steady(f.judge(), elapsed)
+}
+
+// steady counts the outlook down, and draws it towards a new one. The work of a
+// second, or a share of a window, is too uneven to be shown as it is.
+func (f *forecast) steady(o outlook, elapsed float64) {
+	if was := f.outlook.all - elapsed; was > o.all/2 && was < o.all*2 {
+		o.all = was + (o.all-was)*min(elapsed/(steadiness*min(was, f.run())), 1)
+		o.download = min(o.download, o.all)
+	}
+	f.outlook = o
 }
 
 // missing is the payload that is still to be downloaded.
@@ -97,7 +113,7 @@ func (f *forecast) noteApplied(before, r reading) {
 	switch f.busyThen, f.longestStep = r.busy, max(f.longestStep, step.seconds); {
 	case r.applied.blocks <= r.certified.blocks:
 		f.now.replay.add(step)
-		f.now.spread += step.work * min(before.spread, mostSpread)
+		f.now.spread += step.work * min(max(before.spread, leastSpread), mostSpread)
 	case before.applied.blocks+nearBlocks >= before.certified.blocks:
 		f.now.lone.add(step)
 	}
@@ -133,7 +149,7 @@ func (f *forecast) pace() heights {
 // outlook is in seconds from now. Zero is unknown, and infinity never.
 type outlook struct{ headers, download, all float64 }
 
-func (f *forecast) outlook() (o outlook) {
+func (f *forecast) judge() (o outlook) {
 	r, run := f.last, f.run()
 	if run > 0 && f.begun && (r.stateMissing == 0 || f.importedShare > 0) {
 		o = f.at(f.rates(run * mostLookBack))
@@ -180,8 +196,10 @@ func (f *forecast) replayLately() (seconds, slowing float64) {
 	lookBack := min(max(r.certified.above(r.applied).work(), now.replay.work/8), now.replay.work/2)
 	then := f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work-lookBack })
 	spread := (now.spread - then.spread) / (now.replay.work - then.replay.work)
+	cold := min((now.read-then.read)/(now.spread-then.spread), 1)
+	power := cachedPower + cold*(coldPower-cachedPower)
 	// Windows that were smaller than planned, for want of blocks, will stay so.
-	return now.replay.since(then.replay), max((1+spreadCost*min(r.spreadAhead, mostSpread))/(1+spreadCost*spread), 1)
+	return now.replay.since(then.replay), math.Pow(max(min(r.spreadAhead, mostSpread)/spread, 1), power)
 }
 
 // linkOver is the seconds that a byte has taken, or zero if the link was never the limit.
@@ -225,7 +243,7 @@ func (f *forecast) at(v rates) (o outlook) {
 
 // losing returns the rates of a run that has for a while been no faster than the tip.
 func (f *forecast) losing() *rates {
-	if f.run() < changedFor || !math.IsInf(f.outlook().all, 1) {
+	if f.run() < changedFor || !math.IsInf(f.outlook.all, 1) {
 		return nil
 	}
 	return new(f.rates(f.run() * mostLookBack))

@@ -44,7 +44,10 @@ type Sample struct {
 }
 
 // Disk is the file system under the data directory. TotalBytes is zero if it cannot tell.
-type Disk struct{ FreeBytes, TotalBytes uint64 }
+type Disk struct {
+	FreeBytes, TotalBytes uint64
+	ReadBytes             uint64 // by this process, and not from the page cache
+}
 
 // Facts are what never changes about a node.
 type Facts struct {

@@ -66,6 +66,9 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 		} else if s.PerSecond > 0 {
 			text += fmt.Sprintf(" at %.0f/s", s.PerSecond)
 		}
+		if r.EtaMs == nil && s.EtaMs != nil { // as for headers, which come before all else
+			text += ", " + units.Left(*s.EtaMs) + " left"
+		}
 		attrs = append(attrs, s.Name, text)
 	}
 	eta := "unknown"

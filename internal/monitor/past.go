@@ -13,6 +13,7 @@ type totals struct {
 	link    effort  // leaving out the time that it was held back, or had nothing to fetch
 	replay  effort  // on final blocks, in windows
 	spread  float64 // of those windows, times their work
+	read    float64 // bytes, from the disk itself
 	lone    effort  // on the others, one by one
 }
 

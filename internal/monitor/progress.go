@@ -34,7 +34,7 @@ func (p *progress) follow(c stages.Status, r reading) {
 // stages says how far each stage has come towards the best header known, and how
 // long the whole will take.
 func (p *progress) stages(s Sample) (all []api.Stage, etaMs *uint64) {
-	c, pace, left := s.Chain, p.pace(), p.outlook()
+	c, pace, left := s.Chain, p.pace(), p.outlook
 	if s.Fetch.Stuck != "" || c.Mode == stages.Halted || atTip(c) {
 		left = outlook{}
 	}

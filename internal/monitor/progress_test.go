@@ -38,6 +38,7 @@ func steady(rate float64) func(float64) float64 { return func(float64) float64 {
 // play takes a sample each second until the node is at the tip, or for a day.
 func (u catchUp) play() (samples []Sample) {
 	c := stages.Status{Mode: stages.Syncing}
+	var disk Disk
 	head, applied, saved, stray, last, received := u.from, u.from, u.from, 0.0, u.from, 0.0
 	for second, top := 0.0, u.blocks; second < 86_400 && head < top; second++ {
 		top = u.blocks + math.Floor(second/2)
@@ -69,9 +70,12 @@ func (u catchUp) play() (samples []Sample) {
 		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
 		if u.spreadCost > 0 {
 			c.Window.Spread = spread(head)
+			if u.spreadCost > 0.1 {
+				disk.ReadBytes += bytes(step * spread(head))
+			}
 			c.Window.Plan.SpreadAhead = (spread(head) + 4*spread((head+u.blocks)/2) + spread(u.blocks)) / 6
 		}
-		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c})
+		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c, Disk: disk})
 	}
 	return samples
 }
@@ -91,6 +95,7 @@ func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 		"only twice as fast as the tip":   {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
 		"with the newest blocks first":    {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
 		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, spreadCost: 0.25},
+		"hardly slowing, with it cached":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, spreadCost: 0.03},
 		"after a slow start":              {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
 	} {
 		var p progress
@@ -103,7 +108,7 @@ func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 			}
 			// In the last seconds a single burst is more than a fifth of what is left.
 			if _, eta := p.stages(s); eta == nil || math.Abs(float64(*eta)/1000-left) > max(left/5, 5) {
-				t.Errorf("%s: with %.0f s of %d left, the forecast is %.0f s", name, left, len(samples), p.outlook().all)
+				t.Errorf("%s: with %.0f s of %d left, the forecast is %.0f s", name, left, len(samples), p.outlook.all)
 				break
 			}
 		}
@@ -119,7 +124,7 @@ func TestTheETAFollowsALinkThatChangesForGood(t *testing.T) {
 	samples := catchUp{blocks: 900_000, blockBytes: 76e3, link: link, replay: 80e6, window: 5000}.play()
 	var p progress
 	p.see(samples[:settled]...)
-	if got, left := p.outlook().all, float64(len(samples)-settled); math.Abs(got-left) > left/5 {
+	if got, left := p.outlook.all, float64(len(samples)-settled); math.Abs(got-left) > left/5 {
 		t.Errorf("with %.0f s left, the forecast is %.0f s", left, got)
 	}
 }
@@ -129,7 +134,7 @@ func TestANodeThatIsSlowerThanTheTipSaysSoAndNamesNoTime(t *testing.T) {
 	var p progress
 	p.see(samples...)
 	if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil {
-		t.Errorf("the forecast is %+v", p.outlook())
+		t.Errorf("the forecast is %+v", p.outlook)
 	}
 }
 
@@ -155,7 +160,7 @@ func TestTheETACountsDownThroughALongWindowButNotOneThatHangs(t *testing.T) {
 		c.Applying = time.Duration(windows) * time.Minute
 		c.ApplyingSince = epoch.Add(c.Applying)
 		p.see(Sample{At: now, Chain: c})
-		if got := p.outlook().all; second > 120 && second < 360 && math.Abs(got-float64(600-second)) > 2 || second > 600 && got != 0 {
+		if got := p.outlook.all; second > 120 && second < 360 && math.Abs(got-float64(600-second)) > 2 || second > 600 && got != 0 {
 			t.Fatalf("after %d s the forecast is %.0f s", second, got)
 		}
 	}

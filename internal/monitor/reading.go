@@ -30,6 +30,7 @@ type reading struct {
 	payloadBytes, stateBytes          float64 // received since the start, in any order
 	busy                              float64 // seconds spent applying
 	spread, spreadAhead               float64 // see state.Plan
+	readBytes                         float64
 	cores                             float64
 	held                              float64 // 1 if the download must wait for the state, or else 0
 }
@@ -49,6 +50,7 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 		busy:           c.Applying.Seconds(),
 		spread:         c.Window.Spread,
 		spreadAhead:    c.Window.Plan.SpreadAhead,
+		readBytes:      float64(s.Disk.ReadBytes),
 		cores:          float64(cores),
 		held:           truth(c.FarAhead),
 	}
@@ -72,7 +74,7 @@ func (r *reading) numbers() []*float64 {
 	return []*float64{
 		&r.at, &r.applied.blocks, &r.applied.bytes, &r.saved.blocks, &r.saved.bytes, &r.certified.blocks, &r.certified.bytes,
 		&r.target.blocks, &r.target.bytes, &r.headersMissing, &r.stateMissing, &r.payloadBytes, &r.stateBytes, &r.busy, &r.cores, &r.held,
-		&r.spread, &r.spreadAhead,
+		&r.spread, &r.spreadAhead, &r.readBytes,
 	}
 }
 
