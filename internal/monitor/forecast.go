@@ -1,35 +1,16 @@
 package monitor
 
-import "math"
-
 const (
-	// A rate is taken over as many seconds as it has to hold for, but at least
-	// leastLookBack, and never over the start of the run, which is not typical.
-	leastLookBack = 10
-	mostLookBack  = 0.8 // of the run
-	// A link that has been changedBy times faster or slower for changedFor seconds
-	// has changed, and what it did before no longer counts.
-	changedBy  = 1.5
-	changedFor = 60
 	// leastEvidence is how many seconds make more than a wild guess.
 	leastEvidence = 4
 	// After stalledAfter seconds without a move, no time can honestly be named.
 	stalledAfter = 20
-	// The blocks above finality come last, so their cost must be guessed until
-	// then. A unit of work took 100 to 130 ns on one core and 25 to 50 on four,
-	// which was 3 to 5 times as long as in a window. The guess is between the two.
-	loneSeconds = 100e-9
-	loneScaling = 0.75 // the power of the cores by which that falls
-	windowGain  = 3.5
-	// The cost of a write goes with a power of its window's spread, which was
-	// measured with the state in the page cache, and with it on disk. Below the
-	// bounds the state is a minor cost, and above them a window reads only part of it.
-	cachedPower, coldPower  = 0.2, 0.55
-	leastSpread, mostSpread = 1, 32
 	// steadiness is the share of the time left over which a change of mind is spread.
 	steadiness = 0.1
 	// nearBlocks is how far a node may be behind, and yet answer.
 	nearBlocks = 3
+	// A target that gains more blocks than this in a second is news of an older tip.
+	fastestTip = 32
 )
 
 // forecast says how long a catch-up will still take. The link and the state work
@@ -59,33 +40,40 @@ func (f *forecast) observe(r reading) {
 	if f.last = r; len(f.past) == 0 {
 		f.busyThen, f.movedAt, before = r.busy, r.at, r
 	}
-	payload, state, elapsed := r.payloadBytes-before.payloadBytes, r.stateBytes-before.stateBytes, r.at-before.at
-	if payload+state > 0 || r.headersMissing < before.headersMissing ||
-		r.busy > before.busy && (r.applied != before.applied || f.running() < 3*f.longestStep) {
+	received, worked := r.receivedSince(before) > 0, r.busy > before.busy
+	if received || r.headersMissing < before.headersMissing || worked && (r.applied != before.applied || f.running() < 3*f.longestStep) {
 		f.movedAt = r.at
 	}
-	if !f.begun && (r.headersMissing <= nearBlocks || r.saved.bytes > before.saved.bytes) && payload+state+r.busy-before.busy > 0 {
+	if !f.begun && (received || worked) && (r.headersMissing <= nearBlocks || r.saved.bytes > before.saved.bytes) {
 		f.begun, f.past = true, nil
 	}
-	f.now.at, f.now.heights = r.at, heights{r.target.blocks, r.target.blocks - r.headersMissing, r.saved.blocks, r.applied.blocks}
-	f.now.read = r.readBytes
-	f.now.waiting += elapsed * max(min(r.saved.bytes, r.certified.bytes)-r.applied.bytes, 0)
-	if r.held+before.held == 0 && (r.stateMissing > 0 || f.missing(before) > before.blockBytes()) {
-		f.now.link.add(effort{payload + state, elapsed})
-	}
-	if r.stateMissing > 0 && before.stateMissing > 0 {
-		f.importedBytes += state
-		f.importedShare += before.stateMissing - r.stateMissing
-	}
+	f.noteTotals(before, r)
 	if (r.stateMissing > 0) != (before.stateMissing > 0) || r.applied.bytes < before.applied.bytes {
 		f.busyThen = r.busy // places now count from another start
 	} else {
-		f.strayBytes += payload - (r.saved.bytes - before.saved.bytes)
+		f.strayBytes += r.payloadBytes - before.payloadBytes - (r.saved.bytes - before.saved.bytes)
 		f.noteApplied(before, r)
 	}
 	f.strayBytes = min(max(f.strayBytes, 0), r.target.above(r.saved).bytes)
 	f.past.add(f.now)
-	f.steady(f.judge(), elapsed)
+	f.steady(f.judge(), r.at-before.at)
+}
+
+func (f *forecast) noteTotals(before, r reading) {
+	now, elapsed := &f.now, r.at-before.at
+	now.at, now.read = r.at, r.readBytes
+	now.heights = heights{now.heights.tip, r.target.blocks - r.headersMissing, r.saved.blocks, r.applied.blocks}
+	if gained := r.target.blocks - before.target.blocks; gained > 0 && gained <= fastestTip*elapsed {
+		now.heights.tip += gained
+	}
+	now.waiting += elapsed * max(min(r.saved.bytes, r.certified.bytes)-r.applied.bytes, 0)
+	if r.held+before.held == 0 && (before.stateMissing > allImported || f.missing(before) > before.blockBytes()) {
+		now.link.add(effort{r.receivedSince(before), elapsed})
+	}
+	if r.stateMissing > 0 && before.stateMissing > 0 {
+		f.importedBytes += r.stateBytes - before.stateBytes
+		f.importedShare += before.stateMissing - r.stateMissing
+	}
 }
 
 // steady counts the outlook down, and draws it towards a new one. The work of a
@@ -139,112 +127,9 @@ func (f *forecast) pace() heights {
 	first, then, now := f.past[0], f.ago(max(f.run()/2, leastLookBack)), f.now.heights
 	rate := func(now, was float64) float64 { return max(now-was, 0) / (f.now.at - then.at) }
 	return heights{
-		tip:     max(now.tip-first.heights.tip, 0) / f.run(),
+		tip:     (now.tip - first.heights.tip) / f.run(),
 		headers: rate(now.headers, then.heights.headers),
 		saved:   rate(now.saved, then.heights.saved),
 		applied: rate(now.applied, then.heights.applied),
 	}
-}
-
-// outlook is in seconds from now. Zero is unknown, and infinity never.
-type outlook struct{ headers, download, all float64 }
-
-func (f *forecast) judge() (o outlook) {
-	r, run := f.last, f.run()
-	if run > 0 && f.begun && (r.stateMissing == 0 || f.importedShare > 0) {
-		o = f.at(f.rates(run * mostLookBack))
-		o = f.at(f.rates(min(max(o.all, leastLookBack), run*mostLookBack)))
-	}
-	if pace := f.pace(); pace.headers > pace.tip {
-		o.headers = r.headersMissing / (pace.headers - pace.tip)
-	}
-	return o
-}
-
-// rates are what the past says of the future.
-type rates struct {
-	tip                float64 // bytes a second
-	link, replay, lone float64 // seconds for a byte, or for a unit of work
-	slowing            float64 // of replay, on average until it ends
-	waiting            float64 // final bytes that are usually saved and not applied
-}
-
-func (f *forecast) rates(lookBack float64) (v rates) {
-	r, now, then := f.last, f.now, f.ago(lookBack)
-	v.slowing, v.tip = 1, f.pace().tip*r.blockBytes()
-	v.waiting = (now.waiting - then.waiting) / (now.at - then.at)
-	v.link = f.linkOver(lookBack)
-	for back := lookBack / 4; back >= changedFor; back /= 4 {
-		if lately := f.linkOver(back); lately > v.link*changedBy || lately < v.link/changedBy {
-			v.link = lately
-		}
-	}
-	usual := loneSeconds / math.Pow(r.cores, loneScaling)
-	if v.replay = usual / windowGain; now.replay.work > 0 {
-		v.replay, v.slowing = f.replayLately()
-	}
-	if v.lone = math.Sqrt(usual * v.replay * windowGain); now.lone.work > 0 {
-		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
-	}
-	return v
-}
-
-// replayLately is the seconds that a unit of work has taken, and how many times
-// longer it will take as the state grows and its windows do not.
-func (f *forecast) replayLately() (seconds, slowing float64) {
-	r, now := f.last, f.now
-	lookBack := min(max(r.certified.above(r.applied).work(), now.replay.work/8), now.replay.work/2)
-	then := f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work-lookBack })
-	spread := (now.spread - then.spread) / (now.replay.work - then.replay.work)
-	cold := min((now.read-then.read)/(now.spread-then.spread), 1)
-	power := cachedPower + cold*(coldPower-cachedPower)
-	// Windows that were smaller than planned, for want of blocks, will stay so.
-	return now.replay.since(then.replay), math.Pow(max(min(r.spreadAhead, mostSpread)/spread, 1), power)
-}
-
-// linkOver is the seconds that a byte has taken, or zero if the link was never the limit.
-func (f *forecast) linkOver(seconds float64) float64 {
-	then := f.past.before(func(t totals) bool { return t.link.seconds <= f.now.link.seconds-seconds }).link
-	if then.seconds == f.now.link.seconds {
-		return 0
-	}
-	return f.now.link.since(then)
-}
-
-// chase is how long some work takes while the tip adds to it.
-func (v rates) chase(work, secondsEach float64) float64 {
-	if work <= 0 {
-		return 0
-	}
-	if gain := 1 - v.tip*secondsEach; gain > 0 {
-		return work * secondsEach / gain
-	}
-	return math.Inf(1)
-}
-
-func (f *forecast) at(v rates) (o outlook) {
-	r := f.last
-	final, top, missing := r.certified.above(r.applied), r.top(), f.missing(r)
-	if r.stateMissing > 0 { // nothing can be applied until it is complete
-		o.download = v.chase(missing+r.stateMissing*f.importedBytes/f.importedShare, v.link)
-		o.all = o.download + v.chase(final.work()+v.tip*o.download, v.replay) + v.chase(top.work(), v.lone)
-		return o
-	}
-	o.all = max(v.chase(final.work(), v.replay*v.slowing)+v.chase(top.work(), v.lone)-min(f.running(), f.longestStep), 1)
-	if missing <= 0 {
-		return o
-	}
-	o.download = v.chase(missing, v.link)
-	stray := min(f.strayBytes, top.bytes)
-	after := min(v.waiting+f.strayBytes-stray, final.bytes)*v.replay + top.work()*v.lone - (top.bytes-stray)*v.link
-	o.all = max(o.all, o.download+v.chase(max(after/v.lone, stray), v.lone))
-	return o
-}
-
-// losing returns the rates of a run that has for a while been no faster than the tip.
-func (f *forecast) losing() *rates {
-	if f.run() < changedFor || !math.IsInf(f.outlook.all, 1) {
-		return nil
-	}
-	return new(f.rates(f.run() * mostLookBack))
 }

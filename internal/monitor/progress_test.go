@@ -138,6 +138,33 @@ func TestANodeThatIsSlowerThanTheTipSaysSoAndNamesNoTime(t *testing.T) {
 	}
 }
 
+func TestNewsOfAHigherTipIsNotTakenForItsPace(t *testing.T) {
+	samples := catchUp{blocks: 90_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000}.play()
+	for i := range samples[:30] { // its first peers are themselves behind
+		c := &samples[i].Chain
+		c.Target.Height, c.Certified.Height, c.Bytes.Target, c.Bytes.Certified = 20_000, 20_000, 20_000*76e3, 20_000*76e3
+	}
+	var p progress
+	p.see(samples[:150]...)
+	if got, left := p.outlook.all, float64(len(samples)-150); math.Abs(got-left) > left/5 {
+		t.Errorf("with %.0f s left, the forecast is %.0f s", left, got)
+	}
+}
+
+func TestRollingASnapshotForwardIsNotTakenForASlowLink(t *testing.T) {
+	var p progress
+	c := stages.Status{Mode: stages.Syncing, Snapshot: true, Head: headerAt(0, epoch)}
+	for second := range uint64(1500) {
+		c.Target.Height, c.Bytes.Target = 9000+second/2, (900+second/2)<<20
+		c.Certified.Height, c.Bytes.Certified = c.Target.Height-900, second/2<<20
+		c.Bytes.Bodies, c.Bytes.Diffs, c.Counters.PayloadBytesSaved = c.Bytes.Target, c.Bytes.Target, c.Bytes.Target
+		c.SnapshotShare, c.Counters.StateBytesImported = float64(min(second, 1000))/1000, min(second, 1000)*12e6
+		if p.see(Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c}); p.losing() != nil {
+			t.Fatalf("after %d s it is said to be losing: %+v", second, p.losing())
+		}
+	}
+}
+
 func TestAStalledSyncNamesNoTime(t *testing.T) {
 	samples := catchUp{blocks: 90_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000}.play()[:50]
 	var p progress

@@ -9,6 +9,9 @@ import (
 // blockWorkBytes is what applying an empty block costs, as so much payload.
 const blockWorkBytes = 1000
 
+// allImported is what is missing of a snapshot that has only to be rolled forward.
+const allImported = 1e-6
+
 // place is a point on the best chain, or the distance between two.
 type place struct{ blocks, bytes float64 }
 
@@ -59,9 +62,13 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 	}
 	if c.Snapshot {
 		// No block has a place until the state has one, so those ahead count from finality.
-		r.stateMissing, r.applied.blocks = max(1-c.SnapshotShare, 1e-6), r.certified.blocks
+		r.stateMissing, r.applied.blocks = max(1-c.SnapshotShare, allImported), r.certified.blocks
 	}
 	return r
+}
+
+func (r reading) receivedSince(before reading) float64 {
+	return r.payloadBytes - before.payloadBytes + r.stateBytes - before.stateBytes
 }
 
 // top is what is left to apply above finality.
