@@ -145,7 +145,11 @@ func (r *Relay) learnTimes(b *block) {
 		if b.have.Has(i) {
 			at = min(at, b.arrived[i])
 		}
-		t.ready[i].add(at, !t.trained)
+		// A stripe that broke is withdrawn at once. Were it offered for one more
+		// round, neighbours would take it up and offer it in their turn, and the
+		// rumour of a tree that has no root could go round for ever.
+		broken := at >= b.doneAt && t.ready[i].median()+brokenAfter < b.doneAt
+		t.ready[i].add(at, !t.trained || broken)
 		first = min(first, at)
 	}
 	t.done.add(all, !t.trained)

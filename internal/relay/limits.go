@@ -49,6 +49,9 @@ const (
 	maxReaders           = 8
 	readerBonus   millis = 4
 	readerLoyalty millis = 8
+	// A stripe has broken if it was due brokenAfter before the block was complete,
+	// and never came.
+	brokenAfter millis = 60
 	// A node leaves its parents once the ledger has wanted none of so many blocks.
 	unneededToLeave = 2
 )
