@@ -109,8 +109,8 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 			b.crowded, last.crowded = true, true
 		}
 		r.measureUplink(last) // its receipts are in by now
-		if last.own {
-			r.source.adaptBoost(last)
+		if last.own && !last.crowded {
+			r.source.adapt(r.starving(last))
 		}
 	}
 	if len(r.blocks) == maxBlocks {

@@ -45,15 +45,15 @@ func (r *Relay) noteReceipts(x *exchange, m *wire.Offer) {
 //
 // Taking a high floor means that peers who say "late" cannot talk the estimate
 // down while a few tell the truth. To talk it up takes several familiar peers.
+// Nobody delivers to a source, so it has no better witnesses than any it sends to.
 func (r *Relay) measureUplink(b *block) {
 	sends, u := b.sends, &r.uplink
 	b.sends = nil
 	floors := make([]float32, len(b.exchanges)) // by slot
 	var best, offered float32                   // the highest floor, and how fast its run was handed over
-	trusted := r.witnesses(b)
 	for i, s := range sends {
 		l := s.to.link
-		if s.left == 0 || r.standing(l) > trusted {
+		if s.left == 0 || r.standing(l) != familiar && !b.own {
 			continue
 		}
 		for run := shortestRun; run <= i+1; run *= 2 {
@@ -71,7 +71,11 @@ func (r *Relay) measureUplink(b *block) {
 		return
 	}
 	slices.Sort(floors)
-	floor := floors[len(floors)-1-min(uplinkOutliers, len(floors)/4)]
+	outliers := min(uplinkOutliers, len(floors)/4)
+	if b.own {
+		outliers = len(floors) / sourceOutlierPart
+	}
+	floor := floors[len(floors)-1-outliers]
 	switch {
 	case floor > u.rate:
 		u.rate = min(floor, 3*u.rate, maxUplink)
@@ -79,20 +83,4 @@ func (r *Relay) measureUplink(b *block) {
 		// The link was pressed and did not keep up, so the floor is near the truth.
 		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(best/u.rate), uplinkFall)))
 	}
-}
-
-// witnesses is the worst standing whose receipts count. In a small network
-// everyone has dialled the source before it could dial them, and its two or
-// three familiar peers would measure their own paths and not its uplink.
-func (r *Relay) witnesses(b *block) standing {
-	known := 0
-	for l := range r.neighbours {
-		if r.standing(l) == familiar {
-			known++
-		}
-	}
-	if b.own && known < leastSeeds {
-		return stranger
-	}
-	return familiar
 }

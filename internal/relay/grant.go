@@ -61,7 +61,8 @@ func (r *Relay) countGrants() (g grants) {
 	budget := r.budget()
 	g.limits = [standings]int{budget, min(budget, g.load[familiar]+budget/strangersPart), budget / struckPart}
 	if r.source.active { // its own choices must leave room for others
-		g.limits[familiar], g.limits[stranger] = budget-min(g.load[stranger]-g.load[familiar], budget/strangersPart), budget
+		callers := min(g.load[stranger]-g.load[familiar], budget*sourceCallersPercent/100)
+		g.limits[familiar], g.limits[stranger] = budget-callers, budget
 	}
 	return g
 }

@@ -219,17 +219,37 @@ const (
 	sourceWindow        millis = 150
 	sourceAllowance            = coding.Needed * 68 / 10
 	sourceGenerousAfter millis = 300
-	// When starvingPeers outbound peers each had to pull starvingPulls chunks from
-	// the source, most of what it pushes is being swallowed. Budget and allowance
-	// then grow, up to maxBoost times, and shrink again by boostMemory a block.
-	starvingPeers         = 2
-	starvingPulls         = 6
-	maxBoost      float32 = 4
-	boostMemory   float32 = 0.95
+	// Peers that dialled the source share this much of its budget. They are most of
+	// its peers, and roots that are spread thin are soon reached and little missed.
+	sourceCallersPercent = 60
+	// One in sourceOutlierPart of its peers is ignored in measuring its uplink.
+	sourceOutlierPart = 8
 	// With fewer outbound peers than leastSeeds, it seeds the inbound too.
 	leastSeeds = 8
 	// A backlog of up to maxBacklog blocks leaves at publishRate.
 	maxBacklog             = 64
 	publishRate     millis = 38 * mbit
 	leastPublishGap millis = 30
+)
+
+// The source's boost.
+const (
+	// A peer is starved if it takes starvedAfter longer over a block than the links
+	// explain, and starvedShape times as long as over half of it. On the reference
+	// network those are at most 150 ms and 2.
+	starvedAfter  millis = 200
+	starvedShape  millis = 2.3
+	starvingPeers        = 3
+	// For each block the upload grows by boostGrowth, or eases by boostEasing. What
+	// a network's first blocks cause is gone in under a minute.
+	boostGrowth float32 = 1.25
+	maxBoost    float32 = 4
+	boostEasing float32 = 0.06
+	// Starving again after so many blocks is a relapse, and slows the easing by
+	// relapseWariness. Wariness halves in about 700 blocks.
+	relapseAfter            = 5
+	relapseWithin   float32 = 40
+	relapseWariness float32 = 8
+	maxWariness     float32 = 100
+	warinessMemory  float32 = 0.999
 )

@@ -32,7 +32,6 @@ type pulls struct {
 	overdue   bool       // it has let a chunk run late
 	watching  bool       // it was told that this node is Short
 	wanted    coding.Set // what it has pulled, and will get
-	starved   int        // chunks that it asked for late in the block
 }
 
 // supply is one subscription's part in a block.

@@ -12,38 +12,12 @@ type source struct {
 	active  bool // the latest block was published here
 	waiting []*chain.Block
 	busy    bool
-	boost   float32 // of its budget, beyond the usual
+	boost
 }
-
-func (s *source) boosted(chunks int) int { return int(float32(chunks) * (1 + s.boost)) }
 
 // awaits reports whether a block's turn to be published has yet to come.
 func (s *source) awaits(h *chain.Header) bool {
 	return slices.ContainsFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Hash() == h.Hash() })
-}
-
-// starvesAfter is when a peer that still pulls from the source is short for want
-// of other suppliers, and not just because a link is thin.
-func (r *Relay) starvesAfter(x *exchange) millis {
-	b := x.block
-	links := float32(b.header.PayloadBytes())/x.link.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate
-	return sourceGenerousAfter + millisOf(x.link.peer.RTT) + millis(links)
-}
-
-// adaptBoost spends more on the next block if the peers starved on the last.
-// Hostile peers can fake that, and gain only an upload that the link can carry.
-func (s *source) adaptBoost(b *block) {
-	starving := 0
-	for x := range b.others {
-		if x.link.peer.Outbound && x.starved >= starvingPulls {
-			starving++
-		}
-	}
-	if starving >= starvingPeers {
-		s.boost = min(2*(1+s.boost), maxBoost) - 1
-	} else {
-		s.boost = max(0, (1+s.boost)*boostMemory-1)
-	}
 }
 
 // Publish sends a verified block of this node's own sequencer on its way. The

@@ -49,6 +49,9 @@ func (r *Relay) enqueue(x *exchange, i int) {
 // everything, so beyond a few, pulls must not delay what others are counting on.
 func (r *Relay) wait(x *exchange) {
 	class := r.standingIn(x)
+	if x.block.own && class == stranger && x.wanted.Empty() {
+		class = familiar // every tree waits for its root, whoever that is
+	}
 	if x.wanted.Len()-len(x.queue) >= pullShares[class] {
 		class = min(class+1, struck)
 	}
@@ -140,9 +143,6 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 	}
 	if !refused.Empty() {
 		r.env.Send(l.peer, &wire.Decline{Block: m.Block, Chunks: refused})
-	}
-	if b.own && r.age(b) > r.starvesAfter(x) {
-		x.starved += m.Chunks.Len()
 	}
 	r.drain()
 }
