@@ -57,6 +57,7 @@ type exchange struct {
 	// own chunks back, so those earn nothing.
 	got      coding.Set
 	lastAt   millis // when the last of those came
+	errands  []errand
 	receipts []byte
 	offered  bool
 

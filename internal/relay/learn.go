@@ -24,17 +24,18 @@ func (s *recent) median() millis { return max(min(s[0], s[1]), min(max(s[0], s[1
 
 // timing is what a node has learnt about its own part in recent blocks.
 type timing struct {
-	trained    bool
-	ready      [coding.Total]recent // when each stripe is here
-	done       recent               // when all are
-	perByte    millis               // at which chunks come in
-	queued     millis               // the usual wait at the downlink
-	chunkBytes float32              // the largest lately
-	offeredAt  time.Time
-	round      int
-	unneeded   int    // blocks in a row that the ledger did not want
-	grace      millis // added to the slack before a chunk is overdue
-	planTimer  machine.Timer
+	trained     bool
+	ready       [coding.Total]recent // when each stripe is here
+	done        recent               // when all are
+	perByte     millis               // at which chunks come in
+	queued      millis               // the usual wait at the downlink
+	unexplained recent               // lateness that most parents share, and the downlink does not explain
+	chunkBytes  float32              // the largest lately
+	offeredAt   time.Time
+	round       int
+	unneeded    int    // blocks in a row that the ledger did not want
+	grace       millis // added to the slack before a chunk is overdue
+	planTimer   machine.Timer
 }
 
 // latest is the longest that the node will count on any subscription. Without
@@ -43,11 +44,12 @@ func (t *timing) latest() millis { return t.done.median()*1.25 + 100 }
 
 // parent is a neighbour's standing as a supplier.
 type parent struct {
-	offer    *wire.Offer
-	offset   recent // from this node seeing a header to the neighbour's seeing it, plus the flight here
-	lateness millis // by which its chunks miss its offers
-	proven   int    // stripes that it has shown it will deliver
-	strikes  float32
+	offer       *wire.Offer
+	offset      recent // from this node seeing a header to the neighbour's seeing it, plus the flight here
+	lateness    millis // by which its chunks miss its offers
+	proven      int    // stripes that it has shown it will deliver
+	strikes     float32
+	tardyBlocks int // in a row, of which it sent chunks and none in time
 
 	stripes    coding.Set // subscribed and granted
 	asked      coding.Set // subscribed, and awaiting the grant
@@ -168,14 +170,18 @@ func (r *Relay) judgeParents(b *block, telling bool) {
 		excess                millis
 		count, came, withheld int
 	}
-	tallies := make([]tally, len(b.exchanges))
+	if telling {
+		r.timing.unexplained.add(b.unexplainedLateness(), false)
+	}
+	tallies, unexplained := make([]tally, len(b.exchanges)), r.timing.unexplained.median()
 	for i, s := range b.supplies {
 		if s.from.link.gone {
 			continue
 		}
 		t := &tallies[s.from.link.slot]
 		if s.came {
-			t.excess += min(max(s.cameAt-s.expected-b.sharedLateness(i), -maxExcuse), maxExcess)
+			excuse := max(0, b.sharedLateness(i)-unexplained)
+			t.excess += min(max(s.cameAt-s.expected-excuse, -maxExcuse), maxExcess)
 			t.came++
 			t.count++
 		} else if missedBy := b.doneAt - s.expected; missedBy > 0 {

@@ -107,6 +107,20 @@ const (
 	sizeMemory float32 = 0.99
 )
 
+// Punctuality.
+const (
+	// A chunk is tardy if it is tardyAfter and half a round trip later than the
+	// downlink explains. A lost packet can do that, but seldom to all of a
+	// neighbour's chunks.
+	tardyAfter millis = 100
+	// An honest neighbour's offers catch up with it in two blocks.
+	tolerableTardyBlocks = 4
+	// A run of downlinkRun chunks is longer than any burst that a busy machine
+	// hands over at once. The downlink also gets the benefit of downlinkDoubt.
+	downlinkRun          = 32
+	downlinkDoubt millis = 80
+)
+
 // The round between two blocks: settle, offer, plan, subscribe, grant.
 const (
 	settleAfter = 350 * time.Millisecond

@@ -19,7 +19,7 @@ type repair struct {
 	short      bool
 	shortSince millis
 	recent     [8]arrival // the last chunks that came as expected
-	arrivals   int
+	inflow     []millis   // when each chunk came, duplicates too
 }
 
 type arrival struct{ at, lateness millis }
@@ -74,14 +74,18 @@ func (b *block) asked(x *exchange, i int) bool {
 func (b *block) noteArrival(x *exchange, stripe int, now millis) {
 	lateness := millis(0)
 	if x.pulled.Has(stripe) {
+		if i := slices.IndexFunc(x.errands, func(e errand) bool { return e.stripe == stripe }); i >= 0 {
+			x.errands[i].cameAt = now
+		}
 		lateness = now - x.pullDue
 		x.pullDue = max(x.pullDue, now+x.link.perChunk(b.chunkBytes))
 	} else if i := slices.IndexFunc(b.supplies, func(s supply) bool { return s.stripe == stripe && s.from == x }); i >= 0 {
 		s := &b.supplies[i]
 		s.came, s.cameAt, lateness = true, now, now-s.expected
+		x.errands = append(x.errands, errand{stripe: stripe, due: s.expected, cameAt: now})
 	}
-	b.recent[b.arrivals%len(b.recent)] = arrival{now, lateness}
-	b.arrivals++
+	b.recent[len(b.inflow)%len(b.recent)] = arrival{now, lateness}
+	b.inflow = append(b.inflow, now)
 }
 
 // doorTime is the time up to which chunks that reached this node's downlink
@@ -90,7 +94,7 @@ func (b *block) noteArrival(x *exchange, stripe int, now millis) {
 func (r *Relay) doorTime(b *block, now millis) millis {
 	window := flowingWithin + 4*r.timing.perByte*millis(b.chunkBytes)
 	queued, flowing := now, 0
-	for _, a := range b.recent[:min(b.arrivals, len(b.recent))] {
+	for _, a := range b.recent[:min(len(b.inflow), len(b.recent))] {
 		if a.at >= now-window {
 			queued = min(queued, max(0, a.lateness))
 			flowing++
@@ -228,10 +232,7 @@ func (r *Relay) pull(b *block, now millis, count int, coming, overdue coding.Set
 		}
 		i := r.pick(choice)
 		wanted.Remove(i)
-		if x.waiting().Empty() {
-			x.pullDue = now + millisOf(x.link.peer.RTT) + x.link.perChunk(b.chunkBytes) + x.link.parent.queueing(b.chunkBytes)*expectedQueueShare
-		}
-		x.pulled.Add(i)
+		x.ask(i, now)
 		r.counters.Pulled++
 		n := slices.Index(asked, x)
 		if n < 0 {
@@ -243,6 +244,17 @@ func (r *Relay) pull(b *block, now millis, count int, coming, overdue coding.Set
 		r.env.Send(x.link.peer, asks[n])
 	}
 	return count
+}
+
+// ask notes that a chunk is being pulled, and when it should come.
+func (x *exchange) ask(stripe int, now millis) {
+	l, size, ahead := x.link, x.block.chunkBytes, x.waiting().Len()
+	due := now + millisOf(l.peer.RTT) + l.parent.queueing(size)*expectedQueueShare + millis(ahead+1)*l.perChunk(size)
+	if ahead == 0 {
+		x.pullDue = due
+	}
+	x.pulled.Add(stripe)
+	x.errands = append(x.errands, errand{stripe: stripe, pulled: true, due: due, cameAt: never})
 }
 
 func (r *Relay) bestToPull(b *block, now millis, wanted coding.Set) (best *exchange) {
@@ -374,6 +386,7 @@ func (r *Relay) onDecline(l *link, m *wire.Decline) {
 			return
 		}
 		x.pulled = x.pulled.Without(m.Chunks)
+		x.errands = slices.DeleteFunc(x.errands, func(e errand) bool { return e.cameAt == never && m.Chunks.Has(e.stripe) })
 		x.restUntil = r.age(b) + restAfterDecline
 		r.review(b)
 	}

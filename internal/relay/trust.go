@@ -48,7 +48,13 @@ func (l *link) earned() int { return min(2*l.parent.proven, l.parent.proven+prov
 func (r *Relay) judgeDelivery(x *exchange, withheld int) {
 	b, p := x.block, &x.link.parent
 	p.strikes *= forgiveness
-	if got := x.got.Len(); got > 0 {
+	got, dawdled := x.punctual()
+	if got == 0 && !x.got.Empty() {
+		r.judgeTardiness(x.link, dawdled)
+		return
+	}
+	if got > 0 {
+		p.tardyBlocks = 0
 		if p.proven = max(p.proven, got); withheld > got {
 			p.proven = got
 		} else if withheld == 0 {
