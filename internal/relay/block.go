@@ -108,6 +108,8 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 		last := r.blocks[n-1]
 		if r.age(last) < crowdedWithin {
 			b.crowded, last.crowded = true, true
+		} else {
+			last.chargePulls()
 		}
 		r.measureUplink(last) // its receipts are in by now
 		if last.own && !last.crowded {

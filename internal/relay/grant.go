@@ -14,6 +14,7 @@ type child struct {
 	serial  uint32
 	credit  int // stripes that it may still add in this round
 	offers  int // made to it
+	pulled  int // lately, beyond pullsForgiven a block
 }
 
 func (c *child) grant(stripe int) {
@@ -31,11 +32,11 @@ func (c *child) newest() int {
 
 // budget is how many stripes of full blocks the uplink can push in time.
 func (r *Relay) budget() int {
-	n := int(r.uplink.rate * float32(uploadWindow) / coding.MaxChunkBytes)
+	within := func(window millis) int { return int(r.uplink.rate * float32(window) / coding.MaxChunkBytes) }
 	if r.source.active {
-		n = min(n, r.source.boosted(min(sourceBudget, int(r.uplink.rate*float32(sourceWindow))/coding.MaxChunkBytes)))
+		return min(within(longestSourceWindow), r.source.boosted(min(sourceBudget, within(sourceWindow))))
 	}
-	return n
+	return max(within(uploadWindow), min(within(longestUploadWindow), ampleGrants))
 }
 
 // grants is a count of the stripes that are granted.

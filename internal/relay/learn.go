@@ -76,7 +76,7 @@ func (p *parent) queueing(chunkBytes int) millis {
 	if p.offer == nil {
 		return 0
 	}
-	return min(millis(float32(int(p.offer.Load)*chunkBytes)/p.rate()), 2*uploadWindow)
+	return min(millis(float32(int(p.offer.Load)*chunkBytes)/p.rate()), longestUploadWindow)
 }
 
 // ready is when, by its offer, a stripe could begin to arrive from it.

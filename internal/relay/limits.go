@@ -187,10 +187,13 @@ const (
 	probeFor           = 150 * time.Millisecond
 	favourGain float32 = 0.7
 	// Favours are pulls beyond a peer's share. All together get this much time.
-	favourWindow millis = 500
+	favourWindow millis = 250
 	// uploadWindow bounds grants by the time that they would take. Prices keep
-	// the load far lower, unless every uplink around is thin.
-	uploadWindow millis = 400
+	// honest subscribers below that, unless every uplink around is thin. So a thin
+	// one may grant ampleGrants, twice what it takes, within longestUploadWindow.
+	uploadWindow        millis = 200
+	longestUploadWindow millis = 800
+	ampleGrants                = 2 * wantedStripes
 	// Strangers share one strangersPart of it. Struck peers get nothing once one
 	// struckPart is in use.
 	strangersPart = 3
@@ -204,7 +207,14 @@ const (
 )
 
 // pullShares is how many chunks of a block a peer may pull, by its standing.
-var pullShares = [standings]int{familiar: 24, stranger: 6, struck: 1}
+var pullShares = [standings]int{familiar: pullBurst, stranger: 6, struck: 1}
+
+// Honest nodes pull much only when something has broken. One that does it for
+// every block uses up its pullBurst, and is left with pullsForgiven a block.
+const (
+	pullBurst     = 24
+	pullsForgiven = 2
+)
 
 // Measuring the uplink.
 const (
@@ -231,6 +241,7 @@ const (
 	// A source on a thin uplink grants only sourceWindow's worth: every chunk that
 	// it adds delays all of them.
 	sourceWindow        millis = 150
+	longestSourceWindow millis = 400
 	sourceAllowance            = coding.Needed * 68 / 10
 	sourceGenerousAfter millis = 300
 	// Peers that dialled the source share this much of its budget. They are most of

@@ -52,7 +52,7 @@ func (r *Relay) wait(x *exchange) {
 	if x.block.own && class == stranger && x.wanted.Empty() {
 		class = familiar // every tree waits for its root, whoever that is
 	}
-	if x.wanted.Len()-len(x.queue) >= pullShares[class] {
+	if x.wanted.Len()-len(x.queue) >= x.link.child.pullShare(class) {
 		class = min(class+1, struck)
 	}
 	r.uplink.rings[class] = append(r.uplink.rings[class], x)
@@ -147,6 +147,16 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 	r.drain()
 }
 
+func (c *child) pullShare(s standing) int { return min(pullShares[s], pullBurst-c.pulled) }
+
+// chargePulls takes what each neighbour pulled of a block from its next shares.
+func (b *block) chargePulls() {
+	for x := range b.others {
+		c := &x.link.child
+		c.pulled = max(0, min(pullBurst, c.pulled+x.wanted.Len())-pullsForgiven)
+	}
+}
+
 // pullLimit is how many chunks may wait for one neighbour, so that nobody can
 // book the uplink ahead of the others.
 func (b *block) pullLimit() int { return maxPullWindow * coding.MaxChunkBytes / b.chunkBytes }
@@ -172,7 +182,7 @@ func (r *Relay) afford(x *exchange) bool {
 	if b.own && b.pledged >= r.source.boosted(sourceAllowance) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
 		return false
 	}
-	if x.wanted.Len() >= pullShares[standing] {
+	if x.wanted.Len() >= x.link.child.pullShare(standing) {
 		if standing == struck || b.favours >= max(coding.Total, int(r.uplink.rate*float32(favourWindow))/b.chunkBytes) && (!b.own || standing != familiar) {
 			return false
 		}
