@@ -16,7 +16,8 @@
 //     uplinks, though no node is told a region or a rate.
 //   - An offer is a claim. What counts is how late the neighbour's chunks then
 //     come (learn.go), and a neighbour is given stripes only as fast as it has
-//     delivered them (trust.go). A liar wins one extra stripe for a block.
+//     delivered them in time (trust.go, punctual.go). A liar wins one extra
+//     stripe for a block.
 //   - When chunks are overdue the node pulls others from whoever has them, and
 //     if nobody is known to, asks neighbours to report each chunk that they get
 //     (repair.go). A betrayal by every parent at once costs a few round trips.
@@ -25,8 +26,8 @@
 //   - A node measures its own uplink from its peers' receipts (capacity.go),
 //     grants what that can carry (grant.go), and sends in turn to each peer,
 //     those who give back first (upload.go). A greedy peer gets one share.
-//   - The source pushes every stripe to some peer that it chose itself, and
-//     uploads more while those peers starve (source.go).
+//   - The source pushes every stripe to some peer that it chose itself
+//     (source.go), and uploads more while those peers starve (boost.go).
 //
 // The relay never decides validity. Whatever it cannot deliver, such as a block
 // that was encoded inconsistently, is fetched by hash.

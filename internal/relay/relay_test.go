@@ -104,43 +104,6 @@ func TestTheBestParentsBetrayingAtOnceCostOneSlowBlock(t *testing.T) {
 	}
 }
 
-func TestStripesThatLoseTheirRootAreOfferedNoMore(t *testing.T) {
-	const lost = 24
-	m := newMesh(t, plain)
-	all := m.nodes[1:]
-	m.follow(all, 10)
-	offers := map[*node]*wire.Offer{}
-	for _, n := range all {
-		n.tamper = func(_ *machine.Peer, message wire.Message) wire.Message {
-			if offer, ok := message.(*wire.Offer); ok {
-				offers[n] = offer
-			}
-			return message
-		}
-	}
-	early := func(n *node) (stripes int) {
-		offer := offers[n]
-		for _, ready := range offer.Ready[:lost] {
-			if int(slices.Max(offer.Ready)-ready)*int(offer.UnitMs) > 100 {
-				stripes++
-			}
-		}
-		return stripes
-	}
-	m.follow(all, 1)
-	before := total(all, early)
-	m.nodes[0].tamper = func(_ *machine.Peer, message wire.Message) wire.Message {
-		if c, ok := message.(*wire.Chunk); ok && c.Chunk.Index() < lost {
-			return nil
-		}
-		return message
-	}
-	m.follow(all, 1)
-	if rumours := total(all, early); rumours > before/3 {
-		t.Errorf("%d stripes that nobody got are on early offer, and %d were before", rumours, before)
-	}
-}
-
 func TestAParentCannotStallANodeByOfferingToBeVeryLate(t *testing.T) {
 	m := newMesh(t, tempting)
 	honest, traitors := m.nodes[1:21], m.nodes[21:]

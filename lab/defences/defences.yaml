@@ -515,3 +515,29 @@
   old: 'n = min(n, r.source.boosted('
   new: 'n = max(n, r.source.boosted('
   test: TestGreedySubscribersGetOneShareEach
+
+# The relay under siege.
+- name: A stripe that broke is withdrawn at once
+  file: internal/relay/learn.go
+  old: '!t.trained || broken'
+  new: '!t.trained || broken && false'
+  test: TestStripesThatLoseTheirRootAreOfferedNoMore
+- name: A source uploads more while its peers starve
+  file: internal/relay/boost.go
+  old: 'return n >= starvingPeers'
+  new: 'return false'
+  test: TestASourceUploadsMoreWhileItsPeersStarveAndOnlyThen
+- name: A source eases off more slowly after a relapse
+  old: 'b.fed >= relapseAfter'
+  new: 'false'
+  test: TestABoostEasesMoreSlowlyAfterARelapse
+- name: Chunks that come too late earn no standing
+  file: internal/relay/punctual.go
+  old: 'return cameAt < never &&'
+  new: 'return false &&'
+  test: TestChunksThatAreHeldBackEarnNoStanding
+- name: Habitual pulling uses up a neighbour's share
+  file: internal/relay/upload.go
+  old: 'pullBurst-c.pulled)'
+  new: 'pullBurst)'
+  test: TestNeighboursThatPullEveryBlockRunOutOfShares
