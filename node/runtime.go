@@ -2,9 +2,12 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tessel-network/tessel/internal/stages"
 )
@@ -39,11 +42,23 @@ func (c *Config) TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	// The limit is soft: near it the collector works harder, and nothing fails.
-	// It has a margin for what the budget does not count, such as connections.
-	if budget := cmp.Or(c.MemoryBytes, DefaultMemoryBytes); os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(budget + max(budget/3, 256<<20)))
+	allowed, _ := memlimit.FromCgroup() // zero if there is no limit, or no way to know
+	if heap := c.fitMemory(allowed); os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heap)
 	}
+}
+
+// fitMemory lowers the budget if a container allows too few bytes for it, and
+// returns a limit for Go's heap. That limit is soft: near it the collector works
+// harder, and nothing fails. It has a margin for what the budget does not count,
+// such as connections. A container's limit kills, and counts the program's code
+// and the page cache as well.
+func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
+	if allowed == 0 || allowed > math.MaxInt {
+		allowed = math.MaxInt
+	}
+	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2)
+	return int64(min(c.MemoryBytes+max(c.MemoryBytes/3, 256<<20), int(allowed)/5*4))
 }
 
 // heapRoom sets how far the heap may grow, by whether the node is live.
