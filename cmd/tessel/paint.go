@@ -72,7 +72,7 @@ func (p painter) bars(r api.Report) string {
 			total := units.Count(s.Total)
 			fmt.Fprintf(&b, "  %*s of %s", len(total), units.Count(s.Done), total)
 			if s.PerSecond > 0 {
-				fmt.Fprintf(&b, "  %s/s", units.Count(uint64(s.PerSecond+0.5)))
+				b.WriteString("  " + units.Rate(s.PerSecond))
 			}
 		}
 		if s.EtaMs != nil {

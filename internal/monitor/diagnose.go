@@ -199,7 +199,7 @@ func fallingBehind(e evidence) *api.Finding {
 	if v.tip*v.link < 1 {
 		verb, each, advice = "applies", max(v.lone, v.replay), "Give it more cores, more --memory or a faster disk, or see what else uses them."
 	}
-	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s, and the chain grows by %s/s.",
+	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s of blocks, and the chain grows by %s/s.",
 		verb, units.Bytes(1/each), units.Bytes(v.tip)), advice)
 }
 

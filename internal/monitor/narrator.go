@@ -64,7 +64,7 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 		if s.Unit != "blocks" {
 			text = fmt.Sprintf("%.1f%%", 100*float64(s.Done)/float64(s.Total))
 		} else if s.PerSecond > 0 {
-			text += fmt.Sprintf(" at %.0f/s", s.PerSecond)
+			text += " at " + units.Rate(s.PerSecond)
 		}
 		if r.EtaMs == nil && s.EtaMs != nil { // as for headers, which come before all else
 			text += ", " + units.Left(*s.EtaMs) + " left"

@@ -26,6 +26,14 @@ func Count[N ~int | ~uint64](n N) string {
 	return s
 }
 
+// Rate writes so many a second.
+func Rate(perSecond float64) string {
+	if perSecond < 9.95 {
+		return fmt.Sprintf("%.1f/s", perSecond)
+	}
+	return Count(uint64(perSecond+0.5)) + "/s"
+}
+
 // Duration writes a time in at most two units.
 func Duration(d time.Duration) string {
 	if d < 0 {
