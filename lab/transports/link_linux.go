@@ -20,9 +20,8 @@ var (
 )
 
 const (
-	mtu        = 1500
-	queueDelay = 50 * time.Millisecond
-	maxHeld    = 1 << 16 // packets: over half a second at a gigabit
+	mtu     = 1500
+	maxHeld = 1 << 16 // packets: over half a second at a gigabit
 )
 
 // link delays and loses packets both ways, and limits one way of one port's.
@@ -89,7 +88,7 @@ func (l *link) carry(o options) {
 		}
 		if uint32(binary.BigEndian.Uint16(port)) != l.hub.Load() {
 			up <- packet{now.Add(o.RTT / 2), b[:n]}
-		} else if free.Sub(now) < queueDelay {
+		} else if free.Sub(now) < o.Queue {
 			free = now.Add(max(free.Sub(now), 0) + time.Duration(n*8*1000/o.Mbit))
 			l.arrived.Add(int64(n))
 			down <- packet{free.Add(o.RTT / 2), b[:n]}

@@ -31,10 +31,12 @@ import (
 type options struct {
 	Over        string        `enum:"quic,tcp" default:"quic"`
 	Bulk        int           `help:"How many senders send as fast as they can."`
+	Rivals      int           `help:"How many more do so in the live lane, and so at the pace of plain Reno."`
 	Senders     int           `default:"24" help:"How many share the chunks of each block."`
 	Chunks      int           `default:"72" help:"Sent of each block, in all."`
 	Mbit        int           `default:"100" help:"The hub's downlink."`
 	RTT         time.Duration `default:"90ms"`
+	Queue       time.Duration `default:"50ms" help:"The longest wait at the bottleneck."`
 	LossPercent float64       `default:"0.1"`
 	For         time.Duration `default:"60s" help:"How long to measure, after a quarter of that to warm up."`
 	Seed        uint64        `default:"1"`
@@ -98,7 +100,7 @@ func connect(o options, l *link, received func(wire.Message)) (senders []sender,
 	}
 	to := wire.Address{ID: hub.Self().ID, At: netip.AddrPortFrom(far, hub.Self().At.Port())}
 	l.hub.Store(uint32(to.At.Port()))
-	for range o.Senders + o.Bulk {
+	for range o.Senders + o.Bulk + o.Rivals {
 		h, err := start(o, received)
 		if err != nil {
 			return nil, err
@@ -122,11 +124,13 @@ func run(o options) error {
 	if err != nil {
 		return err
 	}
-	var bulkBytes atomic.Int64
+	var bulkBytes, rivalBytes atomic.Int64
 	counts, complete := sync.Map{}, make(chan struct{}, 1)
 	senders, err := connect(o, l, func(m wire.Message) {
 		if chunk, ok := m.(*wire.Chunk); !ok {
 			bulkBytes.Add(int64(wire.Size(m)))
+		} else if chunk.Block == rival.Block {
+			rivalBytes.Add(int64(wire.Size(m)))
 		} else if count, _ := counts.LoadOrStore(chunk.Block, new(atomic.Int32)); count.(*atomic.Int32).Add(1) == coding.Needed {
 			complete <- struct{}{}
 		}
@@ -134,11 +138,16 @@ func run(o options) error {
 	if err != nil {
 		return err
 	}
-	for _, h := range senders[o.Senders:] {
-		h.Call(h.pour)
+	for i, h := range senders[o.Senders:] {
+		var m wire.Message = answer
+		if i >= o.Bulk {
+			m = rival
+		}
+		h.Call(func() { h.pour(m) })
 	}
 	blocks(o, o.For/4, senders[:o.Senders], complete)
 	bulkBytes.Store(0)
+	rivalBytes.Store(0)
 	l.arrived.Store(0)
 	began := time.Now()
 	if took := blocks(o, o.For, senders[:o.Senders], complete); len(took) > 0 {
@@ -146,15 +155,17 @@ func run(o options) error {
 		fmt.Printf("blocks: p50 %d ms, p90 %d ms, worst %d ms; ", took[len(took)/2], took[len(took)*9/10], took[len(took)-1])
 	}
 	megabits := func(bytes int64) float64 { return float64(bytes) * 8 / 1e6 / time.Since(began).Seconds() }
+	if o.Rivals > 0 {
+		fmt.Printf("rivals %.1f Mbit/s; ", megabits(rivalBytes.Load()))
+	}
 	fmt.Printf("bulk %.1f Mbit/s; all IP packets %.2f Mbit/s\n", megabits(bulkBytes.Load()), megabits(l.arrived.Load()))
 	return nil
 }
 
 // blocks lists how many milliseconds the chunks that rebuild each block took.
 func blocks(o options, period time.Duration, senders []sender, complete chan struct{}) (took []int64) {
-	chunk, _ := coding.NewChunk(0, make([]byte, coding.MaxChunkBytes), make([]byte, coding.ProofBytes))
 	for range period / interval {
-		began, m := time.Now(), &wire.Chunk{Chunk: chunk}
+		began, m := time.Now(), &wire.Chunk{Chunk: fullChunk}
 		if rand.Read(m.Block[:]); len(senders) > 0 {
 			for _, h := range senders { // as a header goes before its chunks
 				h.Call(func() { h.Send(h.peer, announcement) })
@@ -175,13 +186,15 @@ func blocks(o options, period time.Duration, senders []sender, complete chan str
 
 var (
 	announcement = &wire.Announce{Header: refchain.NewNetwork(1).Genesis.Block().Header}
+	fullChunk, _ = coding.NewChunk(0, make([]byte, coding.MaxChunkBytes), make([]byte, coding.ProofBytes))
+	rival        = &wire.Chunk{Chunk: fullChunk}
 	answer       = &wire.Snapshot{Chunk: make([]byte, 256<<10)}
 )
 
-// pour keeps the bulk lane from running dry.
-func (h sender) pour() {
-	for i := h.Queued(h.peer, wire.Bulk) / len(answer.Chunk); i < 16; i++ {
-		h.Send(h.peer, answer)
+// pour keeps a message's lane from running dry.
+func (h sender) pour(m wire.Message) {
+	for range (4<<20 - h.Queued(h.peer, m.Kind().Lane())) / wire.Size(m) {
+		h.Send(h.peer, m)
 	}
-	h.After(5*time.Millisecond, h.pour)
+	h.After(5*time.Millisecond, func() { h.pour(m) })
 }
