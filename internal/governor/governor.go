@@ -28,10 +28,17 @@ const (
 	maxJitter = 25 * time.Millisecond
 
 	// Loss means congestion once it is lossTarget above twice the path's own.
-	// That is judged on lossSample packets at a time, and believed up to maxChance.
-	lossTarget = 0.01
-	lossSample = 500
-	maxChance  = 0.05
+	// That is judged on sampleLosses lost packets at a time, or on sampleBytes if those
+	// come first, and believed up to maxChance.
+	lossTarget   = 0.003
+	sampleLosses = 24
+	sampleBytes  = 16 << 20
+	maxChance    = 0.05
+	// Every overflow also costs the others on the path a loss, from which Reno is slow
+	// to recover. So each that soon follows another doubles the reviews for
+	// which the window then stays down.
+	maxHold = 64
+	soon    = 24
 
 	// leastReviewGap gives a short path time to show what the last change did.
 	leastReviewGap = 20 * time.Millisecond
@@ -78,12 +85,13 @@ type Governor struct {
 	credit float64 // bytes that may leave now
 	paidAt time.Time
 
-	reviewedAt time.Time
-	reviews    int
-	sent       float64 // since then
-	lost       uint64  // by then
-	calm       int     // reviews in a row that found no queue
-	cut        bool    // whether the last one lowered the window
+	reviewedAt          time.Time
+	reviews             int
+	sent                float64 // since then
+	lost                uint64  // by then
+	calm                int     // reviews in a row that found no queue
+	hold, sinceOverflow int     // reviews
+	cut                 bool    // whether the last one lowered the window
 
 	// The empty path is the least smoothed round trip of late. The least single
 	// sample would make a jittery link look queued for ever.
@@ -94,7 +102,7 @@ type Governor struct {
 
 // New starts a governor.
 func New(now time.Time, p Path) *Governor {
-	g := &Governor{window: float64(p.Fair), paidAt: now, reviewedAt: now, lost: p.Lost, calm: eager}
+	g := &Governor{window: float64(p.Fair), paidAt: now, reviewedAt: now, lost: p.Lost, calm: eager, sinceOverflow: epochReviews}
 	g.Observe(now, p)
 	return g
 }
@@ -122,14 +130,19 @@ func (g *Governor) review(p Path, elapsed time.Duration) {
 	empty := min(g.empty.value(), p.crowded())
 	target, queue := max(queueTarget, empty/12), g.rtt-empty
 	overflowed, settling := g.overflowed(float64(p.Lost-g.lost)), g.cut
+	g.sinceOverflow++
 	switch g.cut = false; {
 	case settling: // a cut shows only in the review after next
 	case overflowed:
 		g.window, g.calm, g.cut = g.window*0.7, 0, true
+		if g.hold = min(max(2*g.hold, 4), maxHold); g.sinceOverflow > g.hold+soon {
+			g.hold = 0
+		}
+		g.sinceOverflow = 0
 	case queue > target:
 		g.window, g.calm, g.cut = g.window*max(0.5, min(0.97, float64(empty+target/2)/float64(g.rtt))), 0, true
 	case g.sent < 0.7*g.window*float64(elapsed)/float64(g.rtt): // a window that is not used is not proved
-	case queue > target/2:
+	case queue > target/2 || g.sinceOverflow < g.hold:
 		g.calm = 0
 	default:
 		// Gently near where a queue was last met, and faster the longer none is.
@@ -144,12 +157,20 @@ func (g *Governor) review(p Path, elapsed time.Duration) {
 // overflowed reports whether more was lost since the last review than chance explains.
 func (g *Governor) overflowed(lost float64) bool {
 	s := &g.sample
-	if s.sent, s.lost = s.sent+g.sent, s.lost+lost; s.sent >= lossSample*packetBytes {
-		g.chance.see((s.lost + 1) / s.sent)
+	chance := g.chance.value()
+	if chance == 0 {
+		chance = (s.lost + packetBytes) / (s.sent + packetBytes)
+	}
+	tolerated := (lossTarget + 2*min(chance, maxChance)) * g.sent / packetBytes
+	overflowed := lost/packetBytes > tolerated+2*math.Sqrt(tolerated)+2
+	if overflowed || g.cut {
+		return overflowed // what it caused itself must not pass for the path's own
+	}
+	if s.sent, s.lost = s.sent+g.sent, s.lost+lost; s.sent >= sampleBytes || s.lost >= sampleLosses*packetBytes {
+		g.chance.see((s.lost + 1) / (s.sent + 1))
 		s.sent, s.lost = 0, 0
 	}
-	tolerated := (lossTarget + 2*min(g.chance.value(), maxChance)) * g.sent / packetBytes
-	return lost/packetBytes > tolerated+2*math.Sqrt(tolerated)+1
+	return false
 }
 
 // Allowance is how many bytes may leave now, and if that is under a packet, how

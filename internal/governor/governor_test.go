@@ -100,3 +100,11 @@ func TestLiveMessagesHoldBulkDataBackForOnlyPartOfTheTime(t *testing.T) {
 		t.Fatalf("sent %.2f of what was due", got)
 	}
 }
+
+// A queue this short shows no delay, so losses are all that there is to go by.
+func TestBulkDataRarelyOverflowsAShortQueueThatOthersShare(t *testing.T) {
+	share, _ := link{mbit: 50, rtt: 40 * ms, depth: 3 * ms, reno: 4}.run()
+	if t.Logf("%.2f of the link", share); share > 0.2 {
+		t.Fail()
+	}
+}
