@@ -35,3 +35,12 @@ The first pass took 126 defences out, in the address book, reputation, peer set,
 - **One new test failed with its defence in.** A subnet was held to two near slots only when its nodes were tested one by one. Tested together, it won eight.
 
 **A wrong turn.** The tool at first only looked for a failure without the defence, and so passed a new test that failed either way. It now runs each test both ways.
+
+## The relay
+
+Of its 41 rules, ten could be taken out with every test passing, the short grace after broken words among them.
+Five more made a test fail, but one that is about something else. Revoking a random stripe in place of the newest failed the test of skipped chunks, whose figure
+sits near its limit and moves with any change at all. That is luck and not a test.
+
+In a mesh of 30 relays one rule covers for another, which is the design, and is why those tests could not tell. `puppets_test.go` puts one relay among neighbours that
+say only what the test says, and holds one rule at a time. Such a test shows that a rule is there, and not what it is worth: for that there are only the scenarios.

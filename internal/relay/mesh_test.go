@@ -37,7 +37,8 @@ type node struct {
 	relay *Relay
 
 	got      map[chain.Hash]time.Time
-	sated    bool // its ledger wants nothing
+	sated    bool    // its ledger wants nothing
+	score    float64 // of every peer
 	banned   map[wire.PeerID]bool
 	failures map[wire.PeerID]int
 	// tamper rewrites what the node sends; nil drops it.
@@ -216,7 +217,7 @@ func (n *node) Garbled(*machine.Peer, error) {}
 func (n *node) Disconnected(p *machine.Peer) { n.relay.Left(p) }
 
 func (n *node) Served(*machine.Peer, int)        {}
-func (n *node) Score(*machine.Peer) float64      { return 0 }
+func (n *node) Score(*machine.Peer) float64      { return n.score }
 func (n *node) Failed(p *machine.Peer, _ string) { n.failures[p.ID]++ }
 
 func (n *node) Lied(p *machine.Peer, _ string) {

@@ -501,43 +501,156 @@
   test: TestHistoryWaitsForANewBlockButNotForLong
 
 # The relay.
+- name: An announced header's signature is checked
+  file: internal/relay/receive.go
+  never: 'r.config.Genesis.VerifyHeader(h) != nil'
+  test: TestOldHeadersAreNotFloodedAndForgedOnesBan
+- name: A bad chunk bans its sender, and spoils nothing (CVE-2024-52921)
+  never: 'm.Chunk.Root() != b.header.ChunkRoot'
+  test: TestABadChunkBansItsSenderAndSpoilsNothing
+- name: An inconsistent encoding is not passed on, and bans no relay
+  never: 'e.Root() != b.header.ChunkRoot'
+  test: TestChunksThatWereEncodedAgainAreSentOnlyIfTheyAreTheSignedOnes
+- name: Old headers cost few signature checks
+  old: 'cost, reserve = oldHeaderCost, headerBurst/2'
+  test: TestAFloodOfOldHeadersCostsFewSignatureChecksAndHidesNoNewOne
+- name: Replaying a burst of headers floods nothing
+  always: 'h.Weight > r.past.forgotten'
+  test: TestReplayingMoreHeadersThanAreRememberedFloodsNothing
+- name: A source still seeds what is announced back to it
+  old: '!r.source.awaits(h)'
+  new: 'true'
+  test: TestASourceStillSeedsWhatIsAnnouncedBackToIt
+- name: Chunks of an impossible length are dropped
+  old: 'b == nil || !b.coded() { //'
+  new: 'b == nil { //'
+  test: TestChunksOfAnImpossibleLengthDoNotBookTheUplink
+- name: Echoing a node's own chunks earns nothing
+  always: 'b.asked(x, i)'
+  test: TestEchoingANodesOwnChunksEarnsNothing
+- name: Dripping chunks keeps a block from being fetched for a few seconds at most
+  always: 'now < patience+millis(b.have.Len())*patiencePerChunk'
+  test: TestDrippingChunksDoesNotKeepABlockFromBeingFetched
+- name: Old headers are not flooded
+  file: internal/relay/block.go
+  always: 'reference-h.TimeMs <= newsWithinMs'
+  test: TestOldHeadersAreNotFloodedAndForgedOnesBan
+- name: and not by a fresh relay either
+  old: 'best.TimeMs - min(best.TimeMs, backlogLeadMs)'
+  new: 'uint64(0)'
+  test: TestHeadersThatAreOldToTheLedgerAreNotNewsToAFreshRelay
+- name: Blocks are relayed after the signer's clock steps back
+  never: 'h.Parent == best.Hash()'
+  test: TestBlocksAreStillRelayedAfterTheSignersClockStepsBack
+- name: Blocks in flight are bounded
+  never: 'len(r.blocks) == maxBlocks'
+  test: TestBlocksInFlightAreBounded
+- name: Connecting again clears no strike
+  file: internal/relay/relay.go
+  never: 'r.judge.Score(p) < 0'
+  test: TestConnectingAgainClearsNoStrike
 - name: A node that wants no blocks stops offering them
   file: internal/relay/learn.go
   old: 'at := never'
   new: 'at := all'
   test: TestANodeThatWantsNoBlocksNeitherTakesNorOffersThem
-- name: A stranger that delivers nothing loses its trial stripe
-  file: internal/relay/trust.go
-  never: 'p.proven == 0 && !p.stripes.Empty() && p.askedRound < r.timing.round'
-  test: TestFalseOffersWinFewStripes
-- name: The source's grants are capped
-  file: internal/relay/grant.go
-  old: 'n = min(n, r.source.boosted('
-  new: 'n = max(n, r.source.boosted('
-  test: TestGreedySubscribersGetOneShareEach
-
-# The relay under siege.
+- name: A parent cannot stall a node by offering to be very late
+  old: 't.done.median()*1.25 + 100'
+  new: 'never'
+  test: TestAParentCannotStallANodeByOfferingToBeVeryLate
 - name: A stripe that broke is withdrawn at once
-  file: internal/relay/learn.go
   old: '!t.trained || broken'
   new: '!t.trained || broken && false'
   test: TestStripesThatLoseTheirRootAreOfferedNoMore
-- name: A source uploads more while its peers starve
-  file: internal/relay/boost.go
-  old: 'return n >= starvingPeers'
-  new: 'return false'
-  test: TestASourceUploadsMoreWhileItsPeersStarveAndOnlyThen
-- name: A source eases off more slowly after a relapse
-  old: 'b.fed >= relapseAfter'
-  new: 'false'
-  test: TestABoostEasesMoreSlowlyAfterARelapse
+- name: A neighbour is trusted with few more stripes than it has delivered
+  file: internal/relay/trust.go
+  old: 'return min(2*l.parent.proven, l.parent.proven+provenGrowth)'
+  new: 'return min(l.parent.proven, 1) * coding.Total'
+  test: TestOneDeliveredChunkWinsOneMoreStripe
+- name: A stranger that delivers nothing loses its trial stripe
+  never: 'p.proven == 0 && !p.stripes.Empty() && p.askedRound < r.timing.round'
+  test: TestFalseOffersWinFewStripes
+- name: Claiming a block and withholding it is a strike
+  never: 'withheld > 0 && claimed'
+  test: TestTheBestParentsBetrayingAtOnceCostOneSlowBlock
+- name: Withholding lowers the one score that a peer has, here too
+  old: 'r.judge.Failed(x.link.peer, "did not deliver chunks that it offered")'
+  test: TestTheBestParentsBetrayingAtOnceCostOneSlowBlock
+- name: Skipped chunks are charged for
+  old: 'r.judgeGaps(x, withheld)'
+  test: TestParentsThatSkipAThirdOfTheirChunksLoseTheirStripes
+- name: Revoking just before a block is a strike
+  never: 'p.revoked > 0'
+  test: TestRevokingStripesJustBeforeEachBlockLosesThem
+- name: Nobody is struck for a congested block
+  old: '!b.rebuilt || b.congested()'
+  new: '!b.rebuilt'
+  test: TestASilentParentIsStruckOnlyIfTheOthersWereInTime
 - name: Chunks that come too late earn no standing
   file: internal/relay/punctual.go
   old: 'return cameAt < never &&'
   new: 'return false &&'
   test: TestChunksThatAreHeldBackEarnNoStanding
-- name: Habitual pulling uses up a neighbour's share
+- name: Overdue chunks are pulled from others
+  file: internal/relay/repair.go
+  never: 'door > due+slack'
+  test: TestTheBestParentsBetrayingAtOnceCostOneSlowBlock
+- name: Once neighbours break their word, the grace is short
+  never: 'b.jilts >= impatientJilts'
+  test: TestOnceNeighboursHaveBrokenTheirWordTheNextGetsLittleGrace
+- name: A crowd of liars is not waited for one after another
+  never: 'jilts >= manyJilts || jilts > 0 && x.link.parent.proven == 0'
+  test: TestAfterManyBrokenWordsAClaimWinsOnePull
+- name: A claim that overtakes its header is kept
+  old: 'l.earlyHave = m'
+  test: TestALoneNeighbourCanPullFromTheSource
+- name: The source's grants are capped
+  file: internal/relay/grant.go
+  old: 'min(sourceBudget, within(sourceWindow))'
+  new: '4 * sourceBudget'
+  test: TestGreedySubscribersGetOneShareEach
+- name: Strangers share a third of the grants
+  old: 'g.load[familiar]+budget/strangersPart'
+  new: 'budget'
+  test: TestStrangersShareAThirdOfTheGrantsAndEachAddsFewInARound
+- name: A subscriber adds few stripes in a round
+  old: 'min(g.spare(l, r.standing(l)), l.child.credit)'
+  new: 'g.spare(l, r.standing(l))'
+  test: TestStrangersShareAThirdOfTheGrantsAndEachAddsFewInARound
+- name: The newest stripe is revoked first
+  old: 'l.child.newest())'
+  new: 'r.pick(l.child.stripes))'
+  test: TestTheNewestStripesAreRevokedFirst
+- name: Peers that deliver are served first
   file: internal/relay/upload.go
+  old: 'r.uplink.rings[class] = append(r.uplink.rings[class], x)'
+  new: 'r.uplink.rings[0] = append(r.uplink.rings[0], x)'
+  test: TestANeighbourThatDeliversIsServedBeforeStrangers
+- name: Few pulls wait for one neighbour
+  never: 'x.wanted.Without(x.queued).Len()+len(x.queue) >= b.pullLimit()'
+  test: TestOnePullCannotBookTheUplink
+- name: Pulls beyond a peer's share come out of one allowance
+  never: 'x.wanted.Len() >= x.link.child.pullShare(standing)'
+  test: TestNeighboursThatPullEveryBlockRunOutOfShares
+- name: Habitual pulling uses up a neighbour's share
   old: 'pullBurst-c.pulled)'
   new: 'pullBurst)'
   test: TestNeighboursThatPullEveryBlockRunOutOfShares
+- name: Late receipts do not talk an uplink down
+  file: internal/relay/capacity.go
+  old: 'floor > best {'
+  new: 'best == 0 || floor < best {'
+  test: TestAnUplinkIsTalkedDownOnlyIfEveryReceiptIsLate
+- name: A source seeds peers of its own choosing
+  file: internal/relay/source.go
+  old: 'for stripe := range uncovered.All()'
+  new: 'for stripe := range uncovered.Without(uncovered).All()'
+  test: TestASourceSeedsEveryStripeToPeersThatItDialled
+- name: A source uploads more while its peers starve
+  file: internal/relay/boost.go
+  old: 'return n >= starvingPeers'
+  new: 'return false'
+  test: TestASourceUploadsMoreWhileItsPeersStarveAndOnlyThen
+- name: and eases off more slowly after a relapse
+  never: 'b.fed >= relapseAfter'
+  test: TestABoostEasesMoreSlowlyAfterARelapse
