@@ -15,6 +15,7 @@ func main() {
 		Prepare prepareCommand `cmd:"" help:"Make the data directory of a node that has long been at the tip."`
 		Run     runCommand     `cmd:"" help:"Watch a node on a copy of that directory, first left alone and then under queries."`
 		Coding  codingCommand  `cmd:"" help:"Time handing a full block to a node, encoding it and decoding it."`
+		Ask     askCommand     `cmd:"" hidden:""`
 	}
 	ctx := kong.Parse(&cli)
 	ctx.FatalIfErrorf(ctx.Run())

@@ -5,13 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -20,11 +18,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/refchain"
 )
-
-// connections is well above what the rate of queries needs at a millisecond each.
-const connections = 100
 
 type runCommand struct {
 	Dir        string   `arg:"" help:"What prepare made. It is not changed."`
@@ -39,12 +33,13 @@ type runCommand struct {
 
 	others *neighbours
 	node   *client.Client
+	rpc    string
 	pid    int
 	next   time.Time // of the next block
 }
 
 func (c *runCommand) Run() error {
-	// Collections in this process would show up as the node's latency.
+	// Collections would hold up the neighbours.
 	debug.SetGCPercent(1000)
 	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(c.Dir)), "run")
 	if err != nil {
@@ -67,13 +62,24 @@ func (c *runCommand) Run() error {
 	if err := errors.Join(c.publish(c.Warmup), c.phase("idle", c.Idle)); err != nil || c.Loaded == 0 {
 		return err
 	}
-	loading, stopLoad := context.WithCancel(context.Background())
-	var load sync.WaitGroup
-	workload := c.others.Workload
-	load.Go(func() { c.load(loading, workload) })
-	defer load.Wait()
-	defer stopLoad()
-	return c.phase("loaded", c.Loaded)
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// In this process the queries would wait behind the neighbours.
+	load := child(self, "ask", c.rpc, "--rate", fmt.Sprint(c.Rate), "--keys", fmt.Sprint(c.others.Workload.Keys),
+		"--for", (time.Duration(c.Loaded) * interval).String())
+	if err := load.Start(); err != nil {
+		return err
+	}
+	return errors.Join(c.phase("loaded", c.Loaded), load.Wait())
+}
+
+// child is a process that does not outlive this one.
+func child(name string, args ...string) *exec.Cmd {
+	cmd := exec.Command(name, args...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
 }
 
 func (c *runCommand) startNode(dir string) (stop func(), _ error) {
@@ -82,14 +88,13 @@ func (c *runCommand) startNode(dir string) (stop func(), _ error) {
 	if err := errors.Join(err, os.WriteFile(genesisFile, genesis, 0o644)); err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(c.Command[0], append(c.Command[1:], "node", "--genesis", genesisFile, "--datadir", dir, "--rpc", rpc,
+	cmd := child(c.Command[0], append(c.Command[1:], "node", "--genesis", genesisFile, "--datadir", dir, "--rpc", rpc,
 		"--listen", listenAt(c.others.links.watched), "--allow-net", loopback.String(),
 		"--bootstrap", strings.Join(c.others.bootstraps(), ","), "--log-level", "warn")...)
-	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	c.node, c.pid = client.New(rpc), cmd.Process.Pid
+	c.rpc, c.node, c.pid = rpc, client.New(rpc), cmd.Process.Pid
 	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, nil
 }
 
@@ -141,41 +146,4 @@ func (c *runCommand) peakResidentBytes() (bytes int) {
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	_, _ = fmt.Sscan(rest, &bytes)
 	return bytes << 10
-}
-
-// load asks at a fixed rate whatever the node does, and times each answer from
-// when its query was due, so that a stall counts for every query behind it.
-func (c *runCommand) load(ctx context.Context, workload refchain.Workload) {
-	var (
-		askers        sync.WaitGroup
-		mu            sync.Mutex
-		times         []time.Duration
-		failed, found int
-	)
-	due, start := make(chan time.Time, c.Rate), time.Now()
-	for i := range uint64(connections) {
-		askers.Go(func() {
-			random := rand.New(rand.NewPCG(1, i))
-			for at := range due {
-				q := workload.Query(random)
-				a, err := c.node.State(context.WithoutCancel(ctx), api.Query{Keys: []chain.Bytes{q.Key}, Proof: q.Proof})
-				mu.Lock()
-				if times = append(times, time.Since(at)); err != nil {
-					failed++
-				} else if a.Values[0] != nil {
-					found++
-				}
-				mu.Unlock()
-			}
-		})
-	}
-	for sent := 0; ctx.Err() == nil; time.Sleep(100 * time.Microsecond) {
-		for ; float64(sent) < time.Since(start).Seconds()*float64(c.Rate); sent++ {
-			due <- start.Add(time.Duration(sent) * time.Second / time.Duration(c.Rate))
-		}
-	}
-	close(due)
-	askers.Wait()
-	fmt.Printf("queries per_s=%.0f failed=%d found_share=%.2f ms=%s\n", float64(len(times))/time.Since(start).Seconds(), failed,
-		float64(found)/float64(len(times)), quantiles(times))
 }
