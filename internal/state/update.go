@@ -65,6 +65,9 @@ func (u *update) sizeTasks(writes int) {
 	if u.taskWrites = maxTaskWrites; writes > 0 {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
+	if u.keepUndo { // a lone block, whose last task leaves the other cores idle
+		u.taskWrites = min(u.taskWrites, maxTaskWrites/2)
+	}
 }
 
 // sweeps says whether the update visits a subtree even without writes to it.
