@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 // happens to a detour's datagram is up to harm.
 type longSocket struct {
 	net.PacketConn
+	mu              sync.Mutex // guards line
 	line            delayed
 	sent, datagrams atomic.Int64
 	harm            func(datagram []byte, count int64) (copies int)
@@ -31,7 +33,9 @@ func (s *longSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	} else if b[0] == detourMark {
 		copies = s.harm(packet, s.datagrams.Add(1))
 	}
-	for range copies {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; copies > 0 && s.line != nil; copies-- {
 		s.line.after(30*time.Millisecond, func() { s.PacketConn.WriteTo(packet, to) })
 	}
 	return len(b), nil
@@ -40,7 +44,12 @@ func (s *longSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 func startFar(t *testing.T, harm func([]byte, int64) int) (*host, *longSocket) {
 	s := &longSocket{line: make(delayed, 1<<16), harm: harm}
 	go s.line.run()
-	t.Cleanup(func() { close(s.line) })
+	t.Cleanup(func() { // quic-go may still write after it has been closed
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		close(s.line)
+		s.line = nil
+	})
 	return start(t, Config{NoTCP: true, ListenUDP: func(at netip.AddrPort) (_ net.PacketConn, err error) {
 		s.PacketConn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
 		return s, err
