@@ -11,9 +11,12 @@ const (
 	// passingQueries are answered while a block is applied. They are too few to
 	// slow it, and more than a node gets in that time unless it is under load.
 	passingQueries = 16
-	// longestWait is about what a full block takes on four cores. On a slower
-	// machine the queries then share the cores with it.
-	longestWait = 25 * time.Millisecond
+	// usualWait is a hundredth of the time between blocks. A block that is
+	// expected to take longer shares the cores at first: at its end it would meet
+	// all the queries that had waited.
+	usualWait = 20 * time.Millisecond
+	// longestWait is for a block that takes longer than expected, or fails.
+	longestWait = 2 * usualWait
 	// giveWayEvery keeps a run of blocks from holding queries most of the time.
 	giveWayEvery = 500 * time.Millisecond
 )
@@ -25,10 +28,12 @@ type rightOfWay struct {
 
 	mu   sync.Mutex
 	last time.Time
+	took [2]time.Duration // the latest blocks; the quicker is expected again
 }
 
 // passage is one block's.
 type passage struct {
+	from    time.Time
 	over    context.Context
 	end     context.CancelFunc
 	queries atomic.Int64
@@ -38,21 +43,24 @@ func (r *rightOfWay) begin() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.last) >= giveWayEvery {
-		p := new(passage)
-		p.over, p.end = context.WithTimeout(context.Background(), longestWait)
 		r.last = time.Now()
+		p := &passage{from: r.last.Add(max(0, min(r.took[0], r.took[1])-usualWait))}
+		p.over, p.end = context.WithDeadline(context.Background(), p.from.Add(longestWait))
 		r.passing.Store(p)
 	}
 }
 
 func (r *rightOfWay) end() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if p := r.passing.Swap(nil); p != nil {
+		r.took = [2]time.Duration{r.took[1], time.Since(r.last)}
 		p.end()
 	}
 }
 
 func (r *rightOfWay) wait() {
-	if p := r.passing.Load(); p != nil && p.queries.Add(1) > passingQueries {
+	if p := r.passing.Load(); p != nil && !time.Now().Before(p.from) && p.queries.Add(1) > passingQueries {
 		<-p.over.Done()
 	}
 }

@@ -28,5 +28,17 @@ func TestManyQueriesWaitForABlockButNeverForLong(t *testing.T) {
 		time.Sleep(giveWayEvery)
 		r.begin()
 		expect("queries behind a block that never lands", 100, longestWait)
+		for range 2 {
+			time.Sleep(giveWayEvery)
+			r.begin()
+			time.Sleep(5 * usualWait)
+			r.end()
+		}
+		time.Sleep(giveWayEvery)
+		r.begin()
+		time.AfterFunc(5*usualWait, r.end)
+		expect("queries at the start of a slow block", 100, 0)
+		time.Sleep(4 * usualWait)
+		expect("those towards its end", 100, usualWait)
 	})
 }
