@@ -10,7 +10,7 @@ import "time"
 
 const (
 	// readTick is the most that this adds to a hop, and twice the mean.
-	readTick = 2 * time.Millisecond
+	readTick = time.Millisecond
 	// thickPackets in a row, each within two ticks of the last, start the
 	// ticking. A header or a small block is never held.
 	thickPackets = 4
