@@ -25,7 +25,7 @@ type Costs struct {
 var Measured = Costs{
 	Job:        100 * time.Microsecond,
 	Signature:  60 * time.Microsecond,
-	CodedMiB:   8 * time.Millisecond,
+	CodedMiB:   4 * time.Millisecond,
 	ReadMiB:    time.Millisecond,
 	SavedMiB:   2 * time.Millisecond,
 	Fsync:      2 * time.Millisecond,
