@@ -38,7 +38,6 @@ func (c *Config) TuneRuntime() {
 		c.Cores = cmp.Or(c.Cores, cores)
 		runtime.GOMAXPROCS(cores + tipThreads)
 	}
-	preferHugePages(tipHeapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -46,6 +45,8 @@ func (c *Config) TuneRuntime() {
 	if heap := c.fitMemory(allowed); os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
 	}
+	// The system may keep all of those resident, so they are well within the budget.
+	preferHugePages(min(tipHeapBytes, c.MemoryBytes/3))
 }
 
 // fitMemory lowers the budget if a container allows too few bytes for it, and
