@@ -32,7 +32,7 @@ A window costs one reading of the state, so with windows of a fixed share the wh
 the old tree must stay, to fall back on at a wrong root or a power cut, and with the spill and two windows' blocks that is about eight times the window's diffs. A quarter of the state would
 take over three times the state at the end, where the limit is two.
 
-The limit is on the final size, though, and most of the way there is room. So a window is a quarter of the state at first, and shrinks to a seventeenth. The last third of the blocks then costs half of the time. A fixed
+The limit is on the final size, though, and most of the way there is room. So a window is a quarter of the state at first, and shrinks to a seventeenth. The last third of the blocks then costs nearly half of the time. A fixed
 seventeenth would, by arithmetic, read twice as much in all. The final size is a guess from the lesser of the last window's growth and the average, so a state that stops growing gets small windows.
 
 A window takes whatever is saved when it starts. Where the link is the limit, windows therefore stay just large enough to keep up with it.
