@@ -143,7 +143,8 @@ func TestANodeWithoutUDPFollowsOneThatHasIt(t *testing.T) {
 // vandal says hello, and then sends every kind of message with random fields.
 type vandal struct {
 	machine.Env
-	gone chan struct{}
+	gone    chan struct{}
+	patient bool
 }
 
 // noise is a message of any kind, with small numbers where it may expect them.
@@ -165,11 +166,14 @@ func (v vandal) Connected(p *machine.Peer) {
 }
 
 func (v vandal) Received(p *machine.Peer, m wire.Message) {
+	// Half flood at once, and half when a status shows that they have been admitted.
 	hello, ok := m.(*wire.Hello)
-	if !ok {
+	if ok {
+		v.Send(p, &wire.Pong{Echo: hello.Nonce})
+	}
+	if ok && v.patient || !ok && (!v.patient || m.Kind() != wire.KindStatus) {
 		return
 	}
-	v.Send(p, &wire.Pong{Echo: hello.Nonce})
 	for sent := 0; sent < 500; {
 		m := &noise{kind: wire.Kind(rand.N(64))}
 		m.fields[rand.N(4)] = rand.N[uint64](300)
@@ -193,7 +197,7 @@ func vandalise(t *testing.T, victim *Node, from netip.Addr) {
 		return
 	}
 	defer network.Shutdown()
-	v := vandal{network, make(chan struct{})}
+	v := vandal{network, make(chan struct{}), from.As4()[2]%2 == 0}
 	network.Start(func(machine.Env) machine.Machine {
 		network.Dial(victim.network.Self(), func(_ *machine.Peer, err error) {
 			if err != nil {

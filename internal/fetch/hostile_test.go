@@ -141,7 +141,14 @@ func TestAWithheldBlockAtTheTipIsSoonAskedOfAnother(t *testing.T) {
 	w.reach(tip(next), 2*time.Second, n)
 }
 
-func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) {
+func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) { answerWithJunk(t, 0, 2*time.Second) }
+
+func TestJunkDoesNotPassForProgressBelowTheTipEither(t *testing.T) {
+	answerWithJunk(t, 40, 5*time.Second)
+}
+
+// answerWithJunk has a hostile peer announce a full block and some small ones.
+func answerWithJunk(t *testing.T, small int, limit time.Duration) {
 	w := newWorld(t, 3)
 	blocks := w.grow(nil, 5, kb)
 	n, hostile, honest := w.holder(tip(blocks)), w.holder(tip(blocks)), w.holder(tip(blocks))
@@ -159,9 +166,16 @@ func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) {
 	n.dial(hostile, honest)
 	w.run(time.Second)
 	next := w.grow(tip(blocks), 1, 1000*kb)
-	honest.publish(next)
-	hostile.publish(next, n)
-	w.reach(tip(next), 2*time.Second, n)
+	next = append(next, w.grow(tip(next), small, kb)...)
+	if small > 0 { // so that the full block is asked of the hostile peer
+		hostile.publish(next, n)
+		w.run(300 * time.Millisecond)
+		honest.publish(next, n)
+	} else {
+		honest.publish(next)
+		hostile.publish(next, n)
+	}
+	w.reach(tip(next), limit, n)
 }
 
 // FuzzMessages has one peer send any sequence of messages during a catch-up

@@ -450,7 +450,7 @@
 - name: Junk does not pass for progress
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
-  test: TestJunkInPlaceOfABlockDoesNotPassForProgress
+  test: TestJunkDoesNotPassForProgressBelowTheTipEither
 - name: What is announced and withheld is asked of another (CVE-2024-52922)
   file: internal/fetch/request.go
   never: '!r.overdue && r.late(now, excuse)'
@@ -466,6 +466,9 @@
   file: internal/fetch/payloads.go
   always: 'remaining < tolerated+hedgeAfter'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+- name: The next block at the tip is soon asked of another, however done it looks
+  never: 'r.holdsUpTip(need, a.latest)'
+  test: TestJunkInPlaceOfABlockDoesNotPassForProgress
 - name: Strangers cannot pass the most urgent block among themselves
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
