@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Disk** | |
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
+| [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |

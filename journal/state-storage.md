@@ -95,6 +95,8 @@ and took 0.5 to 0.7 s; on a slower disk it would run into the next block's fsync
 The median was left alone. A trace shows all four workers busy from the first millisecond to nearly the last, and the profile is flat: of the node's CPU, reads from the page cache are 23%,
 hashing 10%, copying pages 9% and Reed-Solomon 5%.
 
+[one-node.md](one-node.md) has what was done later for the tip: a single patch to a bucket, and the hashes of a page's quarters.
+
 ## Wrong guesses
 
 - **The budget was 9 µs a write, and the first version took 30.** I counted hashes and system calls, and forgot that every one of them starts
@@ -108,5 +110,4 @@ hashing 10%, copying pages 9% and Reed-Solomon 5%.
 
 1. **Windows spilled to disk by prefix.** A window is held in memory, so once the state is many times the memory it touches a small share of the buckets,
    and replay becomes random reads. This is why the full-size estimate misses its goal. The stages would have to hand over several hundred thousand blocks at once.
-2. Keeping a page's four middle hashes, which would save three hashes in ten at the tip for 12% more memory.
-3. Merging buckets after deletes. They never merge, so a state that shrinks keeps the pages of its largest size (2% of it).
+2. Merging buckets after deletes. They never merge, so a state that shrinks keeps the pages of its largest size (2% of it).

@@ -97,7 +97,7 @@ Neither the simulator nor the lab's emulated links have detours, so their catch-
 
 Profile of 24 processes on emulated links, full blocks, young state (loaded): 128 ms of CPU a block, of which the state tree 30%, QUIC 20%, Go's scheduler 19%,
 the link emulator 12% and coding 7%. With 0.5 GB of state and one peer it is 100 ms, 80% of it the tree. The scheduler's share is wake-ups for single packets.
-Reading the socket less often would cut that, but our emulators already deliver in bursts of a millisecond, so we could not have measured the gain, and left it.
+Reading the socket less often would cut that, but our emulators already deliver in bursts of a millisecond, so we could not have measured the gain, and left it [until later](one-node.md).
 
 | | Before | After | |
 |---|---|---|---|
