@@ -34,7 +34,7 @@ func (c *child) newest() int {
 func (r *Relay) budget() int {
 	within := func(window millis) int { return int(r.uplink.rate * float32(window) / coding.MaxChunkBytes) }
 	if r.source.active {
-		return min(within(longestSourceWindow), r.source.boosted(min(sourceBudget, within(sourceWindow))))
+		return min(within(uploadWindow), r.source.boosted(min(sourceBudget, within(sourceWindow))))
 	}
 	return max(within(uploadWindow), min(within(longestUploadWindow), ampleGrants))
 }

@@ -188,10 +188,10 @@ const (
 	favourGain float32 = 0.7
 	// Favours are pulls beyond a peer's share. All together get this much time.
 	favourWindow millis = 250
-	// uploadWindow bounds grants by the time that they would take. Prices keep
-	// honest subscribers below that, unless every uplink around is thin. So a thin
-	// one may grant ampleGrants, twice what it takes, within longestUploadWindow.
-	uploadWindow        millis = 200
+	// uploadWindow bounds grants by the time that they would take. Prices keep the
+	// load far lower, unless every uplink around is thin. So a thin one may grant
+	// ampleGrants, twice what it takes, within longestUploadWindow.
+	uploadWindow        millis = 400
 	longestUploadWindow millis = 800
 	ampleGrants                = 2 * wantedStripes
 	// Strangers share one strangersPart of it. Struck peers get nothing once one
@@ -241,7 +241,6 @@ const (
 	// A source on a thin uplink grants only sourceWindow's worth: every chunk that
 	// it adds delays all of them.
 	sourceWindow        millis = 150
-	longestSourceWindow millis = 400
 	sourceAllowance            = coding.Needed * 68 / 10
 	sourceGenerousAfter millis = 300
 	// Peers that dialled the source share this much of its budget. They are most of
