@@ -48,6 +48,7 @@ type exchange struct {
 	doneAt     millis // when it said Done
 
 	push   coding.Set // its subscriptions when the block began
+	roots  coding.Set // of those, the ones that a source sends to it before anyone
 	queued coding.Set // chunks ever queued for it
 	queue  []uint8    // of those, the ones still waiting
 	told   coding.Set // what it was last told that this node holds

@@ -54,7 +54,7 @@ func (r *Relay) starved(l *link, b *block) bool {
 	}
 	ready, unit := slices.Sorted(slices.Values(offer.Ready)), millis(offer.UnitMs)
 	half, all := millis(ready[coding.Needed/2])*unit, millis(ready[coding.Total-1])*unit
-	links := float32(b.header.PayloadBytes())/l.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate/2
+	links := float32(b.header.PayloadBytes())/l.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate
 	excess := all - millis(links)
 	return excess > 2*starvedAfter || excess > starvedAfter && all > half*starvedShape
 }

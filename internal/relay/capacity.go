@@ -76,6 +76,9 @@ func (r *Relay) measureUplink(b *block) {
 		outliers = len(floors) / sourceOutlierPart
 	}
 	floor := floors[len(floors)-1-outliers]
+	if b.own {
+		best = floor // among so many witnesses, one always flatters
+	}
 	switch {
 	case floor > u.rate:
 		u.rate = min(floor, 3*u.rate, maxUplink)

@@ -139,13 +139,15 @@ func (r *Relay) learnTimes(b *block) {
 	if b.rebuilt {
 		all = min(all, b.doneAt+slack)
 	}
+	wait := r.rootsTime(b)
+	all += wait
 	for i := range t.ready {
 		at := never
 		if b.have.Has(i) || b.rebuilt {
 			at = all
 		}
 		if b.have.Has(i) {
-			at = min(at, b.arrived[i])
+			at = min(at, b.arrived[i]+wait)
 		}
 		// A stripe that broke is withdrawn at once. Were it offered for one more
 		// round, neighbours would take it up and offer it in their turn, and the

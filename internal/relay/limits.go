@@ -230,14 +230,14 @@ const (
 	leastToFall = 10
 )
 
-// The source. With seeds, pulls and packet headers it stays under 8 copies,
+// The source. With roots, pulls and packet headers it stays under 8 copies,
 // unless it is under attack.
 const (
 	// A source starts from assumedSourceUplink, and never believes in less than
 	// minSourceUplink: a guess that is too low would hold up everyone.
 	assumedSourceUplink float32 = 300 * mbit
 	minSourceUplink     float32 = 40 * mbit
-	sourceBudget                = 5 * coding.Needed
+	sourceBudget                = 4 * coding.Needed
 	// A source on a thin uplink grants only sourceWindow's worth: every chunk that
 	// it adds delays all of them.
 	sourceWindow        millis = 150
@@ -248,8 +248,17 @@ const (
 	sourceCallersPercent = 60
 	// One in sourceOutlierPart of its peers is ignored in measuring its uplink.
 	sourceOutlierPart = 8
-	// With fewer outbound peers than leastSeeds, it seeds the inbound too.
-	leastSeeds = 8
+	// With fewer outbound peers than leastRoots, the inbound are roots too.
+	leastRoots = 8
+	// A root is taken to send each stripe to rootFanOut others.
+	rootFanOut         millis  = 4
+	believedRootUplink float32 = 100 * mbit
+	// About half of a node's stripes are among any few, so moving this many roots,
+	// each for rootGain, breaks fewer than it has to spare.
+	rootMovesPerBlock        = 8
+	rootGain          millis = 30
+	// Beyond its grants and roots, a thin source has room for this many pulls.
+	sourcePulls = coding.Needed / 2
 	// A backlog of up to maxBacklog blocks leaves at publishRate.
 	maxBacklog             = 64
 	publishRate     millis = 38 * mbit
@@ -261,7 +270,7 @@ const (
 	// A peer is starved if it takes starvedAfter longer over a block than the links
 	// explain, and starvedShape times as long as over half of it. On the reference
 	// network those are at most 150 ms and 2.
-	starvedAfter  millis = 200
+	starvedAfter  millis = 180
 	starvedShape  millis = 2.3
 	starvingPeers        = 3
 	// For each block the upload grows by boostGrowth, or eases by boostEasing. What

@@ -156,6 +156,11 @@ func (r *Relay) holdAll(b *block, e *coding.Encoding) {
 		return
 	}
 	now, missing := r.age(b), coding.Everything().Without(b.have)
+	for _, x := range b.children {
+		for i := range x.roots.All() {
+			r.enqueue(x, i)
+		}
+	}
 	for i := range missing.All() {
 		r.hold(b, e[i], now)
 	}

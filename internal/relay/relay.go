@@ -26,7 +26,7 @@
 //   - A node measures its own uplink from its peers' receipts (capacity.go),
 //     grants what that can carry (grant.go), and sends in turn to each peer,
 //     those who give back first (upload.go). A greedy peer gets one share.
-//   - The source pushes every stripe to some peer that it chose itself
+//   - The source first pushes every stripe to a peer that it chose itself
 //     (source.go), and uploads more while those peers starve (boost.go).
 //
 // The relay never decides validity. Whatever it cannot deliver, such as a block

@@ -130,3 +130,33 @@ func TestNeighboursThatPullEveryBlockRunOutOfShares(t *testing.T) {
 		t.Errorf("%d chunks were pulled as of right", shares)
 	}
 }
+
+func TestAThinSourceSendsTheWholeBlockOnceBeforeAnyOfItTwice(t *testing.T) {
+	m := newMesh(t, "{role: sequencer, links: [{down: 100Mbit}]}, {count: 30}")
+	source := m.nodes[0]
+	m.follow(m.nodes[1:], 3)
+	var sent coding.Set
+	early := 0
+	source.tamper = func(_ *machine.Peer, message wire.Message) wire.Message {
+		if c, ok := message.(*wire.Chunk); ok && sent.Len() < coding.Total {
+			if sent.Has(c.Chunk.Index()) {
+				early++
+			}
+			sent.Add(c.Chunk.Index())
+		}
+		return message
+	}
+	roots := source.relay.source.roots
+	if m.follow(m.nodes[1:], 1); early > coding.Total/8 || source.relay.Status().Granted == 0 {
+		t.Errorf("%d second copies went among the first", early)
+	}
+	moved := 0
+	for stripe, l := range source.relay.source.roots {
+		if l != roots[stripe] {
+			moved++
+		}
+	}
+	if moved > rootMovesPerBlock {
+		t.Errorf("%d roots moved", moved)
+	}
+}

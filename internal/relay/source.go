@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -12,6 +13,7 @@ type source struct {
 	active  bool // the latest block was published here
 	waiting []*chain.Block
 	busy    bool
+	roots   [coding.Total]*link // who gets each stripe first, unasked
 	boost
 }
 
@@ -50,9 +52,9 @@ func (r *Relay) publishNext() {
 	}
 }
 
-// seed encodes the block, and pushes the stripes that its subscribers leave
-// uncovered to peers that this node chose itself. Subscribers alone would do,
-// but there are none for a new source, and all of them might be hostile.
+// seed encodes the block and pushes it: first each stripe to its root, and then
+// what has been subscribed to. On a thin uplink the whole block has so left
+// before any of it leaves twice.
 func (r *Relay) seed(b *block, whole *chain.Block) {
 	if !r.source.active {
 		r.uplink.rate = max(r.uplink.rate, assumedSourceUplink)
@@ -66,34 +68,75 @@ func (r *Relay) seed(b *block, whole *chain.Block) {
 	if !b.coded() {
 		return
 	}
-	uncovered := coding.Everything()
-	var chosen []*exchange
-	for x := range b.others {
-		if x.link.peer.Outbound {
-			chosen, uncovered = append(chosen, x), uncovered.Without(x.push)
+	r.deal()
+	for stripe, l := range r.source.roots {
+		if l == nil {
+			continue
 		}
-	}
-	if len(chosen) < leastSeeds {
-		chosen = slices.Collect(b.others)
-	}
-	for stripe := range uncovered.All() {
-		var best *exchange
-		var least millis
-		for _, x := range chosen {
-			n := x.push.Len()
-			if cost := millis(n+1) * x.link.perChunk(coding.MaxChunkBytes); n < wantedStripes && (best == nil || cost < least) {
-				best, least = x, cost
-			}
+		x := b.with(l)
+		if x.push.Empty() {
+			b.children = append(b.children, x)
 		}
-		if best != nil {
-			if best.push.Empty() {
-				b.children = append(b.children, best)
-			}
-			best.push.Add(stripe)
-		}
+		x.push.Add(stripe)
+		x.roots.Add(stripe)
 	}
 	for _, x := range b.children {
 		b.pledged += x.push.Len()
 	}
 	r.encode(b, whole)
+}
+
+// rootsTime is how long a source's subscribers wait for its roots to be served.
+func (r *Relay) rootsTime(b *block) millis {
+	if !b.own {
+		return 0
+	}
+	return millis(float32(coding.Total*b.chunkBytes) / r.uplink.rate)
+}
+
+// deal gives each stripe a root among the peers that this node chose itself.
+// Subscribers alone would do, but a new source has none, and all of them might be
+// hostile. A tree has grown from each root, so only a few move at a time.
+func (r *Relay) deal() {
+	chosen := slices.DeleteFunc(slices.Collect(r.neighbours), func(l *link) bool { return !l.peer.Outbound })
+	if len(chosen) < leastRoots {
+		chosen = slices.Collect(r.neighbours)
+	}
+	roots, held := &r.source.roots, make([]int, len(r.links))
+	for stripe, l := range roots {
+		if l == nil || l.gone {
+			roots[stripe] = nil
+		} else {
+			held[l.slot]++
+		}
+	}
+	oneMore := func(l *link) millis {
+		if held[l.slot] >= wantedStripes {
+			return never
+		}
+		return l.rootCost(held[l.slot] + 1)
+	}
+	moves := rootMovesPerBlock
+	for stripe, old := range roots {
+		if len(chosen) == 0 || old != nil && moves == 0 {
+			continue
+		}
+		best := slices.MinFunc(chosen, func(a, b *link) int { return cmp.Compare(oneMore(a), oneMore(b)) })
+		if oneMore(best) == never || old != nil && old.rootCost(held[old.slot])-oneMore(best) < rootGain {
+			continue
+		}
+		if old != nil {
+			held[old.slot]--
+			moves--
+		}
+		roots[stripe] = best
+		held[best.slot]++
+	}
+}
+
+// rootCost is when a neighbour would have passed on the n-th stripe that it is
+// the root of. A claim of a thin uplink is believed, and of a wide one is not.
+func (l *link) rootCost(n int) millis {
+	passOn := rootFanOut * coding.MaxChunkBytes / millis(min(l.parent.rate(), believedRootUplink))
+	return millisOf(l.peer.RTT)/2 + millis(n)*(l.perChunk(coding.MaxChunkBytes)+passOn)
 }

@@ -49,8 +49,12 @@ func (r *Relay) enqueue(x *exchange, i int) {
 // everything, so beyond a few, pulls must not delay what others are counting on.
 func (r *Relay) wait(x *exchange) {
 	class := r.standingIn(x)
-	if x.block.own && class == stranger && x.wanted.Empty() {
-		class = familiar // every tree waits for its root, whoever that is
+	switch {
+	case !x.block.own || class == struck || !x.wanted.Empty():
+	case x.roots.Has(int(x.queue[0])): // a source's first copy of a chunk goes before any second
+		class = familiar
+	default:
+		class = stranger
 	}
 	if x.wanted.Len()-len(x.queue) >= x.link.child.pullShare(class) {
 		class = min(class+1, struck)
@@ -179,7 +183,7 @@ func (r *Relay) afford(x *exchange) bool {
 	b, standing := x.block, r.standingIn(x)
 	// Late in a block, a source serves the peers that it chose whatever it costs:
 	// they may be its only honest ones, and the allowance may have gone to others.
-	if b.own && b.pledged >= r.source.boosted(sourceAllowance) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
+	if b.own && b.pledged >= min(r.source.boosted(sourceAllowance), r.budget()+coding.Total+sourcePulls) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
 		return false
 	}
 	if x.wanted.Len() >= x.link.child.pullShare(standing) {
