@@ -71,13 +71,9 @@ func (r *Relay) measureUplink(b *block) {
 		return
 	}
 	slices.Sort(floors)
-	outliers := min(uplinkOutliers, len(floors)/4)
-	if b.own {
-		outliers = len(floors) / sourceOutlierPart
-	}
-	floor := floors[len(floors)-1-outliers]
-	if b.own {
-		best = floor // among so many witnesses, one always flatters
+	floor := floors[len(floors)-1-min(uplinkOutliers, len(floors)/4)]
+	if b.own { // among so many witnesses, some always flatter
+		best, floor = floor, floors[len(floors)-1-len(floors)/sourceOutlierPart]
 	}
 	switch {
 	case floor > u.rate:

@@ -75,15 +75,17 @@ const (
 const (
 	// A neighbour may hold at most provenGrowth more stripes than it has delivered.
 	provenGrowth = 4
-	// Silence is this much of a strike, and a block that is delivered in full
-	// leaves atonement of the strikes.
-	// A struck neighbour is tried again in about one round of pardonEvery.
+	// A struck neighbour is tried again in about one round of pardonEvery, once
+	// its strikes have faded to pardonBelow. One strike takes four blocks for that.
 	pardonEvery         = 8
+	pardonBelow float32 = 0.9
 	maxStrikes  float32 = 2
 	// Nobody is struck for a block whose quickest chunks were this late.
-	congestedLateness millis  = 400
-	silentStrike      float32 = 0.35
-	atonement         float32 = 0.9
+	congestedLateness millis = 400
+	// Silence is this much of a strike, and a block that is delivered in full
+	// leaves atonement of the strikes.
+	silentStrike float32 = 0.35
+	atonement    float32 = 0.9
 	// Honest parents revoke in the round after a block, well before the next.
 	fairNotice = 400 * time.Millisecond
 	// Each trial that succeeds costs one more chunk, once.

@@ -147,7 +147,11 @@ func (p *planner) try() {
 				stripe = s
 			}
 		}
-		if stripe >= 0 && (earliest+l.toll(1) < worst || !l.child.stripes.Empty() && !l.struck() || l.struck() && p.env.Rand().IntN(pardonEvery) == 0) {
+		deserves := earliest+l.toll(1) < worst || !l.child.stripes.Empty()
+		if l.struck() && p.total >= wantedStripes {
+			deserves = l.parent.strikes < pardonBelow && p.env.Rand().IntN(pardonEvery) == 0
+		}
+		if stripe >= 0 && deserves {
 			p.chosen[stripe] = l
 			trials--
 		}
