@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -128,6 +129,7 @@ func (c *Config) setDefaults() error {
 	orDefault(&c.History, DefaultHistory)
 	orDefault(&c.MaxHeadAge, DefaultMaxHeadAge)
 	orDefault(&c.MemoryBytes, DefaultMemoryBytes)
+	orDefault(&c.Cores, runtime.GOMAXPROCS(0)) // now, before a catch-up adds threads
 	orDefault(&c.Log, slog.New(slog.DiscardHandler))
 	orDefault[vfs.FS](&c.Seams.FS, vfs.Default)
 	return nil

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -65,7 +63,7 @@ func (n *Node) startMonitor() (err error) {
 		Port:        self.At.Port(),
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
 		Archive:     n.cfg.History == AllHistory,
-		Cores:       cmp.Or(n.cfg.Cores, runtime.GOMAXPROCS(0)),
+		Cores:       n.cfg.Cores,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		BufferBytes: n.network.ReceiveBufferBytes(),

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/addrbook"
@@ -30,7 +28,7 @@ func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * cmp.Or(c.Cores, runtime.GOMAXPROCS(0))},
+			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Log:                  c.Log,
 	}

@@ -17,10 +17,12 @@ const (
 	loneSeconds = 100e-9
 	loneScaling = 0.75 // the power of the cores by which that falls
 	windowGain  = 3.5
+	// With the state on disk they also wait for each read, however many the cores.
+	coldLoneSeconds = 150e-9
 	// The cost of a write goes with a power of its window's spread, which was
 	// measured with the state in the page cache, and with it on disk. Below the
 	// bounds the state is a minor cost, and above them a window reads only part of it.
-	cachedPower, coldPower  = 0.2, 0.55
+	cachedPower, coldPower  = 0.2, 0.45
 	leastSpread, mostSpread = 1, 32
 )
 
@@ -57,27 +59,29 @@ func (f *forecast) rates(lookBack float64) (v rates) {
 			v.link = lately
 		}
 	}
-	usual := loneSeconds / math.Pow(r.cores, loneScaling)
+	usual, cold := loneSeconds/math.Pow(r.cores, loneScaling), 0.0
 	if v.replay = usual / windowGain; now.replay.work > 0 {
-		v.replay, v.slowing = f.replayLately()
+		v.replay, v.slowing, cold = f.replayLately()
 	}
-	if v.lone = math.Sqrt(usual * v.replay * windowGain); now.lone.work > 0 {
-		v.lone = now.lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
-	}
+	// The guess counts as some work that was measured, so that one slow block is no surprise.
+	lone, guessed := now.lone, max(r.top().work()/8, 1)
+	lone.add(effort{guessed, guessed * (math.Sqrt(usual*v.replay*windowGain) + cold*coldLoneSeconds)})
+	v.lone = lone.since(f.past.before(func(t totals) bool { return t.lone.work <= now.lone.work/4 }).lone)
 	return v
 }
 
-// replayLately is the seconds that a unit of work has taken, and how many times
-// longer it will take as the state grows and its windows do not.
-func (f *forecast) replayLately() (seconds, slowing float64) {
+// replayLately is the seconds that a unit of work has taken, how many times longer
+// it will take as the state grows and its windows do not, and the share of the
+// state that came from the disk.
+func (f *forecast) replayLately() (seconds, slowing, cold float64) {
 	r, now := f.last, f.now
 	lookBack := min(max(r.certified.above(r.applied).work(), now.replay.work/8), now.replay.work/2)
 	then := f.past.before(func(t totals) bool { return t.replay.work <= now.replay.work-lookBack })
 	spread := (now.spread - then.spread) / (now.replay.work - then.replay.work)
-	cold := min((now.read-then.read)/(now.spread-then.spread), 1)
+	cold = min((now.read-then.read)/(now.spread-then.spread), 1)
 	power := cachedPower + cold*(coldPower-cachedPower)
 	// Windows that were smaller than planned, for want of blocks, will stay so.
-	return now.replay.since(then.replay), math.Pow(max(min(r.spreadAhead, mostSpread)/spread, 1), power)
+	return now.replay.since(then.replay), math.Pow(max(min(r.spreadAhead, mostSpread)/spread, 1), power), cold
 }
 
 // linkOver is the seconds that a byte has taken, or zero if the link was never the limit.

@@ -28,10 +28,7 @@ type catchUp struct {
 	newestFirst  float64                      // so many blocks are saved before the rest
 }
 
-const (
-	finalityLag = 900
-	loneRate    = 1 / loneSeconds
-)
+const finalityLag = 900
 
 func steady(rate float64) func(float64) float64 { return func(float64) float64 { return rate } }
 
@@ -39,6 +36,10 @@ func steady(rate float64) func(float64) float64 { return func(float64) float64 {
 func (u catchUp) play() (samples []Sample) {
 	c := stages.Status{Mode: stages.Syncing}
 	var disk Disk
+	loneRate, cold := 1/loneSeconds, u.spreadCost > 0.1
+	if cold {
+		loneRate = 1 / (loneSeconds + coldLoneSeconds)
+	}
 	head, applied, saved, stray, last, received := u.from, u.from, u.from, 0.0, u.from, 0.0
 	for second, top := 0.0, u.blocks; second < 86_400 && head < top; second++ {
 		top = u.blocks + math.Floor(second/2)
@@ -70,7 +71,7 @@ func (u catchUp) play() (samples []Sample) {
 		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
 		if u.spreadCost > 0 {
 			c.Window.Spread = spread(head)
-			if u.spreadCost > 0.1 {
+			if cold {
 				disk.ReadBytes += bytes(step * spread(head))
 			}
 			c.Window.Plan.SpreadAhead = (spread(head) + 4*spread((head+u.blocks)/2) + spread(u.blocks)) / 6
