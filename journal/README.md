@@ -9,6 +9,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
 | [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |
 | [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
+| [relay-source.md](relay-source.md) | What the sequencer's node sends first, and when it sends more |
+| [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
 | [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
 | **Peers** | |

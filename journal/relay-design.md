@@ -55,8 +55,8 @@ block still comes by asking. Stripes remember that answer from the block before.
 header, and the offer's own flight ties the two clocks. A subscriber adds a price for the parent's queue and
 for the connection's window, and takes the earliest 71 of 128. This is distance-vector routing with time as
 the metric. Regions, wide uplinks and crossings of the ocean all fall out of it: on the reference network a
-gigabit node ends up pushing about 140 stripes and a 50 Mbit/s node about 22. Loops cannot last, because a node
-that has rebuilt the block offers every stripe at that time, which caps any count to infinity.
+gigabit node ends up pushing about 140 stripes and a 50 Mbit/s node about 22. A node
+that has rebuilt the block offers every stripe at that time, which caps any count to infinity. That was not enough: [relay-rumours.md](relay-rumours.md).
 
 **One geometry for every size.** Small blocks were to go whole. But flooding 2 KB over 55 connections costs
 more than 71 chunks of 32 bytes with their proofs, and one geometry keeps one set of trees and one code path.
@@ -74,11 +74,6 @@ encode badly anyway. It saves 84 bytes a chunk.
 the same stream anyway. Once it does, sending it on the other connections too is 15 KB a block. What remains is one
 mesh with one reputation, and a simulator that runs the shipped code and no model of it.
 
-## Not tried
-
-Chunks as bare UDP datagrams would escape congestion windows and pacing, which cost perhaps 30 ms of the 60 that
-remain above the floor. It would also mean a congestion controller of our own, facing the whole Internet.
-
 ## Wrong guesses
 
 - We expected the tail to come from lost packets deep in a tree. On the reference network it is almost only the
@@ -87,3 +82,14 @@ remain above the floor. It would also mean a congestion controller of our own, f
   lets them stay away from a withholder, while pulls meet it afresh in each block.
 - We did not expect the danger to be in measuring one's own uplink: see [relay-uplink.md](relay-uplink.md)
   and [relay-under-attack.md](relay-under-attack.md).
+- We thought that chunks as bare datagrams would gain 30 ms. With no congestion window and no pacing at all, by an oracle, 1,000 simulated nodes
+  gained 15 (p99 397 to 382), though 110 at 1% loss.
+
+## Where the tail's time goes
+
+The p99 is a 50 Mbit/s node in Singapore. Tracing its chunks (1,000 simulated nodes, b391abc) gives 16 ms at the source, 108 of flight, 55 until
+its downlink is full, 181 on the downlink, and 36 to decode and check the root. Only the 55 is the relay's, and the nodes that could fill it sooner
+are the source's few first neighbours.
+
+Coding the diff apart from the body and sending it first would hide the root check behind the body's download. But the diff's spare chunks would then
+cross the downlink before the body ends, and not after. On paper that leaves 17 ms of 396, for two codes, two sets of trees and an apply that may be taken back. Not built.

@@ -36,3 +36,25 @@ only an upload that its link can carry.
 - That a failed delivery is the parent's fault. In a bad block it is mostly not, and punishing it turns one bad block
   into twenty.
 - The lost `Have` was there from the first day, and no scenario without an attack showed it.
+
+## Delivering too late
+
+Once withholding was beaten we tried Sybils that leech and *do* deliver, a little or late, and so stay familiar. They were the strongest attack yet.
+Simulated, `drip-leech` and `delay-leech`, seed 4, p50 / p99 ms and copies. The first row has 700 nodes and the rest 500.
+
+| | Drip | Delay of 300 ms |
+|---|---|---|
+| As it was | 550 / 1,084, 3.1 | 540 / 678, 2.8 |
+| Tardy chunks earn no standing | 405 / 766, 2.1 | 492 / 692, 2.2 |
+| and lateness that all parents share is excused only as far as the downlink explains it | 372 / 719, 1.9 | 503 / 670, 2.2 |
+| and a stricter deadline, and habitual pulling uses up a peer's share | 369 / 601, 1.7 | 474 / 632, 1.9 |
+| and grants for 200 ms of the uplink, not 400 | 350 / 598, 1.6 | 456 / 666, 1.8 |
+| and favours for 250 ms, not 500 | 359 / 527, 1.6 | 457 / 658, 1.8 |
+
+All were kept but the smaller grants, which gained nothing and hurt a network with 85% of nodes behind NAT (p99 2.1 s against 1.4).
+
+The delayers had hidden behind the excuse meant for a node's own downlink: a parent was judged against its fellows, and when most
+parents are equally late, none stands out. A chunk can only have queued behind others that did come, so those are now counted.
+
+What is left cannot be told from service. Sybils that deliver within the tolerance (130 ms late) stay parents, and p99 is 506 ms. While they are familiar they also
+get their share of everyone's uplink, which is then busy for a third to half of the time.

@@ -1,0 +1,57 @@
+# What the source sends, and to whom
+
+**Decision.** Each stripe has one lasting root among the peers that the source chose, and roots are served before subscribers.
+The source uploads more while its peers' offers show that they are starved.
+
+All figures are simulated, p50 / p99 in ms, and were taken while the code was changing: compare them only within a table.
+
+## Roots first
+
+The source used to serve its subscribers in turn, and hand the stripes that they left uncovered to whoever was cheapest, afresh for each
+block. On a gigabit that hardly matters. We tried other links only because real sequencers will have them. 300 nodes, seed 1:
+
+| Source | 1 Gbit/s | 100 Mbit/s | 50 Mbit/s, in Singapore | 1 Gbit/s, and all nodes 4 ms apart |
+|---|---|---|---|---|
+| As it was | | 434 / 595 | 860 / 1,051 | 142 / 176 |
+| With the boost below, and nothing else | 236 / 386 | 616 / 779 | 915 / 1,080 | 146 / 221 |
+| One copy of every stripe before any second | 237 / 391 | 424 / 536 | 750 / 882 | 136 / 162 |
+| and no subscribers at all on a thin link | | 510 / 629 | 763 / 899 | |
+| **and the first copy always goes to the same peer** | 256 / 385 | **349 / 442** | **471 / 586** | **108 / 133** |
+
+The order alone got 64 different chunks out in 128 ms in place of 195, and bought little. Who had the first copy changed with
+every subscription, so on a thin link each tree's root kept jumping by 200 ms. Lasting roots were the larger gain. The source also
+offers its stripes for the time when the roots have been served, so on a thin link hardly anyone subscribes, and it sends 2.4 copies.
+
+How roots are dealt made no difference that we could see (ignoring distance, ignoring uplinks, never moving one: 428 to 460 at 100 Mbit/s).
+A claim of a wide uplink counts only up to 100 Mbit/s, or Sybils would be dealt most of them.
+
+## When the first hop swallows
+
+Nobody ever delivers to a source, so it cannot learn which peers are honest. Under `sybil-30` about a third are, and only 70 to 80
+different stripes get past them. That is just enough, until one root is lost.
+
+| Signal for uploading more | Verdict |
+|---|---|
+| Peers pull from it late (the first) | Blind. Starved nodes subscribe to rebuilt chunks and stop pulling: at 4,000 nodes it was silent through blocks of 850 ms |
+| Peers say *done* late | Always on. They do not tell a peer that is done already |
+| Test peers by who passes chunks on | Not built. Sybils can form cliques that behave towards the source exactly as the honest do |
+| Peers count the stripes that reach them unrebuilt | Not built. It needs new fields, and one liar among a node's parents hides the shortage |
+| Peers' offers show the block taking 220 ms more than the links explain | Works, but 1% loss looks the same, and cost the source 9 to 11 copies for nothing |
+| **and the last half of the stripes far later than the first** | Kept. Loss makes all stripes late; swallowing only the last |
+
+More upload is not free. Left on in peace, 20 copies made 1,000 nodes *slower*, 309 to 337 at the median against 266, since every chunk waits behind more
+others. So it grows by a quarter a block and eases off again, and more slowly after each relapse.
+
+Two smaller changes came with it. Callers now share 60% of the budget and not a third, in the same turn as the rest (without leeching,
+700 nodes, two seeds: 314 / 433 and 321 / 428, against 336 / 490 and 341 / 460). And the source takes receipts from all its peers. In small networks it had
+underrated its uplink by luck of whom it dialled: over 12 seeds of `tip-48`, the mean went from 289 / 407 (worst 523) to 229 / 363 (worst 371).
+
+| 500 nodes, seeds 5 and 6 | Before all this | After |
+|---|---|---|
+| 70% Sybils | 917 / 1,315 and 703 / 918 | 340 / 449 and 387 / 469 |
+
+## Wrong guesses
+
+- That a thin source needs a smaller budget. It needs an order, and honest offers.
+- That ignoring the top eighth of many witnesses was safe both ways. At 70% Sybils more than seven eighths reported late, and the estimate fell to
+  43 Mbit/s (p99 2,146). Falling now takes all but two. At 90% Sybils they still manage it.
