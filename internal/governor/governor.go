@@ -85,13 +85,20 @@ type Governor struct {
 	credit float64 // bytes that may leave now
 	paidAt time.Time
 
-	reviewedAt          time.Time
-	reviews             int
-	sent                float64 // since then
-	lost                uint64  // by then
-	calm                int     // reviews in a row that found no queue
-	hold, sinceOverflow int     // reviews
-	cut                 bool    // whether the last one lowered the window
+	reviewedAt time.Time
+	reviews    int
+	sent       float64 // since then
+	lost       uint64  // by then
+	calm       int     // reviews in a row that found no queue
+	cut        bool    // whether the last one lowered the window
+
+	hold, sinceOverflow int // in reviews; see maxHold
+
+	// A busy peer, or a block passing through, delays a round trip as a queue does.
+	// So when the delay is over, the window returns at once to the last that had
+	// made none. If that makes one after all, it is trusted less.
+	proved, previous float64
+	sinceReturn      int // reviews
 
 	// The empty path is the least smoothed round trip of late. The least single
 	// sample would make a jittery link look queued for ever.
@@ -131,26 +138,44 @@ func (g *Governor) review(p Path, elapsed time.Duration) {
 	target, queue := max(queueTarget, empty/12), g.rtt-empty
 	overflowed, settling := g.overflowed(float64(p.Lost-g.lost)), g.cut
 	g.sinceOverflow++
+	g.sinceReturn++
+	previous := g.previous
+	g.previous = g.window
 	switch g.cut = false; {
 	case settling: // a cut shows only in the review after next
 	case overflowed:
-		g.window, g.calm, g.cut = g.window*0.7, 0, true
-		if g.hold = min(max(2*g.hold, 4), maxHold); g.sinceOverflow > g.hold+soon {
-			g.hold = 0
-		}
-		g.sinceOverflow = 0
+		g.cutForLoss()
 	case queue > target:
-		g.window, g.calm, g.cut = g.window*max(0.5, min(0.97, float64(empty+target/2)/float64(g.rtt))), 0, true
+		g.cutForDelay(float64(empty+target/2) / float64(g.rtt))
 	case g.sent < 0.7*g.window*float64(elapsed)/float64(g.rtt): // a window that is not used is not proved
 	case queue > target/2 || g.sinceOverflow < g.hold:
 		g.calm = 0
+	case g.window < g.proved:
+		g.window, g.sinceReturn = g.proved, 0
 	default:
+		g.proved = max(g.proved, 0.95*min(previous, g.window))
 		// Gently near where a queue was last met, and faster the longer none is.
 		g.calm++
 		g.window *= 1 + float64(min(g.calm, eager))/100
 	}
 	if idle := elapsed - g.rtt; idle > halfLife {
-		g.window, g.calm = g.window*math.Exp2(-float64(idle)/float64(halfLife)), eager
+		g.window, g.calm, g.proved = g.window*math.Exp2(-float64(idle)/float64(halfLife)), eager, 0
+	}
+}
+
+func (g *Governor) cutForLoss() {
+	g.window, g.calm, g.cut = g.window*0.7, 0, true
+	if g.hold = min(max(2*g.hold, 4), maxHold); g.sinceOverflow > g.hold+soon {
+		g.hold = 0
+	}
+	g.sinceOverflow, g.proved = 0, 0
+}
+
+// cutForDelay keeps about the share of the window that is not standing in the queue.
+func (g *Governor) cutForDelay(share float64) {
+	g.window, g.calm, g.cut = g.window*max(0.5, min(0.97, share)), 0, true
+	if g.sinceReturn <= 2 {
+		g.proved *= 0.8
 	}
 }
 

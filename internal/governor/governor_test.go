@@ -13,7 +13,8 @@ type link struct {
 	mbit               float64
 	rtt, jitter, depth time.Duration
 	loss               float64
-	reno               int // flows of somebody else's
+	stall              time.Duration // for which an end is too busy to answer, every two seconds
+	reno               int           // flows of somebody else's
 }
 
 // run governs a flow over the link, a millisecond at a time. It returns the share
@@ -43,6 +44,7 @@ func (l link) run() (share float64, delay time.Duration) {
 		queue -= over
 		waited := time.Duration(queue / perTick * float64(ms))
 		*old = news{l.rtt + waited + l.jitter + time.Duration(chance.Float64()*float64(l.jitter)/4), min(over, float64(sent)), over}
+		old.rtt += max(0, l.stall-time.Duration(tick%2000)*ms)
 		for range sent / packetBytes {
 			if chance.Float64() < l.loss {
 				old.lost += packetBytes
@@ -105,6 +107,13 @@ func TestLiveMessagesHoldBulkDataBackForOnlyPartOfTheTime(t *testing.T) {
 func TestBulkDataRarelyOverflowsAShortQueueThatOthersShare(t *testing.T) {
 	share, _ := link{mbit: 50, rtt: 40 * ms, depth: 3 * ms, reno: 4}.run()
 	if t.Logf("%.2f of the link", share); share > 0.2 {
+		t.Fail()
+	}
+}
+
+func TestAPeerThatIsBusyWithEachBlockCostsLittleMoreThanThatTime(t *testing.T) {
+	share, _ := link{mbit: 10, rtt: 120 * ms, depth: 100 * ms, stall: 500 * ms}.run()
+	if t.Logf("%.2f of the link", share); share < 0.7 {
 		t.Fail()
 	}
 }
