@@ -15,7 +15,7 @@ Most serious first. Each test failed before its fix.
 | Before finishing the hello, send answers padded with an unknown field | Each pinned 1 MB and counted as 4 bytes, 64 to a connection | Bulk messages before joining end the connection | `TestAnswersBeforeAnyRequestAreNotHeld` |
 | After a burst of more than 128 headers, replay them in a ring | Every node flooded every one again, and they pushed live blocks out of the relay | One that may have been forgotten is relayed only if the ledger finds it new | `TestReplayingMoreHeadersThanAreRememberedFloodsNothing` |
 | Ask for 2,048 scattered blocks, and no part of any | A seek each, charged as 4 KB in all: an honest peer got 8 turns to each attacker's 498 | Each seek is charged | `TestScatteredWantsArePaidForThoughTheyYieldNothing` |
-| Take a request, and send junk on the bulk lane | The block looked nearly done, so nobody else was asked: 9.8 s for a block at the tip | Excess bytes count against the peer: 3.2 s | `TestJunkInPlaceOfABlockDoesNotPassForProgress` |
+| Take a request, and send junk on the bulk lane | The block looked nearly done, so nobody else was asked: 9.8 s for a block at the tip | Excess bytes count against the peer: 3.2 s. A second peer is asked regardless: under 2 s | `TestJunkInPlaceOfABlockDoesNotPassForProgress` |
 | Send a node its own chunks back | 20 echoes bought trust for 24 stripes, and first turn at the uplink | Duplicates that were not asked for earn nothing | `TestEchoingANodesOwnChunksEarnsNothing` |
 | Grant stripes, and revoke them just before each block | No strike. After 8 blocks they kept 304 of 523 subscriptions, and a block took 419 ms in place of 319 | Late revocation is a strike: 4 kept, 337 ms | `TestRevokingStripesJustBeforeEachBlockLosesThem` |
 | Fetch a waiting header from a source with a backlog, and announce it back | The source never seeded that block | It ignores announcements of what waits | `TestASourceStillSeedsWhatIsAnnouncedBackToIt` |
@@ -82,7 +82,7 @@ These come from reading, and have no test unless a figure is given.
 
 - A peer can fetch a source's backlog of headers early and announce them to everyone else. Those nodes begin the blocks too
   soon, keep 16 for 6 s, and then fetch by hash, which is slower.
-- Junk on the bulk lane still holds a block at the tip for 3.2 s, and it counts as the node's own intake, which lengthens
+- Junk on the bulk lane still counts as the node's own intake, which lengthens
   every request's excuse.
 - One fresh chunk in a block, or one trial delivered once, makes a peer familiar, and that does not fade while it is idle.
 - 132 addresses can still stall all of a transport's handshakes. A stalled QUIC handshake cannot be ended from outside the library.

@@ -20,15 +20,15 @@ Printing each archive's QUIC statistics every second showed two things, on a loa
 threads than workers (`node/runtime.go`). Together they moved the early rate and not the decay. We have no run that shows either to be needed by itself. One hiccup in two minutes is enough, and there is always one.
 
 **What worked: a new connection.** quic-go's congestion control cannot be replaced or reset from outside, but a new connection starts slow start again. While a long download from a few distant archives
-has work to give out and budget to spare, the node reconnects to the slowest every 4 s, and ever more rarely if that gains nothing (`internal/fetch/renew.go`). It never drops its only archive.
-This is a workaround. It also moves that archive out of a random slot, if it held one. Where the sender's kernel has BBR the [detour](transport.md) is the better cure, but the lab's links carry only UDP.
+has work to give out and budget to spare, the node reconnects to the slowest every 4 s, and ever more rarely if that gains nothing. It never drops its only archive.
+That was a workaround, and went in `76508c1`: a [detour](detour.md) does not slow down for one hiccup.
 
 At 0.1% loss, 3,000 blocks took 30 s with renewal and 48 s without (loaded machine, one run each). That is about 60 and 40 Mbit/s.
 
 Smaller windows also cost more: the first 67,000 blocks took 355 CPU-seconds with windows of two seconds' download, and all 90,000 took 335 with five. Renewal, the longer wait and some work on the state went in
 between the same two runs, so we cannot split the gain between them.
 
-Not tried: holding replay's threads at a lower priority, and a second QUIC connection as a detour, which would renew without a gap.
+Not tried: holding replay's threads at a lower priority.
 
 ## Making the history
 

@@ -22,7 +22,7 @@ Runs of whole nodes are in [results/sync.md](../results/sync.md).
 - **Parallel connections** were measured as independent senders, which bounds what a real version could do, and not built further. They need a number that grows with
   distance and with the root of the loss. Every one is a handshake and a receive window that a hostile peer can ask for too, so they need a budget, which the liars
   around a victim would use up before its one honest peer. And 32 connections take 32 shares of a congested link, unless they are governed as well.
-- **Datagrams** add no connection, and hold only what is in flight. It is more of our own code than we like, about 700 lines, but QUIC still does the hard parts:
+- **Datagrams** add no connection, and hold only what is in flight. It is more of our own code than we like, about 1,000 lines with the governor, but QUIC still does the hard parts:
   it carries the key, the polls and the last repair of a piece, validates the address, and measures the round trip. The policies see nothing of it.
 
 We kept the datagrams and removed the TCP detour, although that took half the CPU and held blocks up a little less. One mechanism that every node has, and that every
@@ -31,7 +31,7 @@ test exercises, was worth more than two. It also made needless the [reconnecting
 ## Fairness
 
 The connection's own stream goes on at Reno's pace whatever happens, so a node always has its one share. The governor limits the two together, and only datagrams obey it.
-It is a window spread over the present round trip, where the TCP detour's was a rate: a queue then slows the sender before any review, and that is what took a thin link from 8 to 9.4 Mbit/s.
+It is a window spread over the present round trip, where the TCP detour's was a rate: a queue then slows the sender before any review.
 
 Two detours beside two plain connections, with no random loss:
 
@@ -49,12 +49,24 @@ A queue of 5 ms shows no delay, so there the governor has only losses to go by, 
 
 `tessel-lab calibrate --downloads --rounds 20`: Mbit/s over the first 40 s, real QUIC on emulated links and simulated, both with the node's governor.
 
-CALIBRATION
+| Path | Real | Simulated |
+|---|---|---|
+| 10 Mbit/s, 90 ms | 9.33 | 9.41 |
+| 10 Mbit/s, 325 ms | 8.87 | 9.31 |
+| 10 Mbit/s, 215 ms, 1% loss | 7.38 | 8.47 |
+| 10 Mbit/s, 90 ms, 3% loss | 7.77 | 8.26 |
+| 100 Mbit/s, 90 ms, four senders | 93.5 | 95.3 |
+
+At `95d2ac2`, with nothing fitted. The simulator is 1 to 5% too kind at the reference loss, and up to 15% at more. It has no stalls, which matter more (below).
 
 ## Wrong guesses
 
 - **"With the link full, the row is met."** Seed 32 downloaded at the path's rate and still never arrived. Within eight blocks of the tip the relay began to take chunks again,
   which go first and at Reno's pace, so the node hung there. A node with next to no suppliers now takes chunks only for the block after its head.
+- **"The simulator agrees on the transport, so real nodes will meet the row."** Two runs of 83 processes, side by side on 24 cores, both missed it. On a crowded machine every process
+  stalls for half a second at each block. The governor took that for a queue, and spent the rest of the interval climbing back: 0.85 MB/s, where the row needs 1.02.
+  Since `db42aaf` the window returns at once to the last that made no queue. In the governor's model of such a peer that is 80% of the link, where it was 38. On the crowded
+  machine it is 0.93 MB/s, since a stalled process sends nothing; with cores to spare it was 1.13 all along.
 - **"Live messages will starve the polls."** We wrote a timer that raised their priority, and its test passed without it: the live lane's writer leaves gaps. It is gone.
 - **"Bulk data must stop while a block leaves."** It had for TCP. That is up to 400 ms in two seconds, and a node on a 10 Mbit/s path needs 86% of it. So 1.5 MB/s goes on.
   We did not run the row with a full stop.
@@ -63,5 +75,5 @@ CALIBRATION
 
 - A path that loses more than about 10% by chance looks congested, and gets Reno's rate. So does one whose round trip stays 25 ms, or a quarter, above the least that the connection has seen.
 - A receiver can hide a queue by delaying its first acknowledgements, and can fake chance losses. It cannot hide real ones, so the most that it gains is to fill the sender's uplink to about 10% loss.
-- Datagrams are sent one system call each. At a gigabit that is most of a core at each end.
+- Datagrams are sent one system call each, and cost about twice the CPU of TCP.
 - Nodes that have only TCP get no detour, and are fast on such paths only with BBR.

@@ -12,6 +12,9 @@ An asker that gets under 768 KB/s from others for 4 s insists, and is served. A 
 
 First version: a node that restarted was referred to the peer that had its blocks, which was itself, and idled for 4 s. An archive now refers only when there is somebody else.
 
+Second version: "somebody else" was any other peer that the archive was busy serving. A fast newcomer that pruned as it went so kept a slower one from its lowest block for 50 s.
+Now the block must have left within the last 5 to 10 s, or be claimed by a peer. `herd-history` then cost the archives 3.0 copies, where it had cost 2.6 (another seed, and with detours).
+
 ## Finding holders
 
 We first meant to put holdings in the address book. They would go stale, and be one more thing to poison. Every node already knows what its own 55 peers hold, so

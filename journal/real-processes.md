@@ -70,12 +70,7 @@ its checker accused all 16 of its nodes of adopting blocks that were never signe
 | 1,000 at the tip | 2 | 422 / 589 | 266 / 393 | Waiting for cores. The header arrives as early (66 ms against 65); from a whole block to an answer takes 95 ms, against 20 with a core each |
 | 4,000 at the tip | 4 | 699 / 1,010 | 283 / 412 | The same: 254 ms from a whole block to an answer. We could not get a core for each node |
 | 30% Sybils | 1 | 443 / 564 | 507 / 622 | Within 15%; not looked into |
-| Reorg recovery in the herd | 1 | 11.3 s | 6.0 s | **Not explained** |
-
-In that reorg the real bystanders began to refuse queries, the sign of the new branch reaching them, 4.9 s after its signing at the median, and
-were on it after 8.3 s, whatever their link. At 300 simulated nodes the same two times are 1.8 s and 5.9 s. So the time is lost before
-the branch spreads, and not on the nodes' own links. The suspect is the sequencer's node, which must send 21 blocks at once from a machine and a tunnel that it shares with seven
-others; we have not shown it. With 48 nodes recovery took 9.3 and 9.5 s. Until it is explained, take the simulator's reorg recovery as too good.
+| Reorg recovery in the herd | 1 | 11.3 s | 6.0 s | The branch was validated only after it had all come ([reorg.md](reorg.md)) |
 
 ## What the checker found on real processes
 

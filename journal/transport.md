@@ -44,6 +44,8 @@ So the choice is closer than it looks here, and would be worth reopening if CPU 
 
 ## Catch-up on a path that loses packets
 
+The detour over TCP that this section describes has since given way to [one in datagrams](detour.md). TCP alone still has its governor.
+
 Here the answer is the other way round, by a factor of twenty. Four senders, 1 Gbit/s, 90 ms:
 
 | Mbit/s | no loss | 0.1% loss | |
@@ -51,7 +53,7 @@ Here the answer is the other way round, by a factor of twenty. Four senders, 1 G
 | QUIC | 960, 876, **334** | 25, 26, 27 | quiet |
 | TCP with Reno | | 21 | loaded |
 | TCP with BBR, governed | 838, 840, 841 | 519, 550, 556 | quiet |
-| **QUIC with a detour (shipped)** | 873 (loaded, before the governor) | **631, 640, 646** | quiet |
+| **QUIC with a detour** | 873 (loaded, before the governor) | **631, 640, 646** | quiet |
 
 At 26 Mbit/s, 700 GB of history takes two and a half days. The 334 was not traced. Packets dropped inside a busy host would explain it, since Reno needs minutes to win its window back;
 `19ab347` has since removed one cause of those.
@@ -68,7 +70,7 @@ The first detour did what it was built for, and **would have wrecked the main jo
 | QUIC only | 163, 163, 164 | 24, 25, 24 | quiet |
 | Detour, plain BBR | **2,769** | 91 | loaded |
 | held to a nearly empty queue | 466 | 65 | loaded |
-| and stopped while a block leaves (shipped) | 149, 159, 160 | 81, 86, 85 | quiet |
+| and stopped while a block leaves | 149, 159, 160 | 81, 86, 85 | quiet |
 
 BBR keeps the queue full and ignores the losses that this causes; Reno beside it backs off to nothing. Governing by delay is not enough alone, because a block
 has come and gone within the round trip that it takes to notice. But a sender knows when it is about to relay, since the header goes first, and simply stops.
@@ -82,7 +84,7 @@ draining left a third of the link idle in its model test.
 At first only losses could start a detour. But with no loss at all, jitter often ends QUIC's slow start early and leaves it crawling, so a window that has stopped
 growing now counts too. That costs nothing visible on a clean path: 337 and 344 Mbit/s of 400, against 304 and 322 for QUIC alone (loaded).
 
-Neither the simulator nor the lab's emulated links have detours, so their catch-up figures at 0.1% loss are what a network with no BBR gets.
+Neither the simulator nor the lab's emulated links had this detour, so their catch-up figures at 0.1% loss were what a network with no BBR got.
 
 ## What the tests and measurements found
 

@@ -1,0 +1,44 @@
+# Where a deep reorg's seconds go
+
+On 1,000 real nodes, bystanders were on a new 21-block branch after 11.3 s. The limit is 10, and the simulator said 6.0.
+
+## Validating after, or while
+
+We first looked for the time before the branch spread, because nodes began to refuse queries only after 4.9 s. That was a misreading. A node refuses once it knows of a *heavier*
+chain, and the branch is heavier only with its last header, which the source sends at 5 s. The run's own report had the answer: at p99 blocks were complete after 6.7 s and
+answerable after 9.8. A rival was validated only once it could win, so 20 blocks were undone and 21 applied after the last had come, on one core.
+The simulator hid it, as it gave every node four cores and charged nothing for undoing.
+
+Since `b654c8a` a branch is validated while it arrives, on a private branch of the state, if it was signed after the head. Only the sequencer can cause that work.
+It is thrown away if the head moves. It also finds a bad block before the branch can cost a query.
+
+| Recovery from a 20-block reorg | After | While | |
+|---|---|---|---|
+| `hosts-herd --nodes 200`, seed 1 | 6.0 s | 5.4 s | simulated; the second also pays for undoing |
+| `herd-outage` | 5.8, 6.0, 5.8 s | 5.5, 5.4, 5.5 s | simulated, other seeds |
+| 3 real nodes with a core each | 12.0 s | 8.9 s | one machine, short of CPU, one run each |
+| `reorg-one-core`, 23 real nodes, seeds 1 to 3 | 7.7, 7.6, 6.9 s | not run | one quiet machine |
+
+## The source's pace
+
+What is left is the source, which sends a backlog at 33.5 Mbit/s: 38, and 30 ms between blocks. It is tempting to raise that. Simulated, 200 nodes, `b654c8a`:
+
+| Pace, Mbit/s | Reference links, seeds 1 and 2 | Half of the nodes at home, seed 1 |
+|---|---|---|
+| **33.5** | 5.4, 5.4 s | 8.5 s |
+| 38 | 4.8, 4.8 s | 9.3 s |
+| 44 | 8.0, 8.3 s | 16.7 s |
+| 50 | 9.0, 9.8 s | 26.1 s |
+
+Once the thinnest common link cannot follow, its nodes pull and fetch what is already on its way, and take the rest down with them. We left the pace alone.
+It is a constant, so a network of much thinner links is on the wrong side of that cliff, and one of gigabit links waits longer than it need.
+
+## Three small delays
+
+- **After a deep reorg of small blocks, payloads came 0.3 to 1.1 s after the headers.** We suspected refusals by peers that did not have them yet. It is the 30 ms between blocks:
+  21 near-empty blocks take 0.61 s in the simulator, with no request made at all. The gap keeps a burst within the 16 blocks that a relay holds, so it stays.
+- **A heavier invalid branch once took 20 s to settle.** The audit's seed 32 showed it again. A signer's node refuses a malformed block but publishes its children, which to everyone else is
+  a withheld chain, and may cost 10 s. Just as those ended, a block of an earlier invalid branch arrived, and as block data it renewed the refusal.
+  A block that turns out invalid now earns no time.
+- **Junk on the bulk lane held a block at the tip for 3.2 s.** No rule about bytes can be right, since none can be checked before the last. So the block after the head is asked
+  of a second peer after a second and two round trips, however well the first seems to be doing. The test's limit went from 5 s to 2.
