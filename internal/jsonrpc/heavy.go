@@ -18,6 +18,11 @@ func Heavy(ctx context.Context) error {
 	if !ok || t.held {
 		return nil
 	}
+	if len(t.slots) == cap(t.slots) {
+		var stop func()
+		ctx, stop = untilHangUp(ctx)
+		defer stop()
+	}
 	select {
 	case t.slots <- struct{}{}:
 		t.held = true

@@ -97,7 +97,8 @@ func (f *front) wait(ctx context.Context) {
 var errNotPlain = errors.New("a request for net/http")
 
 func (f *front) serve(conn net.Conn) {
-	c := &plainConn{Conn: conn, in: bufio.NewReaderSize(conn, plainBytes)}
+	c := &plainConn{caller: caller{Conn: conn}}
+	c.in = bufio.NewReaderSize(&c.caller, plainBytes)
 	stopWaking := context.AfterFunc(f.draining, func() { _ = conn.SetReadDeadline(time.Now()) })
 	stopClosing := context.AfterFunc(f.ctx, func() { conn.Close() })
 	err := f.answerAll(c)
@@ -114,10 +115,11 @@ func (f *front) answerAll(c *plainConn) (err error) {
 			f.server.http.ErrorLog.Printf("panic serving %v: %v\n%s", c.RemoteAddr(), why, debug.Stack())
 		}
 	}()
+	ctx := context.WithValue(f.ctx, callerKey{}, &c.caller)
 	for patience := transferTimeout; err == nil; patience = idleTimeout {
 		var body []byte
 		if body, err = f.next(c, patience); err == nil {
-			err = f.server.respond(f.ctx, body, c.send)
+			err = f.server.respond(ctx, body, c.send)
 		}
 	}
 	return err
@@ -191,7 +193,7 @@ func parsePlain(b []byte, origins originPolicy) (head, size int, _ error) {
 
 // plainConn is a connection with what has been read ahead from it.
 type plainConn struct {
-	net.Conn
+	caller
 	in *bufio.Reader
 
 	date   []byte

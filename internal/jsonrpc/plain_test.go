@@ -3,12 +3,14 @@ package jsonrpc
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 )
 
 func rawPost(headers, body string) string {
@@ -40,6 +42,66 @@ func TestAConnectionKeepsItsRequestsInOrderAcrossThePassToNetHTTP(t *testing.T) 
 			if bytes.Count(body, []byte("x")) != want || reply.StatusCode != http.StatusOK || fromBrowser != (i == 3) {
 				t.Fatalf("reply %d: %s %v %.100s", i, reply.Status, reply.Header, body)
 			}
+		}
+	}
+}
+
+// queueHeavy sends a call that finds every slot for heavy work taken.
+func queueHeavy(t *testing.T) (*Server, net.Conn, chan error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	waits := make(chan error, 2)
+	methods := testMethods(new(Topic))
+	methods["heavy"] = Typed(func(ctx context.Context, _ None) (bool, error) {
+		waits <- nil
+		waits <- Heavy(ctx)
+		return true, nil
+	})
+	server := Serve(listener, Config{Methods: methods})
+	t.Cleanup(server.Close)
+	for range heavySlots {
+		server.heavy <- struct{}{}
+	}
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	_, _ = io.WriteString(conn, rawPost("", call("heavy", "null")))
+	<-waits
+	return server, conn, waits
+}
+
+func TestACallerThatHangsUpLeavesTheQueueForHeavyWork(t *testing.T) {
+	_, conn, waits := queueHeavy(t)
+	conn.Close()
+	select {
+	case err := <-waits:
+		if err == nil {
+			t.Fatal("it was given a slot")
+		}
+	case <-time.After(10 * time.Second):
+		t.Fatal("it still waits, and holds a connection's place")
+	}
+}
+
+func TestARequestThatFollowsOneInTheQueueIsAnsweredWhole(t *testing.T) {
+	server, conn, waits := queueHeavy(t)
+	_, _ = io.WriteString(conn, rawPost("", call("repeat", `{"n":3}`)))
+	<-server.heavy
+	if err := <-waits; err != nil {
+		t.Fatal(err)
+	}
+	replies := bufio.NewReader(conn)
+	for _, want := range []string{"true", `"xxx"`} {
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body, _ := io.ReadAll(reply.Body); !bytes.Contains(body, []byte(want)) {
+			t.Fatalf("%s: %s", reply.Status, body)
 		}
 	}
 }
