@@ -16,7 +16,8 @@ import (
 const (
 	// wakePieces spares the lane's reader a wake-up for each packet.
 	wakePieces = 32
-	// A window grows if the whole of it is read within growRoundTrips.
+	// A window grows if the whole of it is read within growRoundTrips, and its
+	// pieces were half full: a few bytes must not earn megabytes of the budget.
 	growRoundTrips = 2 * repairRoundTrips
 )
 
@@ -34,6 +35,7 @@ type detourIn struct {
 	offset   int    // how much of the first piece has been read
 	lapEnd   uint64 // a window beyond what had been read at lapBegan
 	lapBegan time.Time
+	lapBytes int
 }
 
 // serveDetour accepts a peer's detour, and reads its stream.
@@ -71,13 +73,19 @@ func (d *detourIn) serve(s Stream, t ticket) error {
 		return err
 	}
 	records, polls := bufio.NewReaderSize(s, 16<<10), rate.NewLimiter(rate.Every(leastPollGap), maxPolls)
+	// A sender cuts a piece short only at the end of a write, so they are no more than messages.
+	short, shortPace := 0, rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
 	err := send(t[:])
 	for err == nil {
 		var number, size uint64
 		switch err = readNumbers(records, &number, &size); {
 		case err != nil:
 		case size > 0:
-			err = d.readPiece(records, number, size)
+			if err = d.readPiece(records, number, size); err == nil && size < maxContentBytes {
+				if short++; short%paceBatch == 0 {
+					err = shortPace.WaitN(d.conn.ctx, paceBatch)
+				}
+			}
 		case polls.Wait(d.conn.ctx) != nil:
 			return nil
 		case number == 0:
@@ -177,11 +185,11 @@ func (d *detourIn) copyOut(b []byte) (n int) {
 			d.offset = 0
 		}
 	}
-	if d.first >= d.lapEnd {
-		if time.Since(d.lapBegan) < growRoundTrips*d.quic.ConnectionStats().SmoothedRTT {
+	if d.lapBytes += n; d.first >= d.lapEnd {
+		if d.lapBytes >= d.size()*maxContentBytes/2 && time.Since(d.lapBegan) < growRoundTrips*d.quic.ConnectionStats().SmoothedRTT {
 			d.grow()
 		}
-		d.lapEnd, d.lapBegan = d.first+uint64(d.size()), time.Now()
+		d.lapEnd, d.lapBegan, d.lapBytes = d.first+uint64(d.size()), time.Now(), 0
 	}
 	return n
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -148,6 +149,52 @@ func TestADetourHoldsNoMoreThanItsWindow(t *testing.T) {
 	}
 }
 
+// sendScraps sends pieces that hold only a salt, and then polls.
+func sendScraps(t *testing.T, s Stream, reports *bufio.Reader, from, to uint64) (r report) {
+	var records []byte
+	for number := from; number < to; number++ {
+		records = append(appendNumbers(records, number, 1), 0)
+	}
+	s.Write(appendNumbers(records, to, 0))
+	if err := r.read(reports); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestScrapsEarnNoWindowFromTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	sender, _ := startFar(t, func([]byte, int64) int { return 1 })
+	receiver := start(t, Config{})
+	p, _ := connect(sender, receiver)
+	s, err := proposeDetour(t, sender, p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sender.Call(func() { sender.conns[p].lanes[wire.Bulk].finish() })
+	reports := bufio.NewReader(s)
+	for r := (report{limit: firstPieces}); r.have < 10*firstPieces; {
+		r = sendScraps(t, s, reports, r.have, r.limit)
+	}
+	if taken := receiver.quic.detourWindows.spent.Load(); taken > 0 {
+		t.Fatalf("40 KB on the wire took %d bytes", taken)
+	}
+}
+
+func TestAFloodOfScrapsIsReadAtABoundedRate(t *testing.T) {
+	sender, receiver := start(t, Config{}), start(t, Config{})
+	p, _ := connect(sender, receiver)
+	s, err := proposeDetour(t, sender, p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	s.Write(bytes.Repeat([]byte{0, 1, 0}, laneMessagesPerSecond/2))
+	if sendScraps(t, s, bufio.NewReader(s), 0, 1); time.Since(began) < 300*time.Millisecond {
+		t.Fatalf("half a second's worth took %v", time.Since(began))
+	}
+}
+
 // sentDetour has sent some pieces in datagrams, and a poll after them.
 func sentDetour(count int) (d *detourOut, salts uint64) {
 	d = &detourOut{limit: firstPieces, governor: governor.New(time.Now(), governor.Path{})}
@@ -211,6 +258,33 @@ func TestWindowsShareABudgetAndGiveItBack(t *testing.T) {
 	if left := shared.spent.Load(); left != 0 {
 		t.Errorf("%d bytes were not given back", left)
 	}
+}
+
+// FuzzPiecesInAnyOrder has each two bytes name a piece that arrives, and says when to read.
+func FuzzPiecesInAnyOrder(f *testing.F) {
+	f.Add([]byte{0, 2, 0, 0, 0x80, 0, 4, 0, 0x83, 0xff, 0x80, 1, 4, 0})
+	contentOf := func(number uint64) []byte { return bytes.Repeat([]byte{byte(number)}, 1+int(number%5)) }
+	f.Fuzz(func(t *testing.T, script []byte) {
+		d := &detourIn{lapEnd: 1 << 62}
+		var got, want []byte
+		for ; len(script) >= 2; script = script[2:] {
+			number, p := uint64(script[0]&7)<<8|uint64(script[1]), newPiece()
+			p.content = append(p.content, contentOf(number)...)
+			if d.add(number, p); script[0]&0x80 != 0 {
+				b := make([]byte, 1+script[0]>>3&15)
+				got = append(got, b[:d.copyOut(b)]...)
+			}
+		}
+		for number := range d.have {
+			want = append(want, contentOf(number)[1:]...)
+		}
+		var decoded report
+		r, rest := d.report(1<<63), make([]byte, len(want))
+		err := decoded.read(bufio.NewReader(bytes.NewReader(r.append(nil))))
+		if got = append(got, rest[:d.copyOut(rest)]...); !bytes.Equal(got, want) || len(d.pieces) > firstPieces || err != nil || !reflect.DeepEqual(decoded, r) {
+			t.Fatalf("read %v, not %v; reported %v as %v: %v", got, want, r, decoded, err)
+		}
+	})
 }
 
 func FuzzReports(f *testing.F) {
