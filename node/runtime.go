@@ -9,6 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/tessel-network/tessel/internal/hugepages"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -46,7 +47,7 @@ func (c *Config) TuneRuntime() {
 		debug.SetMemoryLimit(heap)
 	}
 	// The system may keep all of those resident, so they are well within the budget.
-	preferHugePages(min(tipHeapBytes, c.MemoryBytes/3))
+	hugepages.Prefer(min(tipHeapBytes, c.MemoryBytes/3))
 }
 
 // fitMemory lowers the budget if a container allows too few bytes for it, and

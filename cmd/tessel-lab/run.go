@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/hugepages"
 	"github.com/tessel-network/tessel/internal/version"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
@@ -166,7 +167,7 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 	if c.Take > 0 {
 		plan.Name += fmt.Sprint(" --take ", c.Take)
 	}
-	preferHugePages(len(plan.Nodes) * heapPerNode)
+	hugepages.Prefer(len(plan.Nodes) * heapPerNode)
 	said := time.Now()
 	progress := func(at time.Duration, _ []*core.Core) {
 		if time.Since(said) >= progressEvery {

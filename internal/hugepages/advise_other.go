@@ -1,0 +1,7 @@
+//go:build !linux
+
+package hugepages
+
+const supported = false
+
+func advise([]byte) {}
