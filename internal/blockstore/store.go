@@ -305,7 +305,6 @@ func (s *Store) Find(hash chain.Hash) (uint64, error) {
 // Stats are a store's sizes on disk, and the damage found since it was opened.
 type Stats struct {
 	LogBytes, KeptBytes, IndexBytes int64
-	Files                           int
 	Damaged                         uint64
 }
 
@@ -318,7 +317,6 @@ func (s *Store) Stats() (Stats, error) {
 		if err != nil {
 			continue // pruned since it was listed
 		}
-		stats.Files++
 		if seg, ok := parseSegment(name); !ok {
 			stats.IndexBytes += info.Size()
 		} else if seg&keptBit != 0 {

@@ -169,8 +169,8 @@ func (r *Relay) learnTimes(b *block) {
 // lateness beyond that of their quicker fellows counts against a parent.
 func (r *Relay) judgeParents(b *block, telling bool) {
 	type tally struct {
-		excess                millis
-		count, came, withheld int
+		excess          millis
+		count, withheld int
 	}
 	if telling {
 		r.timing.unexplained.add(b.unexplainedLateness(), false)
@@ -184,7 +184,6 @@ func (r *Relay) judgeParents(b *block, telling bool) {
 		if s.came {
 			excuse := max(0, b.sharedLateness(i)-unexplained)
 			t.excess += min(max(s.cameAt-s.expected-excuse, -maxExcuse), maxExcess)
-			t.came++
 			t.count++
 		} else if missedBy := b.doneAt - s.expected; missedBy > 0 {
 			t.excess += min(missedBy+slack, maxExcess)

@@ -44,7 +44,7 @@ func (r *Relay) plan() {
 		return
 	}
 	r.endTrials()
-	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links))}
+	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links)), readers: r.countReaders()}
 	for l := range r.neighbours {
 		if !l.parent.asked.Empty() && r.env.Now().Sub(l.parent.askedAt) > grantTimeout {
 			l.parent.asked, l.parent.spare = coding.Set{}, 0
@@ -54,9 +54,6 @@ func (r *Relay) plan() {
 		for stripe := range l.parent.asked.All() {
 			p.chosen[stripe] = l
 			p.moved.Add(stripe)
-		}
-		for stripe := range l.child.stripes.All() {
-			p.readers[stripe]++
 		}
 	}
 	for _, l := range p.chosen {
@@ -137,7 +134,7 @@ func (p *planner) improve(enough millis, urgent bool) bool {
 			}
 		}
 		if fresh >= 0 {
-			if gain := cost - p.best[fresh].cost - p.loyalty(p.readers[stripe]); gain > enough {
+			if gain := cost - p.best[fresh].cost - loyalty(p.readers[stripe]); gain > enough {
 				enough, old, replacement = gain, stripe, fresh
 			}
 		}
@@ -153,7 +150,17 @@ func (p *planner) improve(enough millis, urgent bool) bool {
 	return true
 }
 
-func (*Relay) loyalty(readers int) millis { return millis(min(readers, maxReaders)) * readerLoyalty }
+// countReaders counts the subscribers of each stripe.
+func (r *Relay) countReaders() (readers [coding.Total]int) {
+	for l := range r.neighbours {
+		for stripe := range l.child.stripes.All() {
+			readers[stripe]++
+		}
+	}
+	return readers
+}
+
+func loyalty(readers int) millis { return millis(min(readers, maxReaders)) * readerLoyalty }
 
 func (p *planner) choose(stripe int) {
 	l := p.best[stripe].from
@@ -230,16 +237,11 @@ func (r *Relay) onGrant(l *link, m *wire.Grant) {
 // trim drops the worst stripes beyond the wanted number.
 func (r *Relay) trim(changed []bool, keep coding.Set) {
 	for excess := r.subscribed() - wantedStripes; excess > 0; excess-- {
-		var readers [coding.Total]int
-		for l := range r.neighbours {
-			for stripe := range l.child.stripes.All() {
-				readers[stripe]++
-			}
-		}
+		readers := r.countReaders()
 		worst, worstCost := -1, millis(0)
 		for stripe, l := range r.parents {
 			if l != nil && l.parent.proven > 0 && !keep.Has(stripe) {
-				if cost := l.cost(stripe, l.parent.stripes.Len()) - r.loyalty(readers[stripe]); worst < 0 || cost > worstCost {
+				if cost := l.cost(stripe, l.parent.stripes.Len()) - loyalty(readers[stripe]); worst < 0 || cost > worstCost {
 					worst, worstCost = stripe, cost
 				}
 			}

@@ -95,9 +95,7 @@ type Counters struct {
 // Status is a snapshot for an operator.
 type Status struct {
 	Counters
-	Parents, Stripes  int // neighbours that push to this node, and how many stripes
-	Children, Granted int // neighbours that it pushes to, and how many stripes
-	UploadBitsPerSec  float64
+	Granted int // stripes that it pushes, to all neighbours together
 }
 
 // Relay is the policy. It is a machine.Part.
@@ -200,11 +198,8 @@ func (r *Relay) Received(p *machine.Peer, m wire.Message) {
 
 // Status describes the relay.
 func (r *Relay) Status() Status {
-	s := Status{Counters: r.counters, UploadBitsPerSec: float64(r.uplink.rate) * 8000}
+	s := Status{Counters: r.counters}
 	for l := range r.neighbours {
-		s.Parents += min(1, l.parent.stripes.Len())
-		s.Stripes += l.parent.stripes.Len()
-		s.Children += min(1, l.child.stripes.Len())
 		s.Granted += l.child.stripes.Len()
 	}
 	return s
