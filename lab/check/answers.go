@@ -135,7 +135,7 @@ func (n *Node) checkStale(at time.Duration, a Answer, b *block) {
 // answersAt notes that at some moment between two times the node was live with
 // the given head.
 func (n *Node) answersAt(from, to time.Duration, head *block) {
-	if n.lastLive == nil && !n.cfg.AllowStaleStart && head.signedAt < n.startedAt-n.skew-time.Millisecond {
+	if n.lastLive == nil && head.signedAt < n.startedAt-n.skew-time.Millisecond {
 		n.broke(3, to, "live at %s, which was signed before it started", head.Ref)
 	}
 	if n.lastLive == nil || head.beats(n.lastLive) || n.c.chain.excluded(n.lastLive) {

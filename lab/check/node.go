@@ -10,11 +10,10 @@ import (
 
 // NodeConfig is the settings of a node that the promises depend on.
 type NodeConfig struct {
-	Index           int
-	Checkpoint      *chain.Ref
-	History         uint64        // blocks kept; zero means the default of 43,200
-	MaxHeadAge      time.Duration // zero means the default of a minute
-	AllowStaleStart bool
+	Index      int
+	Checkpoint *chain.Ref
+	History    uint64        // blocks kept; zero means the default of 43,200
+	MaxHeadAge time.Duration // zero means the default of a minute
 }
 
 // Node follows one honest node, across its restarts.
