@@ -2,6 +2,7 @@ package calibrate
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/netip"
 	"time"
@@ -35,7 +36,7 @@ func (p Pattern) Measure(ctx context.Context, seed uint64, rounds int) (Result, 
 		}
 		defer conn.Close()
 		network, err := p2p.Listen(p2p.Config{
-			Key: plan.Nodes[i].Key, Listen: at, Allow: []netip.Prefix{loopback}, NoTCP: true,
+			Key: plan.Nodes[i].Key, Listen: at, Allow: []netip.Prefix{loopback}, NoTCP: true, Log: slog.New(slog.DiscardHandler),
 			ListenUDP: func(netip.AddrPort) (net.PacketConn, error) { return conn, nil },
 		})
 		if err != nil {
