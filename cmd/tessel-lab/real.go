@@ -33,7 +33,10 @@ type realFlags struct {
 }
 
 func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
-	opts := local.Options{Dir: c.Dir, LimitMemory: c.LimitMemory, Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr}
+	opts := local.Options{
+		Dir: c.Dir, LimitMemory: c.LimitMemory, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr,
+		Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start,
+	}
 	program, err := os.Executable()
 	if c.NodeProgram != "" {
 		program, err = c.NodeProgram, nil

@@ -155,7 +155,7 @@ func (p *process) forget(c *conn) {
 	p.machine.Disconnected(&c.peer)
 }
 
-// The transport's own timers, as the node sets them.
+// The transport's own timers, about as the node sets them.
 const (
 	keepAlive   = 15 * time.Second
 	idleTimeout = 30 * time.Second

@@ -21,7 +21,7 @@ const (
 )
 
 // signalBytes are the sizes of the trains that carry no lane. The last two of a
-// handshake stand also for what follows it: identify, and probes of the MTU.
+// handshake stand also for what follows it: opening the lanes, and probes of the MTU.
 var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodbye: 70}
 
 // leastQueuePackets lets even the thinnest link hold a first burst.
