@@ -646,8 +646,8 @@
   test: TestAnUplinkIsTalkedDownOnlyIfEveryReceiptIsLate
 - name: A source seeds peers of its own choosing
   file: internal/relay/source.go
-  old: 'for stripe := range uncovered.All()'
-  new: 'for stripe := range uncovered.Without(uncovered).All()'
+  old: 'r.deal()'
+  new: ''
   test: TestASourceSeedsEveryStripeToPeersThatItDialled
 - name: A source uploads more while its peers starve
   file: internal/relay/boost.go

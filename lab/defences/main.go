@@ -88,14 +88,24 @@ func (d *defence) check(scratch string) ([]string, error) {
 	return failed, nil
 }
 
-func run(only string) error {
-	var all []defence
+func load() (all []defence, err error) {
 	listed, err := os.ReadFile(list)
+	if err == nil {
+		err = yaml.Unmarshal(listed, &all)
+	}
+	for i := 1; i < len(all); i++ {
+		all[i].File = cmp.Or(all[i].File, all[i-1].File)
+	}
+	return all, err
+}
+
+func run(only string) error {
+	all, err := load()
 	if err != nil {
 		return err
 	}
 	pattern, err := regexp.Compile(only)
-	if err := errors.Join(err, yaml.Unmarshal(listed, &all)); err != nil {
+	if err != nil {
 		return err
 	}
 	scratch, err := os.MkdirTemp("", "defences")
@@ -105,10 +115,7 @@ func run(only string) error {
 	defer os.RemoveAll(scratch)
 	fmt.Println("| Defence | Fails without it |\n|---|---|")
 	var errs []error
-	file := ""
 	for _, d := range all {
-		d.File = cmp.Or(d.File, file)
-		file = d.File
 		if !pattern.MatchString(d.File + " " + d.Name + " " + d.Test) {
 			continue
 		}
