@@ -160,3 +160,21 @@ func TestAThinSourceSendsTheWholeBlockOnceBeforeAnyOfItTwice(t *testing.T) {
 		t.Errorf("%d roots moved", moved)
 	}
 }
+
+// A source that has just started has dialled few peers, and anyone can be calling it then.
+func TestCallersKeepNoRootsOnceTheSourceHasPeersOfItsOwn(t *testing.T) {
+	s := newStage(t, 40)
+	for _, l := range s.puppets {
+		l.peer.Outbound = false
+	}
+	s.do(s.deal)
+	for _, l := range s.puppets[:leastRoots] {
+		l.peer.Outbound = true
+	}
+	for range coding.Total / rootMovesPerBlock {
+		s.do(s.deal)
+	}
+	if kept := slices.DeleteFunc(s.source.roots[:], func(l *link) bool { return l.peer.Outbound }); len(kept) > 0 {
+		t.Errorf("they keep %d", len(kept))
+	}
+}

@@ -122,7 +122,9 @@ func (r *Relay) deal() {
 			continue
 		}
 		best := slices.MinFunc(chosen, func(a, b *link) int { return cmp.Compare(oneMore(a), oneMore(b)) })
-		if oneMore(best) == never || old != nil && old.rootCost(held[old.slot])-oneMore(best) < rootGain {
+		// A caller that was made a root for want of others is not kept for being quick.
+		stays := slices.Contains(chosen, old) && old.rootCost(held[old.slot])-oneMore(best) < rootGain
+		if stays || oneMore(best) == never {
 			continue
 		}
 		if old != nil {

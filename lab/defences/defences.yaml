@@ -649,6 +649,10 @@
   old: 'r.deal()'
   new: ''
   test: TestASourceSeedsEveryStripeToPeersThatItDialled
+- name: A source's callers are roots only for want of others
+  old: 'slices.Contains(chosen, old) &&'
+  new: 'old != nil &&'
+  test: TestCallersKeepNoRootsOnceTheSourceHasPeersOfItsOwn
 - name: A source uploads more while its peers starve
   file: internal/relay/boost.go
   old: 'return n >= starvingPeers'
