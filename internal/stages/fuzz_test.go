@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/state"
 )
 
 // play is a node and a chain that a script of bytes acts on.
@@ -94,8 +95,14 @@ func (p *play) act() {
 
 // FuzzEvents gives a node forks, invalid blocks, certificates and power cuts in
 // any order. It must give no wrong answer on the way, and end on the best chain.
-func FuzzEvents(f *testing.F) {
-	for seed := range byte(60) {
+func FuzzEvents(f *testing.F) { fuzzEvents(f, 60, state.Plan{}) }
+
+func FuzzEventsAmidSpilledWindows(f *testing.F) {
+	fuzzEvents(f, 20, state.Plan{SpillBytes: 1 << 30, SpillBlocks: 6, SpillFromBytes: 1})
+}
+
+func fuzzEvents(f *testing.F, seeds byte, plan state.Plan) {
+	for seed := range seeds {
 		script := make([]byte, 500)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)
 		f.Add(script)
@@ -108,7 +115,8 @@ func FuzzEvents(f *testing.F) {
 		if p.next(4) == 0 {
 			config.Checkpoint = p.final.ref()
 		}
-		for p.node = start(t, w, config); len(p.script) > 0; {
+		p.node = start(t, w, config)
+		for p.plan = plan; len(p.script) > 0; {
 			p.act()
 		}
 		p.certify(p.final)
