@@ -38,9 +38,7 @@ type Host struct {
 	at netip.AddrPort
 
 	// Tap, if set, sees every message that the host's machine sends.
-	Tap func(to *machine.Peer, m wire.Message)
-	// Settled, if set, is called after the machine has handled anything.
-	Settled func()
+	Tap     func(to *machine.Peer, m wire.Message)
 	Traffic Traffic
 }
 
@@ -121,9 +119,6 @@ func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, a
 // settle follows every call into the machine. Sending only now lets the
 // messages of one call share packets, as they do behind a real writer.
 func (h *Host) settle() {
-	if h.Settled != nil && h.process != nil {
-		h.Settled()
-	}
 	for _, c := range h.unsent {
 		c.unsent = false
 		c.pump()
