@@ -31,7 +31,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
-| [operators.md](operators.md) | Telling an operator what is wrong, and how long is left |
+| [operators.md](operators.md) | Telling an operator what is wrong |
+| [time-left.md](time-left.md) | How long a catch-up has left |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
