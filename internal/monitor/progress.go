@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -12,7 +13,7 @@ const snapshotUnits = 1_000_000
 
 // progress follows one catch-up. The next owes nothing to it.
 type progress struct {
-	from uint64 // the head when it began; zero at the tip
+	from *chain.Header // the head when the node was last at the tip, or when it started
 	forecast
 }
 
@@ -21,14 +22,12 @@ func atTip(c stages.Status) bool {
 }
 
 func (p *progress) follow(c stages.Status, r reading) {
-	if atTip(c) {
-		*p = progress{}
-		return
+	if atTip(c) || p.from == nil {
+		*p = progress{from: c.Head}
 	}
-	if len(p.past) == 0 {
-		p.from = c.Head.Height
+	if !atTip(c) {
+		p.observe(r)
 	}
-	p.observe(r)
 }
 
 // stages says how far each stage has come towards the best header known, and how
@@ -38,7 +37,10 @@ func (p *progress) stages(s Sample) (all []api.Stage, etaMs *uint64) {
 	if s.Fetch.Stuck != "" || c.Mode == stages.Halted || atTip(c) {
 		left = outlook{}
 	}
-	from, top := max(p.from, c.Base.Height), max(c.Target.Height, c.Head.Height)
+	from, top := c.Base.Height, max(c.Target.Height, c.Head.Height)
+	if !atTip(c) {
+		from = max(from, p.from.Height)
+	}
 	stage := func(name string, height uint64, perSecond, seconds float64) api.Stage {
 		st := api.Stage{Name: name, Unit: "blocks", Done: minus(min(height, top), from), Total: minus(top, from)}
 		if st.Done < st.Total {
