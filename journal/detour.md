@@ -15,7 +15,7 @@ Runs of whole nodes are in [results/sync.md](../results/sync.md).
 | TCP with BBR, governed (until `884930b`) | 626 | 21 | 8 | 162 ms, at 53 |
 | Parallel QUIC connections, ungoverned: 16 a sender | 420 | 37 | 10, with 8 | 829 ms, at 91, with 8 a sender |
 | the same, 32 a sender | 741 | 60 | | |
-| **Datagrams beside the connection** (`884930b`; `95d2ac2`) | **700; 932** | 40 | 9 | 211 ms, at 80 |
+| **Datagrams beside the connection** (`02517d9`) | **877** | 41 | 9.4 | 200 ms, at 84 |
 
 - **Another congestion controller.** quic-go has no way to plug one in, and the one that 0.67 adds is for ECN. A fork that allows it exists, untagged and four releases behind.
   It would have been the least code, but we would have taken the node's security fixes from it. Not built.
@@ -41,6 +41,7 @@ Two detours beside two plain connections, with no random loss:
 | 100 Mbit/s; 5 ms. Two of four plain connections get 23 | **3.1** / 70 | `884930b`: loss counted above 1% |
 | | 28 / 44 | above 0.3%, and the window held down after overflows; but a path that loses 1% fell to 5.6 of 10 |
 | | 22 / 52 | `95d2ac2`: and the path's own loss judged on 24 losses, without those that the detour caused. That path gets 9.0 |
+| | 14 / 53 | `02517d9`, in a shorter run |
 | 20 Mbit/s; 5 ms. Two of four plain connections get 4.6 | 2.8 / 14.7 | `95d2ac2` |
 
 A queue of 5 ms shows no delay, so there the governor has only losses to go by, and it remains somewhat greedy. Reno itself leaves half of such a link idle.
@@ -76,4 +77,5 @@ At `95d2ac2`, with nothing fitted. The simulator is 1 to 5% too kind at the refe
 - A path that loses more than about 10% by chance looks congested, and gets Reno's rate. So does one whose round trip stays 25 ms, or a quarter, above the least that the connection has seen.
 - A receiver can hide a queue by delaying its first acknowledgements, and can fake chance losses. It cannot hide real ones, so the most that it gains is to fill the sender's uplink to about 10% loss.
 - Datagrams are sent one system call each, and cost about twice the CPU of TCP.
+- A host with several addresses that listens on all of them may send datagrams from another than its connection uses. If a NAT drops them, it gets Reno's rate.
 - Nodes that have only TCP get no detour, and are fast on such paths only with BBR.
