@@ -8,14 +8,15 @@
 set -eu
 here=$(dirname "$(realpath "$0")") dir=$1
 shift
-fixed_mb=130 cores=${CORES:-0-7}
+fixed_mb=190 cores=${CORES:-0-7}
 mkdir -p "$dir" && (cd "$here" && go build -o "$dir/statebench" ./statebench) && cd "$dir"
 if [ ! -e history.bin ]; then
 	./statebench history --dir made --memory-mb 4000 --blocks "${@: -1}" history.bin && rm -r made
 fi
 measure() {
 	find . -type f -exec dd if={} iflag=nocache count=0 status=none \;
-	taskset -c "$cores" "$here/limited.sh" $((fixed_mb + blocks * 16 / 9000)) ./statebench "$@" --memory-mb $((blocks * 6 / 9000))
+	local mb=$((fixed_mb + blocks * 16 / 9000)) # of which the heap gets four fifths, as in a node
+	GOMEMLIMIT=$((mb * 800000)) taskset -c "$cores" "$here/limited.sh" $mb ./statebench "$@" --memory-mb $((blocks * 6 / 9000))
 }
 for blocks; do
 	measure replay --dir state --blocks "$blocks" history.bin

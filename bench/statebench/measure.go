@@ -25,7 +25,9 @@ type storeFlags struct {
 // open returns the store and a function that closes it.
 func (f *storeFlags) open() (*state.Store, func() error, error) {
 	// A node sets such a limit too. Without one the heap grows to twice its use.
-	debug.SetMemoryLimit(int64(f.MemoryMB+64) << 20 * 3 / 2)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(f.MemoryMB+64) << 20 * 3 / 2)
+	}
 	s, err := state.Open(state.Options{FS: vfs.Default, Dir: f.Dir, MemoryBytes: f.MemoryMB << 20})
 	stop := make(chan struct{})
 	if f.Cold && err == nil {
