@@ -100,3 +100,50 @@ These come from reading, and have no test unless a figure is given.
 - Logging without bound: lines about peers are rationed, and the rest need the sequencer's key.
 
 The libraries under the transport were not reviewed.
+
+## A third reading
+
+This one read what was written between 6217170 and 9362076, which only its authors had seen: detours, the path for small POSTs, spilled replay, patches and
+quarter hashes, rivals that are validated as they arrive, the decoder, and the relay's rules for a source and for punctuality. It found no lost data and no wrong answer.
+The figures are from the tests, each of which failed before its fix. Nothing here was run against real processes.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Be calling the sequencer's node at its first block, before it has dialled eight peers | A root moved only for a gain in time, so near callers kept theirs for good: 96 of 128 | They are taken back, eight a block | `TestCallersKeepNoRootsOnceTheSourceHasPeersOfItsOwn` |
+| Once admitted, send a detour pieces that hold only a salt | A window grew by the count of pieces: 40 KB on the wire took 5.3 MB of the 64 that all detours share | It grows only if they are half full | `TestScrapsEarnNoWindowFromTheSharedBudget` |
+| The same, without end | They passed by the lanes' limit on messages: 5,000 were read in under 4 ms | Short pieces have that limit too | `TestAFloodOfScrapsIsReadAtABoundedRate` |
+| Ask for a large reply while the node is busy, and hang up. Honest clients do this when they time out | Only net/http watched for that, so the call stayed in the queue and kept one of the 1,024 connections | A call that must queue watches its connection | `TestACallerThatHangsUpLeavesTheQueueForHeavyWork` |
+
+### Left as it is
+
+All from reading.
+
+- A peer that really moves the bytes can still grow a window and then never let it rest, in either direction, and four use up the budget. A deadline for progress would
+  be met by dripping, and a receiver cannot take back a limit that it has given. The cure is a window that narrows as it slides, which was too large a change to make unmeasured.
+- A receiver can hide its path's queue from the governor by overstating its delay in acknowledging. Loss still holds it, since only a reported gap is repaired,
+  but it can keep the sender's uplink queued, as it could with a few Reno connections.
+- Roots go to the nearest of the source's chosen peers, whatever they do with them, and one may hold 71. A few near Sybils among far honest peers hold over half.
+  Subscriptions and the boost are what cover for that.
+- Three of the source's chosen peers can hold the boost at its highest for good.
+- One chunk in time, in each block, spares a neighbour the strike for tardiness. Its other chunks still count towards its lateness.
+- A slow request gets its 15 s again at its first byte, and again when it passes to net/http. An idle connection may stay for a minute anyway.
+
+### Looked for in vain
+
+- **Detours:** a nonce used with two contents (a piece is closed once it is taken); datagrams sent to an address that QUIC has not validated; reports that cost more than
+  a window's work, queue a piece twice or overflow; a pump that spins or outlives its connection; a lost wake-up in the moderated socket.
+- **Small POSTs:** two lengths, bare line feeds, folded or padded names and any other way for the two parsers to disagree; a way round the checks of host and origin,
+  or round the limits on bodies, batches, connections and replies.
+- **Spilled replay:** a root that is not compared, a second pass that keeps part of the first, a hot key across turns, a damaged spill that is blamed on a block,
+  a marker that outlives the promise it makes.
+- **The tip:** a patch that drops a deletion; quarters that outlive their page (pages never change, and a proof checks each hash that it unfolds); a half-validated rival
+  that outlasts a move of the head, a cleaning, a reset or finality.
+
+| Run, none of which failed | Size |
+|---|---|
+| The state against its model, with 4,000 keys in place of 300, so that spills reach their full depth | 180 histories, and 8 under the race detector |
+| `FuzzEvents` with longer scripts and a signer's clock that jumps about | 2,500 random scripts |
+| The same amid spilled windows, which no fuzzer had mixed with forks and power cuts (now `FuzzEventsAmidSpilledWindows`) | 2,500, and 541 guided |
+| `FuzzReports`, `FuzzPiecesInAnyOrder` (new), `FuzzWhatIsTakenAsPlainMeansTheSameToNetHTTP` | 25 s each: 225,000, 98,000 and 549,000 inputs |
+| The relay's `FuzzMessageSequences` | 25 s, which is only 122 inputs |
+| Decoding and completing from random halves | 3,000 blocks |
