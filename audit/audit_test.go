@@ -101,6 +101,27 @@ func lived(change func(*life)) func(*record) {
 	}
 }
 
+// restarted returns the first life that found its disk as the last one left it, and gave a status.
+func restarted(r *record) *life {
+	heads := check(r).heads
+	return r.Lives[slices.IndexFunc(r.Lives, func(l *life) bool { return l.Disk == "kept" && len(heads[l]) > 0 })]
+}
+
+func TestALaterReorgDoesNotExcuseDownloadsLostInCatchUp(t *testing.T) {
+	c := check(sample(t))
+	// The sample's first reorg forks at block 0, and so would excuse anything.
+	c.recent = slices.DeleteFunc(c.recent, func(l *link) bool { return c.tip.fork(l).Height == 0 })
+	if !c.signed(func(l *link) bool { return !c.tip.contains(l) }) {
+		t.Fatal("the sample has no other reorg")
+	}
+	is := view{head: c.tip.at(0), final: c.tip.at(0)}
+	was := is
+	was.Saved.Headers = c.tip.Height
+	if c.progress(&was, &is); len(c.broken["saved"]) == 0 {
+		t.Error("all saved headers were lost, and no rule minded")
+	}
+}
+
 func back(r *record, head ref, blocks int64) ref {
 	return check(r).links[head.Hash].at(head.Height - blocks).ref
 }
@@ -147,6 +168,24 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			}
 			return notes
 		})},
+		{"replies", "a reply to another call", func(r *record) { target(r, false).Ask.Failure = notAReply }},
+		{"exits", "a node that ends by itself", lived(func(l *life) { l.Quit = true })},
+		{"exits", "a panic", lived(func(l *life) { l.Output = "panic: oh\n" })},
+		{"exits", "an unclean stop", lived(func(l *life) { l.Fault, l.ExitCode = "stop", 1 })},
+		{"exits", "a full disk that is not named", lived(func(l *life) { l.Fault, l.Quit, l.ExitCode, l.Output = diskFills, true, 1, "disk0/x: EOF" })},
+		{"exits", "a failed disk and a happy exit", lived(func(l *life) { l.Fault, l.Quit, l.Output = diskFails, true, "input/output error" })},
+		{"survives", "a last answer that is then lost", func(r *record) {
+			l, last := restarted(r), *target(r, false)
+			last.Node, last.Ask.Sent, last.Ask.Got, last.After.Failure = l.Node, l.Start-2, l.Start-1, "killed"
+			r.Probes = append(r.Probes, last)
+		}},
+		{"spills", "no fault amid a spill", func(r *record) { r.AimedAtSpills = true }},
+		{"spills", "a port that stays shut", func(r *record) {
+			l := restarted(r)
+			lived(func(l *life) { l.Spilling = true })(r)
+			l.End, l.Pauses = l.Start+2*followMs, nil
+			r.Probes = slices.DeleteFunc(r.Probes, func(p probe) bool { return p.Node == l.Node })
+		}},
 		{"orders", "a lost put", func(r *record) {
 			r.Orders[slices.IndexFunc(r.Orders, func(o call) bool { return o.Method == "dev_put" })].Params = params{Key: "x", Value: encode(zero)}
 		}},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -25,6 +26,9 @@ type checker struct {
 	counts map[string]int
 	broken map[string][]string // by rule, as docs/promises.md names them
 
+	recent     []*link // all but the final blocks of the history, which every later block outdoes
+	answeredAt []blob  // by probe, the block that a state query was answered at
+
 	// What is being checked, for messages.
 	node int
 	when int64
@@ -47,6 +51,11 @@ func check(r *record) *checker {
 	for _, s := range r.Streams {
 		c.stream(s)
 	}
+	for _, l := range r.Lives {
+		c.exits(l)
+	}
+	c.survival()
+	c.spills()
 	c.hold("available", c.counts["values"] > 0, "no query was answered")
 	return c
 }
@@ -62,13 +71,29 @@ func (c *checker) hold(rule string, ok bool, format string, args ...any) bool {
 
 func clock(ms int64) string { return time.UnixMilli(ms).Format("15:04:05.000") }
 
+func (c *checker) catchUpMs() int64 { return max(catchUpMs, c.CatchUpMs) }
+
+// replay keeps the state of every recent block, and of older ones only where a node answered.
 func (c *checker) replay() {
+	asked := map[blob]bool{}
+	for _, p := range c.Probes {
+		var at ref
+		if p.Ask.Method == "tessel_getState" {
+			_ = json.Unmarshal(p.Ask.Result, &at) // values judges its shape
+		}
+		asked[at.Hash], c.answeredAt = true, append(c.answeredAt, at.Hash)
+	}
 	slices.SortFunc(c.Blocks, func(a, b sighting) int { return cmp.Compare(a.Block.Header.Height, b.Block.Header.Height) })
 	for _, s := range c.Blocks {
 		c.when = s.At
 		l, err := c.Genesis.extend(c.links[s.Block.Header.Parent], s.Block)
 		if c.hold("valid", err == nil, "block %v: %v", s.Block.Header.ref, err) {
 			l.seen, c.links[l.Hash] = s.At, l
+			if l.Height+c.FinalityLag+2 >= c.History {
+				c.recent = append(c.recent, l)
+			} else if l.parent != nil && !asked[l.Parent] {
+				l.parent.state = nil
+			}
 			if c.tip == nil || l.beats(c.tip) {
 				c.tip = l
 			}
@@ -92,12 +117,7 @@ func (c *checker) shaped(what string, raw []byte, v any) bool {
 
 // signed reports whether any valid block passes the test.
 func (c *checker) signed(test func(*link) bool) bool {
-	for _, l := range c.links {
-		if test(l) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(c.recent, test)
 }
 
 // mayBeFinal reports whether finality can have reached a height by some time.
@@ -172,6 +192,15 @@ func (c *checker) report(w io.Writer) error {
 	for _, l := range c.Lives {
 		faults["start on "+l.Disk+" disk"]++
 		faults["pause"] += len(l.Pauses)
+		if l.Fault == powerCut || l.Fault == diskFails || l.Fault == diskFills {
+			faults[l.Fault]++
+		}
+		if l.Quit {
+			faults["stopped itself"]++
+		}
+		if l.Spilling {
+			faults["ended amid a spill"]++
+		}
 		if l.Checkpoint != nil {
 			faults["with checkpoint"]++
 		}
@@ -179,7 +208,7 @@ func (c *checker) report(w io.Writer) error {
 	for _, o := range c.Orders {
 		faults[o.Method]++
 	}
-	fmt.Fprintf(w, "seed %d: %d probes, %d blocks, %v\n", c.Seed, len(c.Probes), len(c.links), faults)
+	fmt.Fprintf(w, "seed %d: %d probes, %d answers to floods, %d blocks, %v\n", c.Seed, len(c.Probes), c.FloodAnswers, len(c.links), faults)
 	for _, rule := range slices.Sorted(maps.Keys(c.counts)) {
 		broken := c.broken[rule]
 		total += len(broken)

@@ -82,6 +82,9 @@ func (c *checker) meant(b bracket, param json.RawMessage, l *link) bool {
 func (c *checker) probe(p probe) {
 	ask := p.Ask
 	c.node, c.when = p.Node, ask.Got
+	for _, each := range []call{p.Before, ask, p.After} {
+		c.hold("replies", !garbled(each.Failure), "%s: %s", each.Method, each.Failure)
+	}
 	if ask.Failure != "" {
 		l := c.lifeOf(p.Node, ask.Sent, ask.Got)
 		c.hold("available", l == nil || ask.Sent-l.Start < catchUpMs, "%s got no reply: %s", ask.Method, ask.Failure)

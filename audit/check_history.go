@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -25,6 +26,7 @@ func (c *checker) history(node int) {
 		}
 	}
 	slices.SortFunc(calls, func(a, b call) int { return cmp.Or(cmp.Compare(a.Got, b.Got), cmp.Compare(a.Sent, b.Sent)) })
+	calls = slices.CompactFunc(calls, func(a, b call) bool { return a.Sent == b.Sent && a.Got == b.Got && sameReply(a, b) })
 	c.node = node
 	var onDisk []*view
 	for _, l := range c.Lives {
@@ -84,11 +86,15 @@ func (c *checker) status(l *life, v *view) {
 func (c *checker) progress(was, is *view) {
 	c.hold("saved", c.mayFollow(was.head, is.head, is.Got), "the head fell from %v to %v", was.Head, is.Head)
 	c.hold("final", is.final.contains(was.final), "finality went from %v to %v", was.Finalized, is.Finalized)
-	// Saved heights describe the best chain, so they may fall when another takes its place.
-	top := min(was.Saved.Headers, c.tip.Height)
-	rival := c.signed(func(l *link) bool { return l.Height <= top && l.Height > was.Finalized.Height && !c.tip.contains(l) })
-	kept := is.Saved.Headers >= was.Saved.Headers && is.Saved.Bodies >= was.Saved.Bodies && is.Saved.Diffs >= was.Saved.Diffs
-	c.hold("saved", kept || rival, "saved fell from %+v to %+v", was.Saved, is.Saved)
+	// Saved heights describe the best chain, so they may fall, but only to where another can take its place.
+	shared := int64(math.MaxInt64)
+	for _, l := range c.recent {
+		if l.Height <= was.Saved.Headers && l.Height > was.Finalized.Height && !c.tip.contains(l) {
+			shared = min(shared, c.tip.fork(l).Height)
+		}
+	}
+	kept := is.Saved.Headers >= min(shared, was.Saved.Headers) && is.Saved.Bodies >= min(shared, was.Saved.Bodies) && is.Saved.Diffs >= min(shared, was.Saved.Diffs)
+	c.hold("saved", kept, "saved fell from %+v to %+v", was.Saved, is.Saved)
 }
 
 // liveness checks that the node is live exactly when it should be, and follows the tip.
@@ -101,7 +107,7 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		need := c.farBehind(lastLive.head, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
 		c.hold("available", need, "%s after being live at %v: %s", v.State, lastLive.Head, v.Reason)
 	}
-	if calm < catchUpMs {
+	if calm < c.catchUpMs() {
 		return
 	}
 	if !v.live() {

@@ -10,13 +10,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 )
 
 // The timeout outlasts the longest pause, so that answers given on waking are judged too.
-var web = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+var web = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 func send(url string, c call) call {
 	c.Sent = now()
@@ -38,28 +39,58 @@ func exchange(url string, c *call) error {
 		c.Code, c.Message = reply.StatusCode, string(text)
 		return err
 	}
-	request := encode(map[string]any{"jsonrpc": "2.0", "id": c.Sent, "method": c.Method, "params": c.Params})
-	reply, err := web.Post(url, "application/json", bytes.NewReader(request))
+	id := ids.Add(1)
+	text, err := post(url, c.request(id))
 	if err != nil {
 		return err
 	}
-	defer reply.Body.Close()
-	var body struct {
-		JSONRPC string
-		ID      int64
-		Result  json.RawMessage
-		Error   struct {
-			Code    int
-			Message string
-		}
+	return c.read(text, id)
+}
+
+func post(url string, body []byte) ([]byte, error) {
+	response, err := web.Post(url, "application/json", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
-	if err := json.NewDecoder(reply.Body).Decode(&body); err != nil {
-		return err
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+// ids numbers all calls, so that a reply meant for another is noticed.
+var ids atomic.Int64
+
+func (c *call) request(id int64) json.RawMessage {
+	return encode(map[string]any{"jsonrpc": "2.0", "id": id, "method": c.Method, "params": c.Params})
+}
+
+type reply struct {
+	JSONRPC string
+	ID      int64
+	Result  json.RawMessage
+	Error   struct {
+		Code    int
+		Message string
 	}
-	if body.JSONRPC != "2.0" || body.ID != c.Sent || (body.Result == nil) == (body.Error.Code == 0) {
-		return fmt.Errorf("not a JSON-RPC reply: %+v", body)
+}
+
+// notAReply begins the failure of a call whose response came whole, which no fault excuses.
+const notAReply = "not its JSON-RPC reply"
+
+func garbled(failure string) bool { return strings.HasPrefix(failure, notAReply) }
+
+func (c *call) read(text []byte, id int64) error {
+	var r reply
+	if json.Unmarshal(text, &r) != nil {
+		return fmt.Errorf("%s: %.100s", notAReply, text)
 	}
-	c.Result, c.Code, c.Message = body.Result, body.Error.Code, body.Error.Message
+	return c.take(r, id)
+}
+
+func (c *call) take(r reply, id int64) error {
+	if r.JSONRPC != "2.0" || r.ID != id || (r.Result == nil) == (r.Error.Code == 0) {
+		return fmt.Errorf("%s: call %d got id %d, %.100s, %v", notAReply, id, r.ID, r.Result, r.Error)
+	}
+	c.Result, c.Code, c.Message = r.Result, r.Error.Code, r.Error.Message
 	return nil
 }
 
@@ -175,6 +206,9 @@ func (r *run) draw(rng *rand.Rand, s status) call {
 func ownKey(rng *rand.Rand) blob {
 	return blob(strings.Repeat(pick(rng, "\x00", "a", "\xff"), pick(rng, 1, 2, 256)))
 }
+
+// busyKey is one of the keys that a signer's large blocks write, few enough that every branch writes most.
+func busyKey(rng *rand.Rand) blob { return "k" + be(rng.Int64N(4000), 2) }
 
 // subscribe records one subscription, until the node or the run ends.
 func (r *run) subscribe(ctx context.Context, node int, url string) {

@@ -16,6 +16,8 @@ import (
 
 const defaultHistory, defaultHeadAge = 43200, 60_000
 
+const powerCut, diskFails, diskFills = "power cut", "disk fails", "disk fills"
+
 // A victim is one node, and the only owner of its process.
 type victim struct {
 	*run
@@ -25,6 +27,8 @@ type victim struct {
 	process *os.Process
 	exited  chan struct{} // nil while the process is the devnet's
 	backup  *settings
+	disk    disk  // if it has one of its own
+	logged  int64 // where this life begins in the log
 }
 
 func between(rng *rand.Rand, low, high float64) time.Duration {
@@ -34,16 +38,23 @@ func between(rng *rand.Rand, low, high float64) time.Duration {
 // torment deals faults until ctx ends, and leaves the node running. The short
 // waits make faults land during recovery from the last one.
 func (v *victim) torment(ctx context.Context) error {
-	for sleep(ctx, pick(v.rng, between(v.rng, 0.05, 1), between(v.rng, 1, 6), between(v.rng, 6, 25))) {
-		fault := pick(v.rng, "pause", "pause", "kill", "kill", "stop", "wipe", "old", "old", "checkpoint", "checkpoint", "add-checkpoint")
+	if v.powerCuts || v.spillAt != "" {
+		if err := v.restart(ctx, "wipe", 0); err != nil {
+			return err
+		}
+	}
+	for fault := v.nextFault(ctx); ctx.Err() == nil; fault = v.nextFault(ctx) {
 		down := pick(v.rng, between(v.rng, 0.1, 1), between(v.rng, 1, 4), between(v.rng, 4, 12))
+		if v.powerCuts || v.spilling() {
+			down /= 4 // so that there is time for many faults
+		}
 		if fault != "pause" {
 			if err := v.restart(ctx, fault, down); err != nil {
 				return fmt.Errorf("node %d, %s: %w", v.index, fault, err)
 			}
 			continue
 		}
-		if v.rng.IntN(10) == 0 {
+		if v.rng.IntN(10) == 0 && v.spillAt == "" {
 			down = 35 * time.Second // long enough for its peers to hang up
 		}
 		from := now()
@@ -55,16 +66,89 @@ func (v *victim) torment(ctx context.Context) error {
 	return nil
 }
 
-func (v *victim) restart(ctx context.Context, fault string, down time.Duration) error {
-	signal := syscall.SIGKILL
-	if fault == "stop" {
-		signal = syscall.SIGTERM
+// nextFault waits for a fault's time, and says which it is.
+func (v *victim) nextFault(ctx context.Context) string {
+	faults := []string{"pause", "pause", "kill", "kill", "stop", "wipe", "old", "old", "checkpoint", "checkpoint", "add-checkpoint"}
+	if v.spillAt == "" {
+		wait := pick(v.rng, between(v.rng, 0.05, 1), between(v.rng, 1, 6), between(v.rng, 6, 25))
+		if v.powerCuts {
+			wait /= 4 // a missing fsync shows only if a cut finds the right instant, so there must be many
+		}
+		sleep(ctx, wait)
+	} else if v.awaitSpill(ctx) {
+		sleep(ctx, pick(v.rng, between(v.rng, 0, 0.5), between(v.rng, 0, 3), between(v.rng, 2, 8)))
+		faults = []string{"pause", "pause", "kill", "kill", "kill", "stop", "old"}
+	} else {
+		sleep(ctx, between(v.rng, 4, 8)) // for clients to read the state that it ended with
+		return pick(v.rng, "wipe", "wipe", "old", "checkpoint")
 	}
-	if err := v.end(signal); err != nil {
+	if v.powerCuts {
+		faults = append(faults, powerCut, powerCut, powerCut, powerCut, powerCut, diskFails, diskFills)
+	}
+	return pick(v.rng, faults...)
+}
+
+// spilling looks for the file that docs/storage.md names.
+func (v *victim) spilling() bool {
+	_, err := os.Stat(filepath.Join(v.datadir(), "state", "window.spill"))
+	return err == nil
+}
+
+// awaitSpill returns false if the node reaches the tip first.
+func (v *victim) awaitSpill(ctx context.Context) bool {
+	for !v.spilling() && sleep(ctx, 20*time.Millisecond) {
+		if _, s := statusOf(v.net.Nodes[v.index].RPC); s.State == "live" && s.Head.Height >= int64(v.history) {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *victim) datadir() string {
+	if v.disk != "" {
+		return filepath.Join(string(v.disk), "node")
+	}
+	return v.net.Nodes[v.index].Datadir
+}
+
+// strike ends the process, and leaves its disk as the fault would.
+func (v *victim) strike(fault string) (err error) {
+	v.life.Fault, v.life.Spilling = fault, v.spilling()
+	switch fault {
+	case "stop":
+		return v.end(syscall.SIGTERM)
+	case powerCut:
+		// Dying first flushes nothing, and keeps the node from seeing its disk fail.
+		return errors.Join(v.end(syscall.SIGKILL), v.disk.fail(), v.disk.mend())
+	case diskFails, diskFills:
+		broken := now()
+		if fault == diskFails {
+			err = v.disk.fail()
+		} else {
+			v.disk.fill()
+		}
+		// It may have nothing to write. If it carries on regardless, the next start shows what it lost.
+		v.gone(followMs)
+		err = errors.Join(err, v.end(syscall.SIGKILL), v.disk.mend())
+		v.life.End = broken
 		return err
 	}
+	return v.end(syscall.SIGKILL)
+}
+
+func (v *victim) restart(ctx context.Context, fault string, down time.Duration) error {
+	if err := v.strike(fault); err != nil {
+		return err
+	}
+	if v.powerCuts && v.disk == "" {
+		old := v.datadir()
+		v.disk = disk(filepath.Join(v.dir, fmt.Sprint("disk", v.index)))
+		if err := errors.Join(os.RemoveAll(old), v.disk.create()); err != nil {
+			return err
+		}
+	}
 	next := &life{Node: v.index, Disk: "kept", settings: v.life.settings}
-	dir := v.net.Nodes[v.index].Datadir
+	dir, backup := v.datadir(), v.net.Nodes[v.index].Datadir+".old"
 	_, tip := statusOf(v.net.Sequencer.RPC)
 	history := pick[int64](v.rng, 0, defaultHistory, 1, 8)
 	var err error
@@ -79,10 +163,13 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		err = os.RemoveAll(dir)
 	case fault == "old" && v.backup != nil:
 		next.Disk, next.settings = "old", *v.backup
-		err = copyDir(dir+".old", dir)
+		err = copyDir(backup, dir)
 	case v.backup == nil || fault == "stop":
 		v.backup = &v.life.settings
-		err = copyDir(dir, dir+".old")
+		err = copyDir(dir, backup)
+	}
+	if err == nil && v.disk != "" && next.Disk != "kept" {
+		err = v.disk.sync() // or a power cut would undo the audit's own work
 	}
 	if err != nil {
 		return err
@@ -97,26 +184,50 @@ func copyDir(from, to string) error {
 	return errors.Join(err, os.CopyFS(to, os.DirFS(from)))
 }
 
-func (v *victim) end(signal syscall.Signal) error {
-	v.life.End = now()
-	_ = v.process.Signal(signal)
-	for deadline := now() + 30_000; now() < deadline; time.Sleep(10 * time.Millisecond) {
+// gone waits for the process to exit, and reports whether it has.
+func (v *victim) gone(ms int64) bool {
+	for deadline := now() + ms; ; time.Sleep(5 * time.Millisecond) {
 		select {
 		case <-v.exited:
-			return nil
+			return true
 		default:
 			if v.exited == nil && v.process.Signal(syscall.Signal(0)) != nil {
-				return nil
+				return true
+			} else if now() >= deadline {
+				return false
 			}
 		}
 	}
-	return errors.Join(fmt.Errorf("still running 30 s after the signal %q", signal), v.process.Kill())
 }
+
+func (v *victim) end(signal syscall.Signal) error {
+	v.life.End, v.life.Quit = now(), v.gone(0)
+	_ = v.process.Signal(signal)
+	if !v.gone(30_000) {
+		return errors.Join(fmt.Errorf("still running 30 s after the signal %q", signal), v.process.Kill())
+	}
+	if text, err := os.ReadFile(v.logPath()); err == nil { // the devnet keeps the first life's log
+		text = text[v.logged:]
+		from := max(0, len(text)-1000)
+		if at := crashed.FindIndex(text); at != nil {
+			from = at[0]
+		}
+		v.life.Output = fmt.Sprintf("%.1000s", text[from:])
+		v.logged += int64(len(text))
+	}
+	return nil
+}
+
+func (v *victim) logPath() string { return filepath.Join(v.dir, fmt.Sprintf("node%d.log", v.index)) }
 
 func (v *victim) start(l *life) error {
 	args := slices.Clone(v.net.Nodes[v.index].Command)
 	if i := slices.Index(args, "--history"); i >= 0 {
 		args = slices.Delete(args, i, i+2)
+	}
+	args[0], args[slices.Index(args, "--datadir")+1] = v.tessel, v.datadir()
+	if v.spillAt != "" {
+		args[slices.Index(args, "--memory")+1] = v.spillAt
 	}
 	history := "all"
 	if l.History > 0 {
@@ -129,7 +240,7 @@ func (v *victim) start(l *life) error {
 	if l.AllowStaleStart {
 		args = append(args, "--allow-stale-start")
 	}
-	log, err := os.OpenFile(filepath.Join(v.dir, fmt.Sprintf("node%d.log", v.index)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	log, err := os.OpenFile(v.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}
@@ -142,7 +253,7 @@ func (v *victim) start(l *life) error {
 		return err
 	}
 	exited := make(chan struct{})
-	go func() { _ = cmd.Wait(); close(exited) }() // end waits for it
+	go func() { _ = cmd.Wait(); l.ExitCode = cmd.ProcessState.ExitCode(); close(exited) }() // end waits for it
 	v.process, v.exited = cmd.Process, exited
 	v.begin(l)
 	return nil

@@ -22,12 +22,12 @@ import (
 )
 
 type options struct {
-	keep, badSigner                          bool
-	tessel, dir, saved                       string
+	keep, badSigner, powerCuts               bool
+	tessel, dir, saved, spillAt              string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
-	largestValue                             int
-	faults, calm, interval, gap              time.Duration
+	largestValue, floods                     int
+	faults, interval, gap, catchUp           time.Duration
 }
 
 type member struct {
@@ -62,7 +62,10 @@ func main() {
 	flag.IntVar(&o.lag, "finality-lag", 20, "blocks by which finality trails the tip")
 	flag.IntVar(&o.largestValue, "largest-value", 1<<16, "the most bytes in a value that the audit writes")
 	flag.DurationVar(&o.faults, "for", 45*time.Second, "how long faults go on")
-	flag.DurationVar(&o.calm, "calm", catchUpMs*time.Millisecond+2*time.Second, "how long clients go on after that")
+	flag.DurationVar(&o.catchUp, "catch-up", catchUpMs*time.Millisecond, "how long a node has to reach the tip, for a long --history; clients go on for that long after the faults")
+	flag.IntVar(&o.floods, "floods", 0, "further clients, which send batches and pipelined queries as fast as they can")
+	flag.BoolVar(&o.powerCuts, "power-cuts", false, "put nodes on disks that lose power, fail and fill (needs Linux and root)")
+	flag.StringVar(&o.spillAt, "spill-at", "", "give nodes this --memory, and aim faults at the windows that they spill to disk; needs a long --history")
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
 	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
@@ -109,6 +112,7 @@ func (o options) audit(ctx context.Context) (err error) {
 	if rec == nil {
 		return err
 	}
+	fmt.Println("Recorded until", clock(now()))
 	if err = errors.Join(err, check(rec).report(os.Stdout)); err == nil && !o.keep {
 		return nil
 	}
@@ -116,7 +120,8 @@ func (o options) audit(ctx context.Context) (err error) {
 }
 
 func (o options) record(ctx context.Context) (*record, error) {
-	r := &run{options: o, rec: record{Seed: o.seed, FinalityLag: int64(o.lag)}}
+	r := &run{options: o, rec: record{Seed: o.seed, FinalityLag: int64(o.lag),
+		History: int64(o.history), CatchUpMs: o.catchUp.Milliseconds(), AimedAtSpills: o.spillAt != ""}}
 	dir, started := filepath.Join(o.dir, "devnet"), now()
 	devnet := exec.Command(o.tessel, "devnet", "--dir", dir, "--nodes", fmt.Sprint(o.nodes), "--seed", fmt.Sprint(o.seed),
 		"--history", fmt.Sprint(o.history), "--block-bytes", fmt.Sprint(o.blockBytes),
@@ -145,7 +150,7 @@ func (o options) record(ctx context.Context) (*record, error) {
 func (r *run) drive(ctx context.Context, started int64) error {
 	faulty, endFaults := context.WithTimeout(ctx, r.faults)
 	defer endFaults()
-	loaded, endLoad := context.WithTimeout(ctx, r.faults+r.calm)
+	loaded, endLoad := context.WithTimeout(ctx, r.faults+r.catchUp+2*time.Second)
 	defer endLoad()
 	var streams uint64
 	dice := func() *rand.Rand { streams++; return rand.New(rand.NewPCG(r.seed, streams)) }
@@ -172,14 +177,20 @@ func (r *run) drive(ctx context.Context, started int64) error {
 			group.Go(func() { r.query(loaded, i, rng) })
 		}
 	}
+	for range r.floods {
+		rng := dice()
+		group.Go(func() { r.flood(loaded, rng) })
+	}
 	<-loaded.Done()
 	ended := now()
 	group.Wait()
 	_, tip := statusOf(r.net.Sequencer.RPC)
 	r.witness(tip.Head.Hash, r.net.Sequencer.RPC)
 	for _, v := range victims {
-		errs = append(errs, v.end(syscall.SIGTERM))
-		v.life.End = ended
+		errs = append(errs, v.strike("stop"))
+		if v.life.End = min(v.life.End, ended); v.disk != "" {
+			errs = append(errs, v.disk.unmount())
+		}
 	}
 	return errors.Join(errs...)
 }

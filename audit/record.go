@@ -22,6 +22,11 @@ type record struct {
 	Orders      []call // to the sequencer
 	Probes      []probe
 	Streams     []*stream
+
+	History       int64 // blocks signed before the nodes started
+	CatchUpMs     int64 // if a long history needs more than catchUpMs
+	AimedAtSpills bool
+	FloodAnswers  int // of which Probes has the distinct ones
 }
 
 type genesis struct {
@@ -44,10 +49,16 @@ type sighting struct {
 // A life is one process of one node.
 type life struct {
 	Node       int
-	Start, End int64 // End is when it was signalled
+	Start, End int64 // End is when it was signalled, or its disk was broken
 	Pauses     []span
 	Disk       string // what it found: kept, wiped or old
 	settings
+
+	Fault    string // what ended it
+	Spilling bool   // a window was on disk then
+	Quit     bool   // it exited before any signal
+	ExitCode int
+	Output   string // its last words
 }
 
 // settings go with a disk, as they would in an operator's file.
@@ -229,7 +240,7 @@ func (r *record) save(path string) error {
 	if err != nil {
 		return err
 	}
-	zip := gzip.NewWriter(file)
+	zip, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // a valid level
 	return errors.Join(json.NewEncoder(zip).Encode(r), zip.Close(), file.Close())
 }
 

@@ -85,14 +85,21 @@ func orEmpty(b *blob) blob {
 type link struct {
 	header
 	parent *link
+	far    *link // the nearest ancestor at a multiple of stride, if known
 	state  *tree
 	seen   int64
 }
 
+const stride = 64
+
 // at returns the ancestor at a height, or nil.
 func (l *link) at(height int64) *link {
 	for l != nil && l.Height != height {
-		l = l.parent
+		if l.far != nil && l.far.Height >= height {
+			l = l.far
+		} else {
+			l = l.parent
+		}
 	}
 	return l
 }
@@ -182,5 +189,9 @@ func (g genesis) extend(parent *link, b block) (*link, error) {
 	if state.root() != h.StateRoot {
 		return nil, errors.New("its state root is wrong")
 	}
-	return &link{header: h, parent: parent, state: state}, nil
+	l := &link{header: h, parent: parent, far: parent.far, state: state}
+	if parent.Height%stride == 0 {
+		l.far = parent
+	}
+	return l, nil
 }

@@ -16,6 +16,7 @@ type signer struct {
 	keys     [2]ed25519.PrivateKey
 	finality ed25519.PrivateKey
 	genesis  genesis
+	busy     int // further writes in each block
 }
 
 func newSigner(seed uint64) *signer {
@@ -49,11 +50,15 @@ func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 	l := &link{parent: parent.link, state: parent.state}
 	l.Height, l.Parent, l.Time, l.Weight = parent.Height+1, parent.Hash, now(), parent.Weight+weight
 	var diff blob
-	var keys []blob
-	for range 1 + s.rng.IntN(4) {
-		if key := ownKey(s.rng); !slices.Contains(keys, key) {
+	keys := map[blob]bool{}
+	for i := range 1 + s.rng.IntN(4) + s.busy {
+		key := ownKey(s.rng)
+		if i < s.busy {
+			key = busyKey(s.rng)
+		}
+		if !keys[key] {
 			value := pick(s.rng, "", be(s.rng.Int64(), 8))
-			keys, l.state = append(keys, key), l.state.with(hash(key), value, 0)
+			keys[key], l.state = true, l.state.with(hash(key), value, 0)
 			diff += be(int64(len(key)), 2) + be(int64(len(value)), 4) + key + value
 		}
 	}

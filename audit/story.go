@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,10 +21,11 @@ import (
 type story struct {
 	*run
 	*signer
-	nodes       []*victim
-	drafts      sync.Map // by hash
-	valid       []*draft
-	head, final *draft
+	nodes         []*victim
+	drafts        sync.Map // by hash
+	valid, signed []*draft // signed is guarded by mu
+	answers       atomic.Int64
+	head, final   *draft
 }
 
 func (o options) tell(ctx context.Context) (err error) {
@@ -40,13 +42,13 @@ func (o options) tell(ctx context.Context) (err error) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	defer stop(nil)
-	for _, node := range s.net.Nodes {
-		watchers.Go(func() { stop(s.watch(ctx, node.RPC)) })
+	for i := range o.nodes * o.clients {
+		watchers.Go(func() { stop(s.watch(ctx, s.net.Nodes[i%o.nodes].RPC, rand.New(rand.NewPCG(o.seed, uint64(1+i))))) })
 	}
 	steps, slowest := 0, map[string]int64{}
 	for end := time.Now().Add(o.faults); time.Now().Before(end); steps++ {
 		began := now()
-		what, err := s.step()
+		what, err := s.step(ctx)
 		if err = errors.Join(err, s.settle(ctx)); err != nil {
 			return fmt.Errorf("%s, step %d, %s: %w", clock(now()), steps, what, err)
 		}
@@ -56,7 +58,7 @@ func (o options) tell(ctx context.Context) (err error) {
 	if err := s.contradict(ctx); err != nil {
 		return fmt.Errorf("%s, conflicting finality: %w", clock(now()), err)
 	}
-	fmt.Printf("seed %d: %d steps to height %d, and a halt, with no promise broken\nslowest to settle, in ms: %v\n", o.seed, steps, s.head.Height, slowest)
+	fmt.Printf("seed %d: %d steps to height %d, %d answers and a halt, with no promise broken\nslowest to settle, in ms: %v\n", o.seed, steps, s.head.Height, s.answers.Load(), slowest)
 	return nil
 }
 
@@ -93,7 +95,7 @@ func (s *story) launch(ctx context.Context) error {
 		return err
 	}
 	s.head = &draft{link: root, valid: true}
-	s.final = s.head
+	s.final, s.signed = s.head, []*draft{s.head}
 	s.drafts.Store(root.Hash, s.head)
 	return nil
 }
@@ -114,6 +116,9 @@ func (s *story) grow(from *link, weight int64, defects ...string) (branch []*dra
 	for _, defect := range defects {
 		parent = s.sign(parent, weight, defect)
 		s.drafts.Store(parent.Hash, parent)
+		s.mu.Lock()
+		s.signed = append(s.signed, parent)
+		s.mu.Unlock()
 		if branch = append(branch, parent); parent.valid {
 			s.valid = append(s.valid, parent)
 		}
@@ -139,11 +144,13 @@ func (s *story) certify(r ref) error {
 	return nil
 }
 
-func (s *story) step() (string, error) {
+func (s *story) step(ctx context.Context) (string, error) {
 	rng, head := s.signer.rng, s.head.link
 	fork := head.at(head.Height - rng.Int64N(min(head.Height-s.final.Height, 8)+1))
 	outweigh, sound := head.Weight-fork.Weight+1, make([]string, 1+rng.IntN(6))
-	switch what := pick(rng, "extend", "extend", "heavier", "tie", "flip back", "invalid", "invalid", "finalize", "below finality", "lighter but final", "restart", "odd clock"); what {
+	switch what := pick(rng, "extend", "extend", "heavier", "tie", "flip back", "invalid", "invalid", "finalize", "below finality", "lighter but final", "restart", "odd clock", "long rival", "long rival"); what {
+	case "long rival":
+		return s.longRival(ctx)
 	case "heavier":
 		return what, s.submit(s.grow(pick(rng, fork, s.final.link), head.Weight-s.final.Weight+1, sound...))
 	case "tie":
@@ -181,9 +188,42 @@ func (s *story) step() (string, error) {
 	return "extend", s.submit(s.grow(head, 1+rng.Int64N(3), sound...))
 }
 
+// longRival extends the chain by large blocks, and then hands over a longer
+// branch a little at a time, so that nodes validate it while it arrives. It may
+// turn invalid just before or after it wins, and a node may be killed meanwhile.
+func (s *story) longRival(ctx context.Context) (string, error) {
+	rng, fork := s.signer.rng, s.head.link
+	s.busy = pick(rng, 100, 1500)
+	defer func() { s.busy = 0 }()
+	depth := 4 + rng.IntN(24)
+	if err := errors.Join(s.submit(s.grow(fork, 1, make([]string, depth)...)), s.settle(ctx)); err != nil {
+		return "long rival: the branch that it replaces", err
+	}
+	sound := make([]string, depth+1+rng.IntN(6))
+	bad, defect := len(sound)-1-rng.IntN(min(len(sound), 9)), pick(rng, "", "", "wrong root", "wrong root", "key twice")
+	sound[bad] = defect
+	what := fmt.Sprintf("long rival: %d blocks for %d from %v, with %q at %d", len(sound), depth, fork.ref, defect, bad+1)
+	gap, killAt := pick(rng, 0, 5*time.Millisecond, 60*time.Millisecond), rng.IntN(3*len(sound))
+	for i, d := range s.grow(fork, 1, sound...) {
+		err := s.submit([]*draft{d})
+		if i == killAt && err == nil {
+			// Not the first node, since what it is handed is not yet saved.
+			err = s.restart(1 + rng.IntN(len(s.nodes)-1))
+		}
+		if err != nil {
+			return what, err
+		}
+		sleep(ctx, gap)
+	}
+	return what, nil
+}
+
 func (s *story) restart(node int) error {
 	if err := s.nodes[node].end(syscall.SIGKILL); err != nil {
 		return err
+	}
+	if l := s.nodes[node].life; l.Quit {
+		return fmt.Errorf("node %d had ended by itself: %s", node, l.Output)
 	}
 	return s.nodes[node].start(storyLife(node))
 }
@@ -218,29 +258,6 @@ func (s *story) await(ctx context.Context, node int, done func(status) bool) err
 		}
 	}
 	return context.Cause(ctx)
-}
-
-// watch checks that a node never has an invalid head, nor answers wrongly, however briefly.
-func (s *story) watch(ctx context.Context, url string) error {
-	rng := rand.New(rand.NewPCG(s.seed, 1))
-	for sleep(ctx, s.gap/4) {
-		key := ownKey(rng)
-		c := send(url, pick(rng, call{Method: "tessel_getHeader"}, call{Method: "tessel_getState", Params: params{Keys: []blob{key}, Proof: true}}))
-		var a answer
-		if json.Unmarshal(c.Result, &a) != nil {
-			continue
-		}
-		found, _ := s.drafts.Load(a.Hash)
-		d, _ := found.(*draft)
-		if d == nil || !d.valid || d.ref != a.ref || d.StateRoot != a.StateRoot {
-			return fmt.Errorf("%s named %v, which is no valid block", url, a.ref)
-		}
-		if want := d.state.get(key); c.Method == "tessel_getState" &&
-			(len(a.Values) != 1 || len(a.Proofs) != 1 || orEmpty(a.Values[0]) != want || !proves(a.Proofs[0], d.StateRoot, key, want)) {
-			return fmt.Errorf("%s gave a wrong value or proof for %v at %v", url, key, a.ref)
-		}
-	}
-	return nil
 }
 
 // contradict ends the story with finality that cannot be obeyed. The node that
