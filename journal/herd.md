@@ -53,3 +53,22 @@ were set on 149 ordinary ones for 1.2 GB each, which fills every uplink (`1b25cb
 
 The pause gains little, since answers that have begun keep the queue full. What holds the lag is that blocks have their own lane, ahead of bulk data on each connection, and come over many connections.
 That is within the 1 s limit with the default queues, but would not be on links with seconds of buffer; there the upload cap is the remedy. In `herd-outage` the p99 is 400 ms.
+
+## A backlog that feeds on itself
+
+Validating the branch while it arrived was not the whole cure: 96 real nodes with a core each still took 10.8 s (4703bd1). Once the simulator could share
+cores it did the same and worse, which showed why. In a backlog every chunk is a little late, each block pulled replacements for itself, and the
+50 Mbit/s links, which the backlog fills to 95%, overflowed. Simulated, 96 nodes, 21 full blocks at once, seed 1; seconds until all are on the new chain.
+
+| | Idle cores | 8 nodes on 8 cores | The same, with a state that is twice as slow | Half the links at 25 Mbit/s |
+|---|---:|---:|---:|---:|
+| As it was | 5.4 | 9.0 | 21 | over 45 |
+| The source's pace lowered by a fifth | 6.6 | 6.5 | | |
+| Only the earliest block is repaired | 5.4 | 6.3 | | |
+| and not while its chunks still flow; and it is uploaded first | 5.4 | 5.6 | 7.0 | 41 |
+| **and the source waits for three quarters of its peers** | 5.4 | | 7.2 | 12.3 |
+
+The first try at waiting cost 2 s on the reference network. Nodes told the source that they were done only for crowded blocks, so one wait made the next block
+uncrowded, and looked like more lag. Hostile peers can make the source wait, so it does for at most 1.2 times its usual pause.
+
+The same test exposed an older fault. A single 20 Mbit/s node that such a backlog had swamped then stayed behind for 80 s or more: see [download.md](download.md).

@@ -107,7 +107,7 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 	b := &block{header: h, seen: r.env.Now(), chunkBytes: coding.ChunkBytes(h.PayloadBytes()), own: from == nil}
 	if n := len(r.blocks); n > 0 {
 		last := r.blocks[n-1]
-		if r.age(last) < crowdedWithin {
+		if r.crowds(last) {
 			b.crowded, last.crowded = true, true
 		} else {
 			last.chargePulls()

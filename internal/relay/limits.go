@@ -133,8 +133,6 @@ const (
 	lateOffer    = 1200 * time.Millisecond
 	leastRound   = 700 * time.Millisecond
 	grantTimeout = 1500 * time.Millisecond
-	// Blocks that are closer together than this share the links.
-	crowdedWithin millis = 350
 	// A neighbour that neither gives nor takes gets its first eagerOffers at once,
 	// and then one in idleOfferEvery.
 	eagerOffers    = 4
@@ -261,7 +259,24 @@ const (
 	rootGain          millis = 30
 	// Beyond its grants and roots, a thin source has room for this many pulls.
 	sourcePulls = coding.Needed / 2
-	// A backlog of up to maxBacklog blocks leaves at publishRate.
+)
+
+// Backlogs.
+const (
+	// A block shares the links with any that follows within crowdedWithin, and if
+	// it is full, for crowdedWithinFull more.
+	crowdedWithin     millis = 100
+	crowdedWithinFull millis = 250
+	// Among other blocks, one is left alone while its chunks come this often.
+	busyWithin millis = 80
+	// The source waits while one in laggingPart of its peers is blocksAhead behind,
+	// but only publishPatience times its usual pause, since hostile ones can lag.
+	blocksAhead            = 3
+	laggingPart            = 4
+	publishPatience millis = 1.2
+	// A neighbour that is done this soon after the header is taken for the source.
+	sourceDoneWithin millis = 50
+	// A backlog of up to maxBacklog blocks leaves at no more than publishRate.
 	maxBacklog             = 64
 	publishRate     millis = 38 * mbit
 	leastPublishGap millis = 30

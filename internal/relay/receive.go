@@ -192,8 +192,9 @@ func (r *Relay) finish(b *block, holds coding.Set) {
 	stop(&b.reviewTimer)
 	stop(&b.newsTimer)
 	for x := range b.others {
-		// A neighbour that is done and pushes nothing has no use for the news.
-		if x.need != wire.Done || !x.link.parent.stripes.Without(x.got).Empty() || !x.pulled.Without(x.got).Empty() {
+		// A neighbour that is done and pushes nothing has no use for the news,
+		// unless it is the source, which was done from the start.
+		if x.need != wire.Done || x.doneAt < sourceDoneWithin || !x.link.parent.stripes.Without(x.got).Empty() || !x.pulled.Without(x.got).Empty() {
 			r.tell(x, holds, wire.Done)
 		}
 	}
@@ -219,5 +220,5 @@ func (r *Relay) Relaying(hash chain.Hash) bool {
 	if b.done {
 		return b.rebuilt && now < b.doneAt+patience
 	}
-	return now < b.progress+patience && now < patience+millis(b.have.Len())*patiencePerChunk
+	return r.queued(b) || now < b.progress+patience && (b.crowded || now < patience+millis(b.have.Len())*patiencePerChunk)
 }

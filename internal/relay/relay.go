@@ -28,6 +28,7 @@
 //     those who give back first (upload.go). A greedy peer gets one share.
 //   - The source first pushes every stripe to a peer that it chose itself
 //     (source.go), and uploads more while those peers starve (boost.go).
+//   - Many blocks at once are served and repaired in order (backlog.go).
 //
 // The relay never decides validity. Whatever it cannot deliver, such as a block
 // that was encoded inconsistently, is fetched by hash.

@@ -72,11 +72,7 @@ func TestALoneNeighbourCanPullFromTheSource(t *testing.T) {
 func TestABacklogArrivesWhole(t *testing.T) {
 	m := newMesh(t, plain)
 	m.follow(m.nodes[1:], 6)
-	var backlog []*chain.Block
-	for range maxBlocks + 4 {
-		backlog = append(backlog, m.sign(chain.MaxPayloadBytes, nil))
-	}
-	if m.publish(m.nodes[1:], backlog...) == time.Hour {
+	if m.publish(m.nodes[1:], m.backlog(maxBlocks+4)...) == time.Hour {
 		t.Error("part of the backlog did not arrive")
 	}
 }

@@ -196,7 +196,7 @@ func (r *Relay) review(b *block) {
 	}
 	now := r.age(b)
 	coming, overdue := r.coming(b, now)
-	if deficit := coding.Needed - b.have.Len() - coming.Len(); deficit > 0 {
+	if deficit := coding.Needed - b.have.Len() - coming.Len(); deficit > 0 && !r.merelySlow(b) {
 		unfilled := r.pull(b, now, deficit+pullMargin, coming, overdue)
 		if unfilled > pullMargin || deficit > largeDeficit || b.jilts >= manyJilts {
 			r.askForNews(b, now)

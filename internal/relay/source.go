@@ -45,10 +45,7 @@ func (r *Relay) publishNext() {
 		s.busy = true
 		r.seed(r.begin(whole.Header, nil), whole)
 		pause := leastPublishGap + millis(whole.Header.PayloadBytes())/publishRate
-		r.env.After(pause.duration(), func() {
-			s.busy = false
-			r.publishNext()
-		})
+		r.publishAfter(pause, pause*publishPatience)
 	}
 }
 

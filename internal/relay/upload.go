@@ -94,8 +94,8 @@ func (r *Relay) drain() {
 			})
 			return
 		}
-		x := u.rings[class][0]
-		if u.rings[class] = u.rings[class][1:]; len(x.queue) == 0 || x.link.gone {
+		x := takeOldest(&u.rings[class])
+		if len(x.queue) == 0 || x.link.gone {
 			continue
 		}
 		if standing(class) == struck {

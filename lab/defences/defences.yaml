@@ -661,3 +661,12 @@
 - name: and eases off more slowly after a relapse
   never: 'b.fed >= relapseAfter'
   test: TestABoostEasesMoreSlowlyAfterARelapse
+- name: A backlog waits for the source's peers
+  file: internal/relay/backlog.go
+  old: 'return lagging*laggingPart > heard'
+  new: 'return false'
+  test: TestABacklogWaitsForLinksThatCannotKeepItsUsualPace
+- name: Repair does not add to a backlog's queues
+  old: 'return r.queued(b) || b.crowded &&'
+  new: 'return false &&'
+  test: TestChunksThatAreLateInABacklogAreNotPulledAgain

@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func (m *mesh) backlog(count int) (blocks []*chain.Block) {
+	for range count {
+		blocks = append(blocks, m.sign(chain.MaxPayloadBytes, nil))
+	}
+	return blocks
+}
+
+func TestABacklogWaitsForLinksThatCannotKeepItsUsualPace(t *testing.T) {
+	m := newMesh(t, "{name: wide, count: 15, links: [{down: 100Mbit}]}, {name: thin, count: 15, links: [{down: 25Mbit}]}")
+	all := m.nodes[1:]
+	m.follow(all, 10)
+	backlog := m.backlog(30)
+	m.publish(nil, backlog...)
+	m.run(6 * time.Second)
+	for i, n := range all {
+		for _, b := range backlog {
+			if _, ok := n.got[b.Header.Hash()]; !ok {
+				t.Fatalf("node %d missed block %d", i+1, b.Header.Height)
+			}
+		}
+	}
+}
+
+func TestChunksThatAreLateInABacklogAreNotPulledAgain(t *testing.T) {
+	m := newMesh(t, plain)
+	all := m.nodes[1:]
+	m.follow(all, 10)
+	for _, n := range all { // as if each were short of cores
+		n.tamper = func(to *machine.Peer, message wire.Message) wire.Message {
+			if message.Kind() != wire.KindChunk {
+				return message
+			}
+			n.After(50*time.Millisecond, func() { n.Env.Send(to, message) })
+			return nil
+		}
+	}
+	pulled := func(n *node) int { return int(n.relay.counters.Pulled) }
+	before, backlog := total(all, pulled), m.backlog(12)
+	if m.publish(all, backlog...) == time.Hour {
+		t.Error("part of the backlog did not arrive")
+	}
+	each := (total(all, pulled) - before) / len(all) / len(backlog)
+	if each > 4 {
+		t.Errorf("%d chunks pulled for each node and block", each)
+	}
+}
