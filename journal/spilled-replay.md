@@ -52,7 +52,7 @@ With the page cache counted, even `catchup-genesis` no longer had its state in m
 | **and a large window does its own cleaning** (102369d) | 415,000 of 48 KB | 30 s | 94 s | kept |
 
 Sixty-four goroutines had each worked through a part of the tree, so the log was 64 streams shuffled together. Now one goroutine starts the tasks from left to right, each window's records lie in path order,
-and the next window reads a few forward scans. Windows in memory gain as much: the store alone on `catchup-genesis` went from 110 s to 79, and with the cleaning to 77 and 10% less writing.
+and the next window reads a few forward scans. It reads a fifth more bytes, being garbage in the extents. Windows in memory gain as much: the store alone on `catchup-genesis` went from 110 s to 79, and with the cleaning to 77 and 10% less writing.
 
 That first cost the tip 1 ms in 17, in each of four alternations. Sixteen tasks were taking their buffers while only four could run, so the buffers were cold. Taken when a task starts to run, no difference shows.
 
@@ -71,6 +71,7 @@ That first cost the tip 1 ms in 17, in each of four alternations. Sixteen tasks 
 - **That larger tasks would help.** They made longer reads and cost a third more CPU.
 - **That the node knew its memory.** The first real node in a cgroup of 400 MB was killed after 13 s, before any spill: Go's soft limit was 520. The node now reads its cgroup's limit. The same scenario and seed then passed.
 - **That go-ethereum's trie does 20,000 writes a second.** That was on a loaded machine. On four cores of its own it does twice that, so the margin that we had reported was too good.
+- **That replay's CPU grows with the state.** It doubled across the first three sizes. The benchmark's own heap limit was below its live heap; with a node's limit it is flat.
 - The naive model never merged a long timeline that holds a lone key, which we learnt by breaking that case on purpose. Twenty other deliberate breaks were caught.
 
 ## Not tried

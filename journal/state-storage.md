@@ -106,8 +106,8 @@ hashing 10%, copying pages 9% and Reed-Solomon 5%.
 - **Blocks back to back are not blocks at the tip.** They take 20 ms, and 30 after half a second of idleness, on the same quiet cores. I did not find out why.
 - **SHA-256 was expected to dominate replay**, as it had in the prototype. Batched, it is a quarter.
 
-## Not tried, most promising first
+Replay of a state far larger than memory has [a page of its own](spilled-replay.md).
 
-1. **Windows spilled to disk by prefix.** A window is held in memory, so once the state is many times the memory it touches a small share of the buckets,
-   and replay becomes random reads. This is why the full-size estimate misses its goal. The stages would have to hand over several hundred thousand blocks at once.
-2. Merging buckets after deletes. They never merge, so a state that shrinks keeps the pages of its largest size (2% of it).
+## Not tried
+
+1. Merging buckets after deletes. They never merge, so a state that shrinks keeps the pages of its largest size (2% of it).
