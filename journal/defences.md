@@ -44,3 +44,7 @@ sits near its limit and moves with any change at all. That is luck and not a tes
 
 In a mesh of 30 relays one rule covers for another, which is the design, and is why those tests could not tell. `puppets_test.go` puts one relay among neighbours that
 say only what the test says, and holds one rule at a time. Such a test shows that a rule is there, and not what it is worth: for that there are only the scenarios.
+
+Running the whole list again after other changes found three more that had failed by luck or had since been covered by another rule: the strike for a broken word,
+junk in place of an answer, and the flood test on a loaded machine, where its vandals were dropped before they had joined. Each has a direct test now. Other
+entries that name a test of a whole mesh may be as lucky, which is a reason to run the list again after any change to the relay.

@@ -162,7 +162,8 @@ Two guesses at a cure changed nothing. 600 nodes, `7891efb`, seeds 13 and 14:
 | and under attack a drawn peer does not replace a hinted one that is on probation | 8.7, 8.4 | 548, 644 |
 
 Counting why connections ended then showed that more of the near peers that deliver are lost to the listener's eviction than to any choice of the dialler's.
-That is the price of always admitting a newcomer, and we left it.
+That is the price of always admitting a newcomer, and we left it. Once the relay withdrew broken stripes at once (`49e2e50`, seeds 61 and 62), the harm was gone anyway:
+10.8 honest of 12 near, p99 414 and 406 ms, and the worst node 462.
 
 ## A healthy catch-up looked like an eclipse
 

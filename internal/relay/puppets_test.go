@@ -138,15 +138,37 @@ func TestOneDeliveredChunkWinsOneMoreStripe(t *testing.T) {
 	}
 }
 
+// subscribeToTwo takes the spare stripes from the first puppet, and the rest from the second.
+func (s *stage) subscribeToTwo() {
+	for stripe := range wantedStripes {
+		l := s.puppets[1-stripe/coding.Needed]
+		l.parent.offer = &wire.Offer{UnitMs: 1, Ready: make([]byte, coding.Total), UploadKbps: 1e6}
+		l.parent.stripes.Add(stripe)
+		s.parents[stripe], l.parent.proven = l, 8
+	}
+}
+
+func TestAParentThatClaimsABlockAndWithholdsItIsStruckAtOnce(t *testing.T) {
+	for _, claims := range []bool{false, true} {
+		s := newStage(t, 2)
+		s.subscribeToTwo()
+		b, parent := s.announceFull(), s.puppets[0]
+		if claims { // only its own stripes, and it declines what is pulled
+			s.hear(parent, &wire.Have{Block: b.header.Hash(), Chunks: parent.parent.stripes, Need: wire.Done})
+		}
+		s.run(250 * time.Millisecond)
+		s.hear(parent, &wire.Decline{Block: b.header.Hash(), Chunks: coding.Everything()})
+		s.supply(b, 0, coding.Needed)
+		if s.run(time.Second); parent.struck() != claims {
+			t.Errorf("claiming: %v; it has %.2f strikes", claims, parent.parent.strikes)
+		}
+	}
+}
+
 func TestASilentParentIsStruckOnlyIfTheOthersWereInTime(t *testing.T) {
 	for wait, blamed := range map[time.Duration]bool{250 * time.Millisecond: true, 900 * time.Millisecond: false} {
 		s := newStage(t, 2)
-		for stripe := range wantedStripes {
-			l := s.puppets[1-stripe/coding.Needed]
-			l.parent.offer = &wire.Offer{UnitMs: 1, Ready: make([]byte, coding.Total), UploadKbps: 1e6}
-			l.parent.stripes.Add(stripe)
-			s.parents[stripe], l.parent.proven = l, 8
-		}
+		s.subscribeToTwo()
 		b := s.announceFull()
 		s.run(wait)
 		s.supply(b, 0, coding.Needed)

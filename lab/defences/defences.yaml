@@ -575,7 +575,7 @@
   test: TestFalseOffersWinFewStripes
 - name: Claiming a block and withholding it is a strike
   never: 'withheld > 0 && claimed'
-  test: TestTheBestParentsBetrayingAtOnceCostOneSlowBlock
+  test: TestAParentThatClaimsABlockAndWithholdsItIsStruckAtOnce
 - name: Withholding lowers the one score that a peer has, here too
   old: 'r.judge.Failed(x.link.peer, "did not deliver chunks that it offered")'
   test: TestTheBestParentsBetrayingAtOnceCostOneSlowBlock
