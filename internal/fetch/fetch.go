@@ -109,6 +109,7 @@ type Fetcher struct {
 	telling  telling
 	finality finality
 	search   search
+	crowding crowding
 	counters Counters
 }
 

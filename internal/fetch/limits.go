@@ -43,6 +43,9 @@ const (
 	// maxQuiet, on top of two round trips, is how long a peer may send nothing
 	// at all. It covers a server's pause for a new block, and a lost packet.
 	maxQuiet = 1200 * time.Millisecond
+	// crowdedQuiet takes its place while chunks fill the node's link, and packets
+	// are lost several times over.
+	crowdedQuiet = 5 * time.Second
 	// Above flowingRate, in bytes a second, a slow answer is excused by the others
 	// that share the node's link, for up to maxExcuse.
 	flowingRate = 256 << 10

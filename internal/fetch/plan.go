@@ -63,7 +63,7 @@ func (r *round) available() bool {
 	r.listed = true
 	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), r.floor), r.config.MemoryBytes)
 	for _, q := range r.requests {
-		if !q.overdue {
+		if !q.overdue || r.trickling(q) {
 			r.count(q)
 		}
 	}

@@ -172,6 +172,7 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 // review releases the requests that are overdue, withdraws those whose work is
 // done, and forgets those that will never be answered.
 func (f *Fetcher) review(now time.Time) {
+	f.listenToRelay(now)
 	open := 0
 	for _, r := range f.requests {
 		if r == r.source.requests[0] {
@@ -184,8 +185,12 @@ func (f *Fetcher) review(now time.Time) {
 	// While the node's own link is what holds answers up, asking again would only
 	// add to its load.
 	var excuse time.Duration
-	if rate := f.inflow.rate(now); rate > flowingRate {
-		f.peak = max(f.peak, rate)
+	quiet, crowded := maxQuiet, f.crowded(now)
+	if crowded > 0 {
+		quiet = crowdedQuiet
+	}
+	if rate := f.inflow.rate(now) + crowded; rate > flowingRate {
+		f.peak = max(f.peak, rate-crowded)
 		excuse = min(seconds(overdueFactor*float64(open)/rate), maxExcuse)
 	}
 	for i := 0; i < len(f.requests); i++ {
@@ -200,7 +205,7 @@ func (f *Fetcher) review(now time.Time) {
 			r.cancelled = true
 			f.counters.Cancels++
 			f.env.Send(s.peer, &wire.Cancel{ID: r.id})
-		case !r.overdue && r.late(now, excuse):
+		case !r.overdue && r.late(now, quiet, excuse):
 			f.release(r)
 			f.counters.Timeouts++
 			if f.letdowns++; !s.proven() {
@@ -216,9 +221,9 @@ func (f *Fetcher) review(now time.Time) {
 }
 
 // late reports that a request's peer has gone quiet, or is far too slow.
-func (r *request) late(now time.Time, excuse time.Duration) bool {
+func (r *request) late(now time.Time, quiet, excuse time.Duration) bool {
 	s := r.source
-	return now.Sub(later(r.sentAt, s.heardAt)) > maxQuiet+2*s.peer.RTT || now.After(r.dueAt) && now.Sub(r.sentAt) > excuse
+	return now.Sub(later(r.sentAt, s.heardAt)) > quiet+2*s.peer.RTT || now.After(r.dueAt) && now.Sub(r.sentAt) > excuse
 }
 
 // listen notes what has come from a peer since it was last looked at.

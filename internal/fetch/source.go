@@ -38,22 +38,23 @@ type source struct {
 	polledAt    time.Time
 
 	// How it serves.
-	requests  []*request // oldest first
-	openBytes int
-	bytes     float64 // delivered in seconds; both decay
-	seconds   float64
-	repliedAt time.Time
-	arrived   int64 // bytes of answers, as last seen
-	whole     int64 // of those, the ones before the answer that is arriving
-	heardAt   time.Time
-	inflow    meter
-	strikes   int // failures in a row
-	restUntil time.Time
-	misses    []miss    // at most one for each gap
-	sharedAt  time.Time // when it last refused what it had shared, below fresh
-	fresh     uint64
-	lot       float64 // in the latest draw
-	searchID  uint64  // of the open GetHolders
+	requests    []*request // oldest first
+	openBytes   int
+	bytes       float64 // delivered in seconds; both decay
+	seconds     float64
+	repliedAt   time.Time
+	arrived     int64 // bytes of answers, as last seen
+	whole       int64 // of those, the ones before the answer that is arriving
+	arrivedLive int64
+	heardAt     time.Time
+	inflow      meter
+	strikes     int // failures in a row
+	restUntil   time.Time
+	misses      []miss    // at most one for each gap
+	sharedAt    time.Time // when it last refused what it had shared, below fresh
+	fresh       uint64
+	lot         float64 // in the latest draw
+	searchID    uint64  // of the open GetHolders
 }
 
 // nextBlock is the lowest height from the given one up that s claims whole.
