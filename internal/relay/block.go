@@ -117,12 +117,10 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 			r.source.adapt(r.starving(last))
 		}
 	}
-	if len(r.blocks) == maxBlocks {
-		r.retire(r.blocks[0])
-	}
+	r.makeRoom()
 	r.blocks = append(r.blocks, b)
 	r.past.add(h)
-	r.env.After(keepBlock, func() { r.retire(b) })
+	r.env.After(keepBlock, func() { r.expire(b) })
 
 	announce := &wire.Announce{Header: h}
 	for l := range r.neighbours {
@@ -136,6 +134,34 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 	}
 	slices.SortStableFunc(b.children, sendOrder)
 	return b
+}
+
+// arriving reports that a block still lacks chunks, and has lately got one. On a
+// link that is thinner than a backlog's pace, what parents have pushed comes in
+// any case, and to forget its block would be to fetch it all a second time.
+func (r *Relay) arriving(b *block) bool {
+	age := r.age(b)
+	return !b.done && !b.have.Empty() && (age-b.progress).duration() < keepBlock && age.duration() < keepArriving
+}
+
+// makeRoom retires the oldest block that can be spared, once there are many.
+func (r *Relay) makeRoom() {
+	for len(r.blocks) >= maxBlocks {
+		older := r.blocks[:len(r.blocks)-maxBlocks+1]
+		i := slices.IndexFunc(older, func(b *block) bool { return !r.arriving(b) })
+		if i < 0 && len(older) <= maxArriving {
+			return
+		}
+		r.retire(older[max(i, 0)])
+	}
+}
+
+func (r *Relay) expire(b *block) {
+	if r.arriving(b) {
+		r.env.After(keepBlock, func() { r.expire(b) })
+	} else {
+		r.retire(b)
+	}
 }
 
 // retire forgets a block.

@@ -83,7 +83,7 @@ func checkBooks(t *testing.T, r *Relay) {
 			t.Fatalf("stripe %d is booked to a peer that has left", stripe)
 		}
 	}
-	if rate := r.uplink.rate; !(rate >= minUplink && rate <= maxUplink) || r.subscribed() > coding.Total || len(r.blocks) > maxBlocks {
+	if rate := r.uplink.rate; !(rate >= minUplink && rate <= maxUplink) || r.subscribed() > coding.Total || len(r.blocks) > maxBlocks+maxArriving {
 		t.Fatalf("out of bounds: uplink %v, %d blocks", rate, len(r.blocks))
 	}
 }

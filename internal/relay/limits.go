@@ -17,6 +17,9 @@ const (
 	// Only the sequencer can fill maxBlocks, with at most 3 MiB each.
 	maxBlocks = 16
 	keepBlock = 6 * time.Second
+	// Up to maxArriving more, of under 1 MiB, stay while their chunks still come.
+	maxArriving  = 16
+	keepArriving = 24 * time.Second
 	// rememberedHeaders outlasts newsWithinMs at four times the usual block rate,
 	// so except after a burst a replayed header is either remembered or too old.
 	rememberedHeaders = 128

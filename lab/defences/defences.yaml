@@ -453,7 +453,7 @@
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
 - name: What is announced and withheld is asked of another (CVE-2024-52922)
   file: internal/fetch/request.go
-  never: '!r.overdue && r.late(now, excuse)'
+  never: '!r.overdue && r.late(now, quiet, excuse)'
   test: TestOneSlowHonestPeerIsEnough
 - name: A late answer is used, and not punished
   old: 'r.id == id && !r.answered'
