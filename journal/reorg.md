@@ -33,6 +33,22 @@ What is left is the source, which sends a backlog at 33.5 Mbit/s: 38, and 30 ms 
 Once the thinnest common link cannot follow, its nodes pull and fetch what is already on its way, and take the rest down with them. We left the pace alone.
 It is a constant, so a network of much thinner links is on the wrong side of that cliff, and one of gigabit links waits longer than it need.
 
+## A link that cannot follow
+
+One node at 20 Mbit/s among faster ones needs 10 s for the branch, and took 78. Its link was full throughout, of bytes that were of no use.
+
+1. Parents push whatever the link, so chunks waited in their queues for longer than the 6 s for which the node kept a block. They were then dropped on arrival.
+2. Answers to its requests crawled behind those chunks, so every peer looked as if it were withholding, and the node asked fifty of them for the same few blocks. An answer that has begun cannot be recalled.
+
+| Simulated, that node's recovery | Seeds 1 to 3 |
+|---|---|
+| `3077f9c` | 78 s (seed 1) |
+| The fetcher counts live traffic as an excuse, and answers that trickle against its budget | 51, 48, 54 s |
+| and the relay keeps a block for as long as its chunks come | 19, 17, 22 s |
+
+With ten such nodes (`reorg-thin-link`, seeds 1 to 8) the slowest then took 22 to 39 s, and 21 to 29 once the fetcher also began with a small budget on a crowded link.
+That is still twice what the link needs. We first suspected the peer set, which replaces suppliers in mid-download; that was an effect of the timeouts.
+
 ## Three small delays
 
 - **After a deep reorg of small blocks, payloads came 0.3 to 1.1 s after the headers.** We suspected refusals by peers that did not have them yet. It is the 30 ms between blocks:

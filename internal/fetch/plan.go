@@ -61,7 +61,11 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), r.floor), r.config.MemoryBytes)
+	floor := r.floor
+	if r.crowded(r.now) > 0 {
+		floor = minBudgetBytes
+	}
+	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), floor), r.config.MemoryBytes)
 	for _, q := range r.requests {
 		if !q.overdue || r.trickling(q) {
 			r.count(q)

@@ -546,7 +546,8 @@
   never: 'h.Parent == best.Hash()'
   test: TestBlocksAreStillRelayedAfterTheSignersClockStepsBack
 - name: Blocks in flight are bounded
-  never: 'len(r.blocks) == maxBlocks'
+  old: 'for len(r.blocks) >= maxBlocks {'
+  new: 'for false {'
   test: TestBlocksInFlightAreBounded
 - name: Connecting again clears no strike
   file: internal/relay/relay.go

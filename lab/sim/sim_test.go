@@ -74,3 +74,18 @@ events: [{do: partition, at: -1s, group: alone}]`, Options{})
 		t.Errorf("%d missing pairs, violations %v: %v", r.MissingPairs, r.Violations, err)
 	}
 }
+
+// Its link needs 10 s. Forgetting blocks whose chunks were still queued at its
+// parents, and then asking every peer for them, once made that 80.
+func TestALinkThinnerThanABacklogsPaceIsNotSwampedForLong(t *testing.T) {
+	_, r := simulate(t, `
+warmup: 24s
+blocks: 4
+settle: 36s
+nodes: [{name: thin, links: [{down: 20Mbit}]}, {count: 40, links: [{down: 100Mbit}]}]
+events: [{do: reorg, at: 3s, depth: 10, length: 21}]
+limits: [{metric: reorg_recovery_s, max: 35}]`, Options{})
+	if err := r.Err(); err != nil {
+		t.Error(err)
+	}
+}
