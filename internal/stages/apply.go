@@ -68,8 +68,17 @@ func (s *Stages) extend(target *node) {
 	}
 	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
 	if len(path) > 0 {
-		s.change(path, s.tree.Root().Height, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
+		s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 	}
+}
+
+// forgettable is the height below which the state need not answer. A job can
+// start before this turn's finality is published, and readers still go by the last.
+func (s *Stages) forgettable() uint64 {
+	if p := s.view.latest.Load(); p != nil {
+		return min(p.Finalized.Height, s.tree.Root().Height)
+	}
+	return s.tree.Root().Height
 }
 
 // usable is the leading part of a path that can be applied now.

@@ -265,3 +265,20 @@ func TestThePayloadAheadIsKnownFromHeadersThatHaveLeftMemory(t *testing.T) {
 		t.Errorf("%.0f bytes are ahead, but the status has %+v", ahead, bytes)
 	}
 }
+
+func TestTheFinalizedBlockIsAnsweredAtWhileFinalityMovesOn(t *testing.T) {
+	w, n, tip := following(t, 10)
+	n.began = func() {
+		if _, err := n.View().State(stages.Selector{Finalized: true}, allKeys, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 40 {
+		tip = w.grow(tip, 2)
+		n.OfferCertificate(tip.at(tip.Header.Height - 1).certificate())
+		n.pass(0)
+		n.OfferBlock(tip.at(tip.Header.Height - 1).Block)
+		n.push(tip)
+	}
+	n.wantHead(tip)
+}

@@ -98,7 +98,7 @@ func (s *Stages) validate(after *node, path []*node, wins bool) {
 	}
 	branch, from, height := r.branch, s.at, after.Height
 	r.branch = nil // the job has it
-	s.move(path, s.tree.Root().Height, cost, func() (err error) {
+	s.move(path, s.forgettable(), cost, func() (err error) {
 		branch, err = s.advance(branch, height, blocks, wins)
 		return err
 	}, func() {

@@ -113,6 +113,7 @@ type env struct {
 	queues [machine.Queues][]*job
 	stuck  [machine.Queues]bool
 	timers []*timer
+	began  func() // if set, jobs run at once, as on another core, and this follows
 }
 
 func (e *env) Rand() *rand.Rand { return e.rng }
@@ -136,6 +137,11 @@ func (e *env) After(d time.Duration, f func()) machine.Timer {
 }
 
 func (e *env) Do(j machine.Job, done func()) {
+	if e.began != nil && j.Run != nil {
+		j.Run()
+		j.Run = nil
+		e.began()
+	}
 	e.queues[j.Queue] = append(e.queues[j.Queue], &job{j.Run, done})
 }
 
