@@ -58,7 +58,9 @@ func Start(cfg Config) (*Node, error) {
 	n.timeline = monitor.NewTimeline(n.metrics)
 	n.ctx, n.fail = context.WithCancelCause(context.Background())
 	if err := n.open(); err != nil {
-		n.Close()
+		if cause := n.Close(); cause != nil && errors.Is(err, ErrStopped) {
+			err = cause
+		}
 		return nil, err
 	}
 	return n, nil
