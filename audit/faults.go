@@ -75,8 +75,8 @@ func (v *victim) nextFault(ctx context.Context) string {
 			wait /= 4 // a missing fsync shows only if a cut finds the right instant, so there must be many
 		}
 		sleep(ctx, wait)
-	} else if v.awaitSpill(ctx) {
-		sleep(ctx, pick(v.rng, between(v.rng, 0, 0.5), between(v.rng, 0, 3), between(v.rng, 2, 8)))
+	} else if sleep(ctx, between(v.rng, 0, 2)) && v.awaitSpill(ctx) {
+		sleep(ctx, pick(v.rng, between(v.rng, 0, 0.1), between(v.rng, 0, 0.7)))
 		faults = []string{"pause", "pause", "kill", "kill", "kill", "stop", "old"}
 	} else {
 		sleep(ctx, between(v.rng, 4, 8)) // for clients to read the state that it ended with
