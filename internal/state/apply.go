@@ -203,22 +203,6 @@ func (s *Store) successor(v *version, u *update, root ref) *version {
 	return &next
 }
 
-// RootAfter is the root that a diff would lead to from the head.
-func (s *Store) RootAfter(diff *chain.Diff) (chain.Hash, error) {
-	v, p, err := s.retain(Latest)
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	defer s.release(p)
-	u := s.newUpdate(v)
-	u.dry = true
-	_, roots, err := u.run(v.root, u.load([]*chain.Diff{diff}))
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	return roots[0], nil
-}
-
 // Produce is Apply for a sequencer, which has diffs and needs their roots. It
 // calls seal with each root in order, to learn the block that was made of it.
 func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i int, root chain.Hash) (chain.Ref, error)) error {

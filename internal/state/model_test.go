@@ -164,9 +164,6 @@ func (m *modelled) retained(t *rapid.T) *modelBlock {
 func (m *modelled) apply(t *rapid.T) {
 	tip := m.draw(t, m.head)
 	blocks := tip.after(m.head.Ref.Height)
-	if root, err := m.store.RootAfter(blocks[0].Diff); err != nil || root != blocks[0].Root {
-		t.Fatalf("RootAfter gave %s, %v, want %s", root, err, blocks[0].Root)
-	}
 	must(t, m.store.Apply(t.Context(), Each(blocks...)))
 	m.head = tip
 }

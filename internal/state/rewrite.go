@@ -233,7 +233,7 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 	}
 	stays := r.old.records > 0 && d.era >= t.cleanBelow
 	switch {
-	case t.dry || stays && r.opened == 0:
+	case stays && r.opened == 0:
 	case r.count == 0:
 		d.at, d.era = 0, noEra
 	case stays && t.keepUndo && t.limits.patches > 0 && solePatchShare*(patchBytes+r.old.patchBytes()) < r.size:

@@ -144,7 +144,7 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 	for i := 0; t.keepUndo && i < len(writes); i++ {
 		written |= 1 << bitsAt(&writes[i].path, at.depth, pageBits)
 	}
-	if len(inner) == pageSlots && !t.dry && t.resident.holds(at) {
+	if len(inner) == pageSlots && t.resident.holds(at) {
 		quarters, err := t.visitQuarters(old, inner, at, writes)
 		if err != nil {
 			return err
@@ -197,10 +197,8 @@ func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written 
 }
 
 func (t *task) makePage(d draft, at position, first int, quarters *[4]cell) {
-	if !t.dry {
-		d.isPage = true
-		d.hold(t.place(t.drafts[first:], quarters != nil))
-	}
+	d.isPage = true
+	d.hold(t.place(t.drafts[first:], quarters != nil))
 	if quarters != nil {
 		t.oweQuarters(&d.ref, quarters)
 	}
@@ -235,7 +233,8 @@ func (t *task) place(drafts []draft, withQuarters bool) []ref {
 		d := &drafts[i]
 		if d.kept != nil {
 			refs = append(refs, d.kept...)
-		} else if refs = append(refs, d.ref); !t.dry {
+		} else {
+			refs = append(refs, d.ref)
 			t.want(d.cell)
 			t.placed = append(t.placed, placement{&refs[len(refs)-1], d.cell, d.pending})
 		}
@@ -252,9 +251,6 @@ func (t *task) finish() (outcome, error) {
 	t.compute()
 	for i, m := range t.moments {
 		out.history[i] = snapshot{t.hashes[m.hash], m.block, m.keys}
-	}
-	if t.dry {
-		return out, nil
 	}
 	t.fillQuarters()
 	for _, h := range t.holes {

@@ -25,7 +25,6 @@ type update struct {
 	resident residency
 
 	keepUndo   bool    // write undo records; the window is then one block
-	dry        bool    // only compute the roots
 	importing  bool    // the window is chunks of a snapshot
 	alone      bool    // leave the other cores to queries
 	cleanBelow uint32  // an era
