@@ -29,8 +29,8 @@ const (
 )
 
 type finality struct {
-	spill   []*node // final, and too far from the head to stay in memory
-	spilled extent  // what has left memory since the start, and not come back
+	leaving []*node // final, and too far from the head to stay in memory
+	evicted extent  // what has left memory since the start, and not come back
 	loading bool
 	audits  int
 }
@@ -184,7 +184,7 @@ func (s *Stages) descend(run *blockstore.Run) bool {
 		s.haltOnInvalid(n)
 	}
 	if n.Height > s.horizon() {
-		s.finality.spill = append(s.finality.spill, n)
+		s.finality.leaving = append(s.finality.leaving, n)
 	}
 	run.First, run.Parent = n.Height, n.Parent
 	s.saver.progressed = true
@@ -235,9 +235,9 @@ func (s *Stages) excluded(h *chain.Header) bool {
 	return false
 }
 
-// spillFinal drops from memory the distant final headers that are now on disk.
-func (s *Stages) spillFinal() {
-	s.finality.spill = slices.DeleteFunc(s.finality.spill, func(n *node) bool {
+// evictFinal drops from memory the distant final headers that are now on disk.
+func (s *Stages) evictFinal() {
+	s.finality.leaving = slices.DeleteFunc(s.finality.leaving, func(n *node) bool {
 		if n.Attached() || n.Height <= s.horizon() || s.tree.Get(n.Ref()) != n {
 			return true
 		}
@@ -245,11 +245,11 @@ func (s *Stages) spillFinal() {
 			return false
 		}
 		s.tree.Remove(n)
-		s.finality.spilled.add(n.Header)
+		s.finality.evicted.add(n.Header)
 		return true
 	})
-	if len(s.finality.spill) == 0 {
-		s.finality.spill = nil
+	if len(s.finality.leaving) == 0 {
+		s.finality.leaving = nil
 	}
 	s.wanting.gapsKnown = false
 }
@@ -283,7 +283,7 @@ func (s *Stages) loadFinal() {
 				n.Notes.final = true
 			} else if e.Header.Height > s.tree.Root().Height {
 				s.add(e).Notes.final = true
-				s.finality.spilled.remove(e.Header)
+				s.finality.evicted.remove(e.Header)
 			}
 		}
 	})

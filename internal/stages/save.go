@@ -137,7 +137,7 @@ func (s *Stages) commit() {
 		if batch.Progress != nil {
 			s.progressSaved(*batch.Progress)
 		}
-		s.spillFinal()
+		s.evictFinal()
 		s.findSavedAhead()
 		w.untidy += bytes
 	})

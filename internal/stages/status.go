@@ -133,7 +133,7 @@ func (p *published) leftSince(before *published) []*chain.Header {
 // chainBytesAt takes the blocks beyond those in memory to be like the headers
 // that have passed through to the disk, or after a restart like those in memory.
 func (s *Stages) chainBytesAt(target uint64) uint64 {
-	best, root, like := s.tree.Best(), s.tree.Root(), s.finality.spilled
+	best, root, like := s.tree.Best(), s.tree.Root(), s.finality.evicted
 	if target < best.Height {
 		return s.tree.BestAt(max(target, root.Height)).ChainBytes()
 	}

@@ -8,9 +8,8 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// snapshot is a moment whose hash has been computed. A history is a timeline of
-// them.
-type snapshot struct {
+// hashedMoment is a moment outside a circuit. A history is a timeline of them.
+type hashedMoment struct {
 	hash  chain.Hash
 	block int32
 	keys  population
@@ -23,13 +22,13 @@ const longHistory = 16
 // mergeHistories makes a parent's history of its children's. Near the root they
 // have a moment for nearly every block of a window, and a circuit would take
 // several times the memory.
-func mergeHistories(batch *batchhash.Batch, left, right []snapshot) []snapshot {
+func mergeHistories(batch *batchhash.Batch, left, right []hashedMoment) []hashedMoment {
 	// The batch points into merged, so that must never have to grow.
 	lastBlock := max(left[len(left)-1].block, right[len(right)-1].block)
-	merged := make([]snapshot, 0, min(len(left)+len(right)-1, int(lastBlock)+2))
+	merged := make([]hashedMoment, 0, min(len(left)+len(right)-1, int(lastBlock)+2))
 	for i, j, block := 0, 0, int32(beforehand); block != math.MaxInt32; {
 		l, r := &left[i], &right[j]
-		merged = append(merged, snapshot{block: block, keys: l.keys.plus(r.keys)})
+		merged = append(merged, hashedMoment{block: block, keys: l.keys.plus(r.keys)})
 		switch m := &merged[len(merged)-1]; {
 		case m.keys == many:
 			batch.AddPair((*[32]byte)(&m.hash), proof.InnerDomain, (*[32]byte)(&l.hash), (*[32]byte)(&r.hash))
@@ -50,7 +49,7 @@ func mergeHistories(batch *batchhash.Batch, left, right []snapshot) []snapshot {
 	return merged
 }
 
-func blockAfter(history []snapshot, i int) int32 {
+func blockAfter(history []hashedMoment, i int) int32 {
 	if i+1 == len(history) {
 		return math.MaxInt32
 	}
@@ -58,15 +57,15 @@ func blockAfter(history []snapshot, i int) int32 {
 }
 
 // ends is a history without its middle.
-func ends(history []snapshot) []snapshot {
+func ends(history []hashedMoment) []hashedMoment {
 	if len(history) <= 2 {
 		return history
 	}
-	return []snapshot{history[0], history[len(history)-1]}
+	return []hashedMoment{history[0], history[len(history)-1]}
 }
 
 // rootsOf is the root after each block, given the whole tree's history.
-func rootsOf(history []snapshot, blocks int) []chain.Hash {
+func rootsOf(history []hashedMoment, blocks int) []chain.Hash {
 	roots := make([]chain.Hash, blocks)
 	for i := range roots {
 		if len(history) > 1 && history[1].block == int32(i) {

@@ -4,7 +4,6 @@ import (
 	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/proof"
 )
 
 // A write changes one ref of each page above it, and the page's hash then takes
@@ -68,13 +67,7 @@ func hashOfEquals(refs []ref) (chain.Hash, population) {
 	}
 	left, leftKeys := hashOfEquals(refs[:len(refs)/2])
 	right, rightKeys := hashOfEquals(refs[len(refs)/2:])
-	switch keys := leftKeys.plus(rightKeys); {
-	case keys == many:
-		return proof.InnerHash(left, right), many
-	case leftKeys == one:
-		return left, one
-	}
-	return right, rightKeys
+	return parentHash(left, right, leftKeys, rightKeys)
 }
 
 // visitQuarters is visit for the refs of a full page. It returns the cells of

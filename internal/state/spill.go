@@ -44,9 +44,9 @@ type spill struct {
 }
 
 type run struct {
-	offset     int64
-	first, end int // blocks, counted from the window's first
-	edges      [parts + 1]edge
+	offset int64
+	first  int // block, counted from the window's first
+	edges  [parts + 1]edge
 }
 
 // edge is how much of a run lies before a part. The checksum runs on from one
@@ -102,7 +102,7 @@ type sorter struct {
 
 // sort lays out the diffs of the blocks from first on.
 func (s *sorter) sort(diffs []*chain.Diff, first int) (*run, []byte) {
-	r := &run{first: first, end: first + len(diffs)}
+	r := &run{first: first}
 	s.hash(diffs)
 	s.each(diffs, func(_, part int, write []byte) {
 		r.edges[part+1].bytes += uint32(tagBytes + len(write))

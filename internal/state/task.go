@@ -33,7 +33,7 @@ type task struct {
 	entries []entry
 
 	buckets, liveBytes, movedBytes int64
-	fetched                        uint8 // means nothing
+	touched                        uint8 // keeps the compiler from dropping the reads that warm a page
 }
 
 // draft is a ref that may lack its hash, and whose addresses may be relative
@@ -97,7 +97,7 @@ func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
 		// A page is seldom in a cache. This loop fetches all of its lines at
 		// once, where the recursion would wait for each in turn.
 		for i := range refs {
-			t.fetched += refs[i].depth
+			t.touched += refs[i].depth
 		}
 	}
 	left, right := halves(refs, depth)
@@ -244,13 +244,13 @@ func (t *task) place(drafts []draft, withQuarters bool) []ref {
 
 // finish hashes, writes, and completes the drafts.
 func (t *task) finish() (outcome, error) {
-	out := outcome{t.place(t.drafts, false), make([]snapshot, len(t.moments))}
+	out := outcome{t.place(t.drafts, false), make([]hashedMoment, len(t.moments))}
 	for _, m := range t.moments {
 		t.want(m.hash)
 	}
 	t.compute()
 	for i, m := range t.moments {
-		out.history[i] = snapshot{t.hashes[m.hash], m.block, m.keys}
+		out.history[i] = hashedMoment{t.hashes[m.hash], m.block, m.keys}
 	}
 	t.fillQuarters()
 	for _, h := range t.holes {

@@ -50,7 +50,7 @@ type totals struct {
 // outcome is a subtree after an update.
 type outcome struct {
 	refs    []ref
-	history []snapshot
+	history []hashedMoment
 }
 
 // run returns the new tree, and its root after each block of the window.
@@ -191,7 +191,7 @@ func (u *update) parent(refs, inner []ref, at position, left, right outcome, wri
 	u.tasks.wait()
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
-	var long []snapshot
+	var long []hashedMoment
 	if len(left.history)+len(right.history) > longHistory {
 		long = mergeHistories(&t.batch, left.history, right.history)
 		left.history, right.history = ends(left.history), ends(right.history)

@@ -112,15 +112,19 @@ func (w *walker) withinBucket(at position, leaves []proof.Leaf, entries []entry)
 }
 
 func (n *node) join(left, right *node) {
-	n.children, n.keys = [2]*node{left, right}, left.keys.plus(right.keys)
+	n.children = [2]*node{left, right}
+	n.hash, n.keys = parentHash(left.hash, right.hash, left.keys, right.keys)
+}
+
+// parentHash joins two siblings. A lone leaf stands for its parent.
+func parentHash(left, right chain.Hash, leftKeys, rightKeys population) (chain.Hash, population) {
 	switch {
-	case n.keys == many:
-		n.hash = proof.InnerHash(left.hash, right.hash)
-	case left.keys == one:
-		n.hash = left.hash
-	default:
-		n.hash = right.hash
+	case leftKeys.plus(rightKeys) == many:
+		return proof.InnerHash(left, right), many
+	case leftKeys == one:
+		return left, one
 	}
+	return right, rightKeys
 }
 
 // overParts returns the node above equal parts of a subtree, which it has filled in.
