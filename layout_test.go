@@ -94,6 +94,9 @@ func TestPoliciesActOnlyThroughTheirEnv(t *testing.T) {
 			case *ast.GoStmt:
 				t.Errorf("%s starts a goroutine", name)
 			case *ast.SelectorExpr:
+				if n.Sel.Name == "Go" {
+					t.Errorf("%s starts a goroutine through a group", name)
+				}
 				if pkg, ok := n.X.(*ast.Ident); ok && slices.Contains(outsideWorld[pkg.Name], n.Sel.Name) {
 					t.Errorf("%s uses %s.%s", name, pkg.Name, n.Sel.Name)
 				}

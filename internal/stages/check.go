@@ -118,7 +118,7 @@ func (s *Stages) source(path []*node) (state.Blocks, machine.Cost) {
 			cost.ReadBytes += int(n.DiffLen)
 		}
 	}
-	return readInOrder(len(items), s.config.Readers, func(i int) (state.Block, error) {
+	return state.ReadInOrder(len(items), s.config.Readers, func(i int) (state.Block, error) {
 		diff, err := s.checkedDiff(items[i].header, items[i].warm, items[i].checked)
 		return state.BlockOf(items[i].header, diff), err
 	}), cost

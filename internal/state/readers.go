@@ -1,10 +1,6 @@
-package stages
+package state
 
-import (
-	"sync"
-
-	"github.com/tessel-network/tessel/internal/state"
-)
+import "sync"
 
 const (
 	// readerBlocks is enough work to be worth a goroutine. With maxReaders it
@@ -13,14 +9,14 @@ const (
 	maxReaders   = 8
 )
 
-// readInOrder yields so many blocks, up to the first that fails. Reading a diff
+// ReadInOrder yields so many blocks, up to the first that fails. Reading a diff
 // back and hashing it again is a fifth of a window's time if one core does it, so
 // a long path is read on several.
-func readInOrder(count, readers int, read func(i int) (state.Block, error)) state.Blocks {
+func ReadInOrder(count, readers int, read func(i int) (Block, error)) Blocks {
 	if readers = min(readers, maxReaders); readers > 1 && count > readerBlocks {
-		return readAhead(count, readers, read)
+		return readSideBySide(count, readers, read)
 	}
-	return func(yield func(state.Block, error) bool) {
+	return func(yield func(Block, error) bool) {
 		for i := range count {
 			if b, err := read(i); !yield(b, err) || err != nil {
 				return
@@ -32,15 +28,15 @@ func readInOrder(count, readers int, read func(i int) (state.Block, error)) stat
 // reading is one goroutine's blocks, and the error that cut them short.
 type reading struct {
 	done   sync.WaitGroup
-	blocks []state.Block
+	blocks []Block
 	err    error
 }
 
-func startReading(from, to int, read func(i int) (state.Block, error)) *reading {
+func startReading(from, to int, read func(i int) (Block, error)) *reading {
 	r := new(reading)
 	r.done.Go(func() {
 		for i := from; i < to && r.err == nil; i++ {
-			var b state.Block
+			var b Block
 			if b, r.err = read(i); r.err == nil {
 				b.Diff.Len() // which parses it, once
 				r.blocks = append(r.blocks, b)
@@ -50,8 +46,8 @@ func startReading(from, to int, read func(i int) (state.Block, error)) *reading 
 	return r
 }
 
-func readAhead(count, readers int, read func(i int) (state.Block, error)) state.Blocks {
-	return func(yield func(state.Block, error) bool) {
+func readSideBySide(count, readers int, read func(i int) (Block, error)) Blocks {
+	return func(yield func(Block, error) bool) {
 		var queue []*reading
 		defer func() {
 			for _, r := range queue {
@@ -70,7 +66,7 @@ func readAhead(count, readers int, read func(i int) (state.Block, error)) state.
 				}
 			}
 			if r.err != nil {
-				yield(state.Block{}, r.err)
+				yield(Block{}, r.err)
 				return
 			}
 		}

@@ -1,4 +1,4 @@
-package stages
+package state
 
 import (
 	"io"
@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/state"
 )
 
 func TestBlocksReadAtOnceComeInOrderUpToTheFirstThatFails(t *testing.T) {
@@ -14,14 +13,14 @@ func TestBlocksReadAtOnceComeInOrderUpToTheFirstThatFails(t *testing.T) {
 	for bad := range count + 1 {
 		var yielded atomic.Int64
 		var last error
-		for b, err := range readInOrder(count, readers, func(i int) (state.Block, error) {
+		for b, err := range ReadInOrder(count, readers, func(i int) (Block, error) {
 			if i >= int(yielded.Load())+readers*readerBlocks {
 				t.Errorf("block %d is read after only %d", i, yielded.Load())
 			}
 			if i == bad || i == bad+readerBlocks {
-				return state.Block{}, io.ErrUnexpectedEOF
+				return Block{}, io.ErrUnexpectedEOF
 			}
-			return state.Block{Ref: chain.Ref{Height: uint64(i)}, Diff: chain.NewDiff(nil)}, nil
+			return Block{Ref: chain.Ref{Height: uint64(i)}, Diff: chain.NewDiff(nil)}, nil
 		}) {
 			if last != nil || err == nil && int64(b.Ref.Height) != yielded.Add(1)-1 {
 				t.Fatalf("block %d came after %d and %v", b.Ref.Height, yielded.Load(), last)
