@@ -3,6 +3,7 @@ package p2p
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,13 @@ type lane struct {
 	waiting  []outgoing
 	bytes    int // waiting or being written
 	finished bool
+}
+
+// laneStream is what a lane is written to.
+type laneStream interface {
+	io.Writer
+	SetWriteDeadline(time.Time) error
+	CloseWrite() error
 }
 
 type outgoing struct {
@@ -106,6 +114,13 @@ func (l *lane) finish() {
 }
 
 func (l *lane) wake() { signal(l.woken) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
 
 // write feeds the lane's stream until the lane is finished or fails.
 func (l *lane) write() error {
