@@ -131,7 +131,7 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
-	s := &source{peer: p, joinedAt: f.env.Now()}
+	s := &source{peer: p}
 	f.sources, p.Notes[machine.Fetcher] = append(f.sources, s), s
 	f.sendStatus(s, f.holdings(), false)
 }

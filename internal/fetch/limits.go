@@ -96,11 +96,11 @@ const (
 const (
 	// statusGap bounds how often a peer is sent a status, however often it polls.
 	statusGap = 400 * time.Millisecond
-	// verifyGap holds a peer that replays old signatures to 0.1% of a core.
-	verifyGap = 100 * time.Millisecond
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second
+	// verifyGap holds a peer that replays old signatures to 0.1% of a core.
+	verifyGap = 100 * time.Millisecond
 	// quietPoll is how long the best header may stand still before a few peers
 	// are asked for theirs: a few blocks, and two small messages each.
 	quietPoll  = 6 * time.Second

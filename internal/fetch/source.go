@@ -12,9 +12,8 @@ import (
 
 // source is what is known about one peer.
 type source struct {
-	peer     *machine.Peer
-	joinedAt time.Time
-	gone     bool
+	peer *machine.Peer
+	gone bool
 
 	// What it has shown and claimed.
 	best      *chain.Header // verified

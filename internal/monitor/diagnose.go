@@ -21,7 +21,7 @@ const (
 	wrongClock = 2 * time.Second
 	// lowDiskBytes is about an hour of full blocks.
 	lowDiskBytes = 4 << 30
-	// fullDiskBytes may not last through one compaction.
+	// fullDiskBytes is a few segments of the logs, and may be gone in moments.
 	fullDiskBytes = 256 << 20
 	// slowSave is half of the whole lag that the network aims for. Batches are
 	// far larger in catch-up.

@@ -19,7 +19,6 @@ type gate struct {
 	seed        maphash.Seed
 	unverified  *rate.Limiter
 	connections atomic.Int32 // established, in either direction
-	refused     atomic.Uint64
 
 	mu      sync.Mutex
 	sources [sourceBuckets]source
@@ -53,7 +52,6 @@ func (g *gate) enter(from netip.Addr, verified bool, underWay *int) (leave func(
 	}
 	if g.connections.Load() >= maxConnections || *underWay >= maxHandshakes ||
 		verified && (s.handshakes >= share || !s.rate.Allow()) {
-		g.refused.Add(1)
 		return nil, false
 	}
 	*underWay++

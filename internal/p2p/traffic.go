@@ -16,8 +16,6 @@ type Traffic struct {
 	WireIn, WireOut uint64
 	// Received and Sent are by the name of the kind, or "other".
 	Received, Sent map[string]Count
-	// Refused counts the handshakes that were turned away for load.
-	Refused uint64
 }
 
 // Count is of messages and their encodings.
@@ -37,7 +35,7 @@ func (c *counter) add(bytes int) {
 
 // Traffic takes a turn, so it is not for use within one.
 func (n *Network) Traffic() Traffic {
-	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent), Refused: n.gate.refused.Load()}
+	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent)}
 	n.Call(func() {
 		t.WireIn, t.WireOut = n.traffic.closedIn, n.traffic.closedOut
 		for _, c := range n.conns {

@@ -20,7 +20,6 @@ type world struct {
 	plan   *scenario.Plan
 	nodes  []*node
 	height uint64
-	halted bool
 }
 
 type node struct {
@@ -121,11 +120,9 @@ func (w *world) start(i int, adjust func(*world, int, *peerset.Config)) {
 // run signs a header every two seconds, and ends two seconds after the last.
 func (w *world) run(d time.Duration) {
 	for end := w.Now() + d; w.Now() < end; w.RunUntil(w.Now() + 2*time.Second) {
-		if !w.halted {
-			w.height++
-			h, source := header(w.height, simnet.Epoch.Add(w.Now())), w.nodes[w.plan.Sequencer]
-			source.host.Call(func() { source.adopt(h) })
-		}
+		w.height++
+		h, source := header(w.height, simnet.Epoch.Add(w.Now())), w.nodes[w.plan.Sequencer]
+		source.host.Call(func() { source.adopt(h) })
 	}
 }
 
