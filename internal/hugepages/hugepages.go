@@ -6,8 +6,9 @@ package hugepages
 
 import "runtime"
 
-// pieceBytes is little enough that no system refuses it as one mapping.
-const pieceBytes = 512 << 20
+// pieceBytes is small because Go zeroes, and so makes resident, the whole of a
+// piece if any part of it has been used before.
+const pieceBytes = 8 << 20
 
 // Prefer asks for huge pages under the next so many bytes of heap. Go has no
 // setting for this, so the range is allocated, marked and freed, untouched, for
