@@ -185,7 +185,10 @@ func (r *Report) rows() (rows [][2]string) {
 		add("tip lag, ms", "p50 %v, p99 %v, max %v; worst node's p99 %v (node %d)", x.P50, x.P99, x.Max, x.WorstNodeP99, x.WorstNode)
 		add("missing pairs", "%d of %d", r.MissingPairs, x.Pairs)
 	}
-	for _, step := range slices.SortedFunc(maps.Keys(r.StepsMs), func(a, b string) int { return cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50) }) {
+	earlier := func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50), cmp.Compare(b, a))
+	}
+	for _, step := range slices.SortedFunc(maps.Keys(r.StepsMs), earlier) {
 		add("  "+step, "p50 %v, p99 %v", r.StepsMs[step].P50, r.StepsMs[step].P99)
 	}
 	if x := r.Copies; x != nil {
