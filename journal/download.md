@@ -49,4 +49,4 @@ That limit has a cliff in it. The reorg lands about 10 s after the herd starts a
 ## Known limits
 
 - Peers that trickle answers at just over 256 KB/s in total look like a thin link, and hold their share of the budget for up to 30 s at a time. The random request still finds an honest peer.
-- A lone block at the tip comes from one peer at a time, so over one cold lossy connection it takes a second or two. That is the relay's fallback, not its rival.
+- A lone block at the tip comes whole from one peer, and a second is asked only [after a second](reorg.md#three-small-delays), so over cold lossy connections it takes a second or two. That is the relay's fallback, not its rival.

@@ -5,7 +5,7 @@ Two hundred nodes need 2.3 GB that three archives hold. Figures are simulated un
 ## The archive hands out each block once
 
 "Ask archives last" is not enough. All two hundred want the same next block at the same moment, when nobody else has it, so every archive's neighbour takes its own copy.
-And one lossy connection carries 5 to 20 Mbit/s, so no single leader could draw the history fast enough for the rest.
+And before [detours](detour.md) one lossy connection carried 5 to 20 Mbit/s, so no single leader could draw the history fast enough for the rest.
 
 So an archive that has lately sent a final block answers "shared", with the next height that it has sent nobody. Its neighbours draw different blocks side by side, and swap.
 An asker that gets under 768 KB/s from others for 4 s insists, and is served. A liar can therefore slow a node to that rate, but not stop it.
@@ -71,4 +71,4 @@ cores it did the same and worse, which showed why. In a backlog every chunk is a
 The first try at waiting cost 2 s on the reference network. Nodes told the source that they were done only for crowded blocks, so one wait made the next block
 uncrowded, and looked like more lag. Hostile peers can make the source wait, so it does for at most 1.2 times its usual pause.
 
-The same test exposed an older fault. A single 20 Mbit/s node that such a backlog had swamped then stayed behind for 80 s or more: see [download.md](download.md).
+The same test exposed an older fault. A single 20 Mbit/s node that such a backlog had swamped then stayed behind for 80 s or more: see [reorg.md](reorg.md#a-link-that-cannot-follow).

@@ -41,7 +41,7 @@ in the profile, so we left it alone.
 
 The second row also shows what running the two side by side is worth: 30 ms more of fsync moves a full block's p99 by under 10 ms.
 
-- **A rival is validated on a private branch of the state**, up to its first block that wins. Queries go on meanwhile, and an invalid rival costs none.
+- **A rival is validated on a private branch of the state**, up to its first block that wins. Queries go on meanwhile, and an invalid rival costs none. That now begins [while it arrives](reorg.md).
   A node is `unwinding` only when a certificate has ruled out its head.
 - **Lighter chains are fetched only once the best has sent nothing for 2 s.** Fetching all at once wastes the old branch in every reorg; never fetching them lets one
   withheld header stop a node.
@@ -90,5 +90,5 @@ supplies stopped the node for good, for four separate reasons:
 
 - Headers above finality stay in memory. If finality stalls that is about 20 MB a day; undo grows on disk.
 - A node that has just started stays `syncing` for as long as it knows of a heavier signed header, even one whose payload nobody has. The ten-second
-  rule frees only a node that has been live. That is promise 3 as written, and the cautious side.
+  rule frees only a node that has been live. That is promise 3 as written, and the cautious side. [Later finality](attack-review.md#the-header-that-leads-nowhere) ends the wait.
 - `--checkpoint` starts a snapshot only on a node with no state. On any other it is one more final block.

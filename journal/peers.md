@@ -111,10 +111,10 @@ Fresh seeds then showed two more, which seed 1 had hidden:
 
 6. The search had slowed to two nodes a second, since trials grew longer the longer the node was stale, and it drew from a book that was almost all hostile.
    A node with one supplier now scouts the addresses that the supplier names. The slowest victim went from never to 26 s.
-7. On a path slower than the chain the head never moved at all: new blocks' chunks have priority, and filled it. A starved node that is far behind now declines them.
+7. On a path slower than the chain the head never moved at all: new blocks' chunks have priority, and filled it. A starved node that is behind now declines them.
    That also took `one-honest-peer` from 267 s to 244.
 
-We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain.
+We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain. That took a [detour](detour.md).
 
 ## Bootstraps can be knocked to death
 
@@ -123,7 +123,7 @@ bootstraps all had 100 Mbit/s. A node with no peers knocked about once a second 
 each knock costs the bootstrap a 10 KB handshake, so every answer came after its caller had given up. We first guessed
 islands that never merged; counting the nodes with no peers at all showed otherwise. The wait now doubles, up to 30 s.
 On the same seed the queue drains after 20 s and everyone joins. The price is that a node whose bootstraps were all down
-may notice their return up to a minute or two late. The simulator never drops a handshake from a full queue, so a real
+may notice their return up to a minute or two late. The simulator did not yet drop a handshake from a full queue, so a real
 bootstrap would probably have let some through.
 
 ## A dead book kept a storm going

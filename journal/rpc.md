@@ -18,7 +18,7 @@ after the header is signed, so every millisecond of it is tip lag for every node
 | A block as 2 MB of hex | 112 to 116 ms | 7.4 to 8.4 ms |
 
 The library would have taken a fifth of the lag budget by itself, and left no room on queries. We kept libraries for JSON, HTTP and WebSocket,
-and wrote the envelope, where the limits had to go anyway.
+and wrote the envelope, where the limits had to go anyway. Small POSTs [later](one-node.md#queries) went round `net/http` too.
 
 Against a real node with 10 full blocks of state on a disk in memory (`go test ./internal/rpc -bench . -cpu 4`), the client's work included:
 

@@ -125,7 +125,7 @@ It queues, and what helps is less CPU a block.
 
 Still wrong: real nodes complete a block sooner and save it later than simulated ones (116 ms from one to
 the other at four a core, against 39), and at four a core the simulator has 1.31 copies against 1.25.
-In the herd's reorg, shared cores give 7.3 s against 6.0 with idle ones, so they are not the main cause of the real 11.3.
+In the herd's reorg, shared cores give 7.3 s against 6.0 with idle ones, so they are not the main cause of the real 11.3. [reorg.md](reorg.md) has that, and [herd.md](herd.md#a-backlog-that-feeds-on-itself) what they did add.
 
 ## The median that was 24% too high
 
