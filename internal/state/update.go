@@ -35,9 +35,6 @@ type update struct {
 	sweepDepth int
 	taskWrites int
 	scan       *readAhead // nil unless the window writes to much of the tree
-	// cores, if set, runs only a task for each worker. More would help only while
-	// they wait for a disk, and would take the threads that are relaying the block.
-	cores chan struct{}
 
 	*totals
 }
@@ -69,9 +66,6 @@ func (u *update) sizeTasks(writes int) {
 	}
 	if u.keepUndo { // a lone block, whose last task leaves the other cores idle
 		u.taskWrites = min(u.taskWrites, maxTaskWrites/2)
-	}
-	if u.keepUndo && u.resident.share == 1 {
-		u.cores = make(chan struct{}, u.workers)
 	}
 }
 
@@ -128,10 +122,6 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	if !u.worthSplitting(refs, at.depth, len(handles)) {
 		u.tasks.wait()
 		return u.later(func() (outcome, error) {
-			if u.cores != nil {
-				u.cores <- struct{}{}
-				defer func() { <-u.cores }()
-			}
 			t := u.tasks.take(u)
 			defer u.tasks.put(t)
 			t.writes = u.window.gather(t.writes, handles)
