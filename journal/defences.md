@@ -46,5 +46,5 @@ In a mesh of 30 relays one rule covers for another, which is the design, and is 
 say only what the test says, and holds one rule at a time. Such a test shows that a rule is there, and not what it is worth: for that there are only the scenarios.
 
 Running the whole list again after other changes found three more that had failed by luck or had since been covered by another rule: the strike for a broken word,
-junk in place of an answer, and the flood test on a loaded machine, where its vandals were dropped before they had joined. Each has a direct test now. Other
+junk in place of an answer, and the flood test on a loaded machine, where its vandals were dropped before they had joined. A fourth run found the pace of a backlog likewise. Each has a direct test now. Other
 entries that name a test of a whole mesh may be as lucky, which is a reason to run the list again after any change to the relay.

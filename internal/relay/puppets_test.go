@@ -296,3 +296,31 @@ func TestAnUplinkIsTalkedDownOnlyIfEveryReceiptIsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceHoldsBackABacklogWhileItsPeersLag(t *testing.T) {
+	published := func(keepingUp bool) int {
+		s := newStage(t, 20)
+		backlog := s.backlog(12)
+		s.do(func() {
+			for _, b := range backlog {
+				s.Publish(b)
+			}
+		})
+		for range 80 {
+			s.do(func() {
+				for i, b := range s.Relay.blocks {
+					for _, l := range s.puppets {
+						if i == 0 || keepingUp {
+							s.Received(l.peer, &wire.Have{Block: b.header.Hash(), Need: wire.Done})
+						}
+					}
+				}
+			})
+			s.run(30 * time.Millisecond)
+		}
+		return len(s.Relay.blocks)
+	}
+	if lagging, keepingUp := published(false), published(true); lagging >= keepingUp {
+		t.Errorf("%d blocks left for peers that lag, and %d for peers that keep up", lagging, keepingUp)
+	}
+}

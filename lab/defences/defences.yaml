@@ -666,7 +666,7 @@
   file: internal/relay/backlog.go
   old: 'return lagging*laggingPart > heard'
   new: 'return false'
-  test: TestABacklogWaitsForLinksThatCannotKeepItsUsualPace
+  test: TestASourceHoldsBackABacklogWhileItsPeersLag
 - name: Repair does not add to a backlog's queues
   old: 'return r.queued(b) || b.crowded &&'
   new: 'return false &&'
