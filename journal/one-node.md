@@ -51,7 +51,6 @@ or TCP, which [halves the cost for a tenth more lag](transport.md).
 | Proofs use those, and a bucket's stored groups | | 48 → 30 µs |
 | Huge pages for the heap | the tree is visited at random | 269 against 245 to 251 ms of CPU, with fewer copies sent (quiet, one run) |
 | 80 writes a task, not 160 | the last task leaves three cores idle | 18.8 → 17.6 ms; 40 gave 18.1 and 20 gave 19.0 (shared, alternated block by block) |
-| Only as many tasks at once as cores | sixteen took the two threads that were meant for the network | 170 and 171 ms of CPU against 194 and 207 (shared; within its noise) |
 | Cleaning on one core | it has a second and a half, and queries need the rest | not measured apart |
 
 Replay keeps its chains of patches: it is limited by writing, and reads neighbours together. Touching a page's quarters early, and not hinting reads to the kernel, changed nothing.
@@ -79,10 +78,20 @@ That alone cannot keep a block's time still: the queries take more than a core o
 
 The two limits pull against each other: a wait of 20 ms in every 2 s is exactly the hundredth of queries that p99 forgives. On the quiet machine a block outlasted the wait, and its end then met the whole backlog
 (31.0 → 36.6 ms, against 30.7 → 40.1 when sharing). So a block that is expected to be slow shares the cores at first, and has them to itself for its last 20 ms.
+With that the block's median did not move on the quiet machine, where it had risen by 24 to 53 ms, and moved by 1 to 6 on the shared one. The queries' p99 is 9 to 29 ms and misses its 10.
+Without the wait it would probably be met, and the lag would move; we chose the lag.
+
+## Where it stands
+
+A block's CPU fell by a third, and is still 230 to 350 ms against a limit of 150. About 100 is the state, and most of the rest is QUIC and the threads that it wakes for a few thousand packets.
+Meeting the limit with 55 connections needs a cheaper transport as well as a cheaper state.
 
 ## Wrong guesses
 
 - **That the state was the larger half.** It was, on loopback.
 - **That ticks would save most of the acknowledgements.** Senders pace their packets and share the link, so a tick holds only a few from each, and a block still took 670 sends.
 - **That 30% fewer hashes and 40% fewer reads, on paper, would take a third off a block.** They took a sixth. And a node is still relaying a block while it applies it.
+- **That running only as many tasks as cores would leave threads to the network for free.** Two pairs of short runs showed less CPU (170 against 200 ms), which was within the noise,
+  and I kept it. The comparison on the quiet machine then showed no gain in a block's time. Alternated block by block in one node, the limit took 40.7 ms against 35.3, and it is gone.
+- **That memory which is allocated and never used stays untouched.** Go clears a whole allocation if it starts in used memory, and asking for huge pages made empty nodes hold 350 MB, until f8b5378.
 - The first neighbours shared one thread for all links, and fell so far behind that no block arrived. Then queries sent from the neighbours' process showed a p99 of 65 ms, with or without the wait.
