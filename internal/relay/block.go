@@ -115,6 +115,7 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 		r.measureUplink(last) // its receipts are in by now
 		if last.own && !last.crowded {
 			r.source.adapt(r.starving(last))
+			r.adaptScatter(last)
 		}
 	}
 	r.makeRoom()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // boost is how a source answers peers that swallow what it pushes. It cannot
@@ -14,6 +15,7 @@ type boost struct {
 	extra    float32 // of the usual upload
 	fed      int     // blocks since the peers last starved
 	wariness float32 // slows the easing
+	scatter  int     // chunks that go out unasked, beyond those for the roots
 }
 
 func (b *boost) boosted(chunks int) int { return int(float32(chunks) * (1 + b.extra)) }
@@ -54,7 +56,46 @@ func (r *Relay) starved(l *link, b *block) bool {
 	}
 	ready, unit := slices.Sorted(slices.Values(offer.Ready)), millis(offer.UnitMs)
 	half, all := millis(ready[coding.Needed/2])*unit, millis(ready[coding.Total-1])*unit
-	links := float32(b.header.PayloadBytes())/l.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate
-	excess := all - millis(links)
+	excess := all - r.linksTime(l, b)
 	return excess > 2*starvedAfter || excess > starvedAfter && all > half*starvedShape
+}
+
+// linksTime is how long a block takes on the source's link and a neighbour's.
+func (r *Relay) linksTime(l *link, b *block) millis {
+	return millis(float32(b.header.PayloadBytes())/l.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate)
+}
+
+// adaptScatter answers a sudden famine, as when sleepers turn. A larger budget
+// takes ten blocks to be noticed, subscribed to and passed on, so meanwhile the
+// source pushes further copies of every stripe to whoever is there.
+func (r *Relay) adaptScatter(b *block) {
+	famished := 0
+	for x := range b.others {
+		l := x.link
+		if l.peer.Outbound && x.need == wire.Done && x.doneAt-millisOf(l.peer.RTT)-r.linksTime(l, b) > 2*starvedAfter {
+			famished++
+		}
+	}
+	if s := &r.source; famished >= starvingPeers {
+		room := int(r.uplink.rate*float32(uploadWindow))/coding.MaxChunkBytes - coding.Total - r.budget()
+		s.scatter = max(0, min(maxScatter, room))
+	} else {
+		s.scatter = max(0, s.scatter-scatterEasing)
+	}
+}
+
+// scatter adds those copies: first one of each for the peers that the source
+// chose, and then for all. They go to the same places each time, so trees can grow.
+func (r *Relay) scatter(b *block) {
+	chosen := r.chosen()
+	for n := range r.source.scatter {
+		among := r.links
+		if n < coding.Total {
+			among = chosen
+		}
+		// The second term keeps the copies of a stripe apart.
+		if len(among) > 0 && among[(n+n/coding.Total)%len(among)] != nil {
+			b.pushUnasked(among[(n+n/coding.Total)%len(among)], n%coding.Total)
+		}
+	}
 }

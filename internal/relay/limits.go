@@ -298,6 +298,10 @@ const (
 	boostGrowth float32 = 1.25
 	maxBoost    float32 = 4
 	boostEasing float32 = 0.06
+	// With a third of its peers honest, maxScatter gets about 100 different stripes
+	// past the first hop. It is gone in 16 blocks.
+	maxScatter    = 3 * coding.Total
+	scatterEasing = 24
 	// Starving again after so many blocks is a relapse, and slows the easing by
 	// relapseWariness. Wariness halves in about 700 blocks.
 	relapseAfter            = 5

@@ -178,3 +178,26 @@ func TestCallersKeepNoRootsOnceTheSourceHasPeersOfItsOwn(t *testing.T) {
 		t.Errorf("they keep %d", len(kept))
 	}
 }
+
+func TestAFamineIsAnsweredInTheNextBlockWithoutBeingAskedAndThenForgotten(t *testing.T) {
+	m := newMesh(t, "{count: 40}")
+	all, source := m.nodes[1:], m.nodes[0]
+	m.follow(all, 22)
+	unasked := func() int { return source.relay.find(m.last.Header.Hash()).pledged - source.relay.Status().Granted }
+	usual := unasked()
+	source.tamper = func(to *machine.Peer, message wire.Message) wire.Message {
+		if c, ok := message.(*wire.Chunk); ok && c.Chunk.Index() >= coding.Needed*3/4 {
+			source.After(700*time.Millisecond, func() { source.Env.Send(to, message) })
+			return nil
+		}
+		return message
+	}
+	m.follow(all, 1)
+	source.tamper = nil
+	if m.follow(all, 1); unasked() < usual+coding.Total {
+		t.Errorf("it pushed %d chunks unasked, and usually does %d", unasked(), usual)
+	}
+	if m.follow(all, 2+maxScatter/scatterEasing); source.relay.source.scatter > 0 {
+		t.Errorf("it still scatters %d", source.relay.source.scatter)
+	}
+}

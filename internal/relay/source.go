@@ -67,20 +67,33 @@ func (r *Relay) seed(b *block, whole *chain.Block) {
 	}
 	r.deal()
 	for stripe, l := range r.source.roots {
-		if l == nil {
-			continue
+		if l != nil {
+			b.pushUnasked(l, stripe)
+			b.with(l).roots.Add(stripe)
 		}
-		x := b.with(l)
-		if x.push.Empty() {
-			b.children = append(b.children, x)
-		}
-		x.push.Add(stripe)
-		x.roots.Add(stripe)
 	}
+	r.scatter(b)
 	for _, x := range b.children {
 		b.pledged += x.push.Len()
 	}
 	r.encode(b, whole)
+}
+
+func (b *block) pushUnasked(l *link, stripe int) {
+	x := b.with(l)
+	if x.push.Empty() {
+		b.children = append(b.children, x)
+	}
+	x.push.Add(stripe)
+}
+
+// chosen lists the peers that this node dialled, or all if those are too few.
+func (r *Relay) chosen() []*link {
+	chosen := slices.DeleteFunc(slices.Collect(r.neighbours), func(l *link) bool { return !l.peer.Outbound })
+	if len(chosen) < leastRoots {
+		return slices.Collect(r.neighbours)
+	}
+	return chosen
 }
 
 // rootsTime is how long a source's subscribers wait for its roots to be served.
@@ -95,10 +108,7 @@ func (r *Relay) rootsTime(b *block) millis {
 // Subscribers alone would do, but a new source has none, and all of them might be
 // hostile. A tree has grown from each root, so only a few move at a time.
 func (r *Relay) deal() {
-	chosen := slices.DeleteFunc(slices.Collect(r.neighbours), func(l *link) bool { return !l.peer.Outbound })
-	if len(chosen) < leastRoots {
-		chosen = slices.Collect(r.neighbours)
-	}
+	chosen := r.chosen()
 	roots, held := &r.source.roots, make([]int, len(r.links))
 	for stripe, l := range roots {
 		if l == nil || l.gone {

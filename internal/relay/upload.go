@@ -183,7 +183,7 @@ func (r *Relay) afford(x *exchange) bool {
 	b, standing := x.block, r.standingIn(x)
 	// Late in a block, a source serves the peers that it chose whatever it costs:
 	// they may be its only honest ones, and the allowance may have gone to others.
-	if b.own && b.pledged >= min(r.source.boosted(sourceAllowance), r.budget()+coding.Total+sourcePulls) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
+	if b.own && b.pledged-r.source.scatter >= min(r.source.boosted(sourceAllowance), r.budget()+coding.Total+sourcePulls) && (standing != familiar || r.age(b) < sourceGenerousAfter) {
 		return false
 	}
 	if x.wanted.Len() >= x.link.child.pullShare(standing) {

@@ -671,3 +671,8 @@
   old: 'return r.queued(b) || b.crowded &&'
   new: 'return false &&'
   test: TestChunksThatAreLateInABacklogAreNotPulledAgain
+- name: A source answers a sudden famine at once
+  file: internal/relay/boost.go
+  old: 'famished >= starvingPeers'
+  new: 'false'
+  test: TestAFamineIsAnsweredInTheNextBlockWithoutBeingAskedAndThenForgotten
