@@ -28,7 +28,7 @@ func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores},
+			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderPatience: readerPatience},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Log:                  c.Log,
 	}
@@ -82,3 +82,7 @@ func readGroups(path string) (*addrbook.Groups, error) {
 	}
 	return groups, nil
 }
+
+// readerPatience is far longer than the stages take to publish a reorg that the
+// state has made, unless the disk is failing.
+const readerPatience = time.Second

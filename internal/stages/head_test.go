@@ -207,3 +207,33 @@ func TestASlowDiskPausesDownloads(t *testing.T) {
 		t.Fatal("not busy")
 	}
 }
+
+func TestAQueryInTheMiddleOfAShortReorgWaitsForTheNewHead(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 5)
+	n := start(t, w, stages.Config{ReaderPatience: time.Minute})
+	n.push(tip.after(0)...)
+	rival := w.grow(tip.at(4), 2)
+	for _, b := range rival.after(4) {
+		n.OfferBlock(b.Block)
+	}
+	for n.state.Head() == tip.ref() && n.step() {
+	}
+	if n.Head().Ref() != tip.ref() || n.state.Head() == tip.ref() {
+		t.Fatal("the state is not ahead of the head")
+	}
+	answered := make(chan error, 1)
+	go func() {
+		_, err := n.View().State(stages.Selector{}, allKeys, false)
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		t.Fatalf("it did not wait: %v", err)
+	case <-time.After(50 * time.Millisecond):
+	}
+	n.pass(0)
+	if err := <-answered; err != nil {
+		t.Error(err)
+	}
+}

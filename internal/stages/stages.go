@@ -93,7 +93,7 @@ func New(env machine.Env, store Store, state State, log *slog.Logger, config Con
 	config.WindowHeaders = max(cmp.Or(config.WindowHeaders, max(1<<16, 6*state.WindowBytes()/usualBlockBytes)), 4*tipBlocks)
 	s := &Stages{env: env, store: store, state: state, log: log, config: config, genesis: config.Genesis.Block()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.view = &View{store: store, state: state, genesis: s.genesis, now: env.Now, maxHeadAge: config.MaxHeadAge, recovered: make(chan struct{})}
+	s.view = &View{store: store, state: state, genesis: s.genesis, now: env.Now, maxHeadAge: config.MaxHeadAge, patience: config.ReaderPatience, recovered: make(chan struct{})}
 	s.liveness.start = env.Now()
 	s.tree = forkchoice.New[notes](s.genesis.Header)
 	s.reroot(s.genesis.Header)

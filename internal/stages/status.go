@@ -58,6 +58,8 @@ type published struct {
 	left   []*chain.Header // blocks that were on the head's chain, oldest departure first
 	final  blockstore.Run
 	kept   blockstore.Retention
+
+	superseded chan struct{} // closed once there is a later one; nil if readers never wait
 }
 
 func (s *Stages) publish() {
@@ -100,10 +102,16 @@ func (s *Stages) publish() {
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
 		p.SnapshotShare = s.snapshot.stateShare()
 	}
-	if before := s.view.latest.Load(); before != nil {
+	before := s.view.latest.Load()
+	if before != nil {
 		p.left = p.leftSince(before)
 	}
-	s.view.latest.Store(p)
+	if s.view.patience > 0 {
+		p.superseded = make(chan struct{})
+	}
+	if s.view.latest.Store(p); before != nil && before.superseded != nil {
+		close(before.superseded)
+	}
 }
 
 // farAhead reports whether the block above a height is out of the download's reach.

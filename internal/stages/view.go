@@ -44,6 +44,7 @@ type View struct {
 	now        func() time.Time
 	maxHeadAge time.Duration
 	recovered  chan struct{}
+	patience   time.Duration
 
 	latest atomic.Pointer[published]
 	damage atomic.Pointer[error] // found by a reader, for the stages to mend
@@ -121,21 +122,46 @@ func (v *View) header(p *published, at Selector) (*chain.Header, error) {
 
 // Block finds a block, or fails with ErrUnknown.
 func (v *View) Block(at Selector) (*chain.Block, error) {
-	p := v.latest.Load()
-	h, err := v.header(p, at)
-	switch {
-	case err != nil:
-		return nil, err
-	case h.Height == 0:
-		return v.genesis, nil
-	case h.Height <= p.Base.Height || !p.kept.Keeps(h.Height):
-		return nil, ErrUnknown
+	var deadline <-chan time.Time
+	for {
+		p := v.latest.Load()
+		h, err := v.header(p, at)
+		switch {
+		case err != nil:
+			return nil, err
+		case h.Height == 0:
+			return v.genesis, nil
+		case h.Height <= p.Base.Height || !p.kept.Keeps(h.Height):
+			return nil, ErrUnknown
+		}
+		b, err := readBlock(v.store, h, blockstore.Payload)
+		hash, unsettled := h.Hash(), h.Height > p.Finalized.Height
+		switch {
+		case err == nil:
+			return b, nil
+		case unsettled && p.recentAt(Selector{Hash: &hash}) == nil:
+			return nil, ErrUnknown // a reorg removed it, and finality has discarded it
+		case !unsettled || !v.awaitNews(p, &deadline):
+			return nil, v.unknown(err)
+		}
 	}
-	b, err := readBlock(v.store, h, blockstore.Payload)
-	if err != nil {
-		return nil, v.unknown(err)
+}
+
+// awaitNews is for a reader that finds the disk ahead of what was published: a
+// job has left the head's branch, and the stages are about to say so. It reports
+// whether they did within the reader's patience.
+func (v *View) awaitNews(p *published, deadline *<-chan time.Time) bool {
+	if v.patience == 0 {
+		return v.latest.Load() != p
+	} else if *deadline == nil {
+		*deadline = time.After(v.patience)
 	}
-	return b, nil
+	select {
+	case <-p.superseded:
+		return true
+	case <-*deadline:
+		return false
+	}
 }
 
 // unknown words an error from the store for a client.
@@ -150,6 +176,7 @@ func (v *View) unknown(err error) error {
 
 // State answers a query, or fails with ErrNotLive or ErrUnknown.
 func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
+	var deadline <-chan time.Time
 	for {
 		p := v.latest.Load()
 		if p.Mode != Live {
@@ -168,7 +195,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)
 		case !errors.Is(err, state.ErrNotRetained):
 			return Answer{}, err
-		case v.latest.Load() != p:
+		case v.latest.Load() != p || v.state.Head() != p.Head.Ref() && v.awaitNews(p, &deadline):
 			// The block was replaced or finalized under the reader.
 		case at.Height == nil && at.Hash == nil:
 			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, Unwinding)
