@@ -85,4 +85,4 @@ func readGroups(path string) (*addrbook.Groups, error) {
 
 // readerPatience is far longer than the stages take to publish a reorg that the
 // state has made, unless the disk is failing.
-const readerPatience = time.Second
+func readerPatience() <-chan time.Time { return time.After(time.Second) }

@@ -97,9 +97,9 @@ type Config struct {
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
 	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
-	// ReaderPatience is how long a View's reader may wait for the end of a short
-	// reorg. It must be zero if they read on the policies' goroutine.
-	ReaderPatience time.Duration
+	// ReaderPatience starts the timer until which a View's reader may wait for the
+	// end of a short reorg. It must be nil if they read on the policies' goroutine.
+	ReaderPatience func() <-chan time.Time
 }
 
 // Listener hears what the stages do. Any field may be nil. Each is called on

@@ -106,7 +106,7 @@ func (s *Stages) publish() {
 	if before != nil {
 		p.left = p.leftSince(before)
 	}
-	if s.view.patience > 0 {
+	if s.view.patience != nil {
 		p.superseded = make(chan struct{})
 	}
 	if s.view.latest.Store(p); before != nil && before.superseded != nil {

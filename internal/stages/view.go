@@ -44,7 +44,7 @@ type View struct {
 	now        func() time.Time
 	maxHeadAge time.Duration
 	recovered  chan struct{}
-	patience   time.Duration
+	patience   func() <-chan time.Time
 
 	latest atomic.Pointer[published]
 	damage atomic.Pointer[error] // found by a reader, for the stages to mend
@@ -151,10 +151,10 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 // job has left the head's branch, and the stages are about to say so. It reports
 // whether they did within the reader's patience.
 func (v *View) awaitNews(p *published, deadline *<-chan time.Time) bool {
-	if v.patience == 0 {
+	if v.patience == nil {
 		return v.latest.Load() != p
 	} else if *deadline == nil {
-		*deadline = time.After(v.patience)
+		*deadline = v.patience()
 	}
 	select {
 	case <-p.superseded:
