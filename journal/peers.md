@@ -94,6 +94,8 @@ Chunks were expected at 250 ms and blocks were complete at 510: every newcomer t
 Separately, Sybils that dropped 40% of chunks stayed in good standing for ever (p99 1,043 ms at 500 nodes); charging for the share skipped gave 590 at 400.
 None of this moved `tip-4000` (388 against 390 ms) or `tip-lossy` (601 against 601) at 400 nodes.
 
+None of that was the main cause, which is in [relay-rumours.md](relay-rumours.md).
+
 ## Escape
 
 A node cannot tell an eclipse from a halt, so scouts only say hello, stay only with a node that claims more, and displace nobody until they have delivered.

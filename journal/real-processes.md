@@ -70,7 +70,7 @@ its checker accused all 16 of its nodes of adopting blocks that were never signe
 | 1,000 at the tip | 2 | 422 / 589 | 266 / 393 | Waiting for cores. The header arrives as early (66 ms against 65); from a whole block to an answer takes 95 ms, against 20 with a core each |
 | 4,000 at the tip | 4 | 699 / 1,010 | 283 / 412 | The same: 254 ms from a whole block to an answer. We could not get a core for each node |
 | 30% Sybils | 1 | 443 / 564 | 507 / 622 | Within 15%; not looked into |
-| Reorg recovery in the herd | 1 | 11.3 s | 6.0 s | The branch was validated only after it had all come ([reorg.md](reorg.md)) |
+| Reorg recovery in the herd | 1 | 11.3 s | 6.0 s | The branch was validated only after it had all come ([reorg.md](reorg.md)), and repair fed the backlog ([herd.md](herd.md)) |
 
 ## What the checker found on real processes
 

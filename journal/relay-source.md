@@ -50,6 +50,15 @@ underrated its uplink by luck of whom it dialled: over 12 seeds of `tip-48`, the
 |---|---|---|
 | 70% Sybils | 917 / 1,315 and 703 / 918 | 340 / 449 and 387 / 469 |
 
+## A sudden famine
+
+Growing by a quarter a block is too slow when sleepers turn. At full size (`sybil-sleeper`, seed 21, ab0fa20) the median stayed near 950 ms for seven blocks, and the limit was
+missed by more than before: 1,059 ms. Offers lag by two blocks, the budget took six to grow, and honest peers then had to subscribe to it. Our trials on 500 to 700 nodes had all passed, since
+there the source has twice the honest callers.
+
+So when three of its chosen peers finish one block over 360 ms late, the source pushes three more copies of every stripe, unasked, in the very next, and fewer in each of the 16 after.
+The same seed then gave 612 ms. On small networks it seldom fires, and made no clear difference. Nor did letting a node move any number of stripes that its parent only rebuilds, which was dropped.
+
 ## Wrong guesses
 
 - That a thin source needs a smaller budget. It needs an order, and honest offers.

@@ -31,7 +31,7 @@ What is left is the source, which sends a backlog at 33.5 Mbit/s: 38, and 30 ms 
 | 50 | 9.0, 9.8 s | 26.1 s |
 
 Once the thinnest common link cannot follow, its nodes pull and fetch what is already on its way, and take the rest down with them. We left the pace alone.
-It is a constant, so a network of much thinner links is on the wrong side of that cliff, and one of gigabit links waits longer than it need.
+It has since become a ceiling: the source also waits for its peers ([herd.md](herd.md)). A network of gigabit links still waits longer than it need.
 
 ## A link that cannot follow
 
