@@ -11,6 +11,14 @@ func (c *checker) farBehind(head *link, by int64) bool {
 	return c.signed(func(l *link) bool { return l.Time <= by && l.beats(head) && l.Height-l.fork(head).Height > 3 })
 }
 
+// fellBehind reports whether the node was far behind at a status, or at a head that it then showed.
+// A rival that is better for a moment can take it further from the best chain than it had been.
+func (c *checker) fellBehind(l *life, since *view, by int64) bool {
+	return c.farBehind(since.head, by) || slices.ContainsFunc(c.heads[l], func(v *view) bool {
+		return v.Got >= since.Got && v.Sent <= by && c.farBehind(v.head, by)
+	})
+}
+
 // mayFollow reports whether a head may be replaced by another: by a better one,
 // or by any once finality has ruled it out.
 func (c *checker) mayFollow(old, next *link, by int64) bool {
@@ -104,7 +112,7 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start, "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
 	}
 	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
-		need := c.farBehind(lastLive.head, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
+		need := c.fellBehind(l, lastLive, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
 		c.hold("available", need, "%s after being live at %v: %s", v.State, lastLive.Head, v.Reason)
 	}
 	if calm < c.catchUpMs() {
