@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,7 +18,7 @@ func (s *story) watch(ctx context.Context, url string, rng *rand.Rand) error {
 		recent := s.signed[len(s.signed)-1-rng.IntN(min(len(s.signed), 30))]
 		s.mu.Unlock()
 		ask := call{Method: pick(rng, "tessel_getState", "tessel_getState", "tessel_getState", "tessel_getHeader")}
-		ask.Params.Block = pick(rng, nil, encode(height), encode(height), encode(before.Head.Hash), encode(recent.Hash))
+		ask.Params.Block = pick(rng, nil, encode(height), encode(height), encode(cmp.Or(before.Head.Hash, recent.Hash)), encode(recent.Hash))
 		if ask.Method == "tessel_getState" {
 			ask.Params.Keys, ask.Params.Proof = []blob{ownKey(rng), busyKey(rng), busyKey(rng)}, rng.IntN(3) > 0
 		}
