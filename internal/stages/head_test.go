@@ -232,7 +232,8 @@ func TestAQueryInTheMiddleOfAShortReorgWaitsForTheNewHead(t *testing.T) {
 		t.Fatalf("it did not wait: %v", err)
 	case <-time.After(50 * time.Millisecond):
 	}
-	n.pass(0)
+	for n.step() { // without moving the clock, which the reader looks at
+	}
 	if err := <-answered; err != nil {
 		t.Error(err)
 	}
