@@ -86,6 +86,15 @@ supplies stopped the node for good, for four separate reasons:
 4. The honest peer learnt the withheld headers from us, took them for its best chain, and so stopped claiming the blocks that it had. A node now offers
    its head's chain.
 
+## Readers and the state move at different moments
+
+Jobs change the state on other cores, and readers go by what the stages last published. We had thought the gap too short to matter, and refused queries that fell into it.
+The [audit](../results/audit.md), querying without a pause on real processes, was refused 1,722 times in 108 reorgs of one block, and now and then at `"finalized"`. The simulator cannot show this,
+since its jobs and its readers never overlap.
+
+For finality, the state is now told only what has already been published. For a reorg, a reader that finds the state ahead waits for the next publication, for at most a second:
+none was refused in 123 reorgs. Answering at the old head instead would mean keeping the abandoned branch readable after the switch, and was not built.
+
 ## Limits
 
 - Headers above finality stay in memory. If finality stalls that is about 20 MB a day; undo grows on disk.
