@@ -143,15 +143,10 @@ func descriptors(t *testing.T) int {
 }
 
 func TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut(t *testing.T) {
-	const sockets = 2 * maxHandshakes
+	const sockets = 4 * openHandshakes
 	cfg := Config{NoUDP: true}
 	victim, honest := start(t, cfg), start(t, cfg)
 	source := net.IPv4(127, 0, 0, 2)
-	victim.gate.mu.Lock()
-	for victim.gate.sourceOf(addrPortOf(&net.TCPAddr{IP: source}).Addr()) == victim.gate.sourceOf(honest.Self().At.Addr()) {
-		source[15]++
-	}
-	victim.gate.mu.Unlock()
 	before := descriptors(t)
 	for range sockets {
 		c, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}).Dial("tcp", victim.Self().At.String())
@@ -182,10 +177,10 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 		})
 		victim.gate.mu.Lock()
 		defer victim.gate.mu.Unlock()
-		if q := victim.quic; q != nil && (q.handshakes != 0 || q.windows.spent.Load() != 0) {
+		if q := victim.quic; q != nil && (q.handshakes != places{} || q.windows.spent.Load() != 0) {
 			t.Errorf("QUIC still counts %d handshakes and %d bytes", q.handshakes, q.windows.spent.Load())
 		}
-		if tcp := victim.tcp; tcp != nil && (tcp.handshakes != 0 || tcp.windows.spent.Load() != 0) {
+		if tcp := victim.tcp; tcp != nil && (tcp.handshakes != places{} || tcp.windows.spent.Load() != 0) {
 			t.Errorf("TCP still counts %d handshakes and %d bytes", tcp.handshakes, tcp.windows.spent.Load())
 		}
 	})

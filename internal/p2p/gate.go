@@ -1,86 +1,173 @@
 package p2p
 
 import (
-	"hash/maphash"
+	"maps"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
 
-// sourceBuckets is how many sources the gate tells apart. They are hashed with
-// a secret seed, so its memory is fixed and nobody can aim at another's bucket.
-const sourceBuckets = 1024
+// A handshake costs CPU and memory before anything is known of who asks, and
+// one that stalls cannot be told from one that is slow. So the places for them
+// are of two kinds. Anyone may take an open one. The rest are reserved for
+// sources that have proved their address and have lately held places for next
+// to no time, which is true of nearly every honest caller. Keeping those full
+// takes reservedHandshakes * restFactor addresses, which is 46,000.
+const (
+	// maxHandshakes bounds the inbound handshakes under way on each transport.
+	maxHandshakes      = openHandshakes + reservedHandshakes
+	openHandshakes     = 128
+	reservedHandshakes = 384
+	// maxSourceHandshakes lets a rack of nodes behind one address start together.
+	maxSourceHandshakes = 32
+	// maxProviderHandshakes is an IPv6 /32's share of the reserve. It has sources without number.
+	maxProviderHandshakes = 16
 
-// gate rations inbound handshakes, which cost CPU and memory before anything
-// is known of who asks.
+	// A source owes restFactor seconds for each that it holds a place, whether or
+	// not the handshake ends well, and is light while it owes under lightDebt:
+	// half a dozen handshakes from the far side of the world, or twenty from nearby.
+	restFactor = 120
+	leastHold  = 100 * time.Millisecond
+	lightDebt  = 2 * time.Second * restFactor
+	maxDebt    = lightDebt + handshakeTimeout*restFactor
+
+	// A handshake costs about a millisecond of CPU, so one source can take 2%
+	// of a core at most, and all that are not light 20%.
+	sourceHandshakesPerSecond = 20
+	sourceHandshakeBurst      = 64
+	heavyHandshakesPerSecond  = 200
+	// Past this many, a QUIC client must first show that its address is its
+	// own. That costs it a round trip, and the node no state.
+	unverifiedHandshakesPerSecond = 32
+
+	// maxSources, about 12 MB, is more than it takes to fill the reserve anyway.
+	maxSources = 1 << 16
+	sweepEvery = 10 * time.Second
+)
+
+// gate rations inbound handshakes.
 type gate struct {
-	seed        maphash.Seed
-	unverified  *rate.Limiter
-	connections atomic.Int32 // established, in either direction
+	unverified, heavy *rate.Limiter
+	connections       atomic.Int32 // established, in either direction
 
-	mu      sync.Mutex
-	sources [sourceBuckets]source
+	mu        sync.Mutex
+	sources   map[netip.Prefix]*source
+	providers map[netip.Prefix]int // reserved places that each holds
+	sweptAt   time.Time
 }
 
 type source struct {
 	handshakes int
 	rate       *rate.Limiter
+	clearAt    time.Time // when it will owe nothing
 }
+
+// places counts one transport's handshakes. The gate guards it.
+type places struct{ open, reserved int }
 
 func newGate() *gate {
 	return &gate{
-		seed:       maphash.MakeSeed(),
 		unverified: rate.NewLimiter(unverifiedHandshakesPerSecond, unverifiedHandshakesPerSecond),
+		heavy:      rate.NewLimiter(heavyHandshakesPerSecond, heavyHandshakesPerSecond),
+		sources:    map[netip.Prefix]*source{},
+		providers:  map[netip.Prefix]int{},
 	}
 }
 
-// enter admits a handshake, counting it in underWay until leave is first
-// called. An address that may be forged is not charged: anyone could use up
-// its allowance. Such handshakes are rationed by g.unverified instead.
-func (g *gate) enter(from netip.Addr, verified bool, underWay *int) (leave func(), ok bool) {
+// mustVerify reports whether a QUIC client has to prove its address first.
+func (g *gate) mustVerify(taken *places) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := &source{}
-	if verified {
-		s = g.sourceOf(from)
-	}
-	share := maxSourceHandshakes
-	if *underWay >= maxHandshakes/2 {
-		share = 1
-	}
-	if g.connections.Load() >= maxConnections || *underWay >= maxHandshakes ||
-		verified && (s.handshakes >= share || !s.rate.Allow()) {
+	return taken.open >= openHandshakes || !g.unverified.Allow()
+}
+
+// enter admits a handshake, counting it in taken until leave is first called.
+// An address that may be forged is not charged: anyone could use up its allowance.
+func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(), ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, s := time.Now(), &source{}
+	g.sweep(now)
+	open := taken.open < openHandshakes
+	if g.connections.Load() >= maxConnections || !open && (!verified || taken.reserved >= reservedHandshakes) {
 		return nil, false
 	}
-	*underWay++
-	s.handshakes++
+	if verified {
+		if s = g.admit(from, open, now); s == nil {
+			return nil, false
+		}
+	}
+	count := func(change int) {
+		if s.handshakes += change; open {
+			taken.open += change
+			return
+		}
+		taken.reserved += change
+		if provider := providerOf(from); from.Is6() {
+			if g.providers[provider] += change; g.providers[provider] == 0 {
+				delete(g.providers, provider)
+			}
+		}
+	}
+	count(1)
 	return sync.OnceFunc(func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		*underWay--
-		s.handshakes--
+		count(-1)
+		s.charge(time.Since(now))
 	}), true
 }
 
-func (g *gate) sourceOf(ip netip.Addr) *source {
-	if ip.Is6() { // one subscriber holds a whole /56
-		ip = netip.PrefixFrom(ip, 56).Masked().Addr()
+// admit returns the source of an address, if it may have an open or a reserved place.
+func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
+	key := sourceOf(from)
+	s := g.sources[key]
+	remembered := s != nil || len(g.sources) < maxSources
+	if s == nil {
+		s = &source{rate: rate.NewLimiter(sourceHandshakesPerSecond, sourceHandshakeBurst)}
 	}
-	s := &g.sources[maphash.Comparable(g.seed, ip.As16())%sourceBuckets]
-	if s.rate == nil {
-		s.rate = rate.NewLimiter(sourceHandshakesPerSecond, sourceHandshakeBurst)
+	light := remembered && s.handshakes == 0 && s.clearAt.Sub(now) < lightDebt
+	switch {
+	case !open && !light, !open && g.providers[providerOf(from)] >= maxProviderHandshakes:
+		return nil
+	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow() || !light && !g.heavy.Allow():
+		return nil
+	case remembered:
+		g.sources[key] = s
 	}
 	return s
 }
 
+func (s *source) charge(held time.Duration) {
+	debt := max(time.Until(s.clearAt), 0) + max(held, leastHold)*restFactor
+	s.clearAt = time.Now().Add(min(debt, maxDebt))
+}
+
+// sweep forgets the sources that are as good as new.
+func (g *gate) sweep(now time.Time) {
+	if now.Sub(g.sweptAt) >= sweepEvery {
+		g.sweptAt = now
+		maps.DeleteFunc(g.sources, func(_ netip.Prefix, s *source) bool { return s.handshakes == 0 && s.clearAt.Before(now) })
+	}
+}
+
+// sourceOf is what one subscriber holds: an IPv4 address, or an IPv6 /56.
+func sourceOf(ip netip.Addr) netip.Prefix {
+	return netip.PrefixFrom(ip, min(ip.BitLen(), 56)).Masked()
+}
+
+func providerOf(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip, 32).Masked() }
+
 // budget is the memory by which a transport's receive windows may still grow.
-type budget struct{ spent atomic.Int64 }
+type budget struct{ spent, refusals atomic.Int64 }
 
 func (b *budget) take(bytes, most int64) bool {
 	if b.spent.Add(bytes) > most {
 		b.spent.Add(-bytes)
+		b.refusals.Add(1)
 		return false
 	}
 	return true

@@ -10,21 +10,8 @@ import (
 const (
 	// maxConnections is above the peer set's slots and maxStrangers together, so
 	// peers cannot reach it.
-	maxConnections = 768
-	// maxHandshakes bounds the inbound handshakes under way on each transport.
-	maxHandshakes = 256
-	// maxSourceHandshakes keeps one source from taking all of those, and still
-	// lets a rack of nodes behind one address start together. Once half are taken
-	// a source gets only one, so taking the rest needs as many addresses.
-	maxSourceHandshakes = 32
-	// A handshake costs about a millisecond of CPU, so one source can take 2%
-	// of a core at most.
-	sourceHandshakesPerSecond = 20
-	sourceHandshakeBurst      = 64
-	// Past this many, a QUIC client must first show that its address is its
-	// own. That costs it a round trip, and the node no state.
-	unverifiedHandshakesPerSecond = 32
-	handshakeTimeout              = 5 * time.Second
+	maxConnections   = 768
+	handshakeTimeout = 5 * time.Second
 )
 
 // Dialling.

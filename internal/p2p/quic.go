@@ -27,7 +27,7 @@ type quicTransport struct {
 	listener   *quic.Listener
 	identity   *libp2ptls.Identity
 	config     *quic.Config
-	handshakes int // guarded by the gate
+	handshakes places
 	windows    budget
 
 	detours       sync.Map // from the id in its datagrams to a *detourIn
@@ -60,7 +60,7 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 	t.transport = &quic.Transport{
 		Conn:                polite(t.socket, t.divert),
 		StatelessResetKey:   &resetKey,
-		VerifySourceAddress: func(net.Addr) bool { return !g.unverified.Allow() },
+		VerifySourceAddress: func(net.Addr) bool { return g.mustVerify(&t.handshakes) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 			leave, ok := g.enter(addrPortOf(client.RemoteAddr).Addr(), client.AddrVerified, &t.handshakes)
 			if !ok {

@@ -3,9 +3,7 @@ package p2p
 import (
 	"encoding/binary"
 	"io"
-	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/tessel-network/tessel/wire"
 )
@@ -55,27 +53,4 @@ func TestACrowdOfStrangersDoesNotShutOutANewcomer(t *testing.T) {
 	}
 	connect(start(t, cfg), victim)
 	victim.await("the oldest to go", func() bool { return len(victim.peers) <= maxStrangers })
-}
-
-func TestAFewSourcesCannotTakeEveryHandshake(t *testing.T) {
-	g, underWay := newGate(), 0
-	for i := range 64 * maxSourceHandshakes {
-		g.enter(netip.AddrFrom4([4]byte{10, 0, 0, byte(i / maxSourceHandshakes)}), true, &underWay)
-	}
-	if underWay > maxHandshakes-32 {
-		t.Errorf("64 sources hold %d", underWay)
-	}
-}
-
-func TestHandshakesAreRationedForEachSource(t *testing.T) {
-	g, underWay, began, admitted := newGate(), 0, time.Now(), 0
-	for range 10_000 {
-		if leave, ok := g.enter(netip.MustParseAddr("10.0.0.1"), true, &underWay); ok {
-			admitted++
-			leave()
-		}
-	}
-	if took := time.Since(began); float64(admitted) > sourceHandshakeBurst+1+took.Seconds()*sourceHandshakesPerSecond {
-		t.Errorf("%d in %v", admitted, took)
-	}
 }

@@ -32,7 +32,7 @@ type tcpTransport struct {
 	noise      *noise.Transport
 	bbr        bool // whether its sockets have that congestion control
 	gate       *gate
-	handshakes int // guarded by the gate
+	handshakes places
 	windows    budget
 }
 

@@ -402,11 +402,26 @@
   test: TestRepliesDoNotPileUpForAPeerThatNeverReads
 - name: One source holds few handshakes and descriptors
   file: internal/p2p/gate.go
-  never: 's.handshakes >= share'
+  never: 's.handshakes >= maxSourceHandshakes'
   test: TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut
-- name: A few sources cannot take every handshake
-  never: '*underWay >= maxHandshakes/2'
-  test: TestAFewSourcesCannotTakeEveryHandshake
+- name: Places for handshakes are reserved for newcomers
+  always: 'taken.reserved >= reservedHandshakes'
+  test: TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer
+- name: A source that has held one must rest
+  always: 's.clearAt.Sub(now) < lightDebt'
+  test: TestASiegeOfTheGateLeavesNewcomersNearlyAllTheTime
+- name: One IPv6 provider cannot take the reserve
+  never: 'g.providers[providerOf(from)] >= maxProviderHandshakes'
+  test: TestOneIPv6ProviderCannotTakeTheReserve
+- name: Forged addresses cannot take the reserve
+  never: '!verified'
+  test: TestForgedAddressesCannotTakeTheReserve
+- name: Sources that keep calling share one ration
+  never: '!g.heavy.Allow()'
+  test: TestSourcesThatKeepCallingShareOneRation
+- name: The gate's memory is bounded
+  always: 'len(g.sources) < maxSources'
+  test: TestTheGateRemembersBoundedlyAndForgets
 - name: One source's handshakes are rate-limited
   old: '!s.rate.Allow()'
   new: 'false'
