@@ -83,51 +83,6 @@ func newPiece() *piece {
 	return p
 }
 
-// pieceWindow is the pieces that one end of a detour holds.
-type pieceWindow struct {
-	first  uint64
-	pieces []*piece // nil where one has not arrived
-	extra  int      // room beyond firstPieces, taken from the budget
-	budget *budget
-}
-
-func (w *pieceWindow) size() int { return firstPieces + w.extra }
-
-func (w *pieceWindow) end() uint64 { return w.first + uint64(len(w.pieces)) }
-
-func (w *pieceWindow) at(number uint64) *piece {
-	if number < w.first || number >= w.end() {
-		return nil
-	}
-	return w.pieces[number-w.first]
-}
-
-func (w *pieceWindow) dropFirst() {
-	piecePool.Put(w.pieces[0])
-	w.pieces[0] = nil
-	w.first, w.pieces = w.first+1, w.pieces[1:]
-}
-
-func (w *pieceWindow) grow() {
-	more := min(w.size()/2, maxPieces-w.size())
-	if w.budget != nil && w.budget.take(int64(more)*datagramBytes, detourBudget) {
-		w.extra += more
-	}
-}
-
-func (w *pieceWindow) shrink() {
-	if w.extra > 0 {
-		w.budget.give(int64(w.extra) * datagramBytes)
-	}
-	w.extra = 0
-}
-
-// release gives the budget back for good.
-func (w *pieceWindow) release() {
-	w.shrink()
-	w.budget = nil
-}
-
 // ticket is what a receiver hands out: the id and the key of its datagrams.
 type ticket [detourIDBytes + detourKeyBytes]byte
 

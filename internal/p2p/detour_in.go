@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -28,7 +27,6 @@ type detourIn struct {
 	cipher  cipher.AEAD
 	arrived chan struct{}
 
-	mu sync.Mutex
 	pieceWindow
 	have     uint64 // the first piece that is missing
 	salts    byte   // of those before it
@@ -60,6 +58,7 @@ func (c *conn) serveDetour(s Stream) {
 		rand.Read(t[:detourIDBytes])
 	}
 	defer m.transport.detours.Delete(t.id())
+	c.network.routines.Go(func() { c.cancel(d.watch(c.ctx, &m.transport.detourWindows)) })
 	c.cancel(d.serve(s, t))
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -141,7 +140,7 @@ func (d *detourIn) open(datagram []byte) {
 func (d *detourIn) add(number uint64, p *piece) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	allowed := number < d.first+uint64(d.size())
+	allowed := number < d.first+uint64(d.size()+d.recalled)
 	if !allowed || number < d.have || d.at(number) != nil {
 		piecePool.Put(p)
 		return allowed
@@ -186,7 +185,7 @@ func (d *detourIn) copyOut(b []byte) (n int) {
 		}
 	}
 	if d.lapBytes += n; d.first >= d.lapEnd {
-		if d.lapBytes >= d.size()*maxContentBytes/2 && time.Since(d.lapBegan) < growRoundTrips*d.quic.ConnectionStats().SmoothedRTT {
+		if d.recalled == 0 && d.lapBytes >= d.size()*maxContentBytes/2 && time.Since(d.lapBegan) < growRoundTrips*d.quic.ConnectionStats().SmoothedRTT {
 			d.grow()
 		}
 		d.lapEnd, d.lapBegan, d.lapBytes = d.first+uint64(d.size()), time.Now(), 0
@@ -217,6 +216,7 @@ func (d *detourIn) report(below uint64) report {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	signal(d.arrived)
+	d.polled = below
 	r := report{have: d.have, salts: uint64(d.salts), limit: d.first + uint64(d.size())}
 	for number := d.have; number < min(below, r.limit) && len(r.gaps) < maxGaps; number++ {
 		switch last := len(r.gaps) - 1; {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +47,6 @@ type detourOut struct {
 
 	room, forStream, forDatagrams chan struct{}
 
-	mu sync.Mutex
 	pieceWindow
 	next     uint64   // the first piece that has never been sent
 	limit    uint64   // and the first that may not be
@@ -86,6 +84,7 @@ func (c *conn) runDetour(q *quic.Conn, offer *atomic.Pointer[detourOut]) {
 	d.cipher = d.ticket.cipher()
 	c.network.routines.Go(func() { c.cancel(d.pumpStream()) })
 	c.network.routines.Go(d.pumpDatagrams)
+	c.network.routines.Go(func() { c.cancel(d.watch(c.ctx, &c.network.quic.detourWindows)) })
 	offer.Store(d)
 	c.cancel(d.readReports())
 	d.mu.Lock()
@@ -114,7 +113,7 @@ func (d *detourOut) Write(b []byte) (n int, err error) {
 func (d *detourOut) cut(b []byte) (n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.pieces) == d.size() && d.size()*maxContentBytes < repairRoundTrips*d.governor.Window() {
+	if len(d.pieces) == d.size() && d.recalled == 0 && d.size()*maxContentBytes < repairRoundTrips*d.governor.Window() {
 		d.grow()
 	}
 	for n < len(b) && len(d.pieces) < d.size() && d.end()-d.next < maxUnsent {

@@ -441,6 +441,13 @@
 - name: A detour holds no more than its window
   always: 'number < d.first+uint64(d.size())'
   test: TestADetourHoldsNoMoreThanItsWindow
+- name: An unused window is recalled when another wants it
+  file: internal/p2p/detour_window.go
+  never: 'refusals != seen'
+  test: TestPeersThatSitOnWideWindowsLoseThemToOneThatIsInUse
+- name: and whoever does not give it up is dropped
+  never: 'max(w.end(), w.polled) > w.first+uint64(w.size())'
+  test: TestADownloaderThatStopsReportingLosesItsConnectionWhenTheBudgetIsWanted
 - name: A receiver cannot claim a wider path than it has
   file: internal/p2p/detour_out.go
   never: 'uint64(d.salts) != r.salts'
