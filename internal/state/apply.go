@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -50,8 +51,8 @@ func (s *Store) applyTo(ctx context.Context, l line, blocks Blocks) error {
 	})
 }
 
-// inWindows gathers the blocks up to a height into windows as large as memory
-// allows, and passes on those above it one by one.
+// inWindows gathers blocks into windows as large as memory allows. None has
+// blocks on both sides of the final height.
 func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, apply func(window []Block, diffBytes int) error) error {
 	var window []Block
 	diffBytes, writes := 0, 0
@@ -66,16 +67,11 @@ func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, appl
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err != nil || b.Ref.Height > final {
-			if flushErr := flush(); flushErr != nil {
-				return flushErr
-			}
-		}
 		if err != nil {
-			return err
+			return cmp.Or(flush(), err)
 		}
 		window, diffBytes, writes = append(window, b), diffBytes+len(b.Diff.Bytes()), writes+b.Diff.Len()
-		if b.Ref.Height >= final || s.windowFull(len(window), writes, diffBytes) {
+		if b.Ref.Height == final || b.Ref.Height > final && len(window) >= maxUndoBlocks || s.windowFull(len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
 				return err
 			}
@@ -108,7 +104,7 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 		return nil, err
 	}
 	for i, b := range window {
-		if roots[i] == b.Root {
+		if roots[i].hash == b.Root {
 			continue
 		}
 		if next = nil; i > 0 {
@@ -116,33 +112,38 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 				return next, err
 			}
 		}
-		return next, &WrongRootError{b.Ref, b.Root, roots[i]}
+		return next, &WrongRootError{b.Ref, b.Root, roots[i].hash}
 	}
-	if next.name(window[len(window)-1].Ref, keepUndo); !keepUndo {
-		s.noteGrowth(v, next)
-	}
-	return next, nil
+	return s.name(next, v, window, roots, keepUndo)
 }
 
-// name says which block a version that extend made is at.
-func (v *version) name(block chain.Ref, keptUndo bool) {
-	if v.block = block; !keptUndo {
-		v.oldest = block.Height
+// name completes a version that extend has made of its parent, once the blocks are known.
+func (s *Store) name(v, parent *version, blocks []Block, roots []hashedMoment, keptUndo bool) (*version, error) {
+	last := blocks[len(blocks)-1].Ref
+	if !keptUndo {
+		v.nameFinal(last)
+		s.noteGrowth(parent, v)
+	} else if err := v.plantWithin(s.undo, parent, blocks, roots); err != nil {
+		return nil, err
 	}
+	v.block = last
+	return v, nil
 }
+
+func (v *version) nameFinal(block chain.Ref) { v.block, v.oldest = block, block.Height }
 
 // extend applies diffs to a version, and returns the root after each.
-func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []chain.Hash, error) {
+func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
 	u, back := s.newUpdate(v), v.back
 	if u.keepUndo = keepUndo; keepUndo {
 		var err error
-		if back, err = v.plant(s.undo); err != nil {
+		if back, err = v.plant(s.undo, nil); err != nil {
 			return nil, nil, err
 		}
 	}
 	u.clean(v, cleanBytes)
 	handles := u.load(diffs)
-	if u.readAheadIfDense(v, len(handles)); u.scan != nil {
+	if u.readAheadIfDense(v, len(handles)); u.cleansInAdvance() {
 		s.cleanInAdvance(u, v, int64(u.window.bytes))
 	}
 	next, roots, err := s.derive(v, u, handles)
@@ -177,7 +178,7 @@ func (u *update) sweep(v *version, bytes int64) {
 }
 
 // derive runs an update, and returns a copy of the version with the new tree.
-func (s *Store) derive(v *version, u *update, handles []handle) (*version, []chain.Hash, error) {
+func (s *Store) derive(v *version, u *update, handles []handle) (*version, []hashedMoment, error) {
 	before, undoBefore := s.tree.end.Load(), s.undo.end.Load()
 	root, roots, err := u.run(v.root, handles)
 	if err != nil {
@@ -185,7 +186,7 @@ func (s *Store) derive(v *version, u *update, handles []handle) (*version, []cha
 	}
 	next := s.successor(v, u, root)
 	written := int64(next.treeEnd - before)
-	if len(handles) > 0 && u.scan == nil || u.rewindTo != 0 {
+	if len(handles) > 0 && !u.cleansInAdvance() || u.rewindTo != nil {
 		s.owe(next, written-u.movedBytes.Load())
 	}
 	s.mu.Lock()
@@ -220,13 +221,12 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 			keepUndo := window[0].Ref.Height > final
 			next, roots, err := s.extend(v, diffs[done:done+len(window)], keepUndo, cleanBytes)
 			for i := 0; err == nil && i < len(roots); i, done = i+1, done+1 {
-				next.block, err = seal(done, roots[i])
+				window[i].Ref, err = seal(done, roots[i].hash)
 			}
 			if err != nil {
 				return nil, err
 			}
-			next.name(next.block, keepUndo)
-			return next, nil
+			return s.name(next, v, window, roots, keepUndo)
 		}, diffBytes)
 	})
 }

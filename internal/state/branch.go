@@ -44,9 +44,9 @@ func (s *Store) rewound(v *version, height uint64) (*version, error) {
 		return nil, err
 	}
 	u := s.newUpdate(v)
-	u.rewindTo = mark
+	u.rewindTo = &mark
 	// Undoing a write reads a bucket, which is many times its undo record.
-	u.sweep(v, 16*int64(v.undoEnd-mark.offset()))
+	u.sweep(v, 16*int64(v.undoEnd-mark.from))
 	next, _, err := s.derive(v, u, nil)
 	if err != nil {
 		return nil, err

@@ -18,7 +18,9 @@ import (
 // replaced by a rename, after everything that it refers to is durable.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = "tessel/state\x01"
+	checkpointFormat = "tessel/state\x02"
+	// formerFormat is the same, but its undo log never has a window of several blocks.
+	formerFormat = "tessel/state\x01"
 )
 
 func (v *version) appendHeader(b []byte) []byte {
@@ -36,7 +38,7 @@ func (v *version) appendHeader(b []byte) []byte {
 }
 
 func decodeCheckpoint(b []byte) (*version, error) {
-	if len(b) < len(checkpointFormat) || string(b[:len(checkpointFormat)]) != checkpointFormat {
+	if format := string(b[:min(len(b), len(checkpointFormat))]); format != checkpointFormat && format != formerFormat {
 		return nil, errors.New("the state was written in a format that this version cannot read")
 	}
 	v := new(version)

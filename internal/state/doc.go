@@ -18,14 +18,16 @@
 // The pages that fit the memory budget stay there and reach the disk only in a
 // checkpoint (checkpoint.go). Space comes back by rewriting whatever still
 // lives at the old end of the log (upkeep.go). A second log holds what blocks
-// above finality overwrote (undo.go), for reading the past and for unwinding.
+// above finality overwrote (undo.go, landmark.go), for reading the past and for
+// unwinding.
 //
 // # How it is changed
 //
 // One kind of pass does everything (update.go, task.go, rewrite.go). Given a
 // window of blocks it visits each bucket once, replays the bucket's own
 // timeline, and merges timelines upward (circuit.go), which yields the root
-// after every block. The tip is a window of one. Deep in catch-up a window is
+// after every block, and above finality what each block overwrote. The tip is a
+// window of one. Deep in catch-up a window is
 // a share of the state (plan.go) and so many times the memory: it is sorted to
 // disk (spill.go), and the pass loads it a subtree at a time (spilled.go).
 package state

@@ -65,13 +65,13 @@ func ends(history []hashedMoment) []hashedMoment {
 }
 
 // rootsOf is the root after each block, given the whole tree's history.
-func rootsOf(history []hashedMoment, blocks int) []chain.Hash {
-	roots := make([]chain.Hash, blocks)
+func rootsOf(history []hashedMoment, blocks int) []hashedMoment {
+	roots := make([]hashedMoment, blocks)
 	for i := range roots {
 		if len(history) > 1 && history[1].block == int32(i) {
 			history = history[1:]
 		}
-		roots[i] = history[0].hash
+		roots[i] = history[0]
 	}
 	return roots
 }

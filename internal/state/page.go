@@ -41,7 +41,7 @@ type ref struct {
 	hash   chain.Hash
 	first  *ref    // of the page's refs, if they are held in memory
 	at     address // otherwise its record, or the bucket's newest; zero for an empty bucket
-	undo   address // the newest undo record of a block that wrote to the subtree
+	undo   link    // the newest undo record of a block that wrote to the subtree
 	era    uint32  // of the oldest record that the subtree needs
 	depth  uint8
 	keys   population
@@ -111,7 +111,7 @@ func appendRef(b []byte, r *ref) []byte {
 func decodeRef(b []byte) ref {
 	return ref{
 		depth: b[0], keys: population(b[1]), isPage: b[2] == 1, hash: chain.Hash(b[3:]),
-		at: address(le.Uint64(b[35:])), undo: address(le.Uint64(b[43:])), era: le.Uint32(b[51:]),
+		at: address(le.Uint64(b[35:])), undo: link(le.Uint64(b[43:])), era: le.Uint32(b[51:]),
 	}
 }
 

@@ -46,7 +46,9 @@ func (p *pool) take(u *update) (t *task) {
 	t.ahead.reset()
 	t.ahead.scan = u.scan
 	t.pages, t.pagesSeen, t.bucketsSeen = t.pages[:0], 0, 0
-	t.out.b, t.undone.b, t.holes = t.out.b[:0], t.undone.b[:0], t.holes[:0]
+	t.out.reset()
+	t.undone.reset()
+	t.changes = t.changes[:0]
 	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
 	return t
 }
@@ -59,9 +61,9 @@ func (p *pool) put(t *task) {
 	t.owed = t.owed[:0]
 	clear(t.pages)
 	clear(t.values)
-	t.drafts, t.items, t.entries = wiped(t.drafts), wiped(t.items), wiped(t.entries)
+	t.drafts, t.items, t.entries, t.overwritten = wiped(t.drafts), wiped(t.items), wiped(t.entries), wiped(t.overwritten)
 	t.update, t.reverse, t.writes, t.placed = nil, nil, t.writes[:0], t.placed[:0]
-	if cap(t.out.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) <= maxIdleTaskBytes {
+	if cap(t.out.b)+cap(t.undone.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) <= maxIdleTaskBytes {
 		p.mu.Lock()
 		p.idle = append(p.idle, t)
 		p.mu.Unlock()

@@ -24,7 +24,7 @@ type readAhead struct {
 
 // readAheadIfDense prepares an update of a version for so many writes.
 func (u *update) readAheadIfDense(v *version, writes int) {
-	if !u.keepUndo && int64(writes)*denseBucketsPerWrite >= v.buckets {
+	if !u.atTip() && int64(writes)*denseBucketsPerWrite >= v.buckets {
 		first := v.treeFloor() >> extentBits
 		u.scan = &readAhead{u.tree, first, make([]atomic.Uint32, (v.treeEnd>>extentBits-first)/32+1)}
 	}

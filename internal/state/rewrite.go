@@ -47,8 +47,8 @@ func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
 		opened |= 1 << bitsAt(&writes[i].path, at.depth, groupBits)
 	}
 	r := t.revise(at.depth, opened, writes)
-	if t.keepUndo && len(writes) > 0 {
-		d.undo, d.pending = appendBucketUndo(&t.undone, old.undo, r.items), needsUndoAddress
+	if t.keepUndo {
+		t.addBucketUndo(&d, r.items)
 	}
 	t.buckets--
 	t.liveBytes -= liveBytes(t.old.size)
@@ -73,9 +73,9 @@ func liveBytes(entryBytes int) int64 {
 
 // reversal returns the writes that undo a bucket's blocks after the mark, and
 // the undo record that is then its newest.
-func (t *task) reversal(old *ref, at position) ([]write, address, error) {
+func (t *task) reversal(old *ref, at position) ([]write, link, error) {
 	before := map[string][]byte{}
-	rest, err := walkUndo(t.undo, old.undo, t.rewindTo, &t.space, func(body []byte) { overlayEntries(before, body) })
+	rest, err := walkUndo(t.undo, old.undo, *t.rewindTo, &t.space, func(body []byte) { overlayEntries(before, body) })
 	t.reverse = t.reverse[:0]
 	for key, value := range before {
 		// A bucket inherits the undo records of the one that it split from.
@@ -283,8 +283,7 @@ func (t *task) encodeBucket(older address, f form, r *revision, revised *[groups
 			continue
 		}
 		t.want(revised[g].hash)
-		t.holes = append(t.holes, hole{len(t.out.b), revised[g].hash})
-		t.out.b = append(t.out.b, make([]byte, len(chain.Hash{}))...)
+		t.out.leaveHole(revised[g].hash)
 		switch old := &r.old.groups[g]; {
 		case f == solePatch:
 			t.encodeEntries(old.overlay(changedOrAll(t.entries[:0], revised[g].items, true), 0, r.old.records-1))

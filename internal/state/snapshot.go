@@ -160,7 +160,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 		}
 		done := *v
 		done.importing = nil
-		done.name(base, false)
+		done.nameFinal(base)
 		return &done, nil
 	}, 0)
 	if err != nil {

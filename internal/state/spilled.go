@@ -77,15 +77,15 @@ func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version,
 			return nil, err
 		}
 		good := 0
-		for good < len(roots) && roots[good] == w.blocks[good].Root {
+		for good < len(roots) && roots[good].hash == w.blocks[good].Root {
 			good++
 		}
 		if good == len(roots) {
-			next.name(w.blocks[good-1].Ref, false)
+			next.nameFinal(w.blocks[good-1].Ref)
 			w.store.noteGrowth(v, next)
 			return next, stopped
 		}
-		stopped, w.blocks = &WrongRootError{w.blocks[good].Ref, w.blocks[good].Root, roots[good]}, w.blocks[:good]
+		stopped, w.blocks = &WrongRootError{w.blocks[good].Ref, w.blocks[good].Root, roots[good].hash}, w.blocks[:good]
 	}
 	return nil, stopped
 }
@@ -128,7 +128,7 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 }
 
 // pass makes the version after the window's blocks, and the root after each.
-func (w *spilledWindow) pass(v *version) (*version, []chain.Hash, error) {
+func (w *spilledWindow) pass(v *version) (*version, []hashedMoment, error) {
 	s, u := w.store, w.store.newUpdate(v)
 	u.readAheadIfDense(v, w.writes)
 	s.cleanInAdvance(u, v, w.size.Load())
@@ -161,7 +161,7 @@ func (w *spilledWindow) subtree(u *update, refs []ref, at position) promise {
 	}
 	leftRefs, rightRefs := halves(inner, at.depth)
 	left := w.subtree(u, leftRefs, at.child(0))
-	return u.both(refs, inner, at, left, w.subtree(u, rightRefs, at.child(1)), 0)
+	return u.both(refs, at, left, w.subtree(u, rightRefs, at.child(1)))
 }
 
 // inTurns updates a subtree with as many runs at a time as fit in memory. That

@@ -214,7 +214,7 @@ func (s *Store) Durable() chain.Ref {
 }
 
 // Finalize gives up reading and unwinding below a height, which may be above
-// the head. Blocks up to it are then applied in windows, many times faster.
+// the head. Blocks up to it then need no undo, and their windows may be spilled.
 // The head must be on the final chain, or an ancestor of the final block.
 func (s *Store) Finalize(height uint64) {
 	s.mu.Lock()

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -12,13 +13,13 @@ import (
 type task struct {
 	*update
 	timelines
-	drafts []draft
-	placed []placement // drafts that have their place in a page; children first
-	owed   []owedQuarters
+	drafts  []draft
+	placed  []placement // drafts that have their place in a page; children first
+	owed    []owedQuarters
+	changes []change // of refs whose pages are yet to be replaced
 
 	space       scratch
-	out, undone records // for the tree's log and the undo log
-	holes       []hole
+	out, undone unfilled // for the tree's log and the undo log
 
 	// What survey found, in the order in which visit comes to it.
 	ahead                  fetcher
@@ -26,11 +27,12 @@ type task struct {
 	bucketsSeen, pagesSeen int
 
 	// Reused from one bucket to the next.
-	old     bucket
-	writes  []write
-	reverse []write
-	items   []item
-	entries []entry
+	old         bucket
+	writes      []write
+	reverse     []write
+	items       []item
+	entries     []entry
+	overwritten []overwritten
 
 	buckets, liveBytes, movedBytes int64
 	touched                        uint8 // keeps the compiler from dropping the reads that warm a page
@@ -61,10 +63,30 @@ type placement struct {
 	pending pending
 }
 
-// hole is where a hash belongs in the task's records.
+// unfilled is records with holes where hashes belong.
+type unfilled struct {
+	records
+	holes []hole
+}
+
 type hole struct {
 	offset int
 	cell   cell
+}
+
+func (u *unfilled) reset() { u.b, u.holes = u.b[:0], u.holes[:0] }
+
+// leaveHole appends room for a cell that has been asked for.
+func (u *unfilled) leaveHole(c cell) {
+	u.holes = append(u.holes, hole{len(u.b), c})
+	u.b = append(u.b, make([]byte, len(chain.Hash{}))...)
+}
+
+func (u *unfilled) fill(hashes []chain.Hash) *records {
+	for _, h := range u.holes {
+		*(*chain.Hash)(u.b[h.offset:]) = hashes[h.cell]
+	}
+	return &u.records
 }
 
 // work reads all that the task needs, and then updates the subtree.
@@ -134,27 +156,33 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 		t.merge()
 		return nil
 	}
-	old := &refs[0]
-	if !old.isPage {
-		return t.visitBucket(old, at, writes)
+	var err error
+	if refs[0].isPage {
+		err = t.visitPage(&refs[0], at, writes)
+	} else {
+		err = t.visitBucket(&refs[0], at, writes)
 	}
+	if err == nil {
+		t.noteChanges(&refs[0], &at)
+	}
+	return err
+}
+
+func (t *task) visitPage(old *ref, at position, writes []write) error {
 	inner := t.pages[t.pagesSeen]
 	t.pagesSeen++
-	first, written := len(t.drafts), 0
-	for i := 0; t.keepUndo && i < len(writes); i++ {
-		written |= 1 << bitsAt(&writes[i].path, at.depth, pageBits)
-	}
+	first, firstChange := len(t.drafts), len(t.changes)
 	if len(inner) == pageSlots && t.resident.holds(at) {
 		quarters, err := t.visitQuarters(old, inner, at, writes)
 		if err != nil {
 			return err
 		}
-		return t.replacePage(old, inner, at, first, written, &quarters)
+		return t.replacePage(old, at, first, firstChange, &quarters)
 	}
 	if err := t.visit(inner, at, writes); err != nil {
 		return err
 	}
-	return t.replacePage(old, inner, at, first, written, nil)
+	return t.replacePage(old, at, first, firstChange, nil)
 }
 
 // keep stacks a subtree that does not change.
@@ -179,18 +207,21 @@ func (t *task) adopt(o outcome) {
 		s := &o.history[i]
 		t.moments = append(t.moments, moment{s.block, t.known(&s.hash, s.keys), s.keys})
 	}
+	for i := range o.changes {
+		c := o.changes[i].change
+		c.hash = t.given(&o.changes[i].hash)
+		t.changes = append(t.changes, c)
+	}
 	t.drafts = append(t.drafts, draft{kept: o.refs})
 }
 
-// replacePage makes the drafts from first on into the successor of a page.
-// written has a bit for each slot that needs undo, and quarters may be nil.
-func (t *task) replacePage(old *ref, oldRefs []ref, at position, first, written int, quarters *[4]cell) (err error) {
+// replacePage makes the drafts from first on, and the changes from firstChange
+// on, into the successor of a page. quarters may be nil.
+func (t *task) replacePage(old *ref, at position, first, firstChange int, quarters *[4]cell) (err error) {
 	t.top()[0].hash = t.known(&old.hash, old.keys)
 	d := draft{ref: ref{undo: old.undo}}
-	if written != 0 {
-		d.undo, d.pending = appendPageUndo(&t.undone, old.undo, oldRefs, written), needsUndoAddress
-	} else if t.rewinds(old) {
-		d.undo, err = walkUndo(t.undo, old.undo, t.rewindTo, &t.space, func([]byte) {})
+	if t.addPageUndo(&d, firstChange); t.rewinds(old) {
+		d.undo, err = walkUndo(t.undo, old.undo, *t.rewindTo, &t.space, func([]byte) {})
 	}
 	t.makePage(d, at, first, quarters)
 	return err
@@ -244,7 +275,7 @@ func (t *task) place(drafts []draft, withQuarters bool) []ref {
 
 // finish hashes, writes, and completes the drafts.
 func (t *task) finish() (outcome, error) {
-	out := outcome{t.place(t.drafts, false), make([]hashedMoment, len(t.moments))}
+	out := outcome{t.place(t.drafts, false), make([]hashedMoment, len(t.moments)), make([]hashedChange, len(t.changes))}
 	for _, m := range t.moments {
 		t.want(m.hash)
 	}
@@ -252,15 +283,15 @@ func (t *task) finish() (outcome, error) {
 	for i, m := range t.moments {
 		out.history[i] = hashedMoment{t.hashes[m.hash], m.block, m.keys}
 	}
-	t.fillQuarters()
-	for _, h := range t.holes {
-		copy(t.out.b[h.offset:], t.hashes[h.cell][:])
+	for i, c := range t.changes {
+		out.changes[i] = hashedChange{c, t.hashes[c.hash]}
 	}
-	base, err := t.tree.append(&t.out)
+	t.fillQuarters()
+	base, err := t.tree.append(t.out.fill(t.hashes))
 	if err != nil {
 		return out, err
 	}
-	undoBase, err := t.undo.append(&t.undone)
+	undoBase, err := t.undo.append(t.undone.fill(t.hashes))
 	if err != nil {
 		return out, err
 	}
@@ -331,12 +362,12 @@ func (t *task) evictLevel(level []*ref) error {
 	if err := t.evict(stragglers); err != nil {
 		return err
 	}
-	t.out.b = t.out.b[:0]
+	t.out.reset()
 	for _, r := range level {
-		r.at = r.held().encode(&t.out)
+		r.at = r.held().encode(&t.out.records)
 		r.hold(nil)
 	}
-	base, err := t.tree.append(&t.out)
+	base, err := t.tree.append(&t.out.records)
 	for _, r := range level {
 		r.at = r.at.from(base)
 		r.era = min(r.era, eraOf(r.at))

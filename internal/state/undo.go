@@ -1,39 +1,103 @@
 package state
 
-import "github.com/tessel-network/tessel/chain"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
 
 // Every ref heads a list of undo records, newest first, one for each block
 // above finality that wrote to its subtree. A bucket's record holds the entries
-// as they were before, and a page's the hashes. Just before a block's records
-// comes a landmark that describes its parent. The landmark's address is the
-// parent's mark: a subtree has changed since then exactly if its newest record
-// lies beyond the mark. So the past needs no index, and no memory.
+// as they were before, and a page's the hashes. A link alone shows whether its
+// record is of a block after a given one (landmark.go). So the past needs no
+// index, and no memory.
 //
-// The pages and buckets that a bucket splits into all inherit its list.
+// The pages and buckets that a bucket splits into all inherit its list. Within
+// a window, a bucket counts as split by the last block that wrote to it.
+
+// link is an undo record's offset, above the place of its block in their window.
+// Zero ends a list.
+type link uint64
+
+const (
+	placeBits = 12
+	// maxUndoBlocks bounds a window above finality. It is a little more than the
+	// usual lag, and well within placeBits.
+	maxUndoBlocks = 1024
+	// backwards marks a link on disk whose offset counts back from the record that
+	// holds it. A task does not know where in the log its records will lie.
+	backwards link = 1 << 63
+	// undoHintBytes fetches nearly any record in one read.
+	undoHintBytes = 640
+)
+
+func linkTo(offset uint64, place int32) link { return link(offset<<placeBits | uint64(place)) }
+
+func (l link) offset() uint64 { return uint64(l &^ backwards >> placeBits) }
+func (l link) place() int32   { return int32(l & (1<<placeBits - 1)) }
+
+// from turns a link within some records into one in the log that took them.
+func (l link) from(base uint64) link { return l + link(base<<placeBits) }
+
+func readUndo(undo *log, at link, space *scratch) (older link, body []byte, err error) {
+	record, err := undo.read(addressOf(at.offset(), undoHintBytes), space)
+	if err != nil {
+		return 0, nil, err
+	}
+	if older = link(le.Uint64(record)); older&backwards != 0 {
+		older = linkTo(at.offset()-older.offset(), older.place())
+	}
+	return older, record[8:], nil
+}
 
 // walkUndo visits the records of a list that lie beyond a mark, and returns
 // the first that does not.
-func walkUndo(undo *log, at, mark address, space *scratch, visit func(body []byte)) (address, error) {
-	for at >= mark {
-		record, err := undo.read(at, space)
-		if err != nil {
+func walkUndo(undo *log, at link, m mark, space *scratch, visit func(body []byte)) (_ link, err error) {
+	for m.precedes(at) {
+		var body []byte
+		if at, body, err = readUndo(undo, at, space); err != nil {
 			return 0, err
 		}
-		at = address(le.Uint64(record))
-		visit(record[8:])
+		visit(body)
 	}
 	return at, nil
 }
 
-func appendBucketUndo(out *records, older address, items []item) address {
-	out.begin()
-	out.b = le.AppendUint64(out.b, uint64(older))
+// beginUndo starts the next record of a draft's list, which is for the block at a place.
+func (t *task) beginUndo(d *draft, place int32) {
+	t.undone.begin()
+	here, older := uint64(t.undone.start), d.undo
+	if d.pending&needsUndoAddress != 0 {
+		older = backwards | linkTo(here-older.offset(), older.place())
+	}
+	t.undone.b = le.AppendUint64(t.undone.b, uint64(older))
+	d.undo, d.pending = linkTo(here, place), d.pending|needsUndoAddress
+}
+
+// overwritten is an entry as it was before a block wrote to it.
+type overwritten struct {
+	block int32
+	entry
+}
+
+// addBucketUndo adds a record to a bucket's list for each block that wrote to it.
+func (t *task) addBucketUndo(d *draft, items []item) {
+	all := t.overwritten[:0]
 	for i := range items {
-		if len(items[i].writes) > 0 {
-			out.b = appendEntry(out.b, items[i].before)
+		before := items[i].before
+		for j := range items[i].writes {
+			w := &items[i].writes[j]
+			all, before = append(all, overwritten{w.block, before}), w.entry
 		}
 	}
-	return out.end()
+	slices.SortFunc(all, func(a, b overwritten) int { return cmp.Compare(a.block, b.block) })
+	for t.overwritten = all; len(all) > 0; t.undone.end() {
+		block := all[0].block
+		for t.beginUndo(d, block); len(all) > 0 && all[0].block == block; all = all[1:] {
+			t.undone.b = appendEntry(t.undone.b, all[0].entry)
+		}
+	}
 }
 
 func overlayEntries(values map[string][]byte, body []byte) {
@@ -46,29 +110,58 @@ func overlayEntries(values map[string][]byte, body []byte) {
 
 // A page's undo record has, for each ref that changed, a byte with its first
 // slot, population and kind, then its depth and its hash.
-const pageUndoBytes = 1 + 1 + 32
+const (
+	pageUndoBytes = 1 + 1 + 32
+	pageTag       = 0x80
+)
 
-func appendPageUndo(out *records, older address, refs []ref, written int) address {
-	out.begin()
-	out.b = le.AppendUint64(out.b, uint64(older))
-	slot := 0
-	for i := range refs {
-		r := &refs[i]
-		if written>>slot&(1<<r.slots()-1) != 0 {
-			tag := byte(slot) | byte(r.keys)<<pageBits
-			if r.isPage {
-				tag |= 0x80
-			}
-			out.b = append(append(out.b, tag, r.depth), r.hash[:]...)
-		}
-		slot += r.slots()
+// change is a ref as it was before a block wrote to it, until its page records that.
+type change struct {
+	block      int32
+	tag, depth uint8
+	hash       cell
+}
+
+// hashedChange is a change outside a circuit.
+type hashedChange struct {
+	change
+	hash chain.Hash
+}
+
+// noteChanges stacks those of the ref whose timeline is on top.
+func (t *task) noteChanges(old *ref, at *position) {
+	if !t.keepUndo || at.depth == 0 {
+		return
 	}
-	return out.end()
+	tag := uint8(bitsAt(&at.path, (at.depth-1)/pageBits*pageBits, pageBits))
+	if old.isPage {
+		tag |= pageTag
+	}
+	timeline := t.top()
+	for i, m := range timeline[1:] {
+		before := &timeline[i]
+		t.want(before.hash)
+		t.changes = append(t.changes, change{m.block, tag | uint8(before.keys)<<pageBits, old.depth, before.hash})
+	}
+}
+
+// addPageUndo takes the changes from first on, and adds a record to a page's list
+// for each of their blocks.
+func (t *task) addPageUndo(d *draft, first int) {
+	all := t.changes[first:]
+	slices.SortFunc(all, func(a, b change) int { return cmp.Compare(a.block, b.block) })
+	for t.changes = t.changes[:first]; len(all) > 0; t.undone.end() {
+		block := all[0].block
+		for t.beginUndo(d, block); len(all) > 0 && all[0].block == block; all = all[1:] {
+			t.undone.b = append(t.undone.b, all[0].tag, all[0].depth)
+			t.undone.leaveHole(all[0].hash)
+		}
+	}
 }
 
 // refsAt returns the hashes and the shape that a page had at a mark.
-func refsAt(undo *log, page *ref, refs []ref, mark address, space *scratch) ([]ref, error) {
-	if page.undo < mark {
+func refsAt(undo *log, page *ref, refs []ref, m mark, space *scratch) ([]ref, error) {
+	if !m.precedes(page.undo) {
 		return refs, nil
 	}
 	var bySlot [pageSlots]ref
@@ -77,11 +170,11 @@ func refsAt(undo *log, page *ref, refs []ref, mark address, space *scratch) ([]r
 		bySlot[slot] = r
 		slot += r.slots()
 	}
-	_, err := walkUndo(undo, page.undo, mark, space, func(body []byte) {
+	_, err := walkUndo(undo, page.undo, m, space, func(body []byte) {
 		for ; len(body) > 0; body = body[pageUndoBytes:] {
 			tag := body[0]
 			bySlot[tag%pageSlots] = ref{
-				keys: population(tag >> pageBits & 3), isPage: tag&0x80 != 0, depth: body[1], hash: chain.Hash(body[2:]),
+				keys: population(tag >> pageBits & 3), isPage: tag&pageTag != 0, depth: body[1], hash: chain.Hash(body[2:]),
 			}
 		}
 	})
@@ -91,74 +184,4 @@ func refsAt(undo *log, page *ref, refs []ref, mark address, space *scratch) ([]r
 		then = append(then, bySlot[slot])
 	}
 	return then, err
-}
-
-// Landmarks form a skip list, in which any height is a few dozen reads away.
-const (
-	skipLevels = 5
-	skipBits   = 4
-
-	landmarkBytes = 8 + 32 + refBytes + 8*skipLevels
-)
-
-// landmark describes the tree at a block.
-type landmark struct {
-	block chain.Ref
-	root  ref // of an ancestor's, only the hash and the shape still mean anything
-	// back[i] is the landmark of the nearest ancestor whose height is a
-	// multiple of 16^i.
-	back [skipLevels]address
-}
-
-func (l *landmark) append(b []byte) []byte {
-	b = appendRef(append(le.AppendUint64(b, l.block.Height), l.block.Hash[:]...), &l.root)
-	for _, a := range l.back {
-		b = le.AppendUint64(b, uint64(a))
-	}
-	return b
-}
-
-func decodeLandmark(b []byte) landmark {
-	l := landmark{block: chain.Ref{Height: le.Uint64(b), Hash: chain.Hash(b[8:])}, root: decodeRef(b[40:])}
-	for i := range l.back {
-		l.back[i] = address(le.Uint64(b[40+refBytes+8*i:]))
-	}
-	return l
-}
-
-// plant writes the landmark, and returns the links that its child needs.
-func (l *landmark) plant(undo *log) ([skipLevels]address, error) {
-	var out records
-	out.begin()
-	out.b = l.append(out.b)
-	at := out.end()
-	base, err := undo.append(&out)
-	back := l.back
-	for i := range back {
-		if l.block.Height%(1<<(i*skipBits)) == 0 {
-			back[i] = at.from(base)
-		}
-	}
-	return back, err
-}
-
-// unchanged is the mark of the head: no record lies beyond it.
-const unchanged = ^address(0)
-
-// ancestor finds the landmark and the mark of a retained height.
-func (l landmark) ancestor(undo *log, height uint64) (_ landmark, mark address, err error) {
-	var space scratch
-	for mark = unchanged; l.block.Height > height; space.reset() {
-		i := skipLevels - 1
-		for (l.block.Height-1)>>(i*skipBits)<<(i*skipBits) < height {
-			i--
-		}
-		mark = l.back[i]
-		record, err := undo.read(mark, &space)
-		if err != nil {
-			return l, 0, err
-		}
-		l = decodeLandmark(record)
-	}
-	return l, mark, nil
 }

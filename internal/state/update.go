@@ -4,8 +4,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-
-	"github.com/tessel-network/tessel/chain"
 )
 
 const (
@@ -24,11 +22,11 @@ type update struct {
 	window   *window
 	resident residency
 
-	keepUndo   bool    // write undo records; the window is then one block
-	importing  bool    // the window is chunks of a snapshot
-	alone      bool    // leave the other cores to queries
-	cleanBelow uint32  // an era
-	rewindTo   address // a block's mark, or zero
+	keepUndo   bool   // write undo records
+	importing  bool   // the window is chunks of a snapshot
+	alone      bool   // leave the other cores to queries
+	cleanBelow uint32 // an era
+	rewindTo   *mark  // nil unless blocks are to be undone
 
 	// sweepDepth is where subtrees become small enough for one task, if the
 	// update visits much that the window does not.
@@ -48,10 +46,11 @@ type totals struct {
 type outcome struct {
 	refs    []ref
 	history []hashedMoment
+	changes []hashedChange // for the page above
 }
 
 // run returns the new tree, and its root after each block of the window.
-func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
+func (u *update) run(root ref, handles []handle) (ref, []hashedMoment, error) {
 	u.sizeTasks(len(handles))
 	out, err := u.subtree([]ref{root}, position{}, handles)()
 	if err != nil {
@@ -60,11 +59,14 @@ func (u *update) run(root ref, handles []handle) (ref, []chain.Hash, error) {
 	return out.refs[0], rootsOf(out.history, len(u.window.diffs)), nil
 }
 
+// atTip says whether the window is a lone block above finality.
+func (u *update) atTip() bool { return u.keepUndo && len(u.window.diffs) == 1 }
+
 func (u *update) sizeTasks(writes int) {
 	if u.taskWrites = maxTaskWrites; writes > 0 {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
-	if u.keepUndo { // a lone block, whose last task leaves the other cores idle
+	if u.atTip() { // the last task leaves the other cores idle
 		u.taskWrites = min(u.taskWrites, maxTaskWrites/2)
 	}
 }
@@ -73,7 +75,7 @@ func (u *update) sizeTasks(writes int) {
 func (u *update) sweeps(r *ref) bool { return r.era < u.cleanBelow || u.rewinds(r) }
 
 func (u *update) sweepsAny(refs []ref) bool {
-	for i := 0; (u.cleanBelow != 0 || u.rewindTo != 0) && i < len(refs); i++ {
+	for i := 0; (u.cleanBelow != 0 || u.rewindTo != nil) && i < len(refs); i++ {
 		if u.sweeps(&refs[i]) {
 			return true
 		}
@@ -81,7 +83,7 @@ func (u *update) sweepsAny(refs []ref) bool {
 	return false
 }
 
-func (u *update) rewinds(r *ref) bool { return u.rewindTo != 0 && r.undo >= u.rewindTo }
+func (u *update) rewinds(r *ref) bool { return u.rewindTo != nil && u.rewindTo.precedes(r.undo) }
 
 func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 	if depth+pageBits > handleBits {
@@ -135,14 +137,10 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	if err != nil {
 		return settled(outcome{}, err)
 	}
-	written := 0
-	for i := 0; u.keepUndo && len(refs) == 1 && i < len(handles); i++ {
-		written |= 1 << handles[i].bitsAt(at.depth, pageBits)
-	}
 	leftRefs, rightRefs := halves(inner, at.depth)
 	leftHandles, rightHandles := partition(handles, at.depth)
 	left := u.subtree(leftRefs, at.child(0), leftHandles)
-	return u.both(refs, inner, at, left, u.subtree(rightRefs, at.child(1), rightHandles), written)
+	return u.both(refs, at, left, u.subtree(rightRefs, at.child(1), rightHandles))
 }
 
 // unfold returns two or more refs that tile the same subtree as some others. It
@@ -164,25 +162,25 @@ func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error)
 }
 
 // both promises the parent of two halves.
-func (u *update) both(refs, inner []ref, at position, left, right promise, written int) promise {
+func (u *update) both(refs []ref, at position, left, right promise) promise {
 	return u.later(func() (outcome, error) {
 		l, leftErr := left()
 		r, err := right()
 		if err = worse(leftErr, err); err != nil {
 			return outcome{}, err
 		}
-		return u.parent(refs, inner, at, l, r, written)
+		return u.parent(refs, at, l, r)
 	})
 }
 
-// parent joins the outcomes of a subtree's halves, which inner tiled. written
-// has a bit for each slot of a page that needs undo.
-func (u *update) parent(refs, inner []ref, at position, left, right outcome, written int) (outcome, error) {
+// parent joins the outcomes of a subtree's halves.
+func (u *update) parent(refs []ref, at position, left, right outcome) (outcome, error) {
 	u.tasks.wait()
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
 	var long []hashedMoment
-	if len(left.history)+len(right.history) > longHistory {
+	// Undo needs every moment in the circuit, and its windows are short.
+	if !u.keepUndo && len(left.history)+len(right.history) > longHistory {
 		long = mergeHistories(&t.batch, left.history, right.history)
 		left.history, right.history = ends(left.history), ends(right.history)
 	}
@@ -190,9 +188,10 @@ func (u *update) parent(refs, inner []ref, at position, left, right outcome, wri
 	t.adopt(right)
 	t.merge()
 	if len(refs) == 1 {
-		if err := t.replacePage(&refs[0], inner, at, 0, written, nil); err != nil {
+		if err := t.replacePage(&refs[0], at, 0, 0, nil); err != nil {
 			return outcome{}, err
 		}
+		t.noteChanges(&refs[0], &at)
 	}
 	out, err := t.finish()
 	if long != nil {

@@ -114,6 +114,10 @@ func (u *update) clean(v *version, bytes int64) {
 	}
 }
 
+// cleansInAdvance is false above finality, where the tip is near and the cleaner
+// will soon have time.
+func (u *update) cleansInAdvance() bool { return u.scan != nil && !u.keepUndo }
+
 // cleanInAdvance makes a large window do all the cleaning that its own writing
 // will call for. It reads most of the log anyway, so there is no cheaper time. The
 // caller holds writing.
@@ -212,7 +216,7 @@ func (s *Store) checkpoint(v *version, switches int) error {
 	s.mu.Lock()
 	s.saved, s.savedBytes = withoutTree(v), size
 	if s.switches == switches {
-		s.undoFloor = min(mark.offset(), v.undoEnd)
+		s.undoFloor = min(mark.from, v.undoEnd)
 	}
 	floor := pin{min(v.treeFloor(), s.head.treeFloor()), s.undoFloor}
 	for p := range s.pins {

@@ -16,7 +16,7 @@ type View struct {
 
 	store     *Store
 	now, then ref // the root of the head that the view looks back from, and its own
-	mark      address
+	mark      mark
 	age       uint64 // in blocks
 	pin       pin
 }

@@ -167,7 +167,7 @@ func (w *walker) unfold(n *node) *node {
 		return n
 	}
 	// A scan unfolds everything, which is quicker in larger pieces.
-	full, asThen := &node{}, !w.scanning && len(n.now) == 1 && n.now[0].undo < w.mark && n.now[0].isPage == n.then[0].isPage
+	full, asThen := &node{}, !w.scanning && len(n.now) == 1 && !w.mark.precedes(n.now[0].undo) && n.now[0].isPage == n.then[0].isPage
 	switch {
 	case w.err != nil || n.keys == none:
 	case n.quarter:
@@ -205,7 +205,7 @@ func (w *walker) unfold(n *node) *node {
 // perhaps some that its neighbours had.
 func (w *walker) contents(now []ref) []entry {
 	entries := make([]entry, 0, w.store.limits.bucketEntries)
-	before, seen := map[string][]byte{}, map[address]bool{}
+	before, seen := map[string][]byte{}, map[link]bool{}
 	var undone []undoRecord
 	buckets := 0
 	w.eachBucket(now, func(r *ref) {
@@ -225,10 +225,10 @@ func (w *walker) contents(now []ref) []entry {
 			entries = b.groups[g].entries(entries)
 		}
 		// Buckets that were once one share the older part of their lists.
-		for next := r.undo; w.err == nil && next >= w.mark && !seen[next]; {
-			this := next
-			seen[this] = true
-			next, w.err = walkUndo(w.store.undo, this, this, &w.space, func(body []byte) { undone = append(undone, undoRecord{this, body}) })
+		for next := r.undo; w.err == nil && w.mark.precedes(next) && !seen[next]; {
+			record := undoRecord{at: next}
+			next, record.body, w.err = readUndo(w.store.undo, next, &w.space)
+			undone, seen[record.at] = append(undone, record), true
 		}
 	})
 	sort.Slice(undone, func(i, j int) bool { return undone[i].at > undone[j].at })
@@ -262,7 +262,7 @@ func (w *walker) fetch(refs []ref) {
 }
 
 type undoRecord struct {
-	at   address
+	at   link
 	body []byte
 }
 
