@@ -16,9 +16,10 @@ import (
 const (
 	// tipBlocks is the most that a node may be behind and still be at the tip.
 	tipBlocks = 3
-	// maxBatch bounds the blocks above finality that are applied between two
-	// moves of the head, and so how long a reorg can be kept waiting.
-	maxBatch = 32
+	// maxBatch bounds the blocks above finality that are applied between two moves
+	// of the head, as the state's window bounds their bytes. A reorg may have to
+	// wait for them, but only in a node that is that far behind.
+	maxBatch = 1024
 )
 
 type applier struct {
@@ -61,15 +62,18 @@ func (s *Stages) moveOn() {
 
 // extend applies blocks above finality. Those in memory are applied while they
 // are being saved, so the tip waits for the slower of the two and not their sum.
+// A backlog goes as one window, which costs a fraction of its blocks one by one.
 func (s *Stages) extend(target *node) {
 	count := min(target.Height-s.at.Height, maxBatch)
 	if count <= tipBlocks {
 		count = 1
 	}
-	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
-	if len(path) > 0 {
-		s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
+	if !s.isUsable(s.tree.Ancestor(target, s.at.Height+1), true) {
+		return
 	}
+	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
+	path, _ = leading(path, int64(s.state.WindowBytes()))
+	s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 }
 
 // forgettable is the height below which the state need not answer. A job can
