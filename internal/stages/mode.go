@@ -2,7 +2,6 @@ package stages
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -37,6 +36,10 @@ type liveness struct {
 	// withheld is the first block that was missing when patience last ran out.
 	// While it still is, headers above it start no new refusal.
 	withheld *node
+	// awaited is the better header that has held up the start since awaitedSince.
+	// It is also deadEnd once that has lasted, if nothing else is in the way.
+	awaited, deadEnd *chain.Header
+	awaitedSince     time.Time
 }
 
 // Stuck adds to a syncing node's reason why its download stands still, or with
@@ -153,7 +156,7 @@ func (s *Stages) onlyWithheldIsLeft() bool {
 
 // mode decides whether queries may be answered.
 func (s *Stages) mode() (Mode, string) {
-	switch {
+	switch s.liveness.deadEnd = nil; {
 	case s.failed != nil:
 		return Halted, s.failed.Error()
 	case s.halt != "":
@@ -171,10 +174,17 @@ func (s *Stages) mode() (Mode, string) {
 	}
 	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
 		signed := time.UnixMilli(int64(s.head.TimeMs))
+		fresh := s.head.Height > 0 && !signed.Before(l.start.Truncate(time.Millisecond)) && !isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge)
+		if better := s.better(); better != l.awaited {
+			l.awaited, l.awaitedSince = better, s.env.Now()
+		}
 		switch {
-		case s.knowsBetter() || s.finalTop().Height > s.head.Height:
+		case fresh && l.awaited != nil && s.env.Now().Sub(l.awaitedSince) >= dataPatience:
+			l.deadEnd = l.awaited
+			return Syncing, fmt.Sprintf("following a fresh chain, but the sequencer has also signed the heavier header %s, whose blocks no peer sends", l.awaited.Ref())
+		case l.awaited != nil || s.finalTop().Height > s.head.Height:
 			return Syncing, "waiting for peers to send the blocks of a heavier chain" + s.replayer.diskAdvice()
-		case s.head.Height == 0 || signed.Before(l.start.Truncate(time.Millisecond)) || isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge):
+		case !fresh:
 			return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
 		}
 		l.started = true
@@ -182,16 +192,24 @@ func (s *Stages) mode() (Mode, string) {
 	return Live, ""
 }
 
-// knowsBetter reports whether some signed header beats the head, and may be on a
+// better returns the heaviest signed header that beats the head, and may be on a
 // chain that fork choice allows.
-func (s *Stages) knowsBetter() bool {
-	top := s.heaviest()
-	if !top.Beats(s.head.Header) {
-		return false
+func (s *Stages) better() *chain.Header {
+	top, best := s.heaviest(), s.head.Header
+	if !top.Beats(best) {
+		return nil
+	} else if top == s.far && !s.predatesFinality(top) {
+		return top
 	}
-	return top == s.far && !s.predatesFinality(top) || slices.ContainsFunc(s.tree.Tips(), func(tip *node) bool {
-		return tip.Beats(s.head.Header) && (tip.Attached() || !s.predatesFinality(tip.Header))
-	})
+	for _, tip := range s.tree.Tips() {
+		if tip.Beats(best) && (tip.Attached() || !s.predatesFinality(tip.Header)) {
+			best = tip.Header
+		}
+	}
+	if best == s.head.Header {
+		return nil
+	}
+	return best
 }
 
 // predatesFinality reports whether a header was signed well before the finalized

@@ -3,6 +3,7 @@ package stages_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,27 @@ func TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt(t *t
 	n.push(next.parent, next)
 	n.pass(11 * time.Second)
 	n.wantMode(stages.Live)
+}
+
+func TestAStartThatOnlyADeadEndHoldsUpNamesIt(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{})
+	bait := w.grow(w.genesis, 2, heavier(1000))
+	n.OfferHeaders(bait.Header)
+	tip := w.grow(w.genesis, 1, signedAt(time.Second))
+	if n.push(tip); n.Status().DeadEnd != nil {
+		t.Error("its blocks were given no time to come")
+	}
+	n.pass(11 * time.Second)
+	n.push(w.grow(tip, 1, signedAt(11*time.Second)))
+	n.wantMode(stages.Syncing)
+	if s := n.Status(); s.DeadEnd == nil || !strings.Contains(s.Reason, bait.ref().String()) {
+		t.Errorf("the reason is %q", s.Reason)
+	}
+	n.push(bait.parent, bait)
+	if s := n.Status(); s.DeadEnd != nil {
+		t.Errorf("with its blocks the reason is %q", s.Reason)
+	}
 }
 
 func TestAStaleStartMayBeAllowed(t *testing.T) {
