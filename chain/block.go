@@ -43,6 +43,9 @@ func invalid(format string, args ...any) error {
 // Write is one entry of a diff. A nil Value deletes the key.
 type Write struct{ Key, Value []byte }
 
+// EncodedBytes is how much of a diff the write takes.
+func (w Write) EncodedBytes() int { return WriteOverheadBytes + len(w.Key) + len(w.Value) }
+
 // Diff is a block's changes to the state: for each write, the key's length in
 // 2 bytes, the value's in 4 (zero for a delete), the key and the value.
 type Diff struct {
@@ -61,7 +64,7 @@ func DiffOf(raw []byte) *Diff { return &Diff{raw: raw, hash: sha256.Sum256(raw)}
 func NewDiff(writes []Write) *Diff {
 	size := 0
 	for _, w := range writes {
-		size += WriteOverheadBytes + len(w.Key) + len(w.Value)
+		size += w.EncodedBytes()
 	}
 	raw := make([]byte, 0, size)
 	for _, w := range writes {
@@ -120,7 +123,7 @@ func (d *Diff) check() {
 	size := 0
 	for w := range d.Writes() {
 		d.count++
-		size += WriteOverheadBytes + len(w.Key) + len(w.Value)
+		size += w.EncodedBytes()
 	}
 	if size != len(d.raw) {
 		d.err = invalid("write %d of the diff is malformed", d.count)
@@ -143,7 +146,7 @@ func (d *Diff) repeatsAKey() bool {
 				return true
 			}
 		}
-		slots[i], at = uint32(at), at+len(w.Key)+len(w.Value)+WriteOverheadBytes
+		slots[i], at = uint32(at), at+w.EncodedBytes()
 	}
 	return false
 }

@@ -12,14 +12,14 @@ import (
 // to encode inconsistently, which it can do anyway and which harms nobody.
 const nodeBytes = 20
 
-// ProofBytes is the size of a chunk's Merkle path.
-const ProofBytes = depth * nodeBytes
+// ProofBytes is the size of a chunk's start and Merkle path.
+const ProofBytes = startBytes + depth*nodeBytes
 
 // Chunk is one immutable piece of a block with its path to a chunk root.
 type Chunk struct {
 	index int
 	data  []byte
-	proof []byte // siblings, from the leaf upwards
+	proof []byte // its start, and then the siblings from the leaf upwards
 	leaf  chain.Hash
 	root  chain.Hash
 }
@@ -30,10 +30,10 @@ func NewChunk(index int, data, proof []byte) (*Chunk, error) {
 	if index < 0 || index >= Total || len(data) == 0 || len(data) > MaxChunkBytes || len(proof) != ProofBytes {
 		return nil, fmt.Errorf("malformed chunk: index %d, %d bytes, proof of %d", index, len(data), len(proof))
 	}
-	leaf := leafHash(index, data)
+	leaf := leafHash(index, start(proof), data)
 	hash := leaf
 	for level := range depth {
-		if sibling := proof[level*nodeBytes:]; index>>level&1 == 0 {
+		if sibling := proof[startBytes+level*nodeBytes:]; index>>level&1 == 0 {
 			hash = innerHash(hash[:], sibling)
 		} else {
 			hash = innerHash(sibling, hash[:])
@@ -56,14 +56,15 @@ func (c *Chunk) Root() chain.Hash { return c.root }
 
 // Commit builds the Merkle tree over shards, whether or not they are a codeword.
 func Commit(shards *[Total][]byte) *Encoding {
+	var starts [Total]start
 	var leaves [Total]chain.Hash
 	for i, data := range shards {
-		leaves[i] = leafHash(i, data)
+		leaves[i] = leafHash(i, starts[i], data)
 	}
-	return commit(shards, &leaves)
+	return commit(shards, &starts, &leaves)
 }
 
-func commit(shards *[Total][]byte, leaves *[Total]chain.Hash) *Encoding {
+func commit(shards *[Total][]byte, starts *[Total]start, leaves *[Total]chain.Hash) *Encoding {
 	var tree [2 * Total]chain.Hash // node i has children 2i and 2i+1
 	copy(tree[Total:], leaves[:])
 	for i := Total - 1; i > 0; i-- {
@@ -71,7 +72,7 @@ func commit(shards *[Total][]byte, leaves *[Total]chain.Hash) *Encoding {
 	}
 	e := new(Encoding)
 	for i, data := range shards {
-		proof := make([]byte, 0, ProofBytes)
+		proof := append(make([]byte, 0, ProofBytes), starts[i][:]...)
 		for node := Total + i; node > 1; node /= 2 {
 			proof = append(proof, tree[node^1][:nodeBytes]...)
 		}
@@ -80,9 +81,9 @@ func commit(shards *[Total][]byte, leaves *[Total]chain.Hash) *Encoding {
 	return e
 }
 
-func leafHash(index int, data []byte) (sum chain.Hash) {
+func leafHash(index int, s start, data []byte) (sum chain.Hash) {
 	h := sha256.New()
-	h.Write([]byte{0, byte(index)})
+	h.Write([]byte{0, byte(index), s[0], s[1]})
 	h.Write(data)
 	h.Sum(sum[:0])
 	return sum

@@ -5,9 +5,9 @@
 // successive blocks forms stripe i, and a route that was learnt for a stripe
 // serves the next block too.
 //
-// The payload is the body followed by the diff, padded with zeros and cut into
+// The payload is the diff followed by the body, padded with zeros and cut into
 // Needed equal chunks. A systematic Cauchy Reed-Solomon code over GF(2^8) adds
-// the rest.
+// the rest. So the first chunks hold writes that can be read without decoding.
 package coding
 
 import (
@@ -28,12 +28,7 @@ const (
 )
 
 // dataChunks are the payload itself.
-var dataChunks = func() (s Set) {
-	for i := range Needed {
-		s.Add(i)
-	}
-	return s
-}()
+var dataChunks = First(Needed)
 
 var errTooFew = errors.New("too few chunks to rebuild a block")
 
@@ -56,14 +51,14 @@ func Encode(body *chain.Body, diff *chain.Diff) *Encoding { return Complete(body
 // Complete is Encode for one who holds some of the chunks, and works out only
 // the others. If Root is then that of the held chunks, all are the signed ones.
 func Complete(body *chain.Body, diff *chain.Diff, held *Encoding) *Encoding {
-	front, back := body.Bytes(), diff.Bytes()
+	front, back := diff.Bytes(), body.Bytes()
 	size := ChunkBytes(len(front) + len(back))
 	var shards [Total][]byte
 	var leaves [Total]chain.Hash
-	missing := Everything()
+	missing, starts := Everything(), startsOf(diff, size)
 	for i, c := range held {
 		if c != nil && len(c.data) == size {
-			shards[i], leaves[i] = c.data, c.leaf
+			shards[i], leaves[i], starts[i] = c.data, c.leaf, c.start()
 			missing.Remove(i)
 		}
 	}
@@ -84,11 +79,11 @@ func Complete(body *chain.Body, diff *chain.Diff, held *Encoding) *Encoding {
 	inParallel(cores, func(core int) {
 		for i := core; i < Total; i += cores {
 			if missing.Has(i) {
-				leaves[i] = leafHash(i, shards[i])
+				leaves[i] = leafHash(i, starts[i], shards[i])
 			}
 		}
 	})
-	return commit(&shards, &leaves)
+	return commit(&shards, &starts, &leaves)
 }
 
 // Decode rebuilds a block from at least Needed chunks under its chunk root;
@@ -124,7 +119,7 @@ func Decode(h *chain.Header, chunks *Encoding) (*chain.Block, error) {
 	derive(&shards, known, dataChunks.Without(known), coresFor(size))
 
 	b, end := &chain.Block{Header: h}, h.PayloadBytes()
-	b.Body, b.Diff = chain.PayloadOf(payload[:h.BodyLen:h.BodyLen], payload[h.BodyLen:end:end])
+	b.Body, b.Diff = chain.PayloadOf(payload[h.DiffLen:end:end], payload[:h.DiffLen:h.DiffLen])
 	if b.Body.Hash() != h.BodyHash || b.Diff.Hash() != h.DiffHash {
 		return nil, ErrInconsistent
 	}

@@ -139,7 +139,7 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     const fields = {
       Announce: { header: Buffer.concat([raw, signature]) },
       Finality: { certificate },
-      Chunk: { proof: Buffer.alloc(140, 1), data: raw }
+      Chunk: { proof: Buffer.alloc(142, 1), data: raw }
     }
     const limits = publishedLimits()
     assert.ok(limits.length >= 26)

@@ -7,7 +7,7 @@ import { test } from 'node:test'
 import { setImmediate as settled } from 'node:timers/promises'
 import { ZERO_HASH, fromHex, sha256, toHex, uint } from '../src/bytes.js'
 import { Genesis, verifyPayload } from '../src/chain.js'
-import { chunkRoot, encodeChunks } from '../src/chunks.js'
+import { chunkRoot } from '../src/chunks.js'
 import { Follower } from '../src/follower.js'
 import { State } from '../src/state.js'
 import { decodeFrames, encodeFrame } from '../src/wire.js'
@@ -45,7 +45,7 @@ test('block 1 has the published hash, contents and roots', () => {
   assert.deepEqual(block.transactions.map(String), ['hello', 'world'])
   assert.deepEqual(block.writes.map(w => `${w.key}=${w.value}`), ['key0=value0', 'key1=value1', 'key2=null'])
   assert.equal(toHex(new State().apply(block).root), vectors.block1.stateRoot)
-  assert.equal(toHex(chunkRoot(encodeChunks(block))), vectors.block1.chunkRoot)
+  assert.equal(toHex(chunkRoot(block)), vectors.block1.chunkRoot)
 })
 
 test('1,000 keys have the root in state.md', () => {
