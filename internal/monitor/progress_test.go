@@ -70,7 +70,7 @@ func (u catchUp) play() (samples []Sample) {
 		c.Bytes.Certified, c.Bytes.Target, c.Counters.PayloadBytesSaved = bytes(final), bytes(top), bytes(received)
 		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
 		if u.spreadCost > 0 {
-			c.Window.Spread = spread(head)
+			c.Window.LiveBytes, c.Window.DiffBytes = int64(1e6*spread(head)), 1e6
 			if cold {
 				disk.ReadBytes += bytes(step * spread(head))
 			}

@@ -51,7 +51,7 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 		payloadBytes:   float64(c.Counters.PayloadBytesSaved),
 		stateBytes:     float64(c.Counters.StateBytesImported),
 		busy:           c.Applying.Seconds(),
-		spread:         c.Window.Spread,
+		spread:         float64(c.Window.LiveBytes) / float64(max(c.Window.DiffBytes, 1)),
 		spreadAhead:    c.Window.Plan.SpreadAhead,
 		readBytes:      float64(s.Disk.ReadBytes),
 		cores:          float64(cores),

@@ -72,7 +72,9 @@ func (s *Stages) extend(target *node) {
 		return
 	}
 	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
-	path, _ = leading(path, int64(s.state.WindowBytes()))
+	if path, _ = leading(path, int64(s.state.WindowBytes())); len(path) > tipBlocks {
+		s.beginWindow(path)
+	}
 	s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 }
 
@@ -115,7 +117,7 @@ func (s *Stages) move(path []*node, final uint64, cost machine.Cost, job func() 
 		err = job()
 		reached = s.state.Head()
 	}, func() {
-		s.applier.busy = false
+		s.applier.busy, s.replayer.window = false, nil
 		s.applier.spent, s.applier.began = s.applier.spent+s.env.Now().Sub(s.applier.began), time.Time{}
 		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
 			s.at = path[i]

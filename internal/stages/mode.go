@@ -226,7 +226,7 @@ func (s *Stages) fetchingReason() string {
 	switch whole, top := s.wholeHeight(), s.heaviest().Height; {
 	case !s.tree.OnBest(s.head):
 		return "fetching a heavier chain"
-	case s.replayer.spilled != nil:
+	case s.replayer.window != nil && s.replayer.window.spilled:
 		return "applying a large window of blocks; the head moves when it is done"
 	case whole <= s.head.Height && s.headersMissing(top) > tipBlocks:
 		return "fetching headers; the blocks come next"

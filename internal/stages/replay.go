@@ -27,6 +27,8 @@ const (
 	spilledAhead = 3
 	// shareUnits is the resolution of a window's progress.
 	shareUnits = 1 << 20
+	// shareGap is how old a window's reported progress may be.
+	shareGap = 250 * time.Millisecond
 )
 
 type replayer struct {
@@ -35,24 +37,27 @@ type replayer struct {
 	plan     state.Plan
 	// planBlocks is about how many blocks the planned window will take.
 	planBlocks uint64
-	spread     float64
-	spilled    *spilledWindow // nil unless one is under way
+	window     *window // nil unless one is under way
 }
 
-type spilledWindow struct {
-	last *node
-	done atomic.Uint32 // in shareUnits
+// window is many blocks that are being applied as one.
+type window struct {
+	last      *node
+	spilled   bool
+	diffBytes int64
+	liveBytes int64 // when it began
+	share     func() float64
 }
 
-// Window describes the replay of final blocks in windows larger than memory.
+// Window describes the applying of many blocks at once, final or not.
 type Window struct {
-	// Last is the height that the head will jump to, or zero if no such window is
+	// Last is the height that the head will jump to, or zero if no window is
 	// under way. Bytes is the payload up to there, and Share how much of the work
 	// is done, from 0 to 1.
 	Last, Bytes uint64
 	Share       float64
-	// Spread is that of the latest window, spilled or not; see state.Plan.
-	Spread float64
+	// DiffBytes are the window's, and LiveBytes the state's before it; see state.Plan.
+	DiffBytes, LiveBytes int64
 	// Plan is what the state wants next, and how much disk it lacks.
 	Plan state.Plan
 }
@@ -85,6 +90,7 @@ func (s *Stages) replay(target *node) {
 		return
 	}
 	path, _ = leading(path, int64(s.state.WindowBytes()))
+	s.beginWindow(path)
 	s.replayWindow(path, func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 }
 
@@ -104,28 +110,42 @@ func leading(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 }
 
 func (s *Stages) replaySpilled(path []*node) {
-	w := &spilledWindow{last: path[len(path)-1]}
-	s.replayer.spilled = w
+	var done atomic.Uint32 // in shareUnits
+	w := s.beginWindow(path)
+	w.spilled, w.share = true, func() float64 { return float64(done.Load()) / shareUnits }
 	last := w.last.Height
 	s.log.Info("replaying a window of blocks from disk", "from", path[0].Height, "to", last)
 	s.replayWindow(path, func(blocks state.Blocks) error {
-		return s.state.ApplySpilled(s.ctx, blocks, last, func(share float64) { w.done.Store(max(w.done.Load(), uint32(share*shareUnits))) })
+		return s.state.ApplySpilled(s.ctx, blocks, last, func(share float64) { done.Store(max(done.Load(), uint32(share*shareUnits))) })
 	})
+}
+
+// beginWindow has the status follow a path's progress, until the state has moved.
+func (s *Stages) beginWindow(path []*node) *window {
+	w := &window{last: path[len(path)-1]}
+	var before int64
+	_, w.diffBytes = leading(path, 1<<62)
+	before, w.liveBytes = s.state.Work()
+	w.share = func() float64 {
+		worked, _ := s.state.Work()
+		return min(float64(worked-before)/float64(max(w.diffBytes, 1)), 1)
+	}
+	s.replayer.window = w
 	s.watchWindow(w)
+	return w
 }
 
 // watchWindow keeps the status fresh while nothing else may be happening.
-func (s *Stages) watchWindow(w *spilledWindow) {
-	if s.replayer.spilled == w {
-		s.after(time.Second, func() { s.watchWindow(w) })
+func (s *Stages) watchWindow(w *window) {
+	if s.replayer.window == w {
+		s.after(shareGap, func() { s.watchWindow(w) })
 	}
 }
 
 // replayWindow applies a path, and has the state plan the next.
 func (s *Stages) replayWindow(path []*node, apply func(state.Blocks) error) {
 	goal, last := s.durable.Final[0].Last, path[len(path)-1].Height
-	_, bytes := leading(path, 1<<62)
-	s.replayer.spread = float64(s.replayer.plan.LiveBytes) / float64(max(bytes, 1))
+	bytes := s.replayer.window.diffBytes
 	var plan state.Plan
 	s.change(path, last, func(blocks state.Blocks) error {
 		err := apply(blocks)
@@ -142,7 +162,7 @@ func (s *Stages) adopt(plan state.Plan, diffBytes int64) {
 	if plan.LackingBytes > 0 && r.plan.LackingBytes == 0 {
 		s.log.Warn("the disk will fill before the node has caught up", "lacking", units.Bytes(plan.LackingBytes))
 	}
-	r.plan, r.planBlocks, r.spilled = plan, min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1))), nil
+	r.plan, r.planBlocks = plan, min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1)))
 	s.wanting.gapsKnown = false
 }
 
@@ -162,12 +182,14 @@ func (r *replayer) diskAdvice() string {
 	return ""
 }
 
-// reportWindow adds a spilled window's progress to a status.
+// reportWindow adds a window's progress to a status.
 func (s *Stages) reportWindow(status *Status) {
-	status.Bytes.Replayed, status.Window = status.Bytes.Head, Window{Spread: s.replayer.spread, Plan: s.replayer.plan}
-	if w := s.replayer.spilled; w != nil {
+	status.Bytes.Replayed, status.Window = status.Bytes.Head, Window{Plan: s.replayer.plan}
+	_, status.Window.LiveBytes = s.state.Work()
+	if w := s.replayer.window; w != nil {
+		status.Window.DiffBytes, status.Window.LiveBytes = w.diffBytes, w.liveBytes
 		status.Window.Last, status.Window.Bytes = w.last.Height, uint64(w.last.BytesSince(s.head))
-		status.Window.Share = float64(w.done.Load()) / shareUnits
+		status.Window.Share = w.share()
 		status.Bytes.Replayed += uint64(status.Window.Share * float64(status.Window.Bytes))
 	}
 }

@@ -134,17 +134,19 @@ func TestARestartAmidSpilledWindowsDoesNotWaitForThemAndKnowsWhatIsSaved(t *test
 	n.wantHead(tip.at(before.Saved.Diffs))
 }
 
-func TestTheStatusMovesWithinASpilledWindow(t *testing.T) {
-	w := newWorld()
-	tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
-	n.mustBoot()
-	serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Last > 0 })
-	before, job := n.Status(), n.queues[machine.Apply][0]
-	job.run()
-	n.pass(2 * time.Second)
-	if s := n.Status(); s.Head != before.Head || s.ApplyingSince.IsZero() || s.Window.Share != 1 ||
-		s.Bytes.Replayed != s.Bytes.Head+s.Window.Bytes || s.Window.Bytes == 0 {
-		t.Fatalf("from %+v to %+v", before, s)
+func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
+	for spills := range 2 {
+		w := newWorld()
+		tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
+		n.mustBoot()
+		serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Last > 0 && (s.Window.Plan.SpillBytes > 0) == (spills > 0) })
+		before, job := n.Status(), n.queues[machine.Apply][0]
+		job.run()
+		n.pass(2 * time.Second)
+		if s := n.Status(); len(n.spills) != spills || s.Head != before.Head || s.ApplyingSince.IsZero() || before.Window.Share != 0 ||
+			s.Window.Share < 0.9 || s.Bytes.Replayed < s.Bytes.Head+s.Window.Bytes*9/10 || s.Window.Bytes == 0 {
+			t.Fatalf("from %+v to %+v", before, s)
+		}
 	}
 }
 
@@ -159,7 +161,7 @@ func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 			t.Errorf("the reason is %q", reason)
 		}
 		n.stuck[machine.Apply] = false
-		if catchUp(n, tip); n.Status().Window != (stages.Window{}) {
+		if catchUp(n, tip); n.Status().Window.Last != 0 || n.Status().Window.Plan != (state.Plan{}) {
 			t.Errorf("at the tip: %+v", n.Status().Window)
 		}
 	}

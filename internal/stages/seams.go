@@ -36,7 +36,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of state.Store.
 //
-// Read, Export, Durable and WindowBytes are called by any goroutine at any
+// Read, Export, Durable, WindowBytes and Work are called by any goroutine at any
 // time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -47,6 +47,7 @@ type State interface {
 	Finalize(height uint64)
 	Durable() chain.Ref
 	WindowBytes() int
+	Work() (diffBytes, liveBytes int64)
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool

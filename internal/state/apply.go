@@ -17,6 +17,8 @@ const (
 	// is one task however many writes it gets.
 	windowWritesPerBucket = 256
 	windowBytesPerBlock   = 256
+	// gatheringShare is about how much of a window's time goes on reading its diffs.
+	gatheringShare = 0.15
 )
 
 // Half of the memory budget is for pages, and half for a window.
@@ -29,6 +31,13 @@ func (s *Store) WindowBytes() int {
 	// Pages take twice their size while a window replaces them.
 	pages := min(int(head.buckets)*refMemoryBytes, s.pageBudgetBytes())
 	return max(s.options.MemoryBytes-2*pages, s.options.MemoryBytes/2) * 3 / 4
+}
+
+// Work is the bytes of diffs that have been applied in memory, which rises while
+// a window is under way, and the size of the live data.
+func (s *Store) Work() (diffBytes, liveBytes int64) {
+	head, _, _ := s.current()
+	return s.workedBytes.Load(), head.liveBytes
 }
 
 // line is a chain of versions that blocks extend: the head's, or a branch's.
@@ -70,6 +79,7 @@ func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, appl
 		if err != nil {
 			return cmp.Or(flush(), err)
 		}
+		s.workedBytes.Add(int64(gatheringShare * float64(len(b.Diff.Bytes()))))
 		window, diffBytes, writes = append(window, b), diffBytes+len(b.Diff.Bytes()), writes+b.Diff.Len()
 		if b.Ref.Height == final || b.Ref.Height > final && len(window) >= maxUndoBlocks || s.windowFull(len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
@@ -143,6 +153,7 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 	}
 	u.clean(v, cleanBytes)
 	handles := u.load(diffs)
+	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
 	if u.readAheadIfDense(v, len(handles)); u.cleansInAdvance() {
 		s.cleanInAdvance(u, v, int64(u.window.bytes))
 	}

@@ -47,6 +47,8 @@ type disk struct {
 	limits     limits
 	workers    int
 	tasks      *pool
+	// workedBytes of diffs have been through a window in memory; see Work.
+	workedBytes atomic.Int64
 }
 
 // version is the state at one block. It never changes.

@@ -32,6 +32,7 @@ type update struct {
 	// update visits much that the window does not.
 	sweepDepth int
 	taskWrites int
+	writeBytes float64    // what each write adds to workedBytes
 	scan       *readAhead // nil unless the window writes to much of the tree
 
 	*totals
@@ -126,6 +127,7 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 		return u.later(func() (outcome, error) {
 			t := u.tasks.take(u)
 			defer u.tasks.put(t)
+			defer u.workedBytes.Add(int64(u.writeBytes * float64(len(handles))))
 			t.writes = u.window.gather(t.writes, handles)
 			if err := t.work(refs, at, t.writes); err != nil {
 				return outcome{}, err

@@ -42,6 +42,9 @@ func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }
 
+// Work reports no progress within a window.
+func (s *State) Work() (diffBytes, liveBytes int64) { return 0, 0 }
+
 // Plan never asks for a window larger than memory.
 func (s *State) Plan(uint64) state.Plan { return state.Plan{} }
 
