@@ -9,4 +9,4 @@ events:
   - {do: reorg, at: 3s, depth: 10, length: 21}
 limits:
   - {metric: reorg_recovery_s, max: 10, group: others}
-  - {metric: reorg_recovery_s, max: 35, group: thin} # three times what the link needs
+  - {metric: reorg_recovery_s, max: 24, group: thin} # twice what the link needs

@@ -55,3 +55,14 @@ func TestChunksThatAreLateInABacklogAreNotPulledAgain(t *testing.T) {
 		t.Errorf("%d chunks pulled for each node and block", each)
 	}
 }
+
+func TestABlockIsCrowdedByAnyEarlierOneThatIsStillComing(t *testing.T) {
+	s := newStage(t, 1)
+	first := s.announceFull()
+	s.announceFull()
+	s.run(2 * time.Second)
+	s.supply(first, 0, 1)
+	if !s.announceFull().crowded {
+		t.Error("its parents will be blamed for the node's own queue")
+	}
+}

@@ -107,7 +107,8 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 	b := &block{header: h, seen: r.env.Now(), chunkBytes: coding.ChunkBytes(h.PayloadBytes()), own: from == nil}
 	if n := len(r.blocks); n > 0 {
 		last := r.blocks[n-1]
-		if r.crowds(last) {
+		// On a thin link, earlier blocks are still coming when the last has yet to begin.
+		if slices.ContainsFunc(r.blocks, r.crowds) {
 			b.crowded, last.crowded = true, true
 		} else {
 			last.chargePulls()
