@@ -207,3 +207,20 @@ func TestAnArchiveDoesNotReferANodeToItself(t *testing.T) {
 		t.Errorf("its only peer was referred %d times", shared)
 	}
 }
+
+func TestABacklogThatTheRelayIsBringingIsNotCalledStuck(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 5, kb)
+	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(source)
+	w.run(time.Second)
+	n.relaying = true
+	backlog := w.grow(tip(blocks), 20, kb)
+	source.publish(backlog, n)
+	for i := range backlog {
+		n.publish(backlog[i : i+1])
+		if w.run(time.Second); n.fetcher.Status().Stuck != "" {
+			t.Fatalf("after %d blocks: %s", i+1, n.fetcher.Status().Stuck)
+		}
+	}
+}

@@ -26,6 +26,9 @@ const (
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 
+	// awaitedFactor allows for answers that are longer than was guessed.
+	awaitedFactor = 2
+
 	// strangerRate, in bytes a second, is assumed until a peer has delivered. It
 	// is low so that a stream of new identities cannot win the urgent work.
 	strangerRate = 256 << 10

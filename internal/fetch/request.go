@@ -49,6 +49,7 @@ func (f *Fetcher) open(r *request) {
 	r.dueAt = now.Add(min(minOverdue+overdueFactor*s.expected(r.bytes), limit+2*s.peer.RTT))
 	s.requests = append(s.requests, r)
 	s.openBytes += r.bytes
+	s.awaited += awaitedFactor * r.bytes
 	f.requests = append(f.requests, r)
 	f.counters.Requests++
 
@@ -86,6 +87,7 @@ func (f *Fetcher) retire(r *request) {
 	f.release(r)
 	s.requests = slices.Delete(s.requests, i, i+1)
 	s.openBytes -= r.bytes
+	s.awaited = min(s.awaited, awaitedFactor*s.openBytes)
 	i = slices.Index(f.requests, r)
 	if f.requests = slices.Delete(f.requests, i, i+1); len(f.requests) == 0 {
 		f.asked = nil // a map never shrinks
@@ -226,14 +228,16 @@ func (r *request) late(now time.Time, quiet, excuse time.Duration) bool {
 	return now.Sub(later(r.sentAt, s.heardAt)) > quiet+2*s.peer.RTT || now.After(r.dueAt) && now.Sub(r.sentAt) > excuse
 }
 
-// listen notes what has come from a peer since it was last looked at.
+// listen notes what has come from a peer since it was last looked at. Far more
+// than was asked for is junk, and is no sign of life, nor of a full link.
 func (f *Fetcher) listen(s *source, now time.Time) {
-	if arrived := f.env.Arrived(s.peer, wire.Bulk); arrived > s.arrived {
-		bytes := int(min(arrived-s.arrived, int64(s.openBytes)))
+	arrived := f.env.Arrived(s.peer, wire.Bulk)
+	if bytes := int(min(arrived-s.arrived, int64(s.openBytes), int64(s.awaited))); bytes > 0 {
 		s.inflow.add(now, bytes)
 		f.inflow.add(now, bytes)
-		s.arrived, s.heardAt = arrived, now
+		s.awaited, s.heardAt = s.awaited-bytes, now
 	}
+	s.arrived = arrived
 }
 
 // useless reports that the ledger no longer needs anything that r asks for.

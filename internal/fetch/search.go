@@ -22,6 +22,8 @@ type lack struct {
 // to date and nothing in the address book to poison.
 type search struct {
 	progressAt  time.Time // when data last came, or nothing was missing
+	saved       uint64    // the height up to which blocks are saved, by whatever way they came
+	savedAt     time.Time
 	sharedSince time.Time // when an archive began to refuse what it has shared
 	nextAt      time.Time
 	gap         time.Duration
@@ -167,6 +169,9 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 // explain says why the download stands still, if it does.
 func (r *round) explain() {
 	var why string
+	if saved := r.status.Saved.Diffs; saved != r.search.saved {
+		r.search.saved, r.search.savedAt = saved, r.now
+	}
 	switch {
 	case r.now.Sub(r.search.progressAt) < stuckAfter:
 	case len(r.sources) == 0:
@@ -175,7 +180,7 @@ func (r *round) explain() {
 		why = fmt.Sprintf("no peer's chain reaches height %d", r.unreached)
 	case r.unheld.height > 0:
 		why = fmt.Sprintf("no peer supplies the %s at height %d; searching for one that does", r.unheld.what, r.unheld.height)
-	default:
+	case r.now.Sub(r.search.savedAt) >= stuckAfter:
 		why = "the peers that claim the missing data are slow, busy or withholding it"
 	}
 	if why != "" && r.search.stuck == "" {

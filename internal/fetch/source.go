@@ -39,6 +39,7 @@ type source struct {
 	// How it serves.
 	requests    []*request // oldest first
 	openBytes   int
+	awaited     int     // bytes that may yet count as coming in answer to those
 	bytes       float64 // delivered in seconds; both decay
 	seconds     float64
 	repliedAt   time.Time
