@@ -70,12 +70,14 @@ type Core struct {
 	Fetcher *fetch.Fetcher
 	Server  *serve.Server
 
-	passed func(Step, *chain.Header)
+	passed      func(Step, *chain.Header)
+	unpublished func(*chain.Header) bool
 }
 
 // New recovers what was saved and starts the policies.
 func New(env machine.Env, cfg Config) (*Core, error) {
 	c := &Core{Env: env, Genesis: cfg.Stages.Genesis, Log: cfg.Log, passed: cfg.Passed}
+	c.unpublished = func(*chain.Header) bool { return false }
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
@@ -94,13 +96,13 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers
 	archive := cfg.Stages.History == 0
-	c.Fetcher = fetch.New(env, c.Stages, c.Peers, c.Log, fetch.Config{
+	c.Fetcher = fetch.New(env, embargoed{c.Stages, c}, c.Peers, c.Log, fetch.Config{
 		Genesis:     c.Genesis,
 		Archive:     archive,
 		MemoryBytes: cfg.Stages.MemoryBytes,
 		Relaying:    func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
 	})
-	c.Server = serve.New(env, c.Stages, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
+	c.Server = serve.New(env, embargoed{c.Stages, c}, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
 	c.Propagation = cfg.Propagation(c)
 
 	c.Stages.Listen(stages.Listener{

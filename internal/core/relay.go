@@ -11,6 +11,7 @@ func Relay(codec relay.Codec) func(*Core) Propagation {
 	return func(c *Core) Propagation {
 		r := relay.New(c.Env, c.Peers, relayLedger{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced, Codec: codec})
 		c.Stages.Listen(stages.Listener{Saved: r.Saved})
+		c.unpublished = r.Unpublished
 		return r
 	}
 }

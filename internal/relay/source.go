@@ -22,6 +22,9 @@ func (s *source) awaits(h *chain.Header) bool {
 	return slices.ContainsFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Hash() == h.Hash() })
 }
 
+// Unpublished reports whether a block of this node's own sequencer still waits its turn.
+func (r *Relay) Unpublished(h *chain.Header) bool { return r.source.awaits(h) }
+
 // Publish sends a verified block of this node's own sequencer on its way. The
 // caller gives it to the ledger. A backlog leaves at a pace that ordinary links
 // can follow; what is too much of one is left for the peers to fetch.

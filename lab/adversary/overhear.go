@@ -29,6 +29,9 @@ func (a *Adversary) servesOrphan() bool {
 
 // overhear sees every message on its way to the core.
 func (a *Adversary) overhear(c *contact, m wire.Message) {
+	if a.does(scenario.Foretell) && c.ID == a.cfg.Roster.plan.Nodes[a.cfg.Roster.plan.Sequencer].ID() {
+		a.foretell(c, m)
+	}
 	switch m := m.(type) {
 	case *wire.Announce:
 		a.memory.note(m.Header)
@@ -45,6 +48,32 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 	case *wire.Have:
 		if c.victim && a.does(scenario.Leech) && m.Need == wire.Done {
 			a.env.Send(c.Peer, &wire.Pull{Block: m.Block, Chunks: m.Chunks})
+		}
+	}
+}
+
+// foretell asks the sequencer's node what follows each block, and tells the victims.
+func (a *Adversary) foretell(source *contact, m wire.Message) {
+	const id = 1 << 60 // which the core's requests never reach
+	var ahead []*chain.Header
+	switch m := m.(type) {
+	case *wire.Announce:
+		a.env.Send(source.Peer, &wire.GetHeaders{ID: id, First: m.Header.Height + 1, Count: 64})
+		a.env.Send(source.Peer, &wire.Status{Poll: true})
+	case *wire.Status:
+		if m.Best != nil {
+			ahead = []*chain.Header{m.Best}
+		}
+	case *wire.Headers:
+		if m.ID == id {
+			ahead = m.Headers
+		}
+	}
+	for _, h := range slices.Backward(ahead) {
+		for _, c := range a.joined {
+			if c.victim {
+				a.env.Send(c.Peer, &wire.Announce{Header: h})
+			}
 		}
 	}
 }

@@ -439,7 +439,7 @@
   new: 'false'
   test: TestAStrangerGetsNoDetour
 - name: A detour holds no more than its window
-  always: 'number < d.first+uint64(d.size())'
+  always: 'number < d.first+uint64(d.size()+d.recalled)'
   test: TestADetourHoldsNoMoreThanItsWindow
 - name: An unused window is recalled when another wants it
   file: internal/p2p/detour_window.go
@@ -473,6 +473,11 @@
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
+- name: Junk is not taken for the node's own intake
+  file: internal/fetch/request.go
+  old: ', int64(s.awaited))'
+  new: ')'
+  test: TestJunkBeyondWhatWasAskedForExcusesNoRequest
 - name: What is announced and withheld is asked of another (CVE-2024-52922)
   file: internal/fetch/request.go
   never: '!r.overdue && r.late(now, quiet, excuse)'
@@ -698,3 +703,13 @@
   old: 'famished >= starvingPeers'
   new: 'false'
   test: TestAFamineIsAnsweredInTheNextBlockWithoutBeingAskedAndThenForgotten
+- name: A thin link's queue is not blamed on its parents
+  file: internal/relay/block.go
+  old: 'slices.ContainsFunc(r.blocks, r.crowds)'
+  new: 'r.crowds(last)'
+  test: TestABlockIsCrowdedByAnyEarlierOneThatIsStillComing
+- name: A source shows no header of a backlog before its turn
+  file: internal/core/relay.go
+  old: 'c.unpublished = r.Unpublished'
+  package: lab/adversary
+  test: TestABacklogCannotBeAnnouncedBeforeItsSourceDoes

@@ -151,6 +151,7 @@ const (
 	Replay           Behaviour = "replay"
 	FalseTip         Behaviour = "false-tip"
 	FalseCapacity    Behaviour = "false-capacity"
+	Foretell         Behaviour = "foretell"
 	OrphanedBranch   Behaviour = "orphaned-branch"
 	PoisonAddresses  Behaviour = "poison-addresses"
 	FillSlots        Behaviour = "fill-slots"
@@ -163,7 +164,7 @@ const (
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
-	FalseCapacity, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
+	FalseCapacity, Foretell, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 }
 
 // Network is the map and what happens to packets on it.
