@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
 | **Peers** | |
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
+| [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
 | **Catching up** | |

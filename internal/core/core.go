@@ -20,7 +20,7 @@ import (
 
 // Config is the policies' settings and what they keep their data in.
 type Config struct {
-	Peers  peerset.Config // New fills in Network, Log and Replaying
+	Peers  peerset.Config // New fills in Network, Log, Replaying and Uplink
 	Stages stages.Config
 	Store  stages.Store
 	State  stages.State
@@ -72,12 +72,14 @@ type Core struct {
 
 	passed      func(Step, *chain.Header)
 	unpublished func(*chain.Header) bool
+	uplink      func() int // in bytes a second, if Propagation measures it
 }
 
 // New recovers what was saved and starts the policies.
 func New(env machine.Env, cfg Config) (*Core, error) {
 	c := &Core{Env: env, Genesis: cfg.Stages.Genesis, Log: cfg.Log, passed: cfg.Passed}
 	c.unpublished = func(*chain.Header) bool { return false }
+	c.uplink = func() int { return 0 }
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
@@ -93,6 +95,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	}
 	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
 	cfg.Peers.Replaying = c.Stages.Replaying
+	cfg.Peers.Uplink = func() int { return c.uplink() }
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers
 	archive := cfg.Stages.History == 0

@@ -12,6 +12,7 @@ func Relay(codec relay.Codec) func(*Core) Propagation {
 		r := relay.New(c.Env, c.Peers, relayLedger{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced, Codec: codec})
 		c.Stages.Listen(stages.Listener{Saved: r.Saved})
 		c.unpublished = r.Unpublished
+		c.uplink = r.Uplink
 		return r
 	}
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// maxConnections is above the peer set's slots and maxStrangers together, so
 	// peers cannot reach it.
-	maxConnections   = 768
+	maxConnections   = 1024
 	handshakeTimeout = 5 * time.Second
 )
 

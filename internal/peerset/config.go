@@ -25,6 +25,8 @@ type Config struct {
 	Log   *slog.Logger // nil logs nothing
 	// Replaying, if not nil, reports that the head waits for the node and not for its peers.
 	Replaying func() bool
+	// Uplink, if not nil, is the rate at which the node can relay, in bytes a second.
+	Uplink func() int
 	// OnBan, if not nil, hears of each peer that is banned for lying.
 	OnBan func(id wire.PeerID, reason string)
 }

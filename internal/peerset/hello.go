@@ -107,6 +107,9 @@ func (s *Set) onGoodbye(c *conn, m *wire.Goodbye) {
 	if m.Reason == wire.ByeOtherNetwork && c.dial != nil {
 		s.otherNetwork(c)
 	}
+	if m.Reason == wire.ByeFull && c.dial != nil && c.purpose == wire.ForRandom {
+		s.crowdedOutAt = s.env.Now()
+	}
 	if c.dial != nil && c.phase == awaitHello {
 		s.dialFailed(c.dial, "refused: "+m.Reason.String())
 		if m.Reason == wire.ByeFull {

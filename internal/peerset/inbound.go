@@ -49,6 +49,18 @@ func (s *Set) callers() []*conn {
 	return s.peersThat(func(c *conn) bool { return c.dial == nil && !s.pinned(c.ID) })
 }
 
+func (s *Set) inboundSlots() int {
+	if s.cfg.Uplink == nil {
+		return InboundSlots
+	}
+	return InboundSlotsFor(s.cfg.Uplink())
+}
+
+// InboundSlotsFor is how many callers a node keeps if it can relay so many bytes a second.
+func InboundSlotsFor(uplink int) int {
+	return min(max(InboundSlots, uplink/uplinkPerSlot), maxInboundSlots)
+}
+
 // turnsAway reports whether a caller is refused a slot: one that only wants a
 // near peer can find another, and one whose host has just done badly here must
 // not displace a peer that has not. Under siege, a caller must have a better
@@ -62,7 +74,8 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 		return true
 	}
 	callers := s.callers()
-	if len(callers) < InboundSlots {
+	slots := s.inboundSlots()
+	if len(callers) < slots {
 		return false
 	}
 	if s.score(c) < poorScore/2 {
@@ -79,16 +92,19 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 // nearInboundFull reports whether enough callers have come for nearness. Those
 // that have long been useless do not count, or idlers could keep others out.
 func (s *Set) nearInboundFull(now time.Time) bool {
-	return nearInbound <= s.count(func(c *conn) bool {
+	return nearInbound*s.inboundSlots()/InboundSlots <= s.count(func(c *conn) bool {
 		return c.dial == nil && c.purpose == wire.ForNear && (now.Sub(c.since) < probation || s.score(c) > 0)
 	})
 }
 
 // makeRoom evicts an inbound peer if all the slots are taken.
 func (s *Set) makeRoom(now time.Time, newcomer *conn) {
-	if callers := s.callers(); len(callers) >= InboundSlots && !s.pinned(newcomer.ID) {
-		s.counters.Evictions++
-		s.drop(s.victim(now, callers), wire.ByeFull)
+	// A second eviction gives back slots that the uplink no longer carries.
+	for range 2 {
+		if callers := s.callers(); len(callers) >= s.inboundSlots() && !s.pinned(newcomer.ID) {
+			s.counters.Evictions++
+			s.drop(s.victim(now, callers), wire.ByeFull)
+		}
 	}
 }
 

@@ -24,6 +24,10 @@ const (
 	// InboundSlots leaves room to spare when half of all nodes are behind NAT,
 	// and the rest take twice RandomSlots+NearSlots on average.
 	InboundSlots = 96
+	// Where nearly all are behind NAT, slots run out long before wide uplinks do.
+	// So a node has one for each uplinkPerSlot bytes a second, up to maxInboundSlots.
+	uplinkPerSlot   = 2_500_000 / 8
+	maxInboundSlots = 3 * InboundSlots
 	// nearInbound stops a popular node from being everyone's near peer.
 	nearInbound = 5 * NearSlots / 2
 	// anchorCount random peers are dialled first after a restart, so that
@@ -98,6 +102,10 @@ const (
 	// new nodes get inbound peers and old ones lose their excess.
 	rotateEvery = 10 * time.Minute
 	saveEvery   = 2 * time.Minute
+	// A node that is crowded out waits yieldUnit times the cube of its outbound
+	// suppliers: a quarter of a second with 4, and 16 s with 16.
+	yieldUnit = 4 * time.Millisecond
+	maxYield  = 30 * time.Second
 	// An address that fails waits at most this long to be drawn again.
 	patience        = 5 * time.Minute
 	starvedPatience = 4 * time.Second

@@ -124,7 +124,7 @@ func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
 
 // fill dials for the slots that are empty.
 func (s *Set) fill(now time.Time) {
-	if s.cfg.Hidden {
+	if s.cfg.Hidden || s.yields(now) {
 		return
 	}
 	// Half of the slots wait for the book to grow. Otherwise the first nodes of
@@ -133,6 +133,18 @@ func (s *Set) fill(now time.Time) {
 	for n := s.held(wire.ForRandom) + s.pending(now, wire.ForRandom); n < want && s.dialRandom(now); n++ {
 	}
 	s.searchNear(now)
+}
+
+// yields reports that empty slots are left so for now. Where there are not enough
+// listeners to fill everyone's, each dial only evicts another node, who dials in
+// turn. So the better a node is supplied, the longer it waits after finding one full.
+func (s *Set) yields(now time.Time) bool {
+	since := now.Sub(s.crowdedOutAt)
+	if since > maxYield || s.tip.stale(now) || now.Sub(s.betrayedAt) < grudge {
+		return false
+	}
+	n := s.count(func(c *conn) bool { return c.dial != nil && s.supplying(c) })
+	return since < time.Duration(n*n*n)*yieldUnit
 }
 
 func (s *Set) dialRandom(now time.Time) bool {

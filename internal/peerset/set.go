@@ -54,6 +54,7 @@ type Set struct {
 	started, ticked time.Time
 	failedAt        time.Time // when any peer last did
 	betrayedAt      time.Time
+	crowdedOutAt    time.Time // when a random peer last had no room for this node
 	reviewAt        time.Time
 	rotateAt        time.Time
 	timer           machine.Timer

@@ -206,6 +206,15 @@ func (r *Relay) Status() Status {
 	return s
 }
 
+// Uplink is the measured rate, in bytes a second, at which the node can relay for
+// further neighbours. A source has none to spare, however wide its link.
+func (r *Relay) Uplink() int {
+	if r.source.active {
+		return 0
+	}
+	return int(r.uplink.rate * 1000)
+}
+
 // neighbours yields the links in a fixed order.
 func (r *Relay) neighbours(yield func(*link) bool) {
 	for _, l := range r.links {

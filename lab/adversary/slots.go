@@ -61,7 +61,11 @@ func (a *Adversary) aim() {
 	})
 	share := siegeFactor * peerset.InboundSlots / float64(r.hostileCount())
 	count := max(int(math.Ceil(share*float64(len(targets)))), 8)
-	for i, node := range targets[:min(count, len(targets))] {
+	for i, node := range targets {
+		// A wide uplink may open more slots, and so gets more attackers.
+		if i*peerset.InboundSlots >= count*peerset.InboundSlotsFor(int(r.plan.Nodes[node].Link.Up/8)) {
+			continue
+		}
 		// Claiming to come for nearness uses up the room that victims keep for that.
 		d.wanted = append(d.wanted, want{node: node, purpose: []wire.Purpose{wire.ForRandom, wire.ForNear}[i%2]})
 	}

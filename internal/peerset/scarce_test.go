@@ -1,0 +1,44 @@
+package peerset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestInboundSlotsFollowTheUplinkUpAndDown(t *testing.T) {
+	r, _ := settled(t)
+	uplink := 2 * InboundSlots * uplinkPerSlot
+	r.cfg.Uplink = func() int { return uplink }
+	callers := byAffinity(r.crowd(5*InboundSlots, 5*InboundSlots, time.Millisecond))
+	if r.besiege(callers[:3*InboundSlots]); r.Counters().Inbound != 2*InboundSlots {
+		t.Errorf("a wide uplink keeps %d callers", r.Counters().Inbound)
+	}
+	uplink = 0
+	if r.besiege(callers[3*InboundSlots:]); r.Counters().Inbound != InboundSlots {
+		t.Errorf("once it has narrowed it keeps %d", r.Counters().Inbound)
+	}
+}
+
+func TestWhereEveryoneIsFullOnlyAPoorlySuppliedNodeKeepsDialling(t *testing.T) {
+	dials := func(suppliers int, halted bool) int {
+		r, crowd := settled(t)
+		for _, x := range crowd {
+			x.full = true
+		}
+		peers := r.inSlot(wire.ForRandom)
+		r.Close(peers[RandomSlots-1].peer)
+		r.dialled, r.halted = nil, halted
+		r.each(time.Minute, func() {
+			for _, x := range peers[:suppliers] {
+				r.Served(x.peer, 1<<16)
+			}
+		})
+		return len(r.dialled)
+	}
+	rich, poor, stale := dials(14, false), dials(2, false), dials(14, true)
+	if rich*4 > poor || rich*4 > stale {
+		t.Errorf("dials in a minute: %d with many suppliers, %d with few, %d with a stale tip", rich, poor, stale)
+	}
+}
