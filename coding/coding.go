@@ -5,9 +5,9 @@
 // successive blocks forms stripe i, and a route that was learnt for a stripe
 // serves the next block too.
 //
-// The payload is the body followed by the diff, padded with zeros and cut into
+// The payload is the diff followed by the body, padded with zeros and cut into
 // Needed equal chunks. A systematic Cauchy Reed-Solomon code over GF(2^8) adds
-// the rest.
+// the rest. So the first few chunks give the diff without any decoding.
 package coding
 
 import (
@@ -28,12 +28,7 @@ const (
 )
 
 // dataChunks are the payload itself.
-var dataChunks = func() (s Set) {
-	for i := range Needed {
-		s.Add(i)
-	}
-	return s
-}()
+var dataChunks = First(Needed)
 
 var errTooFew = errors.New("too few chunks to rebuild a block")
 
@@ -56,7 +51,7 @@ func Encode(body *chain.Body, diff *chain.Diff) *Encoding { return Complete(body
 // Complete is Encode for one who holds some of the chunks, and works out only
 // the others. If Root is then that of the held chunks, all are the signed ones.
 func Complete(body *chain.Body, diff *chain.Diff, held *Encoding) *Encoding {
-	front, back := body.Bytes(), diff.Bytes()
+	front, back := diff.Bytes(), body.Bytes()
 	size := ChunkBytes(len(front) + len(back))
 	var shards [Total][]byte
 	var leaves [Total]chain.Hash
@@ -124,9 +119,35 @@ func Decode(h *chain.Header, chunks *Encoding) (*chain.Block, error) {
 	derive(&shards, known, dataChunks.Without(known), coresFor(size))
 
 	b, end := &chain.Block{Header: h}, h.PayloadBytes()
-	b.Body, b.Diff = chain.PayloadOf(payload[:h.BodyLen:h.BodyLen], payload[h.BodyLen:end:end])
+	b.Body, b.Diff = chain.PayloadOf(payload[h.DiffLen:end:end], payload[:h.DiffLen:h.DiffLen])
 	if b.Body.Hash() != h.BodyHash || b.Diff.Hash() != h.DiffHash {
 		return nil, ErrInconsistent
 	}
 	return b, nil
+}
+
+// DiffChunks are those that hold a block's diff in clear.
+func DiffChunks(h *chain.Header) Set {
+	size := ChunkBytes(h.PayloadBytes())
+	return First((int(h.DiffLen) + size - 1) / size)
+}
+
+// Diff takes a block's diff from DiffChunks, without the others. It is nil unless
+// they are all there and give the signed one.
+func Diff(h *chain.Header, chunks *Encoding) *chain.Diff {
+	if h.CheckLimits() != nil {
+		return nil
+	}
+	size, wanted := ChunkBytes(h.PayloadBytes()), DiffChunks(h)
+	raw := make([]byte, 0, wanted.Len()*size)
+	for i := range wanted.All() {
+		if chunks[i] == nil || len(chunks[i].data) != size {
+			return nil
+		}
+		raw = append(raw, chunks[i].data...)
+	}
+	if diff := chain.DiffOf(raw[:h.DiffLen]); diff.Hash() == h.DiffHash {
+		return diff
+	}
+	return nil
 }

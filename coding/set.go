@@ -14,6 +14,9 @@ var _ = [Total]bool([2 * 64]bool{}) // two words are enough
 // Everything holds every index.
 func Everything() Set { return Set{^uint64(0), ^uint64(0)} }
 
+// First holds the indexes below n.
+func First(n int) Set { return Set{1<<uint(n) - 1, 1<<uint(max(0, n-64)) - 1} }
+
 func only(i int) Set { return Set{1 << uint(i), 1 << uint(i-64)} }
 
 // Has reports whether i is in the set.

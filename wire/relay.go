@@ -146,6 +146,10 @@ func (m *Offer) Fields(c *Codec) {
 type Subscribe struct {
 	Serial  uint32
 	Stripes coding.Set
+	// Those that are Held are not wanted until HoldMs after the receiver sees the
+	// header of a full block, and in proportion sooner for a smaller one.
+	Held   coding.Set
+	HoldMs uint16
 }
 
 func (*Subscribe) Kind() Kind { return KindSubscribe }
@@ -153,14 +157,23 @@ func (*Subscribe) Kind() Kind { return KindSubscribe }
 func (m *Subscribe) Fields(c *Codec) {
 	Uint(c, 1, &m.Serial)
 	setField(c, 2, &m.Stripes)
+	setField(c, 3, &m.Held)
+	Uint(c, 4, &m.HoldMs)
 }
 
 // Grant lists the stripes that the sender will push. It answers a Subscribe
 // that adds stripes, and is sent again, with the latest serial, to revoke some.
-type Grant Subscribe
+type Grant struct {
+	Serial  uint32
+	Stripes coding.Set
+}
 
-func (*Grant) Kind() Kind        { return KindGrant }
-func (m *Grant) Fields(c *Codec) { (*Subscribe)(m).Fields(c) }
+func (*Grant) Kind() Kind { return KindGrant }
+
+func (m *Grant) Fields(c *Codec) {
+	Uint(c, 1, &m.Serial)
+	setField(c, 2, &m.Stripes)
+}
 
 // setField holds index i in bit i%8 of byte i/8.
 func setField(c *Codec, n Number, s *coding.Set) {

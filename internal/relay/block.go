@@ -23,9 +23,10 @@ type block struct {
 	arrived  [coding.Total]millis // for those in have
 	progress millis               // when the last new chunk came
 
-	done    bool // no more chunks are needed
-	doneAt  millis
-	rebuilt bool // doneAt is when the last needed chunk came
+	done        bool // no more chunks are needed
+	doneAt      millis
+	rebuilt     bool // doneAt is when the last needed chunk came
+	diffOffered bool
 
 	pledged, favours int // chunks that it has agreed to upload, and those beyond anyone's share
 	offered          bool
@@ -48,6 +49,7 @@ type exchange struct {
 	doneAt     millis // when it said Done
 
 	push   coding.Set // its subscriptions when the block began
+	held   coding.Set // of those, the ones that it does not want yet
 	roots  coding.Set // of those, the ones that a source sends to it before anyone
 	queued coding.Set // chunks ever queued for it
 	queue  []uint8    // of those, the ones still waiting
@@ -131,6 +133,7 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 		}
 		if x.push = l.child.stripes; !x.push.Empty() {
 			b.children = append(b.children, x)
+			r.holdBack(x)
 		}
 	}
 	slices.SortStableFunc(b.children, sendOrder)

@@ -11,6 +11,7 @@ import (
 type child struct {
 	stripes coding.Set
 	order   []uint8 // in which they were granted; some may since have gone
+	hold    hold
 	serial  uint32
 	credit  int // stripes that it may still add in this round
 	offers  int // made to it
@@ -81,6 +82,7 @@ func (g *grants) spare(l *link, s standing) int {
 func (r *Relay) onSubscribe(l *link, m *wire.Subscribe) {
 	added := m.Stripes.Without(l.child.stripes)
 	l.child.stripes, l.child.serial = l.child.stripes.And(m.Stripes), m.Serial
+	l.child.hold = hold{m.Held, min(millis(m.HoldMs), maxHold)}
 	if added.Empty() {
 		return
 	}

@@ -35,6 +35,7 @@ type timing struct {
 	round       int
 	unneeded    int    // blocks in a row that the ledger did not want
 	grace       millis // added to the slack before a chunk is overdue
+	order       order
 	planTimer   machine.Timer
 }
 
@@ -58,6 +59,7 @@ type parent struct {
 	serial     uint32
 	awaited    uint32 // the serial that asked last for more
 	spare      int
+	hold       hold // as it was last told
 
 	revoked   int // stripes that it has taken back since the last block began
 	revokedAt time.Time
@@ -161,6 +163,7 @@ func (r *Relay) learnTimes(b *block) {
 		t.queued = b.sharedLateness(middle)
 	}
 	t.perByte = (b.doneAt - first) / millis(coding.Needed*b.chunkBytes)
+	t.order.learn(b, !t.trained)
 	t.trained = true
 }
 

@@ -74,6 +74,17 @@ const (
 	queueToll          millis = 0.3
 )
 
+// The diff first.
+const (
+	thinIdle      millis = 60
+	diffWorth     millis = 150
+	diffLead      millis = 30
+	holdMargin    millis = 15
+	holdTolerance millis = 8
+	maxHold       millis = 1000
+	leastLead            = 2
+)
+
 // Trust.
 const (
 	// A neighbour may hold at most provenGrowth more stripes than it has delivered.

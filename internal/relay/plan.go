@@ -27,6 +27,7 @@ type planner struct {
 	total   int
 	readers [coding.Total]int // subscribers of each stripe
 	moved   coding.Set
+	diff    coding.Set // stripes that are worth diffWorth more than others
 	best    [coding.Total]option
 }
 
@@ -44,7 +45,7 @@ func (r *Relay) plan() {
 		return
 	}
 	r.endTrials()
-	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links)), readers: r.countReaders()}
+	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links)), readers: r.countReaders(), diff: r.timing.order.diff()}
 	for l := range r.neighbours {
 		if !l.parent.asked.Empty() && r.env.Now().Sub(l.parent.askedAt) > grantTimeout {
 			l.parent.asked, l.parent.spare = coding.Set{}, 0
@@ -69,8 +70,9 @@ func (r *Relay) plan() {
 	}
 	for p.improve(urgentGain, true) {
 	}
+	rearranged := p.arrange()
 	p.try()
-	p.subscribe()
+	p.subscribe(rearranged)
 }
 
 // survey finds the best new parent for each stripe whose best was changed.
@@ -103,11 +105,20 @@ func (p *planner) cheapestNew() int {
 	for n := range coding.Total {
 		stripe := (start + n) % coding.Total
 		if p.chosen[stripe] == nil && !p.moved.Has(stripe) && p.best[stripe].from != nil &&
-			(cheapest < 0 || p.best[stripe].cost < p.best[cheapest].cost) {
+			(cheapest < 0 || p.newCost(stripe) < p.newCost(cheapest)) {
 			cheapest = stripe
 		}
 	}
 	return cheapest
+}
+
+func (p *planner) newCost(stripe int) millis { return p.best[stripe].cost - worth(p.diff, stripe) }
+
+func worth(diff coding.Set, stripe int) millis {
+	if diff.Has(stripe) {
+		return diffWorth
+	}
+	return 0
 }
 
 func (p *planner) add() bool {
@@ -134,7 +145,7 @@ func (p *planner) improve(enough millis, urgent bool) bool {
 			}
 		}
 		if fresh >= 0 {
-			if gain := cost - p.best[fresh].cost - loyalty(p.readers[stripe]); gain > enough {
+			if gain := cost - worth(p.diff, stripe) - p.newCost(fresh) - loyalty(p.readers[stripe]); gain > enough {
 				enough, old, replacement = gain, stripe, fresh
 			}
 		}
@@ -173,7 +184,7 @@ func (p *planner) choose(stripe int) {
 }
 
 // subscribe asks for the new stripes. The old ones are kept until the grant.
-func (p *planner) subscribe() {
+func (p *planner) subscribe(rearranged []bool) {
 	added := make([]coding.Set, len(p.links))
 	for stripe, l := range p.chosen {
 		if l != nil && l != p.parents[stripe] && !l.parent.asked.Has(stripe) {
@@ -189,6 +200,8 @@ func (p *planner) subscribe() {
 			l.parent.asked = l.parent.asked.Or(added[l.slot])
 			p.sendSubscribe(l)
 			l.parent.awaited, l.parent.askedRound = l.parent.serial, p.timing.round
+		} else if rearranged[l.slot] {
+			p.sendSubscribe(l)
 		}
 	}
 }
@@ -196,7 +209,7 @@ func (p *planner) subscribe() {
 func (r *Relay) sendSubscribe(l *link) {
 	p := &l.parent
 	p.serial++
-	r.env.Send(l.peer, &wire.Subscribe{Serial: p.serial, Stripes: p.stripes.Or(p.asked)})
+	r.env.Send(l.peer, &wire.Subscribe{Serial: p.serial, Stripes: p.stripes.Or(p.asked), Held: p.hold.stripes, HoldMs: uint16(p.hold.wait)})
 }
 
 func (r *Relay) onGrant(l *link, m *wire.Grant) {
@@ -237,11 +250,11 @@ func (r *Relay) onGrant(l *link, m *wire.Grant) {
 // trim drops the worst stripes beyond the wanted number.
 func (r *Relay) trim(changed []bool, keep coding.Set) {
 	for excess := r.subscribed() - wantedStripes; excess > 0; excess-- {
-		readers := r.countReaders()
+		readers, diff := r.countReaders(), r.timing.order.diff()
 		worst, worstCost := -1, millis(0)
 		for stripe, l := range r.parents {
 			if l != nil && l.parent.proven > 0 && !keep.Has(stripe) {
-				if cost := l.cost(stripe, l.parent.stripes.Len()) - loyalty(readers[stripe]); worst < 0 || cost > worstCost {
+				if cost := l.cost(stripe, l.parent.stripes.Len()) - loyalty(readers[stripe]) - worth(diff, stripe); worst < 0 || cost > worstCost {
 					worst, worstCost = stripe, cost
 				}
 			}

@@ -20,9 +20,8 @@ type errand struct {
 	cameAt millis // never until it has
 }
 
-// downlinkWait is the longest that a chunk can have queued at this node's own
-// downlink between two times. The quickest long run of chunks gives its rate.
-func (b *block) downlinkWait(from, to millis) millis {
+// quickestChunk is a chunk's time on the downlink, by the quickest long run of them.
+func (b *block) quickestChunk() millis {
 	run := min(downlinkRun, len(b.inflow)-1)
 	if run < 1 {
 		return 0
@@ -31,9 +30,15 @@ func (b *block) downlinkWait(from, to millis) millis {
 	for i, at := range b.inflow[run:] {
 		quickest = min(quickest, at-b.inflow[i])
 	}
+	return quickest / millis(run)
+}
+
+// downlinkWait is the longest that a chunk can have queued at this node's own
+// downlink between two times.
+func (b *block) downlinkWait(from, to millis) millis {
 	first, _ := slices.BinarySearch(b.inflow, from)
 	last, _ := slices.BinarySearch(b.inflow, to)
-	return millis(last-first) * quickest / millis(run)
+	return millis(last-first) * b.quickestChunk()
 }
 
 // unexplainedLateness is how much later than the downlink explains the middle

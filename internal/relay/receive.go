@@ -94,6 +94,9 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 	}
 	r.hold(b, m.Chunk, now)
 	r.drain()
+	if !b.done {
+		r.offerDiff(b)
+	}
 	switch {
 	case b.done:
 	case b.have.Len() == coding.Needed:
@@ -109,7 +112,7 @@ func (r *Relay) hold(b *block, c *coding.Chunk, now millis) {
 	b.chunks[i], b.arrived[i], b.progress = c, now, now
 	b.have.Add(i)
 	for _, x := range b.children {
-		if x.push.Has(i) {
+		if x.push.Without(x.held).Has(i) {
 			r.enqueue(x, i)
 		}
 	}

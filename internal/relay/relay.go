@@ -49,6 +49,8 @@ import (
 type Ledger interface {
 	OfferHeaders(...*chain.Header) int
 	OfferBlock(*chain.Block) (int, error)
+	// Foresee is given the diff of a block that is not yet whole.
+	Foresee(*chain.Header, *chain.Diff)
 	// Needs is false for parts that are held, or of a block that is ruled out.
 	Needs(*chain.Header) (body, diff bool)
 	Finalized() *chain.Header
@@ -60,6 +62,7 @@ type Codec interface {
 	// Encode gives all of a block's chunks to one who holds some, or none.
 	Encode(b *chain.Block, held *coding.Encoding) *coding.Encoding
 	Decode(*chain.Header, *coding.Encoding) (*chain.Block, error)
+	Diff(*chain.Header, *coding.Encoding) *chain.Diff
 }
 
 type reedSolomon struct{}
@@ -70,6 +73,10 @@ func (reedSolomon) Encode(b *chain.Block, held *coding.Encoding) *coding.Encodin
 
 func (reedSolomon) Decode(h *chain.Header, chunks *coding.Encoding) (*chain.Block, error) {
 	return coding.Decode(h, chunks)
+}
+
+func (reedSolomon) Diff(h *chain.Header, chunks *coding.Encoding) *chain.Diff {
+	return coding.Diff(h, chunks)
 }
 
 // Config joins the relay to the rest of a node.
@@ -85,6 +92,7 @@ type Config struct {
 type Counters struct {
 	Blocks       uint64 // rebuilt from chunks
 	Inconsistent uint64 // whose signed chunks did not encode them
+	EarlyDiffs   uint64 // that came well before their blocks
 	Short        uint64 // for which neighbours had to be asked what they hold
 	Useful       uint64 // chunks that came before their block was complete
 	Surplus      uint64 // chunks that came twice, or too late

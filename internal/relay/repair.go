@@ -43,25 +43,39 @@ type supply struct {
 	cameAt   millis
 }
 
-// expect predicts when each subscribed chunk reaches the downlink.
+// expect notes what the subscriptions should bring of a block.
 func (r *Relay) expect(b *block) {
-	for stripe, l := range r.parents {
-		if l != nil {
-			b.supplies = append(b.supplies, supply{from: b.with(l), stripe: stripe, expected: l.ready(stripe)})
+	b.supplies = r.timetable(&r.parents, b.chunkBytes, !b.crowded)
+	for i, s := range b.supplies {
+		b.supplies[i].from = b.with(r.parents[s.stripe])
+	}
+}
+
+// timetable predicts when each stripe reaches the downlink, earliest first.
+func (r *Relay) timetable(parents *[coding.Total]*link, chunkBytes int, holding bool) (supplies []supply) {
+	for stripe, l := range parents {
+		if l == nil {
+			continue
 		}
+		ready := l.ready(stripe)
+		if h := l.parent.hold; holding && h.stripes.Has(stripe) {
+			ready = max(ready, l.parent.offset.median()+h.wait*millis(chunkBytes)/coding.MaxChunkBytes)
+		}
+		supplies = append(supplies, supply{stripe: stripe, expected: ready})
 	}
 	byExpected := func(a, b supply) int { return cmp.Compare(a.expected, b.expected) }
-	slices.SortStableFunc(b.supplies, byExpected)
+	slices.SortStableFunc(supplies, byExpected)
 	busyUntil := make([]millis, len(r.links))
-	for i := range b.supplies {
-		s := &b.supplies[i]
-		l := s.from.link
-		each := l.perChunk(b.chunkBytes)
+	for i := range supplies {
+		s := &supplies[i]
+		l := parents[s.stripe]
+		each := l.perChunk(chunkBytes)
 		start := max(s.expected, busyUntil[l.slot])
 		busyUntil[l.slot] = start + each
-		s.expected = min(start+each*firstChunkShare+l.parent.queueing(b.chunkBytes)*expectedQueueShare, r.timing.latest())
+		s.expected = min(start+each*firstChunkShare+l.parent.queueing(chunkBytes)*expectedQueueShare, r.timing.latest())
 	}
-	slices.SortStableFunc(b.supplies, byExpected)
+	slices.SortStableFunc(supplies, byExpected)
+	return supplies
 }
 
 // asked reports whether a neighbour was pulled from or subscribed to for a chunk.
@@ -370,6 +384,7 @@ func (r *Relay) onHave(l *link, m *wire.Have) {
 	case m.Need == wire.Short:
 		x.need = wire.Short
 		b.watchers++
+		r.release(x)
 		if r.sendNews(x); b.done && x.told.Empty() {
 			r.tell(x, b.have, wire.Done)
 		}

@@ -38,6 +38,9 @@ func (s *Stages) moveOn() {
 	if s.applier.busy || !s.footing.found {
 		return
 	}
+	if !s.foreseeable() {
+		s.dropForesight()
+	}
 	if s.reviewBranch(); s.at.Dead() {
 		s.unwind()
 		return
@@ -49,7 +52,9 @@ func (s *Stages) moveOn() {
 	target := s.tree.BestReady()
 	switch fork := s.tree.Fork(s.at, target); {
 	case !target.Beats(s.at.Header):
-		s.rehearse()
+		if !s.applyEarly() {
+			s.rehearse()
+		}
 	case fork != s.at:
 		s.switchTo(fork, target)
 	case s.durable.Final[0].Last > s.at.Height+tipBlocks:
@@ -67,7 +72,7 @@ func (s *Stages) extend(target *node) {
 		count = 1
 	}
 	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
-	if len(path) > 0 {
+	if len(path) > 0 && !s.adoptForeseen(path[0]) {
 		s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })
 	}
 }

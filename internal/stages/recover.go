@@ -121,6 +121,7 @@ func (s *Stages) survey() (run, done func()) {
 	s.footing.found, s.footing.unwind, s.footing.reset = false, false, false
 	s.applier.busy, s.snapshot = true, nil
 	s.dropBranch()
+	s.dropForesight()
 	var g ground
 	var err error
 	run = func() {

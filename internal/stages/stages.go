@@ -68,17 +68,18 @@ type Stages struct {
 	halt     string              // why, if the node is halted
 	failed   error
 
-	finality finality
-	saver    saver
-	applier  applier
-	rivalry  rivalry
-	replayer replayer
-	footing  footing
-	snapshot *snapshot // nil unless the state is being fetched
-	mending  mending
-	wanting  wanting
-	liveness liveness
-	counters Counters
+	finality  finality
+	saver     saver
+	applier   applier
+	rivalry   rivalry
+	foresight foresight
+	replayer  replayer
+	footing   footing
+	snapshot  *snapshot // nil unless the state is being fetched
+	mending   mending
+	wanting   wanting
+	liveness  liveness
+	counters  Counters
 
 	listeners []Listener
 	news      []func(Listener)

@@ -36,7 +36,7 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 		a.memory.chunk = m
 	case *wire.Subscribe:
 		if c.victim && a.does(scenario.FalseCapacity) {
-			a.env.Send(c.Peer, (*wire.Grant)(m))
+			a.env.Send(c.Peer, &wire.Grant{Serial: m.Serial, Stripes: m.Stripes})
 		}
 	case *wire.Offer:
 		if c.victim && a.does(scenario.Leech) && m.Spare > 0 {

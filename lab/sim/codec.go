@@ -55,3 +55,14 @@ func (c *codec) Decode(h *chain.Header, chunks *coding.Encoding) (*chain.Block, 
 	}
 	return coding.Decode(h, chunks)
 }
+
+func (c *codec) Diff(h *chain.Header, chunks *coding.Encoding) *chain.Diff {
+	known, ok := c.byHash[h.Hash()]
+	for i := range coding.DiffChunks(h).All() {
+		ok = ok && chunks[i] != nil && chunks[i].Root() == h.ChunkRoot
+	}
+	if ok {
+		return known.Block.Diff
+	}
+	return coding.Diff(h, chunks)
+}
