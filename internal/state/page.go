@@ -99,6 +99,21 @@ func halves(refs []ref, depth int) (left, right []ref) {
 	return refs[:n], refs[n:]
 }
 
+// refAlong finds the one that a path leads to among refs that tile a subtree.
+func refAlong(refs []ref, depth int, path *chain.Hash) *ref {
+	if len(refs) == 1 {
+		return &refs[0]
+	}
+	slot := bitsAt(path, depth, pageBits-depth%pageBits)
+	if len(refs) == pageSlots {
+		return &refs[slot]
+	}
+	for ; slot >= refs[0].slots(); refs = refs[1:] {
+		slot -= refs[0].slots()
+	}
+	return &refs[0]
+}
+
 func appendRef(b []byte, r *ref) []byte {
 	isPage := byte(0)
 	if r.isPage {

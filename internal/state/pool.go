@@ -27,6 +27,8 @@ func newPool(workers int) *pool {
 	return &pool{turns: make(chan struct{}, min(workers*tasksPerWorker, maxTasks))}
 }
 
+func (p *pool) size() int { return cap(p.turns) }
+
 // wait waits for a turn. A task never waits for another, so one comes.
 func (p *pool) wait() { p.turns <- struct{}{} }
 
@@ -56,6 +58,7 @@ func (p *pool) take(u *update) (t *task) {
 func (p *pool) put(t *task) {
 	// Whatever points into an old tree or window would keep it alive.
 	clear(t.writes)
+	clear(t.level)
 	clear(t.placed)
 	clear(t.owed)
 	t.owed = t.owed[:0]

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -25,10 +26,12 @@ type task struct {
 	ahead                  fetcher
 	pages                  []page
 	bucketsSeen, pagesSeen int
+	waited                 bool // for the disk, to judge by the time
 
 	// Reused from one bucket to the next.
 	old         bucket
 	writes      []write
+	level       []warming
 	reverse     []write
 	items       []item
 	entries     []entry
@@ -91,12 +94,17 @@ func (u *unfilled) fill(hashes []chain.Hash) *records {
 
 // work reads all that the task needs, and then updates the subtree.
 func (t *task) work(refs []ref, at position, writes []write) error {
+	if t.atTip() {
+		t.warm(refs, at.depth, writes)
+	}
+	start := time.Now()
 	if err := t.survey(refs, at.depth, writes); err != nil {
 		return err
 	}
 	if err := t.ahead.run(t.tree, &t.space); err != nil {
 		return err
 	}
+	t.waited = time.Since(start) > time.Duration(1+len(t.ahead.buckets))*missTime
 	return t.visit(refs, at, writes)
 }
 
@@ -116,8 +124,8 @@ func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
 			return err
 		}
 		t.pages = append(t.pages, refs)
-		// A page is seldom in a cache. This loop fetches all of its lines at
-		// once, where the recursion would wait for each in turn.
+		// In a window a page is seldom in a cache. This loop fetches all of its
+		// lines at once, where the recursion would wait for each in turn.
 		for i := range refs {
 			t.touched += refs[i].depth
 		}

@@ -53,7 +53,13 @@ type outcome struct {
 // run returns the new tree, and its root after each block of the window.
 func (u *update) run(root ref, handles []handle) (ref, []hashedMoment, error) {
 	u.sizeTasks(len(handles))
-	out, err := u.subtree([]ref{root}, position{}, handles)()
+	var out outcome
+	var err error
+	if u.atTip() {
+		out, err = u.byCrew(root, handles)
+	} else {
+		out, err = u.subtree([]ref{root}, position{}, handles)()
+	}
 	if err != nil {
 		return ref{}, nil, err
 	}
@@ -125,14 +131,8 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	if !u.worthSplitting(refs, at.depth, len(handles)) {
 		u.tasks.wait()
 		return u.later(func() (outcome, error) {
-			t := u.tasks.take(u)
-			defer u.tasks.put(t)
-			defer u.workedBytes.Add(int64(u.writeBytes * float64(len(handles))))
-			t.writes = u.window.gather(t.writes, handles)
-			if err := t.work(refs, at, t.writes); err != nil {
-				return outcome{}, err
-			}
-			return t.finish()
+			out, _, err := u.asTask(refs, at, handles)
+			return out, err
 		})
 	}
 	refs, inner, err := u.unfold(refs, at)
@@ -143,6 +143,19 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	leftHandles, rightHandles := partition(handles, at.depth)
 	left := u.subtree(leftRefs, at.child(0), leftHandles)
 	return u.both(refs, at, left, u.subtree(rightRefs, at.child(1), rightHandles))
+}
+
+// asTask uses a turn to update a subtree as one task, and says whether that
+// waited for the disk.
+func (u *update) asTask(refs []ref, at position, handles []handle) (out outcome, waited bool, err error) {
+	t := u.tasks.take(u)
+	defer u.tasks.put(t)
+	defer u.workedBytes.Add(int64(u.writeBytes * float64(len(handles))))
+	t.writes = u.window.gather(t.writes, handles)
+	if err = t.work(refs, at, t.writes); err == nil {
+		out, err = t.finish()
+	}
+	return out, t.waited, err
 }
 
 // unfold returns two or more refs that tile the same subtree as some others. It

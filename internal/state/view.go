@@ -60,15 +60,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		slot := bitsAt(&path, int(r.depth), pageBits)
-		if len(refs) == pageSlots {
-			r = &refs[slot]
-			continue
-		}
-		for ; slot >= refs[0].slots(); refs = refs[1:] {
-			slot -= refs[0].slots()
-		}
-		r = &refs[0]
+		r = refAlong(refs, int(r.depth), &path)
 	}
 	// The first block after the view's to write the key recorded the answer.
 	var value []byte

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"unsafe"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// warm brings into the core's cache the pages that a task's writes lead to.
+// Hardly any are there, and the recursion would wait for each in turn. Going a
+// level at a time, the processor fetches many at once.
+func (t *task) warm(refs []ref, depth int, writes []write) {
+	level := t.level[:0]
+	for i := range writes {
+		level = append(level, warming{refAlong(refs, depth, &writes[i].path), &writes[i].path})
+	}
+	for t.level = level; len(level) > 0; {
+		var last *ref
+		held := level[:0]
+		for _, w := range level {
+			if w.first != nil {
+				if held = append(held, w); w.ref != last {
+					t.touched += w.touchPage()
+				}
+				last = w.ref
+			}
+		}
+		level = held
+		for i := range level {
+			w := &level[i]
+			w.ref = refAlong(w.held(), int(w.depth), w.path)
+		}
+	}
+}
+
+type warming struct {
+	*ref
+	path *chain.Hash
+}
+
+// touchPage reads a byte of each cache line of a page in memory.
+func (r *ref) touchPage() (sum uint8) {
+	const lineBytes = 64
+	size := uintptr(len(r.held())) * unsafe.Sizeof(ref{})
+	if r.quarters() != nil {
+		size = unsafe.Sizeof(fullPage{})
+	}
+	bytes := unsafe.Slice((*uint8)(unsafe.Pointer(r.first)), size)
+	for i := 0; i < len(bytes); i += lineBytes {
+		sum += bytes[i]
+	}
+	return sum + bytes[size-1]
+}
