@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,10 @@ const (
 	// passingQueries are answered while a block is applied. They are too few to
 	// slow it, and more than a node gets in that time unless it is under load.
 	passingQueries = 16
-	// usualWait is a hundredth of the time between blocks. A block that is
-	// expected to take longer shares the cores at first: at its end it would meet
-	// all the queries that had waited.
-	usualWait = 20 * time.Millisecond
+	// usualWait keeps all but half a hundredth of the queries under 10 ms, with
+	// a block every two seconds. A block that is expected to take longer shares the
+	// cores at first: at its end it would meet all the queries that had waited.
+	usualWait = 15 * time.Millisecond
 	// longestWait is for a block that takes longer than expected, or fails.
 	longestWait = 2 * usualWait
 	// giveWayEvery keeps a run of blocks from holding queries most of the time.
@@ -28,7 +29,7 @@ type rightOfWay struct {
 
 	mu   sync.Mutex
 	last time.Time
-	took [2]time.Duration // the latest blocks; the quicker is expected again
+	took [3]time.Duration // the latest blocks
 }
 
 // passage is one block's.
@@ -44,17 +45,20 @@ func (r *rightOfWay) begin() {
 	defer r.mu.Unlock()
 	if time.Since(r.last) >= giveWayEvery {
 		r.last = time.Now()
-		p := &passage{from: r.last.Add(max(0, min(r.took[0], r.took[1])-usualWait))}
+		p := &passage{from: r.last.Add(max(0, r.expected()-usualWait))}
 		p.over, p.end = context.WithDeadline(context.Background(), p.from.Add(longestWait))
 		r.passing.Store(p)
 	}
 }
 
+// expected is the median of the latest blocks.
+func (r *rightOfWay) expected() time.Duration { return slices.Sorted(slices.Values(r.took[:]))[1] }
+
 func (r *rightOfWay) end() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.passing.Swap(nil); p != nil {
-		r.took = [2]time.Duration{r.took[1], time.Since(r.last)}
+		r.took = [3]time.Duration{r.took[1], r.took[2], time.Since(r.last)}
 		p.end()
 	}
 }
