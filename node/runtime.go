@@ -18,9 +18,9 @@ const (
 	// is large, and mostly blocks and pages with no pointers in them, so
 	// collecting twice as often costs next to nothing.
 	gcPercent = 50
-	// liveGCPercent gives a quietCollector, which collects early, the room to do
-	// so no more often.
-	liveGCPercent = 100
+	// liveGCPercent is twice the default. Each collection reads all of the tree's
+	// pages, and a quietCollector collects early.
+	liveGCPercent = 200
 )
 
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
