@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim/gossipsub"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -110,6 +111,10 @@ func (a *Adversary) falsify(m wire.Message) wire.Message {
 		}
 	case *wire.Status:
 		return a.falseStatus(m)
+	case *wire.Snapshot:
+		if a.does(scenario.OmitKeys) {
+			return a.omitKey(m)
+		}
 	case *wire.Holders:
 		if a.does(scenario.PoisonAddresses) && len(a.cfg.Roster.allies) > 0 {
 			lie := &wire.Holders{ID: m.ID, Holders: make([]wire.Holder, wire.MaxHolders)}
@@ -123,6 +128,21 @@ func (a *Adversary) falsify(m wire.Message) wire.Message {
 		return corrupt(m)
 	}
 	return m
+}
+
+// omitKey leaves one key out of a chunk of state, which stays well formed.
+func (a *Adversary) omitKey(m *wire.Snapshot) *wire.Snapshot {
+	chunk, err := proof.DecodeChunk(m.Chunk)
+	if err != nil || len(chunk.Entries) == 0 {
+		return m
+	}
+	writes := slices.Collect(chunk.Writes())
+	omitted := a.env.Rand().IntN(len(writes))
+	chunk.Entries = nil
+	for _, w := range slices.Delete(writes, omitted, omitted+1) {
+		chunk.Entries = proof.AppendEntry(chunk.Entries, w.Key, w.Value)
+	}
+	return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: chunk.Encode()}
 }
 
 var atOnce = make([]byte, coding.Total)

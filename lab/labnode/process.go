@@ -111,7 +111,8 @@ func (p *process) config() node.Config {
 		Genesis: refchain.NewNetwork(p.Seed).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
 		Listen: fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", at.Addr(), at.Port()), NoTCP: true,
 		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", History: uint64(g.History),
-		Seams: node.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies},
+		UploadBytesPerSecond: int(g.UploadLimit / 8),
+		Seams:                node.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies},
 	}
 	if p.Layout.Bare != "" {
 		cfg.Seams.ListenUDP, cfg.NoTCP, cfg.NoUDP = nil, p.Layout.Bare == QUIC, p.Layout.Bare == TCP

@@ -96,6 +96,8 @@ type Group struct {
 	History Retention `yaml:"history"`
 	// NoSlice nodes keep no share of the history that is older than that.
 	NoSlice bool `yaml:"no_slice"`
+	// UploadLimit, unless zero, caps the serving of saved blocks.
+	UploadLimit Rate `yaml:"upload_limit"`
 	// Data is what the nodes hold of Chain.History when they first start.
 	Data   Data `yaml:"data"`
 	Behind int  `yaml:"behind"` // with Data "all": except the last so many blocks
@@ -152,6 +154,7 @@ const (
 	FalseTip         Behaviour = "false-tip"
 	FalseCapacity    Behaviour = "false-capacity"
 	Foretell         Behaviour = "foretell"
+	OmitKeys         Behaviour = "omit-keys"
 	OrphanedBranch   Behaviour = "orphaned-branch"
 	PoisonAddresses  Behaviour = "poison-addresses"
 	FillSlots        Behaviour = "fill-slots"
@@ -164,7 +167,7 @@ const (
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
-	FalseCapacity, Foretell, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
+	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 }
 
 // Network is the map and what happens to packets on it.

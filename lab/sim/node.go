@@ -110,6 +110,7 @@ func (n *node) policies() core.Config {
 	cfg := core.Config{
 		Peers:  peerset.Config{Self: self.ID, ListenPort: self.At.Port()},
 		Stages: n.settings, Log: n.log, Propagation: core.Relay(n.sim.codec),
+		UploadBytesPerSecond: int(n.Group.UploadLimit / 8),
 	}
 	if n.sim.plan.Relay == scenario.GossipSub {
 		cfg.Propagation = func(c *core.Core) core.Propagation { return gossipsub.New(c) }
