@@ -17,6 +17,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
+| [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |

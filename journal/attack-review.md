@@ -76,16 +76,15 @@ A starting node may answer only once it knows of nothing better than its head. A
 
 What is left: for as long as finality trails (half an hour), such a header still holds up nodes that start, and one that is also dated in the future does so until that date.
 
+We looked again for something more that the promise allows, and found nothing. "Knows none better" could be read as being about whole blocks, but then a peer that held back blocks
+could make a returning node answer from an abandoned branch. Only a proof will do, and the signed times and finality are all the proof there is. What was wrong was the explanation: the doctor
+blamed a missing archive or a wrong checkpoint. Status and the doctor now name the header, and say when the wait ends (`TestAStartThatOnlyADeadEndHoldsUpNamesIt`).
+
 ## Not fixed
 
 These come from reading, and have no test unless a figure is given.
 
-- A peer can fetch a source's backlog of headers early and announce them to everyone else. Those nodes begin the blocks too
-  soon, keep 16 for 6 s, and then fetch by hash, which is slower.
-- Junk on the bulk lane still counts as the node's own intake, which lengthens
-  every request's excuse.
 - One fresh chunk in a block, or one trial delivered once, makes a peer familiar, and that does not fade while it is idle.
-- 132 addresses can still stall all of a transport's handshakes. A stalled QUIC handshake cannot be ended from outside the library.
 - An IPv6 /48 has enough /64s to weigh as a whole subnet, which is eight nodes.
 - What a bootstrap said is renewed only at a start. Honest nodes leave and Sybils stay, so over months that sample decays.
 
@@ -118,8 +117,6 @@ The figures are from the tests, each of which failed before its fix. Nothing her
 
 All from reading.
 
-- A peer that really moves the bytes can still grow a window and then never let it rest, in either direction, and four use up the budget. A deadline for progress would
-  be met by dripping, and a receiver cannot take back a limit that it has given. The cure is a window that narrows as it slides, which was too large a change to make unmeasured.
 - A receiver can hide its path's queue from the governor by overstating its delay in acknowledging. Loss still holds it, since only a reported gap is repaired,
   but it can keep the sender's uplink queued, as it could with a few Reno connections.
 - Roots go to the nearest of the source's chosen peers, whatever they do with them, and one may hold 71. A few near Sybils among far honest peers hold over half.
@@ -147,3 +144,20 @@ All from reading.
 | `FuzzReports`, `FuzzPiecesInAnyOrder` (new), `FuzzWhatIsTakenAsPlainMeansTheSameToNetHTTP` | 25 s each: 225,000, 98,000 and 549,000 inputs |
 | The relay's `FuzzMessageSequences` | 25 s, which is only 122 inputs |
 | Decoding and completing from random halves | 3,000 blocks |
+
+## What had been left
+
+Simulated, or from the tests. Each test failed before its fix.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Stall handshakes from 132 addresses | No new caller got in | [shared-limits.md](shared-limits.md) | `TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer` |
+| Grow four detours' windows, and sit on them | All others kept 1.3 MB | The same page | `TestPeersThatSitOnWideWindowsLoseThemToOneThatIsInUse` |
+| Fetch a backlog's headers from its source, and announce them early | We had listed it as minor. With 10 such peers among 96 nodes, a 21-block reorg took 10.2 to 15.6 s, over the limit of 10 (`attacks/foretell`, seeds 1 to 4) | The source's status and answers leave out what it has yet to announce: 5.4 to 5.7 s | `TestABacklogCannotBeAnnouncedBeforeItsSourceDoes` |
+| Send junk on the bulk lane without end | It passed for the node's own intake, and for a sign of life | At most twice what was asked for counts | `TestJunkBeyondWhatWasAskedForExcusesNoRequest` |
+
+Making receivers patient with early headers was the other cure for the third. The attacker chooses their order, so every rule about "earlier blocks" would have had to change; a secret is simpler.
+Junk within what was asked for cannot be told from a slow answer until its last byte, and the second request is still what bounds that.
+
+At 300 to 400 nodes, seeds 1 and 2, these changed nothing elsewhere: `tip-4000`, `tip-bursty`, `tip-home` and `one-honest-peer` gave the same figures to the millisecond,
+`sybil-30` and `attacks/drip` a p99 within 3 ms, and `herd-outage` the same times within 0.1 s (`8bb9d2b` against `d37fe5d`).

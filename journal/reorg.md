@@ -49,10 +49,16 @@ One node at 20 Mbit/s among faster ones needs 10 s for the branch, and took 78. 
 With ten such nodes (`reorg-thin-link`, seeds 1 to 8) the slowest then took 22 to 39 s, and 21 to 29 once the fetcher also began with a small budget on a crowded link.
 That is still twice what the link needs. We first suspected the peer set, which replaces suppliers in mid-download; that was an effect of the timeouts.
 
+The peer set was involved after all. One node's log showed seven blocks standing at 62 or 63 chunks for many seconds, and then fetched whole, some twice. A block counted as crowded only if
+the one just before it was coming in. On a thin link that one has not begun to, so the first ordinary blocks after the backlog looked alone, and late. Their parents were struck and dropped, with the
+backlog's last chunks still in their queues, and by then nobody else kept those blocks to pull from. Any earlier block now counts: 24.7 to 28.9 s became 16.2 to 17.9 (seeds 1 to 6), and 16.5 to 19.0 at `d37fe5d` (seeds 1 to 4).
+The link needs about 14 s for the branch and the blocks that are signed meanwhile.
+
 ## Three small delays
 
 - **After a deep reorg of small blocks, payloads came 0.3 to 1.1 s after the headers.** We suspected refusals by peers that did not have them yet. It is the 30 ms between blocks:
   21 near-empty blocks take 0.61 s in the simulator, with no request made at all. The gap keeps a burst within the 16 blocks that a relay holds, so it stays.
+  With 10 ms, 200 nodes are on such a branch after 0.65 s in place of 1.1, but some 25 blocks are then in flight. Headers no longer run ahead of their blocks, since the source now keeps them back.
 - **A heavier invalid branch once took 20 s to settle.** The audit's seed 32 showed it again. A signer's node refuses a malformed block but publishes its children, which to everyone else is
   a withheld chain, and may cost 10 s. Just as those ended, a block of an earlier invalid branch arrived, and as block data it renewed the refusal.
   A block that turns out invalid now earns no time.
