@@ -119,29 +119,33 @@ type Excerpt struct {
 	Bytes []byte
 }
 
-func (d *Diff) check() {
+func (d *Diff) check() { d.count, d.err = CheckWrites(d.raw) }
+
+// CheckWrites counts encoded writes, and returns ErrInvalid unless they make a diff.
+func CheckWrites(raw []byte) (count int, _ error) {
 	size := 0
-	for w := range d.Writes() {
-		d.count++
+	for w := range WritesOf(raw) {
+		count++
 		size += w.EncodedBytes()
 	}
-	if size != len(d.raw) {
-		d.err = invalid("write %d of the diff is malformed", d.count)
-	} else if d.repeatsAKey() {
-		d.err = invalid("the diff writes a key twice")
+	if size != len(raw) {
+		return count, invalid("write %d of the diff is malformed", count)
+	} else if repeatsAKey(raw, count) {
+		return count, invalid("the diff writes a key twice")
 	}
+	return count, nil
 }
 
 // repeatsAKey is on every new block's way to the head, and a map of strings
 // takes several times as long.
-func (d *Diff) repeatsAKey() bool {
+func repeatsAKey(raw []byte, count int) bool {
 	// Each slot is where a key starts, or zero. Half stay free.
-	slots, seed, at := make([]uint32, 1<<bits.Len(uint(2*d.count))), maphash.MakeSeed(), WriteOverheadBytes
+	slots, seed, at := make([]uint32, 1<<bits.Len(uint(2*count))), maphash.MakeSeed(), WriteOverheadBytes
 	mask := uint64(len(slots) - 1)
-	for w := range d.Writes() {
+	for w := range WritesOf(raw) {
 		i := maphash.Bytes(seed, w.Key) & mask
 		for ; slots[i] != 0; i = (i + 1) & mask {
-			other := d.raw[slots[i]-WriteOverheadBytes:]
+			other := raw[slots[i]-WriteOverheadBytes:]
 			if bytes.Equal(w.Key, other[WriteOverheadBytes:][:binary.BigEndian.Uint16(other)]) {
 				return true
 			}
