@@ -50,7 +50,9 @@ func (s *Stages) moveOn() {
 	target := s.tree.BestReady()
 	switch fork := s.tree.Fork(s.at, target); {
 	case !target.Beats(s.at.Header):
-		s.rehearse()
+		if !s.applyForeseen() {
+			s.rehearse()
+		}
 	case fork != s.at:
 		s.switchTo(fork, target)
 	case s.durable.Final[0].Last > s.at.Height+tipBlocks:

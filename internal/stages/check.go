@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,8 @@ const (
 	maxWarm = 2 * (tipBlocks + 1)
 	// checkBytes is about a millisecond of checking: enough to be worth a job.
 	checkBytes = 1 << 20
+	// usualWriteBytes is for the cost of a block whose body has not been seen.
+	usualWriteBytes = 128
 )
 
 // loose is a block whose payload is in memory.
@@ -106,14 +109,11 @@ func (s *Stages) source(path []*node) (state.Blocks, machine.Cost) {
 		warm    *chain.Block
 		checked bool
 	}
-	const usualWriteBytes = 128 // for the cost of a block whose body has not been seen
 	items := make([]item, len(path))
 	var cost machine.Cost
 	for i, n := range path {
 		items[i] = item{n.Header, s.warm(n), n.Notes.checked}
-		if cost.StateWrites += int(n.Notes.writes); n.Notes.writes == 0 {
-			cost.StateWrites += int(n.DiffLen) / usualWriteBytes
-		}
+		cost.StateWrites += s.foresight.unforeseen(n, cmp.Or(int(n.Notes.writes), int(n.DiffLen)/usualWriteBytes))
 		if items[i].warm == nil {
 			cost.ReadBytes += int(n.DiffLen)
 		}

@@ -109,6 +109,11 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 		}
 		diffs[i] = b.Diff
 	}
+	if keepUndo && len(window) == 1 {
+		if next := s.finishForeseen(v, window[0], cleanBytes); next != nil {
+			return next, nil
+		}
+	}
 	next, roots, err := s.extend(v, diffs, keepUndo, cleanBytes)
 	if err != nil {
 		return nil, err
@@ -143,25 +148,32 @@ func (s *Store) name(v, parent *version, blocks []Block, roots []hashedMoment, k
 func (v *version) nameFinal(block chain.Ref) { v.block, v.oldest = block, block.Height }
 
 // extend applies diffs to a version, and returns the root after each.
-func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
-	u, back := s.newUpdate(v), v.back
-	if u.keepUndo = keepUndo; keepUndo {
-		var err error
-		if back, err = v.plant(s.undo, nil); err != nil {
+func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (_ *version, _ []hashedMoment, err error) {
+	planted := *v
+	if keepUndo {
+		if planted.back, err = v.plant(s.undo, nil); err != nil {
 			return nil, nil, err
 		}
 	}
+	raw, counts := make([][]byte, len(diffs)), make([]int, len(diffs))
+	for i, d := range diffs {
+		raw[i], counts[i] = d.Bytes(), d.Len()
+	}
+	return s.pass(&planted, raw, counts, keepUndo, cleanBytes)
+}
+
+// pass is extend for encoded writes, once any landmark has been planted.
+func (s *Store) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
+	u := s.newUpdate(v)
+	u.keepUndo = keepUndo
 	u.clean(v, cleanBytes)
-	handles := u.load(diffs)
+	var handles []handle
+	u.window, handles = newWindow(diffs, counts, u.workers)
 	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
 	if u.readAheadIfDense(v, len(handles)); u.cleansInAdvance() {
 		s.cleanInAdvance(u, v, int64(u.window.bytes))
 	}
-	next, roots, err := s.derive(v, u, handles)
-	if err == nil {
-		next.back = back
-	}
-	return next, roots, err
+	return s.derive(v, u, handles)
 }
 
 func (s *Store) newUpdate(v *version) *update {
@@ -170,15 +182,6 @@ func (s *Store) newUpdate(v *version) *update {
 		u.resident = importResidency
 	}
 	return u
-}
-
-func (u *update) load(diffs []*chain.Diff) (handles []handle) {
-	raw, counts := make([][]byte, len(diffs)), make([]int, len(diffs))
-	for i, d := range diffs {
-		raw[i], counts[i] = d.Bytes(), d.Len()
-	}
-	u.window, handles = newWindow(raw, counts, u.workers)
-	return handles
 }
 
 // sweep prepares the update to read about so much besides what it writes to.
@@ -258,6 +261,7 @@ func (s *Store) moveHead(prepare func() error, step func(*version, int64) (*vers
 			s.publish(v)
 		}
 	}
+	s.foreseen = nil
 	s.writing.Unlock()
 	s.keepUp()
 	return err

@@ -215,6 +215,37 @@ func (m *modelled) applyWrongRoot(t *rapid.T) {
 	m.head = tip.at(bad.Ref.Height - 1)
 }
 
+// foresee gives the store parts of a block, true or false, with anything in between.
+func (m *modelled) foresee(t *rapid.T) {
+	next := m.draw(t, m.head).at(m.head.Ref.Height + 1)
+	block, excerpts := next.Block, excerptsOf(next.Diff, m.random)
+	if rapid.IntRange(0, 2).Draw(t, "honest") == 0 && len(excerpts) > 0 {
+		falsify(&excerpts[m.random.IntN(len(excerpts))], excerpts[0], m.random)
+	}
+	for len(excerpts) > 0 {
+		n := 1 + m.random.IntN(len(excerpts))
+		m.store.Foresee(block.Ref, excerpts[:n])
+		excerpts = excerpts[n:]
+		switch rapid.IntRange(0, 9).Draw(t, "meanwhile") {
+		case 0:
+			must(t, errors.Join(m.store.clean(), m.store.Flush()))
+		case 1:
+			m.finalize(t)
+		case 2:
+			return
+		}
+		m.check(t)
+	}
+	if rapid.IntRange(0, 4).Draw(t, "wrong root") == 0 {
+		block.Root[0]++
+	}
+	if err := m.store.Apply(t.Context(), Each(block)); err == nil && block.Root == next.Root {
+		m.head = next
+	} else if !errors.Is(err, chain.ErrInvalid) || block.Root == next.Root {
+		t.Fatalf("got %v for root %s, where %s is right", err, block.Root, next.Root)
+	}
+}
+
 func (m *modelled) finalize(t *rapid.T) {
 	m.final = max(m.final, rapid.Uint64Range(0, m.head.Ref.Height+4).Draw(t, "final"))
 	m.store.Finalize(m.final)
@@ -299,6 +330,7 @@ func agreesWithModel(t *rapid.T) {
 	t.Repeat(map[string]func(*rapid.T){
 		"": m.check, "apply": m.apply, "apply again": m.apply, "wrong root": m.applyWrongRoot, "finalize": m.finalize,
 		"unwind": m.unwind, "rival": m.rival, "hold view": m.holdView, "power cut": m.powerCut, "spilled": m.applySpilled,
+		"foresee": m.foresee, "foresee again": m.foresee,
 		"flush": func(t *rapid.T) { must(t, m.store.Flush()) },
 	})
 }

@@ -10,6 +10,8 @@ const (
 	// maxTaskWrites keeps a task's hashes in a core's own cache, and gives a
 	// block enough tasks to keep every core busy to the end.
 	maxTaskWrites = 160
+	// minTaskWrites are worth waking a core for.
+	minTaskWrites = 32
 	// maxTaskBytes bounds, roughly, what a task holds before it writes.
 	maxTaskBytes = 1 << 20
 )
@@ -74,7 +76,7 @@ func (u *update) sizeTasks(writes int) {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
 	if u.atTip() { // the last task leaves the other cores idle
-		u.taskWrites = min(u.taskWrites, maxTaskWrites/2)
+		u.taskWrites = min(u.taskWrites, maxTaskWrites/2, max(writes/(8*u.workers), minTaskWrites))
 	}
 }
 

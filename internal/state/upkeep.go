@@ -154,7 +154,8 @@ func (s *Store) cleanStep() (done bool, err error) {
 	if s.pace(v) == 0 {
 		s.debtBytes = 0
 	}
-	if failed != nil || s.debtBytes < cleanStepBytes {
+	// A new head would waste what has been foreseen, and that block will wake the cleaner.
+	if failed != nil || s.debtBytes < cleanStepBytes || s.foreseen != nil {
 		return true, nil
 	}
 	s.debtBytes -= cleanStepBytes

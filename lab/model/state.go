@@ -72,6 +72,9 @@ func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
 	return err
 }
 
+// Foresee has nothing to do: Apply takes no time, and the stages say what it would cost.
+func (s *State) Foresee(chain.Ref, []chain.Excerpt) {}
+
 // Branch starts a private line of blocks at the head's ancestor at a height.
 func (s *State) Branch(height uint64) (stages.Branch, error) {
 	from, err := s.retained(height)
