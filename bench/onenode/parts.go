@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/internal/hugepages"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/node"
+)
+
+// splits are the shares of a diff, in percent, that are foreseen in each pass.
+var splits = [][]int{{}, {70}, {70, 10}, {40, 30, 20}}
+
+type partsCommand struct {
+	Dir    string        `arg:"" help:"What prepare made. It is not changed."`
+	Rounds int           `default:"20" help:"Blocks for each way of splitting. The ways take turns."`
+	Pause  time.Duration `default:"700ms" help:"Between blocks, for the state's upkeep."`
+}
+
+func (c *partsCommand) Run() error {
+	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(c.Dir)), "run")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	var p plan
+	encoded, err := os.ReadFile(filepath.Join(c.Dir, planFile))
+	err = errors.Join(err, json.Unmarshal(encoded, &p), copyDir(filepath.Join(dir, node.StateDir), filepath.Join(c.Dir, node.StateDir)))
+	if err != nil {
+		return err
+	}
+	// As in a node, collections fall between blocks.
+	debug.SetGCPercent(-1)
+	hugepages.Prefer(320 << 20)
+	wall, cpu := map[[2]int][]time.Duration{}, map[[2]int][]time.Duration{}
+	err = withState(dir, func(tree *state.Store) (err error) {
+		for i := 0; i < min(c.Rounds*len(splits), len(p.Roots)) && err == nil; i++ {
+			_, diff := p.Workload.Next(refchain.Full)
+			b := state.Block{Ref: chain.Ref{Height: p.Workload.Height}, Root: p.Roots[i], Diff: chain.DiffOf(diff.Bytes())}
+			runtime.GC()
+			time.Sleep(c.Pause)
+			for pass, work := range passes(tree, b, splits[i%len(splits)]) {
+				key, start, used := [2]int{i % len(splits), pass}, time.Now(), ownCPU()
+				err = work()
+				wall[key], cpu[key] = append(wall[key], time.Since(start)), append(cpu[key], ownCPU()-used)
+				time.Sleep(5 * time.Millisecond)
+			}
+			tree.Finalize(b.Ref.Height - finalityLag)
+		}
+		return err
+	})
+	for i, split := range splits {
+		for pass := range len(split) + 1 {
+			fmt.Printf("foreseen=%v pass=%d wall=%s cpu=%s\n", split, pass+1, quantiles(wall[[2]int{i, pass}]), quantiles(cpu[[2]int{i, pass}]))
+		}
+	}
+	return err
+}
+
+// passes foresees chunks of a block in a random order, and then applies it.
+func passes(tree *state.Store, b state.Block, split []int) (work []func() error) {
+	var chunks []chain.Excerpt
+	from, to := 0, 0
+	for w := range b.Diff.Writes() {
+		if to += w.EncodedBytes(); to-from >= coding.MaxChunkBytes {
+			chunks, from = append(chunks, chain.Excerpt{At: from, Bytes: b.Diff.Bytes()[from:to]}), to
+		}
+	}
+	rand.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
+	share, taken := 0, 0
+	for _, percent := range split {
+		share += percent
+		part := chunks[taken:min(len(chunks), (share*to/coding.MaxChunkBytes+50)/100)]
+		work, taken = append(work, func() error { tree.Foresee(b.Ref, part); return nil }), taken+len(part)
+	}
+	return append(work, func() error { return tree.Apply(context.Background(), state.Each(b)) })
+}
+
+func ownCPU() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // cannot fail with these arguments
+	return time.Duration(t.Nano())
+}
