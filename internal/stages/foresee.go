@@ -10,8 +10,8 @@ const (
 	// maxPasses bounds the work on one block before it is whole. Each pass goes
 	// through the top of the tree again.
 	maxPasses = 4
-	// passWrites is what that costs, in writes.
-	passWrites = 100
+	// passWrites is what that costs, in writes, as measured on full blocks.
+	passWrites = 250
 )
 
 // foresight is the work on the next block while the rest of it is on the way. No
