@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
+| [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
 | [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
 | [reorg.md](reorg.md) | Where a deep reorg's seconds go |
 | [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |

@@ -7,6 +7,9 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 )
 
+// clockZero is where all ticks count from.
+var clockZero = time.Now()
+
 // clock is a heap of the machine's timers under one alarm. Runtime timers
 // would each fire on a goroutine of their own, in no fixed order.
 type clock struct {

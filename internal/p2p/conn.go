@@ -19,6 +19,7 @@ type conn struct {
 	lanes   [wire.Lanes]lane
 
 	detours detours
+	spray   *sprayer // nil over TCP
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -89,6 +90,7 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c
 	n.gate.connections.Add(1)
+	c.startSpray()
 	for id := range wire.Lanes {
 		l := &c.lanes[id]
 		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
@@ -120,6 +122,7 @@ func (c *conn) forget() {
 	c.closing, c.gone = true, true
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
+	c.spray.stop()
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out

@@ -111,8 +111,11 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-// wireBytes is the session's and the detours' together.
+// wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {
 	in, out = c.session.wireBytes()
+	if c.spray != nil {
+		in, out = in+c.spray.received, out+c.spray.sent
+	}
 	return in + c.detours.received.Load(), out + c.detours.sent.Load()
 }

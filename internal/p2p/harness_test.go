@@ -10,6 +10,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -47,6 +48,7 @@ type host struct {
 	t        testing.TB
 	peers    map[wire.PeerID]*machine.Peer
 	notes    []*note
+	chunks   []*coding.Chunk
 	garbled  []error
 	left     int
 	wary     bool                       // it admits nobody
@@ -64,7 +66,9 @@ func (h *host) Received(p *machine.Peer, m wire.Message) {
 	if h.peers[p.ID] != p {
 		h.t.Error("a message from a peer that has gone")
 	}
-	if h.received != nil {
+	if c, ok := m.(*wire.Chunk); ok {
+		h.chunks = append(h.chunks, c.Chunk)
+	} else if h.received != nil {
 		h.received(p, m.(*note))
 	} else {
 		h.notes = append(h.notes, m.(*note))

@@ -76,6 +76,7 @@ type Network struct {
 	conns     map[*machine.Peer]*conn
 	byID      map[wire.PeerID]*conn
 	strangers strangers
+	spray     sprayShared
 	soon      []func() // to run before this turn ends
 	written   []*lane  // whose writers are to be woken when it does
 }

@@ -22,6 +22,7 @@ import (
 // fixes the windows and hides stream priorities.
 type quicTransport struct {
 	socket     net.PacketConn
+	dialSocket net.PacketConn
 	transport  *quic.Transport
 	dialer     *quic.Transport
 	listener   *quic.Listener
@@ -32,6 +33,7 @@ type quicTransport struct {
 
 	detours       sync.Map // from the id in its datagrams to a *detourIn
 	detourWindows budget
+	sprayers      sync.Map // likewise, to a *sprayer
 
 	mu    sync.Mutex
 	grown map[*quic.Conn]int64 // what each session has taken from windows
@@ -70,7 +72,7 @@ func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error)
 			return context.WithValue(ctx, leaveKey{}, leave), nil
 		},
 	}
-	t.config, t.dialer = t.newConfig(), t.transport
+	t.config, t.dialer, t.dialSocket = t.newConfig(), t.transport, t.socket
 	t.listener, err = t.transport.Listen(t.serverTLS(), t.config)
 	if err == nil && cfg.ListenUDP == nil {
 		err = t.openDialer(cfg)
@@ -99,6 +101,7 @@ func (t *quicTransport) openDialer(cfg Config) error {
 			return err
 		}
 	}
+	t.dialSocket = socket
 	t.dialer = &quic.Transport{Conn: polite(socket, t.divert), StatelessResetKey: t.transport.StatelessResetKey}
 	// A transport reads its socket, and so sends resets, only once it has been used.
 	done, cancel := context.WithCancel(context.Background())
@@ -191,9 +194,9 @@ func (t *quicTransport) session(c *quic.Conn) (*session, error) {
 // socketFor is the socket of the connections in one direction.
 func (t *quicTransport) socketFor(outbound bool) net.PacketConn {
 	if outbound {
-		return t.dialer.Conn
+		return t.dialSocket
 	}
-	return t.transport.Conn
+	return t.socket
 }
 
 func (t *quicTransport) close() {

@@ -58,7 +58,14 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	if c == nil {
 		return
 	}
-	l, size := &c.lanes[m.Kind().Lane()], wire.Size(m)
+	if size := wire.Size(m); !c.spray.send(m, size) {
+		c.stream(m, size)
+	}
+}
+
+// stream queues a message in its lane.
+func (c *conn) stream(m wire.Message, size int) {
+	n, l := c.network, &c.lanes[m.Kind().Lane()]
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bytes+size+queueEntryBytes*len(l.waiting) > maxQueuedBytes[l.id] {
@@ -76,7 +83,9 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 // Recall implements machine.Env.
 func (n *Network) Recall(p *machine.Peer, id wire.Lane, match func(wire.Message) bool) {
 	if c := n.open(p); c != nil {
-		c.lanes[id].drop(match)
+		if c.lanes[id].drop(match); id == wire.Live && c.spray != nil {
+			c.spray.link.Recall(match)
+		}
 	}
 }
 
@@ -89,6 +98,9 @@ func (n *Network) Queued(p *machine.Peer, id wire.Lane) int {
 	l := &c.lanes[id]
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if id == wire.Live && c.spray != nil {
+		return l.bytes + c.spray.link.Queued()
+	}
 	return l.bytes
 }
 

@@ -1,10 +1,12 @@
 package p2p
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -21,6 +23,7 @@ import (
 type moderatedUDP struct {
 	local  *net.UDPAddr
 	v6     bool
+	gso    atomic.Bool // the kernel cuts a write into datagrams
 	file   *os.File
 	socket syscall.RawConn
 
@@ -55,6 +58,8 @@ func adoptUDP(c *net.UDPConn) (_ udpSocket, err error) {
 	s.socket, _ = s.file.SyscallConn()
 	family, familyErr := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	s.v6 = family == unix.AF_INET6
+	_, noGSO := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.gso.Store(noGSO == nil)
 	if err := errors.Join(err, familyErr, s.openGate()); err != nil {
 		s.Close()
 		return nil, err
@@ -85,9 +90,6 @@ func (s *moderatedUDP) Close() error {
 	}
 	return s.file.Close()
 }
-
-// clockZero is where all sockets count their ticks from.
-var clockZero = time.Now()
 
 // ReadBatch waits for packets, and reads each into the first buffer of a message.
 func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
@@ -176,16 +178,42 @@ func (s *moderatedUDP) encodeName(name *unix.RawSockaddrInet6, to *net.UDPAddr) 
 	return unix.SizeofSockaddrInet6
 }
 
-func (s *moderatedUDP) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, _ error) {
-	var errno syscall.Errno
-	err := s.socket.Control(func(fd uintptr) {
+// send makes one call, and if it is patient, as many more as the link takes to make room.
+func (s *moderatedUDP) send(b, oob []byte, to *net.UDPAddr, patient bool) (errno syscall.Errno, err error) {
+	err = s.socket.Control(func(fd uintptr) {
 		var name unix.RawSockaddrInet6
 		h := message(new(unix.Iovec), b, oob, &name, s.encodeName(&name, to))
 		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&h)), unix.MSG_DONTWAIT)
-		for errno == unix.EAGAIN || errno == unix.EINTR { // until the link has made room
+		for patient && (errno == unix.EAGAIN || errno == unix.EINTR) {
 			_, _, errno = unix.Syscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&h)), 0)
 		}
 	})
+	return errno, err
+}
+
+// offer implements eagerSocket.
+func (s *moderatedUDP) offer(datagrams []byte, each int, to *net.UDPAddr) bool {
+	if len(datagrams) > each && s.gso.Load() {
+		oob := make([]byte, unix.CmsgSpace(2))
+		h := (*unix.Cmsghdr)(unsafe.Pointer(&oob[0]))
+		h.Level, h.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+		h.SetLen(unix.CmsgLen(2))
+		binary.NativeEndian.PutUint16(oob[unix.CmsgLen(0):], uint16(each))
+		if errno, _ := s.send(datagrams, oob, to, false); errno != unix.EIO {
+			return errno != unix.EAGAIN
+		}
+		s.gso.Store(false) // the device cannot
+	}
+	for at := 0; at < len(datagrams); at += each {
+		if errno, _ := s.send(datagrams[at:at+each], nil, to, false); errno == unix.EAGAIN {
+			return at > 0
+		}
+	}
+	return true
+}
+
+func (s *moderatedUDP) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, _ error) {
+	errno, err := s.send(b, oob, to, true)
 	if errno != 0 {
 		err = os.NewSyscallError("sendmsg", errno)
 	}

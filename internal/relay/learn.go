@@ -88,10 +88,14 @@ func (l *link) ready(stripe int) millis {
 	return p.offset.median() + millis(p.offer.Ready[stripe])*millis(p.offer.UnitMs)
 }
 
-// perChunk is the time that each chunk takes on the connection. A congestion
-// window limits it far sooner than either end's link.
+// perChunk is the time that each chunk takes on the connection. Its pace or
+// congestion window limits it sooner than either end's link.
 func (l *link) perChunk(chunkBytes int) millis {
-	return millis(chunkBytes) * max(millisOf(l.peer.RTT)/windowBytes, millis(1/l.parent.rate()))
+	window := sprayWindowBytes
+	if l.peer.TCP {
+		window = windowBytes
+	}
+	return millis(chunkBytes) * max(millisOf(l.peer.RTT)/window, millis(1/l.parent.rate()))
 }
 
 // penalty is what its record adds to any time that it offers.

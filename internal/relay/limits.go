@@ -32,6 +32,8 @@ const (
 	// One that is not news counts as this many, so 124 peers that replay old
 	// headers cause 250 checks a second, and not 4,000.
 	oldHeaderCost = 16
+	// maxEarlyChunks from each peer, 200 KB, wait for a header that they overtook.
+	maxEarlyChunks = 12
 )
 
 // Subscribing.
@@ -61,8 +63,10 @@ const (
 
 // The price of a subscription, on top of the time that is offered.
 const (
-	// windowBytes is what a connection carries in a round trip at 0.1% loss.
-	windowBytes millis = 48_000
+	// windowBytes is what a stream carries in a round trip at 0.1% loss. Datagrams
+	// are not held back by such losses, but a long path is still slower to repair.
+	windowBytes      millis = 48_000
+	sprayWindowBytes millis = 200_000
 	// Most of a connection's first chunk leaves in one burst.
 	firstChunkShare millis = 0.3
 	// crowdingToll is the share of a chunk's time on the connection that each

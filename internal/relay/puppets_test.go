@@ -324,3 +324,14 @@ func TestASourceHoldsBackABacklogWhileItsPeersLag(t *testing.T) {
 		t.Errorf("%d blocks left for peers that lag, and %d for peers that keep up", lagging, keepingUp)
 	}
 }
+
+func TestAFewChunksThatOvertakeTheirHeaderAreKept(t *testing.T) {
+	s := newStage(t, 2)
+	whole := s.sign(chain.MaxPayloadBytes, nil)
+	for _, c := range s.encoded[whole.Header.Hash()][:20] {
+		s.hear(s.puppets[0], &wire.Chunk{Block: whole.Header.Hash(), Chunk: c})
+	}
+	if b := s.announce(whole); b.have.Len() != 12 {
+		t.Errorf("it holds %d of 20", b.have.Len())
+	}
+}

@@ -43,6 +43,7 @@ func (r *Relay) onAnnounce(l *link, m *wire.Announce) {
 				other.earlyHave = nil
 				r.onHave(other, m)
 			}
+			r.takeEarlyChunks(other, b)
 		}
 		r.review(b)
 	}
@@ -62,7 +63,11 @@ func (r *Relay) isNews(h *chain.Header, now time.Time) bool {
 
 func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 	b := r.find(m.Block)
-	if b == nil || !b.coded() { // the uplink would be paced by a length that no chunk has
+	if b == nil {
+		l.earlyChunks = append(l.earlyChunks[max(0, len(l.earlyChunks)+1-maxEarlyChunks):], m)
+		return
+	}
+	if !b.coded() { // the uplink would be paced by a length that no chunk has
 		return
 	}
 	if m.Chunk.Root() != b.header.ChunkRoot {
@@ -100,6 +105,17 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 		r.rebuild(b)
 	case x.pulled.Has(i):
 		r.review(b) // the neighbour has room for another pull
+	}
+}
+
+// takeEarlyChunks handles those that overtook a block's header, and drops the rest.
+func (r *Relay) takeEarlyChunks(l *link, b *block) {
+	early := l.earlyChunks
+	l.earlyChunks = nil
+	for _, m := range early {
+		if m.Block == b.header.Hash() {
+			r.onChunk(l, m)
+		}
 	}
 }
 

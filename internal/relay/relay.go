@@ -130,6 +130,8 @@ type link struct {
 
 	// earlyHave overtook its block's header, as a source's always does.
 	earlyHave *wire.Have
+	// So did earlyChunks, which travel in datagrams.
+	earlyChunks []*wire.Chunk
 
 	parent parent // it as a supplier
 	child  child  // it as a subscriber

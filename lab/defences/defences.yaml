@@ -552,8 +552,8 @@
   new: 'true'
   test: TestASourceStillSeedsWhatIsAnnouncedBackToIt
 - name: Chunks of an impossible length are dropped
-  old: 'b == nil || !b.coded() { //'
-  new: 'b == nil { //'
+  old: '!b.coded() { // the uplink'
+  new: 'false { // the uplink'
   test: TestChunksOfAnImpossibleLengthDoNotBookTheUplink
 - name: Echoing a node's own chunks earns nothing
   always: 'b.asked(x, i)'

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -33,7 +34,8 @@ type conn struct {
 	known   bool  // to the machine
 	unsent  bool  // listed in host.unsent
 	waiting uint8 // a bit for each lane that has something to send
-	tcp     bool  // as in peer, which is on other cache lines
+	spray   *spray.Link
+	tcp     bool // as in peer, which is on other cache lines
 	probes  uint8
 	lossRun int32 // packets that the current burst of loss will still take
 
@@ -62,6 +64,8 @@ type conn struct {
 
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
+
+	sprayed int64 // bytes that have come in pieces
 
 	since   time.Duration
 	dialled func(*machine.Peer, error)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -31,6 +32,7 @@ type process struct {
 	sized     wire.Message
 	sizedSize int
 
+	spray   spray.Node
 	way     governor.RightOfWay
 	detours bool // whether any has been opened
 
@@ -92,7 +94,19 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 	if m != p.sized {
 		p.sized, p.sizedSize = m, wire.Size(m)
 	}
-	kind, size := m.Kind(), p.sizedSize
+	if m.Kind().Lane() == wire.Live {
+		if p.detours {
+			p.way.Sending(Epoch.Add(h.now))
+		}
+		if l := c.sprayLink(); l != nil && l.Send(h.Now(), m, p.sizedSize) {
+			return
+		}
+	}
+	p.stream(c, m, p.sizedSize)
+}
+
+func (p *process) stream(c *conn, m wire.Message, size int) {
+	h, kind := p.host, m.Kind()
 	next := h.shard.parcels.get()
 	next.message, next.kind = m, kind
 	next.size = int32(size + (bits.Len(uint(size))+6)/7) // behind its length
@@ -101,14 +115,11 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 	} else if h.net.options.Reencode {
 		next.message, next.garbled = wire.Decode(wire.Append(nil, m))
 	}
-	if kind.Lane() == wire.Live && p.detours {
-		p.way.Sending(Epoch.Add(h.now))
-	}
 	lane := &c.out[kind.Lane()]
 	lane.add(next)
 	c.relist(kind.Lane())
 	if lane.queued > maxQueued[kind.Lane()] {
-		p.Close(to)
+		p.Close(&c.peer)
 	} else if !c.unsent {
 		c.unsent, h.unsent = true, append(h.unsent, c)
 	}
@@ -117,12 +128,17 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Message) bool) {
 	if c := p.known(to); c != nil {
 		c.out[lane].recall(match)
-		c.relist(lane)
+		if c.relist(lane); lane == wire.Live && c.spray != nil {
+			c.spray.Recall(match)
+		}
 	}
 }
 
 func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
 	if c := p.known(to); c != nil {
+		if lane == wire.Live && c.spray != nil {
+			return c.out[lane].queued + c.spray.Queued()
+		}
 		return c.out[lane].queued
 	}
 	return 0
@@ -130,6 +146,9 @@ func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
 
 func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
 	if c := p.known(from); c != nil {
+		if lane == wire.Live {
+			return c.in[lane].have + c.sprayed
+		}
 		return c.in[lane].have
 	}
 	return 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -33,7 +34,7 @@ type train struct {
 	host     *Host // where it is going
 	to, from *conn
 	parcel   *parcel      // that it completes, if known; only for prefetch
-	message  wire.Message // likewise
+	message  wire.Message // likewise, unless it is sprayed
 	span
 	first      int64         // packet number
 	mask       uint64        // the packets that have got this far
@@ -44,6 +45,26 @@ type train struct {
 	retries    uint8 // of a handshake
 	queued     bool  // it is in the downlink's queue
 	savedAck   bool  // it carries an ack that has been counted as a packet of its own
+
+	// A train of the spray's has equal datagrams in place of a span, and is not acked.
+	datagrams     uint8
+	datagramBytes uint16
+	batch         spray.Batch // a poll if it has no pieces
+	report        *spray.Report
+}
+
+func (t *train) packets() int {
+	if t.datagrams > 0 {
+		return int(t.datagrams)
+	}
+	return t.span.packets()
+}
+
+func (t *train) weigh(mask uint64) int {
+	if t.datagrams > 0 {
+		return bits.OnesCount64(mask) * int(t.datagramBytes)
+	}
+	return t.span.weigh(mask)
 }
 
 // link is one direction of an access link: a queue that drains at a fixed rate.
@@ -200,8 +221,12 @@ func (t *train) land(h *Host) {
 	case t.kind == hello:
 		h.process.answer(t.from)
 	case c.state == closed || c.process != h.process:
-		if t.kind == data && c.process.at == h.at {
+		if t.kind == data && t.datagrams == 0 && c.process.at == h.at {
 			c.signal(goodbye)
+		}
+	case t.datagrams > 0:
+		if c.state == open {
+			c.receiveSpray(t)
 		}
 	case t.kind == ack:
 		c.heard = h.now

@@ -185,10 +185,11 @@ func blocks(o options, period time.Duration, senders []sender, complete chan str
 }
 
 var (
-	announcement = &wire.Announce{Header: refchain.NewNetwork(1).Genesis.Block().Header}
-	fullChunk, _ = coding.NewChunk(0, make([]byte, coding.MaxChunkBytes), make([]byte, coding.ProofBytes))
-	rival        = &wire.Chunk{Chunk: fullChunk}
-	answer       = &wire.Snapshot{Chunk: make([]byte, 256<<10)}
+	announcement  = &wire.Announce{Header: refchain.NewNetwork(1).Genesis.Block().Header}
+	fullChunk, _  = coding.NewChunk(0, make([]byte, coding.MaxChunkBytes), make([]byte, coding.ProofBytes))
+	smallChunk, _ = coding.NewChunk(0, make([]byte, 800), make([]byte, coding.ProofBytes))
+	rival         = &wire.Chunk{Chunk: smallChunk} // which keeps to the stream
+	answer        = &wire.Snapshot{Chunk: make([]byte, 256<<10)}
 )
 
 // pour keeps a message's lane from running dry.

@@ -1,0 +1,263 @@
+package spray
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+type sender struct {
+	datagram int        // the size that the path carries; zero if it is not known to carry any
+	messages []outgoing // those under way, and then those that wait
+	serial   uint32
+	next     uint32 // the next message's number
+	heard    uint32 // the newest report
+	parity   bool
+	repairs  float32 // pieces that may still be repeated
+	pace     pace
+	paceAt   time.Duration
+	pollAt   time.Duration
+	polls    int // since the last report
+
+	probe      uint32 // the poll that is trying the path
+	probeBytes int
+	probeAt    time.Duration // when it may be tried again
+	rest       time.Duration // for how long it was last left alone
+}
+
+type outgoing struct {
+	message wire.Message // nil once it is recalled
+	Batch                // the latest; its Pieces are those that are still to leave
+	repairs uint8
+	held    bool // by the pace
+}
+
+func (o *outgoing) begun() bool { return o.Serial != 0 }
+
+// Carries reports whether a kind of message may be sprayed.
+func Carries(kind wire.Kind) bool { return kind == wire.KindChunk }
+
+// Send takes a message of a size, or reports that it must go by the stream.
+func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
+	s := &l.out
+	if s.datagram == 0 {
+		if m.Kind() == wire.KindAnnounce || Carries(m.Kind()) { // a header is a sign of chunks to come
+			l.probe(now)
+		}
+		return false
+	}
+	room := s.datagram - pieceOverhead
+	count := (bytes + room - 1) / room
+	if !Carries(m.Kind()) || bytes < leastBytes || count > maxCount || len(s.messages) == maxWaiting {
+		return false
+	}
+	o := outgoing{message: m, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
+	if o.Pieces = o.data(); s.parity && count >= leastForParity {
+		o.Pieces |= o.parity()
+	}
+	s.messages = append(s.messages, o)
+	l.pump(now)
+	return true
+}
+
+// Recall drops the matching messages, even those that have partly left.
+func (l *Link) Recall(match func(wire.Message) bool) {
+	s := &l.out
+	for i := range s.messages {
+		if o := &s.messages[i]; o.message != nil && match(o.message) {
+			if o.message = nil; o.Pieces != 0 {
+				o.Serial = 0 // what is missing of it would be no news
+			}
+		}
+	}
+	s.messages = slices.DeleteFunc(s.messages, func(o outgoing) bool { return o.message == nil && !o.begun() })
+}
+
+// Queued counts the bytes that have yet to leave.
+func (l *Link) Queued() (bytes int) {
+	for _, o := range l.out.messages {
+		bytes += o.Pieces.Len() * o.pieceBytes()
+	}
+	return bytes
+}
+
+// probe tries the path with the two sizes in turn, ever more rarely.
+func (l *Link) probe(now time.Duration) {
+	s := &l.out
+	if now < s.probeAt || s.exhausted() {
+		return
+	}
+	if s.probeBytes == largeDatagram {
+		s.probeBytes, s.rest = smallDatagram, min(4*s.rest, longestRest)
+	} else {
+		s.probeBytes, s.rest = largeDatagram, max(s.rest, firstRest)
+	}
+	s.serial++
+	s.probe, s.probeAt = s.serial, now+s.rest
+	l.path.SendPoll(s.probe, s.probeBytes)
+}
+
+// exhausted reports that serials, which are nonces, are about to run out.
+func (s *sender) exhausted() bool { return s.serial > math.MaxUint32-1<<20 }
+
+// pump sends what the pace allows, oldest first.
+func (l *Link) pump(now time.Duration) {
+	s := &l.out
+	s.paceAt = never
+	for i := 0; i < len(s.messages); {
+		o := &s.messages[i]
+		if o.Pieces == 0 {
+			i++
+			continue
+		}
+		if !o.begun() && i > 0 && s.next-s.messages[0].Number >= window {
+			break
+		}
+		count, wait := s.pace.allow(now, o.Pieces.Len(), o.DatagramBytes())
+		if count == 0 {
+			o.held, s.paceAt = true, now+wait
+			break
+		}
+		if !l.launch(now, o, o.Pieces.first(count)) {
+			s.paceAt = now + hostRetry
+			break
+		}
+	}
+	l.arm()
+}
+
+func (l *Link) launch(now time.Duration, o *outgoing, pieces Pieces) bool {
+	s := &l.out
+	batch := Batch{s.serial + 1, o.Number, o.Shape, pieces}
+	if !o.begun() {
+		batch.Number = s.next
+	}
+	if !l.path.SendPieces(batch, o.message) {
+		return false
+	}
+	s.serial, s.next = batch.Serial, max(s.next, batch.Number+1)
+	o.Serial, o.Number, o.Pieces = batch.Serial, batch.Number, o.Pieces&^pieces
+	s.pace.spend(pieces.Len() * o.DatagramBytes())
+	if o.repairs == 0 {
+		l.node.Sent += uint64(pieces.Len())
+		s.repairs = min(s.repairs+repairShare*float32(pieces.Len()), maxRepairCredit)
+	} else {
+		l.node.Repeated += uint64(pieces.Len())
+	}
+	if s.polls == 0 && s.pace.wary(now) {
+		s.pollAt = now + trailDelay
+	} else if s.pollAt == never {
+		l.expectReport(now)
+	}
+	return true
+}
+
+func (l *Link) expectReport(now time.Duration) {
+	l.out.pollAt = onTick(now + (l.path.RTT()+reportDelay+pollSlack)<<l.out.polls)
+}
+
+func (l *Link) poll(now time.Duration) {
+	s := &l.out
+	if s.polls == maxPolls {
+		// What is under way may have come, and is too old to risk sending twice.
+		s.messages = slices.DeleteFunc(s.messages, func(o outgoing) bool { return o.begun() })
+		l.retreat(now, firstRest)
+		return
+	}
+	s.polls++
+	s.serial++
+	l.path.SendPoll(s.serial, leastPollBytes)
+	l.expectReport(now)
+}
+
+// retreat leaves the path to the stream for a while.
+func (l *Link) retreat(now, leastRest time.Duration) {
+	s := &l.out
+	for _, o := range s.messages {
+		if o.message != nil && (!o.begun() || o.Pieces&o.data() != 0) {
+			l.path.Stream(o.message)
+		}
+	}
+	l.node.Retreats++
+	if now > s.probeAt+longestRest {
+		s.rest = 0
+	}
+	s.rest = min(max(2*s.rest, leastRest), longestRest)
+	s.messages, s.datagram, s.probe, s.probeBytes, s.probeAt = nil, 0, 0, 0, now+s.rest
+	s.polls, s.pollAt, s.paceAt = 0, never, never
+}
+
+// Reported takes in a report.
+func (l *Link) Reported(now time.Duration, r Report) {
+	s := &l.out
+	if r.Serial <= s.heard || r.Through > s.serial {
+		return
+	}
+	s.heard, s.parity = r.Serial, r.Parity
+	if s.datagram == 0 {
+		if s.probe != 0 && r.Through == s.probe {
+			s.datagram, s.repairs = s.probeBytes, maxRepairCredit
+		}
+		return
+	}
+	hopeless, kept := s.exhausted(), s.messages[:0]
+	for _, o := range s.messages {
+		if !o.begun() || !l.settle(now, &o, &r) {
+			hopeless = hopeless || o.repairs > maxRepairs
+			kept = append(kept, o)
+		}
+	}
+	clear(s.messages[len(kept):])
+	if s.messages = kept; hopeless || s.repairs < 0 {
+		l.retreat(now, retreatRest)
+		return
+	}
+	s.polls, s.pollAt = 0, never
+	if slices.ContainsFunc(kept, func(o outgoing) bool { return o.begun() && o.Serial > r.Through }) {
+		l.expectReport(now)
+	}
+	l.pump(now)
+}
+
+// settle learns a message's fate, and reports whether that is the end of it.
+func (l *Link) settle(now time.Duration, o *outgoing, r *Report) bool {
+	s := &l.out
+	held, whole := r.holds(o.Number)
+	if whole {
+		if o.held && o.repairs == 0 {
+			s.pace.passed(now, o.Serial)
+		}
+		return true
+	}
+	if o.Serial > r.Through || o.Pieces != 0 {
+		return false
+	}
+	lost := o.data() &^ held
+	if (lost.Len() >= overflowPieces || lost == 0) && s.pace.overflowed(now, o.Serial, s.serial) {
+		l.node.Overflows++
+	}
+	if o.message == nil || lost == 0 {
+		return true
+	}
+	if held&o.parity() != 0 && lost.Len() > 1 {
+		lost &= lost - 1
+	}
+	o.Pieces, s.repairs = lost, s.repairs-float32(lost.Len())
+	o.repairs++
+	return false
+}
+
+func (r *Report) holds(number uint32) (held Pieces, whole bool) {
+	if number >= r.Next {
+		return 0, false
+	}
+	age := r.Next - 1 - number
+	for _, p := range r.Parts {
+		if uint32(p.Age) == age {
+			held = p.Held
+		}
+	}
+	return held, age >= window || r.Whole>>age&1 != 0
+}
