@@ -47,6 +47,7 @@ type disk struct {
 	limits     limits
 	workers    int
 	tasks      *pool
+	wakeSaver  chan struct{}
 	// workedBytes of diffs have been through a window in memory; see Work.
 	workedBytes atomic.Int64
 }

@@ -153,6 +153,11 @@ func (u *update) asTask(refs []ref, at position, handles []handle) (out outcome,
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
 	defer u.workedBytes.Add(int64(u.writeBytes * float64(len(handles))))
+	if u.scan != nil {
+		// What a long window leaves unwritten delays its checkpoint, and until then
+		// the disk holds the garbage of this window beside that of the next.
+		wake(u.wakeSaver)
+	}
 	t.writes = u.window.gather(t.writes, handles)
 	if err = t.work(refs, at, t.writes); err == nil {
 		out, err = t.finish()

@@ -33,10 +33,10 @@ const (
 
 // background is the goroutines that clean and save.
 type background struct {
-	wakeCleaner, wakeSaver chan struct{}
-	stop                   chan struct{}
-	stopping               sync.Once
-	stopped                sync.WaitGroup
+	wakeCleaner chan struct{}
+	stop        chan struct{}
+	stopping    sync.Once
+	stopped     sync.WaitGroup
 }
 
 func (s *Store) startUpkeep() {
