@@ -33,6 +33,10 @@ const (
 	quietAfter = 20 * time.Millisecond
 	// leastReportGap holds what a peer's polls can cause to a trifle.
 	leastReportGap = 2 * time.Millisecond
+	// A report can be five times the size of the poll that causes it, and takes the
+	// sender microseconds to read. Twice as many are read as are sent, for bunching.
+	reportsPerSecond = 64
+	reportBurst      = 64
 	// A report is overdue pollSlack after it could have come. A poll queues behind
 	// the pieces, so a hasty one costs only itself.
 	pollSlack = 40 * time.Millisecond
@@ -43,6 +47,9 @@ const (
 	maxPolls = 4
 	// A part of a message is dropped after keepPart, when any repair is long over.
 	keepPart = 8 * time.Second
+	// A path on which a message has waited keepMessage is dead, whatever its reports
+	// say. Each message keeps its whole block in memory.
+	keepMessage = 2 * keepPart
 )
 
 // Repair and retreat.

@@ -19,9 +19,8 @@ type receiver struct {
 	reportedAt time.Duration
 	loss       lossRate
 
-	credit   float64 // messages that may still begin
-	creditAt time.Duration
-	spare    []byte // of a part that was given up
+	begun, reported ration
+	spare           []byte // of a part that was given up
 }
 
 // part is a message of which some pieces have come.
@@ -90,10 +89,9 @@ func (r *receiver) partOf(now time.Duration, b Batch) int {
 	}
 	i := slices.IndexFunc(r.parts, func(p part) bool { return p.number == b.Number })
 	if i < 0 {
-		if r.credit, r.creditAt = min(r.credit+messagesPerSecond*(now-r.creditAt).Seconds(), messageBurst), now; r.credit < 1 {
+		if !r.begun.take(now, messagesPerSecond, messageBurst) {
 			return -1
 		}
-		r.credit--
 		i, r.parts = len(r.parts), append(r.parts, part{number: b.Number, Shape: b.Shape, since: now})
 	}
 	if r.parts[i].Shape != b.Shape {
@@ -147,6 +145,10 @@ func (l *Link) reportSoon(now time.Duration, urgent bool) {
 
 func (l *Link) report(now time.Duration) {
 	r := &l.in
+	if !r.reported.take(now, reportsPerSecond, reportBurst) {
+		r.reportAt = onTick(now + time.Second/reportsPerSecond)
+		return
+	}
 	r.reports++
 	r.reportAt, r.reportedAt = never, now
 	report := Report{Serial: r.reports, Through: r.newest, Next: r.next, Whole: r.whole, Parity: l.wantsParity()}

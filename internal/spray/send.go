@@ -14,6 +14,7 @@ type sender struct {
 	serial   uint32
 	next     uint32 // the next message's number
 	heard    uint32 // the newest report
+	read     ration // of reports
 	parity   bool
 	repairs  float32 // pieces that may still be repeated
 	pace     pace
@@ -30,6 +31,7 @@ type sender struct {
 type outgoing struct {
 	message wire.Message // nil once it is recalled
 	Batch                // the latest; its Pieces are those that are still to leave
+	since   time.Duration
 	repairs uint8
 	held    bool // by the pace
 }
@@ -53,7 +55,7 @@ func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 	if !Carries(m.Kind()) || bytes < leastBytes || count > maxCount || len(s.messages) == maxWaiting {
 		return false
 	}
-	o := outgoing{message: m, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
+	o := outgoing{message: m, since: now, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
 	if o.Pieces = o.data(); s.parity && count >= leastForParity {
 		o.Pieces |= o.parity()
 	}
@@ -161,15 +163,20 @@ func (l *Link) expectReport(now time.Duration) {
 func (l *Link) poll(now time.Duration) {
 	s := &l.out
 	if s.polls == maxPolls {
-		// What is under way may have come, and is too old to risk sending twice.
-		s.messages = slices.DeleteFunc(s.messages, func(o outgoing) bool { return o.begun() })
-		l.retreat(now, firstRest)
+		l.giveUp(now)
 		return
 	}
 	s.polls++
 	s.serial++
 	l.path.SendPoll(s.serial, leastPollBytes)
 	l.expectReport(now)
+}
+
+// giveUp retreats from a dead path. What is under way may have come, and is too
+// old to risk sending twice.
+func (l *Link) giveUp(now time.Duration) {
+	l.out.messages = slices.DeleteFunc(l.out.messages, func(o outgoing) bool { return o.begun() })
+	l.retreat(now, firstRest)
 }
 
 // retreat leaves the path to the stream for a while.
@@ -192,7 +199,7 @@ func (l *Link) retreat(now, leastRest time.Duration) {
 // Reported takes in a report.
 func (l *Link) Reported(now time.Duration, r Report) {
 	s := &l.out
-	if r.Serial <= s.heard || r.Through > s.serial {
+	if r.Serial <= s.heard || r.Through > s.serial || !s.read.take(now, 2*reportsPerSecond, 2*reportBurst) {
 		return
 	}
 	s.heard, s.parity = r.Serial, r.Parity
@@ -212,6 +219,9 @@ func (l *Link) Reported(now time.Duration, r Report) {
 	clear(s.messages[len(kept):])
 	if s.messages = kept; hopeless || s.repairs < 0 {
 		l.retreat(now, retreatRest)
+		return
+	} else if len(kept) > 0 && now-kept[0].since > keepMessage {
+		l.giveUp(now)
 		return
 	}
 	s.polls, s.pollAt = 0, never

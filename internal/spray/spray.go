@@ -130,10 +130,11 @@ type Link struct {
 
 // NewLink starts a link, which sends nothing until it is offered a message.
 func (n *Node) NewLink(p Path, now time.Duration) *Link {
+	full := ration{at: now}
 	return &Link{
 		node: n, path: p, wakeAt: never,
-		out: sender{pollAt: never, paceAt: never, probeAt: now, pace: newPace(now)},
-		in:  receiver{reportAt: never, reportedAt: now - leastReportGap, credit: messageBurst, creditAt: now},
+		out: sender{pollAt: never, paceAt: never, probeAt: now, pace: newPace(now), read: full},
+		in:  receiver{reportAt: never, reportedAt: now - leastReportGap, begun: full, reported: full},
 	}
 }
 
@@ -162,3 +163,17 @@ func (l *Link) arm() {
 
 // onTick rounds a deadline up, so that those of many links share a wake-up.
 func onTick(at time.Duration) time.Duration { return at.Truncate(tick) + tick }
+
+// ration is a token bucket.
+type ration struct {
+	used float64
+	at   time.Duration
+}
+
+func (r *ration) take(now time.Duration, perSecond, burst float64) bool {
+	if r.used, r.at = max(r.used-perSecond*(now-r.at).Seconds(), 0), now; r.used+1 > burst {
+		return false
+	}
+	r.used++
+	return true
+}

@@ -304,7 +304,8 @@
   never: 'm.Echo != c.nonce'
   test: TestARoundTripCannotBeShortenedByAnsweringEarly
 - name: Being full does not count against an address
-  never: 'm.Reason == wire.ByeFull'
+  old: 'm.Reason == wire.ByeFull {'
+  new: 'false {'
   test: TestBeingFullDoesNotCountAgainstAnAddress
 - name: A dead peer is dropped
   never: 'c.nonce != 0 && silent > quiet'
@@ -455,6 +456,22 @@
 - name: False reports get a peer three copies at most
   always: 'p.sends < maxTries'
   test: TestFalseReportsGetAPeerFewCopies
+- name: A peer that reports and never settles pins no old chunks
+  file: internal/spray/send.go
+  never: 'now-kept[0].since > keepMessage'
+  test: TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks
+- name: Reports are read at a bounded rate
+  file: internal/spray/send.go
+  never: '!s.read.take(now, 2*reportsPerSecond, 2*reportBurst)'
+  test: TestAFloodOfReportsIsReadAtABoundedRate
+- name: Polls cannot fill the uplink with reports
+  file: internal/spray/receive.go
+  never: '!r.reported.take(now, reportsPerSecond, reportBurst)'
+  test: TestSmallPollsCannotFillTheUplinkWithLargeReports
+- name: Datagrams begin messages at a bounded rate
+  file: internal/spray/receive.go
+  never: '!r.begun.take(now, messagesPerSecond, messageBurst)'
+  test: TestAFloodIsReadAndAnsweredAtABoundedRate
 - name: Connections that end leave nothing behind (CVE-2023-40583)
   file: internal/p2p/conn.go
   old: 'delete(n.conns, c.peer)'
