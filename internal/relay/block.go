@@ -21,6 +21,7 @@ type block struct {
 	chunks   coding.Encoding
 	have     coding.Set
 	arrived  [coding.Total]millis // for those in have
+	foreseen coding.Set           // those whose writes the ledger has been given
 	progress millis               // when the last new chunk came
 
 	done    bool // no more chunks are needed

@@ -78,6 +78,15 @@ const (
 	queueToll          millis = 0.3
 )
 
+// Applying a diff before its block is whole.
+const (
+	// The ledger is given what has come once so many chunks have.
+	firstForesight = 44
+	lastForesight  = 58
+	// leastForesight, in bytes, is about 200 ordinary writes: a pass's fixed cost.
+	leastForesight = 24 << 10
+)
+
 // Trust.
 const (
 	// A neighbour may hold at most provenGrowth more stripes than it has delivered.
@@ -257,6 +266,8 @@ const (
 	sourceOutlierPart = 8
 	// With fewer outbound peers than leastRoots, the inbound are roots too.
 	leastRoots = 8
+	// Roots go before subscribers if one copy of every stripe takes this long.
+	rootsFirstAfter millis = 50
 	// A root is taken to send each stripe to rootFanOut others.
 	rootFanOut         millis  = 4
 	believedRootUplink float32 = 100 * mbit

@@ -24,6 +24,7 @@ type mesh struct {
 	keys    refchain.Network
 	nodes   []*node
 	height  uint64
+	diff    *chain.Diff  // of every block
 	last    *chain.Block // published
 	encoded map[chain.Hash]*coding.Encoding
 	blocks  map[chain.Hash]*chain.Block
@@ -37,8 +38,9 @@ type node struct {
 	relay *Relay
 
 	got      map[chain.Hash]time.Time
-	sated    bool    // its ledger wants nothing
-	score    float64 // of every peer
+	foreseen []chain.Excerpt // of blocks that it did not have yet
+	sated    bool            // its ledger wants nothing
+	score    float64         // of every peer
 	banned   map[wire.PeerID]bool
 	failures map[wire.PeerID]int
 	// tamper rewrites what the node sends; nil drops it.
@@ -55,7 +57,7 @@ func newMesh(t *testing.T, groups string) *mesh {
 		t.Fatal(err)
 	}
 	m := &mesh{
-		T: t, net: simnet.New(s.Plan(1), simnet.Options{Workers: 1}), keys: refchain.NewNetwork(1),
+		T: t, net: simnet.New(s.Plan(1), simnet.Options{Workers: 1}), keys: refchain.NewNetwork(1), diff: chain.DiffOf(nil),
 		encoded: map[chain.Hash]*coding.Encoding{}, blocks: map[chain.Hash]*chain.Block{},
 	}
 	for i, host := range m.net.Hosts {
@@ -85,11 +87,13 @@ func (m *mesh) run(d time.Duration) { m.net.RunUntil(m.net.Now() + d) }
 // sign makes the next block. Change may alter its chunks and its header.
 func (m *mesh) sign(size int, change func(*chain.Fields, *[coding.Total][]byte)) *chain.Block {
 	m.height++
-	b := &chain.Block{Body: chain.BodyOf(bytes.Repeat([]byte{byte(1 + len(m.encoded))}, size)), Diff: chain.DiffOf(nil)}
+	size -= len(m.diff.Bytes())
+	b := &chain.Block{Body: chain.BodyOf(bytes.Repeat([]byte{byte(1 + len(m.encoded))}, size)), Diff: m.diff}
 	honest := coding.Encode(b.Body, b.Diff)
 	fields := chain.Fields{
 		ChainID: m.keys.Genesis.ChainID, Height: m.height, Weight: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
-		BodyHash: b.Body.Hash(), BodyLen: uint32(size), DiffHash: b.Diff.Hash(), ChunkRoot: honest.Root(),
+		BodyHash: b.Body.Hash(), BodyLen: uint32(size), DiffHash: b.Diff.Hash(), DiffLen: uint32(len(b.Diff.Bytes())),
+		ChunkRoot: honest.Root(),
 	}
 	signed := honest
 	if change != nil {
@@ -239,6 +243,12 @@ func (n *node) Finalized() *chain.Header { return new(chain.Header) }
 func (n *node) OfferBlock(b *chain.Block) (int, error) {
 	n.got[b.Header.Hash()] = n.Now()
 	return 0, nil
+}
+
+func (n *node) Foresee(h *chain.Header, parts []chain.Excerpt) {
+	if _, has := n.got[h.Hash()]; !has {
+		n.foreseen = append(n.foreseen, parts...)
+	}
 }
 
 func (n *node) Needs(h *chain.Header) (body, diff bool) {

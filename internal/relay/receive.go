@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -103,8 +104,10 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 	case b.done:
 	case b.have.Len() == coding.Needed:
 		r.rebuild(b)
-	case x.pulled.Has(i):
-		r.review(b) // the neighbour has room for another pull
+	default:
+		if r.foresee(b); x.pulled.Has(i) {
+			r.review(b) // the neighbour has room for another pull
+		}
 	}
 }
 
@@ -172,6 +175,9 @@ func (r *Relay) holdAll(b *block, e *coding.Encoding) {
 		return
 	}
 	now, missing := r.age(b), coding.Everything().Without(b.have)
+	if b.own {
+		slices.SortStableFunc(b.children, sendOrder)
+	}
 	for _, x := range b.children {
 		for i := range x.roots.All() {
 			r.enqueue(x, i)

@@ -26,7 +26,9 @@
 //   - A node measures its own uplink from its peers' receipts (capacity.go),
 //     grants what that can carry (grant.go), and sends in turn to each peer,
 //     those who give back first (upload.go). A greedy peer gets one share.
-//   - The source first pushes every stripe to a peer that it chose itself
+//   - The first stripes are the diff in clear, so the ledger can apply most of it
+//     before the block is whole (foresee.go).
+//   - The source pushes every stripe to a peer that it chose itself
 //     (source.go), and uploads more while those peers starve (boost.go).
 //   - Many blocks at once are served and repaired in order (backlog.go).
 //
@@ -49,6 +51,8 @@ import (
 type Ledger interface {
 	OfferHeaders(...*chain.Header) int
 	OfferBlock(*chain.Block) (int, error)
+	// Foresee is a hint of writes that a block's diff will have.
+	Foresee(*chain.Header, []chain.Excerpt)
 	// Needs is false for parts that are held, or of a block that is ruled out.
 	Needs(*chain.Header) (body, diff bool)
 	Finalized() *chain.Header

@@ -52,9 +52,8 @@ func (r *Relay) publishNext() {
 	}
 }
 
-// seed encodes the block and pushes it: first each stripe to its root, and then
-// what has been subscribed to. On a thin uplink the whole block has so left
-// before any of it leaves twice.
+// seed encodes the block and pushes each stripe to its root and its subscribers.
+// On a thin uplink the whole block leaves before any of it leaves twice.
 func (r *Relay) seed(b *block, whole *chain.Block) {
 	if !r.source.active {
 		r.uplink.rate = max(r.uplink.rate, assumedSourceUplink)
@@ -100,11 +99,13 @@ func (r *Relay) chosen() []*link {
 }
 
 // rootsTime is how long a source's subscribers wait for its roots to be served.
+// They do only on a thin uplink. On a wide one it matters more that the first
+// chunks reach many neighbours than that they are all different.
 func (r *Relay) rootsTime(b *block) millis {
-	if !b.own {
-		return 0
+	if wait := millis(float32(coding.Total*b.chunkBytes) / r.uplink.rate); b.own && wait > rootsFirstAfter {
+		return wait
 	}
-	return millis(float32(coding.Total*b.chunkBytes) / r.uplink.rate)
+	return 0
 }
 
 // deal gives each stripe a root among the peers that this node chose itself.

@@ -51,7 +51,7 @@ func (r *Relay) wait(x *exchange) {
 	class := r.standingIn(x)
 	switch {
 	case !x.block.own || class == struck || !x.wanted.Empty():
-	case x.roots.Has(int(x.queue[0])): // a source's first copy of a chunk goes before any second
+	case r.rootsTime(x.block) == 0 || x.roots.Has(int(x.queue[0])): // a thin source's first copy of a chunk goes before any second
 		class = familiar
 	default:
 		class = stranger
