@@ -161,3 +161,21 @@ Junk within what was asked for cannot be told from a slow answer until its last 
 
 At 300 to 400 nodes, seeds 1 and 2, these changed nothing elsewhere: `tip-4000`, `tip-bursty`, `tip-home` and `one-honest-peer` gave the same figures to the millisecond,
 `sybil-30` and `attacks/drip` a p99 within 3 ms, and `herd-outage` the same times within 0.1 s (`8bb9d2b` against `d37fe5d`).
+
+## A fourth reading
+
+This one read chunks in datagrams, windows above finality, and diffs that are applied in parts, at `f044f65`. It found no lost data and no wrong answer. The figures are from the tests.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Take a chunk of each block, and answer every poll with a report that settles nothing | Any report counted as life, so 256 chunks waited for ever. Each shares its memory with its block: up to 256 MB for one peer | A message that has waited 16 s ends the path | `TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks` |
+| Begin 64 messages, and then poll | Each peer drew 935 kbit/s of reports, which no budget of the uplink counts | 64 reports a second: under 150 kbit/s | `TestSmallPollsCannotFillTheUplinkWithLargeReports` |
+| Flood reports | Each was compared with all that was under way, on the one goroutine that reads the socket | 128 a second are read | `TestAFloodOfReportsIsReadAtABoundedRate` |
+
+The limits are never reached in `tip-lossy`, `tip-home` or a deep reorg: those gave the same figures to the millisecond. Our first version did cost 20 ms at 1% loss, because its buckets took time to start at zero, and the simulator's starts below.
+
+| Run, none of which failed | Size |
+|---|---|
+| The state against its model, with windows of up to 24 blocks, six past heights checked at each step and a proof for every other key | 1,500 histories on 40 keys and 150 on 1,500, before and after diffs came in parts |
+| Parts, windows and unwinding beside a cleaner, a saver and a reader that never rest, with crashes, under the race detector | 55 histories of 80 steps |
+| `FuzzEvents`, `FuzzPeer`, `FuzzPlausibleReports` (new, and checks that no nonce seals two contents) | 4,600, 19,600 and 2,600 inputs |

@@ -1,8 +1,11 @@
 package spray
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/wire"
 )
 
 // A chunk shares its memory with its block, so each that waits holds a megabyte.
@@ -51,4 +54,57 @@ func TestAFloodOfReportsIsReadAtABoundedRate(t *testing.T) {
 	if read > 300 {
 		t.Errorf("%d were read in a second", read)
 	}
+}
+
+// Random bytes seldom make a report that is read. These are near the truth.
+func FuzzPlausibleReports(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		r := openRig(t)
+		r.rand = rand.New(rand.NewPCG(seed, 0))
+		sealed := map[string]string{}
+		r.from.delays = func(d []byte) []time.Duration {
+			nonce := string(d[:headerBytes])
+			if old, ok := sealed[nonce]; ok && old != string(d) {
+				t.Fatalf("nonce %x has sealed two contents", nonce)
+			}
+			sealed[nonce] = string(d)
+			return nil
+		}
+		l, due := r.from.link, 0
+		near := func(n uint32) uint32 { return n - uint32(r.rand.IntN(1+r.rand.IntN(8))) }
+		for serial := uint32(100); serial < 400; serial++ {
+			switch r.from.full = r.rand.IntN(20) == 0; r.rand.IntN(8) {
+			case 0, 1:
+				count, size := r.rand.IntN(1+r.rand.IntN(20)), leastBytes+r.rand.IntN(fullBytes-leastBytes)
+				r.send(count, size)
+				due += count * size
+			case 2:
+				l.Recall(func(wire.Message) bool { return r.rand.IntN(4) == 0 })
+			default:
+				report := Report{Serial: serial, Through: near(l.out.serial), Next: near(l.out.next + 1), Whole: r.rand.Uint64() | r.rand.Uint64(), Parity: r.rand.IntN(2) == 0}
+				for age := range uint8(r.rand.IntN(window)) {
+					report.Parts = append(report.Parts, Part{age, ^Pieces(r.rand.Uint32() & r.rand.Uint32() & r.rand.Uint32())})
+				}
+				l.Reported(r.now, report)
+			}
+			r.run(time.Duration(r.rand.IntN(1+r.rand.IntN(600))) * time.Millisecond)
+		}
+		r.from.full = false
+		if r.run(time.Minute); len(l.out.messages) > 0 || len(r.events) > 0 {
+			t.Fatalf("a minute later %d messages wait, and %d timers", len(l.out.messages), len(r.events))
+		}
+		sent, streamed := r.from.bytes, map[*byte]bool{}
+		for _, m := range r.from.streamed {
+			if sent += len(m); streamed[&m[0]] {
+				t.Fatal("a message went by the stream twice")
+			}
+			streamed[&m[0]] = true
+		}
+		if sent > due*3/2 {
+			t.Fatalf("%d bytes were sent for %d", sent, due)
+		}
+	})
 }
