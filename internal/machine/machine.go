@@ -75,8 +75,8 @@ type Env interface {
 	// messages to leave. Machine.Disconnected follows.
 	Close(p *Peer)
 	// Send queues a message in its lane. It does nothing if p has gone. A peer
-	// that lets a lane's queue pass its bound is disconnected. Chunks may
-	// overtake other messages, and are lost if their path fails (package spray).
+	// that lets a lane's queue pass its bound is disconnected. Some of the
+	// relay's may overtake others, and chunks are lost if their path fails (package spray).
 	Send(p *Peer, m wire.Message)
 	// Recall drops the matching messages that have not begun to leave, and
 	// perhaps some that have.

@@ -104,6 +104,7 @@ func (out sink) traffic(s Sample) {
 	}
 	direction("in", s.Traffic.WireIn, s.Traffic.Received)
 	direction("out", s.Traffic.WireOut, s.Traffic.Sent)
+	out.events("spray", "the sender of chunks in datagrams", s.Traffic.Spray)
 }
 
 var wordStart = regexp.MustCompile(`([a-z])([A-Z])`)

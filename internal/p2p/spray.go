@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Chunks travel in datagrams beside the connection, by the rules of package spray.
+// Chunks and most of the relay's other messages travel in datagrams beside the connection, by the rules of package spray.
 // No goroutine stands between those and the machine: the socket's reader opens
 // them and takes the turn, and whoever has the turn seals and sends them.
 
@@ -81,7 +81,7 @@ func (s *sprayer) stop() {
 
 // send reports whether the spray has taken a message.
 func (s *sprayer) send(m wire.Message, size int) bool {
-	return s != nil && m.Kind().Lane() == wire.Live && s.link.Send(sprayTime(), m, size)
+	return s != nil && spray.Carries(m.Kind()) && s.link.Send(sprayTime(), m, size)
 }
 
 func (t *quicTransport) divertSpray(packet []byte) {
@@ -147,7 +147,9 @@ func (s *sprayer) write(datagrams []byte, each int) bool {
 
 func (s *sprayer) SendPieces(b spray.Batch, m wire.Message) bool {
 	n := s.conn.network
-	n.live.Sending(time.Now())
+	if m.Kind().Lane() == wire.Live {
+		n.live.Sending(time.Now())
+	}
 	n.spray.encoded = wire.Append(n.spray.encoded[:0], m)
 	sent := s.write(s.out.AppendPieces(n.spray.sealed, b, n.spray.encoded), b.DatagramBytes())
 	if sent && b.Pieces&1 != 0 {

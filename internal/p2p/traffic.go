@@ -3,6 +3,7 @@ package p2p
 import (
 	"sync/atomic"
 
+	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -16,6 +17,7 @@ type Traffic struct {
 	WireIn, WireOut uint64
 	// Received and Sent are by the name of the kind, or "other".
 	Received, Sent map[string]Count
+	Spray          spray.Counters
 }
 
 // Count is of messages and their encodings.
@@ -37,7 +39,7 @@ func (c *counter) add(bytes int) {
 func (n *Network) Traffic() Traffic {
 	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent)}
 	n.Call(func() {
-		t.WireIn, t.WireOut = n.traffic.closedIn, n.traffic.closedOut
+		t.WireIn, t.WireOut, t.Spray = n.traffic.closedIn, n.traffic.closedOut, n.spray.Counters
 		for _, c := range n.conns {
 			in, out := c.wireBytes()
 			t.WireIn, t.WireOut = t.WireIn+in, t.WireOut+out

@@ -335,3 +335,13 @@ func TestAFewChunksThatOvertakeTheirHeaderAreKept(t *testing.T) {
 		t.Errorf("it holds %d of 20", b.have.Len())
 	}
 }
+
+func TestAHaveThatWasOvertakenTakesNothingBack(t *testing.T) {
+	s := newStage(t, 2)
+	b := s.announceFull()
+	s.claim(b, s.puppets[0])
+	s.hear(s.puppets[0], &wire.Have{Block: b.header.Hash(), Chunks: firstStripes(1), Need: wire.Short})
+	if has := b.with(s.puppets[0]).has.Len(); has != coding.Total {
+		t.Errorf("it is taken to hold %d chunks", has)
+	}
+}

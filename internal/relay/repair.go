@@ -360,6 +360,9 @@ func (r *Relay) onHave(l *link, m *wire.Have) {
 		return
 	}
 	x := b.with(l)
+	if x.need == wire.Done && m.Need != wire.Done {
+		return // it has been overtaken
+	}
 	x.has = m.Chunks.Or(x.came)
 	switch {
 	case x.need == wire.Done || x.need == m.Need:

@@ -29,7 +29,7 @@ func TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks(t *testing.T) {
 func TestSmallPollsCannotFillTheUplinkWithLargeReports(t *testing.T) {
 	r := openRig(t)
 	for i := range uint32(window) {
-		r.from.SendPieces(Batch{10 + i, i, Shape{2, 2}, 1}, &blob{[]byte{1, 2}})
+		r.from.SendPieces(Batch{10 + i, i, Shape{2, 2}, 1, false}, &blob{bytes: []byte{1, 2}})
 	}
 	r.to.bytes = 0
 	for i := range uint32(5000) {

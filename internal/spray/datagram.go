@@ -29,10 +29,12 @@ const (
 	leastPollBytes    = headerBytes + sealBytes
 	pieceOverhead     = leastPollBytes + pieceHeaderBytes
 
-	// The type of a piece is its index, plus lastOfBatch if it is.
+	// The type of a piece is its index, plus any of two flags.
+	indexMask   = 0x0f
+	lazyPiece   = 0x20
 	lastOfBatch = 0x10
-	pollType    = 0x20
-	reportType  = 0x21
+	pollType    = 0x40
+	reportType  = 0x41
 )
 
 // DatagramBytes is the size of the report's datagram.
@@ -85,6 +87,9 @@ func (k Key) AppendPieces(to []byte, b Batch, message []byte) []byte {
 		kind := byte(index)
 		if rest.Len() == 1 {
 			kind |= lastOfBatch
+		}
+		if b.Lazy {
+			kind |= lazyPiece
 		}
 		to = binary.BigEndian.AppendUint32(k.appendHeader(to, b.Serial, kind), b.Number)
 		to = append(binary.BigEndian.AppendUint16(to, b.Bytes), b.Count)
@@ -154,11 +159,11 @@ func (l *Link) Receive(now time.Duration, d Datagram) (message []byte) {
 }
 
 func (d Datagram) piece() (b Batch, ok bool) {
-	c, index := d.content, d.kind&^lastOfBatch
+	c, index := d.content, d.kind&indexMask
 	if len(c) <= pieceHeaderBytes {
 		return b, false
 	}
-	b = Batch{d.serial, binary.BigEndian.Uint32(c), Shape{binary.BigEndian.Uint16(c[4:]), c[6]}, 1 << index}
+	b = Batch{d.serial, binary.BigEndian.Uint32(c), Shape{binary.BigEndian.Uint16(c[4:]), c[6]}, 1 << index, d.kind&lazyPiece != 0}
 	return b, b.Number < math.MaxUint32 && b.Count > 0 && b.Count <= maxCount && index <= b.Count &&
 		int(b.Bytes) <= wire.KindChunk.Spec().MaxBytes && len(c) == pieceHeaderBytes+b.pieceBytes()
 }

@@ -10,7 +10,7 @@ const (
 	smallDatagram = 1200
 	// maxCount small pieces hold the largest chunk, and leave a bit for parity.
 	maxCount = 15
-	// A message under leastBytes keeps to the stream, where several share a packet.
+	// A chunk under leastBytes keeps to the stream, where several share a packet.
 	leastBytes = 1024
 	// window is how many messages may be under way. A peer can so make a node hold
 	// about a megabyte, which is less than its stream's window allows.
@@ -29,6 +29,9 @@ const (
 	tick = 8 * time.Millisecond
 	// Good news waits for reportDelay, to cover what follows.
 	reportDelay = 24 * time.Millisecond
+	// That of a notice waits for lazyDelay, which covers a block's.
+	lazyDelay = 800 * time.Millisecond
+	lazyTick  = 128 * time.Millisecond
 	// The rest of a batch is lost once none of it has come for quietAfter.
 	quietAfter = 20 * time.Millisecond
 	// leastReportGap holds what a peer's polls can cause to a trifle.
@@ -45,6 +48,9 @@ const (
 	trailDelay = 12 * time.Millisecond
 	// After maxPolls in a row, each waiting twice as long, the path is dead.
 	maxPolls = 4
+	// After doubtPolls new messages take the stream, which is also how a peer that
+	// has restarted is found out.
+	doubtPolls = 3
 	// A part of a message is dropped after keepPart, when any repair is long over.
 	keepPart = 8 * time.Second
 	// A path on which a message has waited keepMessage is dead, whatever its reports

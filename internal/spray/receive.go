@@ -59,7 +59,7 @@ func (l *Link) take(now time.Duration, b Batch, ends bool, content []byte) (body
 			missed = true
 		}
 	}
-	l.reportSoon(now, missed)
+	l.reportSoon(now, missed, b.Lazy)
 	return body, whole
 }
 
@@ -126,15 +126,17 @@ func (l *Link) finish(i int) []byte {
 func (l *Link) Polled(now time.Duration, serial uint32) {
 	if serial > l.in.newest {
 		l.in.hear(now, serial, true)
-		l.reportSoon(now, true)
+		l.reportSoon(now, true, false)
 	}
 }
 
-func (l *Link) reportSoon(now time.Duration, urgent bool) {
+func (l *Link) reportSoon(now time.Duration, urgent, lazy bool) {
 	r := &l.in
 	switch earliest := r.reportedAt + leastReportGap; {
+	case lazy && !urgent:
+		r.reportAt = min(r.reportAt, onTick(now+lazyDelay, lazyTick))
 	case !urgent:
-		r.reportAt = min(r.reportAt, onTick(now+reportDelay))
+		r.reportAt = min(r.reportAt, onTick(now+reportDelay, tick))
 	case now < earliest:
 		r.reportAt = min(r.reportAt, earliest)
 	default:
@@ -146,7 +148,7 @@ func (l *Link) reportSoon(now time.Duration, urgent bool) {
 func (l *Link) report(now time.Duration) {
 	r := &l.in
 	if !r.reported.take(now, reportsPerSecond, reportBurst) {
-		r.reportAt = onTick(now + time.Second/reportsPerSecond)
+		r.reportAt = onTick(now+time.Second/reportsPerSecond, tick)
 		return
 	}
 	r.reports++
@@ -154,7 +156,7 @@ func (l *Link) report(now time.Duration) {
 	report := Report{Serial: r.reports, Through: r.newest, Next: r.next, Whole: r.whole, Parity: l.wantsParity()}
 	if r.ended = r.ended || now >= r.heardAt+quietAfter; !r.ended {
 		report.Through--
-		r.reportAt = onTick(r.heardAt + quietAfter)
+		r.reportAt = onTick(r.heardAt+quietAfter, tick)
 	}
 	for _, p := range r.parts {
 		report.Parts = append(report.Parts, Part{uint8(r.next - 1 - p.number), p.held})

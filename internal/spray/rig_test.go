@@ -16,10 +16,13 @@ const (
 	fullBytes = 16_570 // a full chunk's message
 )
 
-// blob passes for a chunk, and is its own encoding.
-type blob struct{ bytes []byte }
+// blob passes for a chunk unless it has another kind, and is its own encoding.
+type blob struct {
+	bytes []byte
+	kind  wire.Kind
+}
 
-func (*blob) Kind() wire.Kind    { return wire.KindChunk }
+func (b *blob) Kind() wire.Kind  { return cmp.Or(b.kind, wire.KindChunk) }
 func (*blob) Fields(*wire.Codec) {}
 
 // rig joins two links by a path that carries real datagrams.
@@ -99,10 +102,14 @@ func (r *rig) run(d time.Duration) {
 	r.now = until
 }
 
-// send offers so many new messages, and returns them.
-func (r *rig) send(count, size int) (sent [][]byte) {
+// send offers so many new chunks, and returns them.
+func (r *rig) send(count, size int) [][]byte { return r.sendKind(wire.KindChunk, count, size) }
+
+func (r *rig) notify() [][]byte { return r.sendKind(wire.KindAnnounce, 1, 300) }
+
+func (r *rig) sendKind(kind wire.Kind, count, size int) (sent [][]byte) {
 	for range count {
-		m := &blob{make([]byte, size)}
+		m := &blob{make([]byte, size), kind}
 		rand.NewChaCha8([32]byte{byte(r.rand.Uint32()), byte(r.rand.Uint32()), byte(r.rand.Uint32()), byte(r.rand.Uint32())}).Read(m.bytes)
 		if sent = append(sent, m.bytes); !r.from.link.Send(r.now, m, size) {
 			r.from.Stream(m)

@@ -10,7 +10,7 @@ import (
 
 type sender struct {
 	datagram int        // the size that the path carries; zero if it is not known to carry any
-	messages []outgoing // those under way, and then those that wait
+	messages []outgoing // notices and then chunks, each in order
 	serial   uint32
 	next     uint32 // the next message's number
 	heard    uint32 // the newest report
@@ -39,24 +39,29 @@ type outgoing struct {
 func (o *outgoing) begun() bool { return o.Serial != 0 }
 
 // Carries reports whether a kind of message may be sprayed.
-func Carries(kind wire.Kind) bool { return kind == wire.KindChunk }
+func Carries(kind wire.Kind) bool {
+	return kind == wire.KindChunk || kind == wire.KindAnnounce || kind == wire.KindHave || kind == wire.KindOffer
+}
 
 // Send takes a message of a size, or reports that it must go by the stream.
 func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 	s := &l.out
 	if s.datagram == 0 {
-		if m.Kind() == wire.KindAnnounce || Carries(m.Kind()) { // a header is a sign of chunks to come
-			l.probe(now)
-		}
+		l.probe(now)
 		return false
 	}
 	room := s.datagram - pieceOverhead
 	count := (bytes + room - 1) / room
-	if !Carries(m.Kind()) || bytes < leastBytes || count > maxCount || len(s.messages) == maxWaiting {
+	if count > maxCount || len(s.messages) == maxWaiting || s.polls >= doubtPolls {
 		return false
 	}
 	o := outgoing{message: m, since: now, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
-	if o.Pieces = o.data(); s.parity && count >= leastForParity {
+	if o.Pieces = o.data(); m.Kind() != wire.KindChunk {
+		return l.sendNotice(now, o)
+	} else if bytes < leastBytes {
+		return false
+	}
+	if s.parity && count >= leastForParity {
 		o.Pieces |= o.parity()
 	}
 	s.messages = append(s.messages, o)
@@ -64,11 +69,35 @@ func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 	return true
 }
 
-// Recall drops the matching messages, even those that have partly left.
+// sendNotice sends, ahead of any chunks, one of the small messages that go to
+// nearly every peer for every block. Another peer's copy or the next block makes
+// up for one that is late, so its report can wait and cover several.
+func (l *Link) sendNotice(now time.Duration, o outgoing) bool {
+	s := &l.out
+	if have, ok := o.message.(*wire.Have); ok && have.Need != wire.Done {
+		return false // a node in trouble cannot wait
+	}
+	if o.Lazy = true; s.pace.wary(now) || s.windowFull() || !l.launch(now, &o, o.Pieces) {
+		return false
+	}
+	chunks := 0
+	for chunks < len(s.messages) && s.messages[chunks].Lazy {
+		chunks++
+	}
+	s.messages = slices.Insert(s.messages, chunks, o)
+	l.arm()
+	return true
+}
+
+func (s *sender) windowFull() bool {
+	return slices.ContainsFunc(s.messages, func(o outgoing) bool { return o.begun() && s.next-o.Number >= window })
+}
+
+// Recall drops the matching chunks, even those that have partly left.
 func (l *Link) Recall(match func(wire.Message) bool) {
 	s := &l.out
 	for i := range s.messages {
-		if o := &s.messages[i]; o.message != nil && match(o.message) {
+		if o := &s.messages[i]; o.message != nil && !o.Lazy && match(o.message) {
 			if o.message = nil; o.Pieces != 0 {
 				o.Serial = 0 // what is missing of it would be no news
 			}
@@ -114,7 +143,7 @@ func (l *Link) pump(now time.Duration) {
 			i++
 			continue
 		}
-		if !o.begun() && i > 0 && s.next-s.messages[0].Number >= window {
+		if !o.begun() && s.windowFull() {
 			break
 		}
 		count, wait := s.pace.allow(now, o.Pieces.Len(), o.DatagramBytes())
@@ -132,7 +161,7 @@ func (l *Link) pump(now time.Duration) {
 
 func (l *Link) launch(now time.Duration, o *outgoing, pieces Pieces) bool {
 	s := &l.out
-	batch := Batch{s.serial + 1, o.Number, o.Shape, pieces}
+	batch := Batch{s.serial + 1, o.Number, o.Shape, pieces, o.Lazy}
 	if !o.begun() {
 		batch.Number = s.next
 	}
@@ -150,14 +179,19 @@ func (l *Link) launch(now time.Duration, o *outgoing, pieces Pieces) bool {
 	}
 	if s.polls == 0 && s.pace.wary(now) {
 		s.pollAt = now + trailDelay
-	} else if s.pollAt == never {
-		l.expectReport(now)
+	} else if s.polls == 0 {
+		l.expectReport(now, o.Lazy)
 	}
 	return true
 }
 
-func (l *Link) expectReport(now time.Duration) {
-	l.out.pollAt = onTick(now + (l.path.RTT()+reportDelay+pollSlack)<<l.out.polls)
+func (l *Link) expectReport(now time.Duration, lazy bool) {
+	s, wait := &l.out, l.path.RTT()+reportDelay+pollSlack
+	if lazy {
+		s.pollAt = min(s.pollAt, onTick(now+wait+lazyDelay+lazyTick, lazyTick))
+	} else {
+		s.pollAt = min(s.pollAt, onTick(now+wait<<s.polls, tick))
+	}
 }
 
 func (l *Link) poll(now time.Duration) {
@@ -169,13 +203,14 @@ func (l *Link) poll(now time.Duration) {
 	s.polls++
 	s.serial++
 	l.path.SendPoll(s.serial, leastPollBytes)
-	l.expectReport(now)
+	s.pollAt = never
+	l.expectReport(now, false)
 }
 
-// giveUp retreats from a dead path. What is under way may have come, and is too
-// old to risk sending twice.
+// giveUp retreats from a dead path. A chunk that is under way may have come, and
+// is too old to risk sending twice.
 func (l *Link) giveUp(now time.Duration) {
-	l.out.messages = slices.DeleteFunc(l.out.messages, func(o outgoing) bool { return o.begun() })
+	l.out.messages = slices.DeleteFunc(l.out.messages, func(o outgoing) bool { return o.begun() && !o.Lazy })
 	l.retreat(now, firstRest)
 }
 
@@ -183,7 +218,7 @@ func (l *Link) giveUp(now time.Duration) {
 func (l *Link) retreat(now, leastRest time.Duration) {
 	s := &l.out
 	for _, o := range s.messages {
-		if o.message != nil && (!o.begun() || o.Pieces&o.data() != 0) {
+		if o.message != nil && (!o.begun() || o.Lazy || o.Pieces&o.data() != 0) {
 			l.path.Stream(o.message)
 		}
 	}
@@ -220,13 +255,15 @@ func (l *Link) Reported(now time.Duration, r Report) {
 	if s.messages = kept; hopeless || s.repairs < 0 {
 		l.retreat(now, retreatRest)
 		return
-	} else if len(kept) > 0 && now-kept[0].since > keepMessage {
+	} else if slices.ContainsFunc(kept, func(o outgoing) bool { return now-o.since > keepMessage }) {
 		l.giveUp(now)
 		return
 	}
 	s.polls, s.pollAt = 0, never
-	if slices.ContainsFunc(kept, func(o outgoing) bool { return o.begun() && o.Serial > r.Through }) {
-		l.expectReport(now)
+	for _, o := range kept {
+		if o.Serial > r.Through {
+			l.expectReport(now, o.Lazy)
+		}
 	}
 	l.pump(now)
 }

@@ -10,6 +10,8 @@
 //   - The receiver reports what it holds: at once if something is missing, and
 //     otherwise once for a whole burst (receive.go). The sender repeats what was
 //     lost, and polls if it hears nothing (send.go).
+//   - Headers, offers and the news that a block is done go the same way, in one
+//     piece each. Their reports wait for a second, which saves most of them.
 //   - Where losses are frequent and a repair is slow, the receiver asks for a
 //     parity piece with each chunk. A liar can cost it a sixth more bytes.
 //   - One lost piece is chance. Several of one chunk are a full queue, and halve
@@ -84,6 +86,7 @@ type Batch struct {
 	Number uint32 // counts messages, from 0
 	Shape
 	Pieces Pieces
+	Lazy   bool // its report can wait
 }
 
 // Report is what a receiver holds.
@@ -162,7 +165,7 @@ func (l *Link) arm() {
 }
 
 // onTick rounds a deadline up, so that those of many links share a wake-up.
-func onTick(at time.Duration) time.Duration { return at.Truncate(tick) + tick }
+func onTick(at, tick time.Duration) time.Duration { return at.Truncate(tick) + tick }
 
 // ration is a token bucket.
 type ration struct {

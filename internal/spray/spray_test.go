@@ -81,12 +81,52 @@ func TestEveryMessageComesOnceOverAnUnrulyPath(t *testing.T) {
 		r.from.delays, r.to.delays = unruly, unruly
 		var sent [][]byte
 		for range 20 {
-			sent = append(sent, r.send(1+r.rand.IntN(8), 1+r.rand.IntN(fullBytes))...)
+			sent = slices.Concat(sent, r.notify(), r.send(1+r.rand.IntN(8), 1+r.rand.IntN(fullBytes)), r.notify())
 			r.run(time.Duration(r.rand.IntN(1000)) * time.Millisecond)
 		}
 		r.run(time.Minute)
 		r.wantOnce(sent)
 	}
+}
+
+func TestNoticesPassWaitingChunksAndShareOneReport(t *testing.T) {
+	r := openRig(t)
+	var sent [][]byte
+	for range 3 {
+		sent = append(sent, r.notify()...)
+		r.run(250 * time.Millisecond)
+	}
+	if r.run(time.Minute); r.from.datagrams != 3 || r.to.datagrams != 1 {
+		t.Errorf("%d datagrams and %d reports", r.from.datagrams, r.to.datagrams)
+	}
+	sent = slices.Concat(sent, r.send(4, fullBytes)[:1], r.notify())
+	r.run(oneWay)
+	r.wantOnce(sent)
+}
+
+func TestALostNoticeComesAfterAll(t *testing.T) {
+	r := openRig(t)
+	r.from.delays = losing(0)
+	sent := append(r.notify(), r.send(1, fullBytes)...)
+	r.run(3 * oneWay) // the chunk shows the gap
+	r.wantOnce(sent)
+	r.run(time.Minute)
+
+	r.from.delays = losing(0)
+	sent = append(sent, r.notify()...)
+	r.run(1500 * time.Millisecond) // a poll does
+	r.wantOnce(sent)
+	r.run(time.Minute)
+
+	r.from.delays = dropping(func([]byte) bool { return true })
+	sent = append(sent, r.notify()...)
+	r.run(2500 * time.Millisecond)
+	later := r.notify()
+	if len(r.from.streamed) != 1 {
+		t.Error("a path that is in doubt was trusted with more")
+	}
+	r.run(4 * time.Second) // and the stream takes over
+	r.wantOnce(append(sent, later...))
 }
 
 func TestMoreThanAWindowWaitsForReports(t *testing.T) {
@@ -234,7 +274,7 @@ func TestFalseReportsEarnLittle(t *testing.T) {
 func TestAFloodIsReadAndAnsweredAtABoundedRate(t *testing.T) {
 	r := openRig(t)
 	for i := range uint32(20_000) {
-		r.from.SendPieces(Batch{2*i + 9, i, Shape{1, 1}, 1}, &blob{[]byte{1}})
+		r.from.SendPieces(Batch{2*i + 9, i, Shape{1, 1}, 1, false}, &blob{bytes: []byte{1}})
 		r.run(50 * time.Microsecond)
 	}
 	r.run(oneWay)
@@ -249,7 +289,7 @@ func TestTheDatagramsAreAsDocumented(t *testing.T) {
 	for i := range secret {
 		secret[i] = byte(i)
 	}
-	got := hex.EncodeToString(NewKey(secret).AppendPieces(nil, Batch{7, 5, Shape{3, 2}, 0b100}, []byte("abc")))
+	got := hex.EncodeToString(NewKey(secret).AppendPieces(nil, Batch{7, 5, Shape{3, 2}, 0b100, false}, []byte("abc")))
 	if want := "01000102030000000712c7a9d4dd0833e4013de1a2d468a3f6e18d90c1d3465ebf4537"; got != want {
 		t.Errorf("got %s", got)
 	}
@@ -266,6 +306,7 @@ func FuzzPeer(f *testing.F) {
 		for steps := 0; len(script) >= 4 && steps < 300; steps++ {
 			size := min(int(script[3]), len(script)-4)
 			r.send(int(script[0]&3), fullBytes)
+			r.sendKind(wire.KindOffer, int(script[0]>>2&1), 200)
 			r.run(time.Duration(script[0]) * time.Millisecond)
 			content := bytes.Clone(script[4 : 4+size])
 			m := l.Receive(r.now, Datagram{uint32(script[1]), script[2], content})

@@ -94,13 +94,11 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 	if m != p.sized {
 		p.sized, p.sizedSize = m, wire.Size(m)
 	}
-	if m.Kind().Lane() == wire.Live {
-		if p.detours {
-			p.way.Sending(Epoch.Add(h.now))
-		}
-		if l := c.sprayLink(); l != nil && l.Send(h.Now(), m, p.sizedSize) {
-			return
-		}
+	if m.Kind().Lane() == wire.Live && p.detours {
+		p.way.Sending(Epoch.Add(h.now))
+	}
+	if spray.Carries(m.Kind()) && c.sprayLink() != nil && c.spray.Send(h.Now(), m, p.sizedSize) {
+		return
 	}
 	p.stream(c, m, p.sizedSize)
 }
