@@ -211,7 +211,7 @@ func (s *Stages) toFetch(tip *node) iter.Seq[*node] {
 }
 
 func (s *Stages) windowBytes() int64 {
-	return cmp.Or(int64(s.config.WindowBytes), max(4*int64(s.state.WindowBytes()), spilledAhead*s.replayer.plan.SpillBytes, 256<<20))
+	return cmp.Or(int64(s.config.WindowBytes), max(windowsAhead*max(int64(s.state.WindowBytes()), s.replayer.plan.SpillBytes), 256<<20))
 }
 
 // inWindow reports whether a block is near enough to be asked for. Those that

@@ -22,9 +22,9 @@ const (
 	// much the same whatever its size; if replay is the slowest stage, windows
 	// grow by themselves.
 	GatherTime = 5 * time.Second
-	// spilledAhead times a spilled window's diffs are downloaded ahead of the
+	// windowsAhead times a window's diffs are downloaded ahead of the
 	// head: with bodies of the usual size, that window and the next.
-	spilledAhead = 3
+	windowsAhead = 3
 	// shareUnits is the resolution of a window's progress.
 	shareUnits = 1 << 20
 	// shareGap is how old a window's reported progress may be.
