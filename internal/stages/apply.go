@@ -19,7 +19,7 @@ const (
 	// maxBatch bounds the blocks above finality that are applied between two moves
 	// of the head, as the state's window bounds their bytes. A reorg may have to
 	// wait for them, but only in a node that is that far behind.
-	maxBatch = 1024
+	maxBatch = 4096
 )
 
 type applier struct {
@@ -55,11 +55,18 @@ func (s *Stages) moveOn() {
 		}
 	case fork != s.at:
 		s.switchTo(fork, target)
-	case s.durable.Final[0].Last > s.at.Height+tipBlocks:
+	case s.durable.Final[0].Last > s.at.Height+tipBlocks && !s.oneBatchReaches(target):
 		s.replay(target)
 	default:
 		s.extend(target)
 	}
+}
+
+// oneBatchReaches reports whether the last final blocks can go with those above
+// them. Their undo is wasted, but a window of their own would read the state again.
+func (s *Stages) oneBatchReaches(target *node) bool {
+	return s.footing.recovered && target.Height > s.durable.Final[0].Last+tipBlocks &&
+		target.Height-s.at.Height <= maxBatch && target.BytesSince(s.at) <= int64(s.state.WindowBytes())
 }
 
 // extend applies blocks above finality. Those in memory are applied while they
@@ -75,6 +82,7 @@ func (s *Stages) extend(target *node) {
 	}
 	path := s.usable(forkchoice.Path(s.at, s.tree.Ancestor(target, s.at.Height+count)), true)
 	if path, _ = leading(path, int64(s.state.WindowBytes())); len(path) > tipBlocks {
+		s.adopt(state.Plan{}, 0)
 		s.beginWindow(path)
 	}
 	s.change(path, s.forgettable(), func(blocks state.Blocks) error { return s.state.Apply(s.ctx, blocks) })

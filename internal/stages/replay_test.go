@@ -180,3 +180,20 @@ func TestWhatCatchUpLeavesToPruneGoesWithinAFewSmallBlocks(t *testing.T) {
 		t.Fatal("old blocks are still on disk")
 	}
 }
+
+func TestTheLastFinalBlocksAndThoseAboveThemAreOneWindow(t *testing.T) {
+	w := newWorld()
+	tip, n := w.grow(w.genesis, 60), start(t, w, stages.Config{})
+	n.OfferHeaders(tip.Header)
+	n.OfferCertificate(tip.at(20).certificate())
+	n.stuck[machine.Apply] = true
+	n.serve()
+	n.stuck[machine.Apply] = false
+	n.pass(stages.GatherTime)
+	if n.wantHead(tip); len(n.changes) != 2 || n.Finalized().Height != 20 { // the first job was stuck with what had come
+		t.Fatalf("the head moved %d times, and %d is final", len(n.changes), n.Finalized().Height)
+	}
+	rival := w.grow(tip.at(20), 41)
+	n.announce(rival)
+	n.wantHead(rival)
+}

@@ -22,9 +22,8 @@ type link uint64
 
 const (
 	placeBits = 12
-	// maxUndoBlocks bounds a window above finality. It is a little more than the
-	// usual lag, and well within placeBits.
-	maxUndoBlocks = 1024
+	// maxUndoBlocks bounds a window above finality. It is several times the usual lag.
+	maxUndoBlocks = 1 << placeBits
 	// backwards marks a link on disk whose offset counts back from the record that
 	// holds it. A task does not know where in the log its records will lie.
 	backwards link = 1 << 63
