@@ -458,7 +458,7 @@
   test: TestFalseReportsGetAPeerFewCopies
 - name: A peer that reports and never settles pins no old chunks
   file: internal/spray/send.go
-  never: 'now-kept[0].since > keepMessage'
+  never: 'now-o.since > keepMessage'
   test: TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks
 - name: Reports are read at a bounded rate
   file: internal/spray/send.go
