@@ -6,7 +6,16 @@ minute or more to go. The aim is for all, so it is still missed.** The estimate 
 ## How we judge it
 
 A node logs what the forecast needs once a second, at the debug level, so any run can be replayed through any version (`internal/monitor/forecast_test.go`).
-A forecast counts from a quarter of the time between the linking of the headers and `live`, until 10 s before the end. None at all counts as a miss.
+A forecast is the time that the operator is shown, and none at all counts as a miss. "Once a quarter is done" can be read in three ways, so we report all three:
+
+| Reading | A forecast counts from | Against |
+|---|---|---|
+| **whole** | a quarter of the time from the node's start, which is what an operator would mean | the time to `live` |
+| **after headers** | a quarter of the time between the linking of the headers and `live`, our first rule | the same |
+| **each stage** | when that stage's bar shows a quarter | the time until the bar is full |
+
+Each ends 10 s before the end, where a fifth is less than the gap between two blocks; for those seconds we give the error in seconds.
+Steadiness is the largest change from one second to the next, beyond counting down, as a share of the time left.
 
 All runs are real processes on one machine, over the lab's links. The machine was shared, at a load of 15 to 140 on 32 cores; the node had one core nearly to itself unless
 a row says otherwise, and its archives did not. **No run was longer than three minutes.** Runs of hours are checked only against an outline of a node, in the unit tests.
