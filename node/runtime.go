@@ -26,6 +26,11 @@ const (
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
 const tipHeapBytes = 320 << 20
 
+// spareBytes of a small container stay out of the budget, or else half of it. With
+// less, what the budget does not count left the collector a third of the processor
+// once the state had filled its share.
+const spareBytes = 400 << 20
+
 // tipThreads read sockets while a new block is hashed on every core. Go would
 // leave a packet waiting for up to 10 ms, and the kernel does not.
 const tipThreads = 2
@@ -59,7 +64,7 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 	if allowed == 0 || allowed > math.MaxInt {
 		allowed = math.MaxInt
 	}
-	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2)
+	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2, max(int(allowed)-spareBytes, int(allowed)/2))
 	return int64(min(c.MemoryBytes+max(c.MemoryBytes/3, 256<<20), int(allowed)/5*4))
 }
 
