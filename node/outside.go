@@ -95,6 +95,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
 	if usage := new(syscall.Rusage); syscall.Getrusage(syscall.RUSAGE_SELF, usage) == nil {
+		s.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 		s.Disk.ReadBytes = uint64(usage.Inblock) * 512 // too little on macOS, which counts reads
 	}
 	return s, err

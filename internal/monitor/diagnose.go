@@ -209,7 +209,7 @@ func fallingBehind(e evidence) *api.Finding {
 	}
 	verb, each, advice := "downloads", v.link, "Give it a faster link, or see what else uses it. If the link has room, its peers are slow: add a good one with `tessel peers add`."
 	if v.tip*v.link < 1 {
-		verb, each, advice = "applies", max(v.lone, v.replay), "Give it more cores, more --memory or a faster disk, or see what else uses them."
+		verb, each, advice = "applies", v.state, "Give it more cores, more --memory or a faster disk, or see what else uses them."
 	}
 	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s of blocks, and the chain grows by %s/s.",
 		verb, units.Bytes(1/each), units.Bytes(v.tip)), advice)

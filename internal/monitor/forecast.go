@@ -13,11 +13,9 @@ const (
 	fastestTip = 32
 )
 
-// forecast says how long a catch-up will still take. The link and the state work
-// side by side, so that is the longer of two times: to apply all that is left,
-// and to download all that is left and then apply what could not be before.
-// Each is an amount, known from the headers, over a rate that is measured apart
-// from the other's, less the pace of the tip.
+// forecast says how long a catch-up will still take. The headers say how much is
+// left. This file keeps totals of what the link and the state have done, outlook.go
+// makes rates of those, and rehearsal.go plays the rest at those rates.
 type forecast struct {
 	outlook outlook
 
@@ -30,15 +28,16 @@ type forecast struct {
 	strayBytes float64
 	// Importing so many bytes has brought in so large a share of a snapshot.
 	importedBytes, importedShare float64
-	busyThen                     float64 // reading.busy when the state last moved
+	diffShare                    float64 // of the latest window's payload
+	labour                       labour  // now.state, and the step that is under way
 	longestStep                  float64 // of those between two moves
-	movedAt                      float64
+	startedAt, movedAt           float64
 }
 
 func (f *forecast) observe(r reading) {
 	before := f.last
 	if f.last = r; len(f.past) == 0 {
-		f.busyThen, f.movedAt, before = r.busy, r.at, r
+		f.startedAt, f.movedAt, before = r.at, r.at, r
 	}
 	received, worked := r.receivedSince(before) > 0, r.busy > before.busy
 	if received || r.headersMissing < before.headersMissing || worked && (r.applied != before.applied || f.running() < 3*f.longestStep) {
@@ -48,11 +47,9 @@ func (f *forecast) observe(r reading) {
 		f.begun, f.past = true, nil
 	}
 	f.noteTotals(before, r)
-	if (r.stateMissing > 0) != (before.stateMissing > 0) || r.applied.bytes < before.applied.bytes {
-		f.busyThen = r.busy // places now count from another start
-	} else {
+	if (r.stateMissing > 0) == (before.stateMissing > 0) && r.applied.bytes >= before.applied.bytes { // or places now count from another start
 		f.strayBytes += r.payloadBytes - before.payloadBytes - (r.saved.bytes - before.saved.bytes)
-		f.noteApplied(before, r)
+		f.noteLabour(before, r)
 	}
 	f.strayBytes = min(max(f.strayBytes, 0), r.target.above(r.saved).bytes)
 	f.past.add(f.now)
@@ -60,15 +57,17 @@ func (f *forecast) observe(r reading) {
 }
 
 func (f *forecast) noteTotals(before, r reading) {
-	now, elapsed := &f.now, r.at-before.at
-	now.at, now.read = r.at, r.readBytes
+	now, elapsed, received := &f.now, r.at-before.at, r.receivedSince(before)
+	now.at, now.saved, now.wire, now.cpu = r.at, r.saved, r.wireBytes, r.cpu
 	now.heights = heights{now.heights.tip, r.target.blocks - r.headersMissing, r.saved.blocks, r.applied.blocks}
 	if gained := r.target.blocks - before.target.blocks; gained > 0 && gained <= fastestTip*elapsed {
 		now.heights.tip += gained
 	}
-	now.waiting += elapsed * max(min(r.saved.bytes, r.certified.bytes)-r.applied.bytes, 0)
 	if r.held+before.held == 0 && (before.stateMissing > allImported || f.missing(before) > before.blockBytes()) {
-		now.link.add(effort{r.receivedSince(before), elapsed})
+		now.link.add(effort{received, elapsed})
+	}
+	if received > 0 && r.busy == before.busy && before.headersMissing <= nearBlocks {
+		now.intake.add(effort{received, r.cpu - before.cpu})
 	}
 	if r.stateMissing > 0 && before.stateMissing > 0 {
 		f.importedBytes += r.stateBytes - before.stateBytes
@@ -76,11 +75,36 @@ func (f *forecast) noteTotals(before, r reading) {
 	}
 }
 
+// noteLabour counts a step of the state: the rest of one window, and some of the next.
+func (f *forecast) noteLabour(before, r reading) {
+	l, step := &f.labour, r.applied.above(before.applied)
+	if seconds := r.busy - before.busy; seconds > 0 {
+		share := min(seconds/(r.at-before.at), 1)
+		l.seconds, l.cpu = l.seconds+seconds, l.cpu+share*(r.cpu-before.cpu)
+		l.received, l.read = l.received+share*r.receivedSince(before), l.read+r.readBytes-before.readBytes
+	}
+	if r.window > 0 {
+		f.diffShare = r.windowDiffs / r.window
+	}
+	if step.bytes == 0 {
+		return
+	}
+	rest := min(step.bytes, before.windowLeft)
+	next := max(r.window, step.bytes-rest)
+	l.work += step.work() + undoCost*r.applied.above(higher(before.applied, before.certified)).work()
+	l.swept += rest/max(before.window, 1)*sweep(before.live, before.window) + (step.bytes-rest)/max(next, 1)*sweep(r.live, next)
+	l.finished, l.grown = l.finished+r.head()-before.head(), l.grown+r.live-before.live
+	f.longestStep, f.now.state = max(f.longestStep, f.running()), *l
+}
+
 // steady counts the outlook down, and draws it towards a new one. The work of a
 // second, or a share of a window, is too uneven to be shown as it is.
 func (f *forecast) steady(o outlook, elapsed float64) {
-	if was := f.outlook.all - elapsed; was > o.all/2 && was < o.all*2 {
-		o.all = was + (o.all-was)*min(elapsed/(steadiness*min(was, f.run())), 1)
+	was := f.outlook.all - elapsed
+	if f.now.at-f.past[0].at < leastEvidence { // the blocks have only just begun
+		o.all, o.download = max(was, 0), max(f.outlook.download-elapsed, 0)
+	} else if was > o.all/2 && was < o.all*2 {
+		o.all = was + (o.all-was)*min(elapsed/(steadiness*min(was, f.now.at-f.startedAt)), 1)
 		o.download = min(o.download, o.all)
 	}
 	f.outlook = o
@@ -90,22 +114,7 @@ func (f *forecast) steady(o outlook, elapsed float64) {
 func (f *forecast) missing(r reading) float64 { return r.target.above(r.saved).bytes - f.strayBytes }
 
 // running is how long the state has worked since it last moved.
-func (f *forecast) running() float64 { return f.last.busy - f.busyThen }
-
-// noteApplied learns nothing from a step that has blocks of both kinds.
-func (f *forecast) noteApplied(before, r reading) {
-	if r.applied.bytes == before.applied.bytes {
-		return
-	}
-	step := effort{r.applied.above(before.applied).work(), r.busy - f.busyThen}
-	switch f.busyThen, f.longestStep = r.busy, max(f.longestStep, step.seconds); {
-	case r.applied.blocks <= r.certified.blocks:
-		f.now.replay.add(step)
-		f.now.spread += step.work * min(max(before.spread, leastSpread), mostSpread)
-	case before.applied.blocks+nearBlocks >= before.certified.blocks:
-		f.now.lone.add(step)
-	}
-}
+func (f *forecast) running() float64 { return f.labour.seconds - f.now.state.seconds }
 
 // run is the seconds that the past covers, or zero if it says nothing of the future.
 func (f *forecast) run() float64 {

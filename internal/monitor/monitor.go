@@ -41,6 +41,7 @@ type Sample struct {
 	Traffic   p2p.Traffic
 	Addresses []string
 	Disk      Disk
+	CPU       time.Duration // that this process has used
 }
 
 // Disk is the file system under the data directory. TotalBytes is zero if it cannot tell.

@@ -9,12 +9,27 @@ const keptTotals = 128
 type totals struct {
 	at      float64
 	heights heights
-	waiting float64 // byte-seconds for which final blocks were saved and not applied
+	saved   place
+	wire    float64 // bytes received
+	cpu     float64 // seconds of the whole processor
 	link    effort  // leaving out the time that it was held back, or had nothing to fetch
-	replay  effort  // on final blocks, in windows
-	spread  float64 // of those windows, times their work
-	read    float64 // bytes, from the disk itself
-	lone    effort  // on the others, one by one
+	intake  effort  // the same bytes and the processor's seconds, while the state was idle
+	state   labour  // up to its last move
+}
+
+// labour is what the state has done, and what went on while it did.
+type labour struct {
+	work, swept     float64 // on blocks, and on the state that their windows went through
+	seconds, cpu    float64
+	received, read  float64 // bytes, from peers and from the disk itself
+	finished, grown float64 // the payload of whole windows, and what it added to the state
+}
+
+func (l labour) since(then labour) labour {
+	return labour{
+		l.work - then.work, l.swept - then.swept, l.seconds - then.seconds, l.cpu - then.cpu,
+		l.received - then.received, l.read - then.read, l.finished - then.finished, l.grown - then.grown,
+	}
 }
 
 // heights are of the tip and of each stage, or their rates.

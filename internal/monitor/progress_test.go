@@ -3,6 +3,7 @@ package monitor
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,71 +15,6 @@ var epoch = time.Unix(1_800_000_000, 0)
 
 func headerAt(height uint64, signed time.Time) *chain.Header {
 	return &chain.Header{Fields: chain.Fields{Height: height, TimeMs: unixMs(signed)}}
-}
-
-// catchUp is a node in outline, for runs that are too long or too odd to record.
-// The tip gains a block every two seconds.
-type catchUp struct {
-	from, blocks float64
-	blockBytes   float64
-	link         func(second float64) float64 // bytes a second
-	replay       float64                      // bytes a second, of final blocks
-	window       float64                      // blocks; the download runs two ahead
-	spreadCost   float64                      // the true one, as the spread rises from 4 to 18 in the second half
-	newestFirst  float64                      // so many blocks are saved before the rest
-}
-
-const finalityLag = 900
-
-func steady(rate float64) func(float64) float64 { return func(float64) float64 { return rate } }
-
-// play takes a sample each second until the node is at the tip, or for a day.
-func (u catchUp) play() (samples []Sample) {
-	c := stages.Status{Mode: stages.Syncing}
-	var disk Disk
-	loneRate, cold := 1/loneSeconds, u.spreadCost > 0.1
-	if cold {
-		loneRate = 1 / (loneSeconds + coldLoneSeconds)
-	}
-	head, applied, saved, stray, last, received := u.from, u.from, u.from, 0.0, u.from, 0.0
-	for second, top := 0.0, u.blocks; second < 86_400 && head < top; second++ {
-		top = u.blocks + math.Floor(second/2)
-		final, more := top-finalityLag, u.link(second)/u.blockBytes
-		if more = min(more, top-saved-stray, head+2*u.window-saved); saved < u.blocks-u.newestFirst && stray < u.newestFirst*(1+(top-u.blocks)/finalityLag) {
-			stray += more
-		} else if saved += more; saved >= u.blocks-u.newestFirst {
-			saved, stray = saved+stray, 0
-		}
-		received += more
-		spread := func(height float64) float64 { return 4 + 56*math.Pow(max(height/u.blocks-0.5, 0), 2) }
-		rate := u.replay / (1 + u.spreadCost*spread(head))
-		if applied == last && head < final {
-			last = min(saved, final, head+u.window)
-		}
-		if head >= final && applied == head {
-			last, rate = min(saved, head+loneRate/u.blockBytes), loneRate
-		}
-		step := min(rate/u.blockBytes, last-applied)
-		c.Applying += time.Duration(step * u.blockBytes / rate * float64(time.Second))
-		if applied = min(applied+step+1e-9, last); applied == last {
-			head = applied
-		}
-		bytes := func(height float64) uint64 { return uint64(height * u.blockBytes) }
-		c.Head, c.Target.Height, c.Certified.Height = headerAt(uint64(head), epoch), uint64(top), uint64(final)
-		c.Saved.Headers, c.Saved.Bodies, c.Saved.Diffs = uint64(top), uint64(saved), uint64(saved)
-		c.Bytes.Replayed, c.Bytes.Bodies, c.Bytes.Diffs = bytes(applied), bytes(saved), bytes(saved)
-		c.Bytes.Certified, c.Bytes.Target, c.Counters.PayloadBytesSaved = bytes(final), bytes(top), bytes(received)
-		c.Window, c.FarAhead = stages.Window{Last: uint64(last), Share: (applied - head) / max(last-head, 1)}, saved >= head+2*u.window
-		if u.spreadCost > 0 {
-			c.Window.LiveBytes, c.Window.DiffBytes = int64(1e6*spread(head)), 1e6
-			if cold {
-				disk.ReadBytes += bytes(step * spread(head))
-			}
-			c.Window.Plan.SpreadAhead = (spread(head) + 4*spread((head+u.blocks)/2) + spread(u.blocks)) / 6
-		}
-		samples = append(samples, Sample{At: epoch.Add(time.Duration(second) * time.Second), Chain: c, Disk: disk})
-	}
-	return samples
 }
 
 func (p *progress) see(samples ...Sample) {
@@ -95,8 +31,9 @@ func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 		"in windows of twenty minutes":    {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 40e6, window: 600_000},
 		"only twice as fast as the tip":   {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
 		"with the newest blocks first":    {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
-		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, spreadCost: 0.25},
-		"hardly slowing, with it cached":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, spreadCost: 0.03},
+		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, sweepCost: 0.25, cold: true},
+		"hardly slowing, with it cached":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, sweepCost: 0.03},
+		"quickening once all is fetched":  {blocks: 300_000, blockBytes: 76e3, link: steady(60e6), replay: 50e6, window: 100_000, intake: 10e-9},
 		"after a slow start":              {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
 	} {
 		var p progress
@@ -119,6 +56,44 @@ func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 	}
 }
 
+func TestThereIsAnETAThroughTheHeadersOnlyIfTheyAreMuchOfTheWhole(t *testing.T) {
+	const seconds, link = 1000, 2_500_000
+	for blockBytes, wanted := range map[float64]bool{250: true, 2500: false} {
+		samples := catchUp{blocks: 9_000_000, blockBytes: blockBytes, link: steady(link), replay: 20e6, window: 30_000}.play()
+		samples = append(linking(samples[0], seconds, link), samples...)
+		var p progress
+		p.see(samples[:seconds/4]...)
+		for i := seconds / 4; i < seconds+2*leastEvidence*int(truth(wanted)); i++ {
+			p.see(samples[i])
+			if got, left := p.outlook.all, float64(len(samples)-i); wanted && math.Abs(got-left) > left/5 || !wanted && (got != 0 || p.outlook.headers == 0) {
+				t.Fatalf("with %.0f s left, and blocks of %.0f bytes, the forecast is %+v", left, blockBytes, p.outlook)
+			}
+		}
+	}
+}
+
+func TestADownloadThatWaitsForTheStateIsForecastAtItsPace(t *testing.T) {
+	samples := catchUp{blocks: 900_000, blockBytes: 76e3, link: steady(120e6), replay: 20e6, window: 30_000}.play()
+	end := slices.IndexFunc(samples, func(s Sample) bool { return s.Chain.Saved.Diffs == s.Chain.Target.Height })
+	var p progress
+	p.see(samples[:end/2]...)
+	if got, left := p.outlook.download, float64(end/2); math.Abs(got-left) > left/5 {
+		t.Errorf("with %.0f s of it left, the forecast is %.0f s", left, got)
+	}
+}
+
+func TestALongWayAboveAStalledFinalityIsNotTakenForEndless(t *testing.T) {
+	samples := catchUp{blocks: 200_000, blockBytes: 76e3, link: steady(1e6), replay: 80e6, window: 5000}.play()
+	for i := range samples {
+		samples[i].Chain.Certified.Height, samples[i].Chain.Bytes.Certified = 0, 0
+	}
+	var p progress
+	p.see(samples[:100]...)
+	if got, left := p.outlook.all, float64(len(samples)-100); math.Abs(got-left) > left/5 {
+		t.Errorf("with %.0f s left, the forecast is %.0f s", left, got)
+	}
+}
+
 func TestTheETAFollowsALinkThatChangesForGood(t *testing.T) {
 	const change, settled = 3000, 3300
 	link := func(second float64) float64 { return map[bool]float64{true: 12e6, false: 4e6}[second < change] }
@@ -131,11 +106,13 @@ func TestTheETAFollowsALinkThatChangesForGood(t *testing.T) {
 }
 
 func TestANodeThatIsSlowerThanTheTipSaysSoAndNamesNoTime(t *testing.T) {
-	samples := catchUp{from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(0.3e6), replay: 40e6, window: 500}.play()[:2*changedFor]
-	var p progress
-	p.see(samples...)
-	if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil {
-		t.Errorf("the forecast is %+v", p.outlook)
+	for link, replay := range map[float64]float64{0.3e6: 40e6, 40e6: 0.3e6} {
+		samples := catchUp{from: 4000, blocks: 5600, blockBytes: 1e6, link: steady(link), replay: replay, window: 500}.play()[:2*changedFor]
+		var p progress
+		p.see(samples...)
+		if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil {
+			t.Errorf("with a link of %.0f bytes a second, the forecast is %+v", link, p.outlook)
+		}
 	}
 }
 
@@ -154,7 +131,7 @@ func TestNewsOfAHigherTipIsNotTakenForItsPace(t *testing.T) {
 
 func TestRollingASnapshotForwardIsNotTakenForASlowLink(t *testing.T) {
 	var p progress
-	c := stages.Status{Mode: stages.Syncing, Snapshot: true, Head: headerAt(0, epoch)}
+	c := stages.Status{Mode: stages.Syncing, Snapshot: true, Head: headerAt(0, epoch), Window: stages.Window{MemoryBytes: 3e8, ReachBytes: 12e8, ReachBlocks: 1 << 16}}
 	for second := range uint64(1500) {
 		c.Target.Height, c.Bytes.Target = 9000+second/2, (900+second/2)<<20
 		c.Certified.Height, c.Bytes.Certified = c.Target.Height-900, second/2<<20
@@ -181,10 +158,12 @@ func TestAStalledSyncNamesNoTime(t *testing.T) {
 func TestTheETACountsDownThroughALongWindowButNotOneThatHangs(t *testing.T) {
 	var p progress
 	c := stages.Status{Mode: stages.Syncing, FarAhead: true, Target: chain.Ref{Height: 10_000}, Certified: chain.Ref{Height: 10_000}}
-	c.Bytes.Diffs, c.Bytes.Bodies, c.Bytes.Certified, c.Bytes.Target = 1e9, 1e9, 1e9, 1e9
+	c.Bytes.Diffs, c.Bytes.Bodies, c.Bytes.Certified, c.Bytes.Target = 1e11, 1e11, 1e11, 1e11
 	for second := range 900 {
 		windows, now := min(second/60, 5), epoch.Add(time.Duration(second)*time.Second) // the sixth never ends
-		c.Head, c.Bytes.Replayed = headerAt(uint64(windows*1000), epoch), uint64(windows*1e8)
+		c.Head, c.Bytes.Replayed = headerAt(uint64(windows*1000), epoch), uint64(windows*1e10)
+		c.Window = stages.Window{Last: c.Head.Height + 1000, Bytes: 1e10, DiffBytes: 5e9, MemoryBytes: 5e9, Share: min(float64(second-60*windows)/60, 0.99)}
+		c.Bytes.Replayed += uint64(1e10 * c.Window.Share)
 		c.Applying = time.Duration(windows) * time.Minute
 		c.ApplyingSince = epoch.Add(c.Applying)
 		p.see(Sample{At: now, Chain: c})
@@ -195,11 +174,11 @@ func TestTheETACountsDownThroughALongWindowButNotOneThatHangs(t *testing.T) {
 }
 
 func TestBarsMeasureThisCatchUpAndMoveWithinAWindow(t *testing.T) {
-	samples := catchUp{from: 8_000_000, blocks: 9_000_000, blockBytes: 76e3, link: steady(1e12), replay: 76e6, window: 600_000}.play()[:300]
+	samples := catchUp{from: 8_000_000, blocks: 9_000_000, blockBytes: 76e3, link: steady(1e12), replay: 76e6, window: 600_000}.play()[:305]
 	var p progress
 	p.see(samples...)
-	all, _ := p.stages(samples[299])
+	all, _ := p.stages(samples[304])
 	if state := all[3]; state.Total/1000 != 1000 || math.Abs(float64(state.Done)-300_000) > 2000 || math.Abs(state.PerSecond-1000) > 10 {
-		t.Errorf("after 300 s at 1,000 blocks a second, the state's bar is %+v", state)
+		t.Errorf("after 300 s of replay at 1,000 blocks a second, the state's bar is %+v", state)
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// blockWorkBytes is what applying an empty block costs, as so much payload.
-const blockWorkBytes = 1000
-
 // allImported is what is missing of a snapshot that has only to be rolled forward.
 const allImported = 1e-6
 
@@ -18,9 +15,6 @@ type place struct{ blocks, bytes float64 }
 func (p place) above(q place) place {
 	return place{max(p.blocks-q.blocks, 0), max(p.bytes-q.bytes, 0)}
 }
-
-// work is in proportion to the time that applying so much takes.
-func (p place) work() float64 { return p.bytes + p.blocks*blockWorkBytes }
 
 func higher(p, q place) place { return place{max(p.blocks, q.blocks), max(p.bytes, q.bytes)} }
 
@@ -32,9 +26,12 @@ type reading struct {
 	stateMissing                      float64 // the share of a snapshot; zero only if there is none
 	payloadBytes, stateBytes          float64 // received since the start, in any order
 	busy                              float64 // seconds spent applying
-	spread, spreadAhead               float64 // see state.Plan
-	readBytes                         float64
+	wireBytes, readBytes, cpu         float64 // of the whole process; cpu is in seconds of all its cores
 	cores                             float64
+	live                              float64 // the state's bytes, before any window under way
+	window, windowLeft, windowDiffs   float64 // the bytes of that window, or zeros
+	nextWindow, memoryWindow          float64 // see stages.Window
+	reach                             place
 	held                              float64 // 1 if the download must wait for the state, or else 0
 }
 
@@ -51,8 +48,15 @@ func readingOf(s Sample, started time.Time, cores int) reading {
 		payloadBytes:   float64(c.Counters.PayloadBytesSaved),
 		stateBytes:     float64(c.Counters.StateBytesImported),
 		busy:           c.Applying.Seconds(),
-		spread:         float64(c.Window.LiveBytes) / float64(max(c.Window.DiffBytes, 1)),
-		spreadAhead:    c.Window.Plan.SpreadAhead,
+		wireBytes:      float64(s.Traffic.WireIn),
+		cpu:            s.CPU.Seconds() / float64(cores),
+		live:           float64(c.Window.LiveBytes),
+		window:         float64(c.Window.Bytes),
+		windowLeft:     float64(c.Window.Bytes) * (1 - c.Window.Share),
+		windowDiffs:    float64(c.Window.DiffBytes),
+		nextWindow:     float64(max(c.Window.MemoryBytes, c.Window.Plan.SpillBytes)),
+		memoryWindow:   float64(c.Window.MemoryBytes),
+		reach:          at(c.Window.ReachBlocks, uint64(c.Window.ReachBytes)),
 		readBytes:      float64(s.Disk.ReadBytes),
 		cores:          float64(cores),
 		held:           truth(c.FarAhead),
@@ -71,6 +75,9 @@ func (r reading) receivedSince(before reading) float64 {
 	return r.payloadBytes - before.payloadBytes + r.stateBytes - before.stateBytes
 }
 
+// head is applied, without the window that is under way.
+func (r reading) head() float64 { return r.applied.bytes - (r.window - r.windowLeft) }
+
 // top is what is left to apply above finality.
 func (r reading) top() place { return r.target.above(higher(r.certified, r.applied)) }
 
@@ -81,7 +88,7 @@ func (r *reading) numbers() []*float64 {
 	return []*float64{
 		&r.at, &r.applied.blocks, &r.applied.bytes, &r.saved.blocks, &r.saved.bytes, &r.certified.blocks, &r.certified.bytes,
 		&r.target.blocks, &r.target.bytes, &r.headersMissing, &r.stateMissing, &r.payloadBytes, &r.stateBytes, &r.busy, &r.cores, &r.held,
-		&r.spread, &r.spreadAhead, &r.readBytes,
+		&r.wireBytes, &r.readBytes, &r.cpu, &r.live, &r.window, &r.windowLeft, &r.windowDiffs, &r.nextWindow, &r.memoryWindow, &r.reach.blocks, &r.reach.bytes,
 	}
 }
 

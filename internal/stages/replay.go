@@ -58,6 +58,10 @@ type Window struct {
 	Share       float64
 	// DiffBytes are the window's, and LiveBytes the state's before it; see state.Plan.
 	DiffBytes, LiveBytes int64
+	// MemoryBytes of diffs make a window in memory, and the download runs at most
+	// ReachBytes of payload, and ReachBlocks, ahead of the head.
+	MemoryBytes, ReachBytes int64
+	ReachBlocks             uint64
 	// Plan is what the state wants next, and how much disk it lacks.
 	Plan state.Plan
 }
@@ -184,7 +188,7 @@ func (r *replayer) diskAdvice() string {
 
 // reportWindow adds a window's progress to a status.
 func (s *Stages) reportWindow(status *Status) {
-	status.Bytes.Replayed, status.Window = status.Bytes.Head, Window{Plan: s.replayer.plan}
+	status.Bytes.Replayed, status.Window = status.Bytes.Head, Window{MemoryBytes: int64(s.state.WindowBytes()), ReachBytes: s.windowBytes(), ReachBlocks: uint64(s.headerRoom()), Plan: s.replayer.plan}
 	_, status.Window.LiveBytes = s.state.Work()
 	if w := s.replayer.window; w != nil {
 		status.Window.DiffBytes, status.Window.LiveBytes = w.diffBytes, w.liveBytes

@@ -8,6 +8,8 @@ const (
 	maxSpillShare = 0.25
 	// minSpillShare keeps replay moving when the disk goal cannot be met anyway.
 	minSpillShare = 1.0 / 32
+	// spillFrom times a window in memory is cheaper spilled than as two of those.
+	spillFrom = 1.5
 	// diskPerDiffByte is what a window takes at its peak: its spill, the new
 	// records beside the old, and its own blocks and the next window's.
 	diskPerDiffByte = 8
@@ -34,10 +36,6 @@ type Plan struct {
 	CrampedBytes int64
 	// LackingBytes more will be needed for the state itself, at its rate of growth.
 	LackingBytes int64
-	// LiveBytes over a window's diffs is its spread: the larger, the more each
-	// write costs. SpreadAhead is the mean for the windows from here to the goal.
-	LiveBytes   int64
-	SpreadAhead float64
 }
 
 // Plan sizes the next window of a replay that is to reach a height.
@@ -47,16 +45,7 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 	// A burst of new keys is not taken for a trend, nor is growth that has stopped.
 	growth := min(float64(s.growthBytes.Load()), live/float64(head.block.Height+1))
 	atGoal := live + max(growth, 0)*float64(goal-min(goal, head.block.Height))
-	bytes, worthwhile := spillFor(live, disk, atGoal), 1.5*float64(s.WindowBytes())
-	p.LiveBytes = head.liveBytes
-	const steps = 16
-	for step := range steps {
-		later, window := live+(atGoal-live)*(float64(step)+0.5)/steps, float64(s.WindowBytes())
-		if spill := spillFor(later, settledDisk*later, atGoal); spill > worthwhile {
-			window = spill
-		}
-		p.SpreadAhead += later / window / steps
-	}
+	bytes, worthwhile := spillFor(live, disk, atGoal), spillFrom*float64(s.WindowBytes())
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
 		free := float64(usage.AvailBytes)
 		p.LackingBytes = int64(max(settledDisk*atGoal-disk-free, 0))
@@ -69,6 +58,15 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 		p.SpillBlocks = uint64(s.options.MemoryBytes / 4 / spilledBytesPerBlock)
 	}
 	return p
+}
+
+// LikelyWindow is the diffs that a window will take once the live data has some
+// size, if the disk has room and one in memory takes inMemory.
+func LikelyWindow(live, liveAtGoal, inMemory float64) float64 {
+	if spill := spillFor(live, settledDisk*live, liveAtGoal); spill > spillFrom*inMemory {
+		return spill
+	}
+	return inMemory
 }
 
 // spillFor is the diffs that a window may take, if free space is no object.
