@@ -72,7 +72,7 @@ func (o *outline) download(second float64) float64 {
 func (o *outline) apply(share float64) {
 	final, cost := o.top-finalityLag, 1.0
 	if o.applied == o.last {
-		if o.last = min(o.saved, o.head+o.window); o.head+nearBlocks < final {
+		if o.last = min(o.saved, o.head+o.window); o.head+nearBlocks < final && (o.saved <= final || o.saved-o.head > o.window/2) {
 			o.last = min(o.saved, final, o.head+o.windowBlocks())
 		}
 	}

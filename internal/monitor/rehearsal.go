@@ -71,7 +71,11 @@ func (p *rehearsal) play() float64 {
 	return math.Inf(1)
 }
 
-func (p *rehearsal) replaying() bool { return p.applied+nearBlocks*p.block < p.final }
+// replaying reports that a window of final blocks is next. The last few go with those above.
+func (p *rehearsal) replaying() bool {
+	near, saved := nearBlocks*p.block, p.saved()
+	return p.applied+near < p.final && (saved <= p.final+near || saved-p.applied > p.r.memoryWindow)
+}
 
 // saved is how far there is no gap.
 func (p *rehearsal) saved() float64 { return max(p.target-p.stray-p.missing, p.applied) }
