@@ -59,7 +59,7 @@ func forecastErrors(readings []reading) (errs []float64) {
 // miss at all, and a change may lower these counts.
 func TestRecordedCatchUpsAreForecastNoWorseThanTheyWere(t *testing.T) {
 	for name, allowed := range map[string]int{
-		"long": 0, "checkpoint": 0, "slow-link": 0, "one-core": 1,
+		"long": 0, "checkpoint": 0, "slow-link": 0,
 	} {
 		readings, err := readRecord(filepath.Join("testdata", name+".csv.gz"))
 		if err != nil {

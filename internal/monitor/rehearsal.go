@@ -109,7 +109,7 @@ func (p *rehearsal) gather(patience float64) {
 // apply does a share of a window, while the download takes its part of the processor.
 func (p *rehearsal) apply(bytes, share float64) {
 	work := bytes * p.r.certified.above(p.r.applied).density()
-	if !p.replaying() {
+	if p.applied+share*bytes > p.final+nearBlocks*p.block {
 		work = bytes * p.r.top().density() * (1 + undoCost)
 	}
 	seconds := share * p.unit * (work + p.sweepCost*sweep(p.live, bytes))
