@@ -121,6 +121,10 @@ type Offer struct {
 	Load       uint16 // stripes that it has granted, to all peers
 	Spare      uint16 // stripes that it would still grant to this one
 	Receipts   []byte // for each chunk of Block from the peer: index, then arrival in ms in 2 bytes
+	// Appointments, in the same form, say that stripes are not wanted from the peer
+	// until so long after it sees the header of a block with chunks of ChunkBytes.
+	Appointments []byte
+	ChunkBytes   uint16
 }
 
 // ReceiptBytes is the size of one entry of Offer.Receipts.
@@ -137,7 +141,9 @@ func (m *Offer) Fields(c *Codec) {
 	Uint(c, 6, &m.Load)
 	Uint(c, 7, &m.Spare)
 	c.Bytes(8, &m.Receipts, coding.Total*ReceiptBytes)
-	if c.Decoding() && (len(m.Ready) != 0 && len(m.Ready) != coding.Total || len(m.Receipts)%ReceiptBytes != 0) {
+	c.Bytes(9, &m.Appointments, coding.Total*ReceiptBytes)
+	Uint(c, 10, &m.ChunkBytes)
+	if c.Decoding() && (len(m.Ready) != 0 && len(m.Ready) != coding.Total || len(m.Receipts)%ReceiptBytes != 0 || len(m.Appointments)%ReceiptBytes != 0) {
 		c.Fail(errors.New("a list has the wrong length"))
 	}
 }

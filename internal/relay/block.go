@@ -35,6 +35,9 @@ type block struct {
 	supplies         []supply    // the subscriptions, earliest first
 	sends            []send      // what was uploaded, in order
 
+	gauges   []gauge
+	downlink millis // bytes a millisecond, at best
+
 	repair
 }
 

@@ -35,6 +35,8 @@ type timing struct {
 	round       int
 	unneeded    int    // blocks in a row that the ledger did not want
 	grace       millis // added to the slack before a chunk is overdue
+	downlink    recent // bytes a millisecond
+	schedule    schedule
 	planTimer   machine.Timer
 }
 
@@ -165,6 +167,7 @@ func (r *Relay) learnTimes(b *block) {
 		t.queued = b.sharedLateness(middle)
 	}
 	t.perByte = (b.doneAt - first) / millis(coding.Needed*b.chunkBytes)
+	t.downlink.add(b.downlink, !t.trained)
 	t.trained = true
 }
 
@@ -192,7 +195,8 @@ func (r *Relay) judgeParents(b *block, telling bool) {
 		} else if missedBy := b.doneAt - s.expected; missedBy > 0 {
 			t.excess += min(missedBy+slack, maxExcess)
 			t.count++
-			if missedBy > withheldAfter {
+			// A parent that was done by the appointment had only to keep it.
+			if missedBy > withheldAfter || s.from.need == wire.Done && s.from.doneAt < s.appointed {
 				t.withheld++
 			}
 		}
@@ -234,24 +238,27 @@ func (r *Relay) makeOffers(b *block) {
 			ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
 		}
 	}
+	r.stagger()
 	g := r.countGrants()
 	for l := range r.neighbours {
 		x, standing := b.with(l), r.standing(l)
 		l.child.credit = max(grantsPerRound, l.child.stripes.Len(), x.queued.Len())
 		// Most neighbours neither give nor take, and need only an occasional word.
-		if x.came.Empty() && l.child.stripes.Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
+		if x.came.Or(l.child.stripes).Or(l.parent.stripes).Empty() && l.child.offers >= eagerOffers && (t.round+l.slot)%idleOfferEvery != 0 {
 			continue
 		}
 		l.child.offers++
 		r.env.Send(l.peer, &wire.Offer{
-			Block:      b.header.Hash(),
-			ElapsedMs:  uint32(r.age(b)),
-			UnitMs:     uint8(unit),
-			Ready:      ready,
-			UploadKbps: uint32(r.uplink.rate * 8),
-			Load:       uint16(g.load[standing]),
-			Spare:      uint16(min(g.spare(l, standing), l.child.credit)),
-			Receipts:   x.receipts,
+			Block:        b.header.Hash(),
+			ElapsedMs:    uint32(r.age(b)),
+			UnitMs:       uint8(unit),
+			Ready:        ready,
+			UploadKbps:   uint32(r.uplink.rate * 8),
+			Load:         uint16(g.load[standing]),
+			Spare:        uint16(min(g.spare(l, standing), l.child.credit)),
+			Receipts:     x.receipts,
+			Appointments: t.schedule.appointments(l.parent.stripes),
+			ChunkBytes:   uint16(t.schedule.chunkBytes),
 		})
 	}
 }

@@ -87,6 +87,24 @@ const (
 	leastForesight = 24 << 10
 )
 
+// Staggering.
+const (
+	// The downlink is timed over gaugeChunks, from every gaugeEvery-th. So short a
+	// run errs towards a high rate, which only makes fewer appointments.
+	gaugeChunks        = 8
+	gaugeEvery         = 3
+	gaugeNoise  millis = 0.2
+	// wireOverhead is what a chunk's proof and packets add to it.
+	wireOverhead millis = 1.07
+	// Appointments leave staggerChunks and staggerAhead waiting at the downlink.
+	staggerChunks  millis  = 2
+	staggerAhead   millis  = 5
+	doubtedStrikes float32 = 0.1
+	// None is made to gain less than leastWait, or is kept beyond maxWait.
+	leastWait millis = 5
+	maxWait   millis = 2000
+)
+
 // Trust.
 const (
 	// A neighbour may hold at most provenGrowth more stripes than it has delivered.

@@ -271,7 +271,7 @@ func (r *Relay) drop(stripe int, changed []bool) {
 
 func (r *Relay) forget(stripe int) {
 	r.parents[stripe].parent.stripes.Remove(stripe)
-	r.parents[stripe] = nil
+	r.parents[stripe], r.timing.schedule.wait[stripe] = nil, 0
 	r.timing.ready[stripe].add(r.timing.done.median(), true)
 }
 

@@ -88,6 +88,7 @@ func (r *Relay) onChunk(l *link, m *wire.Chunk) {
 		x.got.Add(i)
 	}
 	b.noteArrival(x, i, now)
+	r.readGauge(b)
 
 	if b.done || b.have.Has(i) {
 		r.counters.Surplus++
@@ -129,7 +130,7 @@ func (r *Relay) hold(b *block, c *coding.Chunk, now millis) {
 	b.have.Add(i)
 	for _, x := range b.children {
 		if x.push.Has(i) {
-			r.enqueue(x, i)
+			r.push(x, i)
 		}
 	}
 	r.scheduleNews(b)

@@ -26,6 +26,8 @@
 //   - A node measures its own uplink from its peers' receipts (capacity.go),
 //     grants what that can carry (grant.go), and sends in turn to each peer,
 //     those who give back first (upload.go). A greedy peer gets one share.
+//   - A node with a thin downlink tells its parents when to send what, so that
+//     together they do not overflow it (stagger.go).
 //   - The first stripes are the diff in clear, so the ledger can apply most of it
 //     before the block is whole (foresee.go).
 //   - The source pushes every stripe to a peer that it chose itself

@@ -36,32 +36,45 @@ type pulls struct {
 
 // supply is one subscription's part in a block.
 type supply struct {
-	from     *exchange
-	stripe   int
-	expected millis // at this node's door, by the parent's offer
-	came     bool
-	cameAt   millis
+	from      *exchange
+	stripe    int
+	expected  millis // at this node's door, by the parent's offer
+	appointed millis // and at the earliest, by this node's own wish
+	came      bool
+	cameAt    millis
 }
 
-// expect predicts when each subscribed chunk reaches the downlink.
+func byExpected(a, b supply) int { return cmp.Compare(a.expected, b.expected) }
+
+// expect notes what the subscriptions should bring of a block.
 func (r *Relay) expect(b *block) {
+	b.supplies = r.timetable(b.chunkBytes)
+	for i, s := range b.supplies {
+		b.supplies[i].from = b.with(r.parents[s.stripe])
+	}
+}
+
+// timetable predicts when each subscribed chunk reaches the downlink, earliest first.
+func (r *Relay) timetable(chunkBytes int) []supply {
+	supplies, schedule := make([]supply, 0, wantedStripes+trialsPerRound), &r.timing.schedule
 	for stripe, l := range r.parents {
 		if l != nil {
-			b.supplies = append(b.supplies, supply{from: b.with(l), stripe: stripe, expected: l.ready(stripe)})
+			appointed := l.parent.offset.median() + scaled(schedule.wait[stripe], chunkBytes, schedule.chunkBytes)
+			supplies = append(supplies, supply{stripe: stripe, appointed: appointed, expected: max(l.ready(stripe), appointed)})
 		}
 	}
-	byExpected := func(a, b supply) int { return cmp.Compare(a.expected, b.expected) }
-	slices.SortStableFunc(b.supplies, byExpected)
+	slices.SortStableFunc(supplies, byExpected)
 	busyUntil := make([]millis, len(r.links))
-	for i := range b.supplies {
-		s := &b.supplies[i]
-		l := s.from.link
-		each := l.perChunk(b.chunkBytes)
+	for i := range supplies {
+		s := &supplies[i]
+		l := r.parents[s.stripe]
+		each := l.perChunk(chunkBytes)
 		start := max(s.expected, busyUntil[l.slot])
 		busyUntil[l.slot] = start + each
-		s.expected = min(start+each*firstChunkShare+l.parent.queueing(b.chunkBytes)*expectedQueueShare, r.timing.latest())
+		s.expected = min(start+each*firstChunkShare+l.parent.queueing(chunkBytes)*expectedQueueShare, r.timing.latest())
 	}
-	slices.SortStableFunc(b.supplies, byExpected)
+	slices.SortStableFunc(supplies, byExpected)
+	return supplies
 }
 
 // asked reports whether a neighbour was pulled from or subscribed to for a chunk.
@@ -116,7 +129,7 @@ func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
 		}
 		due := s.expected + min(x.link.parent.lateness, maxExcuse)
 		if x.need == wire.Done {
-			due = min(due, x.doneAt+millis(x.link.parent.stripes.Len())*x.link.perChunk(b.chunkBytes))
+			due = min(due, max(x.doneAt, s.appointed)+millis(x.link.parent.stripes.Len())*x.link.perChunk(b.chunkBytes))
 		}
 		if door > due+slack {
 			if overdue.Add(s.stripe); x.has.Has(s.stripe) {
