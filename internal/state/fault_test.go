@@ -14,7 +14,8 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// story is a life with every kind of change: replay, the tip, a reorg, finality.
+// story is a life with every kind of change: replay, a backlog, a reorg, a block
+// in parts, finality.
 type story struct {
 	first, rival *modelBlock
 	known        map[chain.Ref]*modelBlock
@@ -55,6 +56,12 @@ func (s *story) resume(t *testing.T, store *Store) error {
 		if err := store.Unwind(storyFork); err != nil {
 			return err
 		}
+	}
+	if err := store.Apply(t.Context(), Each(s.rival.parent.after(store.Head().Height)...)); err != nil {
+		return err
+	}
+	for _, e := range excerptsOf(s.rival.Diff, rand.New(rand.NewPCG(1, 1))) {
+		store.Foresee(s.rival.Ref, []chain.Excerpt{e})
 	}
 	return store.Apply(t.Context(), Each(s.rival.after(store.Head().Height)...))
 }
