@@ -31,6 +31,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
+| [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |
+| [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |

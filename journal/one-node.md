@@ -81,10 +81,11 @@ The two limits pull against each other: a wait of 20 ms in every 2 s is exactly 
 With that the block's median did not move on the quiet machine, where it had risen by 24 to 53 ms, and moved by 1 to 6 on the shared one. The queries' p99 is 9 to 29 ms and misses its 10.
 Without the wait it would probably be met, and the lag would move; we chose the lag.
 
-## Where it stands
+## Where it stood
 
 A block's CPU fell by a third, and is still 230 to 350 ms against a limit of 150. About 100 is the state, and most of the rest is QUIC and the threads that it wakes for a few thousand packets.
 Meeting the limit with 55 connections needs a cheaper transport as well as a cheaper state.
+Later, [a block was applied in parts](block-in-parts.md), which also freed the queries, and chunks [left QUIC](spray.md).
 
 ## Wrong guesses
 

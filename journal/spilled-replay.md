@@ -74,8 +74,9 @@ That first cost the tip 1 ms in 17, in each of four alternations. Sixteen tasks 
 - **That replay's CPU grows with the state.** It doubled across the first three sizes. The benchmark's own heap limit was below its live heap; with a node's limit it is flat.
 - The naive model never merged a long timeline that holds a lone key, which we learnt by breaking that case on purpose. Twenty other deliberate breaks were caught.
 
+The blocks above finality were applied one by one, until they too [became a window](backlog.md).
+
 ## Not tried
 
-1. The 900 blocks above finality are applied one by one, with cold reads: 15 s of `catchup-genesis`'s 101. A window that writes undo would remove most of that.
-2. Sorting the next window while this one is applied, or as its blocks arrive, which would also save reading them back.
-3. Freeing the spill as the pass moves on. It is an eighth of a window's disk.
+1. Sorting the next window while this one is applied, or as its blocks arrive, which would also save reading them back.
+2. Freeing the spill as the pass moves on. It is an eighth of a window's disk.
