@@ -25,6 +25,9 @@ type Peer struct {
 	Remote   netip.AddrPort // as observed, not as claimed
 	Outbound bool
 	TCP      bool // not QUIC
+	// Overflowed counts the bytes of chunks for it that a full queue has dropped. It
+	// can make up about a fifth of what it is sent.
+	Overflowed int64
 
 	// The peer set keeps these up to date; other policies only read them.
 

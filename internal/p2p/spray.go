@@ -183,4 +183,6 @@ func (s *sprayer) WakeAt(at time.Duration) {
 	})
 }
 
+func (s *sprayer) Overflowed(bytes int) { s.conn.peer.Overflowed += int64(bytes) }
+
 func (s *sprayer) RTT() time.Duration { return s.conn.peer.RTT }

@@ -9,12 +9,13 @@ import (
 
 // child is a neighbour's standing as a subscriber.
 type child struct {
-	stripes coding.Set
-	order   []uint8 // in which they were granted; some may since have gone
-	serial  uint32
-	credit  int // stripes that it may still add in this round
-	offers  int // made to it
-	pulled  int // lately, beyond pullsForgiven a block
+	stripes    coding.Set
+	order      []uint8 // in which they were granted; some may since have gone
+	serial     uint32
+	credit     int   // stripes that it may still add in this round
+	overflowed int64 // as last read from the peer
+	offers     int   // made to it
+	pulled     int   // lately, beyond pullsForgiven a block
 }
 
 func (c *child) grant(stripe int) {

@@ -262,6 +262,15 @@ const (
 	pressedBy   = float32(1.2)
 	uplinkFall  = 0.25
 	leastToFall = 10
+	// Once one neighbour in witnessPart has lost some, and overflowShare is lost in
+	// all, the pace is only waryGain times the estimate for waryBlocks.
+	witnessPart           = 4
+	overflowShare float32 = 0.03
+	waryGain      float32 = 1.15
+	waryBlocks            = 8
+	// A loss of floodShare is more than peers can go on making up, so the estimate
+	// then falls at once.
+	floodShare float32 = 0.22
 )
 
 // The source. With roots, pulls and packet headers it stays under 8 copies,

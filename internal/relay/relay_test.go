@@ -256,6 +256,27 @@ func TestANodeLearnsItsUplinkAndAThinOneIsGivenLittle(t *testing.T) {
 	}
 }
 
+func TestASourceWhoseQueueOverflowsSoonLowersItsGuess(t *testing.T) {
+	m := newMesh(t, "{role: sequencer, links: [{down: 60Mbit}]}, {count: 30, links: [{down: 200Mbit}]}")
+	source := m.nodes[0]
+	if m.follow(m.nodes[1:], 3); source.relay.uplink.rate > 120*mbit {
+		t.Errorf("it takes 60 Mbit/s for %.0f", source.relay.uplink.rate/mbit)
+	}
+}
+
+func TestFalseOverflowsDoNotTalkAnUplinkFarDown(t *testing.T) {
+	m := newMesh(t, "{count: 30}")
+	m.nodes[0].tamper = func(to *machine.Peer, message wire.Message) wire.Message {
+		if message.Kind() == wire.KindChunk {
+			to.Overflowed += int64(wire.Size(message) / 5) // all that the spray lets a peer make up
+		}
+		return message
+	}
+	if m.follow(m.nodes[1:], 30); m.nodes[0].relay.uplink.rate < 150*mbit {
+		t.Errorf("the source takes its gigabit for %.0f Mbit/s", m.nodes[0].relay.uplink.rate/mbit)
+	}
+}
+
 func TestLateReceiptsDoNotTalkAnUplinkDown(t *testing.T) {
 	m := newMesh(t, "{name: honest, count: 8}, {name: liars, count: 22}")
 	for _, n := range m.nodes[9:] {

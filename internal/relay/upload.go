@@ -17,6 +17,7 @@ type uplink struct {
 	// Each ring holds exchanges that have chunks waiting, and gets only what the
 	// ones before it leave of the link.
 	rings     [standings][]*exchange
+	wary      int // blocks for which it is probed gently, since it has overflowed
 	busySince time.Time
 	freeAt    time.Time
 	timer     machine.Timer
@@ -122,6 +123,8 @@ func (u *uplink) gain(class standing, now time.Time) float32 {
 		return favourGain
 	case now.Sub(u.busySince) > probeFor:
 		return 1
+	case u.wary > 0:
+		return waryGain
 	}
 	return paceGain
 }

@@ -65,6 +65,8 @@ const (
 	// Each piece that is sent earns repairShare of a repair, up to maxRepairCredit.
 	repairShare     = 0.2
 	maxRepairCredit = 64
+	// Small datagrams are tried only after largeProbes, so that chance seldom decides.
+	largeProbes = 2
 	// A path is tried again after firstRest, and then ever more rarely.
 	firstRest   = time.Second
 	retreatRest = 8 * time.Second
@@ -101,4 +103,7 @@ const (
 	// Losses are remembered for about so many messages.
 	nodeLossMemory = 400
 	linkLossMemory = 100
+	// Only votesPerSecond of a link's messages count towards the node's losses, which
+	// is about a tenth of what full blocks bring.
+	votesPerSecond = 3
 )

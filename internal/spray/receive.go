@@ -19,8 +19,8 @@ type receiver struct {
 	reportedAt time.Duration
 	loss       lossRate
 
-	begun, reported ration
-	spare           []byte // of a part that was given up
+	begun, reported, votes ration
+	spare                  []byte // of a part that was given up
 }
 
 // part is a message of which some pieces have come.
@@ -54,7 +54,7 @@ func (l *Link) take(now time.Duration, b Batch, ends bool, content []byte) (body
 		p.late |= b.Pieces &^ p.held & (1<<bits.Len16(uint16(p.held)) - 1)
 		p.held |= b.Pieces
 		if whole = p.held.Len() >= int(p.Count); whole {
-			body = l.finish(i)
+			body = l.finish(now, i)
 		} else if ends && b.Pieces>>(b.Count-1) != 0 {
 			missed = true
 		}
@@ -109,15 +109,16 @@ func (r *receiver) makeRoom(p *part) {
 	}
 }
 
-func (l *Link) finish(i int) []byte {
+func (l *Link) finish(now time.Duration, i int) []byte {
 	r := &l.in
 	p := r.parts[i]
 	r.parts = slices.Delete(r.parts, i, i+1)
 	r.whole |= 1 << (r.next - 1 - p.number)
 	if p.Count >= leastForParity {
 		damaged := (p.late | p.data()&^p.held).Len() == 1
-		r.loss.add(damaged, linkLossMemory)
-		l.node.loss.add(damaged, nodeLossMemory)
+		if r.loss.add(damaged, linkLossMemory); r.votes.take(now, votesPerSecond, 2*votesPerSecond) {
+			l.node.loss.add(damaged, nodeLossMemory)
+		}
 	}
 	return p.assemble()
 }

@@ -155,4 +155,5 @@ func (e *end) SendPoll(serial uint32, bytes int) { e.write(e.key.AppendPoll(nil,
 func (e *end) SendReport(r Report)               { e.write(e.key.AppendReport(nil, r)) }
 func (e *end) Stream(m wire.Message)             { e.streamed = append(e.streamed, m.(*blob).bytes) }
 func (e *end) WakeAt(at time.Duration)           { e.at(at, func() { e.link.Wake(e.now) }) }
+func (e *end) Overflowed(int)                    {}
 func (e *end) RTT() time.Duration                { return 2 * oneWay }

@@ -24,6 +24,7 @@ type sender struct {
 
 	probe      uint32 // the poll that is trying the path
 	probeBytes int
+	probes     int           // large ones in a row
 	probeAt    time.Duration // when it may be tried again
 	rest       time.Duration // for how long it was last left alone
 }
@@ -120,8 +121,8 @@ func (l *Link) probe(now time.Duration) {
 	if now < s.probeAt || s.exhausted() {
 		return
 	}
-	if s.probeBytes == largeDatagram {
-		s.probeBytes, s.rest = smallDatagram, min(4*s.rest, longestRest)
+	if s.probes = (s.probes + 1) % (largeProbes + 1); s.probes == 0 {
+		s.probeBytes, s.rest = smallDatagram, min(8*s.rest, longestRest)
 	} else {
 		s.probeBytes, s.rest = largeDatagram, max(s.rest, firstRest)
 	}
@@ -227,7 +228,7 @@ func (l *Link) retreat(now, leastRest time.Duration) {
 		s.rest = 0
 	}
 	s.rest = min(max(2*s.rest, leastRest), longestRest)
-	s.messages, s.datagram, s.probe, s.probeBytes, s.probeAt = nil, 0, 0, 0, now+s.rest
+	s.messages, s.datagram, s.probe, s.probes, s.probeAt = nil, 0, 0, 0, now+s.rest
 	s.polls, s.pollAt, s.paceAt = 0, never, never
 }
 
@@ -282,16 +283,20 @@ func (l *Link) settle(now time.Duration, o *outgoing, r *Report) bool {
 		return false
 	}
 	lost := o.data() &^ held
+	if lost.Len() >= overflowPieces && o.repairs == 0 {
+		l.path.Overflowed(lost.Len() * o.pieceBytes())
+	}
 	if (lost.Len() >= overflowPieces || lost == 0) && s.pace.overflowed(now, o.Serial, s.serial) {
 		l.node.Overflows++
-	}
-	if o.message == nil || lost == 0 {
-		return true
 	}
 	if held&o.parity() != 0 && lost.Len() > 1 {
 		lost &= lost - 1
 	}
-	o.Pieces, s.repairs = lost, s.repairs-float32(lost.Len())
+	// Even a loss that needs no repair is paid for, as it lowers the node's estimates.
+	if s.repairs -= float32(lost.Len()); o.message == nil || lost == 0 {
+		return true
+	}
+	o.Pieces = lost
 	o.repairs++
 	return false
 }

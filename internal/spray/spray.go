@@ -44,6 +44,8 @@ type Path interface {
 	SendReport(r Report)
 	// Stream sends a message the ordinary way after all.
 	Stream(m wire.Message)
+	// Overflowed hears that a full queue has dropped some bytes of a chunk.
+	Overflowed(bytes int)
 	// WakeAt asks for a call of Wake, in place of any that was asked for before.
 	WakeAt(at time.Duration)
 	// RTT is the round trip with no queue.
@@ -137,7 +139,7 @@ func (n *Node) NewLink(p Path, now time.Duration) *Link {
 	return &Link{
 		node: n, path: p, wakeAt: never,
 		out: sender{pollAt: never, paceAt: never, probeAt: now, pace: newPace(now), read: full},
-		in:  receiver{reportAt: never, reportedAt: now - leastReportGap, begun: full, reported: full},
+		in:  receiver{reportAt: never, reportedAt: now - leastReportGap, begun: full, reported: full, votes: full},
 	}
 }
 

@@ -56,6 +56,8 @@ func (p *sprayPath) Stream(m wire.Message) { p.process.stream((*conn)(p), m, wir
 
 func (p *sprayPath) WakeAt(at time.Duration) { p.host.schedule(at, p) }
 
+func (p *sprayPath) Overflowed(bytes int) { p.peer.Overflowed += int64(bytes) }
+
 func (p *sprayPath) RTT() time.Duration { return p.peer.RTT }
 
 func (p *sprayPath) fire(h *Host) {
