@@ -25,6 +25,7 @@ func (s *recent) median() millis { return max(min(s[0], s[1]), min(max(s[0], s[1
 // timing is what a node has learnt about its own part in recent blocks.
 type timing struct {
 	trained     bool
+	fresh       bool                 // the times have been measured since the last plan
 	ready       [coding.Total]recent // when each stripe is here
 	done        recent               // when all are
 	perByte     millis               // at which chunks come in
@@ -168,7 +169,7 @@ func (r *Relay) learnTimes(b *block) {
 	}
 	t.perByte = (b.doneAt - first) / millis(coding.Needed*b.chunkBytes)
 	t.downlink.add(b.downlink, !t.trained)
-	t.trained = true
+	t.trained, t.fresh = true, true
 }
 
 // judgeParents compares what came with what was offered. Chunks expected at

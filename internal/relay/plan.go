@@ -65,8 +65,10 @@ func (r *Relay) plan() {
 	p.survey(nil)
 	for p.total < wantedStripes && p.add() {
 	}
-	for moves := 0; moves < movesPerRound && p.improve(minGain, false); moves++ {
+	// With no new times, moves would chase the guesses that earlier moves left.
+	for moves := 0; r.timing.fresh && moves < movesPerRound && p.improve(minGain, false); moves++ {
 	}
+	r.timing.fresh = false
 	for p.improve(urgentGain, true) {
 	}
 	p.try()
