@@ -91,6 +91,7 @@ func (f *forecast) noteLabour(before, r reading) {
 	}
 	rest := min(step.bytes, before.windowLeft)
 	next := max(r.window, step.bytes-rest)
+	l.bytes += step.bytes
 	l.work += step.work() * (1 + undoCost*truth(r.head()+r.window > r.certified.bytes))
 	l.swept += rest/max(before.window, 1)*sweep(before.live, before.window) + (step.bytes-rest)/max(next, 1)*sweep(r.live, next)
 	l.finished, l.grown = l.finished+r.head()-before.head(), l.grown+r.live-before.live

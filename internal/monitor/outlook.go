@@ -51,7 +51,7 @@ type rates struct {
 	intake    float64 // seconds of the whole processor, for taking a byte in
 	unit      float64 // seconds for a unit of the state's work, with the processor to itself
 	sweepCost float64 // units for a byte of the state
-	state     float64 // seconds that a unit of work on blocks has taken, all told
+	state     float64 // seconds that applying a byte has taken, all told
 	growth    float64 // of the state, for a byte of payload
 	diffShare float64 // of the payload
 }
@@ -89,7 +89,7 @@ func (f *forecast) rateState(v *rates) {
 	v.sweepCost = did.sweepCost()
 	own := max(did.seconds-v.intake*did.received, leastShare*did.seconds)
 	v.unit = (own + guessBytes*usualUnit/r.cores) / (did.work + v.sweepCost*did.swept + guessBytes)
-	v.state, v.growth = did.seconds/max(did.work, 1), max(did.grown, 0)/max(did.finished, 1)
+	v.state, v.growth = did.seconds/max(did.bytes, 1), max(did.grown, 0)/max(did.finished, 1)
 }
 
 // linkOver is the seconds that a byte has taken, or zero if the link was never the limit.

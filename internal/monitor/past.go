@@ -19,7 +19,8 @@ type totals struct {
 
 // labour is what the state has done, and what went on while it did.
 type labour struct {
-	work, swept     float64 // on blocks, and on the state that their windows went through
+	bytes           float64 // of payload
+	work, swept     float64 // on those blocks, and on the state that their windows went through
 	seconds, cpu    float64
 	received, read  float64 // bytes, from peers and from the disk itself
 	finished, grown float64 // the payload of whole windows, and what it added to the state
@@ -27,7 +28,7 @@ type labour struct {
 
 func (l labour) since(then labour) labour {
 	return labour{
-		l.work - then.work, l.swept - then.swept, l.seconds - then.seconds, l.cpu - then.cpu,
+		l.bytes - then.bytes, l.work - then.work, l.swept - then.swept, l.seconds - then.seconds, l.cpu - then.cpu,
 		l.received - then.received, l.read - then.read, l.finished - then.finished, l.grown - then.grown,
 	}
 }

@@ -110,7 +110,7 @@ func TestANodeThatIsSlowerThanTheTipSaysSoAndNamesNoTime(t *testing.T) {
 		samples := catchUp{from: 4000, blocks: 5600, blockBytes: 1e6, link: steady(link), replay: replay, window: 500}.play()[:2*changedFor]
 		var p progress
 		p.see(samples...)
-		if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil {
+		if _, eta := p.stages(samples[len(samples)-1]); eta != nil || p.losing() == nil || p.losing().tip*max(p.losing().link, p.losing().state) < 1 {
 			t.Errorf("with a link of %.0f bytes a second, the forecast is %+v", link, p.outlook)
 		}
 	}
