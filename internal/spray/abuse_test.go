@@ -81,6 +81,9 @@ func FuzzPlausibleReports(f *testing.F) {
 				count, size := r.rand.IntN(1+r.rand.IntN(20)), leastBytes+r.rand.IntN(fullBytes-leastBytes)
 				r.send(count, size)
 				due += count * size
+			case 3:
+				r.notify()
+				due += 300
 			case 2:
 				l.Recall(func(wire.Message) bool { return r.rand.IntN(4) == 0 })
 			default:
