@@ -63,11 +63,12 @@ func Ms[N ~int64 | ~uint64 | ~float64](ms N) string {
 }
 
 // Left writes an estimate in milliseconds, without digits that would only flicker.
+// From 10 s up, that moves it by a twentieth at most.
 func Left(ms uint64) string {
 	switch d := time.Duration(ms) * time.Millisecond; {
 	case d < 100*time.Second:
 		return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))
-	case d < 5*time.Minute:
+	case d < 10*time.Minute:
 		return strings.TrimSuffix(Duration(d.Round(10*time.Second)), " 0 s")
 	case d < 100*time.Minute:
 		return fmt.Sprintf("%.0f min", d.Minutes())
