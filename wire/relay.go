@@ -42,6 +42,9 @@ func (m *Announce) Fields(c *Codec) { Required(c, 1, &m.Header, HeaderFormat) }
 type Chunk struct {
 	Block chain.Hash
 	Chunk *coding.Chunk
+	// Backlog is not sent. It says that many blocks are on their way, so that a
+	// queue could stay full for seconds and needs a congestion window.
+	Backlog bool
 }
 
 func (*Chunk) Kind() Kind { return KindChunk }

@@ -52,7 +52,8 @@ type parent struct {
 	lateness    millis // by which its chunks miss its offers
 	proven      int    // stripes that it has shown it will deliver
 	strikes     float32
-	tardyBlocks int // in a row, of which it sent chunks and none in time
+	congested   bool // this node's downlink is too thin for a backlog, which takes the stream
+	tardyBlocks int  // in a row, of which it sent chunks and none in time
 
 	stripes    coding.Set // subscribed and granted
 	asked      coding.Set // subscribed, and awaiting the grant
@@ -95,7 +96,7 @@ func (l *link) ready(stripe int) millis {
 // congestion window limits it sooner than either end's link.
 func (l *link) perChunk(chunkBytes int) millis {
 	window := sprayWindowBytes
-	if l.peer.TCP {
+	if l.peer.TCP || l.parent.congested {
 		window = windowBytes
 	}
 	return millis(chunkBytes) * max(millisOf(l.peer.RTT)/window, millis(1/l.parent.rate()))

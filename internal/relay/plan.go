@@ -46,6 +46,7 @@ func (r *Relay) plan() {
 	r.endTrials()
 	p := &planner{Relay: r, chosen: r.parents, count: make([]int, len(r.links)), readers: r.countReaders()}
 	for l := range r.neighbours {
+		l.parent.congested = r.timing.downlink.median() < publishRate
 		if !l.parent.asked.Empty() && r.env.Now().Sub(l.parent.askedAt) > grantTimeout {
 			l.parent.asked, l.parent.spare = coding.Set{}, 0
 			l.parent.strikes++

@@ -110,7 +110,7 @@ func (r *Relay) drain() {
 			continue
 		}
 		r.introduce(x)
-		r.env.Send(x.link.peer, &wire.Chunk{Block: b.header.Hash(), Chunk: b.chunks[i]})
+		r.env.Send(x.link.peer, &wire.Chunk{Block: b.header.Hash(), Chunk: b.chunks[i], Backlog: b.crowded})
 		r.counters.Sent++
 		b.sends = append(b.sends, send{to: x, stripe: i, at: r.age(b)})
 		u.freeAt = u.freeAt.Add(millis(float32(b.chunkBytes) / (u.rate * u.gain(standing(class), now))).duration())

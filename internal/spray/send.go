@@ -59,7 +59,7 @@ func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 	o := outgoing{message: m, since: now, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
 	if o.Pieces = o.data(); m.Kind() != wire.KindChunk {
 		return l.sendNotice(now, o)
-	} else if bytes < leastBytes {
+	} else if c, ok := m.(*wire.Chunk); bytes < leastBytes || ok && c.Backlog {
 		return false
 	}
 	if s.parity && count >= leastForParity {

@@ -16,7 +16,8 @@
 //     parity piece with each chunk. A liar can cost it a sixth more bytes.
 //   - One lost piece is chance. Several of one chunk are a full queue, and halve
 //     the connection's pace (pace.go). A path that keeps losing them goes back
-//     to the stream, and to its congestion control.
+//     to the stream, and to its congestion control. So does a backlog of blocks,
+//     which is no burst but a flow.
 //   - Repairs are paid from a share of what was sent, so false reports get a peer
 //     little more than it was due, and that more slowly.
 //

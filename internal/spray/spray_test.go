@@ -244,6 +244,12 @@ func TestARecalledChunkIsNeitherSentNorRepaired(t *testing.T) {
 	}
 }
 
+func TestABacklogKeepsToTheStream(t *testing.T) {
+	if r := openRig(t); r.from.link.Send(r.now, &wire.Chunk{Backlog: true}, fullBytes) {
+		t.Error("it was sprayed")
+	}
+}
+
 func TestAFullSocketDelaysAndLosesNothing(t *testing.T) {
 	r := openRig(t)
 	r.from.full = true
