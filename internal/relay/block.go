@@ -50,6 +50,7 @@ type exchange struct {
 	has        coding.Set // what it is known to hold
 	need       wire.Need
 	doneAt     millis // when it said Done
+	begged     bool   // it has pulled
 
 	push   coding.Set // its subscriptions when the block began
 	roots  coding.Set // of those, the ones that a source sends to it before anyone
@@ -119,8 +120,9 @@ func (r *Relay) begin(h *chain.Header, from *link) *block {
 		}
 		r.measureUplink(last) // its receipts are in by now
 		if last.own && !last.crowded {
-			r.source.adapt(r.starving(last))
-			r.adaptScatter(last)
+			famine := r.famine(last)
+			r.source.adapt(famine || r.starving(last))
+			r.adaptScatter(famine)
 		}
 	}
 	r.makeRoom()

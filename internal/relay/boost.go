@@ -65,18 +65,36 @@ func (r *Relay) linksTime(l *link, b *block) millis {
 	return millis(float32(b.header.PayloadBytes())/l.parent.rate() + float32(b.pledged*b.chunkBytes)/r.uplink.rate)
 }
 
+// famine reports that a block came very late to several of the peers that the
+// source chose. Those may nearly all be hostile, so callers are heard too, but it
+// takes more of them and a longer wait.
+func (r *Relay) famine(b *block) bool {
+	chosen, anyone, all := 0, 0, 0
+	for x := range b.others {
+		all++
+		l, doneAt := x.link, x.doneAt
+		if x.need != wire.Done {
+			if !x.begged {
+				continue
+			}
+			doneAt = r.age(b)
+		}
+		late := doneAt - millisOf(l.peer.RTT) - r.linksTime(l, b)
+		if l.peer.Outbound && late > 2*starvedAfter {
+			chosen++
+		}
+		if late > callersFamine {
+			anyone++
+		}
+	}
+	return chosen >= starvingPeers || anyone >= max(starvingPeers, all/famishedPart)
+}
+
 // adaptScatter answers a sudden famine, as when sleepers turn. A larger budget
 // takes ten blocks to be noticed, subscribed to and passed on, so meanwhile the
 // source pushes further copies of every stripe to whoever is there.
-func (r *Relay) adaptScatter(b *block) {
-	famished := 0
-	for x := range b.others {
-		l := x.link
-		if l.peer.Outbound && x.need == wire.Done && x.doneAt-millisOf(l.peer.RTT)-r.linksTime(l, b) > 2*starvedAfter {
-			famished++
-		}
-	}
-	if s := &r.source; famished >= starvingPeers {
+func (r *Relay) adaptScatter(famine bool) {
+	if s := &r.source; famine {
 		room := int(r.uplink.rate*float32(uploadWindow))/coding.MaxChunkBytes - coding.Total - r.budget()
 		s.scatter = max(0, min(maxScatter, room))
 	} else {

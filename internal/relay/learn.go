@@ -236,7 +236,7 @@ func (r *Relay) makeOffers(b *block) {
 	unit := min(max(1, int(t.done.median())/(wire.Never-1)+1), 255)
 	ready := make([]byte, coding.Total)
 	for i := range ready {
-		if ready[i] = wire.Never; t.ready[i].median() < never {
+		if ready[i] = wire.Never; t.trained && t.ready[i].median() < never {
 			ready[i] = byte(min(min(t.ready[i].median(), t.done.median())/millis(unit)+0.5, wire.Never-1))
 		}
 	}

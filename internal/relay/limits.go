@@ -332,8 +332,11 @@ const (
 	// A peer is starved if it takes starvedAfter longer over a block than the links
 	// explain, and starvedShape times as long as over half of it. On the reference
 	// network those are at most 150 ms and 2.
-	starvedAfter  millis = 180
-	starvedShape  millis = 2.3
+	starvedAfter millis = 180
+	starvedShape millis = 2.3
+	// Callers count once one in famishedPart of all peers is callersFamine late.
+	famishedPart         = 20
+	callersFamine millis = 600
 	starvingPeers        = 3
 	// For each block the upload grows by boostGrowth, or eases by boostEasing. What
 	// a network's first blocks cause is gone in under a minute.

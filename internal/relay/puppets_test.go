@@ -78,13 +78,6 @@ func grantFirst(l *link, n int) {
 	}
 }
 
-func firstStripes(n int) (set coding.Set) {
-	for i := range n {
-		set.Add(i)
-	}
-	return set
-}
-
 func TestChunksThatWereEncodedAgainAreSentOnlyIfTheyAreTheSignedOnes(t *testing.T) {
 	s := newStage(t, 2)
 	grantFirst(s.puppets[0], coding.Total)
@@ -245,10 +238,10 @@ func TestTheNewestStripesAreRevokedFirst(t *testing.T) {
 	l := s.puppets[0]
 	l.parent.proven, l.child.credit = 1, coding.Total
 	for n := range 60 {
-		s.hear(l, &wire.Subscribe{Stripes: firstStripes(n + 1)})
+		s.hear(l, &wire.Subscribe{Stripes: coding.First(n + 1)})
 	}
 	s.uplink.rate = minUplink
-	if s.do(s.shed); l.child.stripes.Len() >= 60 || l.child.stripes != firstStripes(s.budget()) {
+	if s.do(s.shed); l.child.stripes.Len() >= 60 || l.child.stripes != coding.First(s.budget()) {
 		t.Errorf("it keeps %v", slices.Collect(l.child.stripes.All()))
 	}
 }
@@ -340,7 +333,7 @@ func TestAHaveThatWasOvertakenTakesNothingBack(t *testing.T) {
 	s := newStage(t, 2)
 	b := s.announceFull()
 	s.claim(b, s.puppets[0])
-	s.hear(s.puppets[0], &wire.Have{Block: b.header.Hash(), Chunks: firstStripes(1), Need: wire.Short})
+	s.hear(s.puppets[0], &wire.Have{Block: b.header.Hash(), Chunks: coding.First(1), Need: wire.Short})
 	if has := b.with(s.puppets[0]).has.Len(); has != coding.Total {
 		t.Errorf("it is taken to hold %d chunks", has)
 	}

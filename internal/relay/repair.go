@@ -215,7 +215,7 @@ func (r *Relay) review(b *block) {
 			r.askForNews(b, now)
 		}
 	}
-	if !b.offered && now.duration() > lateOffer && r.timing.trained {
+	if !b.offered && now.duration() > lateOffer {
 		r.makeOffers(b)
 	}
 	if b.reviewTimer == nil {

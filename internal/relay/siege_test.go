@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
@@ -199,5 +200,26 @@ func TestAFamineIsAnsweredInTheNextBlockWithoutBeingAskedAndThenForgotten(t *tes
 	}
 	if m.follow(all, 2+maxScatter/scatterEasing); source.relay.source.scatter > 0 {
 		t.Errorf("it still scatters %d", source.relay.source.scatter)
+	}
+}
+
+func TestASourceHearsOfAFamineFromCallersWhenThePeersThatItChoseLie(t *testing.T) {
+	s := newStage(t, 12)
+	for i, l := range s.puppets {
+		l.peer.Outbound = i < leastRoots
+	}
+	for _, begging := range []int{starvingPeers - 1, starvingPeers, 0} {
+		whole := s.sign(chain.MaxPayloadBytes, nil)
+		s.last = whole
+		s.do(func() { s.Publish(whole) })
+		if scatter := s.source.scatter; (scatter > 0) != (begging == 0) {
+			t.Fatalf("it scatters %d", scatter)
+		}
+		b := s.find(whole.Header.Hash())
+		s.claim(b, s.puppets[:leastRoots]...)
+		for _, l := range s.puppets[leastRoots:][:begging] {
+			s.hear(l, &wire.Pull{Block: b.header.Hash(), Chunks: coding.First(1)})
+		}
+		s.run(2 * time.Second)
 	}
 }

@@ -136,7 +136,7 @@ func (r *Relay) onPull(l *link, m *wire.Pull) {
 		return
 	}
 	x := b.with(l)
-	x.has = x.has.Without(m.Chunks)
+	x.has, x.begged = x.has.Without(m.Chunks), true
 	var refused coding.Set
 	busy := r.busyFor(x)
 	for i := range m.Chunks.Without(x.queued).Without(x.wanted).All() {

@@ -717,9 +717,13 @@
   test: TestChunksThatAreLateInABacklogAreNotPulledAgain
 - name: A source answers a sudden famine at once
   file: internal/relay/boost.go
-  old: 'famished >= starvingPeers'
-  new: 'false'
+  old: 'if s := &r.source; famine {'
+  new: 'if s := &r.source; false {'
   test: TestAFamineIsAnsweredInTheNextBlockWithoutBeingAskedAndThenForgotten
+- name: A source hears of a famine from its callers too
+  old: 'anyone >= max(starvingPeers, all/famishedPart)'
+  new: 'false'
+  test: TestASourceHearsOfAFamineFromCallersWhenThePeersThatItChoseLie
 - name: A thin link's queue is not blamed on its parents
   file: internal/relay/block.go
   old: 'slices.ContainsFunc(r.blocks, r.crowds)'
