@@ -9,6 +9,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
 | [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |
 | [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
+| [relay-downlink.md](relay-downlink.md) | How twenty parents avoid overrunning one thin link |
+| [relay-diff-first.md](relay-diff-first.md) | Why any of the diff early is worth 20 ms, and all of it early is worth nothing |
 | [relay-source.md](relay-source.md) | What the sequencer's node sends first, and when it sends more |
 | [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |

@@ -92,4 +92,4 @@ its downlink is full, 181 on the downlink, and 36 to decode and check the root. 
 are the source's few first neighbours.
 
 Coding the diff apart from the body and sending it first would hide the root check behind the body's download. But the diff's spare chunks would then
-cross the downlink before the body ends, and not after. On paper that leaves 17 ms of 396, for two codes, two sets of trees and an apply that may be taken back. Not built.
+cross the downlink before the body ends, and not after. On paper that leaves 17 ms of 396, for two codes, two sets of trees and an apply that may be taken back. Not built; [a simpler way](relay-diff-first.md) gained more.

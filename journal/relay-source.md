@@ -1,6 +1,6 @@
 # What the source sends, and to whom
 
-**Decision.** Each stripe has one lasting root among the peers that the source chose, and roots are served before subscribers.
+**Decision.** Each stripe has one lasting root among the peers that the source chose, and on a thin uplink roots are served before subscribers.
 The source uploads more while its peers' offers show that they are starved.
 
 All figures are simulated, p50 / p99 in ms, and were taken while the code was changing: compare them only within a table.
@@ -24,6 +24,22 @@ offers its stripes for the time when the roots have been served, so on a thin li
 
 How roots are dealt made no difference that we could see (ignoring distance, ignoring uplinks, never moving one: 428 to 460 at 100 Mbit/s).
 A claim of a wide uplink counts only up to 100 Mbit/s, or Sybils would be dealt most of them.
+
+### But not on a wide link
+
+On a gigabit the roots took the first 17 ms, for 16 peers of which three were wide, while a hundred others waited. How soon the last node starts to download depends on how fast the number
+of copies grows, and not on how many of them differ. 1,000 nodes, chunks in datagrams, seeds 1 and 2:
+
+| | | |
+|---|---|---|
+| Roots first | 243 / 368 | 258 / 370 |
+| **Everyone in turn, the widest first** | **214 / 363** | **219 / 362** |
+| Wide peers get three chunks before anyone | 216 / 361 | 218 / 364 |
+| Far peers first | 220 / 362 | 229 / 358 |
+| Thin peers may subscribe to one stripe only | 213 / 363 | 222 / 362 |
+| Roots first, and dealt by claims of up to a gigabit | 251 / 371 | 248 / 373 |
+
+We took the simplest. It was also 1 to 39 ms better under `sybil-30` (500 nodes, 8 seeds). At 50 Mbit/s it was worse, so roots still go first where they take over 50 ms.
 
 ## When the first hop swallows
 
@@ -58,6 +74,10 @@ there the source has twice the honest callers.
 
 So when three of its chosen peers finish one block over 360 ms late, the source pushes three more copies of every stripe, unasked, in the very next, and fewer in each of the 16 after.
 The same seed then gave 612 ms. On small networks it seldom fires, and made no clear difference. Nor did letting a node move any number of stripes that its parent only rebuilds, which was dropped.
+
+Both signals listened only to the peers that the source chose. With 70% Sybils it sometimes drew two honest ones, where three must complain, and then it never uploaded more: 5 of 14 runs
+on various commits had a p99 of 1.6 to 5.8 s. Our earlier figure for 70% came from lucky seeds. Now callers count too, if a twentieth of all peers is 600 ms late or still pulling:
+395 to 494 ms on six seeds (500 nodes). The price is that six connections can make a source upload more, where it took three of its own choosing. At 90% p99 is 0.8 to 12 s.
 
 ## Wrong guesses
 

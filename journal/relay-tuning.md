@@ -52,6 +52,14 @@ With all links at 50 Mbit/s and the queue toll doubled, every node fled its pare
 looked idle: 69 moves a node and block, and p99 661 ms against 445. Moves were unlimited whenever they gained 100 ms.
 Now that needs a parent that has actually failed, so prices alone move at most five stripes a round.
 
+## Moving without measuring
+
+In `tip-bursty` the p99 of small blocks was anywhere from 198 to 264 ms. Block by block it was 160 until the first full blocks, and then crept up. Small blocks teach no times, but the
+planner went on making five moves a round, on the guesses that its own earlier moves had left. It now moves for gain only after a measurement: 158 and 163 ms, against 199 and 214 (600 nodes, two seeds).
+
+With chunks in datagrams we tried the constants again (800 to 1,200 nodes, two seeds). Half or nearly twice the tolls, 69 or 74 stripes, a third more grants at the source, and a source that knows its true rate
+all left p99 within 5 ms. With 69 stripes copies are 1.19 in place of 1.22; we kept the spares for crashes and attacks.
+
 ## Other networks
 
 Whole nodes, 200 of them, 15 or more blocks after 30 s, seed 1, at about 3e2bbf9, unless marked later.
