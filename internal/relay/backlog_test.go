@@ -66,3 +66,19 @@ func TestABlockIsCrowdedByAnyEarlierOneThatIsStillComing(t *testing.T) {
 		t.Error("its parents will be blamed for the node's own queue")
 	}
 }
+
+func TestABranchDoesNotWaitBehindTheBacklogThatItReplaces(t *testing.T) {
+	s := newStage(t, 20)
+	old := s.backlog(20)
+	s.run(time.Millisecond)
+	s.height = old[9].Header.Height
+	rival := s.sign(chain.MaxPayloadBytes, nil)
+	s.do(func() {
+		for _, b := range append(old, old[5], rival) { // a block that is handed in again replaces nothing
+			s.Publish(b)
+		}
+	})
+	if !s.Unpublished(old[9].Header) || s.Unpublished(old[10].Header) || !s.Unpublished(rival.Header) {
+		t.Errorf("%d blocks wait", len(s.source.waiting))
+	}
+}

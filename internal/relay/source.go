@@ -29,7 +29,9 @@ func (r *Relay) Unpublished(h *chain.Header) bool { return r.source.awaits(h) }
 // caller gives it to the ledger. A backlog leaves at a pace that ordinary links
 // can follow; what is too much of one is left for the peers to fetch.
 func (r *Relay) Publish(whole *chain.Block) {
-	s := &r.source
+	s, h := &r.source, whole.Header
+	// The sequencer has left those blocks, and they would hold up its new branch.
+	s.waiting = slices.DeleteFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Height >= h.Height && b.Header.TimeMs < h.TimeMs })
 	if len(s.waiting) == maxBacklog {
 		s.waiting = slices.Delete(s.waiting, 0, 1)
 	}
