@@ -211,25 +211,36 @@ func (l *Link) poll(now time.Duration) {
 // giveUp retreats from a dead path. A chunk that is under way may have come, and
 // is too old to risk sending twice.
 func (l *Link) giveUp(now time.Duration) {
-	l.out.messages = slices.DeleteFunc(l.out.messages, func(o outgoing) bool { return o.begun() && !o.Lazy })
+	s := &l.out
+	for _, o := range s.messages {
+		if o.message != nil && (o.Lazy || !o.begun()) {
+			l.path.Stream(o.message)
+		}
+	}
+	s.messages, s.polls, s.pollAt = nil, 0, never
 	l.retreat(now, firstRest)
 }
 
 // retreat leaves the path to the stream for a while.
 func (l *Link) retreat(now, leastRest time.Duration) {
 	s := &l.out
-	for _, o := range s.messages {
-		if o.message != nil && (!o.begun() || o.Lazy || o.Pieces&o.data() != 0) {
-			l.path.Stream(o.message)
-		}
-	}
 	l.node.Retreats++
 	if now > s.probeAt+longestRest {
 		s.rest = 0
 	}
 	s.rest = min(max(2*s.rest, leastRest), longestRest)
-	s.messages, s.datagram, s.probe, s.probes, s.probeAt = nil, 0, 0, 0, now+s.rest
-	s.polls, s.pollAt, s.paceAt = 0, never, never
+	s.datagram, s.probe, s.probes, s.probeAt = 0, 0, 0, now+s.rest
+}
+
+// shed moves to the stream whatever is known to lack pieces. The rest is under way,
+// and waits for its report.
+func (l *Link) shed() {
+	l.out.messages = slices.DeleteFunc(l.out.messages, func(o outgoing) bool {
+		if o.Pieces&o.data() != 0 {
+			l.path.Stream(o.message)
+		}
+		return o.Pieces&o.data() != 0
+	})
 }
 
 // Reported takes in a report.
@@ -239,29 +250,27 @@ func (l *Link) Reported(now time.Duration, r Report) {
 		return
 	}
 	s.heard, s.parity = r.Serial, r.Parity
-	if s.datagram == 0 {
-		if s.probe != 0 && r.Through == s.probe {
-			s.datagram, s.repairs = s.probeBytes, maxRepairCredit
-		}
-		return
+	if s.datagram == 0 && s.probe != 0 && r.Through == s.probe {
+		s.datagram, s.repairs = s.probeBytes, maxRepairCredit
 	}
-	hopeless, kept := s.exhausted(), s.messages[:0]
+	hopeless, stale, kept := s.exhausted(), false, s.messages[:0]
 	for _, o := range s.messages {
 		if !o.begun() || !l.settle(now, &o, &r) {
-			hopeless = hopeless || o.repairs > maxRepairs
+			hopeless, stale = hopeless || o.repairs > maxRepairs, stale || now-o.since > keepMessage
 			kept = append(kept, o)
 		}
 	}
 	clear(s.messages[len(kept):])
-	if s.messages = kept; hopeless || s.repairs < 0 {
-		l.retreat(now, retreatRest)
-		return
-	} else if slices.ContainsFunc(kept, func(o outgoing) bool { return now-o.since > keepMessage }) {
+	if s.messages = kept; stale {
 		l.giveUp(now)
-		return
+	} else if s.datagram != 0 && (hopeless || s.repairs < 0) {
+		l.retreat(now, retreatRest)
+	}
+	if s.datagram == 0 {
+		l.shed()
 	}
 	s.polls, s.pollAt = 0, never
-	for _, o := range kept {
+	for _, o := range s.messages {
 		if o.Serial > r.Through {
 			l.expectReport(now, o.Lazy)
 		}

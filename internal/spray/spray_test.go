@@ -186,15 +186,16 @@ func TestThePaceGrowsWhileItIsInTheWayAndFallsAtAFullQueue(t *testing.T) {
 	}
 }
 
-func TestAPathThatKeepsOverflowingIsLeftToTheStream(t *testing.T) {
+func TestAPathThatKeepsOverflowingIsLeftToTheStreamAndLosesNothing(t *testing.T) {
 	r := openRig(t)
 	r.from.delays = dropping(func(d []byte) bool { return isPiece(d) && r.rand.IntN(3) == 0 })
+	var sent [][]byte
 	for range 30 {
-		r.send(4, fullBytes)
+		sent = append(sent, r.send(12, fullBytes)...)
 		r.run(2 * time.Second)
 	}
-	if len(r.from.streamed) < 60 {
-		t.Errorf("only %d of 120 went by the stream", len(r.from.streamed))
+	if r.wantOnce(sent); len(r.from.streamed) < 180 {
+		t.Errorf("only %d of 360 went by the stream", len(r.from.streamed))
 	}
 }
 
