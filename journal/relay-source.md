@@ -39,7 +39,7 @@ of copies grows, and not on how many of them differ. 1,000 nodes, chunks in data
 | Thin peers may subscribe to one stripe only | 213 / 363 | 222 / 362 |
 | Roots first, and dealt by claims of up to a gigabit | 251 / 371 | 248 / 373 |
 
-We took the simplest. It was also 1 to 39 ms better under `sybil-30` (500 nodes, 8 seeds). At 50 Mbit/s it was worse, so roots still go first where they take over 50 ms.
+We took the simplest. It was also 2 to 39 ms better under `sybil-30` (500 nodes, 8 seeds). At 50 Mbit/s it was worse, so roots still go first where they take over 50 ms.
 
 ## When the first hop swallows
 
@@ -76,7 +76,7 @@ So when three of its chosen peers finish one block over 360 ms late, the source 
 The same seed then gave 612 ms. On small networks it seldom fires, and made no clear difference. Nor did letting a node move any number of stripes that its parent only rebuilds, which was dropped.
 
 Both signals listened only to the peers that the source chose. With 70% Sybils it sometimes drew two honest ones, where three must complain, and then it never uploaded more: 5 of 14 runs
-on various commits had a p99 of 1.6 to 5.8 s. Our earlier figure for 70% came from lucky seeds. Now callers count too, if a twentieth of all peers is 600 ms late or still pulling:
+on various commits had a p99 of 1.6 to 5.8 s, and that was the cause in the one that we traced. Our earlier figure for 70% came from lucky seeds. Now callers count too, if a twentieth of all peers is 600 ms late or still pulling:
 395 to 494 ms on six seeds (500 nodes). The price is that six connections can make a source upload more, where it took three of its own choosing. At 90% p99 is 0.8 to 12 s.
 
 ## Wrong guesses
