@@ -1,0 +1,22 @@
+about: tip-48 with each node placed by hand, for hosts whose links are shaped from outside.
+nodes:
+  - {role: sequencer, region: us-east, links: [{down: 1Gbit}]}
+  - {name: eu-1gbit, count: 4, region: eu, links: [{down: 1Gbit}]}
+  - {name: eu-100mbit, count: 9, region: eu, links: [{down: 100Mbit}]}
+  - {name: eu-50mbit, count: 6, region: eu, links: [{down: 50Mbit}]}
+  - {name: us-east-1gbit, count: 2, region: us-east, links: [{down: 1Gbit}]}
+  - {name: us-east-100mbit, count: 6, region: us-east, links: [{down: 100Mbit}]}
+  - {name: us-east-50mbit, count: 3, region: us-east, links: [{down: 50Mbit}]}
+  - {name: us-west-1gbit, count: 1, region: us-west, links: [{down: 1Gbit}]}
+  - {name: us-west-100mbit, count: 3, region: us-west, links: [{down: 100Mbit}]}
+  - {name: us-west-50mbit, count: 1, region: us-west, links: [{down: 50Mbit}]}
+  - {name: tokyo-1gbit, count: 1, region: tokyo, links: [{down: 1Gbit}]}
+  - {name: tokyo-100mbit, count: 2, region: tokyo, links: [{down: 100Mbit}]}
+  - {name: tokyo-50mbit, count: 2, region: tokyo, links: [{down: 50Mbit}]}
+  - {name: singapore-1gbit, count: 1, region: singapore, links: [{down: 1Gbit}]}
+  - {name: singapore-100mbit, count: 2, region: singapore, links: [{down: 100Mbit}]}
+  - {name: singapore-50mbit, count: 2, region: singapore, links: [{down: 50Mbit}]}
+  - {name: sao-paulo-100mbit, count: 1, region: sao-paulo, links: [{down: 100Mbit}]}
+  - {name: sao-paulo-50mbit, count: 1, region: sao-paulo, links: [{down: 50Mbit}]}
+limits:
+  - {metric: tip_lag_ms.p99, max: 500}
