@@ -41,7 +41,7 @@ So the planner stayed as it was. With the measured costs, and chunks in datagram
 |---|---|---|---|---|---|---|
 | p99 | 367, 368 | 349, 347 | 345, 344 | **347, 341** | 345, 347 | 345, 340 |
 
-One late pass would do here. We kept two, so that a slower machine starts in time.
+One late pass would do here. We kept two, so that a slower machine starts in time. Where every node has one core, which also has to relay, they take p99 from 506 to 456 ms (300 nodes), and a third pass at the 16th or 24th chunk adds nothing.
 
 A chunk begins in mid-write. We thought of guessing the boundary from the length fields, which a value full of zeros would defeat. Instead each leaf signs where its first write starts, for 2 bytes.
 

@@ -56,5 +56,13 @@ All were kept but the smaller grants, which gained nothing and hurt a network wi
 The delayers had hidden behind the excuse meant for a node's own downlink: a parent was judged against its fellows, and when most
 parents are equally late, none stands out. A chunk can only have queued behind others that did come, so those are now counted.
 
-What is left cannot be told from service. Sybils that deliver within the tolerance (130 ms late) stay parents, and p99 is 506 ms. While they are familiar they also
+With chunks in datagrams an honest chunk no longer waits for a window, and the downlink's rate is [better known](relay-downlink.md), so the tolerance could shrink. Delay of 300 ms, 300 nodes, p99 on two seeds:
+
+| As it was | The better rate | A deadline of 50 ms, not 100 | Both, and half the doubt | **The same, but a burst is believed only so far** |
+|---|---|---|---|---|
+| 569, 563 | 588, 521 | 487, 494 | 388, 391 | 447, 419 |
+
+The last is for busy machines, which hand over packets in bursts and would blame their parents for their own link. The fourth moved eight honest networks (jitter, TCP, thin links, NAT, four nodes a core) by at most 13 ms.
+
+What is left cannot be told from service. Sybils that deliver within the tolerance (130 ms late) stay parents, and p99 is 456 to 460 ms (it was 506). While they are familiar they also
 get their share of everyone's uplink, which is then busy for a third to half of the time.

@@ -148,13 +148,15 @@ const (
 	// A chunk is tardy if it is tardyAfter and half a round trip later than the
 	// downlink explains. A lost packet can do that, but seldom to all of a
 	// neighbour's chunks.
-	tardyAfter millis = 100
+	tardyAfter millis = 50
 	// An honest neighbour's offers catch up with it in two blocks.
 	tolerableTardyBlocks = 4
 	// A run of downlinkRun chunks is longer than any burst that a busy machine
 	// hands over at once. The downlink also gets the benefit of downlinkDoubt.
 	downlinkRun          = 32
-	downlinkDoubt millis = 80
+	downlinkDoubt millis = 40
+	// A burst is believed up to burstDoubt times the rate of such a run.
+	burstDoubt millis = 3
 )
 
 // The round between two blocks: settle, offer, plan, subscribe, grant.

@@ -21,7 +21,8 @@ type errand struct {
 }
 
 // downlinkWait is the longest that a chunk can have queued at this node's own
-// downlink between two times. The quickest long run of chunks gives its rate.
+// downlink between two times. The quickest long run of chunks gives a floor on its
+// rate, and the quickest burst a better guess that a busy machine can inflate.
 func (b *block) downlinkWait(from, to millis) millis {
 	run := min(downlinkRun, len(b.inflow)-1)
 	if run < 1 {
@@ -33,7 +34,11 @@ func (b *block) downlinkWait(from, to millis) millis {
 	}
 	first, _ := slices.BinarySearch(b.inflow, from)
 	last, _ := slices.BinarySearch(b.inflow, to)
-	return millis(last-first) * quickest / millis(run)
+	each := quickest / millis(run)
+	if b.downlink > 0 {
+		each = min(each, max(each/burstDoubt, millis(b.chunkBytes)*wireOverhead/b.downlink))
+	}
+	return millis(last-first) * each
 }
 
 // unexplainedLateness is how much later than the downlink explains the middle
