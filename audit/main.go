@@ -22,7 +22,7 @@ import (
 )
 
 type options struct {
-	keep, badSigner, powerCuts               bool
+	keep, badSigner, powerCuts, amid         bool
 	tessel, dir, saved, spillAt              string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
@@ -69,6 +69,7 @@ func main() {
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
 	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
+	flag.BoolVar(&o.amid, "amid", false, "with --bad-signer, also trickle and falsify chunks, and strike amid blocks and backlogs")
 	flag.StringVar(&o.saved, "check", "", "check this record instead of making one")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs of a clean run too")
 	flag.Parse()

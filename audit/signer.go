@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 )
 
 // rotation is the first height of the sequencer's second key.
@@ -16,7 +17,10 @@ type signer struct {
 	keys     [2]ed25519.PrivateKey
 	finality ed25519.PrivateKey
 	genesis  genesis
-	busy     int // further writes in each block
+	busy     int    // further writes in each block
+	padding  int    // further bytes in each of their values; such blocks have true chunk roots
+	lie      string // that the next block's chunks tell
+	withheld bool   // the next block will never be whole, so no node may show it
 }
 
 func newSigner(seed uint64) *signer {
@@ -40,33 +44,54 @@ type draft struct {
 	*link
 	joined blob // as tessel_submitBlock takes it
 	valid  bool
+	chunks *coding // if its chunk root is theirs
 }
 
 var defects = []string{"wrong root", "wrong count", "key twice", "no weight", "other key"}
+
+// Chunks can lie about where their writes start, point to a write that is hidden
+// in a value, or hold another diff. The state root may then be that of the lie.
+const wildStarts, hiddenWrite, otherDiff, rootOfLie = "wild starts", "hidden write", "other diff", "root of the lie"
+
+// hiddenKey is one that only a lie writes, and carrierKey has the value that lies are told in.
+const hiddenKey, carrierKey blob = "hidden", "carrier"
+
+func encodeWrite(key, value blob) blob {
+	return be(int64(len(key)), 2) + be(int64(len(value)), 4) + key + value
+}
 
 // sign makes a child of parent. Its state is the true one even if its root is
 // wrong, so that its own child heals the root.
 func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 	l := &link{parent: parent.link, state: parent.state}
 	l.Height, l.Parent, l.Time, l.Weight = parent.Height+1, parent.Hash, now(), parent.Weight+weight
-	var diff blob
-	keys := map[blob]bool{}
+	var writes strings.Builder
+	keys, hidden := map[blob]bool{}, encodeWrite(hiddenKey, "x")
+	if s.lie != "" {
+		keys[carrierKey], l.state = true, l.state.with(hash(carrierKey), hidden, 0)
+		writes.WriteString(string(encodeWrite(carrierKey, hidden)))
+	}
 	for i := range 1 + s.rng.IntN(4) + s.busy {
 		key := ownKey(s.rng)
 		if i < s.busy {
 			key = busyKey(s.rng)
 		}
 		if !keys[key] {
-			value := pick(s.rng, "", be(s.rng.Int64(), 8))
+			value := pick(s.rng, "", be(s.rng.Int64(), 8)+blob(strings.Repeat("v", s.padding)))
 			keys[key], l.state = true, l.state.with(hash(key), value, 0)
-			diff += be(int64(len(key)), 2) + be(int64(len(value)), 4) + key + value
+			writes.WriteString(string(encodeWrite(key, value)))
 		}
 	}
 	l.StateRoot = l.state.root()
-	count, key := int64(len(keys)), min(l.Height/rotation, 1)
+	diff, count, key := blob(writes.String()), int64(len(keys)), min(l.Height/rotation, 1)
 	switch defect {
 	case "wrong root":
 		l.StateRoot = hash(l.StateRoot)
+	case rootOfLie:
+		l.StateRoot = l.state.with(hash(hiddenKey), "x", 0).root()
+		if s.lie == otherDiff {
+			l.StateRoot = l.state.with(hash(carrierKey), encodeWrite(hiddenKey, "y"), 0).root()
+		}
 	case "wrong count":
 		count++
 	case "key twice":
@@ -80,11 +105,36 @@ func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 	}
 	body := hash(diff) + be(count, 4) + be(8, 4) + be(s.rng.Int64(), 8)
 	// A chunk root of zeros means not coded, and a wrong one decides nothing.
+	chunkRoot, chunks := pick(s.rng, zero, hash(body)), s.code(diff, body)
+	if chunks != nil {
+		chunkRoot = chunks.seal()
+	}
 	l.Raw = "tessel/header\x01" + be(s.genesis.ChainID, 8) + be(l.Height, 8) + l.Parent + be(l.Time, 8) + be(l.Weight, 8) +
-		hash(body) + be(int64(len(body)), 4) + hash(diff) + be(int64(len(diff)), 4) + l.StateRoot + pick(s.rng, zero, hash(body))
+		hash(body) + be(int64(len(body)), 4) + hash(diff) + be(int64(len(diff)), 4) + l.StateRoot + chunkRoot
 	l.Hash = hash(l.Raw)
 	l.Signature = blob(ed25519.Sign(s.keys[key], []byte(l.Hash)))
-	return &draft{l, l.Raw + l.Signature + body + diff, parent.valid && !slices.Contains(defects, defect)}
+	return &draft{l, l.Raw + l.Signature + body + diff, parent.valid && !s.withheld && defect != rootOfLie && !slices.Contains(defects, defect), chunks}
+}
+
+// code cuts a padded block into chunks, which tell the signer's lie.
+func (s *signer) code(diff, body blob) *coding {
+	if s.padding == 0 {
+		return nil
+	}
+	if s.lie == otherDiff {
+		diff = blob(strings.Replace(string(diff), string(hiddenKey+"x"), string(hiddenKey+"y"), 1))
+	}
+	c := cut(diff, body)
+	switch s.lie {
+	case hiddenWrite:
+		c.starts[0] = len(encodeWrite(carrierKey, "")) + 1
+	case wildStarts:
+		for range pick(s.rng, 1, 8, total) {
+			i := s.rng.IntN(total)
+			c.starts[i] = pick(s.rng, 0, 1, c.starts[i]+1, c.size, c.size+1, s.rng.IntN(c.size), 0xffff)
+		}
+	}
+	return c
 }
 
 func (s *signer) certificate(r ref) blob {

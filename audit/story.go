@@ -33,6 +33,9 @@ func (o options) tell(ctx context.Context) (err error) {
 	defer func() {
 		for _, v := range s.nodes {
 			err = errors.Join(err, v.end(syscall.SIGTERM))
+			if v.disk != "" {
+				err = errors.Join(err, v.disk.unmount())
+			}
 		}
 	}()
 	if err := s.launch(ctx); err != nil {
@@ -76,6 +79,12 @@ func (s *story) launch(ctx context.Context) error {
 			s.tessel, "node", "--genesis", path, "--datadir", dir, "--rpc", rpc, "--allow-net", "127.0.0.0/8", "--memory", "256MiB",
 			"--listen", fmt.Sprintf("/ip4/127.%d.0.1/udp/%d/quic-v1", 1+i, port+1)}, bootstrap...)})
 		v := &victim{run: s.run, index: i}
+		if s.powerCuts {
+			v.disk = disk(dir)
+			if err := v.disk.create(); err != nil {
+				return err
+			}
+		}
 		if err := v.start(storyLife(i)); err != nil {
 			return err
 		}
@@ -146,6 +155,9 @@ func (s *story) certify(r ref) error {
 
 func (s *story) step(ctx context.Context) (string, error) {
 	rng, head := s.signer.rng, s.head.link
+	if s.amid && rng.IntN(4) > 0 {
+		return s.stepAmid(ctx)
+	}
 	fork := head.at(head.Height - rng.Int64N(min(head.Height-s.final.Height, 8)+1))
 	outweigh, sound := head.Weight-fork.Weight+1, make([]string, 1+rng.IntN(6))
 	switch what := pick(rng, "extend", "extend", "heavier", "tie", "flip back", "invalid", "invalid", "finalize", "below finality", "lighter but final", "restart", "odd clock", "long rival", "long rival"); what {
@@ -219,7 +231,11 @@ func (s *story) longRival(ctx context.Context) (string, error) {
 }
 
 func (s *story) restart(node int) error {
-	if err := s.nodes[node].end(syscall.SIGKILL); err != nil {
+	fault := "kill"
+	if s.powerCuts {
+		fault = powerCut
+	}
+	if err := s.nodes[node].strike(fault); err != nil {
 		return err
 	}
 	if l := s.nodes[node].life; l.Quit {

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/quic-go/quic-go"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The kinds of message that a peer here knows, from docs/protocol/tessel.proto.
+const kindHello, kindPing, kindPong, kindAnnounce, kindChunk, kindStatus = 1, 2, 3, 16, 17, 32
+
+// A peer is the signer's accomplice. It hands one node the headers and chunks that
+// it is told to, when it is told to, and answers no request.
+type peer struct {
+	socket        net.PacketConn
+	conn          *quic.Conn
+	control, live *quic.Stream
+	joined        func()
+	writing       sync.Mutex
+	readers       sync.WaitGroup
+}
+
+// visit joins the node at a multiaddr, as a stranger from a new loopback address.
+func visit(ctx context.Context, address string, network blob) (*peer, error) {
+	ctx, cancel := context.WithTimeout(ctx, followMs*time.Millisecond)
+	defer cancel()
+	parts := strings.Split(address, "/")
+	to, err := net.ResolveUDPAddr("udp", net.JoinHostPort(parts[2], parts[4]))
+	key, _, keyErr := crypto.GenerateKeyPair(crypto.Ed25519, 0)
+	if err = errors.Join(err, keyErr); err != nil {
+		return nil, err
+	}
+	identity, err := libp2ptls.NewIdentity(key)
+	if err != nil {
+		return nil, err
+	}
+	joined := make(chan struct{})
+	p := &peer{joined: sync.OnceFunc(func() { close(joined) })}
+	if p.socket, err = net.ListenPacket("udp", fmt.Sprintf("127.%d.%d.1:0", 100+rand.IntN(100), rand.IntN(256))); err != nil {
+		return nil, err
+	}
+	security, _ := identity.ConfigForPeer("")
+	if p.conn, err = quic.Dial(ctx, p.socket, to, security, nil); err != nil {
+		return nil, errors.Join(err, p.socket.Close())
+	}
+	if err = p.greet(network); err == nil {
+		select {
+		case <-joined:
+			return p, nil
+		case <-ctx.Done():
+			err = fmt.Errorf("%s did not admit a peer: %w", address, context.Cause(ctx))
+		}
+	}
+	p.leave()
+	return nil, err
+}
+
+func (p *peer) greet(network blob) (err error) {
+	var bulk *quic.Stream
+	for name, lane := range map[string]**quic.Stream{"control": &p.control, "live": &p.live, "bulk": &bulk} {
+		if *lane, err = p.conn.OpenStream(); err != nil {
+			return err
+		}
+		p.write(*lane, []byte("/multistream/1.0.0\n"), []byte("/tessel/"+name+"/1\n"))
+	}
+	p.send(p.control, kindHello, network, uint64(1), uint64(0), uint64(1))
+	p.readers.Go(func() {
+		for {
+			lane, err := p.conn.AcceptStream(context.Background())
+			if err != nil {
+				return
+			}
+			p.readers.Go(func() { p.read(lane) })
+		}
+	})
+	return nil
+}
+
+// read agrees to a lane by echoing its proposal, whose lines are framed as messages are.
+func (p *peer) read(lane *quic.Stream) {
+	in := bufio.NewReader(lane)
+	for frames := 0; ; frames++ {
+		size, err := binary.ReadUvarint(in)
+		if err != nil || size == 0 || size > 4<<20 {
+			return
+		}
+		frame := make([]byte, size)
+		if _, err := io.ReadFull(in, frame); err != nil {
+			return
+		}
+		switch {
+		case frames < 2 && strings.Contains(string(frame), "detour"):
+			p.write(lane, []byte("na\n"))
+		case frames < 2:
+			p.write(lane, frame)
+		case frame[0] == kindHello:
+			p.send(p.control, kindPong, number(frame[1:], 2))
+		case frame[0] == kindPing:
+			p.send(p.control, kindPong, number(frame[1:], 1))
+		case frame[0] == kindStatus:
+			p.joined()
+		}
+	}
+}
+
+// number finds an integer field of a message.
+func number(fields []byte, want protowire.Number) (value uint64) {
+	for {
+		field, _, size := protowire.ConsumeField(fields)
+		if size < 0 {
+			return 0
+		} else if field == want {
+			value, _ = protowire.ConsumeVarint(fields[protowire.SizeTag(field):])
+			return value
+		}
+		fields = fields[size:]
+	}
+}
+
+// send writes a message whose fields, numbered from 1, are blobs and integers.
+func (p *peer) send(lane *quic.Stream, kind byte, fields ...any) {
+	message := []byte{kind}
+	for i, field := range fields {
+		switch value := field.(type) {
+		case blob:
+			message = protowire.AppendString(protowire.AppendTag(message, protowire.Number(i+1), protowire.BytesType), string(value))
+		case uint64:
+			message = protowire.AppendVarint(protowire.AppendTag(message, protowire.Number(i+1), protowire.VarintType), value)
+		}
+	}
+	p.write(lane, message)
+}
+
+// write ignores errors: a node may be dead, and what it then lacks shows when it must settle.
+func (p *peer) write(lane *quic.Stream, frames ...[]byte) {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+	_ = lane.SetWriteDeadline(time.Now().Add(followMs * time.Millisecond))
+	for _, frame := range frames {
+		_, _ = lane.Write(protowire.AppendBytes(nil, frame))
+	}
+}
+
+func (p *peer) announce(d *draft) { p.send(p.live, kindAnnounce, d.Raw+d.Signature) }
+
+func (p *peer) chunk(d *draft, index int) {
+	p.send(p.live, kindChunk, d.Hash, uint64(index), d.chunks.proof(index), d.chunks.data[index])
+}
+
+func (p *peer) leave() {
+	_, _ = p.conn.CloseWithError(0, ""), p.socket.Close()
+	p.readers.Wait()
+}
