@@ -43,6 +43,8 @@ ordered by standing and emptied when a peer is done.
 
 ## What is left
 
+Since chunks went into datagrams, [lost bytes correct the estimate](spray.md#congestion), and 20 Mbit/s is measured as 19 to 21. Before that:
+
 Thin uplinks are overrated by a tenth to a half, since the estimate starts at 50 Mbit/s and falls only when pressed. With all links at 20 Mbit/s (200 nodes),
 none of these moved p99 beyond the spread between seeds: the least round trip ever in place of the recent one, leaving out chunks that came out of turn,
 shorter or gentler probing, and falling on a standing queue.

@@ -22,6 +22,8 @@ All turns together take 3 ms for a full block (24 nodes, loaded).
 
 ## QUIC or TCP for new blocks
 
+Over QUIC, chunks have since moved to [datagrams beside the connection](spray.md).
+
 24 senders each push 3 chunks every 2 s to one node on 100 Mbit/s at 90 ms. The time is until 64 have arrived; the link alone needs about 135 ms.
 
 | p50 of 12 blocks, ms | 0.1% loss | 1% loss | |
