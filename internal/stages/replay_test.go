@@ -135,7 +135,7 @@ func TestARestartAmidSpilledWindowsDoesNotWaitForThemAndKnowsWhatIsSaved(t *test
 }
 
 func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
-	for spills := range 2 {
+	for spills, least := range []float64{0.95, 1} { // in memory, each block's part is rounded down
 		w := newWorld()
 		tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
 		n.mustBoot()
@@ -144,7 +144,8 @@ func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
 		job.run()
 		n.pass(2 * time.Second)
 		if s := n.Status(); len(n.spills) != spills || s.Head != before.Head || s.ApplyingSince.IsZero() || before.Window.Share != 0 ||
-			s.Window.Share < 0.9 || s.Bytes.Replayed < s.Bytes.Head+s.Window.Bytes*9/10 || s.Window.Bytes == 0 {
+			s.Window.Share < least || s.Window.Share > 1 || s.Window.Bytes == 0 ||
+			s.Bytes.Replayed != s.Bytes.Head+uint64(s.Window.Share*float64(s.Window.Bytes)) {
 			t.Fatalf("from %+v to %+v", before, s)
 		}
 	}
@@ -161,8 +162,9 @@ func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 			t.Errorf("the reason is %q", reason)
 		}
 		n.stuck[machine.Apply] = false
-		if catchUp(n, tip); n.Status().Window.Last != 0 || n.Status().Window.Plan != (state.Plan{}) {
-			t.Errorf("at the tip: %+v", n.Status().Window)
+		catchUp(n, tip)
+		if w := n.Status().Window; w != (stages.Window{LiveBytes: w.LiveBytes, MemoryBytes: w.MemoryBytes, ReachBytes: w.ReachBytes, ReachBlocks: w.ReachBlocks}) {
+			t.Errorf("at the tip: %+v", w)
 		}
 	}
 }
