@@ -107,7 +107,11 @@ func diskSpace(e evidence) *api.Finding {
 	// A node that prunes fills its disk fastest at first, so only the state's own forecast holds for it.
 	lacking := float64(e.Chain.Window.Plan.LackingBytes)
 	if done, left := e.diskShares(); done > leastForecast*(done+left) {
-		lacking = max(lacking, float64(minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes))*left/done-float64(e.Disk.FreeBytes))
+		used := minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes)
+		if e.Chain.Snapshot { // the blocks above it come first, and only once
+			used = minus(used, e.Chain.Counters.PayloadBytesSaved)
+		}
+		lacking = max(lacking, float64(used)*left/done-float64(e.Disk.FreeBytes))
 	}
 	if lacking <= 0 {
 		return nil

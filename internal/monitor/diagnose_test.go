@@ -48,6 +48,10 @@ var ailments = []struct {
 	{"", func(e *evidence) { e.fills(5 << 30) }},
 	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Archive = true }},
 	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Chain.Snapshot, e.Chain.SnapshotShare = true, 0.02 }},
+	{"", func(e *evidence) {
+		e.fills(5 << 30)
+		e.Chain.Snapshot, e.Chain.SnapshotShare, e.Chain.Counters.PayloadBytesSaved = true, 0.02, 5<<30
+	}},
 	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
 	{"falling-behind", func(e *evidence) { e.losing = &rates{tip: 500_000, link: 1.0 / 300_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
