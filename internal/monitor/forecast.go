@@ -63,7 +63,9 @@ func (f *forecast) noteTotals(before, r reading) {
 	if gained := r.target.blocks - before.target.blocks; gained > 0 && gained <= fastestTip*elapsed {
 		now.heights.tip += gained
 	}
-	if r.held+before.held == 0 && (before.stateMissing > allImported || f.missing(before) > before.blockBytes()) {
+	// Waiting for the newest blocks says nothing of the link.
+	fetching := before.target.above(before.saved).blocks > nearBlocks && f.missing(before) > before.blockBytes()
+	if r.held+before.held == 0 && (fetching || before.stateMissing > allImported) {
 		now.link.add(effort{received, elapsed})
 	}
 	if received > 0 && r.busy == before.busy && before.headersMissing <= nearBlocks {

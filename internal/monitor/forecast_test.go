@@ -30,6 +30,9 @@ func readRecord(path string) (readings []reading, err error) {
 		return nil, err
 	}
 	text, err := io.ReadAll(unzipped)
+	if err != nil {
+		return nil, err
+	}
 	for line := range strings.Lines(string(text)) {
 		var r reading
 		for i, field := range strings.Split(strings.TrimSpace(line), ",") {
@@ -39,33 +42,37 @@ func readRecord(path string) (readings []reading, err error) {
 		}
 		readings = append(readings, r)
 	}
-	return readings, err
+	return readings, nil
 }
 
 // forecastErrors are relative to the true time left, from a quarter of the way
 // between the node's start and the end. No forecast at all is -1.
-func forecastErrors(readings []reading) (errs []float64) {
+func forecastErrors(t *testing.T, readings []reading) (errs []float64) {
 	var f forecast
 	end := readings[len(readings)-1].at + 0.5
 	for _, r := range readings {
 		if f.observe(r); r.at >= end/4 && end-r.at >= judgedUntil {
 			errs = append(errs, f.outlook.all/(end-r.at)-1)
 		}
+		if f.losing() != nil {
+			t.Fatalf("with %.0f s left, it is said that the node will never catch up", end-r.at)
+		}
 	}
 	return errs
 }
 
-// The records are real runs; journal/time-left.md describes them. The aim is no
-// miss at all, and a change may lower these counts.
+// The records are real runs to which the forecast was not fitted; results/time-left.md
+// describes them. The aim is no miss at all, and a change may lower these counts.
 func TestRecordedCatchUpsAreForecastNoWorseThanTheyWere(t *testing.T) {
 	for name, allowed := range map[string]int{
-		"long": 0, "checkpoint": 0, "slow-link": 0,
+		"genesis": 0, "long": 0, "checkpoint": 0, "outage": 0, "outage-full": 29, "slow-disk": 135,
+		"cold": 68, "cached": 83, "full": 64, "empty": 96, "empty-then-busy": 47,
 	} {
 		readings, err := readRecord(filepath.Join("testdata", name+".csv.gz"))
 		if err != nil {
 			t.Fatal(name, err)
 		}
-		errs := forecastErrors(readings)
+		errs := forecastErrors(t, readings)
 		worst, all := slices.MaxFunc(errs, func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) }), len(errs)
 		missed := len(slices.DeleteFunc(errs, func(e float64) bool { return math.Abs(e) <= 0.2 }))
 		if t.Logf("%s: %d of %d within a fifth, and %+.0f%% at worst", name, all-missed, all, 100*worst); missed > allowed {

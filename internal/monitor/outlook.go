@@ -30,7 +30,10 @@ func (f *forecast) judge() outlook {
 		return outlook{headers: headers}
 	}
 	o := f.rehearse(f.rates(run * mostLookBack))
-	o = f.rehearse(f.rates(min(max(o.all, leastLookBack), run*mostLookBack)))
+	// A few bad seconds, as when saving waits for a busy disk, are no ground for "never".
+	if lately := f.rehearse(f.rates(min(max(o.all, leastLookBack), run*mostLookBack))); !math.IsInf(lately.all, 1) {
+		o = lately
+	}
 	if o.headers = headers; !f.begun && run+headers < leastHeaders*(run+o.all) {
 		return outlook{headers: headers}
 	}

@@ -143,6 +143,19 @@ func TestRollingASnapshotForwardIsNotTakenForASlowLink(t *testing.T) {
 	}
 }
 
+func TestWaitingForEachNewBlockIsNotTakenForASlowLink(t *testing.T) {
+	samples := catchUp{blocks: 90_000, blockBytes: 76e3, link: steady(120e6), replay: 5e6, window: 90_000}.play()
+	var p progress
+	for i, s := range samples[:len(samples)-judgedUntil] {
+		if c := &s.Chain; c.Saved.Diffs == c.Target.Height { // its header is a second ahead of it
+			c.Target.Height, c.Bytes.Target = c.Target.Height+1, c.Bytes.Target+100e3
+		}
+		if p.see(s); p.losing() != nil {
+			t.Fatalf("after %d s of %d it is said to be losing: %+v", i, len(samples), p.losing())
+		}
+	}
+}
+
 func TestAStalledSyncNamesNoTime(t *testing.T) {
 	samples := catchUp{blocks: 90_000, blockBytes: 76e3, link: steady(12e6), replay: 80e6, window: 5000}.play()[:50]
 	var p progress
