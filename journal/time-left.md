@@ -1,7 +1,8 @@
 # How long a catch-up has left
 
-The aim is a steady figure, within 20% once a quarter is done. **On runs that it was not fitted to, 399 of 446 forecasts were (89%), and 95% of those with half a
-minute or more to go. The aim is for all, so it is still missed.** The estimate before it scores 69% on the same runs, and is 211% out at worst, against 56%.
+The aim is a steady figure, within 20% once a quarter is done. **On 22 runs of up to 25 minutes that it was not fitted to, 90% of forecasts were, and ten runs had no miss. The aim is for all, so it is still missed.**
+Where the link is the limit, every forecast with 40 s or more to go was within 20%. Four of five runs that one core limited were 40% or more out at some point.
+The forecast before it scored 71% on like runs. [results/time-left.md](../results/time-left.md) has every run.
 
 ## How we judge it
 
@@ -17,8 +18,8 @@ A forecast is the time that the operator is shown, and none at all counts as a m
 Each ends 10 s before the end, where a fifth is less than the gap between two blocks; for those seconds we give the error in seconds.
 Steadiness is the largest change from one second to the next, beyond counting down, as a share of the time left.
 
-All runs are real processes on one machine, over the lab's links. The machine was shared, at a load of 15 to 140 on 32 cores; the node had one core nearly to itself unless
-a row says otherwise, and its archives did not. **No run was longer than three minutes.** Runs of hours are checked only against an outline of a node, in the unit tests.
+The rule was fixed before the last runs, and the forecast frozen. Runs of hours are checked only against an outline of a node, in the unit tests. That outline takes the sizes of its windows and the limit on a sweep
+from the forecast's own code, so it finds faults of logic and says nothing of the constants.
 
 ## The first estimate went by heights
 
@@ -34,46 +35,59 @@ after we had weighed the blocks ahead by their size and counted one above finali
 | A window costs more as the state grows, and the last windows shrink to spare the disk | about 40% short, with the state on disk |
 | Those 900 blocks cost 3 to 5 times as much as in a window, and about 10 times with the state on disk | short near the end |
 
-## Now: amounts over rates
+## The second divided amounts by rates
 
-The headers give the bytes that are left. The link's rate is measured only while it has something to fetch and room for it, and the state's only while it works.
-The time left is the longer of applying everything, and downloading everything and then applying what had to wait. The tip adds to both.
+The headers give the bytes that are left, in any order. The link's rate was measured only while it had something to fetch and room for it, and the state's only while it worked.
+That took three slow-link runs from 0 of 220 to 217, and scored 89% on nine runs of under three minutes (9362076).
 
-| Step | What we saw |
+**Wrong guess: that it would do as well on longer ones.** At the scenarios' real sizes it scored 78% by the same rule. We then traced each window's time, processor time and disk traffic,
+and timed a fixed piece of work every second.
+
+| Why it erred | Seen as | Now |
+|---|---|---|
+| The download takes processor time from the state | on one core a byte took 50 ns while blocks arrived, and 21 after: +180% | measured, in the seconds when the state is idle |
+| A window in memory showed no progress | bar and forecast were blind for up to 55 s | the state counts its work as it goes |
+| Each window sweeps the state, however small it is | 73 MB took 7 s, where 400 MB had taken 13 | the windows to come are played one by one |
+| The blocks above finality went one by one, at a cost that nothing before them showed | up to 53% short after a snapshot | they are one more window, which is also faster |
+| No time for the whole while headers are linked | none for half of `catchup-long` | taken from the headers' pace, if they are a quarter of the whole |
+| A download that waits for the state was timed as if it did not | its stage up to 78% short | it is played with the rest |
+| In a small container the collector took a third of the processor, once the state had filled its share | a window's processor time doubled, where 40% more was due | [a smaller budget](../node/runtime.go) cut the collector's time to a quarter. The whole took 259 and 289 s against 278, so no gain in time is shown |
+| The machine's cores change speed | the fixed work took 18 to 38 µs, in spells of seconds to minutes | cannot be foreseen |
+
+The last probably also explains the speed-up and dips with near-empty blocks, which we had not understood. In the new runs the headers' pace follows the fixed work's, with the cores full throughout.
+
+## Now: rehearse the rest
+
+Once a second the node plays the rest of its catch-up, by the stages' own rules for gathering, sizing and merging windows, at the rates that it has measured (`internal/monitor/rehearsal.go`).
+That replaced a closed formula with a case for each bottleneck, a power law for the slowing, and four constants for the last blocks. A change to those rules must now be made in both places.
+
+A window costs its blocks, and a share of the state that it sweeps. The scale is measured. The share is not, as the windows that would show it come last: it is 0.06 with the state cached, 0.23 on disk, and 0.45 when the cores wait for the disk,
+and the process's own reading and idleness choose between them. Runs showed 0.14 to 0.27 for the middle one. On the 30 runs from which the constants come, of 3,873 forecasts, shortly before the freeze:
+
+| Variant | Within 20% |
 |---|---|
-| Count bytes in any order, and measure the two rates apart | the three slow-link runs of that batch went from 0 of 220 to 217 |
-| Guess the last blocks from a constant, from the replay's cost, or from both | 233, 206 and 244 of 267, on four runs. Kept: the geometric mean of both |
-| Slow replay by the state's own plan of its windows, with one constant | the measured slopes are 0.03 with the state cached and 0.25 on disk. No constant kept both within 20% in the outline, and 0.1 made a cached run 35% too long |
-| The same as a power law, chosen by how much the process reads from the disk itself | that run: 47 of 47 |
-| Spread a change of mind over a tenth of the time left | the largest jump in a second fell from 22 to 13% on that run |
+| as kept | 92% |
+| no cost for the sweep | 46% |
+| the download takes nothing from the state | 77% |
+| no share of its own for a slow disk | 86% |
+| no cost for undo | 90% |
+| no share of its own for a cached state | 90% |
 
-Reading the code found two more faults, which now have tests. A first peer that is itself behind made the tip seem to race, and a snapshot being rolled forward made the link
-seem dead. Both would have told the operator that the node could never catch up.
+A sweep that levels off smoothly, which the smallest windows suggest, lost more on a slow disk than it gained. Looking further back, or less far, changed little.
+The time that near-empty blocks take after their headers rests on four runs, and is the weakest constant.
 
-## Runs that it was not fitted to
-
-The forecast of 9362076, on records made from 3186ddb to 3769fb3. Each cell is the forecasts within 20%, and the worst error. The records are in `internal/monitor/testdata`.
-
-| Record | Run | Seed | Length | Before | Now |
-|---|---|---|---|---|---|
-| `outage` | 3,500 history blocks behind, 25 Mbit/s | 38 | 99 s | 0/65, +211% | 65/65, −14% |
-| `checkpoint` | 40 Mbit/s at 120 ms, full blocks at the tip | 35 | 130 s | 46/86, +114% | 86/86, +18% |
-| `empty-link` | 400,000 near-empty blocks, 12 Mbit/s | 36 | 152 s | 45/45, +11% | 45/45, −1% |
-| `history-link` | 18,000 history blocks, 150 Mbit/s, four shared cores | 62 | 94 s | 59/59, −10% | 53/59, −33% |
-| `history-cpu` | 27,000 history blocks, 700 MB | 42 | 62 s | 35/35, +19% | 34/35, +20% |
-| `spilled` | 25,000 history blocks, 110 MB, so windows spill | 34 | 76 s | 37/45, +54% | 44/45, +21% |
-| `cold` | 28,000 history blocks, 400 MB with the page cache | 61 | 116 s | 65/75, −42% | 61/75, +41% |
-| `full-cpu` | 1,100 full blocks, finality 200 behind | 37 | 30 s | 9/13, +61% | 6/13, +56% |
-| `empty-cpu` | 1,200,000 near-empty blocks | 63 | 118 s | 10/23, +107% | 5/23, +33% |
-
-We had seen five of these scores before the last two small changes, which were made for another record and moved none of them. Where the processor is the limit the new
-forecast is no better than the old on these short runs. A tenth run, in 260 MB, was killed for want of memory, on a build that did not yet read its limit.
-
-The 20 other records, from which the constants come, score 998 of 1,177 against 427. The worst is −85%, when the node lost its cores to other work for the last 18 s.
+After the freeze we tried counting the download at four fifths of its measured cost when the cores are full. It removed a seventh of the misses on the runs that it was tried on, and we had none left to check it with, so it is not in.
 
 ## What is left
 
-- Half of the misses are in the last 17 s, where the cost of the blocks above finality is still a guess, and a few seconds are a fifth.
-- Both runs of near-empty blocks on a gigabit link were a third or more too long. In one the download sped up by half, and in the other it dipped for 3 s; we did not find why. A link whose rate changes cannot be foreseen; a lasting change is followed within minutes.
-- While headers are being linked there is a time for them alone. That is minutes of a replay of hours, but two thirds of one of near-empty blocks, whose cost we cannot yet know:
-  the rest took 0.45 times as long again on one core, and 0.9 on a slow link.
+| Miss | Cause | What would remove it |
+|---|---|---|
+| One core, in a few large windows: up to 52% short | The download costs less a byte on a full core than in the idle seconds that measure it, and the state's cost is the small difference of two large ones. The cores' speed swung by a third too | timing the state's own threads |
+| Near-empty blocks on one core: 43% long | the core became 40% faster half-way through the headers | nothing |
+| The last one to three minutes with the state on disk: 39% short on a slow disk, and twice too long on one core | the last two windows are nearly all sweep, whose cost is a constant's guess | timing a short scan of the state beforehand |
+| The last 40 s of an outage with full blocks: up to 62% short | the blocks that were relayed meanwhile go in one large window, after only small ones | the same |
+| Near-empty blocks and then busy ones: no time, and then four times too long until the busy ones begin | small blocks do not fill the link, so its rate is unknown | fetching a few of the newest blocks first, as a probe |
+| The download's own time, when it waits for the state: up to 53% out | it ends when some window does, and we can be one window off | |
+
+One held-out run found a bug. Saving waited 18 s for a busy disk just as the download ended, the last ten seconds of the link's past said 30 kB/s, and the operator was told that the node would never catch up.
+Only the long view can now say that.
