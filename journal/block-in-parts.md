@@ -46,6 +46,7 @@ a sequencer could sign the root that its chunks lead to and its diff does not, a
 | quiet, 1 core | 68.7 | 44.7 + **17.7** | 45.9 + 8.8 + **15.1** |
 
 A pass costs its share and about 6% of a block, which is what the simulator charges. In a real node the last pass is now about as long as the fsync beside it, so the disk decides.
+From whole to answerable fell from a median of 27 to 35 ms to 7 or 8 (quiet, three runs each). On one core the first pass, begun at the 44th chunk, is not over in time, and it was still 54 (shared).
 
 On the idle machine four cores did the work of two and a half, where on the busy one they did that of 3.7. We suspect a kernel that packs threads onto few cores while a machine is quiet, and did not prove it.
 
@@ -56,7 +57,7 @@ While a block has the cores no thread sleeps, so nothing needs waking. What matt
 
 If they wait for *H* ms and then drain at three times their rate, those of 1.5 (*H* − 10) ms in every 2,000 take over 10 ms. At 20 that leaves a quarter of p99's allowance for all else,
 and the wait was often longer, because it was timed by the quicker of two blocks. At 15 ms, by the median of three, p99 was 5.9 ms and the block moved by 1 to 3 (shared).
-With most of a block applied beforehand, the wait is only the last pass, and the block does not move.
+With most of a block applied beforehand, the wait is only the last pass, the block does not move, and p99 is 5.0 to 5.7 ms (quiet).
 
 ## Wrong guesses
 
