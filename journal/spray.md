@@ -25,7 +25,7 @@ In a node the socket's reader opens a piece and takes the machine's turn, and wh
 | 30% Sybils (seeds differ by more than this) | 412, 1.54 | 372, 1.47 |
 
 **Reports, and not silence.** We had meant to send none unless something was missing. But a full queue takes whole chunks, which the receiver cannot miss, and a dead path must be noticed.
-One report for a burst is about a tenth of QUIC's acks.
+One report for a burst replaces some six acks a chunk.
 
 **The small messages too.** With only chunks moved, the profile still had more time in QUIC than in the datagrams: 150 lone messages a block each way, each with its ack. Headers, offers and *done* can
 all bear to be late once in a thousand times, so one report a second covers them. Pulls, subscriptions and grants need their order or their promptness, and stayed.
@@ -50,7 +50,7 @@ The 20 Mbit/s column has 600 nodes in the second and third rows, and 300 below. 
 three times as many packets as streams do. A rate told by the receiver was no better even with an oracle, and was not built; the relay now staggers what a thin downlink gets.
 Below the floor the answer is Reno itself: a link whose repairs pass a fifth of what it sends goes back to its stream.
 
-**The uplink's estimate had been leaning on Reno.** A receipt was taken to show that everything sent before it had got through, which is false once a queue drops. With 20 Mbit/s links 30% of all packets died in their
+**The uplink's estimate had been leaning on Reno.** A receipt was taken to show that everything sent before it had got through, which is false once a queue drops. With 20 Mbit/s links a quarter of all packets died in their
 own uplink, and a 100 Mbit/s source believed in 139. A brake on the pace, of up to a half, left the drops as they were. Taking the lost bytes off each measurement cut them to a third, and that source's p99 from 478 to 365 ms.
 Falling at once on a loss of 8% let three peers in ten talk some 50 Mbit/s nodes down to 6, so that now takes 22%, which is more than a peer can go on claiming. With every peer claiming all it can, p99 is 355 ms against 343.
 
@@ -60,7 +60,7 @@ Half of that was the relay's new price, which put more stripes on far parents. B
 ## Wrong guesses
 
 - **That the missing piece was a node-wide limit.** Its oracle improved medians by 40 ms and p99 not at all, until the floor was raised.
-- **That the relay's spares would cover what a link forgot when it went back to the stream.** On real sockets, beside two Reno flows on 20 Mbit/s, a block never completed: a dozen links retreat together. Since `ca2dbe1` only a dead path loses chunks.
+- **That the relay's spares would cover what a link forgot when it went back to the stream.** On real sockets, beside two Reno flows on 20 Mbit/s, a block never completed. Since `ca2dbe1` only a dead path loses chunks.
 - **That a 50 Mbit/s source had regressed.** Its first twenty blocks are as bad on streams (p99 about 1.2 s). It then settles near 525 ms.
 
 ## What is left
