@@ -50,6 +50,12 @@ func (r *Relay) measureUplink(b *block) {
 	sends, u := b.sends, &r.uplink
 	b.sends = nil
 	lost := r.noteOverflows(b, sends)
+	// Peers can save up what they may make up, and all claim it for one block. A
+	// queue that is really too short overflows again.
+	flooded := lost > floodShare && u.overflowed
+	if len(sends) > 0 {
+		u.overflowed = lost > floodShare
+	}
 	floors := make([]float32, len(b.exchanges)) // by slot
 	var best, offered float32                   // the highest floor, and how fast its run was handed over
 	for i, s := range sends {
@@ -66,7 +72,7 @@ func (r *Relay) measureUplink(b *block) {
 		}
 	}
 	floors = slices.DeleteFunc(floors, func(floor float32) bool { return floor == 0 })
-	if len(floors) == 0 && lost > floodShare {
+	if len(floors) == 0 && flooded {
 		u.rate = max(minUplink, u.rate*max(1-lost, 0.5))
 		return
 	} else if len(floors) == 0 {
@@ -82,8 +88,9 @@ func (r *Relay) measureUplink(b *block) {
 	switch {
 	case floor > u.rate:
 		u.rate = min(floor, 3*u.rate, maxUplink)
-	case lost > floodShare && best < u.rate:
+	case flooded && best < u.rate:
 		u.rate = max(minUplink, best, u.rate*(1-lost)/2)
+	case u.overflowed:
 	case len(sends) >= leastToFall && best < u.rate && offered > max(best*pressedBy, u.rate) && b.chunkBytes >= coding.MaxChunkBytes/4:
 		// The link was pressed and did not keep up, so the floor is near the truth.
 		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(best/u.rate), uplinkFall)))

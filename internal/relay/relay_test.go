@@ -277,6 +277,25 @@ func TestFalseOverflowsDoNotTalkAnUplinkFarDown(t *testing.T) {
 	}
 }
 
+func TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown(t *testing.T) {
+	m := newMesh(t, "{count: 30}")
+	source, lying := m.nodes[0], false
+	source.tamper = func(to *machine.Peer, message wire.Message) wire.Message {
+		if lying && message.Kind() == wire.KindChunk {
+			to.Overflowed += int64(wire.Size(message)) // five blocks' worth of what a peer may make up
+		}
+		return message
+	}
+	m.follow(m.nodes[1:], 5)
+	before := source.relay.uplink.rate
+	lying = true
+	m.follow(m.nodes[1:], 1)
+	lying = false
+	if m.follow(m.nodes[1:], 1); source.relay.uplink.rate < 0.9*before {
+		t.Errorf("its estimate fell from %.0f to %.0f Mbit/s", before/mbit, source.relay.uplink.rate/mbit)
+	}
+}
+
 func TestLateReceiptsDoNotTalkAnUplinkDown(t *testing.T) {
 	m := newMesh(t, "{name: honest, count: 8}, {name: liars, count: 22}")
 	for _, n := range m.nodes[9:] {

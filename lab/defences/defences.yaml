@@ -734,3 +734,8 @@
   old: 'c.unpublished = r.Unpublished'
   package: lab/adversary
   test: TestABacklogCannotBeAnnouncedBeforeItsSourceDoes
+- name: Losses that are claimed all at once do not talk an uplink down
+  file: internal/relay/capacity.go
+  old: 'lost > floodShare && u.overflowed'
+  new: 'lost > floodShare'
+  test: TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown
