@@ -327,6 +327,9 @@ const (
 	maxBacklog             = 64
 	publishRate     millis = 38 * mbit
 	leastPublishGap millis = 30
+	// One that would take over longestBacklog is kept to swampedBacklog.
+	longestBacklog millis = 7500
+	swampedBacklog millis = 3000
 )
 
 // The source's boost.

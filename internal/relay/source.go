@@ -13,6 +13,7 @@ type source struct {
 	active  bool // the latest block was published here
 	waiting []*chain.Block
 	busy    bool
+	swamped bool                // by more than longestBacklog
 	roots   [coding.Total]*link // who gets each stripe first, unasked
 	boost
 }
@@ -32,11 +33,27 @@ func (r *Relay) Publish(whole *chain.Block) {
 	s, h := &r.source, whole.Header
 	// The sequencer has left those blocks, and they would hold up its new branch.
 	s.waiting = slices.DeleteFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Height >= h.Height && b.Header.TimeMs < h.TimeMs })
-	if len(s.waiting) == maxBacklog {
+	s.waiting = append(s.waiting, whole)
+	s.shed()
+	r.publishNext()
+}
+
+// shed leaves the oldest blocks of a long backlog to be fetched, which goes at each
+// link's own pace. Peers may not see what waits, so that must soon be on its way.
+func (s *source) shed() {
+	var wait millis
+	for _, b := range s.waiting {
+		wait += publishPause(b)
+	}
+	s.swamped = wait > longestBacklog || s.swamped && wait > swampedBacklog/2
+	for len(s.waiting) > maxBacklog || s.swamped && wait > swampedBacklog {
+		wait -= publishPause(s.waiting[0])
 		s.waiting = slices.Delete(s.waiting, 0, 1)
 	}
-	s.waiting = append(s.waiting, whole)
-	r.publishNext()
+}
+
+func publishPause(b *chain.Block) millis {
+	return leastPublishGap + millis(b.Header.PayloadBytes())/publishRate
 }
 
 func (r *Relay) publishNext() {
@@ -49,7 +66,7 @@ func (r *Relay) publishNext() {
 		}
 		s.busy = true
 		r.seed(r.begin(whole.Header, nil), whole)
-		pause := leastPublishGap + millis(whole.Header.PayloadBytes())/publishRate
+		pause := publishPause(whole)
 		r.publishAfter(pause, pause*publishPatience)
 	}
 }
