@@ -157,6 +157,10 @@ Simulated, or from the tests. Each test failed before its fix.
 | Send junk on the bulk lane without end | It passed for the node's own intake, and for a sign of life | At most twice what was asked for counts | `TestJunkBeyondWhatWasAskedForExcusesNoRequest` |
 
 Making receivers patient with early headers was the other cure for the third. The attacker chooses their order, so every rule about "earlier blocks" would have had to change; a secret is simpler.
+That secret broke a fault test. After a 60-block reorg of full blocks on one machine, nodes climbed the new branch at the source's pace for 15 s, answering all the while, since no header told them how far behind they were.
+Leaving the oldest blocks of a long backlog to be fetched passed the test too, but on the reference links it took a 60-block reorg from 16.4 s to 24.3 (60 nodes, seed 1; on gigabit links from 18.6 to 10.5).
+So a backlog of over 6.5 s is simply no secret, and is as open to this attack as it was.
+
 Junk within what was asked for cannot be told from a slow answer until its last byte, and the second request is still what bounds that.
 
 At 300 to 400 nodes, seeds 1 and 2, these changed nothing elsewhere: `tip-4000`, `tip-bursty`, `tip-home` and `one-honest-peer` gave the same figures to the millisecond,
@@ -171,8 +175,9 @@ This one read chunks in datagrams, windows above finality, and diffs that are ap
 | Take a chunk of each block, and answer every poll with a report that settles nothing | Any report counted as life, so 256 chunks waited for ever. Each shares its memory with its block: up to 256 MB for one peer | A message that has waited 16 s ends the path | `TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks` |
 | Begin 64 messages, and then poll | Each peer drew 935 kbit/s of reports, which no budget of the uplink counts | 64 reports a second: under 150 kbit/s | `TestSmallPollsCannotFillTheUplinkWithLargeReports` |
 | Flood reports | Each was compared with all that was under way, on the one goroutine that reads the socket | 128 a second are read | `TestAFloodOfReportsIsReadAtABoundedRate` |
+| Serve well, save up the repairs that a receiver may ask for, and all claim total loss in every fifth block | Honest nodes' estimates of their uplinks ratcheted down. In `sybil-sleeper` (simulated, 400 nodes, seeds 1 and 2, with the claims put straight into the relay) the block of the betrayal took 1,839 and 3,527 ms in place of 753 and 761 | The estimate falls only for a second flood in a row: 829 and 815 ms, or 869 and 1,108 if they lie for two blocks in ten. Three scenarios with thin uplinks kept their p99 within 10 ms | `TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown` |
 
-The limits are never reached in `tip-lossy`, `tip-home` or a deep reorg: those gave the same figures to the millisecond. Our first version did cost 20 ms at 1% loss, because its buckets took time to start at zero, and the simulator's starts below.
+The limits on reports are never reached in `tip-lossy`, `tip-home` or a deep reorg: those gave the same figures to the millisecond. Our first version did cost 20 ms at 1% loss, because its buckets took time to start at zero, and the simulator's starts below.
 
 | Run, none of which failed | Size |
 |---|---|

@@ -7,8 +7,8 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// embargoed is the stages as peers see them: without the headers of a backlog
-// that this node's relay has yet to publish. Whoever got those could announce
+// embargoed is the stages as peers see them: without the headers of a short
+// backlog that this node's relay has yet to publish. Whoever got those could announce
 // them, and every node would wait for their chunks too soon, give up, and fetch
 // the blocks by hash from the few that have them.
 type embargoed struct {

@@ -82,3 +82,19 @@ func TestABranchDoesNotWaitBehindTheBacklogThatItReplaces(t *testing.T) {
 		t.Errorf("%d blocks wait", len(s.source.waiting))
 	}
 }
+
+func TestOnlyAShortBacklogIsKeptFromPeers(t *testing.T) {
+	s := newStage(t, 1)
+	for _, count := range []int{21, 40, 21} {
+		backlog := s.backlog(count)
+		s.do(func() {
+			for _, b := range backlog {
+				s.Publish(b)
+			}
+		})
+		if secret := s.Unpublished(backlog[count-1].Header); secret != (count == 21) {
+			t.Errorf("the end of %d blocks is secret: %v", count, secret)
+		}
+		s.run(30 * time.Second)
+	}
+}

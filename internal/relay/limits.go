@@ -327,9 +327,8 @@ const (
 	maxBacklog             = 64
 	publishRate     millis = 38 * mbit
 	leastPublishGap millis = 30
-	// One that would take over longestBacklog is kept to swampedBacklog.
-	longestBacklog millis = 7500
-	swampedBacklog millis = 3000
+	// longestSecret is within the 10 s that a node should take over a reorg.
+	longestSecret millis = 6500
 )
 
 // The source's boost.

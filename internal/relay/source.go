@@ -13,7 +13,7 @@ type source struct {
 	active  bool // the latest block was published here
 	waiting []*chain.Block
 	busy    bool
-	swamped bool                // by more than longestBacklog
+	long    bool                // the backlog has been over longestSecret since it began
 	roots   [coding.Total]*link // who gets each stripe first, unasked
 	boost
 }
@@ -23,8 +23,10 @@ func (s *source) awaits(h *chain.Header) bool {
 	return slices.ContainsFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Hash() == h.Hash() })
 }
 
-// Unpublished reports whether a block of this node's own sequencer still waits its turn.
-func (r *Relay) Unpublished(h *chain.Header) bool { return r.source.awaits(h) }
+// Unpublished reports whether a block of this node's own sequencer waits its turn,
+// and should not be shown before it. A long backlog is no secret: peers must know
+// that they are far behind, and those on fast links can then fetch ahead.
+func (r *Relay) Unpublished(h *chain.Header) bool { return !r.source.long && r.source.awaits(h) }
 
 // Publish sends a verified block of this node's own sequencer on its way. The
 // caller gives it to the ledger. A backlog leaves at a pace that ordinary links
@@ -33,23 +35,16 @@ func (r *Relay) Publish(whole *chain.Block) {
 	s, h := &r.source, whole.Header
 	// The sequencer has left those blocks, and they would hold up its new branch.
 	s.waiting = slices.DeleteFunc(s.waiting, func(b *chain.Block) bool { return b.Header.Height >= h.Height && b.Header.TimeMs < h.TimeMs })
+	if len(s.waiting) == maxBacklog {
+		s.waiting = slices.Delete(s.waiting, 0, 1)
+	}
 	s.waiting = append(s.waiting, whole)
-	s.shed()
-	r.publishNext()
-}
-
-// shed leaves the oldest blocks of a long backlog to be fetched, which goes at each
-// link's own pace. Peers may not see what waits, so that must soon be on its way.
-func (s *source) shed() {
 	var wait millis
 	for _, b := range s.waiting {
 		wait += publishPause(b)
 	}
-	s.swamped = wait > longestBacklog || s.swamped && wait > swampedBacklog/2
-	for len(s.waiting) > maxBacklog || s.swamped && wait > swampedBacklog {
-		wait -= publishPause(s.waiting[0])
-		s.waiting = slices.Delete(s.waiting, 0, 1)
-	}
+	s.long = wait > longestSecret || s.long && len(s.waiting) > 1
+	r.publishNext()
 }
 
 func publishPause(b *chain.Block) millis {
