@@ -52,9 +52,9 @@ func (r *Relay) measureUplink(b *block) {
 	lost := r.noteOverflows(b, sends)
 	// Peers can save up what they may make up, and all claim it for one block. A
 	// queue that is really too short overflows again.
-	flooded := lost > floodShare && u.overflowed
+	flooded := lost > floodShare && !u.coped
 	if len(sends) > 0 {
-		u.overflowed = lost > floodShare
+		u.coped = lost <= floodShare
 	}
 	floors := make([]float32, len(b.exchanges)) // by slot
 	var best, offered float32                   // the highest floor, and how fast its run was handed over
@@ -90,7 +90,7 @@ func (r *Relay) measureUplink(b *block) {
 		u.rate = min(floor, 3*u.rate, maxUplink)
 	case flooded && best < u.rate:
 		u.rate = max(minUplink, best, u.rate*(1-lost)/2)
-	case u.overflowed:
+	case lost > floodShare:
 	case len(sends) >= leastToFall && best < u.rate && offered > max(best*pressedBy, u.rate) && b.chunkBytes >= coding.MaxChunkBytes/4:
 		// The link was pressed and did not keep up, so the floor is near the truth.
 		u.rate = max(minUplink, u.rate*float32(math.Pow(float64(best/u.rate), uplinkFall)))

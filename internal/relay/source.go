@@ -70,7 +70,7 @@ func (r *Relay) publishNext() {
 // On a thin uplink the whole block leaves before any of it leaves twice.
 func (r *Relay) seed(b *block, whole *chain.Block) {
 	if !r.source.active {
-		r.uplink.rate = max(r.uplink.rate, assumedSourceUplink)
+		r.uplink.rate, r.uplink.coped = max(r.uplink.rate, assumedSourceUplink), false
 	}
 	r.source.active, r.uplink.rate = true, max(r.uplink.rate, minSourceUplink)
 	holds := coding.Set{}

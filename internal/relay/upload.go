@@ -16,12 +16,12 @@ type uplink struct {
 	rate float32 // bytes a millisecond
 	// Each ring holds exchanges that have chunks waiting, and gets only what the
 	// ones before it leave of the link.
-	rings      [standings][]*exchange
-	wary       int  // blocks for which it is probed gently, since it has overflowed
-	overflowed bool // by floodShare, in the last block that it carried
-	busySince  time.Time
-	freeAt     time.Time
-	timer      machine.Timer
+	rings     [standings][]*exchange
+	wary      int  // blocks for which it is probed gently, since it has overflowed
+	coped     bool // it lost under floodShare of the last block that it carried
+	busySince time.Time
+	freeAt    time.Time
+	timer     machine.Timer
 }
 
 // send is one uploaded chunk.

@@ -736,6 +736,6 @@
   test: TestABacklogCannotBeAnnouncedBeforeItsSourceDoes
 - name: Losses that are claimed all at once do not talk an uplink down
   file: internal/relay/capacity.go
-  old: 'lost > floodShare && u.overflowed'
+  old: 'lost > floodShare && !u.coped'
   new: 'lost > floodShare'
   test: TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown
