@@ -175,7 +175,7 @@ This one read chunks in datagrams, windows above finality, and diffs that are ap
 | Take a chunk of each block, and answer every poll with a report that settles nothing | Any report counted as life, so 256 chunks waited for ever. Each shares its memory with its block: up to 256 MB for one peer | A message that has waited 16 s ends the path | `TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks` |
 | Begin 64 messages, and then poll | Each peer drew 935 kbit/s of reports, which no budget of the uplink counts | 64 reports a second: under 150 kbit/s | `TestSmallPollsCannotFillTheUplinkWithLargeReports` |
 | Flood reports | Each was compared with all that was under way, on the one goroutine that reads the socket | 128 a second are read | `TestAFloodOfReportsIsReadAtABoundedRate` |
-| Serve well, save up the repairs that a receiver may ask for, and all claim total loss in every fifth block | Honest nodes' estimates of their uplinks ratcheted down. In `sybil-sleeper` (simulated, 400 nodes, seeds 1 and 2, with the claims put straight into the relay) the block of the betrayal took 1,839 and 3,527 ms in place of 753 and 761 | An estimate that coped with the last block does not fall for one flood: 829 and 815 ms, or 869 and 1,108 if they lie for two blocks in ten. Three scenarios with thin uplinks kept their p99 within 10 ms | `TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown` |
+| Serve well, save up the repairs that a receiver may ask for, and all claim total loss in every fifth block | Honest nodes' estimates of their uplinks ratcheted down. In `sybil-sleeper` (simulated, 400 nodes, seeds 1 and 2, with the claims put straight into the relay) the block of the betrayal took 1,839 and 3,527 ms in place of 753 and 761 | An estimate that coped with the last block does not fall for one flood: 731 and 822 ms, or 869 and 1,108 if they lie for two blocks in ten. Three scenarios with thin uplinks kept their p99 within 10 ms, under a version that also doubted a first guess | `TestLossesThatAreClaimedAllAtOnceDoNotTalkAnUplinkDown` |
 
 The limits on reports are never reached in `tip-lossy`, `tip-home` or a deep reorg: those gave the same figures to the millisecond. Our first version did cost 20 ms at 1% loss, because its buckets took time to start at zero, and the simulator's starts below.
 

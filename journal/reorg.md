@@ -52,7 +52,7 @@ That is still twice what the link needs. We first suspected the peer set, which 
 The peer set was involved after all. One node's log showed seven blocks standing at 62 or 63 chunks for many seconds, and then fetched whole, some twice. A block counted as crowded only if
 the one just before it was coming in. On a thin link that one has not begun to, so the first ordinary blocks after the backlog looked alone, and late. Their parents were struck and dropped, with the
 backlog's last chunks still in their queues, and by then nobody else kept those blocks to pull from. Any earlier block now counts: 24.7 to 28.9 s became 16.2 to 17.9 (seeds 1 to 6), and 16.5 to 19.0 at `d37fe5d` (seeds 1 to 4).
-The link needs about 14 s for the branch and the blocks that are signed meanwhile.
+The link needs about 14 s for the branch and the blocks that are signed meanwhile. Chunks in datagrams took it back to 22 to 25 s until backlogs kept to the stream; at `e626e89` it is 16.4 to 18.3.
 
 ## Three small delays
 
