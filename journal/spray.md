@@ -24,6 +24,8 @@ In a node the socket's reader opens a piece and takes the machine's turn, and wh
 | All links 20 Mbit/s | 923, 1.32 | 825, 1.28 |
 | 30% Sybils (seeds differ by more than this) | 412, 1.54 | 372, 1.47 |
 
+On 32 real processes p99 went from 338 to 313 ms, and from 643 to 325 at 1% loss, for a third less CPU. The simulator had said 315 and 327.
+
 **Reports, and not silence.** We had meant to send none unless something was missing. But a full queue takes whole chunks, which the receiver cannot miss, and a dead path must be noticed.
 One report for a burst replaces some six acks a chunk.
 
@@ -53,6 +55,7 @@ Below the floor the answer is Reno itself: a link whose repairs pass a fifth of 
 **The uplink's estimate had been leaning on Reno.** A receipt was taken to show that everything sent before it had got through, which is false once a queue drops. With 20 Mbit/s links a quarter of all packets died in their
 own uplink, and a 100 Mbit/s source believed in 139. A brake on the pace, of up to a half, left the drops as they were. Taking the lost bytes off each measurement cut them to a third, and that source's p99 from 478 to 365 ms.
 Falling at once on a loss of 8% let three peers in ten talk some 50 Mbit/s nodes down to 6, so that now takes 22%, which is more than a peer can go on claiming. With every peer claiming all it can, p99 is 355 ms against 343.
+That overlooked peers that save their credit and claim total loss in every fifth block, which took the sleepers' block from 0.8 s to 1.8 and 3.5 (400 nodes). Since `781a429` a flood must come twice running, unless the rate is still a guess.
 
 **A backlog is a flow.** In `reorg-thin-link` a 20 Mbit/s downlink is overrun for many seconds, and half of each chunk came and was wasted: 20 to 28 s, where streams took 16 to 17 (eight seeds).
 Half of that was the relay's new price, which put more stripes on far parents. Backlogs now keep to the stream and thin nodes keep the old price, which gives 17 to 22. The rest was not found.
