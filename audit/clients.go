@@ -211,7 +211,7 @@ func ownKey(rng *rand.Rand) blob {
 func busyKey(rng *rand.Rand) blob { return "k" + be(rng.Int64N(4000), 2) }
 
 // subscribe records one subscription, until the node or the run ends.
-func (r *run) subscribe(ctx context.Context, node int, url string) {
+func (r *run) subscribe(ctx context.Context, node int, url string, opened func()) {
 	conn, _, err := websocket.Dial(ctx, url, nil)
 	if err != nil {
 		return
@@ -226,6 +226,7 @@ func (r *run) subscribe(ctx context.Context, node int, url string) {
 		return
 	}
 	s := &stream{Node: node, Open: span{From: now()}}
+	opened()
 	for {
 		_, raw, err := conn.Read(ctx)
 		if err != nil {

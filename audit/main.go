@@ -156,14 +156,20 @@ func (r *run) drive(ctx context.Context, started int64) error {
 	var streams uint64
 	dice := func() *rand.Rand { streams++; return rand.New(rand.NewPCG(r.seed, streams)) }
 	var group sync.WaitGroup
-	follow := func(node int, url string) {
+	follow := func(node int, url string, opened func()) {
 		for sleep(loaded, 20*time.Millisecond) {
-			r.subscribe(loaded, node, url)
+			r.subscribe(loaded, node, url, opened)
 		}
 	}
 	orders := dice()
-	group.Go(func() { r.direct(faulty, orders) })
-	group.Go(func() { follow(-1, r.net.Sequencer.RPC) })
+	// Orders wait until every block is being recorded, or a reorg could remove one unseen.
+	group.Go(func() {
+		follow(-1, r.net.Sequencer.RPC, sync.OnceFunc(func() {
+			_, tip := statusOf(r.net.Sequencer.RPC)
+			r.witness(tip.Head.Hash, r.net.Sequencer.RPC)
+			group.Go(func() { r.direct(faulty, orders) })
+		}))
+	})
 	victims, errs := make([]*victim, r.nodes), make([]error, r.nodes)
 	for i, node := range r.net.Nodes {
 		v := &victim{run: r, index: i, rng: dice()}
@@ -172,7 +178,7 @@ func (r *run) drive(ctx context.Context, started int64) error {
 		if victims[i] = v; i < r.nodes-1 {
 			group.Go(func() { errs[i] = v.torment(faulty) })
 		}
-		group.Go(func() { follow(i, node.RPC) })
+		group.Go(func() { follow(i, node.RPC, func() {}) })
 		for range r.clients {
 			rng := dice()
 			group.Go(func() { r.query(loaded, i, rng) })
@@ -187,6 +193,9 @@ func (r *run) drive(ctx context.Context, started int64) error {
 	group.Wait()
 	_, tip := statusOf(r.net.Sequencer.RPC)
 	r.witness(tip.Head.Hash, r.net.Sequencer.RPC)
+	if len(r.rec.Orders) == 0 {
+		errs = append(errs, errors.New("the sequencer was given no orders"))
+	}
 	for _, v := range victims {
 		errs = append(errs, v.strike("stop"))
 		if v.life.End = min(v.life.End, ended); v.disk != "" {
