@@ -36,6 +36,10 @@ type forecast struct {
 
 func (f *forecast) observe(r reading) {
 	before := f.last
+	f.now.linked = r.linked()
+	if !f.begun {
+		r = f.likely(r)
+	}
 	if f.last = r; len(f.past) == 0 {
 		f.startedAt, f.movedAt, before = r.at, r.at, r
 	}
@@ -54,6 +58,21 @@ func (f *forecast) observe(r reading) {
 	f.strayBytes = min(max(f.strayBytes, 0), r.target.above(r.saved).bytes)
 	f.past.add(f.now)
 	f.steady(f.judge(), r.at-before.at)
+}
+
+// likely corrects the size of the blocks that have no header yet. The stages take
+// them to be like all that have one. But headers are linked from the top down, and
+// a chain's early blocks are more like the latest to be linked.
+func (f *forecast) likely(r reading) reading {
+	if f.run() == 0 {
+		return r
+	}
+	all := f.now.linked
+	if lately := all.above(f.ago(f.run() / 2).linked); lately.blocks > 0 {
+		excess := r.headersMissing * (all.bytes/all.blocks - lately.bytes/lately.blocks)
+		r.target.bytes, r.certified.bytes = r.target.bytes-excess, r.certified.bytes-excess
+	}
+	return r
 }
 
 func (f *forecast) noteTotals(before, r reading) {
@@ -93,9 +112,12 @@ func (f *forecast) noteLabour(before, r reading) {
 	}
 	rest := min(step.bytes, before.windowLeft)
 	next := max(r.window, step.bytes-rest)
+	ofWindows := func(cost func(live, bytes float64) float64) float64 {
+		return rest/max(before.window, 1)*cost(before.live, before.window) + (step.bytes-rest)/max(next, 1)*cost(r.live, next)
+	}
 	l.bytes += step.bytes
-	l.work += step.work() * (1 + undoCost*truth(r.head()+r.window > r.certified.bytes))
-	l.swept += rest/max(before.window, 1)*sweep(before.live, before.window) + (step.bytes-rest)/max(next, 1)*sweep(r.live, next)
+	l.work += step.work()*(1+undoCost*truth(r.head()+r.window > r.certified.bytes)) + ofWindows(touching)
+	l.swept += ofWindows(sweep)
 	l.finished, l.grown = l.finished+r.head()-before.head(), l.grown+r.live-before.live
 	f.longestStep, f.now.state = max(f.longestStep, f.running()), *l
 }

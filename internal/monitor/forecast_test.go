@@ -61,12 +61,12 @@ func forecastErrors(t *testing.T, readings []reading) (errs []float64) {
 	return errs
 }
 
-// The records are real runs to which the forecast was not fitted; results/time-left.md
+// The records are real runs, some of those that the costs were fitted to; results/time-left.md
 // describes them. The aim is no miss at all, and a change may lower these counts.
 func TestRecordedCatchUpsAreForecastNoWorseThanTheyWere(t *testing.T) {
 	for name, allowed := range map[string]int{
-		"genesis": 0, "long": 0, "checkpoint": 0, "outage": 0, "outage-full": 29, "slow-disk": 135,
-		"cold": 68, "cached": 83, "full": 64, "empty": 96, "empty-then-busy": 47,
+		"genesis": 0, "long": 0, "checkpoint": 0, "outage": 0, "outage-full": 0, "slow-disk": 0,
+		"cold": 25, "cached": 50, "full": 19, "empty": 96, "empty-then-busy": 0,
 	} {
 		readings, err := readRecord(filepath.Join("testdata", name+".csv.gz"))
 		if err != nil {

@@ -18,9 +18,9 @@ type catchUp struct {
 	window       float64                      // blocks that fit in memory; the download runs two windows ahead
 	newestFirst  float64                      // so many blocks are saved before the rest
 	intake       float64                      // seconds that a byte takes from the state
-	// If a window pays this for each byte of the state, the state grows, and windows with it.
-	sweepCost float64
-	cold      bool
+	// A window pays these for each byte of the state that it rewrites, and reads from
+	// the disk. If it does, the state grows, and windows with it.
+	touchCost, readCost float64
 }
 
 const finalityLag = 900
@@ -50,7 +50,7 @@ func (u catchUp) play() (samples []Sample) {
 }
 
 func (o *outline) live(height float64) float64 {
-	return truth(o.sweepCost > 0) * height * o.blockBytes / 2
+	return truth(o.touchCost > 0) * height * o.blockBytes / 2
 }
 
 func (o *outline) windowBlocks() float64 {
@@ -82,9 +82,10 @@ func (o *outline) apply(share float64) {
 		cost = 2
 	}
 	spread := min(o.live(o.head)/((o.last-o.head)*o.blockBytes), mostSweep)
-	rate := o.replay / (cost + o.sweepCost*spread) / o.blockBytes
+	touched := spread * (1 - math.Exp(-bucketWrites/spread))
+	rate := o.replay / (cost + o.touchCost*touched + o.readCost*spread) / o.blockBytes
 	step := min(rate*share, o.last-o.applied)
-	o.busy, o.cpu, o.read = o.busy+step/rate/share, o.cpu+step/rate, o.read+truth(o.cold)*step*o.blockBytes*spread
+	o.busy, o.cpu, o.read = o.busy+step/rate/share, o.cpu+step/rate, o.read+truth(o.readCost > 0)*step*o.blockBytes*spread
 	if o.applied = min(o.applied+step+1e-9, o.last); o.applied == o.last {
 		o.head = o.last
 	}

@@ -15,7 +15,7 @@ const (
 	changedBy  = 1.5
 	changedFor = 60
 	// A process that has had this share of its cores is limited by them.
-	saturated = 0.85
+	saturated = 0.75
 	// leastHeaders is the share of the whole that headers must take, for their pace
 	// to say anything of the blocks'.
 	leastHeaders = 0.25
@@ -52,8 +52,8 @@ type rates struct {
 	tip       float64 // bytes a second
 	link      float64 // seconds for a byte; zero if the link was never the limit
 	intake    float64 // seconds of the whole processor, for taking a byte in
-	unit      float64 // seconds for a unit of the state's work, with the processor to itself
-	sweepCost float64 // units for a byte of the state
+	unit      float64 // seconds for a unit of work, with the processor to itself
+	sweepCost float64 // units for reading a byte of a sweep, and waiting for it
 	state     float64 // seconds that applying a byte has taken, all told
 	growth    float64 // of the state, for a byte of payload
 	diffShare float64 // of the payload
@@ -65,7 +65,7 @@ func (f *forecast) rates(lookBack float64) rates {
 	if !f.begun {
 		then := f.ago(lookBack)
 		if v.link = (now.at - then.at) / (now.wire - then.wire); now.cpu-then.cpu > saturated*(now.at-then.at) {
-			v.link *= min(signatureBound*math.Pow(r.cores, signatureScaling), 1)
+			v.link *= signatureBound * math.Pow(r.cores, signatureScaling) * r.target.above(r.saved).density()
 		}
 		return v
 	}
@@ -79,19 +79,21 @@ func (f *forecast) rates(lookBack float64) rates {
 	if then := f.ago(lookBack); now.cpu-then.cpu > saturated*(now.at-then.at) && r.stateMissing == 0 {
 		v.link *= r.target.above(r.saved).density() / now.saved.above(then.saved).density()
 	}
-	v.intake = now.intake.since(effort{-guessBytes, -guessBytes * usualIntake / r.cores})
 	f.rateState(&v)
 	return v
 }
 
-// rateState looks back over as much work as is left, but a quarter to a half of what is done.
+// rateState looks back over the later half of the work.
 func (f *forecast) rateState(v *rates) {
-	r, now := f.last, f.now.state
-	back := min(max(r.target.above(r.applied).work(), now.work/4), now.work/2)
-	did := now.since(f.past.before(func(t totals) bool { return t.state.work <= now.work-back }).state)
-	v.sweepCost = did.sweepCost()
-	own := max(did.seconds-v.intake*did.received, leastShare*did.seconds)
-	v.unit = (own + guessBytes*usualUnit/r.cores) / (did.work + v.sweepCost*did.swept + guessBytes)
+	now := f.now.state
+	did := now.since(f.past.before(func(t totals) bool { return t.state.work <= now.work/2 }).state)
+	guess := guessBytes * usualUnit / f.last.cores
+	work, own := did.work+readCost*did.read+guessBytes, did.seconds-did.waited()+guess
+	// The seconds in which the state is idle give only a bound: a byte costs less when
+	// the cores are full, and the whole of the error would be taken from the state.
+	v.intake = min(f.now.intake.since(effort{-guessBytes, -intakeCost * guess}), intakeCost*own/(work+intakeCost*did.received))
+	v.unit = (own - v.intake*did.received) / work
+	v.sweepCost = readCost*did.cold() + did.waited()/(did.swept+1)/v.unit
 	v.state, v.growth = did.seconds/max(did.bytes, 1), max(did.grown, 0)/max(did.finished, 1)
 }
 

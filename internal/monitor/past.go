@@ -10,6 +10,7 @@ type totals struct {
 	at      float64
 	heights heights
 	saved   place
+	linked  place   // the blocks ahead whose headers have come
 	wire    float64 // bytes received
 	cpu     float64 // seconds of the whole processor
 	link    effort  // leaving out the time that it was held back, or had nothing to fetch
@@ -20,7 +21,7 @@ type totals struct {
 // labour is what the state has done, and what went on while it did.
 type labour struct {
 	bytes           float64 // of payload
-	work, swept     float64 // on those blocks, and on the state that their windows went through
+	work, swept     float64 // see cost.go
 	seconds, cpu    float64
 	received, read  float64 // bytes, from peers and from the disk itself
 	finished, grown float64 // the payload of whole windows, and what it added to the state

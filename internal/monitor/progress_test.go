@@ -31,8 +31,8 @@ func TestTheETAOfALongRunIsWithinAFifthOnceAQuarterIsDone(t *testing.T) {
 		"in windows of twenty minutes":    {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 40e6, window: 600_000},
 		"only twice as fast as the tip":   {from: 5000, blocks: 5600, blockBytes: 1e6, link: steady(1e6), replay: 40e6, window: 500},
 		"with the newest blocks first":    {from: 5000, blocks: 8000, blockBytes: 1e6, link: steady(6e6), replay: 40e6, window: 5000, newestFirst: 900},
-		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, sweepCost: 0.25, cold: true},
-		"hardly slowing, with it cached":  {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, sweepCost: 0.03},
+		"slowing, with the state on disk": {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, touchCost: 0.26, readCost: 0.09},
+		"slowing less, with it cached":    {blocks: 3_000_000, blockBytes: 76e3, link: steady(120e6), replay: 80e6, window: 30_000, touchCost: 0.15},
 		"quickening once all is fetched":  {blocks: 300_000, blockBytes: 76e3, link: steady(60e6), replay: 50e6, window: 100_000, intake: 10e-9},
 		"after a slow start":              {blocks: 300_000, blockBytes: 76e3, link: func(s float64) float64 { return min(12e6, 5e4*s) }, replay: 80e6, window: 5000},
 	} {

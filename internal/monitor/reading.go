@@ -81,6 +81,13 @@ func (r reading) head() float64 { return r.applied.bytes - (r.window - r.windowL
 // top is what is left to apply above finality.
 func (r reading) top() place { return r.target.above(higher(r.certified, r.applied)) }
 
+// linked is the blocks ahead that have a header.
+func (r reading) linked() place {
+	ahead := r.target.above(r.applied)
+	share := max(1-r.headersMissing/max(ahead.blocks, 1), 0)
+	return place{share * ahead.blocks, share * ahead.bytes}
+}
+
 // blockBytes is the size of the newest blocks, and so of those yet to be signed.
 func (r reading) blockBytes() float64 { return r.top().bytes / max(r.top().blocks, 1) }
 

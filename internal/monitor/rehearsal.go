@@ -59,7 +59,7 @@ func (p *rehearsal) play() float64 {
 	}
 	for range maxWindows {
 		if p.target-p.applied <= nearBlocks*p.block {
-			return max(p.at, 1)
+			return max(p.at+lastBlocks*p.block/place{1, p.block}.work(), 1)
 		}
 		if p.replaying() {
 			p.apply(min(min(p.saved(), p.final)-p.applied, p.window()/p.diffShare), 1)
@@ -112,7 +112,7 @@ func (p *rehearsal) apply(bytes, share float64) {
 	if p.applied+share*bytes > p.final+nearBlocks*p.block {
 		work = bytes * p.r.top().density() * (1 + undoCost)
 	}
-	seconds := share * p.unit * (work + p.sweepCost*sweep(p.live, bytes))
+	seconds := share * p.unit * (work + touching(p.live, bytes) + p.sweepCost*sweep(p.live, bytes))
 	room := min(max(p.applied-(1-share)*bytes+p.reach()-p.saved(), 0), p.missing)
 	if p.link > 0 {
 		seconds = min(seconds/max(1-p.intake/p.link, leastShare), seconds+p.intake*room)
