@@ -19,12 +19,13 @@ const (
 
 type checker struct {
 	*record
-	links  map[blob]*link
-	tip    *link             // the best block of the run
-	heads  map[*life][]*view // the first status with each head
-	views  map[string]*view  // by their text, since most repeat
-	counts map[string]int
-	broken map[string][]string // by rule, as docs/promises.md names them
+	links    map[blob]*link
+	tip      *link             // the best block of the run
+	heads    map[*life][]*view // the first status with each head
+	views    map[string]*view  // by their text, since most repeat
+	notified map[*stream][]*link
+	counts   map[string]int
+	broken   map[string][]string // by rule, as docs/promises.md names them
 
 	recent     []*link // all but the final blocks of the history, which every later block outdoes
 	answeredAt []blob  // by probe, the block that a state query was answered at
@@ -35,7 +36,7 @@ type checker struct {
 }
 
 func check(r *record) *checker {
-	c := &checker{record: r, links: map[blob]*link{}, views: map[string]*view{}, heads: map[*life][]*view{}, counts: map[string]int{}, broken: map[string][]string{}, node: -1}
+	c := &checker{record: r, links: map[blob]*link{}, views: map[string]*view{}, heads: map[*life][]*view{}, notified: map[*stream][]*link{}, counts: map[string]int{}, broken: map[string][]string{}, node: -1}
 	c.replay()
 	if c.tip == nil {
 		c.hold("valid", false, "the record has no chain")

@@ -79,6 +79,13 @@ func (c *checker) meant(b bracket, param json.RawMessage, l *link) bool {
 	return string(param) == string(encode(l.Height)) && !b.still()
 }
 
+// meantBetween reports whether "latest" or a height meant the block at a head that the node announced meanwhile.
+func (c *checker) meantBetween(b bracket, param json.RawMessage, l *link) bool {
+	return slices.ContainsFunc(c.between(b.Node, b.before, b.after), func(head *link) bool {
+		return head == l && (param == nil || string(param) == `"latest"`) || head.contains(l) && string(param) == string(encode(l.Height))
+	})
+}
+
 func (c *checker) probe(p probe) {
 	ask := p.Ask
 	c.node, c.when = p.Node, ask.Got
@@ -106,7 +113,7 @@ func (c *checker) probe(p probe) {
 	case !ask.ok():
 		c.refusal(b, ask)
 	case l != nil:
-		c.hold("block-asked", c.meant(b, ask.Params.Block, l), "%s at %s named %v, with the head at %v then %v",
+		c.hold("block-asked", c.meant(b, ask.Params.Block, l) || c.meantBetween(b, ask.Params.Block, l), "%s at %s named %v, with the head at %v then %v",
 			ask.Method, ask.Params.Block, l.ref, b.before.Head, b.after.Head)
 		if ask.Method == "tessel_getState" {
 			c.timely(b, ask, l)
@@ -214,6 +221,9 @@ func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 		return true
 	}
 	if l == nil || !b.before.head.contains(l) || !b.after.head.contains(l) {
+		return false
+	}
+	if slices.ContainsFunc(c.between(b.Node, b.before, b.after), func(head *link) bool { return !head.contains(l) }) {
 		return false
 	}
 	switch ask.Method {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"slices"
 )
@@ -23,6 +24,36 @@ func (c *checker) fellBehind(l *life, since *view, by int64) bool {
 // or by any once finality has ruled it out.
 func (c *checker) mayFollow(old, next *link, by int64) bool {
 	return !old.beats(next) || !c.tip.contains(old) && c.mayBeFinal(c.tip.fork(old).Height+1, by)
+}
+
+// between returns the heads that a node announced from one status's head to a later
+// one's, if each may follow the last, and otherwise nil. Two statuses alone can
+// miss a rival that was better for a moment, until finality ruled it out.
+func (c *checker) between(node int, was, is *view) []*link {
+	for _, s := range c.Streams {
+		if s.Node != node || s.Open.From > was.Sent || s.Open.To < is.Got {
+			continue
+		}
+		heads := c.announced(s)
+		first := slices.Index(heads, was.head)
+		var found []*link
+		for i := first + 1; first >= 0 && i < len(heads) && heads[i] != nil && heads[i].Time <= is.Got && c.mayFollow(heads[i-1], heads[i], is.Got); i++ {
+			if heads[i] == is.head {
+				found = heads[first : i+1]
+			}
+		}
+		return found
+	}
+	return nil
+}
+
+func (c *checker) announced(s *stream) []*link {
+	for _, raw := range s.Notes[len(c.notified[s]):] {
+		var head ref
+		_ = json.Unmarshal(raw, &head) // stream judges its shape
+		c.notified[s] = append(c.notified[s], c.links[head.Hash])
+	}
+	return c.notified[s]
 }
 
 // history follows one node's statuses through all its lives.
@@ -92,7 +123,7 @@ func (c *checker) status(l *life, v *view) {
 
 // progress holds a status to an earlier one from the same disk, whatever happened between.
 func (c *checker) progress(was, is *view) {
-	c.hold("saved", c.mayFollow(was.head, is.head, is.Got), "the head fell from %v to %v", was.Head, is.Head)
+	c.hold("saved", c.mayFollow(was.head, is.head, is.Got) || c.between(c.node, was, is) != nil, "the head fell from %v to %v", was.Head, is.Head)
 	c.hold("final", is.final.contains(was.final), "finality went from %v to %v", was.Finalized, is.Finalized)
 	// Saved heights describe the best chain, so they may fall, but only to where another can take its place.
 	shared := int64(math.MaxInt64)

@@ -1,0 +1,38 @@
+package main
+
+import "testing"
+
+func TestAHeadMayFallOnlyByWayOfAnAnnouncedRivalThatFinalityRuledOut(t *testing.T) {
+	c := &checker{record: &record{FinalityLag: 2}, links: map[blob]*link{}}
+	grow := func(parent *link, name blob, weight int64) *link {
+		l := &link{header: header{ref: ref{parent.Height + 1, name}, Weight: weight}, parent: parent}
+		c.links[name], c.recent = l, append(c.recent, l)
+		return l
+	}
+	root := &link{}
+	one := grow(root, "1", 1)
+	two := grow(one, "2", 2)
+	better, worse := grow(root, "better", 3), grow(root, "worse", 1)
+	c.tip = grow(two, "3", 9)
+	for _, each := range []struct {
+		name      string
+		announced []*link
+		lag       int64
+		allowed   bool
+	}{
+		{"by a better rival", []*link{one, two, better, one}, 2, true},
+		{"unannounced", []*link{one, two}, 2, false},
+		{"directly", []*link{one, two, one}, 2, false},
+		{"by a worse rival", []*link{one, two, worse, one}, 2, false},
+		{"before finality", []*link{one, two, better, one}, 3, false},
+	} {
+		s := &stream{}
+		for _, l := range each.announced {
+			s.Notes = append(s.Notes, encode(l.ref))
+		}
+		c.Streams, c.FinalityLag, c.notified = []*stream{s}, each.lag, map[*stream][]*link{}
+		if got := c.between(0, &view{head: two}, &view{head: one}) != nil; got != each.allowed {
+			t.Errorf("%s: allowed is %v", each.name, got)
+		}
+	}
+}
