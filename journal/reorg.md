@@ -64,3 +64,16 @@ The link needs about 14 s for the branch and the blocks that are signed meanwhil
   A block that turns out invalid now earns no time.
 - **Junk on the bulk lane held a block at the tip for 3.2 s.** No rule about bytes can be right, since none can be checked before the last. So the block after the head is asked
   of a second peer after a second and two round trips, however well the first seems to be doing. The test's limit went from 5 s to 2.
+
+## Short of CPU, with datagrams
+
+On 96 real nodes whose machines were short of CPU, a 20-block reorg took 8.1 s before chunks went in datagrams, and 9.9 and 10.05 s after ([the runs](../results/real-machines.md#with-datagrams)). The time is the source's, which waits for lagging peers.
+With idle cores the simulator shows no change (5.5 s). With five cores for eight nodes it shows 9.0 and 9.3 s against 9.7 and 10.4, and with seven no loss.
+
+| Suspect | Simulated, five cores, two seeds | Real, one run |
+|---|---|---|
+| Backlogs keep to streams whose windows are now cold: send them in datagrams | 10.5, 11.1 s | |
+| The source's new order and boost, and the stricter deadline: undo them | 9.6, 10.3 s | void: it started 42 s late |
+| Trees are priced for datagrams, which puts more stripes on one far parent: use the stream's price | 9.8, 9.7 s | 8.8 s, every limit met |
+
+The last is the best lead, but it is one run, and we have not measured what that price costs in peace. It is not fixed.
