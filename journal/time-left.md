@@ -1,8 +1,7 @@
 # How long a catch-up has left
 
-The aim is a steady figure, within 20% once a quarter is done. **On 22 runs of up to 25 minutes that it was not fitted to, 90% of forecasts were, and ten runs had no miss. The aim is for all, so it is still missed.**
-Where the link is the limit, every forecast with 40 s or more to go was within 20%. Four of five runs that one core limited were 40% or more out at some point.
-The forecast before it scored 71% on like runs. [results/time-left.md](../results/time-left.md) has every run.
+The aim is a steady figure, within 20% once a quarter is done. **On 23 fresh runs, mostly of the kinds that had missed, 87% of forecasts were, and six runs had no miss. The aim is for all, so it is still missed.**
+The forecast before it scores 75% on the same runs. Outages and a state on disk were at most 24% out. Near-empty blocks that lead to busy ones, and a devnet that is still syncing, are not foreseen. [results/time-left.md](../results/time-left.md) has every run.
 
 ## How we judge it
 
@@ -56,13 +55,13 @@ and timed a fixed piece of work every second.
 
 The last probably also explains the speed-up and dips with near-empty blocks, which we had not understood. In the new runs the headers' pace follows the fixed work's, with the cores full throughout.
 
-## Now: rehearse the rest
+## The third rehearses the rest
 
 Once a second the node plays the rest of its catch-up, by the stages' own rules for gathering, sizing and merging windows, at the rates that it has measured (`internal/monitor/rehearsal.go`).
 That replaced a closed formula with a case for each bottleneck, a power law for the slowing, and four constants for the last blocks. A change to those rules must now be made in both places.
 
-A window costs its blocks, and a share of the state that it sweeps. The scale is measured. The share is not, as the windows that would show it come last: it is 0.06 with the state cached, 0.23 on disk, and 0.45 when the cores wait for the disk,
-and the process's own reading and idleness choose between them. Runs showed 0.14 to 0.27 for the middle one. On the 30 runs from which the constants come, of 3,873 forecasts, shortly before the freeze:
+At first a window cost its blocks, and a share of the state that it sweeps. The scale was measured. The share was not, as the windows that would show it come last: it was 0.06 with the state cached, 0.23 on disk, and 0.45 when the cores wait for the disk,
+and the process's own reading and idleness chose between them. Runs showed 0.14 to 0.27 for the middle one. On the 30 runs from which the constants come, of 3,873 forecasts, shortly before the freeze:
 
 | Variant | Within 20% |
 |---|---|
@@ -78,16 +77,60 @@ The time that near-empty blocks take after their headers rests on four runs, and
 
 After the freeze we tried counting the download at four fifths of its measured cost when the cores are full. It removed a seventh of the misses on the runs that it was tried on, and we had none left to check it with, so it is not in.
 
+On 22 fresh runs it scored 90%. One of them found a bug. Saving waited 18 s for a busy disk just as the download ended, the last ten seconds of the link's past said 30 kB/s, and the operator was told that the node would never catch up.
+Only the long view can now say that.
+
+## Now: what a window costs
+
+Those 22 runs then became training data. We fitted the processor time of their windows, and of those in earlier runs: 34 runs, a scale for each, and six shares for all. Half of the windows are within 7%,
+and the scale is 11 to 16 ns in all but the four runs that have few large windows or none.
+
+| Part, beside 1 for a byte of payload | Fitted | Kept |
+|---|---|---|
+| a byte of the buckets that the window writes to; they fill up as 1 − e^(−14 × window ÷ state) | 0.21 | 0.24 |
+| a byte read from the disk, without the wait | 0.13 | 0.08 |
+| a byte downloaded | 0.78 | 0.75 |
+| undo | 0.63 | 0.8 |
+| spilling | 0.1 | none |
+
+What is kept was then adjusted to the forecasts' score on the same runs. **So these are still fitted constants**, about as many as before. What is measured now, and was not:
+
+- **How much a window reads, and how long the cores wait for each byte of it.** That replaced three guesses at a sweep's cost. On the capped disk the wait was about 7 ns a byte, whatever the window's size.
+- **The size of the blocks that have no header yet**, from the latest headers to be linked. The newest blocks had stood for them, and put 4 GB at up to 80.
+
+**Wrong guess: that a sweep which levels off is worse on a slow disk.** Rewriting levels off and reading does not, and one constant stood for both. That also made lone blocks look dearer beside
+a large window than they are, which was the miss at the end of an outage.
+
+The download's cost in idle seconds is now only a bound. Otherwise it is a share of the state's, so that neither is found by subtraction. Without that bound a devnet run had 71 misses for 27.
+Two more constants come from the training runs: a processor counts as the limit from 75% busy (it was 85%), and the blocks after the last window take a second.
+
+We froze it, and took out each change in turn on the 23 fresh runs. Each helps, the last three by little:
+
+| Variant | Of 2,700 forecasts, within 20% |
+|---|---|
+| as kept | 2,347 |
+| the forecast before | 2,020 |
+| no wait for the disk | 2,152 |
+| the download's cost from idle seconds alone | 2,176 |
+| no second for the last blocks | 2,330, though two more runs have no miss |
+| blocks without a header like all that have one | 2,337 |
+| the processor the limit from 85% | 2,338 |
+
+| Not done | Why |
+|---|---|
+| Timing the state's own threads | Go has no processor time for a goroutine, and we would not pin its workers to threads for a forecast |
+| Timing a scan of the state, or fetching the newest blocks first as a probe | both give the node more or other work |
+| Following a new forecast twice as fast | a tenth fewer misses in training, but the largest jump with a minute left rose from 7 to 10% |
+| Judging the processor by most seconds, not by their mean | tried after the freeze: it removed 2 misses in one run, and none in 43 others |
+
 ## What is left
 
 | Miss | Cause | What would remove it |
 |---|---|---|
-| One core, in a few large windows: up to 52% short | The download costs less a byte on a full core than in the idle seconds that measure it, and the state's cost is the small difference of two large ones. The cores' speed swung by a third too | timing the state's own threads |
-| Near-empty blocks on one core: 43% long | the core became 40% faster half-way through the headers | nothing |
-| The last one to three minutes with the state on disk: 39% short on a slow disk, and twice too long on one core | the last two windows are nearly all sweep, whose cost is a constant's guess | timing a short scan of the state beforehand |
-| The last 40 s of an outage with full blocks: up to 62% short | the blocks that were relayed meanwhile go in one large window, after only small ones | the same |
-| Near-empty blocks and then busy ones: no time, and then four times too long until the busy ones begin | small blocks do not fill the link, so its rate is unknown | fetching a few of the newest blocks first, as a probe |
-| The download's own time, when it waits for the state: up to 53% out | it ends when some window does, and we can be one window off | |
-
-One held-out run found a bug. Saving waited 18 s for a busy disk just as the download ended, the last ten seconds of the link's past said 30 kB/s, and the operator was told that the node would never catch up.
-Only the long view can now say that.
+| A ninth node in a devnet that is still syncing: up to 81% out, and half of all forecasts miss | Ten processes share the cores, so its rates follow what the others do. On two cores the download also fell to a fifth at finality, probably because nodes swap only final blocks and all nine then draw on the sequencer | swapping those above too. Joined once the eight are live, the guide's devnet takes 2 s |
+| Near-empty blocks and then busy ones: up to five times too long until the busy ones begin. On a slow link also 60% short during the headers, where there used to be no time | small blocks fill neither the link nor always the processor, so the link's rate is unknown | fetching a few of the newest blocks first, as a probe |
+| Near-empty blocks alone: 36% long | the time that they take after their headers is a constant, and the cores' speed swung by a third | |
+| One core, in a few large windows: up to 30% out, in one forecast of thirteen | probably the cores' changing speed, and a state that outgrows the page cache | |
+| A link with 1% loss: 27% long | the download's rate wandered between about 7 and 9 MB/s, in spells of a minute | |
+| A few seconds in half of the outages and of the runs with the state on disk: up to 24% out | with 10 s left, a fifth is one block's wait; the two that missed earlier were 21% out | |
+| The download's own time: 78% are within 20%, as before, and it is up to 157% long on a slow disk | when it waits for the state it ends as some window does, and we can be one window off | |
