@@ -76,4 +76,5 @@ With idle cores the simulator shows no change (5.5 s). With five cores for eight
 | The source's new order and boost, and the stricter deadline: undo them | 9.6, 10.3 s | void: it started 42 s late |
 | Trees are priced for datagrams, which puts more stripes on one far parent: use the stream's price | 9.8, 9.7 s | 8.8 s, every limit met |
 
-The last is the best lead, but it is one run, and we have not measured what that price costs in peace. It is not fixed.
+The last is the best lead, though it is one run. But that price costs every ordinary block: 4 to 5 ms at p99 on the reference network, 11 at 1% loss, and 29 with 85% behind NAT (600 simulated nodes, two seeds).
+We kept the lag. A backlog that chose its own parents might have both.
