@@ -128,6 +128,22 @@ func (l *link) beats(other *link) bool {
 	return l.Weight > other.Weight || l.Weight == other.Weight && l.Hash < other.Hash
 }
 
+// networkAt is the chain id and block 0's hash, as a header of the height has them.
+func (g genesis) networkAt(height int64) blob {
+	if height == 0 {
+		return be(g.ChainID, 8) + zero
+	}
+	return g.network()
+}
+
+// network is the chain id and block 0's hash, which every signature is bound to.
+func (g genesis) network() blob {
+	body := hash("") + be(0, 4)
+	block0 := "tessel/header\x02" + g.networkAt(0) + be(0, 8) + hash(g.Sequencers[0].PublicKey+g.FinalityKey) + be(g.Block0.Time, 8) + be(0, 8) +
+		hash(body) + be(int64(len(body)), 4) + hash("") + be(0, 4) + zero + zero
+	return be(g.ChainID, 8) + hash(block0)
+}
+
 // wellFormed rebuilds the raw header from the block's parts, as docs/protocol gives it.
 func (g genesis) wellFormed(b block) error {
 	h := b.Header
@@ -145,14 +161,14 @@ func (g genesis) wellFormed(b block) error {
 	for _, tx := range b.Transactions {
 		body = append(body, be(int64(len(tx)), 4)+tx...)
 	}
-	raw := "tessel/header\x01" + be(g.ChainID, 8) + be(h.Height, 8) + h.Parent + be(h.Time, 8) + be(h.Weight, 8) +
+	raw := "tessel/header\x02" + g.networkAt(h.Height) + be(h.Height, 8) + h.Parent + be(h.Time, 8) + be(h.Weight, 8) +
 		hash(blob(body)) + be(int64(len(body)), 4) + hash(blob(diff)) + be(int64(len(diff)), 4) + h.StateRoot
 	switch {
 	case b.Transactions == nil || b.Diff == nil:
 		return errors.New("a list is null")
 	case len(body)+len(diff) > 1<<20:
 		return errors.New("it is too large")
-	case len(h.Raw) != 214 || h.Raw[:182] != raw || hash(h.Raw) != h.Hash:
+	case len(h.Raw) != 246 || h.Raw[:214] != raw || hash(h.Raw) != h.Hash:
 		return errors.New("its parts do not give its hash")
 	}
 	return nil

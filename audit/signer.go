@@ -109,7 +109,7 @@ func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 	if chunks != nil {
 		chunkRoot = chunks.seal()
 	}
-	l.Raw = "tessel/header\x01" + be(s.genesis.ChainID, 8) + be(l.Height, 8) + l.Parent + be(l.Time, 8) + be(l.Weight, 8) +
+	l.Raw = "tessel/header\x02" + s.genesis.network() + be(l.Height, 8) + l.Parent + be(l.Time, 8) + be(l.Weight, 8) +
 		hash(body) + be(int64(len(body)), 4) + hash(diff) + be(int64(len(diff)), 4) + l.StateRoot + chunkRoot
 	l.Hash = hash(l.Raw)
 	l.Signature = blob(ed25519.Sign(s.keys[key], []byte(l.Hash)))
@@ -138,6 +138,6 @@ func (s *signer) code(diff, body blob) *coding {
 }
 
 func (s *signer) certificate(r ref) blob {
-	raw := "tessel/finality\x01" + be(s.genesis.ChainID, 8) + be(r.Height, 8) + r.Hash
+	raw := "tessel/finality\x02" + s.genesis.network() + be(r.Height, 8) + r.Hash
 	return raw + blob(ed25519.Sign(s.finality, []byte(hash(raw))))
 }

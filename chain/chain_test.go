@@ -23,7 +23,7 @@ func testGenesis() *Genesis {
 
 // blockOf signs exactly these bytes, whatever is wrong with them.
 func blockOf(body *Body, diff *Diff) *Block {
-	f := Fields{ChainID: 7, Height: 1, Weight: 1, BodyHash: body.Hash(), BodyLen: uint32(len(body.raw)), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.raw))}
+	f := Fields{Network: testGenesis().Network(), Height: 1, Weight: 1, BodyHash: body.Hash(), BodyLen: uint32(len(body.raw)), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.raw))}
 	return &Block{f.Sign(testKey(1)), body, diff}
 }
 
@@ -45,7 +45,7 @@ func TestEveryByteOfAHeaderAndACertificateIsSigned(t *testing.T) {
 			h, err := DecodeHeader(b)
 			return err == nil && g.VerifyHeader(h) == nil
 		}},
-		"certificate": {SignCertificate(7, h.Ref(), testKey(3)).Encode(), func(b []byte) bool {
+		"certificate": {SignCertificate(g.Network(), h.Ref(), testKey(3)).Encode(), func(b []byte) bool {
 			c, err := DecodeCertificate(b)
 			return err == nil && g.VerifyCertificate(c) == nil
 		}},
@@ -69,18 +69,33 @@ func TestOnlyTheKeyOfAHeightAndChainSigns(t *testing.T) {
 		key             byte
 		ok              bool
 	}{{7, 1, 1, true}, {7, 9, 1, true}, {7, 9, 2, false}, {7, 10, 1, false}, {7, 10, 2, true}, {7, 0, 1, false}, {8, 1, 1, false}, {7, 1, 3, false}} {
-		if err := g.VerifyHeader((&Fields{ChainID: c.chainID, Height: c.height}).Sign(testKey(c.key))); (err == nil) != c.ok {
+		if err := g.VerifyHeader((&Fields{Network: Network{c.chainID, g.Network().GenesisHash}, Height: c.height}).Sign(testKey(c.key))); (err == nil) != c.ok {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
-	if g.VerifyCertificate(SignCertificate(7, Ref{}, testKey(1))) == nil || g.VerifyCertificate(SignCertificate(8, Ref{}, testKey(3))) == nil {
+	if g.VerifyCertificate(SignCertificate(g.Network(), Ref{}, testKey(1))) == nil || g.VerifyCertificate(SignCertificate(Network{8, g.Network().GenesisHash}, Ref{}, testKey(3))) == nil {
 		t.Error("a certificate passes under the sequencer's key, or for another chain")
+	}
+}
+
+func TestNothingSignedForAnEarlierLaunchPasses(t *testing.T) {
+	earlier, later := testGenesis(), testGenesis()
+	later.Block0.TimeMs++
+	fields := earlier.Block().Header.Child()
+	header := fields.Sign(testKey(1))
+	certificate := SignCertificate(earlier.Network(), header.Ref(), testKey(3))
+	if earlier.VerifyHeader(header) != nil || earlier.VerifyCertificate(certificate) != nil {
+		t.Fatal("a launch refuses what was signed for it")
+	}
+	if later.VerifyHeader(header) == nil || later.VerifyCertificate(certificate) == nil {
+		t.Fatal("a later launch with the same chain id and keys accepts it too")
 	}
 }
 
 func TestASignatureThatPassedUnderOneKeyDoesNotPassUnderAnother(t *testing.T) {
 	h, other := blockWriting().Header, testGenesis()
-	other.Sequencers[0].PublicKey = publicKey(9)
+	other.Sequencers[1] = Sequencer{2, publicKey(9)}
+	h = (&Fields{Network: h.Network, Height: 2}).Sign(testKey(1))
 	if testGenesis().VerifyHeader(h) != nil || other.VerifyHeader(h) == nil {
 		t.Fatal("the remembered check is trusted too far")
 	}
@@ -189,7 +204,7 @@ func FuzzDecode(f *testing.F) {
 	genesis, _ := json.Marshal(testGenesis())
 	f.Add(genesis)
 	f.Add(blockWriting().Header.Encode())
-	f.Add(SignCertificate(7, Ref{}, testKey(3)).Encode())
+	f.Add(SignCertificate(testGenesis().Network(), Ref{}, testKey(3)).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if h, err := DecodeHeader(b); err == nil && !bytes.Equal(h.Encode(), b) {
 			t.Fatal("a header has two encodings")

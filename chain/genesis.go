@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 )
 
 // Genesis defines a chain. It must not be changed once in use.
@@ -16,6 +18,22 @@ type Genesis struct {
 	Block0      Block0      `json:"block0"`
 	Sequencers  []Sequencer `json:"sequencers"`
 	FinalityKey Bytes       `json:"finalityKey"`
+
+	network atomic.Pointer[Network] // remembered by Network
+}
+
+// Network names one launch of a chain. It is part of everything that is signed,
+// so nothing from another launch can be replayed, even if that launch had the
+// same chain id and keys.
+type Network struct {
+	ChainID uint64
+	// GenesisHash is the hash of block 0. In block 0 itself it is zero.
+	GenesisHash Hash
+}
+
+func (n Network) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, n.ChainID)
+	return append(b, n.GenesisHash[:]...)
 }
 
 // Block0 is the part of the first block that the rest of the genesis leaves open.
@@ -74,7 +92,7 @@ func (g *Genesis) Block() *Block {
 	diff := NewDiff(nil)
 	body := NewBody(nil, diff)
 	fields := Fields{
-		ChainID:  g.ChainID,
+		Network:  Network{ChainID: g.ChainID},
 		Parent:   sha256.Sum256(slices.Concat(g.Sequencers[0].PublicKey, g.FinalityKey)),
 		TimeMs:   g.Block0.TimeMs,
 		BodyHash: body.hash,
@@ -84,23 +102,33 @@ func (g *Genesis) Block() *Block {
 	return &Block{fields.unsigned(), body, diff}
 }
 
+// Network returns what every header and certificate of this launch must name.
+func (g *Genesis) Network() Network {
+	known := g.network.Load()
+	if known == nil {
+		known = &Network{g.ChainID, g.Block().Header.hash}
+		g.network.Store(known)
+	}
+	return *known
+}
+
 // VerifyHeader returns ErrMismatch unless the sequencer of the header's height
-// signed it for this chain. Block 0 is not signed and never passes.
+// signed it for this network. Block 0 is not signed and never passes.
 func (g *Genesis) VerifyHeader(h *Header) error {
 	i := len(g.Sequencers) - 1
 	for i > 0 && g.Sequencers[i].FromHeight > h.Height {
 		i--
 	}
-	if h.ChainID != g.ChainID || h.Height == 0 || !signedBy(&g.Sequencers[i].PublicKey, h.hash, h.signature[:], &h.signer) {
+	if h.Network != g.Network() || h.Height == 0 || !signedBy(&g.Sequencers[i].PublicKey, h.hash, h.signature[:], &h.signer) {
 		return fmt.Errorf("header %s: %w", h.Ref(), ErrMismatch)
 	}
 	return nil
 }
 
 // VerifyCertificate returns ErrMismatch unless the finality key signed it for
-// this chain.
+// this network.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
-	if c.ChainID != g.ChainID || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
+	if c.Network != g.Network() || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
 		return fmt.Errorf("certificate for %s: %w", c.Block, ErrMismatch)
 	}
 	return nil

@@ -11,18 +11,18 @@ import (
 )
 
 // headerDomain opens every raw header. Its last byte is the format's version.
-const headerDomain = "tessel/header\x01"
+const headerDomain = "tessel/header\x02"
 
 const (
 	// RawHeaderBytes is the length of the encoding that is hashed.
-	RawHeaderBytes = len(headerDomain) + 4*8 + 2*4 + 5*32
+	RawHeaderBytes = len(headerDomain) + 4*8 + 2*4 + 6*32
 	// HeaderBytes is the length of a raw header followed by its signature.
 	HeaderBytes = RawHeaderBytes + ed25519.SignatureSize
 )
 
 // Fields are what the sequencer signs, in the order of their encoding.
 type Fields struct {
-	ChainID   uint64
+	Network
 	Height    uint64
 	Parent    Hash
 	TimeMs    uint64 // Unix milliseconds; never decides validity
@@ -41,7 +41,7 @@ type Fields struct {
 func (f *Fields) Raw() []byte {
 	be := binary.BigEndian
 	b := append(make([]byte, 0, HeaderBytes), headerDomain...)
-	b = be.AppendUint64(b, f.ChainID)
+	b = f.Network.append(b)
 	b = be.AppendUint64(b, f.Height)
 	b = append(b, f.Parent[:]...)
 	b = be.AppendUint64(b, f.TimeMs)
@@ -76,7 +76,7 @@ func DecodeHeader(b []byte) (*Header, error) {
 	}
 	rest, ok := bytes.CutPrefix(b, []byte(headerDomain))
 	if !ok {
-		return nil, errors.New("not a version 1 header")
+		return nil, errors.New("not a version 2 header")
 	}
 	next := func(n int) (field []byte) {
 		field, rest = rest[:n], rest[n:]
@@ -84,7 +84,8 @@ func DecodeHeader(b []byte) (*Header, error) {
 	}
 	be := binary.BigEndian
 	h := &Header{hash: sha256.Sum256(b[:RawHeaderBytes])}
-	h.ChainID, h.Height, h.Parent = be.Uint64(next(8)), be.Uint64(next(8)), Hash(next(32))
+	h.ChainID, h.GenesisHash = be.Uint64(next(8)), Hash(next(32))
+	h.Height, h.Parent = be.Uint64(next(8)), Hash(next(32))
 	h.TimeMs, h.Weight = be.Uint64(next(8)), be.Uint64(next(8))
 	h.BodyHash, h.BodyLen = Hash(next(32)), be.Uint32(next(4))
 	h.DiffHash, h.DiffLen = Hash(next(32)), be.Uint32(next(4))
@@ -104,6 +105,16 @@ func (h *Header) Ref() Ref { return Ref{h.Height, h.hash} }
 
 // Signature is the sequencer's Ed25519 signature over the hash.
 func (h *Header) Signature() []byte { return h.signature[:] }
+
+// Child returns the fields that a block takes from its parent: the network,
+// the height and the parent's hash.
+func (h *Header) Child() Fields {
+	child := Fields{Network: h.Network, Height: h.Height + 1, Parent: h.hash}
+	if h.Height == 0 {
+		child.GenesisHash = h.hash
+	}
+	return child
+}
 
 // PayloadBytes is the length of body and diff together.
 func (h *Header) PayloadBytes() int { return int(h.BodyLen) + int(h.DiffLen) }

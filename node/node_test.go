@@ -123,7 +123,7 @@ func TestOnlyWhatWasSignedCanBeSubmitted(t *testing.T) {
 	for name, err := range map[string]error{
 		"another key":          n.SubmitBlock(t.Context(), &chain.Block{Header: good.Header.Fields.Sign(other.SequencerKey), Body: good.Body, Diff: good.Diff}),
 		"another body":         n.SubmitBlock(t.Context(), &chain.Block{Header: good.Header, Body: chain.BodyOf(nil), Diff: good.Diff}),
-		"a forged certificate": n.SubmitCertificate(t.Context(), chain.SignCertificate(keys.Genesis.ChainID, good.Header.Ref(), other.FinalityKey)),
+		"a forged certificate": n.SubmitCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), good.Header.Ref(), other.FinalityKey)),
 	} {
 		if !errors.Is(err, chain.ErrMismatch) {
 			t.Errorf("%s: %v", name, err)

@@ -13,7 +13,7 @@ import (
 // moves up. That each block descends from the one before is the caller's to
 // know, as is carrying Last across a restart.
 type Watcher struct {
-	ChainID uint64
+	Network chain.Network
 	Key     ed25519.PrivateKey
 	Last    chain.Ref // the highest block declared final so far
 }
@@ -24,5 +24,5 @@ func (w *Watcher) Finalize(block chain.Ref) (*chain.Certificate, error) {
 		return nil, fmt.Errorf("not finalizing block %s: block %s is final already", block, w.Last)
 	}
 	w.Last = block
-	return chain.SignCertificate(w.ChainID, block, w.Key), nil
+	return chain.SignCertificate(w.Network, block, w.Key), nil
 }

@@ -57,17 +57,11 @@ func (s Sequencer) Seal(d Draft) (*chain.Block, error) {
 
 // Fields returns the header that Seal would sign, without its time.
 func (d Draft) Fields() chain.Fields {
-	fields := chain.Fields{
-		ChainID:   d.Parent.ChainID,
-		Height:    d.Parent.Height + 1,
-		Parent:    d.Parent.Hash(),
-		Weight:    d.Parent.Weight + max(d.AddWeight, 1),
-		BodyHash:  d.Body.Hash(),
-		BodyLen:   uint32(len(d.Body.Bytes())),
-		DiffHash:  d.Diff.Hash(),
-		DiffLen:   uint32(len(d.Diff.Bytes())),
-		StateRoot: d.StateRoot,
-	}
+	fields := d.Parent.Child()
+	fields.Weight = d.Parent.Weight + max(d.AddWeight, 1)
+	fields.BodyHash, fields.BodyLen = d.Body.Hash(), uint32(len(d.Body.Bytes()))
+	fields.DiffHash, fields.DiffLen = d.Diff.Hash(), uint32(len(d.Diff.Bytes()))
+	fields.StateRoot = d.StateRoot
 	if !d.Uncoded && int(fields.BodyLen)+int(fields.DiffLen) <= chain.MaxPayloadBytes {
 		fields.ChunkRoot = coding.Encode(d.Body, d.Diff).Root()
 	}

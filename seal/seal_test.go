@@ -45,7 +45,7 @@ func TestAnInvalidDraftIsNotSealed(t *testing.T) {
 }
 
 func TestFinalityOnlyMovesUp(t *testing.T) {
-	watcher := seal.Watcher{ChainID: refchain.ChainID, Key: network.FinalityKey}
+	watcher := seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey}
 	final := chain.Ref{Height: 5, Hash: chain.Hash{1}}
 	for range 2 {
 		certificate, err := watcher.Finalize(final)

@@ -22,7 +22,7 @@ const (
 // Limits of the messages about saved data.
 const (
 	MaxSpans   = 32   // a window of download has holes; more than this are left unsaid
-	MaxHeaders = 2048 // about 570 KB
+	MaxHeaders = 2048 // about 640 KB
 	MaxWants   = 2048 // so that near-empty blocks need no more requests than their headers
 	MaxHolders = 8
 	// MaxAnswerBytes bounds the bodies and diffs in one answer. It is the most

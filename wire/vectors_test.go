@@ -42,13 +42,13 @@ func newVectorChain() (v vectorChain) {
 	})
 	body := chain.NewBody([][]byte{[]byte("hello"), []byte("world")}, diff)
 	fields := chain.Fields{
-		ChainID: 7, Height: 1, Parent: v.genesis.Block().Header.Hash(), TimeMs: 1_700_000_002_000, Weight: 1,
+		Network: v.genesis.Network(), Height: 1, Parent: v.genesis.Block().Header.Hash(), TimeMs: 1_700_000_002_000, Weight: 1,
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
 		StateRoot: proof.Root(map[string][]byte{"key0": []byte("value0"), "key1": []byte("value1")}),
 		ChunkRoot: coding.Encode(body, diff).Root(),
 	}
 	v.block = &chain.Block{Header: fields.Sign(v.sequencer), Body: body, Diff: diff}
-	v.certificate = chain.SignCertificate(7, v.block.Header.Ref(), v.finality)
+	v.certificate = chain.SignCertificate(v.genesis.Network(), v.block.Header.Ref(), v.finality)
 	return v
 }
 

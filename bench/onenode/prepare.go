@@ -75,7 +75,7 @@ func (c *prepareCommand) Run() error {
 }
 
 func finalBelow(headers []*chain.Header) *chain.Certificate {
-	return chain.SignCertificate(refchain.ChainID, headers[max(0, len(headers)-1-finalityLag)].Ref(), network.FinalityKey)
+	return chain.SignCertificate(network.Genesis.Network(), headers[max(0, len(headers)-1-finalityLag)].Ref(), network.FinalityKey)
 }
 
 func openBlocks(dir string) (*blockstore.Store, error) {

@@ -39,7 +39,7 @@ func (c *keygenCommand) Run(out io.Writer) error {
 }
 
 type genesisCommand struct {
-	ChainID   uint64   `required:"" name:"chain-id" placeholder:"N" help:"A number, from 1 up, that no other chain with these keys has."`
+	ChainID   uint64   `required:"" name:"chain-id" placeholder:"N" help:"A number, from 1 up, that names the chain."`
 	Sequencer []string `required:"" placeholder:"[HEIGHT:]KEY" help:"The key that signs blocks. Repeat it with heights to plan rotations."`
 	Finality  string   `required:"" placeholder:"KEY" help:"The key that signs finality."`
 }
@@ -67,7 +67,7 @@ func (c *genesisCommand) Run(out io.Writer) (err error) {
 	if err := genesis.Validate(); err != nil {
 		return err
 	}
-	return printJSON(out, genesis)
+	return printJSON(out, &genesis)
 }
 
 func publicKey(text string) (key chain.Bytes, err error) {

@@ -49,7 +49,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sequencer, watcher := seal.Sequencer{Key: blockKey}, seal.Watcher{ChainID: head.ChainID, Key: finalKey}
+	sequencer, watcher := seal.Sequencer{Key: blockKey}, seal.Watcher{Network: head.Child().Network, Key: finalKey}
 
 	var unsettled []chain.Ref
 	for tick := time.Tick(2 * time.Second); ; {

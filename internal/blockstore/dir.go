@@ -20,7 +20,7 @@ import (
 )
 
 // Format is the version of everything in a store's directory.
-const Format = 1
+const Format = 2
 
 const (
 	lockName       = "LOCK"

@@ -70,7 +70,7 @@ func Open(ctx context.Context, cfg Config, node Node) (*Sequencer, error) {
 		node:     node,
 		state:    store,
 		workload: refchain.New(cfg.Seed, refchain.Reference),
-		watcher:  seal.Watcher{ChainID: genesis.ChainID, Key: cfg.Network.FinalityKey},
+		watcher:  seal.Watcher{Network: cfg.Network.Genesis.Network(), Key: cfg.Network.FinalityKey},
 		trail:    []*chain.Header{genesis},
 	}
 	if err := s.replay(ctx); err != nil {

@@ -48,11 +48,11 @@ var attacks = []struct {
 		send(&wire.Status{Best: m.Best, Headers: all, Blocks: []wire.Span{all}})
 	})},
 	{"forge a tip", true, on(func(n *node, _ *wire.Status, send sender) {
-		fields := chain.Fields{ChainID: n.w.keys.Genesis.ChainID, Height: 1 << 40, Weight: 1 << 40}
+		fields := chain.Fields{Network: n.w.keys.Genesis.Network(), Height: 1 << 40, Weight: 1 << 40}
 		send(&wire.Status{Best: fields.Sign(n.w.keys.FinalityKey), Following: true})
 	})},
 	{"forge a certificate", true, on(func(n *node, m *wire.Status, send sender) {
-		send(&wire.Finality{Certificate: chain.SignCertificate(n.w.keys.Genesis.ChainID, chain.Ref{Height: 7}, n.w.keys.SequencerKey)})
+		send(&wire.Finality{Certificate: chain.SignCertificate(n.w.keys.Genesis.Network(), chain.Ref{Height: 7}, n.w.keys.SequencerKey)})
 	})},
 	{"forge the signature of a real header", true, on(func(n *node, m *wire.Headers, send sender) {
 		headers := append([]*chain.Header(nil), m.Headers...)

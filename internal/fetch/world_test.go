@@ -49,7 +49,7 @@ func (w *world) grow(parent *chain.Header, count, bytes int) (blocks []*chain.Bl
 		diff := chain.NewDiff([]chain.Write{{Key: fmt.Append(nil, w.salt, "/", i), Value: []byte{1}}})
 		body := chain.NewBody([][]byte{make([]byte, bytes)}, diff)
 		fields := chain.Fields{
-			ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1,
+			Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1,
 			TimeMs:   uint64(simnet.Epoch.Add(w.net.Now()).UnixMilli()) + 1,
 			BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
 		}
@@ -61,7 +61,7 @@ func (w *world) grow(parent *chain.Header, count, bytes int) (blocks []*chain.Bl
 }
 
 func (w *world) certify(b *chain.Block) *chain.Certificate {
-	return chain.SignCertificate(b.Header.ChainID, b.Header.Ref(), w.keys.FinalityKey)
+	return chain.SignCertificate(b.Header.Child().Network, b.Header.Ref(), w.keys.FinalityKey)
 }
 
 func tip(blocks []*chain.Block) *chain.Header { return blocks[len(blocks)-1].Header }

@@ -23,7 +23,7 @@ type preamble struct {
 	Certificate [chain.CertificateBytes]byte // zeros if none is within the file
 }
 
-var archiveMagic = [16]byte([]byte("tessel/archive\x00\x01"))
+var archiveMagic = [16]byte([]byte("tessel/archive\x00\x02"))
 
 // importBytes is how much of a file is saved with one fsync.
 const importBytes = 16 << 20

@@ -48,7 +48,7 @@ func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) {
 		_, err = r.OfferBlock(b)
 		must(t, err)
 		if parent = b.Header; parent.Height == 40 {
-			r.OfferCertificate(chain.SignCertificate(network.Genesis.ChainID, parent.Ref(), network.FinalityKey))
+			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), parent.Ref(), network.FinalityKey))
 		}
 		must(t, r.settle(t.Context()))
 	}

@@ -40,7 +40,7 @@ func (d *disk) Save(data []byte) error { d.data = data; return nil }
 var signer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func header(height uint64, at time.Time) *chain.Header {
-	fields := chain.Fields{ChainID: 1, Height: height, Weight: height, TimeMs: uint64(at.UnixMilli())}
+	fields := chain.Fields{Height: height, Weight: height, TimeMs: uint64(at.UnixMilli())}
 	return fields.Sign(signer)
 }
 

@@ -91,7 +91,7 @@ func (m *mesh) sign(size int, change func(*chain.Fields, *[coding.Total][]byte))
 	b := &chain.Block{Body: chain.BodyOf(bytes.Repeat([]byte{byte(1 + len(m.encoded))}, size)), Diff: m.diff}
 	honest := coding.Encode(b.Body, b.Diff)
 	fields := chain.Fields{
-		ChainID: m.keys.Genesis.ChainID, Height: m.height, Weight: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
+		Network: m.keys.Genesis.Network(), Height: m.height, Weight: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
 		BodyHash: b.Body.Hash(), BodyLen: uint32(size), DiffHash: b.Diff.Hash(), DiffLen: uint32(len(b.Diff.Bytes())),
 		ChunkRoot: honest.Root(),
 	}

@@ -48,7 +48,7 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 	r.step(8)
 	block, err := r.Block(t.Context(), api.Latest)
 	r.check(err)
-	final := chain.SignCertificate(block.Header.ChainID, r.node.Status().Finalized, network.FinalityKey)
+	final := chain.SignCertificate(block.Header.Network, r.node.Status().Finalized, network.FinalityKey)
 	id := other.node.Report().ID
 	examples := map[string]params{
 		"tessel_status":            {},
@@ -126,7 +126,7 @@ func TestOnlyWhatWasSignedCanBeSubmitted(t *testing.T) {
 	}
 	r.expect(api.ErrInvalidParams, "tessel_submitBlock", params{"block": chain.Bytes(packed[:len(packed)-1])})
 	r.expect(api.ErrInvalidParams, "tessel_submitBlock", nil)
-	wrongKey := chain.SignCertificate(block.Header.ChainID, block.Header.Ref(), network.SequencerKey)
+	wrongKey := chain.SignCertificate(block.Header.Network, block.Header.Ref(), network.SequencerKey)
 	r.expect(api.ErrRejected, "tessel_submitCertificate", params{"certificate": chain.Bytes(wrongKey.Encode())})
 
 	r.expect(nil, "tessel_submitBlock", params{"block": chain.Bytes(packed)})

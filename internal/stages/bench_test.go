@@ -55,7 +55,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	s.OfferCertificate(chain.SignCertificate(0, tip.Ref(), network.FinalityKey))
+	s.OfferCertificate(chain.SignCertificate(chain.Network{}, tip.Ref(), network.FinalityKey))
 	for s.Head().Height < tip.Height {
 		e.pass(answerOnce(s, encoded))
 	}

@@ -111,7 +111,7 @@ func TestLongHistoryIsLinkedAndReplayedInBoundedMemory(t *testing.T) {
 func TestLongHistoryIsFollowedWithNoCertificateOrOneThatLeadsNowhere(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 150)
-	unknown := chain.SignCertificate(network.Genesis.ChainID, chain.Ref{Height: 151, Hash: chain.Hash{1}}, network.FinalityKey)
+	unknown := chain.SignCertificate(network.Genesis.Network(), chain.Ref{Height: 151, Hash: chain.Hash{1}}, network.FinalityKey)
 	for _, c := range []*chain.Certificate{nil, unknown} {
 		n := start(t, w, stages.Config{WindowHeaders: 16})
 		if c != nil {

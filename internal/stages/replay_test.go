@@ -157,7 +157,7 @@ func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 		tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
 		n.plan = plan
 		n.mustBoot()
-		serveUntil(n, tip, func(s stages.Status) bool { return s.Head.Height > 0 })
+		serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Plan == plan })
 		if reason := n.Status().Reason; !strings.Contains(reason, want) || !strings.Contains(reason, "GB") {
 			t.Errorf("the reason is %q", reason)
 		}

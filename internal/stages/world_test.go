@@ -50,7 +50,7 @@ func (b *block) after(height uint64) (blocks []*block) {
 }
 
 func (b *block) certificate() *chain.Certificate {
-	return chain.SignCertificate(network.Genesis.ChainID, b.ref(), network.FinalityKey)
+	return chain.SignCertificate(network.Genesis.Network(), b.ref(), network.FinalityKey)
 }
 
 // world is everything that the sequencer has signed.
@@ -82,7 +82,7 @@ func (w *world) grow(b *block, count int, changes ...func(*chain.Fields)) *block
 		diff := chain.NewDiff(writes)
 		body := chain.NewBody([][]byte{fmt.Appendf(nil, "%0600d", w.rng.Uint64())}, diff)
 		fields := chain.Fields{
-			ChainID: network.Genesis.ChainID, Height: b.Header.Height + 1, Parent: b.Header.Hash(),
+			Network: network.Genesis.Network(), Height: b.Header.Height + 1, Parent: b.Header.Hash(),
 			TimeMs: uint64(epoch.UnixMilli()) + 1, Weight: b.Header.Weight + 1,
 			BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())),
 			DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())), StateRoot: proof.Root(state),

@@ -56,7 +56,7 @@ func (s *story) sign(parent *chain.Header, writes ...chain.Write) *chain.Header 
 	diff := chain.NewDiff(writes)
 	body := chain.NewBody(nil, diff)
 	h := (&chain.Fields{
-		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: uint64(len(s.c.chain.byHash)),
+		Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: uint64(len(s.c.chain.byHash)),
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
 	}).Sign(s.SequencerKey)
 	_ = s.c.Signed(s.now, &chain.Block{Header: h, Body: body, Diff: diff})
@@ -196,7 +196,7 @@ func TestStories(t *testing.T) {
 			s.says(live, s.a[2], func(st *Status) { st.Headers = 10 })
 		}},
 		{"a fork below finality after a restart", "4: its head", func(s *story) {
-			s.c.Certified(chain.SignCertificate(refchain.ChainID, s.a[5].Ref(), s.FinalityKey))
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), s.a[5].Ref(), s.FinalityKey))
 			s.says(live, s.a[10], func(st *Status) { st.Finalized = s.a[5].Ref() })
 			s.restarts(DiskKept)
 			s.says(live, s.branch(s.a[4], 9)[9])
@@ -208,7 +208,7 @@ func TestStories(t *testing.T) {
 		{"a move to a lighter branch that is final", "", func(s *story) {
 			s.says(live, s.a[10])
 			light := s.branch(s.a[4], 2)
-			s.c.Certified(chain.SignCertificate(refchain.ChainID, light[1].Ref(), s.FinalityKey))
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), light[1].Ref(), s.FinalityKey))
 			s.says(live, light[2])
 		}},
 		{"halting for no reason", "5: halted", func(s *story) { s.says(record.Halted, s.a[3]) }},

@@ -102,7 +102,7 @@ func (t *template) finalize(ctx context.Context) error {
 	if last < 0 {
 		return nil
 	}
-	certificate := chain.SignCertificate(t.r.chain.Genesis.ChainID, t.recent[last], t.r.chain.FinalityKey)
+	certificate := chain.SignCertificate(t.r.chain.Genesis.Network(), t.recent[last], t.r.chain.FinalityKey)
 	t.recent = t.recent[last+1:]
 	t.r.checker.Certified(certificate)
 	return t.client.SubmitCertificate(ctx, certificate)

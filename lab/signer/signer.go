@@ -210,7 +210,7 @@ func (s *Signer) fields(l *link, at time.Duration) *chain.Fields {
 // childOf is the fields of a block, less its state root.
 func (s *Signer) childOf(parent *chain.Fields, parentHash chain.Hash, b *chain.Block, at time.Duration) *chain.Fields {
 	return &chain.Fields{
-		ChainID: parent.ChainID, Height: parent.Height + 1, Parent: parentHash,
+		Network: s.Genesis.Network(), Height: parent.Height + 1, Parent: parentHash,
 		TimeMs: uint64(s.zero.Add(at).UnixMilli()), Weight: parent.Weight + 1 + s.rand.Uint64N(s.plan.Chain.MaxWeight),
 		BodyHash: b.Body.Hash(), BodyLen: uint32(len(b.Body.Bytes())),
 		DiffHash: b.Diff.Hash(), DiffLen: uint32(len(b.Diff.Bytes())),
@@ -247,7 +247,7 @@ func (s *Signer) finalize() *chain.Certificate {
 		return nil
 	}
 	s.final = s.tip.ancestor(height - lag)
-	s.certificate = chain.SignCertificate(s.Genesis.ChainID, s.final.Header.Ref(), s.FinalityKey)
+	s.certificate = chain.SignCertificate(s.Genesis.Network(), s.final.Header.Ref(), s.FinalityKey)
 	s.rootAt(s.tip)
 	oldest := s.final.ancestor(s.final.Header.Height - min(s.final.Header.Height, keptBelowFinality))
 	oldest.parent = nil

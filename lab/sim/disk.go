@@ -29,7 +29,7 @@ func (n *node) newDisk(held []*chain.Block) (disk, error) {
 	var certificate *chain.Certificate
 	if height, lag := uint64(len(held)-1), n.sim.plan.Chain.FinalityLag; height > lag {
 		signer := n.sim.signer
-		certificate = chain.SignCertificate(signer.Genesis.ChainID, held[height-lag].Header.Ref(), signer.FinalityKey)
+		certificate = chain.SignCertificate(signer.Genesis.Network(), held[height-lag].Header.Ref(), signer.FinalityKey)
 	}
 	if n.sim.plan.Storage == scenario.Real {
 		return newRealDisk(n, held, certificate)

@@ -1,17 +1,18 @@
 // The chain's formats and rules: "The chain" in docs/protocol/README.md.
 import { Reader, ZERO_HASH, check, fromHex, sha256, signedBy, toHex, uint } from './bytes.js'
 
-const HEADER_TAG = Buffer.from('tessel/header\x01')
-const CERTIFICATE_TAG = Buffer.from('tessel/finality\x01')
+const HEADER_TAG = Buffer.from('tessel/header\x02')
+const CERTIFICATE_TAG = Buffer.from('tessel/finality\x02')
 const MAX_PAYLOAD_BYTES = 1 << 20
 
 function parseHeader (raw) {
   const r = new Reader(raw)
-  check(r.bytes(14).equals(HEADER_TAG), 'not a header of version 1')
+  check(r.bytes(14).equals(HEADER_TAG), 'not a header of version 2')
   return {
     raw,
     hash: sha256(raw),
     chainId: r.uint64(),
+    genesisHash: r.bytes(32),
     height: r.uint64(),
     parent: r.bytes(32),
     time: r.uint64(),
@@ -35,26 +36,28 @@ export class Genesis {
     const diffHash = sha256()
     const body = Buffer.concat([diffHash, uint(4, 0)])
     this.block0 = parseHeader(Buffer.concat([
-      HEADER_TAG, uint(8, this.chainId), uint(8, 0), sha256(this.sequencers[0].key, this.finalityKey),
+      HEADER_TAG, uint(8, this.chainId), ZERO_HASH, uint(8, 0), sha256(this.sequencers[0].key, this.finalityKey),
       uint(8, json.block0.time), uint(8, 0), sha256(body), uint(4, body.length), diffHash, uint(4, 0), ZERO_HASH, ZERO_HASH
     ]))
   }
 
   verifyHeader (signed) {
-    check(signed.length === 278, 'a signed header has 278 bytes')
-    const header = { ...parseHeader(signed.subarray(0, 214)), signature: signed.subarray(214) }
+    check(signed.length === 310, 'a signed header has 310 bytes')
+    const header = { ...parseHeader(signed.subarray(0, 246)), signature: signed.subarray(246) }
     const signer = this.sequencers.findLast(s => s.fromHeight <= header.height)
     check(header.chainId === this.chainId, 'the header is of another chain')
+    check(header.genesisHash.equals(this.block0.hash), 'the header is of another launch')
     check(signer && signedBy(signer.key, header.hash, header.signature), 'the header has a bad signature')
     return header
   }
 
   verifyCertificate (bytes) {
-    check(bytes.length === 128, 'a certificate has 128 bytes')
+    check(bytes.length === 160, 'a certificate has 160 bytes')
     const r = new Reader(bytes)
     check(r.bytes(16).equals(CERTIFICATE_TAG) && r.uint64() === this.chainId, 'not a certificate of this chain')
+    check(r.bytes(32).equals(this.block0.hash), 'the certificate is of another launch')
     const final = { height: r.uint64(), hash: r.bytes(32) }
-    check(signedBy(this.finalityKey, sha256(bytes.subarray(0, 64)), r.rest), 'the certificate has a bad signature')
+    check(signedBy(this.finalityKey, sha256(bytes.subarray(0, 96)), r.rest), 'the certificate has a bad signature')
     return final
   }
 }

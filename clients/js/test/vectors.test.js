@@ -28,7 +28,7 @@ function signHash (seed, bytes) {
 function resigned (changes, seed = vectors.sequencerSeed) {
   const h = { ...header, ...changes }
   return signHash(seed, Buffer.concat([
-    raw.subarray(0, 14), uint(8, h.chainId), uint(8, h.height), h.parent, uint(8, h.time), uint(8, h.weight),
+    raw.subarray(0, 14), uint(8, h.chainId), h.genesisHash, uint(8, h.height), h.parent, uint(8, h.time), uint(8, h.weight),
     h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.chunkRoot
   ]))
 }
@@ -94,7 +94,8 @@ test('a block that is signed but breaks a rule is refused', () => {
     [/too large/, bodyOf(diff, 3, '00100000' + '00'.repeat(1 << 20)), diff],
     [/wrong length/, bodyOf(diff, 3), diff, { bodyLength: 1 }],
     [/state root/, bodyOf(diff, 3), diff, { stateRoot: ZERO_HASH }],
-    [/another chain/, bodyOf(diff, 3), diff, { chainId: 8 }]
+    [/another chain/, bodyOf(diff, 3), diff, { chainId: 8 }],
+    [/another launch/, bodyOf(diff, 3), diff, { genesisHash: ZERO_HASH }]
   ]) {
     const bytes = resigned({
       bodyHash: sha256(body), bodyLength: body.length, diffHash: sha256(payloadDiff), diffLength: payloadDiff.length, ...changes
@@ -119,7 +120,7 @@ test('a header that is forged or does not fit its parent never becomes the head'
   const child = { height: 2n, weight: 2n, parent: header.hash }
   assert.notDeepEqual((await follow(announce(signed), announce(resigned(child)))).head, header.hash)
   for (const [problem, bytes] of [
-    [/signature/, flipped(resigned(child), 250)],
+    [/signature/, flipped(resigned(child), 280)],
     [/signature/, resigned(child, vectors.finalitySeed)],
     [/height/, resigned({ ...child, height: 3n })],
     [/weight/, resigned({ ...child, weight: 1n })]
@@ -133,7 +134,7 @@ test('a header that is forged or does not fit its parent never becomes the head'
 test('the heavier branch wins, unless a certificate excludes it', async () => {
   const rival = resigned({ weight: 5n })
   const finality = ['Finality', { certificate: fromHex(vectors.certificate) }]
-  assert.deepEqual((await follow(announce(rival), announce(signed))).head, sha256(rival.subarray(0, 214)))
+  assert.deepEqual((await follow(announce(rival), announce(signed))).head, sha256(rival.subarray(0, 246)))
   assert.deepEqual((await follow(announce(rival), announce(signed), finality)).head, header.hash)
   assert.deepEqual((await follow(announce(signed), finality, announce(rival))).head, header.hash)
 })
