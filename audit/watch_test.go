@@ -1,9 +1,15 @@
 package main
 
-import "testing"
+import (
+	"encoding/json"
+	"testing"
+)
 
 func TestAWatcherCatchesWhatLeaksFromABranchBeingValidated(t *testing.T) {
 	s := &story{run: &run{}, signer: newSigner(1)}
+	if err := json.Unmarshal(s.genesisFile(), &s.genesis); err != nil {
+		t.Fatal(err)
+	}
 	root := &draft{link: &link{header: header{ref: ref{Hash: zero}}}, valid: true}
 	s.drafts.Store(zero, root)
 	s.busy = 50
