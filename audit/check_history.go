@@ -7,9 +7,17 @@ import (
 	"slices"
 )
 
-// farBehind reports whether a better chain that needs more than 3 blocks applied had been signed.
+// farBehind reports whether a better chain had been signed that needs more than 64 blocks
+// applied, or more than 3 with a tip signed over 6 s after the fork, or that may be certified more than 3 above the head.
 func (c *checker) farBehind(head *link, by int64) bool {
-	return c.signed(func(l *link) bool { return l.Time <= by && l.beats(head) && l.Height-l.fork(head).Height > 3 })
+	return c.mayBeFinal(head.Height+4, by) || c.signed(func(l *link) bool {
+		if l.Time > by || !l.beats(head) {
+			return false
+		}
+		fork := l.fork(head)
+		blocks := l.Height - fork.Height
+		return blocks > 64 || blocks > 3 && l.Time-fork.Time > 6_000
+	})
 }
 
 // fellBehind reports whether the node was far behind at a status, or at a head that it then showed.

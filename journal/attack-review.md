@@ -66,6 +66,8 @@ This one took what the first had left unfixed, and the address book's draws and 
 
 ### The header that leads nowhere
 
+This section is history. Promise 3 has since changed, and a starting node now gets the same 10 s: see [liveness.md](liveness.md).
+
 A starting node may answer only once it knows of nothing better than its head. A running one that lacks a heavier chain answers *again* after 10 s.
 
 - **Give a starting node the same 10 s.** Rejected. The promise about a start has no such exception, and it is the stronger on purpose: a node that has just

@@ -50,7 +50,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, lonely, deadEnd, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
+		halted, diskSpace, clock, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -185,20 +185,8 @@ func lonely(e evidence) (f *api.Finding) {
 	return f
 }
 
-func deadEnd(e evidence) *api.Finding {
-	h := e.Chain.DeadEnd
-	if h == nil {
-		return nil
-	}
-	return finding(api.Problem, "dead-end",
-		fmt.Sprintf("The node follows a fresh chain, but may not begin to answer: the sequencer has also signed the heavier header %s, dated %s, and no peer sends its blocks.",
-			h.Ref(), time.UnixMilli(int64(min(h.TimeMs, 1<<53))).UTC().Format(time.RFC3339)),
-		fmt.Sprintf("This ends when they come, when the chain outweighs it, or at the latest when a block signed %s after it is final. Tell the sequencer's operator. ", e.MaxHeadAge)+
-			"If that branch was abandoned, restart with --allow-stale-start to answer at once.")
-}
-
 func stuck(e evidence) *api.Finding {
-	if e.Fetch.Stuck == "" || e.Chain.DeadEnd != nil || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+	if e.Fetch.Stuck == "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}
 	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",

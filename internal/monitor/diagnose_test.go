@@ -61,7 +61,6 @@ var ailments = []struct {
 	{"no-bootstrap", func(e *evidence) { e.alone(peerset.Counters{}); e.Contacts = 0 }},
 	{"nothing-to-dial", func(e *evidence) { e.alone(peerset.Counters{}) }},
 	{"no-peers", func(e *evidence) { e.alone(peerset.Counters{Dials: 9, DialFailures: 9}); e.Fetch.Stuck = "no peer" }},
-	{"dead-end", func(e *evidence) { e.Chain.DeadEnd, e.Fetch.Stuck = headerAt(1<<60, e.At), "no peer" }},
 	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
 	{"no-new-blocks", func(e *evidence) { e.headIs(2 * time.Minute) }},
 	{"no-new-blocks", func(e *evidence) { e.Chain.Mode = stages.Syncing; e.headIs(20 * time.Second) }},

@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -8,9 +9,17 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 )
 
-// dataPatience is how long a node refuses queries for a heavier chain that sends
-// no block data. It is the most that a withheld chain can cost.
-const dataPatience = 10 * time.Second
+// The figures of promise 3. A heavier chain is distant, and makes the node refuse
+// queries, if it needs more than distantBlocks applied, or more than tipBlocks
+// with a tip signed over distantTime after the fork. Blocks alone would not do:
+// on a fast chain, a node across the world is always several behind.
+const (
+	distantBlocks = 64
+	distantTime   = 6 * time.Second
+	// dataPatience is how long a node refuses queries for a distant chain that
+	// sends no block data. It is the most that a withheld chain can cost.
+	dataPatience = 10 * time.Second
+)
 
 // Mode says whether a node answers queries, and if not, why.
 type Mode string
@@ -24,7 +33,8 @@ const (
 
 type liveness struct {
 	start    time.Time
-	started  bool   // the node has been live since its start
+	started  bool   // the node has adopted a fresh head that was signed after its start
+	answered bool   // it has been live since its start
 	stuck    string // as the fetcher says
 	expelled uint64 // the height of a certificate that took the head away
 	// A refusal lasts while the node is behind and lastData is recent.
@@ -36,10 +46,6 @@ type liveness struct {
 	// withheld is the first block that was missing when patience last ran out.
 	// While it still is, headers above it start no new refusal.
 	withheld *node
-	// awaited is the better header that has held up the start since awaitedSince.
-	// It is also deadEnd once that has lasted, if nothing else is in the way.
-	awaited, deadEnd *chain.Header
-	awaitedSince     time.Time
 }
 
 // Stuck adds to a syncing node's reason why its download stands still, or with
@@ -61,16 +67,45 @@ func (s *Stages) heaviest() *chain.Header {
 	return top
 }
 
-// distant reports whether a tip beats the head, and needs more than tipBlocks
-// applied. For a fragment that is known only from a lower bound.
+// isFar reports whether a header is distant from the last block that its chain
+// shares with the head's.
+func isFar(tip, fork *chain.Header) bool {
+	blocks := tip.Height - min(tip.Height, fork.Height)
+	span := tip.TimeMs - min(tip.TimeMs, fork.TimeMs)
+	return blocks > distantBlocks || blocks > tipBlocks && span > uint64(distantTime.Milliseconds())
+}
+
+// latestFork is the last block that n's chain shares with the head's. For a
+// fragment it is the last that they could share.
+func (s *Stages) latestFork(n *node) *chain.Header {
+	var fork *node
+	if n.Attached() {
+		fork = s.tree.Fork(s.head, n)
+	} else {
+		bottom := n
+		for bottom.Previous() != nil && n.Height-bottom.Height < distantBlocks {
+			bottom = bottom.Previous()
+		}
+		// The parent of the bottom is not held, so it is not on the head's chain either.
+		fork = s.tree.Ancestor(s.head, min(s.head.Height, bottom.Height-min(bottom.Height, 2)))
+	}
+	return cmp.Or(fork, s.tree.Root()).Header
+}
+
+// distant reports whether a tip beats the head, and is far enough from it for
+// the node to refuse queries.
 func (s *Stages) distant(tip *node) bool {
-	if !tip.Beats(s.head.Header) {
-		return false
+	return tip.Beats(s.head.Header) && isFar(tip.Header, s.latestFork(tip))
+}
+
+// unlinkedBlocks is how far above the head there is a certificate from which no
+// headers lead down to it yet.
+func (s *Stages) unlinkedBlocks() uint64 {
+	if len(s.progress.Final) == 1 {
+		return 0
 	}
-	if tip.Attached() {
-		return tip.Height-s.tree.Fork(s.head, tip).Height > tipBlocks
-	}
-	return tip.Height > s.head.Height+tipBlocks || s.tree.Ancestor(tip, tip.Height-min(tip.Height, tipBlocks-1)) != nil
+	top := s.finalTop().Height
+	return top - min(top, s.head.Height)
 }
 
 // inDoubt reports whether a certificate has taken the head away, and may yet take
@@ -78,8 +113,13 @@ func (s *Stages) distant(tip *node) bool {
 func (s *Stages) inDoubt() bool { return s.progress.Final[0].Last < s.liveness.expelled }
 
 func (s *Stages) isBehind() bool {
-	return s.distant(s.tree.Heaviest()) || s.distant(s.tree.Best()) || s.inDoubt() ||
-		max(s.heaviest().Height, s.finalTop().Height) > s.head.Height+tipBlocks
+	if s.inDoubt() || s.unlinkedBlocks() > tipBlocks || s.finalTop().Height > s.head.Height+distantBlocks {
+		return true
+	}
+	if top := s.heaviest(); top == s.far && isFar(top, s.head.Header) {
+		return true
+	}
+	return s.distant(s.tree.Heaviest()) || s.distant(s.tree.Best())
 }
 
 // fed notes verified block data. It renews a refusal only if it belongs to a
@@ -87,7 +127,8 @@ func (s *Stages) isBehind() bool {
 func (s *Stages) fed(n *node) {
 	onBest := s.tree.OnBest(n)
 	s.wanting.fed = s.wanting.fed || onBest
-	if n.Height > s.head.Height+tipBlocks || onBest && (s.distant(s.tree.Best()) || s.inDoubt()) {
+	bestIsAwaited := s.distant(s.tree.Best()) || s.inDoubt()
+	if isFar(n.Header, s.head.Header) || onBest && bestIsAwaited {
 		l, now := &s.liveness, s.env.Now()
 		if l.unfed = l.lastData; !l.behind {
 			l.unfed = now
@@ -156,7 +197,8 @@ func (s *Stages) onlyWithheldIsLeft() bool {
 
 // mode decides whether queries may be answered.
 func (s *Stages) mode() (Mode, string) {
-	switch s.liveness.deadEnd = nil; {
+	s.noteStart()
+	switch {
 	case s.failed != nil:
 		return Halted, s.failed.Error()
 	case s.halt != "":
@@ -172,54 +214,25 @@ func (s *Stages) mode() (Mode, string) {
 	case s.fetching():
 		return Syncing, s.fetchingReason() + s.replayer.diskAdvice()
 	}
-	if l := &s.liveness; !l.started && !s.config.AllowStaleStart {
-		signed := time.UnixMilli(int64(s.head.TimeMs))
-		fresh := s.head.Height > 0 && !signed.Before(l.start.Truncate(time.Millisecond)) && !isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge)
-		if better := s.better(); better != l.awaited {
-			l.awaited, l.awaitedSince = better, s.env.Now()
-		}
-		switch {
-		case fresh && l.awaited != nil && s.env.Now().Sub(l.awaitedSince) >= dataPatience:
-			l.deadEnd = l.awaited
-			return Syncing, fmt.Sprintf("following a fresh chain, but the sequencer has also signed the heavier header %s, whose blocks no peer sends", l.awaited.Ref())
-		case l.awaited != nil || s.finalTop().Height > s.head.Height:
-			return Syncing, "waiting for peers to send the blocks of a heavier chain" + s.replayer.diskAdvice()
-		case !fresh:
-			return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
-		}
-		l.started = true
+	switch l := &s.liveness; {
+	case s.config.AllowStaleStart || l.answered:
+	case !l.started:
+		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
+	case s.unlinkedBlocks() > 0:
+		return Syncing, "linking the head to the latest certificate"
 	}
+	s.liveness.answered = true
 	return Live, ""
 }
 
-// better returns the heaviest signed header that beats the head, and may be on a
-// chain that fork choice allows.
-func (s *Stages) better() *chain.Header {
-	top, best := s.heaviest(), s.head.Header
-	if !top.Beats(best) {
-		return nil
-	} else if top == s.far && !s.predatesFinality(top) {
-		return top
+// noteStart notices the first head that ends the wait after a start.
+func (s *Stages) noteStart() {
+	l := &s.liveness
+	if l.started || !s.footing.found || s.head.Height == 0 {
+		return
 	}
-	for _, tip := range s.tree.Tips() {
-		if tip.Beats(best) && (tip.Attached() || !s.predatesFinality(tip.Header)) {
-			best = tip.Header
-		}
-	}
-	if best == s.head.Header {
-		return nil
-	}
-	return best
-}
-
-// predatesFinality reports whether a header was signed well before the finalized
-// block, and so cannot descend from it. Headers would prove that too, but nobody
-// may have them, and then a height that finality never reaches would keep every
-// node that starts from answering. The margin is for a signer's clock that steps
-// back. Nothing is ruled out by this: the chain is still fetched.
-func (s *Stages) predatesFinality(h *chain.Header) bool {
-	final := min(s.tree.Root().TimeMs, s.head.TimeMs)
-	return h.TimeMs < final && final-h.TimeMs > uint64(s.config.MaxHeadAge.Milliseconds())
+	signed := time.UnixMilli(int64(s.head.TimeMs))
+	l.started = !signed.Before(l.start.Truncate(time.Millisecond)) && !isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge)
 }
 
 func (s *Stages) fetchingReason() string {

@@ -2,8 +2,8 @@ package stages_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +11,10 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-func TestANodeSyncsUntilItsBestHeadWasSignedAfterItStarted(t *testing.T) {
+// muchLater dates a block more than six seconds after those of the usual world.
+var muchLater = signedAt(7 * time.Second)
+
+func TestANodeSyncsUntilItAdoptsAHeadSignedAfterItStarted(t *testing.T) {
 	w := newWorld()
 	n := start(t, w, stages.Config{})
 	old := w.grow(w.genesis, 2, signedAt(-time.Second))
@@ -24,61 +27,55 @@ func TestANodeSyncsUntilItsBestHeadWasSignedAfterItStarted(t *testing.T) {
 	n.wantMode(stages.Syncing)
 
 	fresh := w.grow(late, 2, signedAt(2*time.Minute))
-	n.OfferHeaders(fresh.Header)
-	n.push(fresh.parent)
+	n.OfferHeaders(fresh.parent.Header, fresh.Header)
 	n.wantMode(stages.Syncing)
-	n.push(fresh)
+	n.push(fresh.parent)
 	n.wantMode(stages.Live)
 }
 
-func TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt(t *testing.T) {
+func TestADistantNodeOnAFastChainGoesLiveAndStaysLive(t *testing.T) {
+	const interval, lag = 200 * time.Millisecond, 8
+	w := newWorld()
+	n := start(t, w, stages.Config{})
+	tip := w.genesis
+	for height := uint64(1); height < 100; height++ {
+		n.pass(interval)
+		tip = w.grow(tip, 1, signedAt(time.Duration(height)*interval))
+		n.OfferHeaders(tip.Header)
+		if height > lag {
+			n.push(tip.at(height - lag))
+			n.wantMode(stages.Live)
+		}
+	}
+}
+
+func TestAHeaderThatLeadsNowhereHoldsUpAStartForTenSeconds(t *testing.T) {
 	w := newWorld()
 	absurd := func(f *chain.Fields) { f.Height, f.Weight, f.Parent = 1<<60, 1<<60, chain.Hash{1} }
 	n := start(t, w, stages.Config{})
-	n.OfferHeaders(w.grow(w.genesis, 1, absurd).Header)
+	n.OfferHeaders(w.grow(w.genesis, 1, absurd, signedAt(time.Hour)).Header)
 	tip := w.genesis
-	extend := func(at time.Duration) {
-		n.pass(epoch.Add(at).Sub(n.env.Now()))
-		tip = w.grow(tip, 1, signedAt(at))
+	for second := range 20 {
+		tip = w.grow(tip, 1, signedAt(time.Duration(second)*time.Second))
 		n.push(tip)
-		n.pass(11 * time.Second)
+		if second < 10 {
+			n.wantMode(stages.Syncing)
+		} else {
+			n.wantMode(stages.Live)
+		}
+		n.pass(time.Second)
 	}
-	extend(30 * time.Second)
-	n.certify(tip) // within the margin for clocks
-	n.wantMode(stages.Syncing)
-	extend(2 * time.Minute)
-	n.wantMode(stages.Syncing)
-
-	// A lighter header that is recent still counts.
-	next := w.grow(tip, 2, signedAt(2*time.Minute))
-	n.OfferHeaders(next.Header)
-	n.OfferCertificate(tip.certificate())
-	n.pass(time.Second)
-	n.wantMode(stages.Syncing)
-	n.push(next.parent, next)
-	n.pass(11 * time.Second)
-	n.wantMode(stages.Live)
 }
 
-func TestAStartThatOnlyADeadEndHoldsUpNamesIt(t *testing.T) {
+func TestAStartWaitsUntilItsHeadIsKnownToAgreeWithFinality(t *testing.T) {
 	w := newWorld()
 	n := start(t, w, stages.Config{})
-	bait := w.grow(w.genesis, 2, heavier(1000))
-	n.OfferHeaders(bait.Header)
-	tip := w.grow(w.genesis, 1, signedAt(time.Second))
-	if n.push(tip); n.Status().DeadEnd != nil {
-		t.Error("its blocks were given no time to come")
-	}
-	n.pass(11 * time.Second)
-	n.push(w.grow(tip, 1, signedAt(11*time.Second)))
+	tip := w.grow(w.genesis, 3)
+	n.OfferCertificate(tip.certificate())
+	n.push(tip.at(1))
 	n.wantMode(stages.Syncing)
-	if s := n.Status(); s.DeadEnd == nil || !strings.Contains(s.Reason, bait.ref().String()) {
-		t.Errorf("the reason is %q", s.Reason)
-	}
-	n.push(bait.parent, bait)
-	if s := n.Status(); s.DeadEnd != nil {
-		t.Errorf("with its blocks the reason is %q", s.Reason)
-	}
+	n.OfferHeaders(tip.parent.Header, tip.Header)
+	n.wantMode(stages.Live)
 }
 
 func TestAStaleStartMayBeAllowed(t *testing.T) {
@@ -95,31 +92,67 @@ func TestAnOldHeadIsStaleButStillAnswers(t *testing.T) {
 	}
 }
 
-func TestQueriesAreRefusedOnlyForMoreThanThreeBlocks(t *testing.T) {
-	w, n, tip := following(t, 5)
-	ahead := w.grow(tip, 4)
-	n.OfferHeaders(ahead.parent.Header)
-	n.wantMode(stages.Live)
-	n.OfferHeaders(ahead.Header)
-	n.wantMode(stages.Syncing)
-	n.push(ahead.at(6))
-	n.wantMode(stages.Live)
-	n.push(ahead.after(6)...)
+func TestQueriesAreRefusedOnlyForAChainThatIsFarAheadInBlocksOrInTime(t *testing.T) {
+	const forkTime = time.Millisecond
+	for _, c := range []struct {
+		name        string
+		fork, count int
+		after       time.Duration
+		want        stages.Mode
+	}{
+		{"three blocks in an hour", 5, 3, time.Hour, stages.Live},
+		{"four blocks in six seconds", 5, 4, 6 * time.Second, stages.Live},
+		{"four blocks in more", 5, 4, 6*time.Second + time.Millisecond, stages.Syncing},
+		{"64 blocks at once", 5, 64, 0, stages.Live},
+		{"65 blocks at once", 5, 65, 0, stages.Syncing},
+		{"one higher, but four to apply", 2, 4, 7 * time.Second, stages.Syncing},
+		{"a rival of three", 3, 3, 7 * time.Second, stages.Live},
+		{"a quick rival of 65", 2, 65, 0, stages.Syncing},
+	} {
+		for _, attached := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, attached %t", c.name, attached), func(t *testing.T) {
+				w, n, tip := following(t, 5)
+				blocks := w.grow(tip.at(uint64(c.fork)), c.count, signedAt(forkTime+c.after)).after(uint64(c.fork))
+				if !attached {
+					blocks = blocks[1:]
+				}
+				for _, b := range blocks {
+					n.OfferHeaders(b.Header)
+				}
+				n.wantMode(c.want)
+			})
+		}
+	}
+}
 
-	for _, b := range w.grow(ahead.at(6), 4).after(6) { // one higher, but four to apply
+func TestTheRefusalIsTimedFromTheForkAndEndsThreeBlocksFromTheTip(t *testing.T) {
+	w, n, fork := following(t, 5)
+	n.push(w.grow(fork, 2, muchLater).after(5)...)
+	rival := w.grow(fork, 4, muchLater)
+	for _, b := range rival.after(5) {
 		n.OfferHeaders(b.Header)
 	}
 	n.wantMode(stages.Syncing)
+	n.push(rival.after(5)...)
+
+	ahead := w.grow(rival, 5, signedAt(time.Minute))
+	for _, b := range w.grow(ahead, 3, signedAt(2*time.Minute)).after(9) {
+		n.OfferHeaders(b.Header)
+	}
+	n.push(ahead.parent.after(9)...)
+	n.wantMode(stages.Syncing)
+	n.push(ahead)
+	n.wantMode(stages.Live)
 }
 
 func TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem(t *testing.T) {
 	w, n, tip := following(t, 5)
-	withheld := w.grow(tip, 6)
+	withheld := w.grow(tip, 6, muchLater)
 	for _, b := range withheld.after(5) {
 		n.OfferHeaders(b.Header)
 	}
 	n.pass(9 * time.Second)
-	withheld = w.grow(withheld, 1)
+	withheld = w.grow(withheld, 1, muchLater)
 	n.OfferHeaders(withheld.Header)
 	n.wantMode(stages.Syncing)
 	n.pass(time.Second)
@@ -129,7 +162,7 @@ func TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem(t *testing.T) {
 		n.push(b)
 		n.wantMode(stages.Live)
 	}
-	withheld = w.grow(withheld, 1, heavier(9))
+	withheld = w.grow(withheld, 1, heavier(9), muchLater)
 	n.OfferHeaders(withheld.Header)
 	n.wantMode(stages.Live)
 
@@ -141,13 +174,13 @@ func TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem(t *testing.T) {
 
 func TestAnotherChainsDataDoesNotRenewTheRefusalForAWithheldOne(t *testing.T) {
 	w, n, tip := following(t, 5)
-	for _, b := range w.grow(tip, 6, heavier(100)).after(6) { // with a gap at 6
+	for _, b := range w.grow(tip, 6, heavier(100), muchLater).after(6) { // with a gap at 6
 		n.OfferHeaders(b.Header)
 	}
 	n.pass(10 * time.Second)
 	n.wantMode(stages.Live)
 
-	honest := w.grow(tip, 6)
+	honest := w.grow(tip, 6, muchLater)
 	blocks := honest.after(5)
 	slices.Reverse(blocks)
 	n.push(blocks...)
@@ -173,12 +206,12 @@ func TestStateIsAnsweredFromFinalizedToHeadOnly(t *testing.T) {
 
 func TestAnInvalidBlockDoesNotProlongTheWaitForAWithheldChain(t *testing.T) {
 	w, n, tip := following(t, 5)
-	n.OfferHeaders(w.grow(tip, 6, heavier(9)).Header)
+	n.OfferHeaders(w.grow(tip, 6, heavier(9), muchLater).Header)
 	light := w.grow(tip, 3)
 	n.push(light.after(5)...)
 	n.push(w.grow(w.genesis, 1, heavier(20))) // the head is now short and heavy
 	n.pass(9 * time.Second)
-	n.push(w.grow(light, 1, heavier(20), wrongRoot))
+	n.push(w.grow(light, 1, heavier(20), muchLater, wrongRoot))
 	n.wantMode(stages.Syncing)
 	n.pass(time.Second)
 	n.wantMode(stages.Live)

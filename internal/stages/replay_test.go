@@ -154,7 +154,7 @@ func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
 func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 	for want, plan := range map[string]state.Plan{"too small for the state": {LackingBytes: 5e9}, "for want of disk": {CrampedBytes: 5e9}} {
 		w := newWorld()
-		tip, n := w.grow(w.genesis, 100), spilling(t, w, vfs.NewCrashableMem())
+		tip, n := w.grow(w.genesis, 100, everyTwoSeconds), spilling(t, w, vfs.NewCrashableMem())
 		n.plan = plan
 		n.mustBoot()
 		serveUntil(n, tip, func(s stages.Status) bool { return s.Window.Plan == plan })

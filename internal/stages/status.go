@@ -18,8 +18,6 @@ type Status struct {
 	Base      chain.Ref
 	Target    chain.Ref // the best signed header known, attached or not
 	Certified chain.Ref // the highest certificate's block
-	// DeadEnd is a heavier header whose blocks do not come, if it is all that keeps a starting node from answering.
-	DeadEnd *chain.Header
 	// Saved is the height up to which each stage is durable without a gap, on
 	// the best chain.
 	Saved struct{ Headers, Bodies, Diffs uint64 }
@@ -66,10 +64,10 @@ type published struct {
 
 func (s *Stages) publish() {
 	p := &published{found: s.footing.found, recent: s.recent, final: s.durable.Final[0], kept: s.progress.Kept}
-	if p.Mode, p.Reason = s.mode(); p.Mode == Syncing && s.liveness.stuck != "" && s.liveness.deadEnd == nil {
+	if p.Mode, p.Reason = s.mode(); p.Mode == Syncing && s.liveness.stuck != "" {
 		p.Reason += "; " + s.liveness.stuck
 	}
-	p.Base, p.Counters, p.DeadEnd = s.progress.Base, s.counters, s.liveness.deadEnd
+	p.Base, p.Counters = s.progress.Base, s.counters
 	if !p.found {
 		p.recent, p.Base = []*chain.Header{s.genesis.Header}, chain.Ref{}
 	}

@@ -104,6 +104,8 @@ func signedAt(d time.Duration) func(*chain.Fields) {
 	return func(f *chain.Fields) { f.TimeMs = uint64(epoch.Add(d).UnixMilli()) }
 }
 
+func everyTwoSeconds(f *chain.Fields) { signedAt(time.Duration(f.Height) * 2 * time.Second)(f) }
+
 // env runs jobs and timers one at a time, in a seeded order. A job's done comes
 // some steps after its Run, as in a node.
 type env struct {

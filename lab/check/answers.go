@@ -12,8 +12,10 @@ import (
 
 // The figures of promise 3.
 const (
-	mayLagBlocks = 3                // that a live node may have left to apply
-	mayRefuseFor = 10 * time.Second // without verified block data
+	mayLagBlocks      = 3  // that a live node may always have left to apply
+	mayLagQuickBlocks = 64 // that it may have left, if they were signed within mayLagMs of the fork
+	mayLagMs          = 6000
+	mayRefuseFor      = 10 * time.Second // without verified block data
 )
 
 // liveness is what the node has shown since its last start.
@@ -157,14 +159,17 @@ func (n *Node) answersAt(from, to time.Duration, head *block) {
 // checkState judges whether the node may be in the state that it reports.
 func (n *Node) checkState(at time.Duration, s Status, head *block) {
 	t := n.c.chain
-	if s.State != record.Live || s.Headers <= head.Height+mayLagBlocks {
+	far := t.allFarAt(s.Headers, head)
+	if s.State != record.Live || !far {
 		n.behindSince = 0
 	}
 	switch s.State {
 	case record.Live:
 		n.dataAt = at
 		n.answersAt(at-s.Took, at, head)
-		n.checkNotFetching(at, s)
+		if far {
+			n.checkNotFetching(at, s)
+		}
 	case record.Halted:
 		if !t.conflict && (n.cfg.Checkpoint == nil || n.checkpoint() != nil && !n.checkpoint().invalid && !t.excluded(n.checkpoint())) {
 			n.broke(5, at, "halted, though no certificates conflict")
@@ -175,7 +180,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 		}
 		if n.status.State == record.Live {
 			if n.dataAt = at; !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
-				n.broke(3, at, "refuses queries at %s, though nothing signed is more than %d blocks better", head.Ref, mayLagBlocks)
+				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
 		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
@@ -187,7 +192,6 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 // chain that is far ahead of its head.
 func (n *Node) checkNotFetching(at time.Duration, s Status) {
 	switch {
-	case s.Headers <= s.Head.Height+mayLagBlocks:
 	case n.behindSince == 0 || s.Diffs == n.behindDiffs:
 		n.behindSince, n.behindDiffs = at, s.Diffs
 	case at-n.behindSince > n.c.cfg.Slack:
@@ -199,9 +203,28 @@ func (n *Node) checkNotFetching(at time.Duration, s Status) {
 // with the given head refuse queries.
 func (t *blockTree) hasFarBetter(head *block) bool {
 	for _, l := range t.lines {
-		if tip := l.best(); tip.beats(head) && tip.Height-commonAncestor(tip, head).Height > mayLagBlocks {
+		if tip := l.best(); tip.beats(head) && isFar(tip, commonAncestor(tip, head)) {
 			return true
 		}
 	}
-	return t.excluded(head)
+	return t.excluded(head) || t.final.Height > head.Height+mayLagBlocks
+}
+
+// allFarAt reports whether every block at a height is far ahead of a head. A
+// status gives the height of the saved headers, but not their branch.
+func (t *blockTree) allFarAt(height uint64, head *block) bool {
+	if height <= head.Height+mayLagBlocks {
+		return false
+	}
+	return !slices.ContainsFunc(t.lines, func(l *line) bool {
+		b := l.tip().at(height)
+		return b != nil && !isFar(b, commonAncestor(b, head))
+	})
+}
+
+// isFar reports whether a tip is so far from a fork that a node must not answer
+// while it fetches the blocks between.
+func isFar(tip, fork *block) bool {
+	blocks := tip.Height - fork.Height
+	return blocks > mayLagQuickBlocks || blocks > mayLagBlocks && tip.timeMs > fork.timeMs+mayLagMs
 }

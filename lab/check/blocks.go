@@ -23,7 +23,7 @@ type block struct {
 	chain.Ref
 	parent           *block
 	line             *line
-	weight           uint64
+	weight, timeMs   uint64
 	root             chain.Hash
 	bodyLen, diffLen uint32
 	invalid          bool // itself or through an ancestor
@@ -93,7 +93,7 @@ type blockTree struct {
 
 func newBlockTree(cfg Config) *blockTree {
 	h := cfg.Genesis.Block().Header
-	zero := &block{Ref: h.Ref(), line: new(line), signedAt: longAgo, firstHeld: longAgo}
+	zero := &block{Ref: h.Ref(), line: new(line), timeMs: h.TimeMs, signedAt: longAgo, firstHeld: longAgo}
 	zero.line.blocks = []*block{zero}
 	t := &blockTree{genesis: cfg.Genesis, byHash: map[chain.Hash]*block{zero.Hash: zero}, lines: []*line{zero.line}, final: zero}
 	if !cfg.NoReplay {
@@ -113,7 +113,7 @@ func (t *blockTree) add(b *chain.Block, at time.Duration) *block {
 		return nil
 	}
 	added := &block{
-		Ref: h.Ref(), parent: parent, line: parent.line, weight: h.Weight, root: h.StateRoot, bodyLen: h.BodyLen, diffLen: h.DiffLen,
+		Ref: h.Ref(), parent: parent, line: parent.line, weight: h.Weight, timeMs: h.TimeMs, root: h.StateRoot, bodyLen: h.BodyLen, diffLen: h.DiffLen,
 		invalid: parent.invalid || h.Weight <= parent.weight, signedAt: at, firstHeld: never,
 	}
 	if parent.line.tip() != parent {

@@ -39,10 +39,13 @@ type story struct {
 	*Node
 	a   []*chain.Header
 	now time.Duration
+	// intervalMs is between the dates of the blocks that are signed next. No two
+	// are alike, so that siblings differ.
+	intervalMs uint64
 }
 
 func newStory() *story {
-	s := &story{Network: refchain.NewNetwork(1)}
+	s := &story{Network: refchain.NewNetwork(1), intervalMs: 2000}
 	s.Node = New(Config{Genesis: s.Genesis}).Node(NodeConfig{})
 	s.a = s.branch(s.Genesis.Block().Header, 10)
 	s.Started(-time.Second, DiskKept)
@@ -53,10 +56,11 @@ func (s *story) block(h *chain.Header) *block { return s.c.chain.byHash[h.Hash()
 
 // sign gives every block the empty state's root, which is right if it has no writes.
 func (s *story) sign(parent *chain.Header, writes ...chain.Write) *chain.Header {
+	s.intervalMs++
 	diff := chain.NewDiff(writes)
 	body := chain.NewBody(nil, diff)
 	h := (&chain.Fields{
-		Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: uint64(len(s.c.chain.byHash)),
+		Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: parent.TimeMs + s.intervalMs,
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
 	}).Sign(s.SequencerKey)
 	_ = s.c.Signed(s.now, &chain.Block{Header: h, Body: body, Diff: diff})
@@ -184,6 +188,24 @@ func TestStories(t *testing.T) {
 		{"refusing three blocks from the tip", "3: refuses", func(s *story) {
 			s.says(live, s.a[7])
 			s.says(syncing, s.a[7])
+		}},
+		{"refusing 64 quick blocks from the tip", "3: refuses", func(s *story) {
+			s.intervalMs = 0
+			s.branch(s.a[10], 64)
+			s.says(live, s.a[10])
+			s.says(syncing, s.a[10])
+		}},
+		{"answering 64 quick blocks from the tip", "", func(s *story) {
+			s.intervalMs = 0
+			quick := s.branch(s.a[10], 64)
+			s.says(live, quick[0], func(st *Status) { st.Headers = 74 })
+			s.says(live, quick[1], func(st *Status) { st.Headers = 74 })
+		}},
+		{"answering 65 quick blocks from the tip", "3: live at", func(s *story) {
+			s.intervalMs = 0
+			quick := s.branch(s.a[10], 66)
+			s.says(live, quick[0], func(st *Status) { st.Headers = 76 })
+			s.says(live, quick[1], func(st *Status) { st.Headers = 76 })
 		}},
 		{"refusing on headers alone", "3: still refuses", func(s *story) {
 			s.says(live, s.a[1])

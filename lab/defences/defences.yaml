@@ -41,9 +41,6 @@
   old: 'return left > 0'
   new: 'return true'
   test: TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem
-- name: Finality dismisses a header that leads nowhere
-  never: 'h.TimeMs < final'
-  test: TestAHeaderThatLeadsNowhereHoldsUpAStartOnlyUntilFinalityIsLaterThanIt
 
 # The address book.
 - name: One source fills at most 128 entries
