@@ -19,7 +19,7 @@ const module = "github.com/tessel-network/tessel/"
 // line and those before it. A name that ends in a slash covers all below it.
 var layers = [][]string{
 	{"audit"}, // shares no code with what it audits
-	{"chain", "coding", "proof", "wire", "api", "seal"},
+	{"chain", "coding", "segment", "proof", "wire", "api", "seal"},
 	{"internal/machine", "internal/governor", "internal/spray", "internal/refchain", "internal/batchhash", "internal/durable", "internal/hugepages", "internal/units", "internal/unixsock", "internal/version"},
 	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},
 	policies,

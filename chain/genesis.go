@@ -112,14 +112,23 @@ func (g *Genesis) Network() Network {
 	return *known
 }
 
+// SequencerKey is the key that signs the block at a height, and its segments.
+func (g *Genesis) SequencerKey(height uint64) ed25519.PublicKey {
+	return ed25519.PublicKey(g.sequencerAt(height).PublicKey)
+}
+
+func (g *Genesis) sequencerAt(height uint64) *Sequencer {
+	i := len(g.Sequencers) - 1
+	for i > 0 && g.Sequencers[i].FromHeight > height {
+		i--
+	}
+	return &g.Sequencers[i]
+}
+
 // VerifyHeader returns ErrMismatch unless the sequencer of the header's height
 // signed it for this network. Block 0 is not signed and never passes.
 func (g *Genesis) VerifyHeader(h *Header) error {
-	i := len(g.Sequencers) - 1
-	for i > 0 && g.Sequencers[i].FromHeight > h.Height {
-		i--
-	}
-	if h.Network != g.Network() || h.Height == 0 || !signedBy(&g.Sequencers[i].PublicKey, h.hash, h.signature[:], &h.signer) {
+	if h.Network != g.Network() || h.Height == 0 || !signedBy(&g.sequencerAt(h.Height).PublicKey, h.hash, h.signature[:], &h.signer) {
 		return fmt.Errorf("header %s: %w", h.Ref(), ErrMismatch)
 	}
 	return nil

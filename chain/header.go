@@ -32,8 +32,17 @@ type Fields struct {
 	DiffHash  Hash
 	DiffLen   uint32
 	StateRoot Hash
+	// Attempt and Segments name the run of segments that carries the block, and
+	// count them. They serve propagation only and never decide validity. A block
+	// with no segments can only be fetched by hash.
+	Attempt  uint64
+	Segments uint16
+	// Reserved is zero for now, and is ignored. It lets propagation change again
+	// without a new version of the header.
+	Reserved [22]byte
 	// ChunkRoot commits to the block's coded chunks. It serves propagation
 	// only and never decides validity; zero means that the block has none.
+	// Any other value is encoded in place of the three fields above.
 	ChunkRoot Hash
 }
 
@@ -49,7 +58,12 @@ func (f *Fields) Raw() []byte {
 	b = be.AppendUint32(append(b, f.BodyHash[:]...), f.BodyLen)
 	b = be.AppendUint32(append(b, f.DiffHash[:]...), f.DiffLen)
 	b = append(b, f.StateRoot[:]...)
-	return append(b, f.ChunkRoot[:]...)
+	if f.ChunkRoot != (Hash{}) {
+		return append(b, f.ChunkRoot[:]...)
+	}
+	b = be.AppendUint64(b, f.Attempt)
+	b = be.AppendUint16(b, f.Segments)
+	return append(b, f.Reserved[:]...)
 }
 
 // Sign makes a header of the fields.
@@ -89,7 +103,13 @@ func DecodeHeader(b []byte) (*Header, error) {
 	h.TimeMs, h.Weight = be.Uint64(next(8)), be.Uint64(next(8))
 	h.BodyHash, h.BodyLen = Hash(next(32)), be.Uint32(next(4))
 	h.DiffHash, h.DiffLen = Hash(next(32)), be.Uint32(next(4))
-	h.StateRoot, h.ChunkRoot = Hash(next(32)), Hash(next(32))
+	h.StateRoot = Hash(next(32))
+	if bytes.HasSuffix(rest[:32], h.Reserved[:]) {
+		h.Attempt, h.Segments = be.Uint64(next(8)), be.Uint16(next(2))
+		copy(h.Reserved[:], next(len(h.Reserved)))
+	} else {
+		h.ChunkRoot = Hash(next(32))
+	}
 	copy(h.signature[:], rest)
 	return h, nil
 }

@@ -1,0 +1,201 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// Chunks is how many chunks every segment has. Chunk i of successive segments
+	// forms stripe i, so a route that suited one segment serves the next.
+	Chunks = 1 << depth
+	// MaxNeeded is how many different chunks rebuild a large segment.
+	MaxNeeded = Chunks / 2
+	// MaxChunkBytes bounds what Chunk.Encode returns.
+	MaxChunkBytes = chunkOverheadBytes + (maxPackedBytes+MaxNeeded-1)/MaxNeeded
+
+	depth = 6
+	// A small segment needs fewer chunks, so that each still has about usualDataBytes.
+	// With its manifest and proof, that fills two packets.
+	usualDataBytes = 2500
+	// nodeBytes is how much of each hash below the root is kept. Forging a chunk
+	// takes a second preimage. A collision could only help the sequencer to sign an
+	// inconsistent segment, which it can do anyway.
+	nodeBytes          = 20
+	proofBytes         = depth * nodeBytes
+	chunkOverheadBytes = manifestBytes + 1 + proofBytes
+)
+
+// Needed is how many different chunks rebuild the segment.
+func (m *Manifest) Needed() int { return min(MaxNeeded, (m.Bytes()+usualDataBytes-1)/usualDataBytes) }
+
+func (m *Manifest) dataBytes() int { return (m.Bytes() + m.Needed() - 1) / m.Needed() }
+
+// ChunkBytes is the length of each chunk's encoding.
+func (m *Manifest) ChunkBytes() int { return chunkOverheadBytes + m.dataBytes() }
+
+// Chunk is one coded piece of a segment. It is authentic if its manifest's
+// signature is, since the manifest's root is computed from the chunk's proof.
+type Chunk struct {
+	*Manifest
+	stripe int
+	data   []byte
+	leaf   chain.Hash
+	proof  []byte // the siblings, from the leaf upwards
+
+	whole *Segment // nil if the chunk was decoded by itself
+}
+
+// Stripe is the chunk's place in its segment.
+func (c *Chunk) Stripe() int { return c.stripe }
+
+// Encode returns the manifest without its root, the stripe, the proof and the data.
+func (c *Chunk) Encode() []byte {
+	b := c.append(make([]byte, 0, c.ChunkBytes()))
+	b = append(b, byte(c.stripe))
+	b = append(b, c.proof...)
+	return append(b, c.data...)
+}
+
+// DecodeChunk takes ownership of what Chunk.Encode wrote, and follows the proof.
+// It does not check the signature.
+func DecodeChunk(b []byte) (*Chunk, error) {
+	m, rest, err := decodeManifest(b)
+	if err != nil {
+		return nil, err
+	}
+	if len(b) != m.ChunkBytes() || rest[0] >= Chunks {
+		return nil, errors.New("a chunk has the wrong length, or names no stripe")
+	}
+	c := &Chunk{Manifest: m, stripe: int(rest[0]), proof: rest[1:][:proofBytes], data: rest[1+proofBytes:]}
+	c.leaf = leafHash(c.stripe, c.data)
+	m.root = c.leaf
+	for level := range depth {
+		sibling := c.proof[level*nodeBytes:]
+		if c.stripe>>level&1 == 0 {
+			m.root = innerHash(m.root[:], sibling)
+		} else {
+			m.root = innerHash(sibling, m.root[:])
+		}
+	}
+	return c, nil
+}
+
+// codes holds a systematic Cauchy Reed-Solomon code for each number of needed chunks.
+var codes = func() (codes [MaxNeeded + 1]func() reedsolomon.Encoder) {
+	for needed := range codes {
+		codes[needed] = sync.OnceValue(func() reedsolomon.Encoder {
+			return must(reedsolomon.New(needed, Chunks-needed,
+				reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1)))
+		})
+	}
+	return codes
+}()
+
+// newShards returns one buffer, and the place in it of each chunk's data.
+func newShards(m *Manifest) (buffer []byte, shards [][]byte) {
+	size := m.dataBytes()
+	buffer = make([]byte, Chunks*size)
+	shards = make([][]byte, Chunks)
+	for i := range shards {
+		shards[i] = buffer[i*size:][:size:size]
+	}
+	return buffer, shards
+}
+
+// encode codes packed content, and sets the manifest's root.
+func encode(m *Manifest, packed []byte) *Segment {
+	buffer, shards := newShards(m)
+	copy(buffer, packed)
+	if err := codes[m.Needed()]().Encode(shards); err != nil {
+		panic(err) // only for shards of unequal size
+	}
+	s := &Segment{Manifest: m, packed: buffer[:len(packed)]}
+	m.root = s.commit(shards, new([Chunks]*Chunk))
+	return s
+}
+
+// Rebuild makes a whole segment from at least Needed chunks with equal manifests.
+// They are indexed by stripe, and absent ones are nil.
+func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
+	count := 0
+	var whole *Segment
+	for _, c := range held {
+		if c != nil {
+			count++
+			whole = c.whole
+		}
+	}
+	if count < m.Needed() {
+		return nil, fmt.Errorf("%d chunks are too few to rebuild a segment that needs %d", count, m.Needed())
+	}
+	if whole != nil {
+		return whole, nil // the chunks never left this process, as in a simulation
+	}
+	buffer, shards := newShards(m)
+	for i, c := range held {
+		if c == nil {
+			shards[i] = shards[i][:0] // the library fills it in place
+		} else {
+			copy(shards[i], c.data)
+		}
+	}
+	if err := codes[m.Needed()]().Reconstruct(shards); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInconsistent, err)
+	}
+	s := &Segment{Manifest: m, packed: buffer[:m.Bytes()]}
+	if s.commit(shards, held) != m.root {
+		return nil, fmt.Errorf("%w: the chunks are not a codeword", ErrInconsistent)
+	}
+	var err error
+	s.Content, err = unpack(s.packed)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// commit fills in the chunks with their proofs, and returns their root. It reuses
+// the leaves of the held chunks.
+func (s *Segment) commit(shards [][]byte, held *[Chunks]*Chunk) chain.Hash {
+	var tree [2 * Chunks]chain.Hash // node i has the children 2i and 2i+1
+	for i, c := range held {
+		if c != nil {
+			tree[Chunks+i] = c.leaf
+		} else {
+			tree[Chunks+i] = leafHash(i, shards[i])
+		}
+	}
+	for i := Chunks - 1; i > 0; i-- {
+		tree[i] = innerHash(tree[2*i][:], tree[2*i+1][:])
+	}
+	proofs := make([]byte, 0, Chunks*proofBytes)
+	for i := range s.chunks {
+		for node := Chunks + i; node > 1; node /= 2 {
+			proofs = append(proofs, tree[node^1][:nodeBytes]...)
+		}
+		s.chunks[i] = Chunk{Manifest: s.Manifest, stripe: i, data: shards[i], leaf: tree[Chunks+i], proof: proofs[i*proofBytes:], whole: s}
+	}
+	return tree[1]
+}
+
+func leafHash(stripe int, data []byte) (sum chain.Hash) {
+	h := sha256.New()
+	h.Write([]byte{0, byte(stripe)})
+	h.Write(data)
+	h.Sum(sum[:0])
+	return sum
+}
+
+func innerHash(left, right []byte) chain.Hash {
+	b := [1 + 2*nodeBytes]byte{1}
+	copy(b[1:], left[:nodeBytes])
+	copy(b[1+nodeBytes:], right[:nodeBytes])
+	return sha256.Sum256(b[:])
+}
