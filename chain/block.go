@@ -46,6 +46,13 @@ type Write struct{ Key, Value []byte }
 // EncodedBytes is how much of a diff the write takes.
 func (w Write) EncodedBytes() int { return WriteOverheadBytes + len(w.Key) + len(w.Value) }
 
+// Append adds the write to the encoding of a diff.
+func (w Write) Append(raw []byte) []byte {
+	raw = binary.BigEndian.AppendUint16(raw, uint16(len(w.Key)))
+	raw = binary.BigEndian.AppendUint32(raw, uint32(len(w.Value)))
+	return append(append(raw, w.Key...), w.Value...)
+}
+
 // Diff is a block's changes to the state: for each write, the key's length in
 // 2 bytes, the value's in 4 (zero for a delete), the key and the value.
 type Diff struct {
@@ -68,9 +75,7 @@ func NewDiff(writes []Write) *Diff {
 	}
 	raw := make([]byte, 0, size)
 	for _, w := range writes {
-		raw = binary.BigEndian.AppendUint16(raw, uint16(len(w.Key)))
-		raw = binary.BigEndian.AppendUint32(raw, uint32(len(w.Value)))
-		raw = append(append(raw, w.Key...), w.Value...)
+		raw = w.Append(raw)
 	}
 	return DiffOf(raw)
 }

@@ -14,7 +14,7 @@ func main() {
 	var cli struct {
 		Prepare prepareCommand `cmd:"" help:"Make the data directory of a node that has long been at the tip."`
 		Run     runCommand     `cmd:"" help:"Watch a node on a copy of that directory, first left alone and then under queries."`
-		Parts   partsCommand   `cmd:"" help:"Time the state alone on blocks that it has foreseen in part."`
+		Parts   partsCommand   `cmd:"" help:"Time the state alone on blocks that it has applied speculatively in part."`
 		Coding  codingCommand  `cmd:"" help:"Time handing a full block to a node, encoding it and decoding it."`
 		Ask     askCommand     `cmd:"" hidden:""`
 	}

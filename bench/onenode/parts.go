@@ -10,20 +10,23 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/hugepages"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/node"
 )
 
-// splits are the shares of a diff, in percent, that are foreseen in each pass.
-var splits = [][]int{{}, {70}, {70, 10}, {40, 30, 20}}
+// splits are the shares of a diff, in percent, that are applied speculatively in each pass.
+var splits = [][]int{{}, {50, 50}, slices.Repeat([]int{18}, 5), slices.Repeat([]int{9}, 10), slices.Repeat([]int{5}, 18)}
+
+// runBytes is the unit in which a diff is shared out among the passes.
+const runBytes = 4 << 10
 
 type partsCommand struct {
 	Dir    string        `arg:"" help:"What prepare made. It is not changed."`
@@ -65,27 +68,27 @@ func (c *partsCommand) Run() error {
 	})
 	for i, split := range splits {
 		for pass := range len(split) + 1 {
-			fmt.Printf("foreseen=%v pass=%d wall=%s cpu=%s\n", split, pass+1, quantiles(wall[[2]int{i, pass}]), quantiles(cpu[[2]int{i, pass}]))
+			fmt.Printf("speculated=%v pass=%d wall=%s cpu=%s\n", split, pass+1, quantiles(wall[[2]int{i, pass}]), quantiles(cpu[[2]int{i, pass}]))
 		}
 	}
 	return err
 }
 
-// passes foresees chunks of a block in a random order, and then applies it.
+// passes applies runs of a block's writes speculatively, and then the block.
 func passes(tree *state.Store, b state.Block, split []int) (work []func() error) {
-	var chunks []chain.Excerpt
+	var chunks [][]byte
 	from, to := 0, 0
 	for w := range b.Diff.Writes() {
-		if to += w.EncodedBytes(); to-from >= coding.MaxChunkBytes {
-			chunks, from = append(chunks, chain.Excerpt{At: from, Bytes: b.Diff.Bytes()[from:to]}), to
+		if to += w.EncodedBytes(); to-from >= runBytes {
+			chunks, from = append(chunks, b.Diff.Bytes()[from:to]), to
 		}
 	}
 	rand.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
 	share, taken := 0, 0
 	for _, percent := range split {
 		share += percent
-		part := chunks[taken:min(len(chunks), (share*to/coding.MaxChunkBytes+50)/100)]
-		work, taken = append(work, func() error { tree.Foresee(b.Ref, part); return nil }), taken+len(part)
+		part := chunks[taken:min(len(chunks), (share*to/runBytes+50)/100)]
+		work, taken = append(work, func() error { tree.Speculate(1, part...); return nil }), taken+len(part)
 	}
 	return append(work, func() error { return tree.Apply(context.Background(), state.Each(b)) })
 }

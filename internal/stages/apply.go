@@ -50,7 +50,7 @@ func (s *Stages) moveOn() {
 	target := s.tree.BestReady()
 	switch fork := s.tree.Fork(s.at, target); {
 	case !target.Beats(s.at.Header):
-		if !s.applyForeseen() {
+		if !s.startSpeculation() {
 			s.rehearse()
 		}
 	case fork != s.at:

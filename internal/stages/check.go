@@ -113,7 +113,7 @@ func (s *Stages) source(path []*node) (state.Blocks, machine.Cost) {
 	var cost machine.Cost
 	for i, n := range path {
 		items[i] = item{n.Header, s.warm(n), n.Notes.checked}
-		cost.StateWrites += s.foresight.unforeseen(n, cmp.Or(int(n.Notes.writes), int(n.DiffLen)/usualWriteBytes))
+		cost.StateWrites += s.speculator.writesLeft(n.Header, cmp.Or(int(n.Notes.writes), int(n.DiffLen)/usualWriteBytes))
 		if items[i].warm == nil {
 			cost.ReadBytes += int(n.DiffLen)
 		}

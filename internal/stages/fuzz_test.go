@@ -72,10 +72,11 @@ func (p *play) act() {
 		p.OfferCertificate(p.final.at(p.final.Header.Height - min(p.final.Header.Height, uint64(p.next(2)*p.next(9)))).certificate())
 	case 5, 6:
 		p.OfferHeaders(b.Header)
-		p.Foresee(b.Header, halves(b)[:len(p.script)%3])
+		p.stream(b, uint64(len(p.script)%2), segmentsOf(b)[:len(p.script)%4])
 	case 7, 8:
 		if len(p.script)%2 == 0 {
-			p.foresee(b.Header, halves([]*block{b, b.parent}[len(p.script)/2%2])[:1])
+			p.stream(b, 1, segmentsOf([]*block{b, b.parent}[len(p.script)/2%2])[:2])
+			p.pass(0)
 		}
 		_, _ = p.OfferBlock(b.Block)
 	case 9, 10, 11:

@@ -41,7 +41,7 @@ type Store interface {
 type State interface {
 	Head() chain.Ref
 	Apply(ctx context.Context, blocks state.Blocks) error
-	Foresee(block chain.Ref, excerpts []chain.Excerpt)
+	Speculate(attempt uint64, writes ...[]byte)
 	// Branch starts a private line of blocks at the head's ancestor at a height.
 	Branch(height uint64) (Branch, error)
 	Unwind(height uint64) error

@@ -5,7 +5,7 @@
 //	finality.go  link headers to certificates, from the top down
 //	save.go      make it durable, many arrivals to one fsync
 //	apply.go     check every rule and root, and move the head
-//	foresee.go   begin on that while a block is still arriving
+//	speculate.go begin on that while a block is still being built, or arriving
 //	replay.go    do that for final blocks, in windows that grow with the state
 //	rival.go     do it for another branch, out of sight and while it arrives
 //	mode.go      decide whether queries may be answered
@@ -69,18 +69,18 @@ type Stages struct {
 	halt     string              // why, if the node is halted
 	failed   error
 
-	finality  finality
-	saver     saver
-	applier   applier
-	rivalry   rivalry
-	foresight foresight
-	replayer  replayer
-	footing   footing
-	snapshot  *snapshot // nil unless the state is being fetched
-	mending   mending
-	wanting   wanting
-	liveness  liveness
-	counters  Counters
+	finality   finality
+	saver      saver
+	applier    applier
+	rivalry    rivalry
+	speculator speculator
+	replayer   replayer
+	footing    footing
+	snapshot   *snapshot // nil unless the state is being fetched
+	mending    mending
+	wanting    wanting
+	liveness   liveness
+	counters   Counters
 
 	listeners []Listener
 	news      []func(Listener)

@@ -110,7 +110,7 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 		diffs[i] = b.Diff
 	}
 	if keepUndo && len(window) == 1 {
-		if next := s.finishForeseen(v, window[0], cleanBytes); next != nil {
+		if next := s.finishSpeculation(v, window[0], cleanBytes); next != nil {
 			return next, nil
 		}
 	}
@@ -261,7 +261,7 @@ func (s *Store) moveHead(prepare func() error, step func(*version, int64) (*vers
 			s.publish(v)
 		}
 	}
-	s.foreseen = nil
+	s.dropSpeculation()
 	s.writing.Unlock()
 	s.keepUp()
 	return err

@@ -27,7 +27,7 @@
 // window of blocks it visits each bucket once, replays the bucket's own
 // timeline, and merges timelines upward (circuit.go), which yields the root
 // after every block, and above finality what each block overwrote. The tip is a
-// window of one (crew.go), begun before the block is whole (foresee.go). Deep in catch-up a window is
+// window of one (crew.go), begun before the block is whole (speculate.go). Deep in catch-up a window is
 // a share of the state (plan.go) and so many times the memory: it is sorted to
 // disk (spill.go), and the pass loads it a subtree at a time (spilled.go).
 package state

@@ -60,8 +60,8 @@ func (s *story) resume(t *testing.T, store *Store) error {
 	if err := store.Apply(t.Context(), Each(s.rival.parent.after(store.Head().Height)...)); err != nil {
 		return err
 	}
-	for _, e := range excerptsOf(s.rival.Diff, rand.New(rand.NewPCG(1, 1))) {
-		store.Foresee(s.rival.Ref, []chain.Excerpt{e})
+	for _, run := range streamOf(s.rival.Diff, rand.New(rand.NewPCG(1, 1))) {
+		store.Speculate(1, run)
 	}
 	return store.Apply(t.Context(), Each(s.rival.after(store.Head().Height)...))
 }

@@ -215,17 +215,19 @@ func (m *modelled) applyWrongRoot(t *rapid.T) {
 	m.head = tip.at(bad.Ref.Height - 1)
 }
 
-// foresee gives the store parts of a block, true or false, with anything in between.
-func (m *modelled) foresee(t *rapid.T) {
+// speculate gives the store parts of a block, true or false, with anything in between.
+func (m *modelled) speculate(t *rapid.T) {
 	next := m.draw(t, m.head).at(m.head.Ref.Height + 1)
-	block, excerpts := next.Block, excerptsOf(next.Diff, m.random)
-	if rapid.IntRange(0, 2).Draw(t, "honest") == 0 && len(excerpts) > 0 {
-		falsify(&excerpts[m.random.IntN(len(excerpts))], excerpts[0], m.random)
+	block, runs := next.Block, streamOf(next.Diff, m.random)
+	if rapid.IntRange(0, 2).Draw(t, "honest") == 0 && len(runs) > 0 {
+		i := m.random.IntN(len(runs))
+		runs[i] = falsified(runs[i], m.random)
 	}
-	for len(excerpts) > 0 {
-		n := 1 + m.random.IntN(len(excerpts))
-		m.store.Foresee(block.Ref, excerpts[:n])
-		excerpts = excerpts[n:]
+	attempt := rapid.Uint64Range(0, 2).Draw(t, "attempt")
+	for len(runs) > 0 {
+		n := 1 + m.random.IntN(len(runs))
+		m.store.Speculate(attempt, runs[:n]...)
+		runs = runs[n:]
 		switch rapid.IntRange(0, 9).Draw(t, "meanwhile") {
 		case 0:
 			must(t, errors.Join(m.store.clean(), m.store.Flush()))
@@ -330,7 +332,7 @@ func agreesWithModel(t *rapid.T) {
 	t.Repeat(map[string]func(*rapid.T){
 		"": m.check, "apply": m.apply, "apply again": m.apply, "wrong root": m.applyWrongRoot, "finalize": m.finalize,
 		"unwind": m.unwind, "rival": m.rival, "hold view": m.holdView, "power cut": m.powerCut, "spilled": m.applySpilled,
-		"foresee": m.foresee, "foresee again": m.foresee,
+		"speculate": m.speculate, "speculate again": m.speculate,
 		"flush": func(t *rapid.T) { must(t, m.store.Flush()) },
 	})
 }

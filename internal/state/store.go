@@ -72,9 +72,9 @@ type Store struct {
 	options Options
 
 	// writing is held while a new head is made, by the caller or the cleaner.
-	writing   sync.Mutex
-	debtBytes int64     // how much of the log is due for cleaning
-	foreseen  *foreseen // may be nil
+	writing     sync.Mutex
+	debtBytes   int64        // how much of the log is due for cleaning
+	speculation *speculation // may be nil
 
 	// saving is held during a checkpoint.
 	saving sync.Mutex

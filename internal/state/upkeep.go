@@ -151,21 +151,35 @@ func (s *Store) cleanStep() (done bool, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	v, _, failed := s.current()
+	// A new head would waste a speculation, and on a streamed chain there is nearly
+	// always one. So that is what gets cleaned, and the next block brings it in.
+	sp := s.speculation
+	if sp != nil && sp.head == v {
+		v = sp.next
+	} else {
+		sp = nil
+	}
 	if s.pace(v) == 0 {
 		s.debtBytes = 0
 	}
-	// A new head would waste what has been foreseen, and that block will wake the cleaner.
-	if failed != nil || s.debtBytes < cleanStepBytes || s.foreseen != nil {
+	if failed != nil || s.debtBytes < cleanStepBytes {
 		return true, nil
 	}
 	s.debtBytes -= cleanStepBytes
 	u := s.newUpdate(v)
 	u.alone = true
 	u.clean(v, cleanStepBytes)
-	if v, _, err = s.derive(v, u, nil); err == nil {
+	v, _, err = s.derive(v, u, nil)
+	if err != nil {
+		return false, err
+	}
+	if sp != nil {
+		sp.next = v
+		sp.cleanedBytes += cleanStepBytes
+	} else {
 		s.publish(v)
 	}
-	return false, err
+	return false, nil
 }
 
 func (s *Store) saveIfDue() error {

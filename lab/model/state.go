@@ -72,8 +72,8 @@ func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
 	return err
 }
 
-// Foresee has nothing to do: Apply takes no time, and the stages say what it would cost.
-func (s *State) Foresee(chain.Ref, []chain.Excerpt) {}
+// Speculate has nothing to do: Apply takes no time, and the stages say what it would cost.
+func (s *State) Speculate(uint64, ...[]byte) {}
 
 // Branch starts a private line of blocks at the head's ancestor at a height.
 func (s *State) Branch(height uint64) (stages.Branch, error) {

@@ -1,0 +1,130 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// speculation is the head with writes that the next block is expected to have.
+// They are applied in passes as they come, to a version that no reader sees. Each
+// pass adds undo records of its own, all after the head's landmark, so that the
+// past reads as if the block had been applied at once.
+//
+// Nothing here is trusted. next differs from head at the keys of values and at no
+// others, so a diff that writes all of those keys leads from next to the same
+// state as from head. Any other diff is applied to the head, and so is one whose
+// root comes out wrong, before the block is blamed.
+//
+// It is guarded by Store.writing, and needs no pin, as it goes when the head moves.
+type speculation struct {
+	attempt    uint64
+	head, next *version
+	values     map[string][]byte // the latest of each key; nil deletes it
+	// cleanedBytes of the log were cleaned in next, and are owed again if it is dropped.
+	cleanedBytes int64
+}
+
+// Speculate applies encoded writes out of sight, so that Apply has only the rest
+// of the next block to do. A later write replaces an earlier one of the same key,
+// and another attempt or a new head starts afresh. Writes that the block turns out
+// not to have cost only time. The store keeps them until then, so they must not
+// change, and the caller must bound how much it gives for one head.
+func (s *Store) Speculate(attempt uint64, writes ...[]byte) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	head, final, err := s.current()
+	if err != nil || head.importing != nil || head.block.Height < final {
+		s.dropSpeculation()
+		return
+	}
+	if err := s.speculate(head, attempt, writes); err != nil {
+		s.dropSpeculation() // if the disk is at fault, Apply will find that too
+	}
+}
+
+func (s *Store) speculate(head *version, attempt uint64, writes [][]byte) (err error) {
+	sp := s.speculation
+	if sp == nil || sp.attempt != attempt || sp.head != head {
+		s.dropSpeculation()
+		planted := *head
+		planted.back, err = head.plant(s.undo, nil)
+		if err != nil {
+			return err
+		}
+		sp = &speculation{attempt: attempt, head: head, next: &planted, values: map[string][]byte{}}
+		s.speculation = sp
+	}
+	diff, count := sp.record(writes)
+	sp.next, _, err = s.pass(sp.next, [][]byte{diff}, []int{count}, true, 0)
+	return err
+}
+
+// dropSpeculation forgets the speculation, if there is one. The caller holds writing.
+func (s *Store) dropSpeculation() {
+	if s.speculation != nil {
+		s.debtBytes += s.speculation.cleanedBytes
+		s.speculation = nil
+	}
+}
+
+// finishSpeculation returns the version after a block, if the speculation began
+// at v and leads to the block's root, and otherwise nil.
+func (s *Store) finishSpeculation(v *version, b Block, cleanBytes int64) *version {
+	sp := s.speculation
+	if sp == nil || sp.head != v {
+		return nil
+	}
+	rest, count, covered := sp.remainder(b.Diff)
+	if !covered {
+		return nil
+	}
+	next, _, err := s.pass(sp.next, [][]byte{rest}, []int{count}, true, cleanBytes)
+	if err != nil || next.root.hash != b.Root {
+		return nil
+	}
+	s.speculation = nil
+	next.block = b.Ref
+	return next
+}
+
+// record notes runs of encoded writes, and returns each key's last as a diff. A
+// run ends at its first malformed write.
+func (sp *speculation) record(runs [][]byte) (diff []byte, count int) {
+	var all []chain.Write
+	size := 0
+	for _, run := range runs {
+		all = slices.AppendSeq(all, chain.WritesOf(run))
+		size += len(run)
+	}
+	diff = make([]byte, 0, size)
+	seen := make(map[string]bool, len(all))
+	for _, w := range slices.Backward(all) {
+		key := string(w.Key)
+		if !seen[key] {
+			seen[key] = true
+			sp.values[key] = w.Value
+			diff = w.Append(diff)
+			count++
+		}
+	}
+	return diff, count
+}
+
+// remainder returns the writes of a diff that have not been applied yet, and
+// whether the diff writes every key that the speculation did.
+func (sp *speculation) remainder(diff *chain.Diff) (rest []byte, count int, covered bool) {
+	shared := 0
+	for w := range diff.Writes() {
+		value, written := sp.values[string(w.Key)]
+		if written {
+			shared++ // a checked diff has each key once
+		}
+		if !written || !bytes.Equal(value, w.Value) {
+			rest = w.Append(rest)
+			count++
+		}
+	}
+	return rest, count, shared == len(sp.values)
+}
