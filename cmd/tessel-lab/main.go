@@ -22,6 +22,7 @@ type commands struct {
 	Compare   compareCommand   `cmd:"" help:"Plot the tip lag of several records together."`
 	Node      nodeCommand      `cmd:"" hidden:""`
 	Swarm     swarmCommand     `cmd:"" help:"Run many small random scenarios on the real stores, looking for a broken promise."`
+	Worlds    worldsCommand    `cmd:"" help:"Run random feasible networks and chains, and score each against what its links allow."`
 	Calibrate calibrateCommand `cmd:"" help:"Compare the simulated transport with real QUIC on emulated links."`
 
 	Version kong.VersionFlag `help:"Print the version."`

@@ -146,6 +146,12 @@ const heapPerNode = 4 << 20
 // gcPercent trades memory for time: at the default the collector takes an eighth.
 const gcPercent = 200
 
+func preferTimeToMemory() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
+
 // progressEvery is how often a long run says how far it has come.
 const progressEvery = 20 * time.Second
 
@@ -161,9 +167,7 @@ func (c *runCommand) simulate(ctx context.Context, plan *scenario.Plan) (*record
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	preferTimeToMemory()
 	if c.Take > 0 {
 		plan.Name += fmt.Sprint(" --take ", c.Take)
 	}

@@ -181,7 +181,7 @@ func (p *process) takeOrders(orders *gob.Decoder, ended chan<- struct{}) {
 }
 
 func (p *process) obey(o Order) {
-	p.network.set(o.World, o.Faults.CrossTraffic)
+	p.network.set(o.World, o.Faults.Link)
 	p.disk.Full.Store(o.Faults.FullDisk)
 	p.disk.FailSync.Store(o.Faults.FailFsync)
 	p.skew.Store(int64(o.Faults.Skew))

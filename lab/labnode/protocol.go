@@ -38,7 +38,7 @@ type Spec struct {
 type Faults struct {
 	FullDisk, FailFsync bool
 	Skew                time.Duration
-	CrossTraffic        scenario.Rate
+	Link                scenario.Link // what is left of it for the node
 	Attack              scenario.Attack
 }
 

@@ -48,10 +48,9 @@ type view struct {
 	nodes map[netip.AddrPort]int32
 }
 
-func (n *network) set(w World, crossTraffic scenario.Rate) {
-	mbit := func(r scenario.Rate) float64 { return float64(max(r-crossTraffic, r/100)) / float64(scenario.Mbit) }
+func (n *network) set(w World, link scenario.Link) {
 	v := &view{World: w, nodes: make(map[netip.AddrPort]int32, len(n.plan.Nodes)), link: netem.Link{
-		UpMbit: mbit(n.self.Link.Up), DownMbit: mbit(n.self.Link.Down), Queue: n.plan.Network.Queue,
+		UpMbit: link.Up.Mbit(), DownMbit: link.Down.Mbit(), Queue: link.Queue,
 		NAT: n.self.NAT || n.self.BlockedUDP, // TCP cannot be emulated, so such a node dials out over QUIC
 	}}
 	for i := range n.plan.Nodes {

@@ -164,10 +164,8 @@ func chores(e *scenario.Event, number int) (do, undo func(*member)) {
 			}
 			skew(m)
 		}, undo
-	case scenario.CrossTraffic:
-		return fault(func(f *labnode.Faults, on bool) {
-			f.CrossTraffic += map[bool]scenario.Rate{true: e.Rate, false: -e.Rate}[on]
-		})
+	case scenario.CrossTraffic, scenario.SetLink:
+		return func(m *member) { m.changeLink(m.changes.With(e)) }, func(m *member) { m.changeLink(m.changes.Without(e)) }
 	case scenario.SwitchAttack:
 		return func(m *member) { m.faults.Attack = e.Attack; m.update() }, func(m *member) { m.faults.Attack = m.Group.Attack; m.update() }
 	}
@@ -251,6 +249,9 @@ func (r *run) changeWorld(ctx context.Context, change func(*labnode.World)) {
 			if m.update(); m.checker != nil {
 				m.checker.CutOff(r.now(), !joined[m.Index])
 			}
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.record.CutOff = !joined[m.Index]
 		})
 	}
 }

@@ -34,6 +34,7 @@ type member struct {
 	stopProbes func()
 	disk       check.Disk // what its next start finds
 	faults     labnode.Faults
+	changes    scenario.LinkChanges
 	diskFailed atomic.Bool // since it started, which excuses a clean stop
 	flipped    bool        // ever, so that an old copy of its disk may be damaged too
 	pauses     int
@@ -54,7 +55,7 @@ func newMember(r *run, n *scenario.Node) *member {
 	mbit := func(rate scenario.Rate) float64 { return float64(rate) / float64(scenario.Mbit) }
 	return &member{
 		Node: n, r: r, dir: filepath.Join(r.Dir, fmt.Sprint("node-", n.Index)), chores: make(chan func(), maxChores),
-		faults: labnode.Faults{Attack: n.Group.Attack},
+		faults: labnode.Faults{Attack: n.Group.Attack, Link: n.Link},
 		record: &record.Node{
 			Index: n.Index, Group: n.Group.Name, Region: r.plan.Network.Regions[n.Region].Name, Host: r.Index,
 			UpMbit: mbit(n.Link.Up), DownMbit: mbit(n.Link.Down), NAT: n.NAT, Hostile: !n.Honest(),
@@ -251,6 +252,16 @@ func (m *member) update() {
 		spec := m.spec()
 		m.process.order(labnode.Order{World: spec.World, Faults: spec.Faults})
 	}
+}
+
+// changeLink puts a new set of events in force on the node's link.
+func (m *member) changeLink(changes scenario.LinkChanges) {
+	whole, spare := changes.Apply(m.Link)
+	m.changes, m.faults.Link = changes, spare
+	m.update()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.record.NoteLink(m.r.now(), whole.Up.Mbit(), spare.Down.Mbit())
 }
 
 func (m *member) observe(at time.Duration, state record.State, head chain.Ref) {

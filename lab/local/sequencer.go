@@ -65,8 +65,7 @@ func newSequencer(r *run) *sequencer {
 	}
 	s := &sequencer{Signer: signer.New(r.plan, roots, r.zero), r: r}
 	s.target.Store(int64(r.plan.Sequencer))
-	interval := r.plan.Chain.Interval
-	for at := -r.plan.Warmup / interval * interval; at < r.record.End; at += interval {
+	for at := range r.plan.Signings() {
 		s.turns = append(s.turns, turn{at, func() signer.Output { return s.Next(at) }})
 	}
 	for _, step := range r.plan.Steps {

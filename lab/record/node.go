@@ -15,6 +15,7 @@ type Node struct {
 	Hostile          bool // left out of every figure
 	Sequencer        bool // the node to which the sequencer hands its blocks
 	Archive          bool
+	CutOff           bool // at the end it had no way to the best head
 	Host             int
 
 	// Served is the size of all that it sent in the bulk lane.
@@ -22,9 +23,22 @@ type Node struct {
 	// Resident is the most memory that a real process of it had, in bytes.
 	Resident int64
 
+	Links    []LinkChange // since the start, when it had UpMbit and DownMbit
 	Steps    []Step
 	Counts   []Count
 	Progress []Progress // only while it catches up
+}
+
+// LinkChange is a node's link from some time on.
+type LinkChange struct {
+	At            time.Duration
+	UpMbit        float64 // the whole uplink
+	SpareDownMbit float64 // the downlink less its cross traffic
+}
+
+// NoteLink notes that the link has changed.
+func (n *Node) NoteLink(at time.Duration, upMbit, spareDownMbit float64) {
+	n.Links = append(n.Links, LinkChange{at, upMbit, spareDownMbit})
 }
 
 // State is what a node is doing, as seen from outside.

@@ -23,6 +23,10 @@ type Run struct {
 	// Blocks signed in [From, To) are measured. The run goes on until End, so
 	// that the last of them have time to arrive.
 	From, To, End time.Duration
+	// Events counts those that the simulator handled. CutShort says that it
+	// stopped before the scenario's end, because they passed its budget.
+	Events   int64
+	CutShort bool
 
 	// History is the last block that existed before the run, and HistoryBytes
 	// the payload up to it. StateBytes is the size of the state there.

@@ -42,6 +42,12 @@ type Lag struct {
 	Pairs        int    `json:"pairs"`
 }
 
+// Quantiles describe a set of times, in milliseconds.
+type Quantiles struct {
+	P50 Figure `json:"p50"`
+	P99 Figure `json:"p99"`
+}
+
 // Copies describes bytes received over block bytes.
 type Copies struct {
 	Mean Figure `json:"mean"`
@@ -59,6 +65,9 @@ type TimeToTip struct {
 // apply are nil.
 type Figures struct {
 	TipLagMs              *Lag       `json:"tip_lag_ms,omitempty"`
+	FloorMs               *Quantiles `json:"floor_ms,omitempty"`
+	ParMs                 *Quantiles `json:"par_ms,omitempty"`
+	NeverLive             int        `json:"never_live"`
 	MissingPairs          int        `json:"missing_pairs"`
 	Copies                *Copies    `json:"copies,omitempty"`
 	SequencerUploadCopies *Figure    `json:"sequencer_upload_copies,omitempty"`
@@ -112,6 +121,9 @@ func (v view) has(b *record.Block) bool {
 func (v view) figures() Figures {
 	f := Figures{AnsweredShare: v.answeredShare(), TimeToTipS: v.timeToTip(), ReorgRecoveryS: v.reorgRecovery()}
 	f.TipLagMs, f.MissingPairs, f.LongestEclipseS = v.lag()
+	f.FloorMs = v.boundMs(func(b bound) float64 { return b.floor })
+	f.ParMs = v.boundMs(func(b bound) float64 { return b.par })
+	f.NeverLive = v.neverLive()
 	f.Copies, f.SequencerUploadCopies = v.copies()
 	if v.run.HistoryBytes > 0 && f.TimeToTipS != nil {
 		f.ArchiveEgressCopies = v.archiveEgress()

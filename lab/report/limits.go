@@ -30,6 +30,13 @@ func (t *timeline) judge(l scenario.Limit) Verdict {
 	} else {
 		verdict.Measured = v.metric(l.Metric)
 	}
+	if l.ParTimes > 0 && l.Max != nil {
+		par := v.boundMs(func(b bound) float64 { return b.par })
+		if par == nil {
+			return verdict
+		}
+		verdict.Max = higher(nil, *l.Max+l.ParTimes*float64(par.P99))
+	}
 	m := verdict.Measured
 	verdict.Met = m != nil && (verdict.Min == nil || *m >= *verdict.Min) && (verdict.Max == nil || *m <= *verdict.Max)
 	return verdict

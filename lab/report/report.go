@@ -38,13 +38,13 @@ type Report struct {
 	HonestBans               int                `json:"honest_bans"`
 	Violations               []record.Violation `json:"violations"`
 
-	Limits      []Verdict          `json:"limits,omitempty"`
-	Groups      map[string]Figures `json:"groups,omitempty"`
-	StepsMs     map[string]Step    `json:"steps_ms,omitempty"`
-	BytesByKind map[string]int64   `json:"bytes_by_kind,omitempty"`
-	Checked     map[string]int64   `json:"checked,omitempty"`
-	Hosts       *Hosts             `json:"hosts,omitempty"`
-	Warnings    []string           `json:"warnings,omitempty"`
+	Limits      []Verdict            `json:"limits,omitempty"`
+	Groups      map[string]Figures   `json:"groups,omitempty"`
+	StepsMs     map[string]Quantiles `json:"steps_ms,omitempty"`
+	BytesByKind map[string]int64     `json:"bytes_by_kind,omitempty"`
+	Checked     map[string]int64     `json:"checked,omitempty"`
+	Hosts       *Hosts               `json:"hosts,omitempty"`
+	Warnings    []string             `json:"warnings,omitempty"`
 
 	timeline *timeline
 }
@@ -78,20 +78,15 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 	return r
 }
 
-// Step is how long after their signing blocks passed one point in a node.
-type Step struct {
-	P50 Figure `json:"p50"`
-	P99 Figure `json:"p99"`
-}
-
+// timeSteps finds how long after their signing blocks passed each point in a node.
 func (r *Report) timeSteps(run *record.Run) {
-	r.StepsMs = make(map[string]Step)
+	r.StepsMs = make(map[string]Quantiles)
 	for step, histogram := range run.Passed {
 		var lags []float64
 		for _, ms := range slices.Sorted(maps.Keys(histogram)) {
 			lags = append(lags, slices.Repeat([]float64{float64(ms)}, histogram[ms])...)
 		}
-		r.StepsMs[step] = Step{quantile(lags, 0.5), quantile(lags, 0.99)}
+		r.StepsMs[step] = Quantiles{quantile(lags, 0.5), quantile(lags, 0.99)}
 	}
 }
 
@@ -184,6 +179,12 @@ func (r *Report) rows() (rows [][2]string) {
 	if x := r.TipLagMs; x != nil {
 		add("tip lag, ms", "p50 %v, p99 %v, max %v; worst node's p99 %v (node %d)", x.P50, x.P99, x.Max, x.WorstNodeP99, x.WorstNode)
 		add("missing pairs", "%d of %d", r.MissingPairs, x.Pairs)
+	}
+	if r.FloorMs != nil {
+		add("floor, ms", "p50 %v, p99 %v; par p50 %v, p99 %v", r.FloorMs.P50, r.FloorMs.P99, r.ParMs.P50, r.ParMs.P99)
+	}
+	if r.NeverLive > 0 {
+		add("never live", "%d nodes", r.NeverLive)
 	}
 	earlier := func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50), cmp.Compare(b, a))

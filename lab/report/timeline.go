@@ -27,6 +27,7 @@ type timeline struct {
 	canonical []*record.Block // signed during the run, by height
 	known     map[record.BlockID]known
 	nodes     []*life // the honest ones
+	bounded   bool    // whether pairs have their floor and par
 }
 
 type known struct {
@@ -53,6 +54,7 @@ type pair struct {
 	block   *record.Block
 	lag     float64
 	eclipse float64 // since the node last had a fresh head
+	bound
 }
 
 // catchUp is a start that did not end in a stop before the tip.
@@ -75,6 +77,7 @@ func newTimeline(run *record.Run, s *scenario.Scenario) *timeline {
 			t.nodes = append(t.nodes, l)
 		}
 	}
+	t.bounded = t.findBounds()
 	return t
 }
 
@@ -146,7 +149,7 @@ func (t *timeline) appendPairs(pairs []pair, s stint) []pair {
 		}
 		fresh := max(b.SignedAt-t.scenario.Chain.Interval, min(lastAnswer, b.SignedAt))
 		if lastAnswer = answer; b.SignedAt >= t.run.From {
-			pairs = append(pairs, pair{b, seconds(b.SignedAt, answer), seconds(fresh, answer)})
+			pairs = append(pairs, pair{block: b, lag: seconds(b.SignedAt, answer), eclipse: seconds(fresh, answer)})
 		}
 	}
 	return pairs

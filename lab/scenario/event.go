@@ -33,9 +33,12 @@ type Event struct {
 	Others Target `yaml:"others"`
 	OneWay bool   `yaml:"one_way"` // partition: lose only what the targets send
 
-	RTT    time.Duration `yaml:"rtt"`    // path: added round trip
-	Loss   float64       `yaml:"loss"`   // path: added loss
-	Rate   Rate          `yaml:"rate"`   // path: cap on each pair; cross-traffic: taken from each link, each way
+	RTT  time.Duration `yaml:"rtt"`  // path: added round trip
+	Loss float64       `yaml:"loss"` // path: added loss
+	Rate Rate          `yaml:"rate"` // path: cap on each pair; cross-traffic: taken from each link; link: its new rate
+	// Direction confines cross-traffic or link to the downlink or the uplink.
+	Direction Direction `yaml:"direction"`
+
 	Skew   time.Duration `yaml:"skew"`   // clock-skew
 	Age    time.Duration `yaml:"age"`    // old-disk: how old the copy is
 	Depth  int           `yaml:"depth"`  // reorg, bad-branch: blocks replaced
@@ -70,6 +73,7 @@ const (
 	Reach        Action = "reach"     // targets can reach only others
 	Path         Action = "path"
 	CrossTraffic Action = "cross-traffic"
+	SetLink      Action = "link" // steps the rate of each target's link
 
 	HaltSequencer Action = "halt-sequencer"
 	MoveSequencer Action = "move-sequencer" // it hands its blocks to the first target
@@ -85,7 +89,7 @@ const (
 var (
 	nodeActions = []Action{
 		Start, Kill, PowerCut, Wipe, OldDisk, FlipBytes, NewAddress, Churn, Pause, FullDisk, FailFsync,
-		ClockSkew, Partition, Reach, Path, CrossTraffic, MoveSequencer, SwitchAttack,
+		ClockSkew, Partition, Reach, Path, CrossTraffic, SetLink, MoveSequencer, SwitchAttack,
 	}
 	chainActions = []Action{HaltSequencer, HaltFinality, Reorg, FlipBack, BadBlock, BadBranch}
 )
@@ -191,8 +195,7 @@ func (p *Plan) schedule(r *rand.Rand) {
 func (p *Plan) occur(e *Event, at time.Duration, r *rand.Rand) {
 	step := Step{At: at, Event: e}
 	if e.AfterSigning > 0 {
-		interval := p.Chain.Interval
-		step.At += (interval-at%interval)%interval + e.AfterSigning
+		step.At = p.SigningTime(p.FirstBlockFrom(at)) + e.AfterSigning
 	}
 	if slices.Contains(nodeActions, e.Do) {
 		step.pool, step.take = p.draw(e.Target, r)

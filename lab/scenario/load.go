@@ -23,12 +23,12 @@ func Reference() *Scenario {
 		Warmup: 60 * time.Second, Blocks: 60, Settle: 10 * time.Second, Relay: Tessel, Storage: Modelled,
 		Network: Network{
 			Regions: []Region{
-				{"eu", 0.40, []float64{20, 90, 145, 230, 160, 205}},
-				{"us-east", 0.25, []float64{20, 65, 150, 215, 115}},
-				{"us-west", 0.10, []float64{20, 100, 165, 175}},
-				{"tokyo", 0.10, []float64{20, 70, 255}},
-				{"singapore", 0.10, []float64{20, 325}},
-				{"sao-paulo", 0.05, []float64{20}},
+				{Name: "eu", Share: 0.40, RTTMs: []float64{20, 90, 145, 230, 160, 205}},
+				{Name: "us-east", Share: 0.25, RTTMs: []float64{20, 65, 150, 215, 115}},
+				{Name: "us-west", Share: 0.10, RTTMs: []float64{20, 100, 165, 175}},
+				{Name: "tokyo", Share: 0.10, RTTMs: []float64{20, 70, 255}},
+				{Name: "singapore", Share: 0.10, RTTMs: []float64{20, 325}},
+				{Name: "sao-paulo", Share: 0.05, RTTMs: []float64{20}},
 			},
 			Links: []Link{{Share: 0.2, Down: Gbit}, {Share: 0.5, Down: 100 * Mbit}, {Share: 0.3, Down: 50 * Mbit}},
 			Loss:  0.001, LossBurst: 1, Queue: 100 * time.Millisecond,
@@ -76,7 +76,7 @@ func (s *Scenario) Complete() error {
 	if !slices.ContainsFunc(s.Nodes, func(g Group) bool { return g.Role == Sequencer }) {
 		s.Nodes = slices.Insert(s.Nodes, 0, Group{Role: Sequencer})
 	}
-	completeLinks(s.Network.Links)
+	s.completeLinks(s.Network.Links)
 	for i := range s.Nodes {
 		s.completeGroup(&s.Nodes[i])
 	}
@@ -114,13 +114,14 @@ func (s *Scenario) completeGroup(g *Group) {
 	if g.Links == nil {
 		g.Links = s.Network.Links
 	}
-	completeLinks(g.Links)
+	s.completeLinks(g.Links)
 }
 
-func completeLinks(links []Link) {
+func (s *Scenario) completeLinks(links []Link) {
 	for i := range links {
 		l := &links[i]
 		l.Share, l.Up = cmp.Or(l.Share, 1), cmp.Or(l.Up, l.Down)
+		l.Queue = cmp.Or(l.Queue, s.Network.Queue)
 	}
 }
 

@@ -5,10 +5,13 @@
 // so most files are a few lines. docs/lab.md is the reference page.
 //
 // Time zero is the end of the warm-up. Nodes start, and the sequencer signs,
-// from -Warmup; block i of the measured ones is signed at i*Interval.
+// from -Warmup; block i of the measured ones is signed at Plan.SigningTime(i).
 package scenario
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Scenario is one experiment, with every default filled in.
 type Scenario struct {
@@ -27,6 +30,9 @@ type Scenario struct {
 	// StateWrite tells it how long four cores take to apply a write, if the state
 	// is not the 3 GB for which that was measured.
 	StateWrite time.Duration `yaml:"state_write"`
+	// BaseFsync tells it how long an fsync takes before a group's Fsync is added,
+	// if that is not the time that was measured.
+	BaseFsync time.Duration `yaml:"base_fsync"`
 
 	Nodes   []Group `yaml:"nodes"`
 	Network Network `yaml:"network"`
@@ -128,6 +134,7 @@ type Link struct {
 	Up     Rate          `yaml:"up"`     // default: Down
 	Loss   float64       `yaml:"loss"`   // each way, on top of the network's
 	Jitter time.Duration `yaml:"jitter"` // each way, on top of the network's
+	Queue  time.Duration `yaml:"queue"`  // default: the network's
 }
 
 // Attack is what hostile nodes do. With no behaviour they relay honestly.
@@ -190,24 +197,43 @@ const ReorderDelay = 10 * time.Millisecond
 type Region struct {
 	Name  string  `yaml:"name"`
 	Share float64 `yaml:"share"`
-	// RTTMs has the round trips to this region itself and to each later one.
+	// RTTMs has the round trips to this region itself and to each later one, or,
+	// on a map that is not symmetric, to every region.
 	RTTMs []float64 `yaml:"rtt_ms"`
+	// Bottleneck, unless zero, is the rate each way of a link that all packets
+	// between this region and the others share. Only the simulator has it.
+	Bottleneck Rate `yaml:"bottleneck"`
 }
 
-// RTT is the round trip between two regions, given by index.
-func (n *Network) RTT(a, b int) time.Duration {
-	a, b = min(a, b), max(a, b)
-	return time.Duration(n.Regions[a].RTTMs[b-a] * float64(time.Millisecond))
+// RTT is the round trip from one region to another, given by index. A packet
+// takes half of it in that direction.
+func (n *Network) RTT(from, to int) time.Duration {
+	row := n.Regions[from].RTTMs
+	first := len(n.Regions) - len(row)
+	if to < first {
+		return n.RTT(to, from)
+	}
+	return time.Duration(row[to-first] * float64(time.Millisecond))
+}
+
+// HasBottleneck reports whether any region is behind one.
+func (n *Network) HasBottleneck() bool {
+	return slices.ContainsFunc(n.Regions, func(r Region) bool { return r.Bottleneck > 0 })
 }
 
 // Chain is what the sequencer signs.
 type Chain struct {
+	// Interval is the mean time between blocks.
 	Interval time.Duration `yaml:"interval"`
+	// Jitter, at most the interval, makes each signing late by up to so much.
+	Jitter time.Duration `yaml:"jitter"`
+	Clump  Clump         `yaml:"clump"`
 	// History is signed before the run begins.
 	History []Era `yaml:"history"`
 	// Eras are signed from time zero, in turn and over again. The warm-up has
-	// blocks of the first era.
-	Eras []Era `yaml:"eras"`
+	// blocks of the first era, unless ErasInWarmup extends the cycle back through it.
+	Eras         []Era `yaml:"eras"`
+	ErasInWarmup bool  `yaml:"eras_in_warmup"`
 
 	KeySkew     float64 `yaml:"key_skew"` // Zipf exponent of overwrites and queries
 	MinValue    int     `yaml:"min_value"`
@@ -216,6 +242,13 @@ type Chain struct {
 	Deletes     float64 `yaml:"deletes"`    // share of writes
 	MaxWeight   uint64  `yaml:"max_weight"` // each block adds from 1 to this
 	FinalityLag uint64  `yaml:"finality_lag"`
+}
+
+// Clump has blocks signed so many at a time, Gap apart. A clump begins every
+// Blocks intervals, so the mean rate stays the same.
+type Clump struct {
+	Blocks int           `yaml:"blocks"`
+	Gap    time.Duration `yaml:"gap"`
 }
 
 // Era is a run of blocks of one size, or of a random mix of sizes.
@@ -270,6 +303,8 @@ type Limit struct {
 	LinkTimes   float64 `yaml:"link_times"`
 	SlowestLink bool    `yaml:"slowest_link"`
 	LinkRate    Rate    `yaml:"link_rate"`
+	// ParTimes, for tip_lag_ms.p99, adds to Max so many times par's p99.
+	ParTimes float64 `yaml:"par_times"`
 
 	Group string `yaml:"group"` // default: every honest node
 	// From and To select what was signed or seen in [From, To), counted from

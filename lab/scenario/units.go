@@ -35,6 +35,9 @@ func (r Rate) String() string { return strconv.FormatFloat(float64(r)/1e6, 'f', 
 // MarshalText writes the rate in Mbit.
 func (r Rate) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
+// Mbit is the rate in Mbit/s.
+func (r Rate) Mbit() float64 { return float64(r) / float64(Mbit) }
+
 // Time is how long so many bytes take at this rate.
 func (r Rate) Time(bytes int64) time.Duration {
 	return time.Duration(float64(bytes) * 8e9 / float64(r))

@@ -45,7 +45,8 @@ func (s *Scenario) validate() error {
 	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
 	oneOf(f, "storage", s.Storage, Modelled, Real)
 	f.machines(s.Machines)
-	f.need(s.StateWrite >= 0, "state_write is negative")
+	f.need(s.StateWrite >= 0 && s.BaseFsync >= 0, "state_write or base_fsync is negative")
+	f.need(s.Machines.Count == 0 || !s.Network.HasBottleneck(), "nodes can share machines or a bottleneck, but not both")
 	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
 	f.share("queries.absent", s.Queries.Absent)
 	f.share("queries.proofs", s.Queries.Proofs)
@@ -74,7 +75,9 @@ func (f *faults) network(n *Network) {
 	f.where = "network"
 	for i, r := range n.Regions {
 		want := len(n.Regions) - i
-		f.need(len(r.RTTMs) == want, "region %q needs %d round trips: to itself and to each later region", r.Name, want)
+		whole := len(r.RTTMs) == len(n.Regions)
+		f.need(len(r.RTTMs) == want || whole, "region %q needs %d round trips, to itself and to each later region, or else one to every region", r.Name, want)
+		f.need(r.Bottleneck >= 0, "region %q has a negative bottleneck", r.Name)
 		f.need(!slices.ContainsFunc(r.RTTMs, func(ms float64) bool { return !(ms >= 0.1) }), "region %q has a round trip under 0.1 ms", r.Name)
 		f.need(r.Share > 0, "region %q needs a share", r.Name)
 	}
@@ -88,7 +91,7 @@ func (f *faults) network(n *Network) {
 func (f *faults) links(links []Link) {
 	f.need(len(links) > 0, "links is empty")
 	for _, l := range links {
-		f.need(l.Down > 0 && l.Share > 0 && l.Jitter >= 0, "every link needs a down rate, and nothing negative")
+		f.need(l.Down > 0 && l.Share > 0 && l.Jitter >= 0 && l.Queue >= 0, "every link needs a down rate, and nothing negative")
 		f.share("a link's loss", l.Loss)
 	}
 }
@@ -96,6 +99,11 @@ func (f *faults) links(links []Link) {
 func (f *faults) chain(c *Chain) {
 	f.where = "chain"
 	f.need(c.Interval > 0 && len(c.Eras) > 0 && c.MaxWeight > 0, "interval, eras and max_weight must not be zero")
+	f.need(c.Jitter >= 0 && c.Jitter <= c.Interval, "jitter must be from 0 to the interval")
+	if c.Clump != (Clump{}) {
+		f.need(c.Clump.Blocks > 1 && c.Clump.Gap > 0, "a clump needs at least two blocks and a gap")
+		f.need(c.Clump.Gap <= c.Interval && c.Jitter <= c.Clump.Gap, "a clump's gap must be from the jitter to the interval")
+	}
 	f.need(c.KeySkew >= 0, "key_skew is negative")
 	f.need(0 < c.MinValue && c.MinValue <= c.MaxValue && c.MaxValue <= chain.MaxValueBytes, "values have from 1 to %d bytes", chain.MaxValueBytes)
 	f.share("overwrites", c.Overwrites)
@@ -164,8 +172,9 @@ func (f *faults) event(e *Event) {
 		oneOf(f, "defect", e.Defect, Defects...)
 	case Reach:
 		f.need(e.Others != Target{}, "reach needs others")
-	case CrossTraffic:
-		f.need(e.Rate > 0, "cross-traffic needs a rate")
+	case CrossTraffic, SetLink:
+		f.need(e.Rate > 0, "%s needs a rate", e.Do)
+		oneOf(f, "direction", e.Direction, BothWays, Downlink, Uplink)
 	case OldDisk:
 		f.need(e.Age > 0 && e.Progress == 0 && !e.Busiest, "old-disk needs an age, and a time and targets that are known ahead")
 	case SwitchAttack:
@@ -178,6 +187,7 @@ func (f *faults) limit(l *Limit) {
 	oneOf(f, "metric", l.Metric, Metrics...)
 	oneOf(f, "blocks", l.Blocks, "", SmallBlocks, LargeBlocks, FirstAfterQuiet)
 	f.need(l.Max != nil || l.Min != nil, "it needs a max or a min")
+	f.need(l.ParTimes == 0 || l.Metric == "tip_lag_ms.p99", "par_times is only for tip_lag_ms.p99")
 	f.groupName(l.Group)
 	known := slices.ContainsFunc(f.s.Events, func(e Event) bool { return e.Name == l.Event })
 	f.need(l.Event == "" || known, "there is no event %q", l.Event)

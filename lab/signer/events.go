@@ -103,7 +103,7 @@ func (s *Signer) equivocate(at time.Duration) Output {
 
 // extend signs one block, of at least a weight.
 func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, weight uint64, defect scenario.Defect) (*link, Signed) {
-	size := scenario.SizeOf(s.plan.Chain.Eras, int(at/s.plan.Chain.Interval), s.rand.Float64())
+	size := s.plan.Chain.BlockSize(s.plan.LastBlockBy(at), s.rand.Float64())
 	payload := w.NextPayload(shapeOf(size))
 	if defect == scenario.DuplicateKey {
 		twice := chain.Write{Key: []byte("twice"), Value: []byte{1}}

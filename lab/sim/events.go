@@ -121,9 +121,9 @@ func (n *node) suffer(step *scenario.Step) (undo func()) {
 			n.failing = false
 			n.start()
 		}
-	case scenario.CrossTraffic:
-		n.share(e.Rate)
-		return func() { n.share(-e.Rate) }
+	case scenario.CrossTraffic, scenario.SetLink:
+		n.changeLink(n.changes.With(e))
+		return func() { n.changeLink(n.changes.Without(e)) }
 	case scenario.SwitchAttack:
 		was := n.attack
 		n.switchAttack(&e.Attack)
@@ -183,12 +183,12 @@ func (n *node) pause(paused bool) {
 	}
 }
 
-// share gives some of the node's link to other traffic, but never all of it.
-func (n *node) share(rate scenario.Rate) {
-	n.crossing += rate
-	l := n.Link
-	l.Up, l.Down = max(l.Up-n.crossing, l.Up/20), max(l.Down-n.crossing, l.Down/20)
-	n.host.SetLink(l)
+// changeLink puts a new set of events in force on the node's link.
+func (n *node) changeLink(changes scenario.LinkChanges) {
+	whole, spare := changes.Apply(n.Link)
+	n.changes = changes
+	n.host.SetLink(spare)
+	n.record.NoteLink(n.now(), whole.Up.Mbit(), spare.Down.Mbit())
 }
 
 func (n *node) switchAttack(attack *scenario.Attack) {
@@ -259,12 +259,14 @@ func (s *simulation) findCutOff() {
 			if joined {
 				reached = append(reached, n)
 				n.check.CutOff(s.now(), false)
+				n.record.CutOff = false
 			}
 			return joined
 		})
 	}
 	for _, n := range rest {
 		n.check.CutOff(s.now(), true)
+		n.record.CutOff = true
 	}
 }
 

@@ -33,14 +33,14 @@ type node struct {
 	log      *slog.Logger
 	settings stages.Config
 
-	disk     disk
-	found    check.Disk // what the next start will find
-	flipped  bool       // bytes on its disk have been, at some time
-	failing  bool       // the disk has been made to fail, so stopping is right
-	core     *core.Core // nil while it is down
-	hostile  *adversary.Adversary
-	attack   *scenario.Attack // in place of the group's
-	crossing scenario.Rate    // taken from its link by other traffic
+	disk    disk
+	found   check.Disk // what the next start will find
+	flipped bool       // bytes on its disk have been, at some time
+	failing bool       // the disk has been made to fail, so stopping is right
+	core    *core.Core // nil while it is down
+	hostile *adversary.Adversary
+	attack  *scenario.Attack // in place of the group's
+	changes scenario.LinkChanges
 
 	observer
 }

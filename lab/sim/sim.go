@@ -42,6 +42,9 @@ type Options struct {
 	// Watch, if set, is called before each signing, while all nodes stand still.
 	// The core of a node that is down is nil.
 	Watch func(at time.Duration, cores []*core.Core)
+	// MaxEvents, unless zero, cuts the run short once the network has handled so
+	// many events. The record then has CutShort set.
+	MaxEvents int64
 }
 
 type simulation struct {
@@ -87,6 +90,11 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		if options.MaxEvents > 0 && s.net.Events() > options.MaxEvents {
+			end = s.net.Now()
+			s.run.CutShort, s.run.To, s.run.End = true, min(s.run.To, s.now()), s.now()
+			break
+		}
 		next := s.agenda[0]
 		s.agenda = s.agenda[1:]
 		s.net.RunUntil(next.at)
@@ -126,8 +134,7 @@ func (s *simulation) prepare() error {
 	}
 	s.source = s.nodes[p.Sequencer]
 	s.source.record.Sequencer = true
-	interval := p.Chain.Interval
-	s.at(-(p.Warmup / interval * interval), s.tick)
+	s.scheduleSigning(p.FirstBlockFrom(-p.Warmup))
 	s.at(0, func() { s.addTraffic(-1) })
 	s.at(p.Duration(), func() { s.addTraffic(+1) })
 	s.scheduleSteps()
@@ -166,12 +173,21 @@ func (anyRoots) Push(d *chain.Diff) chain.Hash { return d.Hash() }
 func (anyRoots) Pop()                          {}
 func (anyRoots) Forget(int)                    {}
 
+// scheduleSigning schedules a block, and through it each later one.
+func (s *simulation) scheduleSigning(block int) {
+	at := s.plan.SigningTime(block)
+	if at >= s.plan.Duration()+s.plan.Settle {
+		return
+	}
+	s.at(at, func() {
+		s.scheduleSigning(block + 1)
+		s.tick()
+	})
+}
+
 // tick reads every node's counters, and signs a block.
 func (s *simulation) tick() {
 	at := s.net.Now()
-	if next := at + s.plan.Chain.Interval; next < s.plan.Duration()+s.plan.Settle {
-		s.at(next, s.tick)
-	}
 	s.survey()
 	if s.options.Watch != nil {
 		cores := make([]*core.Core, len(s.nodes))
@@ -268,6 +284,7 @@ func (s *simulation) hand(fresh []*chain.Block) {
 }
 
 func (s *simulation) finish() {
+	s.run.Events = s.net.Events()
 	s.survey()
 	s.findCutOff()
 	byID := make(map[wire.PeerID]int)

@@ -3,7 +3,9 @@ package simnet
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // computer is cores that several hosts share. Their threads that have work take
@@ -69,13 +71,31 @@ func (h *Host) threads(now time.Duration) (n int) {
 	return n
 }
 
+// charged is a machine whose policies take time over each message.
+type charged struct {
+	machine.Machine
+	host *Host
+}
+
+func (c charged) Received(p *machine.Peer, m wire.Message) {
+	c.host.chargePolicies()
+	c.Machine.Received(p, m)
+}
+
+// chargePolicies counts one call on the policies' goroutine. Packets that the
+// host sends, and those that come next, wait until its calls so far have ended.
+func (h *Host) chargePolicies() {
+	h.policiesFree = max(h.policiesFree, h.now) + h.slowed(h.net.options.Costs.Policy)
+}
+
 // sealed returns when the host's stack can start on some packets that are to be
 // sent. On idle cores the uplink's rate has allowed for that work.
 func (h *Host) sealed(packets int) time.Duration {
+	ready := max(h.now, h.policiesFree)
 	if h.computer == nil {
-		return h.now
+		return ready
 	}
-	start := max(h.now, h.sendFree)
+	start := max(ready, h.sendFree)
 	h.sendFree = start + h.slowed(h.net.options.Costs.Packet*time.Duration(packets))
 	return start
 }

@@ -71,7 +71,7 @@ func (t *train) turnedAway(l *link, h *Host, again event) bool {
 	if t.kind != hello && t.kind != welcome && t.kind != finished {
 		return false
 	}
-	if l.free-h.now+l.time(packetBytes) <= max(h.net.paths.Queue, l.time(leastQueuePackets*packetBytes)) {
+	if l.hasRoom(h.now) {
 		return false
 	}
 	h.Traffic.Dropped += int64(t.bytes/packetBytes) + 1
@@ -142,7 +142,7 @@ func (c *conn) establish() bool {
 		c.peer.RTT = 2 * c.delay
 	}
 	c.state, c.since, c.heard = open, now, now
-	c.rtt.sample(min(c.peer.RTT, 2*c.delay+c.host.net.paths.Queue))
+	c.rtt.sample(min(c.peer.RTT, 2*c.delay+c.host.up.depth))
 	p.conns, c.known = append(p.conns, c), true
 	p.machine.Connected(&c.peer)
 	return true

@@ -21,18 +21,20 @@ type Host struct {
 	slot   int      // in shard.hosts
 	_      [16]byte // keeps them on a cache line that is not written
 
-	net       *Network
-	now       time.Duration
-	rand      *rand.Rand
-	up, down  link
-	stackFree time.Duration // when the network stack has handled what has arrived
-	sendFree  time.Duration // and what is to leave, if the cores are shared
-	computer  *computer     // nil if they are not
-	zero      time.Time     // what its clock reads at time zero
-	process   *process
-	unsent    []*conn // that the current event gave something to send
-	paused    bool
-	held      []event // what came due while paused
+	net          *Network
+	now          time.Duration
+	rand         *rand.Rand
+	up, down     link
+	stackFree    time.Duration // when the network stack has handled what has arrived
+	sendFree     time.Duration // and what is to leave, if the cores are shared
+	computer     *computer     // nil if they are not
+	site         *site         // nil if its region has no bottleneck
+	policiesFree time.Duration // when the policies have handled what they were given
+	zero         time.Time     // what its clock reads at time zero
+	process      *process
+	unsent       []*conn // that the current event gave something to send
+	paused       bool
+	held         []event // what came due while paused
 
 	id wire.PeerID
 	at netip.AddrPort
@@ -58,7 +60,7 @@ func (h *Host) Start(build func(machine.Env) machine.Machine) {
 	}
 	h.process = p
 	p.After(time.Duration(h.rand.Int64N(int64(sweepEvery))), p.sweep)
-	p.machine = build(p)
+	p.machine = charged{build(p), h}
 	h.settle()
 }
 
@@ -111,6 +113,7 @@ func (h *Host) SetLink(l scenario.Link) {
 	h.up.setRate(l.Up)
 	h.up.nsPerByte = max(h.up.nsPerByte, float64(h.net.options.Costs.Packet)/packetBytes)
 	h.down.setRate(l.Down)
+	h.up.depth, h.down.depth = l.Queue, l.Queue
 	h.loss, h.jitter = l.Loss, l.Jitter
 }
 

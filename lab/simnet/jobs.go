@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,12 @@ type Costs struct {
 
 	Packet time.Duration // in the network stack, which is serial each way
 	Wakeup time.Duration // from a writer's call to the socket, and from a socket to the policies
+	Policy time.Duration // for each message, timer or finished job; serial too
+	Query  time.Duration // of a core, which jobs then lack
+
+	// The times of jobs are log-normal about the figures above, with these
+	// standard deviations of the logarithm.
+	CPUSpread, DiskSpread float64
 }
 
 // Measured are the costs of the real node; docs/simulator.md says how each was found.
@@ -32,6 +39,10 @@ var Measured = Costs{
 	StateWrite: 7 * time.Microsecond,
 	Packet:     20 * time.Microsecond,
 	Wakeup:     700 * time.Microsecond,
+	Policy:     5 * time.Microsecond,
+	Query:      120 * time.Microsecond,
+	CPUSpread:  0.18,
+	DiskSpread: 0.5,
 }
 
 const (
@@ -87,6 +98,8 @@ func (j *job) begin() {
 	j.cpu = costs.Job + cpu*max(time.Duration(len(j.process.working)), cores)/cores
 	copying := perMiB(costs.ReadMiB, c.ReadBytes) + perMiB(costs.SavedMiB, c.SavedBytes)
 	j.cpu, j.disk = j.cpu+copying, (costs.Fsync+group.Fsync)*time.Duration(c.Fsyncs)
+	j.cpu = time.Duration(float64(j.cpu) * h.vary(costs.CPUSpread) / h.spareCores())
+	j.disk = time.Duration(float64(j.disk) * h.vary(costs.DiskSpread))
 	if h.computer == nil {
 		h.schedule(h.Now()+j.cpu+j.disk, j)
 		return
@@ -95,6 +108,19 @@ func (j *job) begin() {
 		j.threads = min(group.Cores, stateThreads)
 	}
 	j.advance()
+}
+
+// vary draws a factor whose median is 1.
+func (h *Host) vary(spread float64) float64 { return math.Exp(spread * h.rand.NormFloat64()) }
+
+// leastSpareCores is the share that jobs keep under any load of queries, since
+// the scheduler starves no goroutine.
+const leastSpareCores = 0.1
+
+// spareCores is the share of the node's cores that queries leave.
+func (h *Host) spareCores() float64 {
+	busy := h.net.queriesPerSecond * h.net.options.Costs.Query.Seconds()
+	return max(1-busy/float64(h.Node.Group.Cores), leastSpareCores)
 }
 
 // advance gives a job on shared cores its next slice of them, or else the disk.
@@ -126,6 +152,7 @@ func (j *job) fire(h *Host) {
 	p.queues[j.Queue].running--
 	p.dispatch(j.Queue)
 	if j.done != nil && p.alive() {
+		h.chargePolicies()
 		j.done()
 	}
 	h.settle()

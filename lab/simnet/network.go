@@ -1,7 +1,7 @@
 // Package simnet runs state machines on a simulated network, in virtual time.
 //
 // Each host has an uplink and a downlink that all its connections share, with
-// tail-drop queues, and cores and a disk that its jobs wait for. Connections
+// tail-drop queues, perhaps a bottleneck that it shares with its region, and cores and a disk that its jobs wait for. Connections
 // behave like quic-go's. Messages pass by pointer and are charged their encoded
 // size. The unit of work is a train: packets that leave a connection together.
 //
@@ -53,6 +53,10 @@ type Network struct {
 	rules     []*Rule
 
 	computers []computer // if hosts share them
+	sites     []*site    // by region; nil for one without a bottleneck
+	places    int        // handed out so far; see place
+
+	queriesPerSecond float64 // at each host
 
 	shards []*shard
 	desks  []desk // one for each worker
@@ -74,9 +78,11 @@ func New(plan *scenario.Plan, options Options) *Network {
 	options.Workers = cmp.Or(options.Workers, runtime.GOMAXPROCS(0))
 	options.Costs = cmp.Or(options.Costs, Measured)
 	options.Costs.StateWrite = cmp.Or(plan.StateWrite, options.Costs.StateWrite)
+	options.Costs.Fsync = cmp.Or(plan.BaseFsync, options.Costs.Fsync)
 	n := &Network{
 		options: options, paths: plan.Network, lookahead: never, now: -plan.Warmup,
 		listeners: make(map[netip.AddrPort]*Host),
+		sites:     newSites(&plan.Network, -plan.Warmup), queriesPerSecond: plan.Queries.PerSecond,
 	}
 	for a := range plan.Network.Regions {
 		row := make([]time.Duration, len(plan.Network.Regions))
@@ -104,19 +110,37 @@ func New(plan *scenario.Plan, options Options) *Network {
 
 func (n *Network) add(node *scenario.Node, r *rand.Rand) {
 	h := &Host{Node: node, net: n, region: node.Region, rand: r, now: n.now, zero: monotonicEpoch, id: node.ID()}
-	place := node.Index
+	h.site = n.sites[node.Region]
+	place := n.place(h)
 	if len(n.computers) > 0 {
-		place %= len(n.computers)
 		h.computer = &n.computers[place]
 		h.computer.hosts = append(h.computer.hosts, h)
 	}
 	s := n.shards[place%len(n.shards)]
 	h.shard, h.slot = s, len(s.hosts)
 	h.up.free, h.down.free, h.stackFree, h.sendFree = n.now, n.now, n.now, n.now
+	h.policiesFree = n.now
 	h.SetLink(node.Link)
 	h.Move(AddressOf(node.Subnet, node.Host, node.Identity))
 	s.hosts, s.turns = append(s.hosts, h), append(s.turns, place/len(n.shards))
 	n.Hosts = append(n.Hosts, h)
+}
+
+// place numbers a new host's shard and its turn there. Hosts that share a computer
+// or a bottleneck get the same number, so that their events run in one order of time.
+func (n *Network) place(h *Host) int {
+	if len(n.computers) > 0 {
+		return h.Node.Index % len(n.computers)
+	}
+	if h.site != nil && h.site.place != unplaced {
+		return h.site.place
+	}
+	place := n.places
+	n.places++
+	if h.site != nil {
+		h.site.place = place
+	}
+	return place
 }
 
 // AddressOf numbers the simulated Internet: subnets are the /16s from 11.0.0.0
@@ -194,7 +218,7 @@ type Traffic struct {
 	// The arrays count whole messages by their kind. The rest of the totals
 	// is the transport's: headers, acks, handshakes and retransmissions.
 	SentByKind, ReceivedByKind [256]int64
-	// Dropped counts the packets that the host's two queues had no room for.
+	// Dropped counts the packets that the queues of the host's link, or of its bottleneck, had no room for.
 	Dropped int64
 }
 

@@ -73,6 +73,7 @@ func (t *timer) Stop() { t.f = nil }
 
 func (t *timer) fire(h *Host) {
 	if t.f != nil && t.process == h.process {
+		h.chargePolicies()
 		t.f()
 		h.settle()
 	}

@@ -25,9 +25,6 @@ const (
 // handshake stand also for what follows it: opening the lanes, and probes of the MTU.
 var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodbye: 70}
 
-// leastQueuePackets lets even the thinnest link hold a first burst.
-const leastQueuePackets = 16
-
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.
 type train struct {
@@ -43,6 +40,7 @@ type train struct {
 	bytes      int32
 	kind       trainKind
 	retries    uint8 // of a handshake
+	inSite     bool  // it has passed the bottleneck in front of its destination
 	queued     bool  // it is in the downlink's queue
 	savedAck   bool  // it carries an ack that has been counted as a packet of its own
 
@@ -67,32 +65,6 @@ func (t *train) weigh(mask uint64) int {
 	return t.span.weigh(mask)
 }
 
-// link is one direction of an access link: a queue that drains at a fixed rate.
-type link struct {
-	nsPerByte float64
-	free      time.Duration
-}
-
-func (l *link) setRate(r scenario.Rate) { l.nsPerByte = 8e9 / float64(r) }
-
-func (l *link) time(bytes int) time.Duration { return time.Duration(float64(bytes) * l.nsPerByte) }
-
-// pass queues a train that comes at a time, drops the packets for which there
-// is no room, and returns when the first of the others starts to cross.
-func (l *link) pass(t *train, at, depth time.Duration) (start time.Duration, dropped int) {
-	start = max(at, l.free)
-	depth = max(depth, l.time(leastQueuePackets*packetBytes))
-	if room := depth - (start - at); t.kind == data && l.time(int(t.bytes)) > room+(t.tail-t.head) {
-		fit := int(max(0, room+t.tail-t.head) / l.time(packetBytes))
-		for dropped = 0; bits.OnesCount64(t.mask) > fit; dropped++ {
-			t.mask &^= 1 << (bits.Len64(t.mask) - 1)
-		}
-		t.bytes = int32(t.weigh(t.mask))
-	}
-	l.free = start + l.time(int(t.bytes))
-	return start, dropped
-}
-
 func (c *conn) newTrain(kind trainKind) *train {
 	t := c.host.shard.trains.get()
 	t.kind, t.host, t.to, t.from = kind, c.farHost, c.far, c
@@ -101,21 +73,31 @@ func (c *conn) newTrain(kind trainKind) *train {
 
 func (c *conn) signal(kind trainKind) { c.transmit(c.newTrain(kind), int(signalBytes[kind])) }
 
-// transmit takes a train through the uplink and across the network.
+// transmit takes a train through every link on its way, as link.go describes. Any
+// kind of packet is sent by this call, and arrives in train.land.
 func (c *conn) transmit(t *train, bytes int) {
-	h, far, n := c.host, c.farHost, c.host.net
-	t.bytes, t.head, t.tail, t.queued = int32(bytes), 0, 0, false
+	h := c.host
+	t.bytes, t.head, t.tail, t.inSite, t.queued = int32(bytes), 0, 0, false, false
 	if t.turnedAway(&h.up, h, (*uplinkRetry)(t)) {
 		return
 	}
-	start, dropped := h.up.pass(t, h.sealed(bytes/packetBytes), n.paths.Queue)
+	start, dropped := h.up.pass(t, h.sealed(bytes/packetBytes))
 	h.Traffic.Sent += int64(t.bytes)
 	h.Traffic.Dropped += int64(dropped)
 	if t.savedAck {
 		h.Traffic.Sent -= ackBytes - ackFrameBytes
 	}
 	t.head, t.tail = start+h.up.time(min(int(t.bytes), packetBytes)), max(h.up.free, h.sendFree)
+	if h.site != nil && c.farHost.region != h.region {
+		h.schedule(t.head, (*leavingSite)(t))
+		return
+	}
+	c.cross(t)
+}
 
+// cross takes a train over the path between two hosts' links.
+func (c *conn) cross(t *train) {
+	h, far, n := c.host, c.farHost, c.host.net
 	path := Rule{Delay: c.delay, Loss: n.paths.Loss + h.loss + far.loss}
 	if len(n.rules) > 0 {
 		c.applyRules(t, &path)
@@ -150,9 +132,9 @@ func (c *conn) applyRules(t *train, path *Rule) {
 		}
 		path.Block, path.Delay, path.Loss = path.Block || r.Block, path.Delay+r.Delay, path.Loss+r.Loss
 		if r.Rate > 0 {
-			narrow := link{free: c.pathFree}
+			narrow := link{free: c.pathFree, depth: h.net.paths.Queue}
 			narrow.setRate(r.Rate)
-			t.head, _ = narrow.pass(t, t.head, h.net.paths.Queue)
+			t.head, _ = narrow.pass(t, t.head)
 			t.tail, c.pathFree = max(t.tail, narrow.free), narrow.free
 		}
 	}
@@ -183,16 +165,21 @@ func (c *conn) lose(t *train, loss float64) {
 // ackFrameBytes is what an ack adds to a packet that is leaving anyway.
 const ackFrameBytes = 10
 
-// fire is called twice: as the train reaches the downlink, and once it is through.
+// fire is called as the train reaches the destination's bottleneck, if it has to
+// pass one, as it reaches the downlink, and once it is through.
 func (t *train) fire(h *Host) {
 	if t.queued {
 		t.land(h)
 		return
 	}
+	if h.site != nil && !t.inSite && t.from.host.region != h.region {
+		t.enterSite(h)
+		return
+	}
 	if t.turnedAway(&h.down, h, t) {
 		return
 	}
-	start, dropped := h.down.pass(t, h.now, h.net.paths.Queue)
+	start, dropped := h.down.pass(t, h.now)
 	h.Traffic.Received += int64(t.bytes)
 	h.Traffic.Dropped += int64(dropped)
 	if t.savedAck {
@@ -211,7 +198,7 @@ func (t *train) fire(h *Host) {
 	costs := &h.net.options.Costs
 	h.stackFree = max(h.stackFree, h.now) + h.slowed(costs.Packet*time.Duration(bits.OnesCount64(t.mask)))
 	t.spread = through - start
-	h.schedule(max(through, h.stackFree)+h.slowed(costs.Wakeup), t)
+	h.schedule(max(through, h.stackFree, h.policiesFree)+h.slowed(costs.Wakeup), t)
 }
 
 func (t *train) land(h *Host) {

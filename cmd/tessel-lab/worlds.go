@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/lab/worlds"
+)
+
+type worldsCommand struct {
+	Count   uint64   `default:"200" help:"How many worlds to run."`
+	Seed    uint64   `default:"1" help:"The seed of the first world. The others have the following seeds."`
+	Only    []uint64 `placeholder:"SEED" help:"Run the worlds of these seeds instead."`
+	Report  string   `placeholder:"FILE.json" help:"Write the scores here, also if the run is interrupted."`
+	Workers int      `help:"Worlds to run at once; by default one for each core."`
+	List    bool     `help:"Describe each world in a line, and run nothing."`
+	Print   bool     `help:"Print the first world as a scenario file, for 'run' with the same seed, and run nothing."`
+}
+
+// worldsReport is the file that --report writes.
+type worldsReport struct {
+	Commit  string         `json:"commit"`
+	Summary worlds.Summary `json:"summary"`
+	Worlds  []worlds.Score `json:"worlds"`
+}
+
+func (c *worldsCommand) seeds() []uint64 {
+	if len(c.Only) > 0 {
+		return c.Only
+	}
+	seeds := make([]uint64, c.Count)
+	for i := range seeds {
+		seeds[i] = c.Seed + uint64(i)
+	}
+	return seeds
+}
+
+// Run fails on a broken promise or a crash. How close the worlds came to par is a
+// measurement, which it only reports.
+func (c *worldsCommand) Run(ctx context.Context, out io.Writer) error {
+	if c.Print || c.List {
+		return c.describe(out)
+	}
+	preferTimeToMemory()
+	scores, interrupted := c.runAll(ctx, out)
+	if len(scores) == 0 {
+		return interrupted
+	}
+	slices.SortFunc(scores, func(a, b worlds.Score) int { return cmp.Compare(a.Seed, b.Seed) })
+	result := worldsReport{version.String(), worlds.Summarise(scores), scores}
+	fmt.Fprintln(out, result.Summary)
+	problems := []error{interrupted, c.write(result)}
+	for _, s := range scores {
+		if s.BrokenPromises > 0 || s.Crash != "" {
+			problems = append(problems, fmt.Errorf("a node crashed or broke a promise in world %d", s.Seed))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c *worldsCommand) describe(out io.Writer) error {
+	for _, seed := range c.seeds() {
+		w, err := worlds.Generate(seed)
+		if err != nil {
+			return err
+		}
+		if c.Print {
+			fmt.Fprint(out, w.Text)
+			break
+		}
+		fmt.Fprintf(out, "%7d  %s\n", seed, w.Plan.About)
+	}
+	return nil
+}
+
+// runAll returns the scores of the worlds that ended, even if some did not.
+func (c *worldsCommand) runAll(ctx context.Context, out io.Writer) ([]worlds.Score, error) {
+	var mu sync.Mutex // for scores and out
+	var scores []worlds.Score
+	fmt.Fprintln(out, worlds.Heading)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(cmp.Or(c.Workers, runtime.GOMAXPROCS(0)))
+	for _, seed := range c.seeds() {
+		workers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			w, err := worlds.Generate(seed)
+			if err != nil {
+				return err
+			}
+			score, err := w.Run(ctx)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			scores = append(scores, score)
+			fmt.Fprintln(out, score)
+			return nil
+		})
+	}
+	err := workers.Wait()
+	return scores, err
+}
+
+func (c *worldsCommand) write(result worldsReport) error {
+	if c.Report == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.Report, append(text, '\n'), 0o644)
+}

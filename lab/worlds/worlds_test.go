@@ -1,0 +1,82 @@
+package worlds
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+func generate(t *testing.T, seed uint64) *World {
+	t.Helper()
+	w, err := Generate(seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// Scores of different commits can be compared only if this holds.
+func TestTheWorldsNeverChange(t *testing.T) {
+	const want = "1beac658c1a08976"
+	digest := sha256.New()
+	for seed := range uint64(40) {
+		digest.Write([]byte(generate(t, seed).Text))
+	}
+	if got := fmt.Sprintf("%x", digest.Sum(nil)[:8]); got != want {
+		t.Errorf("the first 40 worlds have the digest %s, want %s", got, want)
+	}
+}
+
+// The chain of the base is 10 Mbit/s.
+func TestEachRuleOfFeasibilityRejectsAWorldByItself(t *testing.T) {
+	const base = `
+chain: {interval: 100ms, eras: [{bytes: 125KB}]}
+network: {regions: [{name: a, share: 1, rtt_ms: [10, 10]}, {name: b, share: 1, rtt_ms: [10], bottleneck: 50Mbit}]}
+nodes:
+  - {role: sequencer, region: a, links: [{down: 40Mbit}]}
+  - {name: open, count: 10, region: a, cores: 2, links: [{down: 20Mbit, up: 30Mbit}]}
+  - {name: closed, count: 10, region: a, nat: 1, links: [{down: 21Mbit, up: 19Mbit}]}
+  - {name: site, count: 10, region: b, links: [{down: 22Mbit, up: 20Mbit}]}
+events:
+  - {do: cross-traffic, at: 3s, for: 1s, count: 1, group: open, direction: down, rate: 5Mbit}`
+	for _, c := range []struct{ old, new, want string }{
+		{"", "", ""},
+		{"rate: 5Mbit", "rate: 6Mbit", "downlink"},
+		{"down: 40Mbit", "down: 39Mbit", "sequencer"},
+		{"bottleneck: 50Mbit", "bottleneck: 49Mbit", "too narrow"},
+		{"up: 19Mbit", "up: 5Mbit", "the uplinks are"},
+		{"count: 10, region: a, nat: 1", "count: 40, region: a, nat: 1", "the uplinks are"},
+		{"up: 20Mbit", "up: 14Mbit", "one side"},
+		{"125KB", "750KB", "cores"},
+	} {
+		s, err := scenario.Parse([]byte(strings.Replace(base, c.old, c.new, 1)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = Feasible(s.Plan(1))
+		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("with %q: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestNineInTenMustBeCloseAndNoneMayFail(t *testing.T) {
+	for _, c := range []struct {
+		others []Grade
+		met    bool
+	}{{[]Grade{Within}, true}, {[]Grade{Within, Within}, false}, {[]Grade{Failed}, false}} {
+		scores := make([]Score, 10)
+		for i := range scores {
+			scores[i] = Score{Grade: Close, P99Ms: 1, LimitMs: 1}
+			if i < len(c.others) {
+				scores[i].Grade = c.others[i]
+			}
+		}
+		if got := Summarise(scores); got.Met != c.met {
+			t.Errorf("with %v: %v", c.others, got)
+		}
+	}
+}
