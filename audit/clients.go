@@ -184,7 +184,7 @@ func (r *run) draw(rng *rand.Rand, s status) call {
 		return pick(rng, wrongCalls...)
 	case 1:
 		forged := "tessel/finality\x02" + r.rec.Genesis.network() + be(s.Head.Height+1, 8) + zero + some().Header.Signature
-		return call{Method: "tessel_submitCertificate", Params: params{Certificate: forged}, WantCode: -32000}
+		return call{Method: "tessel_submitCertificate", Params: params{Certificate: forged}, WantCode: -32601}
 	case 2, 3, 4:
 		return call{Method: pick(rng, "/readyz", "/readyz", "/readyz", "/livez")}
 	case 5, 6:

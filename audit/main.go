@@ -32,6 +32,7 @@ type options struct {
 
 type member struct {
 	RPC, Datadir string
+	Submit       string // the URL of its --submit port, if the audit started it with one
 	Pid          int
 	Command      []string
 }

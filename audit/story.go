@@ -75,8 +75,9 @@ func (s *story) launch(ctx context.Context) error {
 		// A port of its own for each process, so that runs can share a machine.
 		port, dir := 10_000+rand.IntN(20_000), filepath.Join(s.dir, fmt.Sprint("node", i))
 		rpc := fmt.Sprint("127.0.0.1:", port)
-		s.net.Nodes = append(s.net.Nodes, member{RPC: "http://" + rpc, Datadir: dir, Command: append([]string{
-			s.tessel, "node", "--genesis", path, "--datadir", dir, "--rpc", rpc, "--allow-net", "127.0.0.0/8", "--memory", "256MiB",
+		submit := fmt.Sprint("127.0.0.1:", port+2)
+		s.net.Nodes = append(s.net.Nodes, member{RPC: "http://" + rpc, Submit: "http://" + submit, Datadir: dir, Command: append([]string{
+			s.tessel, "node", "--genesis", path, "--datadir", dir, "--rpc", rpc, "--submit", submit, "--allow-net", "127.0.0.0/8", "--memory", "256MiB",
 			"--listen", fmt.Sprintf("/ip4/127.%d.0.1/udp/%d/quic-v1", 1+i, port+1)}, bootstrap...)})
 		v := &victim{run: s.run, index: i}
 		if s.powerCuts {
@@ -138,7 +139,7 @@ func (s *story) grow(from *link, weight int64, defects ...string) (branch []*dra
 // submit hands blocks over. Only one that can become the head must be accepted.
 func (s *story) submit(branch []*draft) error {
 	for _, d := range branch {
-		c := send(s.net.Nodes[0].RPC, call{Method: "tessel_submitBlock", Params: params{Block: encode(d.joined)}})
+		c := send(s.net.Nodes[0].Submit, call{Method: "tessel_submitBlock", Params: params{Block: encode(d.joined)}})
 		if !c.ok() && (c.Code != -32000 || d.valid && d.contains(s.final.link)) {
 			return fmt.Errorf("submitting %v: %d %s%s", d.ref, c.Code, c.Message, c.Failure)
 		}
@@ -146,8 +147,14 @@ func (s *story) submit(branch []*draft) error {
 	return nil
 }
 
+// certify hands over a certificate, after a forgery of it that must be rejected.
 func (s *story) certify(r ref) error {
-	if c := send(s.net.Nodes[0].RPC, call{Method: "tessel_submitCertificate", Params: params{Certificate: s.certificate(r)}}); !c.ok() {
+	forged := []byte(s.certificate(r))
+	forged[len(forged)-1]++
+	if c := send(s.net.Nodes[0].Submit, call{Method: "tessel_submitCertificate", Params: params{Certificate: blob(forged)}}); c.Code != -32000 {
+		return fmt.Errorf("a forged certificate for %v got %d %s%s", r, c.Code, c.Message, c.Failure)
+	}
+	if c := send(s.net.Nodes[0].Submit, call{Method: "tessel_submitCertificate", Params: params{Certificate: s.certificate(r)}}); !c.ok() {
 		return fmt.Errorf("certifying %v: %d %s%s", r, c.Code, c.Message, c.Failure)
 	}
 	return nil

@@ -152,6 +152,7 @@ func (c *Client) State(ctx context.Context, q api.Query) (api.Answer, error) {
 }
 
 // SubmitBlock hands the node a sealed block to publish, by the quickest way.
+// A node accepts submissions only on its --submit port and its admin socket.
 func (c *Client) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	status, body, err := c.post(ctx, "/block", "application/octet-stream", api.PackBlock(b))
 	if err != nil || status == http.StatusNoContent {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -42,12 +43,16 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 		Parent: keys.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(map[string][]byte{"k": []byte("v")}),
 	})
 	check(t, err)
-	check(t, home.SubmitBlock(t.Context(), block))
+	admin := client.NewAdmin(filepath.Join(home.datadir, "admin.sock"))
+	defer admin.Close()
+	check(t, admin.SubmitBlock(t.Context(), block))
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)
 	refused(t, "locked", other.args("--datadir", home.datadir))
-	refused(t, "in use", other.args("--rpc", home.rpc))
+	for _, flag := range []string{"--rpc", "--submit", "--metrics"} {
+		refused(t, "in use", other.args(flag, home.rpc))
+	}
 	refused(t, "in use", other.args("--listen", strings.Split(before.Addresses[0], "/p2p/")[0]))
 	survivesBadRequests(t, home)
 	if code := running.stop(syscall.SIGTERM); code != 0 {
@@ -100,8 +105,8 @@ func survivesBadRequests(t *testing.T, p place) {
 		call("tessel_getState", `{"keys":["zz"]}`):               "-32602",
 		call("tessel_getHeader", `{"block":-1}`):                 "-32602",
 		call("tessel_getHeader", `{"block":99}`):                 "-32002",
-		call("tessel_submitBlock", `{"block":"0x00"}`):           "-32602",
-		call("tessel_submitCertificate", `{"certificate":"0x"}`): "-32602",
+		call("tessel_submitBlock", `{"block":"0x00"}`):           "-32601",
+		call("tessel_submitCertificate", `{"certificate":"0x"}`): "-32601",
 	} {
 		response, err := http.Post("http://"+p.rpc, "application/json", strings.NewReader(request))
 		check(t, err)

@@ -154,7 +154,7 @@ func writeGenesis(t *testing.T, g *chain.Genesis) string {
 // startSource runs a node that holds a generated history, behind a ration.
 func startSource(t *testing.T, keys refchain.Network, r *ration) (*node.Node, *devseq.Sequencer) {
 	source, err := node.Start(node.Config{
-		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, RPC: randomLoopback() + ":0",
+		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, Submit: randomLoopback() + ":0",
 		Listen: "/ip4/" + randomLoopback() + "/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 		Seams: node.Seams{Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
 			r.Env = env
@@ -165,7 +165,7 @@ func startSource(t *testing.T, keys refchain.Network, r *ration) (*node.Node, *d
 	check(t, err)
 	t.Cleanup(func() { check(t, source.Close()) })
 	cfg := devseq.Config{Network: keys, Seed: 1, BlockBytes: 1000, Interval: 2 * time.Second, FinalityLag: 50, FS: vfs.Default, Dir: t.TempDir()}
-	sequencer, err := devseq.Open(t.Context(), cfg, client.New(source.RPCURL()))
+	sequencer, err := devseq.Open(t.Context(), cfg, client.New(source.SubmitURL()))
 	check(t, err)
 	t.Cleanup(func() { sequencer.Close() })
 	check(t, sequencer.Generate(t.Context(), *history, func(uint64) {}))

@@ -75,8 +75,14 @@ type Config struct {
 	Rule chain.Rule
 
 	// RPC is the HOST:PORT for JSON-RPC, health, metrics and the status page.
-	// Empty serves none.
+	// It never accepts blocks. Empty serves none.
 	RPC string
+	// Submit is the HOST:PORT of a second port that serves the same, and also
+	// accepts blocks and certificates from a signer. Empty serves none.
+	Submit string
+	// Metrics is the HOST:PORT of a port for metrics and health alone. Empty
+	// serves none.
+	Metrics string
 	// RPCOrigins are the web origins that may call the RPC, besides its own.
 	RPCOrigins []string
 	// AdminSocket is the path of the Unix socket for admin methods. Empty

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +36,7 @@ type Node struct {
 	monitor  *monitor.Monitor
 	live     atomic.Bool // when the head last moved
 	server   *rpc.Server // touched only within network.Call; nil until it serves
-	rpcURL   string
+	ports    ports
 	listened []string // the addresses, less any mapped one
 
 	ctx     context.Context // ends when the node must stop
@@ -79,13 +78,8 @@ func (n *Node) open() error {
 	if err := n.openDisk(&policies); err != nil {
 		return err
 	}
-	var rpcPort net.Listener
-	if cfg.RPC != "" {
-		if rpcPort, err = rpc.Listen(cfg.RPC); err != nil {
-			return err
-		}
-		n.rpcURL = rpc.URL(rpcPort)
-		n.onClose(func() { rpcPort.Close() })
+	if err := n.openPorts(); err != nil {
+		return err
 	}
 	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP,
 		PortMapping: cfg.PortMapping, ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
@@ -103,7 +97,7 @@ func (n *Node) open() error {
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
-	return n.serve(rpcPort)
+	return n.serve()
 }
 
 // openDisk opens the block store first: it takes the lock, and checks that the
@@ -190,9 +184,6 @@ func (n *Node) stopPolicies() {
 func (n *Node) onClose(f func()) {
 	n.closers = append(n.closers, func() error { f(); return nil })
 }
-
-// RPCURL is where the node serves JSON-RPC, or empty.
-func (n *Node) RPCURL() string { return n.rpcURL }
 
 // Done is closed when the node must stop, because of Close or of a failure
 // such as a full disk. Close then says why.

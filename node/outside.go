@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"syscall"
 	"time"
@@ -20,9 +19,8 @@ import (
 	"github.com/tessel-network/tessel/internal/version"
 )
 
-// serve starts the monitor, and answers on the RPC port, which may be nil, and
-// on the admin socket.
-func (n *Node) serve(port net.Listener) error {
+// serve starts the monitor, and answers on the ports and the admin socket.
+func (n *Node) serve() error {
 	if err := n.startMonitor(); err != nil {
 		return err
 	}
@@ -47,11 +45,17 @@ func (n *Node) serve(port net.Listener) error {
 		}
 		n.onClose(server.ServeAdmin(socket).Close)
 	}
-	if port != nil {
-		n.onClose(server.Serve(port).Close)
+	if n.ports.rpc != nil {
+		n.onClose(server.ServePublic(n.ports.rpc).Close)
+	}
+	if n.ports.submit != nil {
+		n.onClose(server.ServeSubmit(n.ports.submit).Close)
+	}
+	if n.ports.metrics != nil {
+		n.onClose(server.ServeMetrics(n.ports.metrics).Close)
 	}
 	n.cfg.Log.Info("started", "version", version.String(), "head", n.core.Stages.View().Status().Head.Height,
-		"datadir", n.cfg.DataDir, "rpc", n.rpcURL, "address", n.Addresses()[0])
+		"datadir", n.cfg.DataDir, "rpc", n.RPCURL(), "address", n.Addresses()[0])
 	return nil
 }
 

@@ -12,7 +12,7 @@ const busyPause = 5 * time.Millisecond
 
 // SubmitBlock publishes a block that the caller has signed. It checks all that
 // needs no state, waits while saving has fallen behind, and returns before the
-// block is saved.
+// block is saved. A block that the node already holds is not published again.
 func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	// A block remembers its checks, so they cost nothing again within the turn.
 	if err := n.cfg.Genesis.VerifyHeader(b.Header); err != nil {

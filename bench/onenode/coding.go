@@ -24,7 +24,7 @@ type codingCommand struct {
 }
 
 func (c *codingCommand) Run() error {
-	alone, err := node.Start(node.Config{Genesis: network.Genesis, DataDir: "/data", RPC: "127.0.0.1:0",
+	alone, err := node.Start(node.Config{Genesis: network.Genesis, DataDir: "/data", Submit: "127.0.0.1:0",
 		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{loopback}, Seams: node.Seams{FS: vfs.NewMem()}})
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func (c *codingCommand) Run() error {
 		*times = append(*times, time.Since(start))
 	}
 	var handing, encoding, decoding []time.Duration
-	rpc, workload := client.New(alone.RPCURL()), refchain.New(1, refchain.Reference)
+	rpc, workload := client.New(alone.SubmitURL()), refchain.New(1, refchain.Reference)
 	for range c.Blocks {
 		// A hand-over ends before the root is checked, so any root will do.
 		draft := seal.Draft{Parent: network.Genesis.Block().Header}

@@ -60,7 +60,9 @@ type settings struct {
 	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
 
 	RPC         string   `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
-	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, or '*' for all."`
+	Submit      string   `group:"Serving" placeholder:"HOST:PORT" help:"A second RPC port that also accepts blocks and certificates. Open it to your signer alone."`
+	Metrics     string   `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
+	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
 
 	LogFormat string     `group:"Log" enum:"text,json" default:"text" help:"text or json."`
@@ -91,6 +93,8 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		PortMapping:          s.PortMapping,
 		NoUDP:                s.NoUDP,
 		UploadBytesPerSecond: int(s.UploadLimit),
+		Submit:               s.Submit,
+		Metrics:              s.Metrics,
 		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
 	}
 	if s.RPC != "off" {

@@ -24,7 +24,7 @@ import (
 const settlement = 5
 
 var (
-	rpc          = flag.String("rpc", "127.0.0.1:7341", "the sequencer's own node")
+	submit       = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")
 )
@@ -44,7 +44,7 @@ func run(ctx context.Context) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	node := client.New(*rpc)
+	node := client.New(*submit)
 	head, err := node.Header(ctx, api.Latest)
 	if err != nil {
 		return err

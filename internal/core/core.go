@@ -140,10 +140,14 @@ func (c *Core) OfferBlock(b *chain.Block) (int, error) {
 }
 
 // SubmitBlock publishes and adopts a block from this node's signer. It checks
-// only that the block is what was signed.
+// only that the block is what was signed. A block that the node holds, or that
+// finality has ruled out, is not published: it would hold up the new ones.
 func (c *Core) SubmitBlock(b *chain.Block) error {
 	if err := c.Genesis.VerifyHeader(b.Header); err != nil {
 		return err
+	}
+	if body, diff := c.Stages.Needs(b.Header); !body && !diff {
+		return nil
 	}
 	c.passed(HeaderSeen, b.Header)
 	if _, err := c.OfferBlock(b); err != nil {

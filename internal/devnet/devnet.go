@@ -89,7 +89,7 @@ func (d *devnet) startOwnNode(log *os.File) (err error) {
 			DataDir:     d.dir.path("sequencer", "node"),
 			Listen:      d.ports.listen(sequencerIndex),
 			RPC:         d.ports.rpc(sequencerIndex),
-			AdminSocket: d.dir.path("sequencer", "node", "admin.sock"),
+			AdminSocket: d.adminSocket(),
 			AllowNet:    []netip.Prefix{netip.MustParsePrefix(loopback)},
 			History:     node.AllHistory,
 			Log:         slog.New(slog.NewTextHandler(log, nil)),
@@ -102,8 +102,11 @@ func (d *devnet) startOwnNode(log *os.File) (err error) {
 	return errors.New("no run of loopback ports is free")
 }
 
+// adminSocket is where the sequencer hands its work to its own node.
+func (d *devnet) adminSocket() string { return d.dir.path("sequencer", "node", "admin.sock") }
+
 func (d *devnet) sequence(ctx context.Context) error {
-	own := client.New(d.own.RPCURL())
+	own := client.NewAdmin(d.adminSocket())
 	defer own.Close()
 	sequencer, err := devseq.Open(ctx, devseq.Config{
 		Network: d.network, Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,

@@ -39,6 +39,7 @@ func BenchmarkSubmitFullBlock(b *testing.B) {
 	r.step(1)
 	block, err := r.Block(b.Context(), api.Latest)
 	r.check(err)
+	r.Client = r.signer
 	b.Run("bytes", func(b *testing.B) {
 		for b.Loop() {
 			r.check(r.SubmitBlock(b.Context(), block))

@@ -29,6 +29,7 @@ type rig struct {
 	testing.TB
 	*client.Client
 	admin     *client.Client
+	signer    *client.Client // of the port for submissions
 	node      *node.Node
 	sequencer *devseq.Sequencer
 }
@@ -38,7 +39,7 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 	cfg := node.Config{
 		Genesis: network.Genesis, DataDir: "data", History: node.AllHistory, MaxHeadAge: time.Hour,
 		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-		RPC: "127.0.0.1:0", AdminSocket: filepath.Join(t.TempDir(), "admin.sock"),
+		RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", AdminSocket: filepath.Join(t.TempDir(), "admin.sock"),
 		Seams: node.Seams{FS: vfs.NewMem(), Methods: devseq.Methods(func() *devseq.Sequencer { return r.sequencer })},
 	}
 	for _, c := range change {
@@ -48,7 +49,9 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 	r.node, err = node.Start(cfg)
 	r.check(err)
 	r.Client, r.admin = client.New(r.node.RPCURL()), client.NewAdmin(cfg.AdminSocket)
+	r.signer = client.New(r.node.SubmitURL())
 	t.Cleanup(func() {
+		r.signer.Close()
 		r.Close()
 		r.admin.Close()
 		r.check(r.node.Close())
@@ -58,7 +61,7 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 }
 
 func (r *rig) openSequencer(blockBytes int) {
-	sequencer, err := devseq.Open(r.Context(), devseq.Config{Network: network, BlockBytes: blockBytes, FinalityLag: finalityLag, FS: vfs.NewMem(), Dir: "state"}, r.Client)
+	sequencer, err := devseq.Open(r.Context(), devseq.Config{Network: network, BlockBytes: blockBytes, FinalityLag: finalityLag, FS: vfs.NewMem(), Dir: "state"}, r.signer)
 	r.check(err)
 	r.sequencer = sequencer
 	r.Cleanup(func() { r.check(sequencer.Close()) })

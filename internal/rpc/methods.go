@@ -23,15 +23,13 @@ const (
 
 func (s *Server) publicMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"tessel_status":            jsonrpc.Typed(s.status),
-		"tessel_report":            s.report(false),
-		"tessel_getHeader":         jsonrpc.Typed(s.getHeader),
-		"tessel_getBlock":          jsonrpc.Typed(s.getBlock),
-		"tessel_getState":          jsonrpc.Typed(s.getState),
-		"tessel_subscribe":         jsonrpc.Typed(s.subscribe),
-		"tessel_unsubscribe":       jsonrpc.Typed(unsubscribe),
-		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
-		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+		"tessel_status":      jsonrpc.Typed(s.status),
+		"tessel_report":      s.report(false),
+		"tessel_getHeader":   jsonrpc.Typed(s.getHeader),
+		"tessel_getBlock":    jsonrpc.Typed(s.getBlock),
+		"tessel_getState":    jsonrpc.Typed(s.getState),
+		"tessel_subscribe":   jsonrpc.Typed(s.subscribe),
+		"tessel_unsubscribe": jsonrpc.Typed(unsubscribe),
 	}
 }
 

@@ -12,18 +12,26 @@ import (
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 )
 
-// measured counts and times calls. Only our own names become labels.
-func measured(methods jsonrpc.Methods, registry prometheus.Registerer) jsonrpc.Methods {
+// callMetrics count and time calls. Only our own names become labels.
+type callMetrics struct {
+	calls   *prometheus.CounterVec
+	seconds *prometheus.HistogramVec
+}
+
+func newCallMetrics(registry prometheus.Registerer) callMetrics {
 	calls := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "tessel_rpc_calls_total", Help: "Calls by method and JSON-RPC error code; 0 is success.",
 	}, []string{"method", "code"})
 	seconds := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tessel_rpc_seconds", Help: "Time spent in a method.", Buckets: prometheus.ExponentialBuckets(50e-6, 4, 8),
 	}, []string{"method"})
+	return callMetrics{calls, seconds}
+}
 
+func (m callMetrics) measure(methods jsonrpc.Methods) jsonrpc.Methods {
 	out := jsonrpc.Methods{}
 	for name, method := range methods {
-		succeeded, took := calls.WithLabelValues(name, "0"), seconds.WithLabelValues(name)
+		succeeded, took := m.calls.WithLabelValues(name, "0"), m.seconds.WithLabelValues(name)
 		out[name] = func(ctx context.Context, params jsontext.Value) (any, error) {
 			start := time.Now()
 			result, err := method(ctx, params)
@@ -31,7 +39,7 @@ func measured(methods jsonrpc.Methods, registry prometheus.Registerer) jsonrpc.M
 			if err == nil {
 				succeeded.Inc()
 			} else {
-				calls.WithLabelValues(name, strconv.Itoa(jsonrpc.ErrorOf(err).Code)).Inc()
+				m.calls.WithLabelValues(name, strconv.Itoa(jsonrpc.ErrorOf(err).Code)).Inc()
 			}
 			return result, err
 		}

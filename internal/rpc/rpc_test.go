@@ -111,6 +111,7 @@ func TestRefusalsCarryTheirCodes(t *testing.T) {
 
 func TestOnlyWhatWasSignedCanBeSubmitted(t *testing.T) {
 	source, r := start(t), start(t)
+	r.Client = r.signer
 	source.step(1)
 	block, err := source.Block(t.Context(), api.Latest)
 	r.check(err)

@@ -1,10 +1,10 @@
 // Package rpc is the outside of a node: JSON-RPC, health, metrics and the
-// status page on one port, and the same with admin methods on a local socket.
+// status page on a public port; the same with submission on a signer's port; and
+// all that with admin methods on a local socket.
 package rpc
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -56,8 +56,8 @@ type Config struct {
 // Server answers for one node, on any number of listeners.
 type Server struct {
 	cfg       Config
-	methods   jsonrpc.Methods
-	routes    map[string]http.Handler
+	public    jsonrpc.Methods
+	submit    jsonrpc.Methods // only for a signer's port and the admin socket
 	heads     jsonrpc.Topic
 	readiness readiness
 	blocks    rightOfWay
@@ -67,47 +67,66 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}}
-	s.methods = measured(s.publicMethods(), cfg.Metrics)
-	maps.Copy(s.methods, cfg.More)
-	s.routes = map[string]http.Handler{
-		"GET /livez":   http.HandlerFunc(serveLive),
-		"GET /readyz":  http.HandlerFunc(s.serveReady),
-		"GET /metrics": promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
-		"POST /block":  s.blockUploads(),
-	}
-	maps.Copy(s.routes, pageRoutes())
+	calls := newCallMetrics(cfg.Metrics)
+	s.public = union(calls.measure(s.publicMethods()), cfg.More)
+	s.submit = calls.measure(s.submitMethods())
 	return s
 }
 
-// Serve answers anyone on a listener, until the result is closed.
-func (s *Server) Serve(listener net.Listener) *jsonrpc.Server {
-	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: s.methods, Routes: s.routes, Origins: s.cfg.Origins, Log: s.cfg.Log})
+// ServePublic answers anyone on a listener, until the result is closed.
+func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, jsonrpc.Config{
+		Methods: s.public,
+		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload)}),
+		Origins: s.cfg.Origins,
+		Log:     s.cfg.Log,
+	})
 }
 
-// ServeAdmin is Serve for a listener that only the operator can reach.
+// ServeSubmit is ServePublic for a listener that also accepts a signer's work.
+func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, s.submitConfig())
+}
+
+func (s *Server) submitConfig() jsonrpc.Config {
+	return jsonrpc.Config{
+		Methods: union(s.public, s.submit),
+		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": s.blockUploads()}),
+		Origins: s.cfg.Origins,
+		Log:     s.cfg.Log,
+	}
+}
+
+// ServeAdmin is ServeSubmit for a listener that only the operator can reach.
 func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
-	methods := maps.Clone(s.methods)
-	maps.Copy(methods, s.adminMethods())
-	routes := maps.Clone(s.routes)
-	routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
-	routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
-	return jsonrpc.Serve(listener, jsonrpc.Config{Methods: methods, Routes: routes, Log: s.cfg.Log})
+	cfg := s.submitConfig()
+	maps.Copy(cfg.Methods, s.adminMethods())
+	cfg.Routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
+	cfg.Routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
+	return jsonrpc.Serve(listener, cfg)
 }
 
-// Listen opens the RPC port.
-func Listen(hostPort string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", hostPort)
-	if err != nil {
-		return nil, fmt.Errorf("cannot serve RPC (choose another address with --rpc): %w", err)
-	}
-	return listener, nil
+// ServeMetrics serves metrics and health, and no method.
+func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, jsonrpc.Config{Routes: s.monitoringRoutes(), Origins: s.cfg.Origins, Log: s.cfg.Log})
 }
 
-// URL is where a listener can be called from this machine.
-func URL(listener net.Listener) string {
-	at := *listener.Addr().(*net.TCPAddr)
-	if at.IP.IsUnspecified() {
-		at.IP = net.IPv4(127, 0, 0, 1)
+// routes are handlers by http.ServeMux pattern.
+type routes = map[string]http.Handler
+
+func (s *Server) monitoringRoutes() routes {
+	return routes{
+		"GET /livez":   http.HandlerFunc(serveLive),
+		"GET /readyz":  http.HandlerFunc(s.serveReady),
+		"GET /metrics": promhttp.HandlerFor(s.cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
 	}
-	return "http://" + at.String()
+}
+
+// union returns a new map with the entries of all.
+func union[M ~map[string]V, V any](all ...M) M {
+	joined := M{}
+	for _, m := range all {
+		maps.Copy(joined, m)
+	}
+	return joined
 }

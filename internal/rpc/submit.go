@@ -17,6 +17,13 @@ import (
 // block at a time.
 const uploadsAtOnce = 16
 
+func (s *Server) submitMethods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
+		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+	}
+}
+
 type submitParams struct {
 	Block jsontext.Value `json:"block"`
 }
@@ -80,9 +87,7 @@ func (s *Server) blockUploads() http.Handler {
 		default:
 		}
 		if err != nil {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusBadRequest)
-			_ = json.MarshalWrite(w, jsonrpc.ErrorOf(err))
+			writeError(w, http.StatusBadRequest, err)
 			return
 		}
 		w.WriteHeader(http.StatusNoContent)
@@ -102,4 +107,14 @@ func (s *Server) uploadBlock(r *http.Request) error {
 		return api.ErrInvalidParams.With("%v", err)
 	}
 	return rejection(s.cfg.Backend.SubmitBlock(r.Context(), block))
+}
+
+func refuseUpload(w http.ResponseWriter, _ *http.Request) {
+	writeError(w, http.StatusNotFound, api.ErrNoMethod.With("blocks are accepted only on the node's --submit port and its admin socket"))
+}
+
+func writeError(w http.ResponseWriter, status int, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.MarshalWrite(w, jsonrpc.ErrorOf(err)) // if the caller has gone, nobody is left to tell
 }

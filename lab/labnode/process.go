@@ -87,7 +87,7 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	if err != nil {
 		return p.failed(err)
 	}
-	p.note(Note{Listening: cmp.Or(n.RPCURL(), "-")})
+	p.note(Note{Listening: cmp.Or(n.RPCURL(), "-"), Submit: n.SubmitURL()})
 	p.countUntil(ended, n.Done())
 	return p.failed(n.Close())
 }
@@ -110,7 +110,7 @@ func (p *process) config() node.Config {
 	cfg := node.Config{
 		Genesis: refchain.NewNetwork(p.Seed).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
 		Listen: fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", at.Addr(), at.Port()), NoTCP: true,
-		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", History: uint64(g.History),
+		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", History: uint64(g.History),
 		UploadBytesPerSecond: int(g.UploadLimit / 8),
 		Seams:                node.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies},
 	}

@@ -54,6 +54,7 @@ type Note struct {
 	At time.Duration
 
 	Listening string // the URL of its RPC, or "-" if it has none
+	Submit    string // beside Listening, the URL at which it accepts blocks
 	Failed    string // why the node stopped, or did not start
 	Rotate    bool   // it wants to be started again under a new identity
 	Fed       bool   // it has saved a block

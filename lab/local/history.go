@@ -115,8 +115,8 @@ func (t *template) start(ctx context.Context) (err error) {
 		return err
 	}
 	select {
-	case url := <-t.process.listening:
-		t.client = client.New(url)
+	case note := <-t.process.listening:
+		t.client = client.New(note.Submit)
 		return nil
 	case <-t.process.exited:
 		return t.process.whyExited()

@@ -42,7 +42,7 @@ type member struct {
 
 	mu     sync.Mutex
 	record *record.Node
-	client *client.Client // nil unless it is up and listening
+	client *client.Client // of its port for submissions; nil unless it is up and listening
 	head   chain.Ref
 	state  record.State // apart from being paused
 	paused bool

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/lab/check"
+	"github.com/tessel-network/tessel/lab/labnode"
 	"github.com/tessel-network/tessel/lab/record"
 )
 
@@ -30,18 +31,20 @@ const (
 // probe watches one process from outside. Lag ends when a state query has been
 // answered at a block; the subscription only says when to ask.
 func (m *member) probe(ctx context.Context, p *process) {
-	var url string
+	var note labnode.Note
 	select {
-	case url = <-p.listening:
+	case note = <-p.listening:
 	case <-ctx.Done():
 	}
 	if m.checker == nil || ctx.Err() != nil {
 		return
 	}
-	c := client.New(url)
+	c := client.New(note.Listening)
 	defer c.Close()
+	submit := client.New(note.Submit)
+	defer submit.Close()
 	m.mu.Lock()
-	m.client = c
+	m.client = submit
 	m.mu.Unlock()
 
 	var tasks sync.WaitGroup

@@ -20,9 +20,9 @@ type process struct {
 	orders *gob.Encoder
 	log    string
 
-	listening chan string   // gets the URL of its RPC, once
-	exited    chan struct{} // closed after its last note
-	failure   string        // as it said itself; set before exited is closed
+	listening chan labnode.Note // gets the note with its URLs, once
+	exited    chan struct{}     // closed after its last note
+	failure   string            // as it said itself; set before exited is closed
 }
 
 // spawn calls heard, on one goroutine, with each note.
@@ -32,7 +32,7 @@ func spawn(command []string, spec labnode.Spec, log string, heard func(labnode.N
 		return nil, err
 	}
 	defer logFile.Close()
-	p := &process{cmd: exec.Command(command[0], command[1:]...), log: log, listening: make(chan string, 1), exited: make(chan struct{})}
+	p := &process{cmd: exec.Command(command[0], command[1:]...), log: log, listening: make(chan labnode.Note, 1), exited: make(chan struct{})}
 	// Outside the terminal's process group, Ctrl-C reaches the lab alone, which then ends its nodes.
 	p.cmd.Stderr, p.cmd.SysProcAttr = logFile, &syscall.SysProcAttr{Setpgid: true}
 	output, err := p.cmd.StdoutPipe()
@@ -63,7 +63,7 @@ func (p *process) listen(notes *gob.Decoder, heard func(labnode.Note)) {
 			_ = p.cmd.Wait() // its state is read later
 			return
 		case n.Listening != "":
-			p.listening <- n.Listening
+			p.listening <- n
 		case n.Failed != "":
 			p.failure = n.Failed
 		default:

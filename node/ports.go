@@ -1,0 +1,58 @@
+package node
+
+import (
+	"fmt"
+	"net"
+)
+
+// ports are the node's TCP listeners for callers. One that is not configured is nil.
+type ports struct {
+	rpc     net.Listener
+	submit  net.Listener
+	metrics net.Listener
+}
+
+// openPorts takes the ports early, so that a clash is reported before a long recovery.
+func (n *Node) openPorts() error {
+	for _, port := range []struct {
+		flag     string
+		hostPort string
+		listener *net.Listener
+	}{
+		{"--rpc", n.cfg.RPC, &n.ports.rpc},
+		{"--submit", n.cfg.Submit, &n.ports.submit},
+		{"--metrics", n.cfg.Metrics, &n.ports.metrics},
+	} {
+		if port.hostPort == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", port.hostPort)
+		if err != nil {
+			return fmt.Errorf("cannot listen for callers (choose another address with %s): %w", port.flag, err)
+		}
+		*port.listener = listener
+		n.onClose(func() { listener.Close() })
+	}
+	return nil
+}
+
+// RPCURL is where the node serves JSON-RPC, or empty.
+func (n *Node) RPCURL() string { return localURL(n.ports.rpc) }
+
+// SubmitURL is where the node accepts blocks and certificates, or empty.
+func (n *Node) SubmitURL() string { return localURL(n.ports.submit) }
+
+// MetricsURL is where the node serves only metrics and health, or empty.
+func (n *Node) MetricsURL() string { return localURL(n.ports.metrics) }
+
+// localURL is where a listener can be called from this machine.
+func localURL(listener net.Listener) string {
+	if listener == nil {
+		return ""
+	}
+	at := *listener.Addr().(*net.TCPAddr)
+	if at.IP.IsUnspecified() {
+		at.IP = net.IPv4(127, 0, 0, 1)
+	}
+	return "http://" + at.String()
+}
