@@ -1,0 +1,247 @@
+// Package intruder is a hostile peer for real nodes. It has a transport of its
+// own, so that it can send what a node's transport never would: frames of one
+// byte, gaps that are never filled, and messages that are never finished.
+//
+// It dials and listens only on loopback addresses.
+package intruder
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+var laneProtocols = [wire.Lanes]string{
+	wire.Control: "/tessel/control/1",
+	wire.Live:    "/tessel/live/1",
+	wire.Bulk:    "/tessel/bulk/1",
+}
+
+var errNotLoopback = errors.New("an intruder uses only loopback addresses")
+
+// session is a connection of either transport.
+type session interface {
+	open(context.Context) (io.ReadWriter, error)
+	accept(context.Context) (io.ReadWriter, error)
+	close()
+}
+
+// Conn is a connection to a node. It answers pings, and does nothing else unasked.
+type Conn struct {
+	session session
+	ctx     context.Context
+	end     context.CancelCauseFunc
+
+	// Deaf stops the reading of answers to requests, once it is set.
+	Deaf atomic.Bool
+	// Answers counts the answers that have come, and Refusals the requests that were refused.
+	Answers, Refusals atomic.Int64
+
+	hello  chan *wire.Hello
+	joined chan struct{}      // closed by the first status, which only an admitted peer is sent
+	theirs chan io.ReadWriter // the streams that the node has opened
+
+	mu      sync.Mutex
+	lanes   [wire.Lanes]io.Writer
+	written [wire.Lanes]uint64
+}
+
+func newIdentity() (crypto.PrivKey, wire.PeerID) {
+	public, private, _ := ed25519.GenerateKey(nil) // the system's randomness does not fail
+	key, _ := crypto.UnmarshalEd25519PrivateKey(private)
+	return key, wire.PeerID(public)
+}
+
+func checkLoopback(addresses ...netip.Addr) error {
+	for _, a := range addresses {
+		if !a.IsLoopback() {
+			return errNotLoopback
+		}
+	}
+	return nil
+}
+
+// newConn opens the lanes. The connection ends with ctx.
+func newConn(ctx context.Context, s session) (*Conn, error) {
+	c := &Conn{
+		session: s,
+		hello:   make(chan *wire.Hello, 1),
+		joined:  make(chan struct{}),
+		theirs:  make(chan io.ReadWriter, wire.Lanes),
+	}
+	c.ctx, c.end = context.WithCancelCause(ctx)
+	context.AfterFunc(c.ctx, s.close)
+	for lane, protocol := range laneProtocols {
+		stream, err := s.open(c.ctx)
+		if err == nil {
+			c.lanes[lane] = stream
+			err = c.Write(wire.Lane(lane), proposal(protocol))
+		}
+		if err != nil {
+			c.end(err)
+			return nil, err
+		}
+	}
+	go c.acceptStreams()
+	return c, nil
+}
+
+func proposal(protocol string) (b []byte) {
+	for _, line := range []string{multistream.ProtocolID, protocol} {
+		b = binary.AppendUvarint(b, uint64(len(line)+1))
+		b = append(b, line+"\n"...)
+	}
+	return b
+}
+
+// Frame is a message as it goes into a lane.
+func Frame(m wire.Message) []byte {
+	return wire.Append(binary.AppendUvarint(nil, uint64(wire.Size(m))), m)
+}
+
+// Write puts any bytes into a lane.
+func (c *Conn) Write(lane wire.Lane, b []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, err := c.lanes[lane].Write(b)
+	c.written[lane] += uint64(n)
+	return err
+}
+
+// Send puts a message into its lane.
+func (c *Conn) Send(m wire.Message) error { return c.Write(m.Kind().Lane(), Frame(m)) }
+
+// Close ends the connection.
+func (c *Conn) Close() { c.end(context.Canceled) }
+
+// Done is closed when the connection has ended.
+func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Join says hello as a dialler, stays, and waits until the node has admitted it.
+func (c *Conn) Join(network chain.Hash, purpose wire.Purpose) error {
+	if err := c.Send(&wire.Hello{Network: network, Nonce: 1, Purpose: purpose}); err != nil {
+		return err
+	}
+	return c.answerHello(func(theirs *wire.Hello) wire.Message { return &wire.Pong{Echo: theirs.Nonce} })
+}
+
+// Welcome answers the hello of a node that has dialled, and waits until it has been admitted.
+func (c *Conn) Welcome() error {
+	return c.answerHello(func(theirs *wire.Hello) wire.Message {
+		return &wire.Hello{Network: theirs.Network, Nonce: 1, Echo: theirs.Nonce, TimeMs: theirs.TimeMs}
+	})
+}
+
+func (c *Conn) answerHello(answer func(*wire.Hello) wire.Message) error {
+	select {
+	case theirs := <-c.hello:
+		if err := c.Send(answer(theirs)); err != nil {
+			return err
+		}
+	case <-c.Done():
+		return context.Cause(c.ctx)
+	}
+	select {
+	case <-c.joined:
+		return nil
+	case <-c.Done():
+		return context.Cause(c.ctx)
+	}
+}
+
+func (c *Conn) acceptStreams() {
+	for {
+		stream, err := c.session.accept(c.ctx)
+		if err != nil {
+			c.end(err)
+			return
+		}
+		select {
+		case c.theirs <- stream:
+		default:
+		}
+		go func() {
+			if err := c.read(bufio.NewReader(stream)); err != nil {
+				c.end(err)
+			}
+		}()
+	}
+}
+
+// read takes one of the node's streams. It ignores those that are not lanes.
+func (c *Conn) read(r *bufio.Reader) error {
+	if _, err := readFrame(r); err != nil {
+		return err
+	}
+	line, err := readFrame(r)
+	if err != nil {
+		return err
+	}
+	switch string(line) {
+	case laneProtocols[wire.Control] + "\n":
+		return c.readControl(r)
+	case laneProtocols[wire.Bulk] + "\n":
+		return c.readAnswers(r)
+	}
+	io.Copy(io.Discard, r)
+	return nil
+}
+
+func (c *Conn) readAnswers(r *bufio.Reader) error {
+	for {
+		size, err := binary.ReadUvarint(r)
+		if err != nil || c.Deaf.Load() {
+			return nil
+		}
+		if _, err := r.Discard(int(size)); err != nil {
+			return nil
+		}
+		c.Answers.Add(1)
+	}
+}
+
+func (c *Conn) readControl(r *bufio.Reader) error {
+	admitted := sync.OnceFunc(func() { close(c.joined) })
+	for {
+		frame, err := readFrame(r)
+		if err != nil {
+			return err
+		}
+		m, _ := wire.Decode(frame) // what it does not understand, it ignores
+		switch m := m.(type) {
+		case *wire.Hello:
+			c.hello <- m
+		case *wire.Status:
+			admitted()
+		case *wire.Refusal:
+			c.Refusals.Add(1)
+		case *wire.Ping:
+			go c.Send(&wire.Pong{Echo: m.Nonce}) // the lanes may be held up
+		case *wire.Goodbye:
+			return fmt.Errorf("the node said goodbye: %s", m.Reason)
+		}
+	}
+}
+
+func readFrame(r *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, size)
+	_, err = io.ReadFull(r, frame)
+	return frame, err
+}

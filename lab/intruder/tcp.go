@@ -1,0 +1,89 @@
+package intruder
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	"github.com/libp2p/go-yamux/v5"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// yamuxWindow is the credit that every yamux stream starts with.
+const yamuxWindow = 256 << 10
+
+// DialTCP connects over TCP, Noise and yamux, from an address and under a new identity.
+func DialTCP(ctx context.Context, from netip.Addr, to wire.Address) (*Conn, error) {
+	if err := checkLoopback(from, to.At.Addr()); err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}
+	socket, err := dialer.DialContext(ctx, "tcp", to.At.String())
+	if err != nil {
+		return nil, err
+	}
+	muxed, err := upgrade(ctx, socket, to.ID)
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return newConn(ctx, tcpSession{socket, muxed})
+}
+
+func upgrade(ctx context.Context, socket net.Conn, id wire.PeerID) (*yamux.Session, error) {
+	key, _ := newIdentity()
+	security, err := noise.New(noise.ID, key, []upgrader.StreamMuxer{{ID: "/yamux/1.0.0"}})
+	if err != nil {
+		return nil, err
+	}
+	if err := multistream.SelectProtoOrFail(noise.ID, socket); err != nil {
+		return nil, err
+	}
+	secured, err := security.SecureOutbound(ctx, socket, p2p.LibP2PID(id))
+	if err != nil {
+		return nil, err
+	}
+	config := yamux.DefaultConfig()
+	config.LogOutput = io.Discard
+	return yamux.Client(secured, config, nil)
+}
+
+type tcpSession struct {
+	socket net.Conn
+	muxed  *yamux.Session
+}
+
+func (s tcpSession) open(ctx context.Context) (io.ReadWriter, error) { return s.muxed.OpenStream(ctx) }
+
+func (s tcpSession) accept(context.Context) (io.ReadWriter, error) { return s.muxed.AcceptStream() }
+
+func (s tcpSession) close() {
+	s.socket.Close()
+	s.muxed.Close()
+}
+
+// fragmentYamux fills the windows of the streams that the node has opened, and
+// which it never reads. Each write is a frame.
+func (c *Conn) fragmentYamux(f Fragments) error {
+	piece := make([]byte, f.Bytes)
+	for range wire.Lanes {
+		var stream io.Writer
+		select {
+		case stream = <-c.theirs:
+		case <-c.Done():
+			return context.Cause(c.ctx)
+		}
+		for range yamuxWindow / f.Bytes {
+			if _, err := stream.Write(piece); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
