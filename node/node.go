@@ -82,7 +82,7 @@ func (n *Node) open() error {
 		return err
 	}
 	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP,
-		PortMapping: cfg.PortMapping, ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
+		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
 	if err != nil {
 		return err
 	}

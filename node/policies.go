@@ -18,10 +18,12 @@ import (
 const resolveTimeout = 10 * time.Second
 
 // The state gets half of the memory budget, as a larger window makes replay
-// faster, and the blocks on their way to it an eighth. The rest is for the
-// network, and for garbage that awaits collection.
+// faster, and the blocks on their way to it an eighth. Connections may hold a
+// quarter, which they reach only under attack. The rest is for garbage that awaits
+// collection.
 func (c *Config) stateBytes() int   { return c.MemoryBytes / 2 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
+func (c *Config) peerBytes() int    { return c.MemoryBytes / 4 }
 
 // policies translates the configuration, as far as needs no disk and no port.
 func (c *Config) policies() (core.Config, error) {

@@ -29,6 +29,11 @@ type Peer struct {
 	// can make up about a fifth of what it is sent.
 	Overflowed int64
 
+	// Slowed is the latest reason for which the Env or a policy has made the peer
+	// wait, and Dropped the limit for which the Env has ended the connection. Both
+	// are constant phrases for operators, or empty.
+	Slowed, Dropped string
+
 	// The peer set keeps these up to date; other policies only read them.
 
 	RTT    time.Duration // least recent round trip; known before Part.Joined

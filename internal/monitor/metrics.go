@@ -102,6 +102,7 @@ func (out sink) traffic(s Sample) {
 			out.put("message_bytes_total", "Bytes of messages exchanged with peers.", float64(count.Bytes), "direction", name, "kind", kind)
 		}
 	}
+	out.put("peer_memory_bytes", "Memory that connections hold in buffers and queues.", float64(s.Traffic.HeldBytes))
 	direction("in", s.Traffic.WireIn, s.Traffic.Received)
 	direction("out", s.Traffic.WireOut, s.Traffic.Sent)
 	out.events("spray", "the sender of chunks in datagrams", s.Traffic.Spray)

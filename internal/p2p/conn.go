@@ -32,7 +32,7 @@ type conn struct {
 
 var (
 	errReplaced  = errors.New("replaced by a newer connection")
-	errSlow      = errors.New("the peer does not read what it is sent")
+	errSlow      = errors.New("did not read what it was sent")
 	errClosed    = errors.New("closed by this node")
 	errGoodbye   = errors.New("closed by the peer")
 	errLaneTwice = errors.New("a lane was opened twice")
@@ -106,8 +106,12 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 }
 
 func (c *conn) reap() {
-	<-c.ctx.Done()
+	select {
+	case <-c.ctx.Done():
+	case <-c.account.ended.Done():
+	}
 	c.close()
+	c.cancel(context.Cause(c.account.ended))
 	n := c.network
 	n.gate.connections.Add(-1)
 	n.Call(c.forget)
@@ -127,7 +131,18 @@ func (c *conn) forget() {
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out
 	n.cfg.Log.Debug("connection ended", "peer", c.id.Short(), "remote", c.remote, "cause", context.Cause(c.ctx))
+	c.peer.Dropped = c.offence()
 	n.machine.Disconnected(c.peer)
+}
+
+// offence says which limit the connection was ended for, if any.
+func (c *conn) offence() string {
+	for _, err := range []error{errOverBudget, errFragmenting, errMoved, errSlow, errTooEarly} {
+		if err == context.Cause(c.account.ended) || err == context.Cause(c.ctx) {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 // Close implements machine.Env. The end of the control lane tells the peer

@@ -51,6 +51,7 @@ type host struct {
 	chunks   []*coding.Chunk
 	garbled  []error
 	left     int
+	dropped  string                     // why the last to leave was
 	wary     bool                       // it admits nobody
 	received func(*machine.Peer, *note) // in place of remembering, if set
 }
@@ -83,6 +84,7 @@ func (h *host) Disconnected(p *machine.Peer) {
 	}
 	delete(h.peers, p.ID)
 	h.left++
+	h.dropped = p.Dropped
 }
 
 // start completes cfg with a new key and a loopback address, where it has none.

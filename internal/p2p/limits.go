@@ -36,6 +36,12 @@ const (
 	// laneMessagesPerSecond is above a gigabit of chunks. A flood of tiny
 	// messages is read no faster, so it cannot crowd others out of their turns.
 	laneMessagesPerSecond = 10_000
+	// Each control message takes a turn of the machine, which new blocks need too.
+	// A peer has ownMessagesPerSecond, and the burst, to itself. Beyond that all
+	// peers share surplusMessagesPerSecond, which is about a twentieth of a core.
+	ownMessagesPerSecond     = 100
+	ownMessageBurst          = 1000
+	surplusMessagesPerSecond = 10_000
 	// maxUnknownBytes bounds a message of a later version, which is skipped.
 	maxUnknownBytes = 4 << 20
 

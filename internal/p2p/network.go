@@ -28,6 +28,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/multiformats/go-multistream"
+	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -43,6 +44,9 @@ type Config struct {
 	Allow        []netip.Prefix
 	NoUDP, NoTCP bool
 	PortMapping  bool
+	// MemoryBytes is what all connections together may make the node hold. Less
+	// than 96 MiB counts as that.
+	MemoryBytes int
 	// ListenUDP, if set, opens one socket for all of QUIC, dials included.
 	ListenUDP func(netip.AddrPort) (net.PacketConn, error)
 	Log       *slog.Logger
@@ -56,6 +60,8 @@ type Network struct {
 	quic      *quicTransport // nil without UDP
 	tcp       *tcpTransport  // nil without TCP
 	gate      *gate
+	memory    *memoryBudget
+	surplus   *rate.Limiter // of control messages beyond each peer's own rate
 	protocols *multistream.MultistreamMuxer[string]
 	guests    sync.Map // protocol name to its handler
 	traffic   meter
@@ -94,6 +100,8 @@ func Listen(cfg Config) (*Network, error) {
 		cfg:       cfg,
 		self:      wire.Address{ID: IDOf(cfg.Key)},
 		gate:      newGate(),
+		memory:    newMemoryBudget(cfg.MemoryBytes),
+		surplus:   rate.NewLimiter(surplusMessagesPerSecond, surplusMessagesPerSecond),
 		protocols: multistream.NewMultistreamMuxer[string](),
 		rand:      rand.New(rand.NewChaCha8(seed)),
 		conns:     map[*machine.Peer]*conn{},
@@ -128,13 +136,13 @@ func (n *Network) bind() error {
 	}
 	n.self.At = n.cfg.Listen
 	if !n.cfg.NoUDP {
-		if n.quic, err = listenQUIC(n.cfg, key, n.gate); err != nil {
+		if n.quic, err = listenQUIC(n.cfg, key, n.gate, n.memory); err != nil {
 			return err
 		}
 		n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(n.quic.socket.LocalAddr()).Port())
 	}
 	if !n.cfg.NoTCP {
-		if n.tcp, err = listenTCP(n.self.At, key, n.gate); err != nil {
+		if n.tcp, err = listenTCP(n.self.At, key, n.gate, n.memory); err != nil {
 			n.quic.close()
 			return err
 		}
@@ -148,6 +156,7 @@ func (n *Network) Start(build func(machine.Env) machine.Machine) {
 	n.Call(func() { n.machine = build(n) })
 	n.routines.Go(n.runClock)
 	if n.quic != nil {
+		n.Call(n.endMovedConnections)
 		n.routines.Go(func() { n.quic.serve(n.ctx, n.accept) })
 	}
 	if n.tcp != nil {

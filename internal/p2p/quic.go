@@ -14,6 +14,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/qlog"
+	"github.com/quic-go/quic-go/qlogwriter"
 
 	"github.com/tessel-network/tessel/wire"
 )
@@ -30,6 +32,7 @@ type quicTransport struct {
 	config     *quic.Config
 	handshakes places
 	windows    budget
+	memory     *memoryBudget
 
 	detours       sync.Map // from the id in its datagrams to a *detourIn
 	detourWindows budget
@@ -42,12 +45,12 @@ type quicTransport struct {
 // leaveKey finds, in a connection's context, its way out of the gate.
 type leaveKey struct{}
 
-func listenQUIC(cfg Config, key crypto.PrivKey, g *gate) (*quicTransport, error) {
+func listenQUIC(cfg Config, key crypto.PrivKey, g *gate, memory *memoryBudget) (*quicTransport, error) {
 	identity, err := libp2ptls.NewIdentity(key)
 	if err != nil {
 		return nil, err
 	}
-	t := &quicTransport{identity: identity, grown: map[*quic.Conn]int64{}}
+	t := &quicTransport{identity: identity, memory: memory, grown: map[*quic.Conn]int64{}}
 	if cfg.ListenUDP != nil {
 		t.socket, err = cfg.ListenUDP(cfg.Listen)
 	} else {
@@ -123,7 +126,12 @@ func (t *quicTransport) newConfig() *quic.Config {
 		MaxStreamReceiveWindow:         maxWindow,
 		MaxConnectionReceiveWindow:     maxWindow + initialConnectionWindow,
 		AllowConnectionWindowIncrease:  t.grow,
+		Tracer:                         t.newMeter,
 	}
+}
+
+func (t *quicTransport) newMeter(_ context.Context, dialled bool, _ quic.ConnectionID) qlogwriter.Trace {
+	return &quicMeter{unread: newUnread(t.memory.open(dialled)), unacked: unackedBytes{ends: map[qlog.StreamID]int64{}}}
 }
 
 func (t *quicTransport) serverTLS() *tls.Config {
@@ -176,7 +184,8 @@ func answered(err error) bool {
 }
 
 func (t *quicTransport) session(c *quic.Conn) (*session, error) {
-	s := &session{muxer: quicMuxer{c, t}, remote: addrPortOf(c.RemoteAddr()), rtt: c.ConnectionStats().MinRTT}
+	meter := c.QlogTrace().(*quicMeter)
+	s := &session{muxer: quicMuxer{c, t, meter.unread}, account: meter.account, remote: addrPortOf(c.RemoteAddr()), rtt: c.ConnectionStats().MinRTT}
 	key, err := libp2ptls.PubKeyFromCertChain(c.ConnectionState().TLS.PeerCertificates)
 	if err == nil {
 		s.id, err = idOfKey(key)
@@ -212,6 +221,7 @@ func (t *quicTransport) close() {
 type quicMuxer struct {
 	conn      *quic.Conn
 	transport *quicTransport
+	unread    *unread
 }
 
 func (m quicMuxer) open(ctx context.Context, lane wire.Lane) (Stream, error) {
@@ -220,12 +230,12 @@ func (m quicMuxer) open(ctx context.Context, lane wire.Lane) (Stream, error) {
 		return nil, err
 	}
 	s.SetPriority(int8(lane), false)
-	return quicStream{s}, nil
+	return quicStream{s, m.unread}, nil
 }
 
 func (m quicMuxer) accept() (Stream, error) {
 	s, err := m.conn.AcceptStream(context.Background())
-	return quicStream{s}, err
+	return quicStream{s, m.unread}, err
 }
 
 // headerBytes is what IP and UDP add to a packet.
@@ -251,7 +261,16 @@ func (m quicMuxer) close() {
 	delete(t.grown, m.conn)
 }
 
-type quicStream struct{ *quic.Stream }
+type quicStream struct {
+	*quic.Stream
+	unread *unread
+}
+
+func (s quicStream) Read(b []byte) (int, error) {
+	n, err := s.Stream.Read(b)
+	s.unread.consumed(int64(s.StreamID()), n)
+	return n, err
+}
 
 func (s quicStream) CloseWrite() error { return s.Close() }
 

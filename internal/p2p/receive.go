@@ -117,8 +117,9 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		}
 	}
 	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
+	own := rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst)
 	for count := 1; ; count++ {
-		m, err := n.readFrame(lane, r)
+		m, err := c.readFrame(lane, r)
 		if err != nil {
 			return err
 		}
@@ -129,17 +130,36 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 				}
 			})
 		}
-		if count%paceBatch == 0 {
-			if err := pace.WaitN(c.ctx, paceBatch); err != nil {
-				return err
-			}
+		if count%paceBatch != 0 {
+			continue
 		}
+		if err := pace.WaitN(c.ctx, paceBatch); err != nil {
+			return err
+		}
+		if lane == wire.Control && !own.AllowN(time.Now(), paceBatch) {
+			c.awaitSurplus()
+		}
+	}
+}
+
+// awaitSurplus pays for a batch of messages from the rate that all peers share.
+func (c *conn) awaitSurplus() {
+	n := c.network
+	delay := n.surplus.ReserveN(time.Now(), paceBatch).Delay()
+	if delay == 0 {
+		return
+	}
+	n.Call(func() { c.peer.Slowed = "it sent more than its share of messages" })
+	select {
+	case <-time.After(delay):
+	case <-c.ctx.Done():
 	}
 }
 
 // readFrame returns no message for a kind that it does not know. It allocates
 // nothing until the length has passed the limit of the kind.
-func (n *Network) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) {
+func (c *conn) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) {
+	n := c.network
 	size, err := readLength(r)
 	if err != nil {
 		return nil, err
@@ -160,6 +180,8 @@ func (n *Network) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, erro
 	case spec.Lane != lane:
 		return nil, garbled{fmt.Errorf("%s: in the wrong lane", kind)}
 	}
+	c.account.charge(size)
+	defer c.account.charge(-size)
 	frame := make([]byte, size)
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, err

@@ -77,7 +77,16 @@ func (c *conn) stream(m wire.Message, size int) {
 		n.written = append(n.written, l)
 	}
 	l.waiting = append(l.waiting, outgoing{m, size})
-	l.bytes += size
+	l.count(1, size)
+}
+
+// count adds a message to the lane's bytes, or with a sign of -1 takes it off.
+// Those of the live lane are not charged for: all peers share the same chunks.
+func (l *lane) count(sign, size int) {
+	l.bytes += sign * size
+	if l.id != wire.Live {
+		l.conn.account.charge(sign * (size + queueEntryBytes))
+	}
 }
 
 // Recall implements machine.Env.
@@ -111,7 +120,7 @@ func (l *lane) drop(match func(wire.Message) bool) {
 		if !match(o.message) {
 			return false
 		}
-		l.bytes -= o.size
+		l.count(-1, o.size)
 		return true
 	})
 }
@@ -172,7 +181,7 @@ func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, o := range written {
-		l.bytes -= o.size
+		l.count(-1, o.size)
 	}
 	clear(written)
 	count := 0
@@ -194,9 +203,16 @@ func (n *Network) writeFrames(s laneStream, batch []outgoing) error {
 	for _, o := range batch {
 		size += binary.MaxVarintLen32 + o.size
 	}
-	frames := pool.Get(size)[:0]
-	defer pool.Put(frames)
-	for _, o := range batch {
+	// A slow reader must hold an answer only once, and the pool would round it up.
+	var frames []byte
+	if size > writePiece {
+		frames = make([]byte, 0, size)
+	} else {
+		frames = pool.Get(size)[:0]
+		defer pool.Put(frames)
+	}
+	for i, o := range batch {
+		batch[i].message = nil
 		frames = wire.Append(binary.AppendUvarint(frames, uint64(o.size)), o.message)
 		n.traffic.sent[o.message.Kind()].add(o.size)
 	}

@@ -12,10 +12,11 @@ import (
 // session is an authenticated connection of either transport.
 type session struct {
 	muxer
-	id     wire.PeerID
-	remote netip.AddrPort
-	tcp    bool
-	rtt    time.Duration // of the handshake; zero if unknown
+	id      wire.PeerID
+	remote  netip.AddrPort
+	tcp     bool
+	rtt     time.Duration // of the handshake; zero if unknown
+	account *account
 }
 
 type muxer interface {

@@ -14,15 +14,14 @@ const (
 	// maxStrangers is above the peer set's own limit, which knows better whom to keep.
 	maxStrangers = 576
 	// strangersBytes is several times what as many handshakes and hellos take.
-	// Receive windows alone would let them hold a gigabyte, behind gaps that
-	// keep it from ever being read.
+	// It keeps them from using up the memory and the time that are meant for peers.
 	strangersBytes = 24 << 20
 	weighEvery     = 100 * time.Millisecond
 )
 
 var (
 	errCrowded  = errors.New("too many connections have not been admitted")
-	errTooEarly = errors.New("the peer sent too much before it was admitted")
+	errTooEarly = errors.New("sent too much before it was admitted")
 )
 
 // strangers belongs to the turn.

@@ -34,6 +34,7 @@ type tcpTransport struct {
 	gate       *gate
 	handshakes places
 	windows    budget
+	memory     *memoryBudget
 }
 
 // secured is a TCP connection after the Noise handshake.
@@ -43,12 +44,12 @@ type secured struct {
 	id     wire.PeerID
 }
 
-func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate) (*tcpTransport, error) {
+func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate, memory *memoryBudget) (*tcpTransport, error) {
 	security, err := noise.New(noise.ID, key, []upgrader.StreamMuxer{{ID: yamuxProtocol}})
 	if err != nil {
 		return nil, err
 	}
-	t := &tcpTransport{noise: security, gate: g}
+	t := &tcpTransport{noise: security, gate: g, memory: memory}
 	if t.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at)); err != nil {
 		return nil, err
 	}

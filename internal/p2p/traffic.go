@@ -18,6 +18,8 @@ type Traffic struct {
 	// Received and Sent are by the name of the kind, or "other".
 	Received, Sent map[string]Count
 	Spray          spray.Counters
+	// HeldBytes is the memory that connections are charged for now.
+	HeldBytes int64
 }
 
 // Count is of messages and their encodings.
@@ -37,7 +39,7 @@ func (c *counter) add(bytes int) {
 
 // Traffic takes a turn, so it is not for use within one.
 func (n *Network) Traffic() Traffic {
-	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent)}
+	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent), HeldBytes: n.memory.used()}
 	n.Call(func() {
 		t.WireIn, t.WireOut, t.Spray = n.traffic.closedIn, n.traffic.closedOut, n.spray.Counters
 		for _, c := range n.conns {

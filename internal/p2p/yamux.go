@@ -39,27 +39,29 @@ func (t *tcpTransport) multiplex(s *secured, dialled bool) (*session, error) {
 	if dialled {
 		start = yamux.Client
 	}
-	muxed, err := start(s, c, func() (yamux.MemoryManager, error) { return &window{budget: &t.windows}, nil })
+	meter := &yamuxMeter{Conn: s, unread: newUnread(t.memory.open(dialled))}
+	muxed, err := start(meter, c, func() (yamux.MemoryManager, error) { return &window{budget: &t.windows}, nil })
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
-	return &session{muxer: tcpMuxer{s.socket, muxed}, id: s.id, remote: addrPortOf(s.RemoteAddr()), tcp: true}, nil
+	return &session{muxer: tcpMuxer{s.socket, muxed, meter.unread}, account: meter.account, id: s.id, remote: addrPortOf(s.RemoteAddr()), tcp: true}, nil
 }
 
 type tcpMuxer struct {
 	socket  *countedConn
 	session *yamux.Session
+	unread  *unread
 }
 
 func (m tcpMuxer) open(ctx context.Context, _ wire.Lane) (Stream, error) {
 	s, err := m.session.OpenStream(ctx)
-	return yamuxStream{s}, err
+	return yamuxStream{s, m.unread}, err
 }
 
 func (m tcpMuxer) accept() (Stream, error) {
 	s, err := m.session.AcceptStream()
-	return yamuxStream{s}, err
+	return yamuxStream{s, m.unread}, err
 }
 
 func (m tcpMuxer) wireBytes() (in, out uint64) { return m.socket.in.Load(), m.socket.out.Load() }
@@ -67,12 +69,26 @@ func (m tcpMuxer) wireBytes() (in, out uint64) { return m.socket.in.Load(), m.so
 func (m tcpMuxer) close() {
 	m.socket.Close() // first, or yamux waits for a peer that does not read
 	m.session.Close()
+	m.unread.account.close(errClosed)
 }
 
-type yamuxStream struct{ *yamux.Stream }
+type yamuxStream struct {
+	*yamux.Stream
+	unread *unread
+}
 
 func (s yamuxStream) Read(b []byte) (int, error) {
-	return s.Stream.Read(b[:min(len(b), yamuxReadBytes)])
+	n, err := s.Stream.Read(b[:min(len(b), yamuxReadBytes)])
+	s.unread.consumed(int64(s.StreamID()), n)
+	return n, err
+}
+
+// Write charges for the copy that yamux queues, until yamuxMeter sees it leave.
+func (s yamuxStream) Write(b []byte) (int, error) {
+	s.unread.account.charge(len(b))
+	n, err := s.Stream.Write(b)
+	s.unread.account.charge(n - len(b))
+	return n, err
 }
 
 // window charges the growth of one stream's window to the budget.

@@ -376,7 +376,8 @@
   never: 'size > spec.MaxBytes'
   test: TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle
 - name: Tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591)
-  never: 'count%paceBatch == 0'
+  old: 'count%paceBatch != 0'
+  new: 'true'
   test: TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines
 - name: A lane is opened once
   always: '!l.reading.Swap(true)'

@@ -1,0 +1,128 @@
+package p2p
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quic-go/quic-go/qlog"
+	"github.com/quic-go/quic-go/qlogwriter"
+)
+
+const (
+	// quic-go keeps a received frame with a struct and a closure. One of
+	// pooledFrameBytes or more also takes a whole packet's buffer.
+	quicFrameOverheadBytes = 120
+	pooledFrameBytes       = 128
+	packetBufferBytes      = 1536
+	// freeFramesPerPacket are those that any honest packet may have: an
+	// acknowledgement, credit, and a little of each lane.
+	freeFramesPerPacket = 6
+	// reorderedPackets is far more than quic-go lets a packet be overtaken by
+	// before it sends the data again.
+	reorderedPackets = 64
+	// closingPause slows a connection whose account has been closed, until the
+	// connection has been too.
+	closingPause = time.Millisecond
+)
+
+// quicMeter keeps a QUIC connection's account. quic-go says nothing of the memory
+// that it holds, but its qlog hook shows every frame.
+type quicMeter struct {
+	*unread
+	unacked unackedBytes // touched only by the connection's goroutine
+}
+
+func (m *quicMeter) AddProducer() qlogwriter.Recorder { return m }
+func (m *quicMeter) SupportsSchemas(string) bool      { return true }
+
+// Close is called when the connection has ended.
+func (m *quicMeter) Close() error {
+	m.account.close(errClosed)
+	return nil
+}
+
+func (m *quicMeter) RecordEvent(event qlogwriter.Event) {
+	switch e := event.(type) {
+	case qlog.PacketReceived:
+		if e.Header.PacketType == qlog.PacketType1RTT {
+			m.received(e.Frames, e.Raw.Length)
+		}
+	case qlog.PacketSent:
+		m.account.charge(m.unacked.sent(e.Header.PacketNumber, e.Frames))
+	}
+}
+
+func (m *quicMeter) received(frames []qlog.Frame, packetBytes int) {
+	m.account.chargeFrames(len(frames) - freeFramesPerPacket - packetBytes/paidFrameBytes)
+	for _, frame := range frames {
+		switch f := frame.Frame.(type) {
+		case *qlog.StreamFrame:
+			cost := quicFrameOverheadBytes + int(f.Length)
+			if f.Length >= pooledFrameBytes {
+				cost = quicFrameOverheadBytes + packetBufferBytes
+			}
+			m.arrived(int64(f.StreamID), f.Offset, f.Length, cost)
+		case *qlog.AckFrame:
+			m.account.charge(-m.unacked.acknowledged(f))
+		}
+	}
+	if m.account.ended.Err() != nil {
+		time.Sleep(closingPause)
+	}
+}
+
+// unackedBytes counts the stream data that quic-go keeps until it is acknowledged.
+// A peer that downloads quickly and then acknowledges no more leaves 14 MB there.
+type unackedBytes struct {
+	bytes   int
+	ends    map[qlog.StreamID]int64 // how far each stream has been sent
+	packets []sentPacket            // that carried stream data, in order
+}
+
+type sentPacket struct {
+	number qlog.PacketNumber
+	bytes  int
+}
+
+// sent returns how many bytes the packet is the first to carry.
+func (u *unackedBytes) sent(number qlog.PacketNumber, frames []qlog.Frame) (added int) {
+	carried := 0
+	for _, frame := range frames {
+		f, ok := frame.Frame.(*qlog.StreamFrame)
+		if !ok {
+			continue
+		}
+		carried += int(f.Length)
+		if end := f.Offset + f.Length; end > u.ends[f.StreamID] {
+			added += int(end - u.ends[f.StreamID])
+			u.ends[f.StreamID] = end
+		}
+	}
+	if carried > 0 {
+		u.packets = append(u.packets, sentPacket{number, carried})
+	}
+	u.bytes += added
+	return added
+}
+
+// acknowledged returns how many bytes the peer has newly acknowledged.
+func (u *unackedBytes) acknowledged(ack *qlog.AckFrame) (released int) {
+	largest := ack.LargestAcked()
+	covered := 0
+	for covered < len(u.packets) && u.packets[covered].number <= largest {
+		covered++
+	}
+	missing := slices.DeleteFunc(u.packets[:covered], func(p sentPacket) bool {
+		if ack.AcksPacket(p.number) {
+			released += p.bytes
+			return true
+		}
+		return p.number+reorderedPackets < largest
+	})
+	u.packets = u.packets[covered-len(missing):]
+	copy(u.packets, missing)
+	// Data that was sent twice may be acknowledged twice.
+	released = min(released, u.bytes)
+	u.bytes -= released
+	return released
+}
