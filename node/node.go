@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/p2p"
@@ -35,6 +36,7 @@ type Node struct {
 	timeline *monitor.Timeline
 	monitor  *monitor.Monitor
 	live     atomic.Bool // when the head last moved
+	feed     *feed.Feed  // nil if core is
 	server   *rpc.Server // touched only within network.Call; nil until it serves
 	ports    ports
 	listened []string // the addresses, less any mapped one
@@ -142,6 +144,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
 		}
+		n.feed = feed.New()
 		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
 		if n.cfg.ownsRuntime {
 			threads, room := new(spareThreads), new(heapRoom)

@@ -27,6 +27,8 @@ func (n *Node) serve() error {
 	server := rpc.New(rpc.Config{
 		Chain:     n.core.Stages.View(),
 		Backend:   n,
+		Feed:      n.feed,
+		Cores:     n.cfg.Cores,
 		Report:    n.monitor.Report,
 		WithPeers: func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
 		More:      n.cfg.Seams.Methods,
@@ -36,7 +38,7 @@ func (n *Node) serve() error {
 	})
 	n.network.Call(func() {
 		n.server = server
-		n.core.Stages.Listen(stages.Listener{Head: server.HeadChanged, Changed: server.StatusChanged})
+		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }, Changed: server.StatusChanged})
 	})
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)
@@ -116,6 +118,7 @@ func (n *Node) headChanged(change stages.HeadChange) {
 	mode := n.core.Stages.Status().Mode
 	n.live.Store(mode == stages.Live)
 	n.timeline.HeadChanged(change, mode)
+	n.feed.HeadChanged(change)
 }
 
 // timedStore tells the monitor how long saving takes.

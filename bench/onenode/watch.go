@@ -38,7 +38,10 @@ type runCommand struct {
 	next   time.Time // of the next block
 }
 
-func (c *runCommand) Run() error {
+func (c *runCommand) Run() error { return c.withNode(c.idleThenLoaded) }
+
+// withNode starts the neighbours and the node, warms them up, and measures.
+func (c *runCommand) withNode(measure func() error) error {
 	// Collections would hold up the neighbours.
 	debug.SetGCPercent(1000)
 	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(c.Dir)), "run")
@@ -59,7 +62,14 @@ func (c *runCommand) Run() error {
 	}
 	defer stop()
 	c.next = time.Now().Add(2 * interval).Truncate(interval).Add(c.Offset)
-	if err := errors.Join(c.publish(c.Warmup), c.phase("idle", c.Idle)); err != nil || c.Loaded == 0 {
+	if err := c.publish(c.Warmup); err != nil {
+		return err
+	}
+	return measure()
+}
+
+func (c *runCommand) idleThenLoaded() error {
+	if err := c.phase("idle", c.Idle); err != nil || c.Loaded == 0 {
 		return err
 	}
 	self, err := os.Executable()

@@ -1,5 +1,11 @@
 // Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket to callers who
 // may be hostile. It knows nothing of Tessel's methods.
+//
+// It limits what a caller costs, not what it sends. All work for callers, from
+// parsing a header to encoding a reply, is done by a few workers, which a scheduler
+// shares fairly between addresses by the time that they really take. A callerTable
+// does the same for memory and connections. The most that any number of callers
+// gain is Config.Workers cores, budgetBytes, and MaxConnections idle connections.
 package jsonrpc
 
 import (
@@ -65,28 +71,57 @@ type request struct {
 
 // answer writes the reply to one message, or nothing if it needs none.
 func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
-	claim := &ticket{slots: s.heavy}
-	defer claim.release()
-	ctx = context.WithValue(ctx, ticketKey{}, claim)
-	if message.Kind() != '[' {
-		s.answerOne(ctx, out, message)
-		return
-	}
-	calls, err := splitBatch(message)
+	err := s.answerAll(ctx, out, message)
 	if err != nil {
+		*out = bytes.Buffer{}
 		writeReply(out, nil, nil, err)
-		return
 	}
-	out.WriteByte('[')
+}
+
+func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsontext.Value) error {
+	err := payToDecode(ctx, len(message))
+	if err != nil {
+		return err
+	}
+	calls, batch := []jsontext.Value{message}, message.Kind() == '['
+	if batch {
+		calls, err = splitBatch(message)
+		if err != nil {
+			return err
+		}
+		out.WriteByte('[')
+	}
+	t := taskOf(ctx)
+	requestBytes := t.held
 	for _, call := range calls {
 		before := out.Len()
-		if s.answerOne(ctx, out, call); out.Len() > before {
+		s.answerOne(ctx, out, call)
+		if batch && out.Len() > before {
 			out.WriteByte(',')
 		}
+		// What the method held has been encoded, and now the reply is held in its place.
+		err = t.resize(&t.held, requestBytes+out.Len())
+		if err != nil {
+			return err
+		}
 	}
-	if out.Truncate(out.Len() - 1); out.Len() > 0 {
-		out.WriteByte(']')
+	if batch {
+		out.Truncate(out.Len() - 1)
+		if out.Len() > 0 {
+			out.WriteByte(']')
+		}
 	}
+	return nil
+}
+
+func payToDecode(ctx context.Context, messageBytes int) error {
+	if messageBytes > freeBytes {
+		err := Heavy(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return Hold(ctx, requestCopies*messageBytes)
 }
 
 func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
@@ -134,8 +169,8 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 		err = api.ErrNoMethod.With("%.80q", call.Method)
 	} else if out.Len() > maxReplyBytes {
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
-	} else if out.Len() > smallBytes {
-		err = Heavy(ctx) // a batch can add up to heavy work
+	} else {
+		err = Yield(ctx)
 	}
 	if err == nil {
 		result, err = method(ctx, call.Params)

@@ -2,44 +2,87 @@ package jsonrpc
 
 import "time"
 
+// What one request may be.
 const (
-	// MaxRequestBytes admits any valid block, even spelt out write by write.
-	MaxRequestBytes = 5 << 20
-	// MaxBatchCalls keeps one message from holding a core for long.
+	// MaxRequestBytes is twice the largest query, and bounds the time that parsing
+	// takes, which cannot be interrupted. Config.RequestBytes may allow more.
+	MaxRequestBytes = 1280 << 10
+	// MaxBatchCalls bounds the errors that one message can ask for.
 	MaxBatchCalls = 100
-	// MaxSubscriptions is for each connection. There is one topic, so a few is plenty.
+	// MaxSubscriptions is for each connection. Filters make a few enough.
 	MaxSubscriptions = 8
-	// MaxConnections leaves most of a usual descriptor limit to peers and the
-	// disk. Further callers wait to be accepted.
-	MaxConnections = 1024
 
-	// maxWebSockets keeps some connections free for health probes, since a
-	// WebSocket may rightly stay open for ever.
-	maxWebSockets = MaxConnections * 3 / 4
+	// maxHeadBytes bounds a request's line and headers, and is each connection's
+	// read buffer. Common proxies allow the same for a single header.
+	maxHeadBytes = 8 << 10
 	// maxIDBytes bounds the one part of a request that is echoed.
 	maxIDBytes = 256
 	// maxReplyBytes is where a batch stops being answered.
 	maxReplyBytes = 16 << 20
+)
 
-	// Every connection may hold smallBytes. Whatever is larger is charged to
-	// one budget that all share, so slow callers hold a bounded total, and can
-	// never make the node refuse an ordinary query.
-	smallBytes  = 64 << 10
-	budgetBytes = 128 << 20
+// Time on the processor and the disk.
+const (
+	// quantum is how long a task keeps a worker while others wait. It is some tens
+	// of ordinary queries, so that changing tasks costs little.
+	quantum = time.Millisecond
+	// maxWork is the most that one message may use. The largest query at the head
+	// needs under half of it when every key is read from the disk.
+	maxWork = 2 * time.Second
+	// maxWait is the most that one message may wait for workers and memory. Its
+	// caller is then better served by an error, and by another node.
+	maxWait = 2 * time.Second
+	// hangUpCheckAfter is how old a message is before we look whether its caller has
+	// gone. One that closes only its sending side looks the same, and still gets
+	// any quick answer.
+	hangUpCheckAfter = 10 * time.Millisecond
+	// acceptsPerWorker, each second, cost about a sixth of a core.
+	acceptsPerWorker = 3000
+	acceptBurst      = 128
+)
 
-	// heavySlots is how many large replies are built at once. Each can take
-	// some 100 MiB for a moment, and a core.
-	heavySlots = 4
+// Memory and connections.
+const (
+	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are
+	// kept if they would take over three quarters of the limit on open files.
+	MaxConnections = 12_288
+	// evictionSample is how many connections are compared to find one to close. An
+	// honest one is picked only if none of the others is a worse offender.
+	evictionSample = 32
 
-	// notificationQueue is how far a subscriber may fall behind before it is
-	// disconnected. The queued bytes are shared between subscribers.
-	notificationQueue = 1024
+	// Each connection may hold freeBytes, which is enough for an ordinary query or
+	// one subscription, so those are never refused. The rest counts towards budgetBytes.
+	freeBytes   = 16 << 10
+	budgetBytes = 96 << 20
+	// parsedHeaderBytes is what net/http keeps for a header, beside its text.
+	parsedHeaderBytes = 128
+	// requestCopies is how many copies decoding makes of a message: of the calls in
+	// a batch, of their parameters, and the decoded values.
+	requestCopies = 3
+	// subscriptionBytes is a subscription's goroutine and its bookkeeping.
+	subscriptionBytes = 8 << 10
+	// unsentBytes is how much the kernel keeps for a caller that does not read.
+	// Without a limit it keeps megabytes, which we could not count.
+	unsentBytes = 128 << 10
+	// stalledAfter is when an unread reply may be dropped to make room for another.
+	stalledAfter = time.Second
+	// memoryRetry is how often a message that waits for memory tries again.
+	memoryRetry = 50 * time.Millisecond
+)
 
-	// transferTimeout is for reading a request and for writing a reply: time
-	// for a full block at 2 Mbit/s.
+// Patience with callers.
+const (
+	// transferTimeout is for reading a request, and for a subscriber to take a
+	// notification: time for a full block at 2 Mbit/s.
 	transferTimeout = 15 * time.Second
-	// idleTimeout frees the slots of callers that have gone away.
+	// idleTimeout ends a connection that neither asks nor reads.
 	idleTimeout = time.Minute
+	// lingerTimeout and lingerBytes bound what is discarded before a close. Closing
+	// with input unread would reset the connection, and lose the last reply.
+	lingerTimeout = time.Second
+	lingerBytes   = 8 << 20
+	// acceptPause follows a failure to accept, such as running out of descriptors.
+	acceptPause = 100 * time.Millisecond
 	// closeGrace is how long calls in flight may take once the server closes.
 	closeGrace = time.Second
 )

@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -12,47 +11,40 @@ import (
 
 // originPolicy keeps a web page that the operator happens to visit from using
 // the operator's browser to reach the node.
-type originPolicy struct {
-	origins  []string
-	loopback bool
-}
+type originPolicy struct{ origins []string }
 
-func newOriginPolicy(listening net.Addr, origins []string) originPolicy {
-	tcp, ok := listening.(*net.TCPAddr)
-	return originPolicy{origins, ok && tcp.IP.IsLoopback()}
-}
-
-func (p originPolicy) guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !p.allowsHost(r.Host) {
-			http.Error(w, fmt.Sprintf("host %.80q is not allowed: name its origin with --rpc-origin", r.Host), http.StatusForbidden)
-			return
-		}
-		if origin := r.Header.Get("Origin"); origin != "" {
-			if !p.allowsOrigin(origin, r.Host) {
-				http.Error(w, fmt.Sprintf("origin %.80q is not allowed: name it with --rpc-origin", origin), http.StatusForbidden)
-				return
-			}
-			w.Header().Set("Access-Control-Allow-Origin", origin)
-			w.Header().Set("Vary", "Origin")
-			if r.Method == http.MethodOptions {
-				w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
-				w.WriteHeader(http.StatusNoContent)
-				return
-			}
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-// allowsHost stops DNS rebinding, in which an attacker's name comes to mean
-// loopback, and so makes the attacker's page look like our own.
-func (p originPolicy) allowsHost(host string) bool {
-	if !p.loopback {
+// admit reports whether a request should be served, and otherwise answers it.
+func (p originPolicy) admit(w http.ResponseWriter, r *http.Request) bool {
+	if !p.allowsHost(r.Host) {
+		http.Error(w, fmt.Sprintf("host %.80q is not allowed: name its origin with --rpc-origin", r.Host), http.StatusForbidden)
+		return false
+	}
+	origin := r.Header.Get("Origin")
+	if origin == "" {
 		return true
 	}
+	if !p.allowsOrigin(origin, r.Host) {
+		http.Error(w, fmt.Sprintf("origin %.80q is not allowed: name it with --rpc-origin", origin), http.StatusForbidden)
+		return false
+	}
+	w.Header().Set("Access-Control-Allow-Origin", origin)
+	w.Header().Set("Vary", "Origin")
+	if r.Method == http.MethodOptions {
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.WriteHeader(http.StatusNoContent)
+		return false
+	}
+	return true
+}
+
+// allowsHost stops DNS rebinding, in which an attacker's name comes to mean the
+// node's address, and so makes the attacker's page look like our own. That works
+// wherever the node listens. An attacker cannot own an IP address's spelling, nor a
+// name without a dot, such as localhost, a container's or a proxy's upstream.
+func (p originPolicy) allowsHost(host string) bool {
 	name := (&url.URL{Host: host}).Hostname()
-	if _, err := netip.ParseAddr(name); err == nil || strings.EqualFold(name, "localhost") {
+	_, err := netip.ParseAddr(name)
+	if err == nil || !strings.Contains(name, ".") {
 		return true
 	}
 	return slices.ContainsFunc(p.origins, func(origin string) bool {

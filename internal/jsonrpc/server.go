@@ -2,17 +2,18 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
+	"runtime/debug"
 	"sync"
+	"syscall"
+	"time"
 
-	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -21,164 +22,158 @@ import (
 type Config struct {
 	Methods Methods
 	// Routes are further handlers, by http.ServeMux pattern. One for "GET /{$}"
-	// gets the requests that are not WebSocket upgrades.
+	// gets the requests that are not WebSocket upgrades. They run with a worker, and
+	// after the whole body has come.
 	Routes map[string]http.Handler
 	// Origins are the web origins that may call, besides the server's own.
 	// "*" admits all.
 	Origins []string
-	Log     *slog.Logger
+	// Workers is how many goroutines may work for callers at once. Zero is no limit.
+	Workers int
+	// RequestBytes bounds a request. Zero is MaxRequestBytes.
+	RequestBytes int
+	Log          *slog.Logger
 }
 
 // Server answers on one listener.
 type Server struct {
-	methods Methods
-	origins originPolicy
-	front   *front
-	http    *http.Server
-	budget  *semaphore.Weighted
-	sockets *semaphore.Weighted
-	heavy   chan struct{}
-	stop    context.CancelFunc
-	serving sync.WaitGroup
-	busy    sync.RWMutex // read-locked by each request, so that Close can wait for them
+	listener     net.Listener
+	methods      Methods
+	routes       *http.ServeMux
+	origins      originPolicy
+	requestBytes int
+	log          *slog.Logger
+
+	scheduler scheduler
+	callers   *callerTable
+
+	accepting     context.Context
+	stopAccepting context.CancelFunc
+	acceptor      sync.WaitGroup
+	routines      sync.WaitGroup // of the connections
 }
 
-// Serve takes over a listener, and answers on it until Close.
+// Serve takes over a TCP or Unix listener, and answers on it until Close.
 func Serve(listener net.Listener, cfg Config) *Server {
-	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{methods: cfg.Methods, origins: newOriginPolicy(listener.Addr(), cfg.Origins), stop: stop, heavy: make(chan struct{}, heavySlots),
-		budget: semaphore.NewWeighted(budgetBytes), sockets: semaphore.NewWeighted(maxWebSockets)}
-	if cfg.Log == nil {
-		cfg.Log = slog.New(slog.DiscardHandler)
+	s := &Server{
+		listener:     listener,
+		methods:      cfg.Methods,
+		routes:       http.NewServeMux(),
+		origins:      originPolicy{cfg.Origins},
+		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
+		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}
-	s.http = &http.Server{
-		Handler:        s.tracked(s.origins.guard(s.routes(cfg.Routes))),
-		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ReadTimeout:    transferTimeout,
-		WriteTimeout:   2 * transferTimeout, // it starts before the body is read
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
+	for pattern, handler := range cfg.Routes {
+		s.routes.Handle(pattern, handler)
 	}
-	s.front = newFront(ctx, netutil.LimitListener(listener, MaxConnections), s)
-	s.serving.Go(func() {
-		if err := s.http.Serve(s.front); !errors.Is(err, http.ErrServerClosed) {
-			cfg.Log.Error("the RPC port has stopped accepting", "error", err)
-		}
-	})
+	workers := cmp.Or(cfg.Workers, MaxConnections)
+	s.scheduler.setWorkers(workers)
+	s.callers = newCallerTable(&s.scheduler.root, connectionLimit())
+	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
+	s.acceptor.Go(func() { s.acceptAll(rate.NewLimiter(rate.Limit(workers*acceptsPerWorker), acceptBurst)) })
 	return s
 }
 
+// connectionLimit leaves a quarter of the process's descriptors to peers and the disk.
+func connectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return MaxConnections
+	}
+	return int(min(MaxConnections, files.Cur/4*3))
+}
+
+func (s *Server) acceptAll(pace *rate.Limiter) {
+	failing := false
+	for pace.Wait(s.accepting) == nil {
+		err := s.accept()
+		if err != nil && s.accepting.Err() == nil {
+			if !failing {
+				s.log.Warn("cannot accept a caller; trying again", "port", s.listener.Addr(), "error", err)
+			}
+			time.Sleep(acceptPause)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Server) accept() error {
+	socket, err := s.listener.Accept()
+	if err != nil {
+		return err
+	}
+	c, err := s.newConn(socket.(socketConn))
+	if err != nil {
+		socket.Close()
+		return err
+	}
+	s.routines.Go(func() {
+		defer c.finish()
+		defer s.survivePanic(c)
+		s.serveHTTP(c)
+	})
+	return nil
+}
+
+// survivePanic keeps a bug that a caller can reach from stopping the node.
+func (s *Server) survivePanic(c *conn) {
+	if why := recover(); why != nil {
+		s.log.Error("a call has panicked, which is a bug", "panic", why, "stack", string(debug.Stack()))
+		c.abort()
+	}
+}
+
+// SetWorkers changes Config.Workers. It never waits.
+func (s *Server) SetWorkers(workers int) { s.scheduler.setWorkers(workers) }
+
+// Usage reports what callers hold now.
+func (s *Server) Usage() Usage { return s.callers.usage() }
+
 // Close ends every connection. Once it returns, no method is running.
 func (s *Server) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), closeGrace)
-	defer cancel()
-	_ = s.http.Shutdown(ctx) // whoever is left is cut off next
-	s.front.wait(ctx)
-	s.stop()
-	_ = s.http.Close()
-	s.serving.Wait()
-	s.busy.Lock() // never released: a request that comes late is turned away
+	s.stopAccepting()
+	_ = s.listener.Close() // its owner may have done so
+	s.acceptor.Wait()
+	s.callers.each(func(c *conn) { _ = c.Close() })
+	defer time.AfterFunc(closeGrace, func() { s.callers.each((*conn).abort) }).Stop()
+	s.routines.Wait()
 }
 
-func (s *Server) tracked(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !s.busy.TryRLock() {
-			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
-			return
-		}
-		defer s.busy.RUnlock()
-		next.ServeHTTP(w, r)
-	})
-}
+var errTooLarge = api.ErrLimit.With("the request is too large")
 
-func (s *Server) routes(extra map[string]http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("POST /{$}", s.servePost)
-	for pattern, handler := range extra {
-		mux.Handle(pattern, handler)
+// readMessage reads to the end of a message of some size, which is negative if it is
+// unknown. Memory is charged as the bytes come, not as they are promised.
+func (s *Server) readMessage(c *conn, from io.Reader, size int, into *bytes.Buffer) error {
+	const firstBytes, growth = 2 << 10, 4
+	c.expectWithin(transferTimeout)
+	c.uploading.Store(true)
+	defer c.uploading.Store(false)
+	if size < 0 {
+		size = s.requestBytes
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet && r.Header.Get("Sec-Websocket-Key") != "" {
-			s.serveWebSocket(w, r)
-		} else {
-			mux.ServeHTTP(w, r)
-		}
-	})
-}
-
-var (
-	errTooLarge = api.ErrLimit.With("a request holds at most %d bytes", MaxRequestBytes)
-	errBusy     = api.ErrLimit.With("too many large messages are in flight; try again, or ask for less")
-)
-
-func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Type", "application/json")
-	send := func(reply []byte) error {
-		w.Header().Set("Content-Length", strconv.Itoa(len(reply)+1))
-		_, err := w.Write(append(reply, '\n'))
-		return err
-	}
-	if r.ContentLength > MaxRequestBytes {
-		w.WriteHeader(http.StatusRequestEntityTooLarge)
-		_ = refuse(errTooLarge, send)
-		return
-	}
-	// An error means that the caller has gone, and nobody is left to tell.
-	_ = s.exchange(r.Context(), r.Body, r.ContentLength, send)
-}
-
-// exchange reads one message and sends its reply, if it needs one. size is the
-// message's length, or negative if that is unknown.
-func (s *Server) exchange(ctx context.Context, from io.Reader, size int64, send func([]byte) error) error {
-	in := borrow()
-	defer giveBack(in)
-	if _, err := in.ReadFrom(io.LimitReader(from, smallBytes)); err != nil {
-		return err
-	}
-	if in.Len() == smallBytes {
-		if size < 0 {
-			size = MaxRequestBytes
-		}
-		if !s.budget.TryAcquire(size) {
-			return errors.Join(refuse(errBusy, send), errBusy)
-		}
-		defer s.budget.Release(size)
-		in.Grow(int(size) + bytes.MinRead - smallBytes)
-		if _, err := in.ReadFrom(io.LimitReader(from, MaxRequestBytes+1-smallBytes)); err != nil {
+	t, before := &c.task, c.task.held
+	// One byte more than the size shows either the end or that there is too much.
+	for room := min(firstBytes, size+1); ; room = min(growth*room, size+1) {
+		err := t.resize(&t.held, before+room)
+		if err != nil {
 			return err
 		}
-		if in.Len() > MaxRequestBytes {
-			return errors.Join(refuse(errTooLarge, send), errTooLarge)
+		into.Grow(room - into.Len())
+		for into.Len() < room && err == nil {
+			var n int
+			space := into.AvailableBuffer()[:room-into.Len()]
+			n, err = from.Read(space)
+			into.Write(space[:n])
 		}
-	}
-	return s.respond(ctx, in.Bytes(), func(reply []byte) error {
-		if len(reply) == 0 {
+		switch {
+		case into.Len() > size:
+			return errTooLarge
+		case err == io.EOF:
 			return nil
+		case err != nil:
+			return err
 		}
-		return send(reply)
-	})
-}
-
-// respond sends the reply to a message, which is empty if it needs none.
-func (s *Server) respond(ctx context.Context, message []byte, send func([]byte) error) error {
-	out := borrow()
-	defer giveBack(out)
-	s.answer(ctx, out, message)
-	if held := int64(out.Cap()); out.Len() > smallBytes {
-		if !s.budget.TryAcquire(held) {
-			*out = bytes.Buffer{}
-			return refuse(errBusy, send)
-		}
-		defer s.budget.Release(held)
 	}
-	return send(out.Bytes())
-}
-
-func refuse(why error, send func([]byte) error) error {
-	var out bytes.Buffer
-	writeReply(&out, nil, nil, why)
-	return send(out.Bytes())
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -186,7 +181,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func borrow() *bytes.Buffer { return buffers.Get().(*bytes.Buffer) }
 
 func giveBack(b *bytes.Buffer) {
-	if b.Cap() <= smallBytes {
+	if b.Cap() <= freeBytes {
 		b.Reset()
 		buffers.Put(b)
 	}

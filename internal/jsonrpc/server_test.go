@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,14 +25,28 @@ type size struct {
 	N int `json:"n"`
 }
 
-func testMethods(topic *Topic) Methods {
+// testMethods has a subscription to whatever is sent on a channel.
+func testMethods(news chan any) Methods {
+	source := func(ctx context.Context) (event any, err error) {
+		_, err = Unmetered(func(ctx context.Context, _ jsontext.Value) (any, error) {
+			select {
+			case event = <-news:
+				failure, _ := event.(error)
+				return nil, failure
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})(ctx, nil)
+		return event, err
+	}
 	return Methods{
 		"repeat": Typed(func(_ context.Context, p size) (string, error) {
 			return strings.Repeat("x", min(max(p.N, 0), 1<<20)), nil
 		}),
 		"refuse": Typed(func(context.Context, None) (any, error) { return nil, api.ErrNotLive }),
 		"break":  Typed(func(context.Context, None) (any, error) { return nil, errors.New("oops") }),
-		"sub":    Typed(func(ctx context.Context, _ None) (uint64, error) { return topic.Subscribe(ctx) }),
+		"panic":  Typed(func(context.Context, None) (any, error) { panic("oops") }),
+		"sub":    Typed(func(ctx context.Context, p size) (uint64, error) { return Subscribe(ctx, "news", p.N, source) }),
 		"unsub":  Typed(func(ctx context.Context, p size) (bool, error) { return Unsubscribe(ctx, uint64(p.N)), nil }),
 	}
 }
@@ -39,19 +54,20 @@ func testMethods(topic *Topic) Methods {
 type fixture struct {
 	*testing.T
 	server *Server
-	topic  *Topic
+	news   chan any
 	url    string
 }
 
+// serve has one worker, so that any wait that keeps it would hang the test.
 func serve(t *testing.T, origins ...string) fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	topic := &Topic{Method: "news"}
-	server := Serve(listener, Config{Methods: testMethods(topic), Origins: origins})
+	news := make(chan any)
+	server := Serve(listener, Config{Methods: testMethods(news), Workers: 1, Origins: origins})
 	t.Cleanup(server.Close)
-	return fixture{t, server, topic, "http://" + listener.Addr().String()}
+	return fixture{t, server, news, "http://" + listener.Addr().String()}
 }
 
 func call(method, params string) string {
@@ -140,10 +156,21 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 	for _, e := range exchanges {
 		f.Add([]byte(e.request))
 	}
-	server := &Server{methods: testMethods(new(Topic)), heavy: make(chan struct{}, 1)}
+	server := &Server{methods: testMethods(nil)}
+	server.scheduler.setWorkers(1)
+	server.callers = newCallerTable(&server.scheduler.root, 1)
+	near, _ := socketPair(f)
+	c, err := server.newConn(near)
+	if err != nil {
+		f.Fatal(err)
+	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var out bytes.Buffer
-		if server.answer(t.Context(), &out, message); out.Len() > 0 && !jsontext.Value(out.Bytes()).IsValid() {
+		c.task.enter()
+		defer c.task.end()
+		c.task.beginMessage()
+		server.answer(c.ctx, &out, message)
+		if out.Len() > 0 && !jsontext.Value(out.Bytes()).IsValid() {
 			t.Fatalf("%.200s", out.Bytes())
 		}
 	})
@@ -160,39 +187,6 @@ func TestAnOversizedRequestIsRefusedWhetherOrNotItSaysItsLength(t *testing.T) {
 		if _, reply := f.post(body, expectContinue); !strings.Contains(reply, "-32005") {
 			t.Errorf("over the limit: %s", reply)
 		}
-	}
-}
-
-func TestSmallQueriesAreAnsweredWhileOthersHoldTheWholeBudget(t *testing.T) {
-	f := serve(t)
-	f.server.budget.TryAcquire(budgetBytes)
-	for request, want := range map[string]string{
-		call("repeat", `{"n":1000}`):                             "result",
-		call("repeat", `{"n":100000}`):                           "in flight",
-		call("repeat", "null") + strings.Repeat(" ", smallBytes): "in flight",
-	} {
-		if _, reply := f.post(strings.NewReader(request)); !strings.Contains(reply, want) {
-			t.Errorf("%.60s got %.100s, want %s", request, reply, want)
-		}
-	}
-}
-
-func TestHeavyWorkWaitsForASlotAndLightWorkDoesNot(t *testing.T) {
-	server := &Server{methods: testMethods(new(Topic)), heavy: make(chan struct{}, 1)}
-	gone, leave := context.WithCancel(t.Context())
-	leave() // so that waiting shows as an error
-	ask := func(ctx context.Context, n int) string {
-		var out bytes.Buffer
-		one := call("repeat", fmt.Sprintf(`{"n":%d}`, n))
-		server.answer(ctx, &out, jsontext.Value("["+one+","+one+","+one+"]"))
-		return out.String()
-	}
-	if strings.Contains(ask(t.Context(), smallBytes), "error") || len(server.heavy) != 0 {
-		t.Fatal("a free slot was refused, or not given back")
-	}
-	server.heavy <- struct{}{}
-	if strings.Contains(ask(gone, 1), "error") || strings.Count(ask(gone, smallBytes), "canceled") != 2 {
-		t.Error("with no slot free, light work waited or heavy work did not")
 	}
 }
 
@@ -231,31 +225,84 @@ func TestSubscriptionsAreOrderedBoundedAndCanEnd(t *testing.T) {
 	conn := f.dial()
 	f.hear(conn, call("sub", "null"), `"result":1`)
 	for i := range 100 {
-		f.topic.Publish(i)
-	}
-	for i := range 100 {
+		f.news <- i
 		f.hear(conn, "", fmt.Sprintf(`"method":"news","params":{"subscription":1,"result":%d}`, i))
 	}
 	f.hear(conn, call("unsub", `{"n":1}`), `true`)
-	f.topic.Publish("unheard")
+	select {
+	case f.news <- "unheard":
+		t.Error("the subscription still runs")
+	default:
+	}
 	for range MaxSubscriptions {
 		f.hear(conn, call("sub", "null"), `"id":1,"result"`)
 	}
 	f.hear(conn, call("sub", "null"), `-32005`)
 }
 
-func TestASubscriberThatNeverReadsIsDisconnected(t *testing.T) {
+// hearCutOff expects a subscription's error, and then a close that says the same.
+func (f fixture) hearCutOff(conn *websocket.Conn, reason string) {
+	f.Helper()
+	f.hear(conn, "", reason)
+	_, _, err := conn.Read(f.Context())
+	if websocket.CloseStatus(err) != websocket.StatusTryAgainLater || !strings.Contains(err.Error(), reason) {
+		f.Errorf("it was closed with %v", err)
+	}
+}
+
+func TestASubscriptionThatFailsSaysWhyAndCloses(t *testing.T) {
 	f := serve(t)
 	conn := f.dial()
 	f.hear(conn, call("sub", "null"), `"result":1`)
-	const events = 8 * notificationQueue // far more than the queue and the sockets hold
-	for range events {
-		f.topic.Publish(strings.Repeat("x", 4<<10))
+	f.news <- api.ErrNotLive
+	f.hearCutOff(conn, "not live")
+}
+
+func TestASubscriberThatStopsReadingIsCutOffAndCanStillReadWhy(t *testing.T) {
+	t.Parallel()
+	f := serve(t)
+	ws := f.dial()
+	f.hear(ws, call("sub", "null"), `"result":1`)
+	f.news <- strings.Repeat("x", 16<<20) // far more than the sockets hold
+	f.await("the cut-off", func() (interrupted bool) {
+		f.server.callers.each(func(c *conn) { interrupted = c.interrupted.Load() })
+		return interrupted
+	})
+	f.hear(ws, "", `"result":"xxx`)
+	f.hearCutOff(ws, "too slow")
+}
+
+func TestAPanicEndsOnlyItsOwnConnection(t *testing.T) {
+	f := serve(t)
+	if response, err := http.Post(f.url, "", strings.NewReader(call("panic", "null"))); err == nil {
+		t.Errorf("it got %s", response.Status)
 	}
-	for range events {
-		if _, _, err := conn.Read(t.Context()); err != nil {
-			return
+	f.hear(f.dial(), call("repeat", `{"n":1}`), `"x"`)
+}
+
+func (f fixture) await(what string, condition func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatal("gave up waiting for " + what)
 		}
 	}
-	t.Fatal("everything was kept for it")
+}
+
+func socketPair(t testing.TB) (near, far socketConn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	dialled, err1 := net.Dial("tcp", listener.Addr().String())
+	accepted, err2 := listener.Accept()
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		dialled.Close()
+		accepted.Close()
+	})
+	return accepted.(socketConn), dialled.(socketConn)
 }

@@ -1,11 +1,12 @@
 package jsonrpc
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
@@ -13,159 +14,210 @@ import (
 	"github.com/tessel-network/tessel/api"
 )
 
-// socket is one WebSocket. Its calls are answered in order, one at a time.
+// socket is one WebSocket. Its calls are answered in order, one at a time, by the
+// goroutine that owns it. Each subscription has a goroutine of its own.
 type socket struct {
-	conn   *websocket.Conn
-	cancel context.CancelFunc
-	queue  chan notification
+	conn *conn
+	ws   *websocket.Conn
 
-	// writing is held from a call's start to its reply, so that no
-	// notification overtakes the reply that names its subscription.
-	writing sync.Mutex
-	topics  map[uint64]*Topic // by subscription; guarded by writing
-	lastID  uint64
+	subscriptions map[uint64]*subscription
+	unstarted     []*subscription // whose ids have yet to be sent
+	lastID        uint64
+
+	cutOff context.CancelCauseFunc // by a subscription that cannot go on
 }
 
-type notification struct {
-	subscription uint64
-	result       []byte
+// Source makes a subscription's notifications, one for each call. It waits with
+// Wait, and pays as a Method does. An error ends the subscription, and is sent.
+type Source func(context.Context) (any, error)
+
+type subscription struct {
+	id      uint64
+	method  string
+	source  Source
+	bytes   int // charged to the connection for as long as it lasts
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 type socketKey struct{}
 
-func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request) {
-	if !s.sockets.TryAcquire(1) {
-		http.Error(w, "too many WebSockets are open", http.StatusServiceUnavailable)
-		return
-	}
-	defer s.sockets.Release(1)
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // originPolicy has checked
+var errSlow = api.ErrLimit.With("the subscriber is too slow: it left a notification unread for %s", transferTimeout)
+
+func (s *Server) serveWebSocket(w *response, r *http.Request) {
+	ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // originPolicy has checked
 	if err != nil {
 		return
 	}
-	defer conn.CloseNow()
-	conn.SetReadLimit(MaxRequestBytes + 1)
-
-	ctx, cancel := context.WithCancel(r.Context())
-	sock := &socket{conn: conn, cancel: cancel, queue: make(chan notification, notificationQueue), topics: map[uint64]*Topic{}}
-	ctx = context.WithValue(ctx, socketKey{}, sock)
-	var notifier sync.WaitGroup
-	notifier.Go(func() { sock.notify(ctx) })
-	for s.serveMessage(ctx, sock) == nil {
-	}
-	cancel()
-	notifier.Wait()
-	for id, topic := range sock.topics {
-		topic.remove(subscriber{sock, id})
+	*r = http.Request{} // nothing of it is charged for from here on
+	ws.SetReadLimit(-1) // readMessage has its own
+	c := w.conn
+	sock := &socket{conn: c, ws: ws, subscriptions: map[uint64]*subscription{}}
+	ended, cutOff := context.WithCancelCause(c.ctx)
+	sock.cutOff = cutOff
+	defer cutOff(nil)
+	ctx := context.WithValue(c.ctx, socketKey{}, sock)
+	defer func() {
+		for id := range sock.subscriptions {
+			sock.unsubscribe(id)
+		}
+		if why := context.Cause(ended); why != nil {
+			_ = c.Close() // so that the library does not wait for an answer
+			_ = ws.Close(websocket.StatusTryAgainLater, why.Error())
+		}
+		_ = ws.CloseNow()
+	}()
+	for c.task.endMessage(ctx) == nil && s.serveMessage(ctx, sock) == nil {
+		sock.startSubscriptions()
 	}
 }
 
+// The library's own timeouts are not used, since they would outlive the connection's.
+var noTimeout = context.Background()
+
 func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
-	_, message, err := sock.conn.Reader(ctx)
+	c := sock.conn
+	c.task.enter() // the next message may have been read already
+	c.expectWithin(0)
+	_, message, err := sock.ws.Reader(noTimeout)
 	if err != nil {
 		return err
 	}
-	sock.writing.Lock()
-	defer sock.writing.Unlock()
-	defer time.AfterFunc(2*transferTimeout, sock.cancel).Stop()
-	return s.exchange(ctx, message, -1, func(reply []byte) error {
-		return sock.conn.Write(ctx, websocket.MessageText, reply)
-	})
-}
-
-func (sock *socket) notify(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case n := <-sock.queue:
-			if sock.send(ctx, n) != nil {
-				sock.cancel()
-			}
-		}
+	in, out := borrow(), borrow()
+	defer giveBack(in)
+	defer giveBack(out)
+	err = s.readMessage(c, message, -1, in)
+	if _, refused := refusalStatus[err]; refused {
+		writeReply(out, nil, nil, err)
+		sock.cutOff(err)
+		return errors.Join(err, sock.write(out))
 	}
-}
-
-func (sock *socket) send(ctx context.Context, n notification) error {
-	sock.writing.Lock()
-	defer sock.writing.Unlock()
-	topic := sock.topics[n.subscription]
-	if topic == nil {
+	if err != nil {
+		return err
+	}
+	c.task.beginMessage()
+	s.answer(ctx, out, in.Bytes())
+	if out.Len() == 0 {
 		return nil
 	}
-	defer time.AfterFunc(transferTimeout, sock.cancel).Stop()
-	const format = `{"jsonrpc":"2.0","method":%q,"params":{"subscription":%d,"result":%s}}`
-	return sock.conn.Write(ctx, websocket.MessageText, fmt.Appendf(nil, format, topic.Method, n.subscription, n.result))
+	return sock.write(out)
 }
 
-// Topic is a stream of notifications. A subscriber gets every one, in order,
-// or is disconnected: it never has a gap that it does not know of.
-type Topic struct {
-	Method string // of the notifications
-
-	mu          sync.Mutex
-	subscribers map[subscriber]struct{}
+func (sock *socket) write(message *bytes.Buffer) error {
+	return sock.ws.Write(noTimeout, websocket.MessageText, message.Bytes())
 }
 
-type subscriber struct {
-	socket *socket
-	id     uint64
-}
-
-// Subscribe is for a Method to call. It returns the subscription's id.
-func (t *Topic) Subscribe(ctx context.Context) (uint64, error) {
+// Subscribe is for a Method to call. It returns the id of a subscription, whose
+// notifications name a method. Bytes is the memory that the source holds from the start.
+//
+// A subscriber gets every notification, in order, or is told why not and is
+// disconnected. It never has a gap that it does not know of.
+func Subscribe(ctx context.Context, method string, bytes int, source Source) (uint64, error) {
 	sock, ok := ctx.Value(socketKey{}).(*socket)
 	if !ok {
 		return 0, api.ErrInvalidRequest.With("subscriptions need a WebSocket, at this same address")
 	}
-	if len(sock.topics) == MaxSubscriptions {
+	if len(sock.subscriptions) == MaxSubscriptions {
 		return 0, api.ErrLimit.With("a connection has at most %d subscriptions", MaxSubscriptions)
 	}
-	sock.lastID++
-	sock.topics[sock.lastID] = t
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.subscribers == nil {
-		t.subscribers = map[subscriber]struct{}{}
+	bytes += subscriptionBytes
+	if !sock.conn.charge(bytes) {
+		return 0, api.ErrLimit.With("this address's subscriptions hold too much memory")
 	}
-	t.subscribers[subscriber{sock, sock.lastID}] = struct{}{}
-	return sock.lastID, nil
+	sock.lastID++
+	sub := &subscription{id: sock.lastID, method: method, source: source, bytes: bytes}
+	sock.subscriptions[sub.id] = sub
+	sock.unstarted = append(sock.unstarted, sub)
+	return sub.id, nil
 }
 
 // Unsubscribe is for a Method to call. It reports whether the caller had that
-// subscription.
+// subscription. No notification follows the reply.
 func Unsubscribe(ctx context.Context, id uint64) bool {
 	sock, ok := ctx.Value(socketKey{}).(*socket)
-	if !ok || sock.topics[id] == nil {
+	if !ok || sock.subscriptions[id] == nil {
 		return false
 	}
-	sock.topics[id].remove(subscriber{sock, id})
-	delete(sock.topics, id)
+	sock.unsubscribe(id)
+	sock.conn.task.enter()
 	return true
 }
 
-func (t *Topic) remove(s subscriber) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.subscribers, s)
+// unsubscribe gives up the worker, which the subscription may need in order to end.
+func (sock *socket) unsubscribe(id uint64) {
+	sub := sock.subscriptions[id]
+	delete(sock.subscriptions, id)
+	sock.conn.task.leave()
+	if sub.stop != nil {
+		sub.stop()
+		sub.running.Wait()
+	}
+	sock.conn.charge(-sub.bytes)
 }
 
-// Publish never waits for a subscriber.
-func (t *Topic) Publish(event any) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.subscribers) == 0 {
-		return
-	}
-	result, err := json.Marshal(event)
-	if err != nil {
-		panic(err) // events are our own types
-	}
-	for s := range t.subscribers {
-		select {
-		case s.socket.queue <- notification{s.id, result}:
-		default:
-			s.socket.cancel()
+func (sock *socket) startSubscriptions() {
+	for _, sub := range sock.unstarted {
+		if sock.subscriptions[sub.id] == nil {
+			continue
 		}
+		account := sock.conn.caller.notifications.newLeaf()
+		t := &task{conn: sock.conn, light: account, heavy: account, account: account, patient: true}
+		var ctx context.Context
+		ctx, sub.stop = context.WithCancel(sock.conn.ctx)
+		sub.running.Go(func() {
+			defer t.end()
+			defer sock.conn.server.survivePanic(sock.conn)
+			sock.notifyAll(context.WithValue(ctx, taskKey{}, t), sub)
+		})
 	}
+	sock.unstarted = nil
+}
+
+func (sock *socket) notifyAll(ctx context.Context, sub *subscription) {
+	t := taskOf(ctx)
+	t.enter()
+	var err error
+	for err == nil {
+		err = sock.notifyNext(ctx, t, sub)
+	}
+	if ctx.Err() == nil {
+		_ = sock.notify(sub, "error", ErrorOf(err)) // the close repeats the reason
+		sock.cutOff(err)
+		_ = sock.conn.Close()
+	}
+}
+
+func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) error {
+	err := Yield(ctx)
+	if err != nil {
+		return err
+	}
+	event, err := sub.source(ctx)
+	if err != nil {
+		return err
+	}
+	err = sock.notify(sub, "result", event)
+	_ = t.resize(&t.held, 0) // shrinking never fails
+	if err != nil || sock.conn.queuedAt.Load() == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, transferTimeout, errSlow)
+	defer cancel()
+	defer t.enter()
+	if t.endMessage(ctx) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (sock *socket) notify(sub *subscription, member string, value any) error {
+	out := borrow()
+	defer giveBack(out)
+	fmt.Fprintf(out, `{"jsonrpc":"2.0","method":"%s","params":{"subscription":%d,"%s":`, sub.method, sub.id, member)
+	err := json.MarshalWrite(out, value)
+	if err != nil {
+		return err
+	}
+	out.WriteString("}}")
+	return sock.write(out)
 }

@@ -46,3 +46,16 @@ func (m callMetrics) measure(methods jsonrpc.Methods) jsonrpc.Methods {
 	}
 	return out
 }
+
+// measureUsage shows an operator what the public port's callers hold.
+func measureUsage(server *jsonrpc.Server, registry prometheus.Registerer) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tessel_rpc_connections", Help: "Connections to the public RPC port.",
+	}, func() float64 { return float64(server.Usage().Connections) })
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tessel_rpc_held_bytes", Help: "Memory charged to callers of the public RPC port.",
+	}, func() float64 { return float64(server.Usage().Bytes) })
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "tessel_rpc_evicted_total", Help: "Idle or stalled connections that were closed to make room for others.",
+	}, func() float64 { return float64(server.Usage().Evicted) })
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 )
@@ -43,7 +44,10 @@ type Backend interface {
 type Config struct {
 	Chain   Chain
 	Backend Backend
-	Report  func(private, history bool) api.Report
+	Feed    *feed.Feed
+	// Cores is how many the node has, of which the public port never takes all.
+	Cores  int
+	Report func(private, history bool) api.Report
 	// WithPeers runs f on the policies' turn, unless the node has stopped.
 	WithPeers func(f func(Peers) error) error
 	More      jsonrpc.Methods // served beside the node's own
@@ -53,47 +57,56 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Server answers for one node, on any number of listeners.
+// Server answers for one node, on all of its listeners.
 type Server struct {
 	cfg       Config
 	public    jsonrpc.Methods
 	submit    jsonrpc.Methods // only for a signer's port and the admin socket
-	heads     jsonrpc.Topic
 	readiness readiness
-	blocks    rightOfWay
+	priority  blockPriority
 }
 
 // New makes a server that listens nowhere yet.
 func New(cfg Config) *Server {
 	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s := &Server{cfg: cfg, heads: jsonrpc.Topic{Method: "tessel_subscription"}}
+	s := &Server{cfg: cfg}
 	calls := newCallMetrics(cfg.Metrics)
-	s.public = union(calls.measure(s.publicMethods()), cfg.More)
+	s.public = calls.measure(s.publicMethods())
+	for name, method := range cfg.More {
+		s.public[name] = jsonrpc.Unmetered(method)
+	}
 	s.submit = calls.measure(s.submitMethods())
 	return s
 }
 
-// ServePublic answers anyone on a listener, until the result is closed.
+// ServePublic answers anyone on a listener, until the result is closed. A node
+// has one such listener.
 func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
-	return jsonrpc.Serve(listener, jsonrpc.Config{
+	server := jsonrpc.Serve(listener, jsonrpc.Config{
 		Methods: s.public,
+		Workers: usualWorkers(s.cfg.Cores),
 		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload)}),
 		Origins: s.cfg.Origins,
 		Log:     s.cfg.Log,
 	})
+	s.priority.attach(server, s.cfg.Cores)
+	measureUsage(server, s.cfg.Metrics)
+	return server
 }
 
-// ServeSubmit is ServePublic for a listener that also accepts a signer's work.
+// ServeSubmit is ServePublic for a listener that also accepts a signer's work. Its
+// callers share no budget with the public's, and never wait for a worker.
 func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, s.submitConfig())
 }
 
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
-		Methods: union(s.public, s.submit),
-		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": s.blockUploads()}),
-		Origins: s.cfg.Origins,
-		Log:     s.cfg.Log,
+		Methods:      union(s.public, s.submit),
+		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload)}),
+		RequestBytes: maxSubmissionBytes,
+		Origins:      s.cfg.Origins,
+		Log:          s.cfg.Log,
 	}
 }
 
@@ -108,7 +121,7 @@ func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 
 // ServeMetrics serves metrics and health, and no method.
 func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
-	return jsonrpc.Serve(listener, jsonrpc.Config{Routes: s.monitoringRoutes(), Origins: s.cfg.Origins, Log: s.cfg.Log})
+	return jsonrpc.Serve(listener, jsonrpc.Config{Routes: s.monitoringRoutes(), Workers: 1, Origins: s.cfg.Origins, Log: s.cfg.Log})
 }
 
 // routes are handlers by http.ServeMux pattern.
@@ -118,8 +131,20 @@ func (s *Server) monitoringRoutes() routes {
 	return routes{
 		"GET /livez":   http.HandlerFunc(serveLive),
 		"GET /readyz":  http.HandlerFunc(s.serveReady),
-		"GET /metrics": promhttp.HandlerFor(s.cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
+		"GET /metrics": heavy(promhttp.HandlerFor(s.cfg.Metrics, promhttp.HandlerOpts{})),
 	}
+}
+
+// heavy marks a handler that takes many times as long as a query.
+func heavy(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := jsonrpc.Heavy(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // union returns a new map with the entries of all.

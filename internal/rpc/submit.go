@@ -13,9 +13,8 @@ import (
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 )
 
-// uploadsAtOnce bounds the memory that POST /block holds. A signer sends one
-// block at a time.
-const uploadsAtOnce = 16
+// maxSubmissionBytes admits any valid block, even spelt out write by write.
+const maxSubmissionBytes = 5 << 20
 
 func (s *Server) submitMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
@@ -74,30 +73,18 @@ func rejection(err error) error {
 	return nil
 }
 
-// blockUploads is tessel_submitBlock without JSON or hex. Every millisecond
+// serveUpload is tessel_submitBlock without JSON or hex. Every millisecond
 // between signing and publishing is lag for every node in the network.
-func (s *Server) blockUploads() http.Handler {
-	slots := make(chan struct{}, uploadsAtOnce)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var err error = api.ErrLimit.With("too many blocks are being uploaded")
-		select {
-		case slots <- struct{}{}:
-			err = s.uploadBlock(r)
-			<-slots
-		default:
-		}
-		if err != nil {
-			writeError(w, http.StatusBadRequest, err)
-			return
-		}
-		w.WriteHeader(http.StatusNoContent)
-	})
+func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) {
+	err := s.uploadBlock(r)
+	if err != nil {
+		writeError(w, http.StatusBadRequest, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
 }
 
 func (s *Server) uploadBlock(r *http.Request) error {
-	if most := int64(chain.HeaderBytes + chain.MaxPayloadBytes); r.ContentLength < 0 || r.ContentLength > most {
-		return api.ErrLimit.With("a block needs a Content-Length of at most %d", most)
-	}
 	packed := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, packed); err != nil {
 		return err

@@ -1,0 +1,205 @@
+package jsonrpc
+
+import (
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// caller is an IPv4 address or an IPv6 /64, which is what a single host can choose from.
+type caller struct {
+	prefix      netip.Prefix
+	connections int // guarded by the table's lock, as is bytes
+	bytes       int
+
+	// A caller's time is shared equally between its three kinds of work.
+	all, light, heavy, notifications account
+}
+
+// callerTable shares connections and memory between callers.
+//
+// When either runs out, idle and stalled connections of those who hold most are closed
+// to make room, so holding on keeps nobody out. A caller may take no more memory than
+// it leaves free, so it never has over half.
+//
+// Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
+type callerTable struct {
+	root           *account
+	maxConnections int
+
+	mu          sync.Mutex
+	callers     map[netip.Prefix]*caller
+	connections []*conn
+	holders     map[*conn]struct{} // those that hold over freeBytes
+	bytes       int
+	evicted     uint64
+}
+
+// entry is a connection's place in the table, and is guarded by the table's lock.
+type entry struct {
+	listed  bool
+	index   int
+	counted int // bytes
+}
+
+func newCallerTable(root *account, maxConnections int) *callerTable {
+	return &callerTable{root: root, maxConnections: maxConnections, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
+}
+
+func prefixOf(from net.Addr) netip.Prefix {
+	tcp, ok := from.(*net.TCPAddr)
+	if !ok {
+		return netip.Prefix{}
+	}
+	address := tcp.AddrPort().Addr().Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // the length is in range
+	return prefix
+}
+
+// add lists a new connection, and gives it its caller.
+func (t *callerTable) add(c *conn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.connections) >= t.maxConnections {
+		t.evict(t.leastDeserving())
+	}
+	prefix := prefixOf(c.RemoteAddr())
+	who := t.callers[prefix]
+	if who == nil {
+		who = &caller{prefix: prefix}
+		who.all.parent = t.root
+		who.light.parent, who.heavy.parent, who.notifications.parent = &who.all, &who.all, &who.all
+		t.callers[prefix] = who
+	}
+	who.connections++
+	c.caller, c.entry = who, entry{listed: true, index: len(t.connections)}
+	t.connections = append(t.connections, c)
+}
+
+// leastDeserving is, of a sample, the quietest connection of the caller with the most.
+func (t *callerTable) leastDeserving() *conn {
+	worst := t.connections[rand.N(len(t.connections))]
+	for range evictionSample {
+		c := t.connections[rand.N(len(t.connections))]
+		if ranksWorse(c, worst, c.caller.connections-worst.caller.connections) {
+			worst = c
+		}
+	}
+	return worst
+}
+
+// ranksWorse compares two connections by how much more a's caller holds than b's,
+// and then by which has been quiet for longer.
+func ranksWorse(a, b *conn, excess int) bool {
+	if excess != 0 {
+		return excess > 0
+	}
+	return a.activeAt.Load() < b.activeAt.Load()
+}
+
+func (t *callerTable) remove(c *conn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unlist(c)
+}
+
+func (t *callerTable) evict(c *conn) {
+	t.evicted++
+	t.unlist(c)
+	c.abort()
+}
+
+func (t *callerTable) unlist(c *conn) {
+	if !c.entry.listed {
+		return
+	}
+	t.count(c, 0)
+	c.entry.listed = false
+	last := len(t.connections) - 1
+	moved := t.connections[last]
+	moved.entry.index = c.entry.index
+	t.connections[c.entry.index] = moved
+	t.connections[last] = nil
+	t.connections = t.connections[:last]
+	c.caller.connections--
+	if c.caller.connections == 0 {
+		delete(t.callers, c.caller.prefix)
+	}
+}
+
+// recount takes in a change of what a connection holds. If that has grown, it makes
+// room where it can, and reports whether the caller is then within its share.
+func (t *callerTable) recount(c *conn, grown bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !c.entry.listed {
+		return !grown
+	}
+	t.count(c, max(0, int(c.bytes.Load())-freeBytes))
+	for grown && c.caller.bytes > budgetBytes-t.bytes {
+		victim := t.victimFor(c)
+		if victim == nil {
+			return false
+		}
+		t.evict(victim)
+	}
+	return true
+}
+
+func (t *callerTable) count(c *conn, bytes int) {
+	change := bytes - c.entry.counted
+	c.entry.counted = bytes
+	c.caller.bytes += change
+	t.bytes += change
+	if bytes > 0 {
+		t.holders[c] = struct{}{}
+	} else {
+		delete(t.holders, c)
+	}
+}
+
+// victimFor finds a connection to close, so that another can have memory.
+func (t *callerTable) victimFor(needy *conn) (worst *conn) {
+	now := time.Now()
+	for c := range t.holders {
+		if c == needy || !mustYield(c, needy, now) {
+			continue
+		}
+		if worst == nil || ranksWorse(c, worst, c.caller.bytes-worst.caller.bytes) {
+			worst = c
+		}
+	}
+	return worst
+}
+
+// mustYield holds if a connection's caller has far more than the needy one's, or
+// has no less and is stalling.
+func mustYield(c, needy *conn, now time.Time) bool {
+	if c.caller.bytes > 2*needy.caller.bytes {
+		return true
+	}
+	return c.caller.bytes >= needy.caller.bytes-needy.entry.counted && c.stalled(now)
+}
+
+func (t *callerTable) each(visit func(*conn)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.connections {
+		visit(c)
+	}
+}
+
+// Usage is what a server's callers hold.
+type Usage struct {
+	Connections int
+	Bytes       int    // beyond what each connection may hold freely
+	Evicted     uint64 // connections closed to make room, since the start
+}
+
+func (t *callerTable) usage() Usage {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Usage{len(t.connections), t.bytes, t.evicted}
+}

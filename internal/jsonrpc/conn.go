@@ -1,0 +1,234 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// socketConn is a TCP or Unix connection.
+type socketConn interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// conn is a caller's connection, made so that whatever library uses it is metered
+// and cannot keep a worker waiting. Read gives up the worker while it waits and
+// returns with one. Write never waits: what the kernel will not take is queued,
+// and charged to the caller.
+//
+// One goroutine reads. Any may write.
+type conn struct {
+	socketConn
+	raw    syscall.RawConn
+	server *Server
+	caller *caller
+	entry  entry
+	task   task // of the goroutine that reads
+
+	ctx    context.Context // ends when the connection is aborted
+	cancel context.CancelFunc
+
+	bytes       atomic.Int64 // held by its tasks and its queue
+	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
+	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
+	uploading   atomic.Bool  // a message has begun, and has not all come
+	interrupted atomic.Bool  // no more is read
+
+	mu    sync.Mutex
+	queue net.Buffers
+	sent  chan struct{} // closed once the queue is empty; nil while it is
+}
+
+func (s *Server) newConn(socket socketConn) (*conn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// A Unix socket has no such option, and a small buffer anyway.
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+	c := &conn{socketConn: socket, raw: raw, server: s}
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), taskKey{}, &c.task))
+	c.activeAt.Store(time.Now().UnixNano())
+	s.callers.add(c)
+	light := c.caller.light.newLeaf()
+	c.task = task{conn: c, light: light, heavy: c.caller.heavy.newLeaf(), account: light}
+	return c, nil
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	c.task.leave()
+	n, err := 0, c.awaitSent(c.ctx)
+	if err == nil {
+		n, err = c.socketConn.Read(b)
+	}
+	waited := c.task.enter()
+	c.activeAt.Store(c.task.since.UnixNano())
+	if err == nil && waited >= hangUpCheckAfter && c.hungUp() {
+		return 0, errHungUp
+	}
+	return n, err
+}
+
+// expectWithin sets the time for the reads that follow. Zero is no limit.
+func (c *conn) expectWithin(patience time.Duration) {
+	var deadline time.Time
+	if patience > 0 {
+		deadline = time.Now().Add(patience)
+	}
+	_ = c.SetReadDeadline(deadline) // the read will fail too
+	if c.interrupted.Load() {
+		_ = c.Close()
+	}
+}
+
+// Close only stops the reading. The reader then calls finish, which sends what is queued.
+func (c *conn) Close() error {
+	c.interrupted.Store(true)
+	return c.SetReadDeadline(time.Now())
+}
+
+// abort ends the connection at once, and all work for it.
+func (c *conn) abort() {
+	c.cancel()
+	_ = c.socketConn.Close()
+}
+
+// finish ends the connection in good order.
+func (c *conn) finish() {
+	c.task.end()
+	if c.awaitSent(c.ctx) == nil && c.server.accepting.Err() == nil && c.CloseWrite() == nil {
+		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout)) // the read will fail too
+		_, _ = io.CopyN(io.Discard, c.socketConn, lingerBytes)
+	}
+	c.abort()
+	c.server.callers.remove(c)
+}
+
+// hungUp looks, without reading or waiting, whether the caller has gone.
+func (c *conn) hungUp() (gone bool) {
+	err := c.raw.Control(func(fd uintptr) {
+		var one [1]byte
+		n, _, err := unix.Recvfrom(int(fd), one[:], unix.MSG_PEEK)
+		gone = n <= 0 && !wouldBlock(err)
+	})
+	return gone || err != nil
+}
+
+func wouldBlock(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now().UnixNano()
+	rest := b
+	if c.sent == nil {
+		n, err := c.writeNow(b)
+		if err != nil {
+			return 0, err
+		}
+		c.activeAt.Store(now)
+		rest = b[n:]
+	}
+	if len(rest) == 0 {
+		return len(b), nil
+	}
+	// The writer has paid for these bytes, so they are only counted, and never refused.
+	c.bytes.Add(int64(len(rest)))
+	c.server.callers.recount(c, false)
+	c.queue = append(c.queue, bytes.Clone(rest))
+	if c.sent == nil {
+		c.sent = make(chan struct{})
+		c.queuedAt.Store(now)
+		c.server.routines.Go(c.flush)
+	}
+	return len(b), nil
+}
+
+// writeNow writes what the kernel takes without waiting.
+func (c *conn) writeNow(b []byte) (n int, err error) {
+	closed := c.raw.Write(func(fd uintptr) bool {
+		n, err = unix.Write(int(fd), b)
+		return true
+	})
+	if closed != nil {
+		return 0, closed
+	}
+	if wouldBlock(err) {
+		return 0, nil
+	}
+	return n, err
+}
+
+func (c *conn) flush() {
+	for batch := c.takeQueue(); batch != nil; batch = c.takeQueue() {
+		_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // the write will fail too
+		n, err := batch.WriteTo(c.socketConn)
+		if err != nil {
+			c.abort()
+			return
+		}
+		c.charge(-int(n))
+	}
+}
+
+// takeQueue returns what is left to send, or else marks the queue as empty.
+func (c *conn) takeQueue() net.Buffers {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch := c.queue
+	c.queue = nil
+	if batch == nil {
+		_ = c.SetWriteDeadline(time.Time{}) // the next write will fail too
+		c.queuedAt.Store(0)
+		close(c.sent)
+		c.sent = nil
+	}
+	return batch
+}
+
+// awaitSent waits until the kernel has taken all that was written.
+func (c *conn) awaitSent(ctx context.Context) error {
+	c.mu.Lock()
+	sent := c.sent
+	c.mu.Unlock()
+	if sent == nil {
+		return ctx.Err()
+	}
+	select {
+	case <-sent:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// charge changes the memory that the connection holds, unless that would take its
+// caller over its share.
+func (c *conn) charge(bytes int) bool {
+	after := int(c.bytes.Add(int64(bytes)))
+	if bytes == 0 || max(after, after-bytes) <= freeBytes || c.server.callers.recount(c, bytes > 0) {
+		return true
+	}
+	c.charge(-bytes)
+	return false
+}
+
+// stalled reports whether it is the caller that keeps the connection's memory held.
+func (c *conn) stalled(now time.Time) bool {
+	queuedAt := c.queuedAt.Load()
+	if queuedAt != 0 && now.Sub(time.Unix(0, queuedAt)) >= stalledAfter {
+		return true
+	}
+	return c.uploading.Load()
+}

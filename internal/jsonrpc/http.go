@@ -1,0 +1,215 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// net/http parses requests and routes them, but http.Server is not used. It reads
+// ahead on a second goroutine and blocks in places that we cannot see, so its work
+// could not be metered, and it cost as much as the rest of a query.
+
+// serveHTTP answers a connection's requests, one at a time.
+func (s *Server) serveHTTP(c *conn) {
+	in := bufio.NewReaderSize(c, maxHeadBytes)
+	for patience := transferTimeout; s.serveRequest(c, in, patience); patience = idleTimeout {
+		if c.task.endMessage(c.ctx) != nil {
+			return
+		}
+	}
+}
+
+// serveRequest reports whether the connection can take another.
+func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration) bool {
+	if in.Buffered() > 0 {
+		c.task.enter()
+	}
+	headBytes, err := awaitHead(c, in, patience)
+	w := &response{conn: c, in: in, header: http.Header{}, body: borrow(), status: http.StatusOK, last: true}
+	defer giveBack(w.body)
+	if err == bufio.ErrBufferFull {
+		http.Error(w, "the request's headers are too long", http.StatusRequestHeaderFieldsTooLarge)
+		return w.send()
+	}
+	if err != nil {
+		return false
+	}
+	r, err := http.ReadRequest(in)
+	if err != nil || !wellFormed(r) {
+		http.Error(w, "this is not a valid HTTP/1 request", http.StatusBadRequest)
+		return w.send()
+	}
+	w.headOnly = r.Method == http.MethodHead
+
+	body := new(bytes.Buffer)
+	err = s.readBody(c, r, headBytes, body)
+	if status, refused := refusalStatus[err]; refused {
+		w.header.Set("Content-Type", "application/json")
+		w.status = status
+		writeReply(w.body, nil, nil, err)
+		return w.send()
+	}
+	if err != nil {
+		return false
+	}
+	w.last = r.Close || !r.ProtoAtLeast(1, 1)
+	c.task.beginMessage()
+	if s.origins.admit(w, r) {
+		s.route(w, r, body.Bytes())
+	}
+	return !w.hijacked && w.send()
+}
+
+var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge, errNoMemory: http.StatusTooManyRequests}
+
+// awaitHead returns once a request's line and headers are all in the buffer, so that
+// nothing is parsed, and so multiplied in memory, for a caller that then stalls.
+func awaitHead(c *conn, in *bufio.Reader, patience time.Duration) (size int, _ error) {
+	for searched, reads := 0, 0; ; reads++ {
+		held, _ := in.Peek(in.Buffered())
+		for ; searched < len(held); searched++ {
+			line := held[:searched+1]
+			if held[searched] == '\n' && (bytes.HasSuffix(line, []byte("\n\r\n")) || bytes.HasSuffix(line, []byte("\n\n"))) {
+				return len(line), nil
+			}
+		}
+		if reads == 0 {
+			c.expectWithin(patience)
+		}
+		_, err := in.Peek(len(held) + 1)
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// wellFormed makes the checks that http.Server adds to http.ReadRequest. A proxy that
+// read an odd header otherwise than we do could be made to smuggle a request.
+func wellFormed(r *http.Request) bool {
+	for name := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return false
+		}
+	}
+	if r.ProtoAtLeast(1, 1) && r.Host == "" {
+		return false
+	}
+	return r.ProtoMajor == 1 && httpguts.ValidHostHeader(r.Host)
+}
+
+func (s *Server) readBody(c *conn, r *http.Request, headBytes int, into *bytes.Buffer) error {
+	if r.ContentLength > int64(s.requestBytes) {
+		return errTooLarge
+	}
+	for _, values := range r.Header {
+		headBytes += len(values) * parsedHeaderBytes
+	}
+	headBytes += len(r.Trailer) * parsedHeaderBytes
+	err := c.task.resize(&c.task.held, headBytes)
+	if err != nil || r.ContentLength == 0 {
+		return err
+	}
+	if r.ProtoAtLeast(1, 1) && httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue") {
+		_, _ = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n") // the read will fail too
+	}
+	err = s.readMessage(c, r.Body, int(r.ContentLength), into)
+	r.Trailer = nil
+	return err
+}
+
+func (s *Server) route(w *response, r *http.Request, body []byte) {
+	c := w.conn
+	switch {
+	case r.Method == http.MethodPost && r.URL.Path == "/":
+		w.header.Set("Content-Type", "application/json")
+		s.answer(c.ctx, w.body, body)
+		if w.body.Len() > 0 {
+			w.body.WriteByte('\n')
+		}
+	case r.Method == http.MethodGet && len(body) == 0 && r.Header.Get("Sec-Websocket-Key") != "":
+		s.serveWebSocket(w, r)
+	default:
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		s.routes.ServeHTTP(w, r.WithContext(c.ctx))
+		err := c.task.resize(&c.task.held, w.body.Len())
+		if err != nil {
+			w.body.Reset()
+			clear(w.header)
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+		}
+	}
+}
+
+// response is an http.ResponseWriter that keeps the whole reply until it is sent.
+type response struct {
+	conn     *conn
+	in       *bufio.Reader
+	status   int
+	header   http.Header
+	body     *bytes.Buffer
+	headOnly bool
+	last     bool // on this connection
+	hijacked bool
+}
+
+func (w *response) Header() http.Header         { return w.header }
+func (w *response) WriteHeader(status int)      { w.status = status }
+func (w *response) Write(b []byte) (int, error) { return w.body.Write(b) }
+
+// Hijack sends the response so far, which is the upgrade to a WebSocket.
+func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	w.hijacked, w.last = true, false
+	*w.body = bytes.Buffer{}
+	if !w.send() {
+		return nil, nil, errors.New("the upgrade could not be sent")
+	}
+	return w.conn, bufio.NewReadWriter(w.in, bufio.NewWriter(w.conn)), nil
+}
+
+// send reports whether the connection can take another request.
+func (w *response) send() bool {
+	out := borrow()
+	defer giveBack(out)
+	w.writeHead(out)
+	body := w.body.Bytes()
+	if w.headOnly {
+		body = nil
+	}
+	if len(body) <= freeBytes { // one system call is worth the copy
+		out.Write(body)
+		body = nil
+	}
+	_, err := w.conn.Write(out.Bytes())
+	if err == nil && len(body) > 0 {
+		_, err = w.conn.Write(body)
+	}
+	return err == nil && !w.last
+}
+
+func (w *response) writeHead(out *bytes.Buffer) {
+	head := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
+	head = append(append(head, ' '), http.StatusText(w.status)...)
+	head = time.Now().UTC().AppendFormat(append(head, "\r\nDate: "...), http.TimeFormat)
+	hasBody := w.status >= http.StatusOK && w.status != http.StatusNoContent && w.status != http.StatusNotModified
+	if hasBody && !w.headOnly {
+		delete(w.header, "Content-Length")
+		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), int64(w.body.Len()), 10)
+	}
+	if w.last {
+		head = append(head, "\r\nConnection: close"...)
+	}
+	out.Write(append(head, "\r\n"...))
+	if w.body.Len() > 0 && w.header["Content-Type"] == nil {
+		w.header.Set("Content-Type", http.DetectContentType(w.body.Bytes()))
+	}
+	_ = w.header.Write(out) // a buffer takes everything
+	out.WriteString("\r\n")
+}

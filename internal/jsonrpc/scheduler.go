@@ -1,0 +1,126 @@
+package jsonrpc
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+)
+
+// scheduler lets only so many goroutines work for callers at once, because Go has
+// no priorities with which to protect the rest of the node. It shares those workers
+// by hierarchical start-time fair queueing, charging the time that each turn really
+// took, so nothing has to predict what a request will cost.
+//
+// Invariant: a task waits only while running >= workers.
+type scheduler struct {
+	mu      sync.Mutex
+	workers int
+	running int
+	root    account
+}
+
+// account is a node of the tree by which time is shared: siblings get equal parts
+// of their parent's. The leaves belong to tasks. The scheduler's lock guards all.
+//
+// Invariant: an account is in its parent's queue exactly when a leaf below it waits.
+type account struct {
+	parent *account
+	used   time.Duration // on the parent's clock
+	queued bool
+	index  int // in the parent's queue
+
+	queue accountQueue
+	clock time.Duration // where a child that has been idle starts
+	wake  chan struct{} // of a leaf
+}
+
+// clockTick moves a clock on at every turn. Otherwise a stream of newcomers, who
+// all start at the clock, would starve every account that is ahead of it.
+const clockTick = time.Microsecond
+
+func (a *account) newLeaf() *account { return &account{parent: a, wake: make(chan struct{}, 1)} }
+
+// acquire takes a worker, and reports whether it had to wait for one.
+func (s *scheduler) acquire(leaf *account) (waited bool) {
+	s.mu.Lock()
+	if s.running < s.workers {
+		s.running++
+		// Time that nobody else wanted is not held against an account.
+		for a := leaf; a.parent != nil; a = a.parent {
+			a.used = a.parent.clock
+		}
+		s.mu.Unlock()
+		return false
+	}
+	for a := leaf; a.parent != nil && !a.queued; a = a.parent {
+		a.used = max(a.used, a.parent.clock)
+		heap.Push(&a.parent.queue, a)
+	}
+	s.mu.Unlock()
+	<-leaf.wake
+	return true
+}
+
+// release gives a worker back, and charges the time for which it was held.
+func (s *scheduler) release(leaf *account, held time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for a := leaf; a.parent != nil; a = a.parent {
+		a.used += held
+		if a.queued {
+			heap.Fix(&a.parent.queue, a.index)
+		}
+	}
+	s.running--
+	s.dispatch()
+}
+
+// setWorkers takes effect as the turns in progress end.
+func (s *scheduler) setWorkers(workers int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.workers = workers
+	s.dispatch()
+}
+
+func (s *scheduler) dispatch() {
+	for s.running < s.workers && len(s.root.queue) > 0 {
+		leaf := &s.root
+		for len(leaf.queue) > 0 {
+			next := leaf.queue[0]
+			leaf.clock = max(leaf.clock, next.used) + clockTick
+			leaf = next
+		}
+		for a := leaf; a.parent != nil && len(a.queue) == 0; a = a.parent {
+			heap.Remove(&a.parent.queue, a.index)
+		}
+		s.running++
+		leaf.wake <- struct{}{}
+	}
+}
+
+// accountQueue is a heap with the least used account on top.
+type accountQueue []*account
+
+func (q accountQueue) Len() int           { return len(q) }
+func (q accountQueue) Less(i, j int) bool { return q[i].used < q[j].used }
+
+func (q accountQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *accountQueue) Push(item any) {
+	a := item.(*account)
+	a.queued, a.index = true, len(*q)
+	*q = append(*q, a)
+}
+
+func (q *accountQueue) Pop() any {
+	last := len(*q) - 1
+	a := (*q)[last]
+	(*q)[last] = nil
+	*q = (*q)[:last]
+	a.queued = false
+	return a
+}

@@ -1,0 +1,68 @@
+package jsonrpc
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// busy keeps tasks at work under a parent until a time, and returns how long they have had.
+func busy(s *scheduler, parent *account, tasks int, turn time.Duration, until time.Time) (had chan time.Duration) {
+	had = make(chan time.Duration, tasks)
+	for range tasks {
+		go func() {
+			leaf, total := parent.newLeaf(), time.Duration(0)
+			for s.acquire(leaf); time.Now().Before(until); s.acquire(leaf) {
+				time.Sleep(turn)
+				total += turn
+				s.release(leaf, turn)
+			}
+			s.release(leaf, 0)
+			had <- total
+		}()
+	}
+	return had
+}
+
+func sum(had chan time.Duration) (total time.Duration) {
+	for range cap(had) {
+		total += <-had
+	}
+	return total
+}
+
+func TestCallersGetEqualTimeWhateverTheirConnectionsAndTheLengthOfTheirTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s scheduler
+		s.setWorkers(2)
+		until := time.Now().Add(10 * time.Second)
+		greedy := busy(&s, &account{parent: &s.root}, 200, 12*time.Millisecond, until)
+		modest := busy(&s, &account{parent: &s.root}, 4, time.Millisecond, until)
+		for _, had := range []time.Duration{sum(greedy), sum(modest)} {
+			if had < 9500*time.Millisecond || had > 10500*time.Millisecond {
+				t.Errorf("a caller had %v of two workers' 10 s", had)
+			}
+		}
+	})
+}
+
+func TestAnOccasionalTaskWaitsOnlyForTheTurnInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turn = 12 * time.Millisecond
+		var s scheduler
+		s.setWorkers(1)
+		all := &account{parent: &s.root}
+		heavy := busy(&s, &account{parent: all}, 200, turn, time.Now().Add(time.Second))
+		leaf := (&account{parent: all}).newLeaf()
+		for range 10 {
+			time.Sleep(50 * time.Millisecond)
+			start := time.Now()
+			s.acquire(leaf)
+			s.release(leaf, 50*time.Microsecond)
+			if waited := time.Since(start); waited > turn {
+				t.Errorf("it waited %v", waited)
+			}
+		}
+		sum(heavy)
+	})
+}

@@ -1,0 +1,212 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
+)
+
+var (
+	errHungUp     = errors.New("the caller has hung up")
+	errOverworked = api.ErrLimit.With("the request has used its %s of the node's time; ask for less at once", maxWork)
+	errOverShare  = api.ErrLimit.With("the node is busy, and this address is using more than its share; try again later, or ask for less")
+	errNoMemory   = api.ErrLimit.With("too many large messages are in flight for this address; try again later, or ask for less")
+)
+
+// task is one goroutine's work for a caller: a connection's requests, or one
+// subscription. Only that goroutine uses it.
+//
+// Invariant: it computes and reads the disk only while it has a worker, and never
+// waits for the network with one.
+type task struct {
+	conn *conn
+	// A message starts on the light account, and moves to the heavy one once it proves
+	// costly. So ordinary queries do not queue behind costly ones from the same
+	// address, which behind a proxy is everybody's.
+	light, heavy, account *account
+	// patient is set for a subscription, whose work is slowed but never refused.
+	patient bool
+
+	since  time.Time     // when it got its worker; zero without one
+	worked time.Duration // for this message, less the turn in progress
+	waited time.Duration // for this message
+	held   int           // bytes, until this message has been sent
+	kept   int           // bytes, until the task ends
+}
+
+type taskKey struct{}
+
+func taskOf(ctx context.Context) *task {
+	t, _ := ctx.Value(taskKey{}).(*task)
+	return t
+}
+
+// enter takes a worker, and returns how long that took.
+func (t *task) enter() (waited time.Duration) {
+	t.since = time.Now()
+	if t.conn.server.scheduler.acquire(t.account) {
+		waited = time.Since(t.since)
+		t.since = t.since.Add(waited)
+		t.waited += waited
+	}
+	return waited
+}
+
+// leave gives up the worker, if the task has one.
+func (t *task) leave() {
+	if t.since.IsZero() {
+		return
+	}
+	turn := time.Since(t.since)
+	t.since = time.Time{}
+	t.worked += turn
+	t.conn.server.scheduler.release(t.account, turn)
+}
+
+// requeue lets others go first.
+func (t *task) requeue(on *account) {
+	t.leave()
+	t.account = on
+	t.enter()
+}
+
+// beginMessage starts the count of what a message costs.
+func (t *task) beginMessage() {
+	if time.Since(t.since) >= quantum {
+		t.requeue(t.light)
+	}
+	t.worked, t.waited = 0, 0
+}
+
+// endMessage gives back the message's memory and the worker, and waits until the
+// caller has taken the reply, so that no more is made for one that does not read.
+func (t *task) endMessage(ctx context.Context) error {
+	_ = t.resize(&t.held, 0) // shrinking never fails
+	t.leave()
+	t.account = t.light
+	return t.conn.awaitSent(ctx)
+}
+
+func (t *task) end() {
+	t.leave()
+	_ = t.resize(&t.held, 0) // shrinking never fails
+	_ = t.resize(&t.kept, 0)
+}
+
+// check says why the work should stop, if it should.
+func (t *task) check(ctx context.Context) error {
+	switch {
+	case t.patient || ctx.Err() != nil:
+		return ctx.Err()
+	case t.worked+t.waited >= hangUpCheckAfter && t.conn.hungUp():
+		t.conn.abort()
+		return errHungUp
+	case t.worked > maxWork:
+		return errOverworked
+	case t.waited > maxWait:
+		return errOverShare
+	}
+	return nil
+}
+
+// resize sets held or kept, unless there is no memory for it now.
+func (t *task) resize(count *int, bytes int) error {
+	if !t.conn.charge(bytes - *count) {
+		return errNoMemory
+	}
+	*count = bytes
+	return nil
+}
+
+// grow is resize, but waits a while for others to give memory back.
+func (t *task) grow(ctx context.Context, count *int, bytes int) error {
+	patience := maxWait - t.waited
+	if t.patient {
+		patience = transferTimeout
+	}
+	for t.resize(count, bytes) != nil {
+		if patience <= 0 {
+			return errNoMemory
+		}
+		t.leave()
+		time.Sleep(memoryRetry)
+		patience -= memoryRetry
+		t.waited += memoryRetry
+		t.enter()
+		if err := t.check(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// The functions below are how a Method pays for what it does. Given a context that
+// is not a server's, they charge nobody.
+
+// Yield is for a Method to call between steps, each of about a millisecond at most.
+// It lets other callers have their turn, and fails if this one has hung up or is
+// over its budget.
+func Yield(ctx context.Context) error {
+	t := taskOf(ctx)
+	if t == nil {
+		return ctx.Err()
+	}
+	if time.Since(t.since) >= quantum {
+		t.requeue(t.heavy)
+	}
+	return t.check(ctx)
+}
+
+// Heavy is Yield for a Method whose very first step may be long.
+func Heavy(ctx context.Context) error {
+	if t := taskOf(ctx); t != nil && t.account != t.heavy {
+		t.requeue(t.heavy)
+	}
+	return Yield(ctx)
+}
+
+// Hold charges memory to the caller until the result has been encoded. It may wait.
+func Hold(ctx context.Context, bytes int) error {
+	if t := taskOf(ctx); t != nil {
+		return t.grow(ctx, &t.held, t.held+bytes)
+	}
+	return nil
+}
+
+// Keep sets the memory that a subscription keeps between notifications. It may wait.
+func Keep(ctx context.Context, bytes int) error {
+	if t := taskOf(ctx); t != nil {
+		return t.grow(ctx, &t.kept, bytes)
+	}
+	return nil
+}
+
+// Wait gives up the worker until a channel is closed or ctx ends.
+func Wait(ctx context.Context, done <-chan struct{}) error {
+	if t := taskOf(ctx); t != nil {
+		t.leave()
+		defer t.enter()
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Unmetered runs a method without a worker, for one that blocks and that the
+// operator trusts callers with.
+func Unmetered(method Method) Method {
+	return func(ctx context.Context, params jsontext.Value) (any, error) {
+		if t := taskOf(ctx); t != nil {
+			t.leave()
+			defer t.enter()
+		}
+		return method(context.WithValue(ctx, taskKey{}, nil), params)
+	}
+}
