@@ -251,7 +251,7 @@ func (r *run) changeWorld(ctx context.Context, change func(*labnode.World)) {
 			}
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.record.CutOff = !joined[m.Index]
+			m.record.NoteCutOff(r.now(), !joined[m.Index])
 		})
 	}
 }

@@ -15,8 +15,12 @@ type Node struct {
 	Hostile          bool // left out of every figure
 	Sequencer        bool // the node to which the sequencer hands its blocks
 	Archive          bool
-	CutOff           bool // at the end it had no way to the best head
 	Host             int
+
+	// CutOff says that at the end it had no way to the best head. If it once had
+	// none, and then had one again, RejoinedAt is the last time that this happened.
+	CutOff     bool
+	RejoinedAt *time.Duration
 
 	// Served is the size of all that it sent in the bulk lane.
 	Served int64
@@ -39,6 +43,14 @@ type LinkChange struct {
 // NoteLink notes that the link has changed.
 func (n *Node) NoteLink(at time.Duration, upMbit, spareDownMbit float64) {
 	n.Links = append(n.Links, LinkChange{at, upMbit, spareDownMbit})
+}
+
+// NoteCutOff notes whether the node has a way to the best head.
+func (n *Node) NoteCutOff(at time.Duration, cutOff bool) {
+	if n.CutOff && !cutOff {
+		n.RejoinedAt = &at
+	}
+	n.CutOff = cutOff
 }
 
 // State is what a node is doing, as seen from outside.

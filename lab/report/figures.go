@@ -67,6 +67,7 @@ type Figures struct {
 	TipLagMs              *Lag       `json:"tip_lag_ms,omitempty"`
 	FloorMs               *Quantiles `json:"floor_ms,omitempty"`
 	ParMs                 *Quantiles `json:"par_ms,omitempty"`
+	NotLiveAtEnd          int        `json:"not_live_at_end"` // those that were never live included
 	NeverLive             int        `json:"never_live"`
 	MissingPairs          int        `json:"missing_pairs"`
 	Copies                *Copies    `json:"copies,omitempty"`
@@ -123,7 +124,7 @@ func (v view) figures() Figures {
 	f.TipLagMs, f.MissingPairs, f.LongestEclipseS = v.lag()
 	f.FloorMs = v.boundMs(func(b bound) float64 { return b.floor })
 	f.ParMs = v.boundMs(func(b bound) float64 { return b.par })
-	f.NeverLive = v.neverLive()
+	f.NeverLive, f.NotLiveAtEnd = v.notLive()
 	f.Copies, f.SequencerUploadCopies = v.copies()
 	if v.run.HistoryBytes > 0 && f.TimeToTipS != nil {
 		f.ArchiveEgressCopies = v.archiveEgress()

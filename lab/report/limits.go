@@ -45,16 +45,18 @@ func (t *timeline) judge(l scenario.Limit) Verdict {
 // viewOf reports false if the limit's event never happened.
 func (t *timeline) viewOf(l scenario.Limit) (view, bool) {
 	v := t.whole().only(func(n *life) bool { return l.Group == "" || n.Group == l.Group })
-	all, inside := v.spans[0], span{l.From, l.To}
+	all := v.spans[0]
+	origin := all.from
 	if l.Event != "" {
 		i := slices.IndexFunc(t.run.Marks, func(m record.Mark) bool { return m.Name == l.Event })
 		if i < 0 {
 			return v, false
 		}
-		inside = span{t.run.Marks[i].At + l.From, t.run.Marks[i].At + l.To}
+		origin = t.run.Marks[i].At
 	}
-	if l.To == 0 {
-		inside.to = all.to
+	inside := span{origin + l.From, all.to}
+	if l.To != nil {
+		inside.to = origin + *l.To
 	}
 	inside = span{min(max(inside.from, all.from), all.to), max(min(inside.to, all.to), all.from)}
 	if v.spans, v.blocks = []span{inside}, l.Blocks; l.Outside {
@@ -113,12 +115,12 @@ func describe(l scenario.Limit) string {
 	if l.Blocks != "" {
 		parts = append(parts, fmt.Sprintf("on %s blocks", l.Blocks))
 	}
-	if l.From != 0 || l.To != 0 || l.Event != "" {
+	if l.From != 0 || l.To != nil || l.Event != "" {
 		word, to := "in", "end"
 		if l.Outside {
 			word = "outside"
 		}
-		if l.To != 0 {
+		if l.To != nil {
 			to = l.To.String()
 		}
 		parts = append(parts, fmt.Sprintf("%s %s..%s", word, l.From, to))

@@ -20,37 +20,56 @@ func (l *life) lastLife() []record.Step {
 	return l.Steps[first:]
 }
 
-// couldBeLive reports whether nothing in the scenario kept a node from being live
-// at the end. It must be running and connected, and a block must have been signed
-// in good time after its start, since only such a block makes a node live.
-func (t *timeline) couldBeLive(l *life) bool {
+// unhinderedSince returns when the scenario last kept a node from following the
+// chain, by stopping it, pausing it or cutting it off. It is forever if it still does.
+func (l *life) unhinderedSince() time.Duration {
 	steps := l.lastLife()
-	if len(steps) == 0 || l.CutOff {
-		return false
+	if len(steps) == 0 || l.CutOff || steps[len(steps)-1].State == record.Paused {
+		return forever
 	}
 	since := steps[0].At
 	for i, s := range steps {
-		if s.State != record.Paused {
-			continue
+		if s.State == record.Paused {
+			since = steps[i+1].At
 		}
-		if i+1 == len(steps) {
-			return false
-		}
-		since = steps[i+1].At
 	}
+	if l.RejoinedAt != nil {
+		since = max(since, *l.RejoinedAt)
+	}
+	return since
+}
+
+// couldBeLive reports whether a block was signed after the node was last hindered,
+// and in good time before the end. Only such a block makes a node live.
+func (t *timeline) couldBeLive(l *life) bool {
+	since := l.unhinderedSince()
 	return slices.ContainsFunc(t.canonical, func(b *record.Block) bool {
 		return since < b.SignedAt && b.SignedAt <= t.run.End-timeToGoLive
 	})
 }
 
-// neverLive counts the nodes that could be live at the end, and have not been at
-// any time since their last start.
-func (v view) neverLive() (count int) {
+// endsInReorg reports whether nodes may still be fetching a branch at the end,
+// and so be right to refuse queries.
+func (t *timeline) endsInReorg() bool {
+	return slices.ContainsFunc(t.run.Blocks, func(b record.Block) bool { return b.Bulk && b.SignedAt > t.run.End-timeToGoLive })
+}
+
+// notLive counts the nodes that could be live at the end and are not, and those of
+// them that have not been at any time since their last start.
+func (v view) notLive() (never, atEnd int) {
+	excused := v.endsInReorg()
 	for _, l := range v.nodes {
-		wasLive := slices.ContainsFunc(l.lastLife(), func(s record.Step) bool { return s.State == record.Live })
-		if !wasLive && v.couldBeLive(l) {
-			count++
+		if !v.couldBeLive(l) {
+			continue
+		}
+		steps := l.lastLife()
+		switch {
+		case !slices.ContainsFunc(steps, func(s record.Step) bool { return s.State == record.Live }):
+			never++
+			atEnd++
+		case steps[len(steps)-1].State != record.Live && !excused:
+			atEnd++
 		}
 	}
-	return count
+	return never, atEnd
 }

@@ -111,7 +111,12 @@ func (r *Report) Err() error {
 	for _, c := range []struct {
 		count int
 		what  string
-	}{{len(r.Violations), "broken promises"}, {r.MissingPairs, "missing pairs"}, {r.HonestBans, "honest peers banned"}} {
+	}{
+		{len(r.Violations), "broken promises"},
+		{r.MissingPairs, "missing pairs"},
+		{r.HonestBans, "honest peers banned"},
+		{r.NotLiveAtEnd, "honest nodes not live at the end"},
+	} {
 		if c.count > 0 {
 			reasons = append(reasons, fmt.Sprintf("%s: %d", c.what, c.count))
 		}
@@ -183,8 +188,8 @@ func (r *Report) rows() (rows [][2]string) {
 	if r.FloorMs != nil {
 		add("floor, ms", "p50 %v, p99 %v; par p50 %v, p99 %v", r.FloorMs.P50, r.FloorMs.P99, r.ParMs.P50, r.ParMs.P99)
 	}
-	if r.NeverLive > 0 {
-		add("never live", "%d nodes", r.NeverLive)
+	if r.NotLiveAtEnd > 0 {
+		add("not live at the end", "%d nodes, of which %d never were", r.NotLiveAtEnd, r.NeverLive)
 	}
 	earlier := func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.StepsMs[a].P50, r.StepsMs[b].P50), cmp.Compare(b, a))

@@ -291,7 +291,7 @@ type Queries struct {
 }
 
 // Limit is a figure that a run must reach. Every run must also have no broken
-// promise, no missing pair and no honest peer banned.
+// promise, no missing pair, no honest peer banned and every honest node live.
 type Limit struct {
 	// Metric is the figure's path in the report, and has the report's unit.
 	Metric string   `yaml:"metric"`
@@ -308,13 +308,13 @@ type Limit struct {
 
 	Group string `yaml:"group"` // default: every honest node
 	// From and To select what was signed or seen in [From, To), counted from
-	// time zero or from when the named Event first happened. A To of zero is
-	// the end. Outside selects the rest of the measured time instead.
-	From    time.Duration `yaml:"from"`
-	To      time.Duration `yaml:"to"`
-	Event   string        `yaml:"event"`
-	Outside bool          `yaml:"outside"`
-	Blocks  BlockFilter   `yaml:"blocks"`
+	// time zero or from when the named Event first happened. With no To it is
+	// until the end. Outside selects the rest of the measured time instead.
+	From    time.Duration  `yaml:"from"`
+	To      *time.Duration `yaml:"to"`
+	Event   string         `yaml:"event"`
+	Outside bool           `yaml:"outside"`
+	Blocks  BlockFilter    `yaml:"blocks"`
 }
 
 // Metrics lists what a limit can name.

@@ -259,14 +259,14 @@ func (s *simulation) findCutOff() {
 			if joined {
 				reached = append(reached, n)
 				n.check.CutOff(s.now(), false)
-				n.record.CutOff = false
+				n.record.NoteCutOff(s.now(), false)
 			}
 			return joined
 		})
 	}
 	for _, n := range rest {
 		n.check.CutOff(s.now(), true)
-		n.record.CutOff = true
+		n.record.NoteCutOff(s.now(), true)
 	}
 }
 

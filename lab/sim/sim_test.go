@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -87,5 +88,36 @@ events: [{do: reorg, at: 3s, depth: 10, length: 21}]
 limits: [{metric: reorg_recovery_s, max: 35}]`, Options{})
 	if err := r.Err(); err != nil {
 		t.Error(err)
+	}
+}
+
+// Its link carries a tenth of the chain, so it never holds a block that was signed
+// after its start. It has no pairs, so none is missing.
+func TestANodeThatNeverGoesLiveFailsTheRun(t *testing.T) {
+	_, r := simulate(t, `
+warmup: 6s
+blocks: 5
+chain: {history: [{blocks: 20, bytes: 100KB}], eras: [{bytes: 100KB}]}
+nodes: [{count: 4, bootstraps: 3}, {name: thin, data: none, links: [{down: 40kbit}]}]`, Options{})
+	if r.NeverLive != 1 || r.MissingPairs != 0 || !strings.Contains(fmt.Sprint(r.Err()), "live") {
+		t.Errorf("%d never live, %d missing pairs: %v", r.NeverLive, r.MissingPairs, r.Err())
+	}
+}
+
+func TestALimitsWindowCountsFromTheEndOfTheWarmUp(t *testing.T) {
+	_, r := simulate(t, `
+warmup: 10s
+blocks: 6
+chain: {eras: [{kind: empty}]}
+nodes: [{count: 4}]
+events: [{name: slow, do: path, at: 5s, rtt: 2s, group: sequencer}]
+limits:
+  - {metric: tip_lag_ms.max, max: 500, to: 5s}
+  - {metric: tip_lag_ms.p50, min: 1000, from: 6s}
+  - {metric: tip_lag_ms.max, max: 500, event: slow, from: -5s, to: 0s}`, Options{})
+	for _, v := range r.Limits {
+		if !v.Met {
+			t.Error(v)
+		}
 	}
 }

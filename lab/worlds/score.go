@@ -20,8 +20,8 @@ const (
 	Close Grade = "close"
 	// Within is only within twice par and 300 ms.
 	Within Grade = "within"
-	// Failed is further than that, or has a missing pair, a node that was never
-	// live, a broken promise or a ban, or did not run to its end.
+	// Failed is further than that, or has a missing pair, a node that is not
+	// live at the end, a broken promise or a ban, or did not run to its end.
 	Failed Grade = "FAILED"
 )
 
@@ -41,6 +41,7 @@ type Score struct {
 	SequencerCopies report.Figure `json:"sequencer_upload_copies"`
 	MeanBlockBytes  int           `json:"mean_block_bytes"`
 	BrokenPromises  int           `json:"broken_promises"`
+	NotLiveAtEnd    int           `json:"not_live_at_end"`
 	HonestBans      int           `json:"honest_bans"`
 	Events          int64         `json:"events"`              // what it cost to simulate
 	CutShort        bool          `json:"cut_short,omitempty"` // it passed its budget of events
@@ -49,8 +50,8 @@ type Score struct {
 }
 
 // The budget of events, for each node. A relay that has collapsed can keep every
-// link full, which would take hours to simulate. These are over five times what
-// a healthy run needs, so a world that passes them has failed anyway.
+// link full, which would take hours to simulate. These are three to nine times
+// what the first relay needed in worlds that it could keep up with.
 const (
 	eventsPerSecond = 3000
 	eventsPerBlock  = 3000
@@ -88,7 +89,7 @@ func (w *World) Run(ctx context.Context) (Score, error) {
 
 // fill expects the limits in the order in which draft.text writes them.
 func (s *Score) fill(r *report.Report) {
-	s.MissingPairs, s.NeverLive = r.MissingPairs, r.NeverLive
+	s.MissingPairs, s.NeverLive, s.NotLiveAtEnd = r.MissingPairs, r.NeverLive, r.NotLiveAtEnd
 	s.BrokenPromises, s.HonestBans = len(r.Violations), r.HonestBans
 	if r.Copies != nil {
 		s.Copies = r.Copies.Mean
@@ -101,7 +102,7 @@ func (s *Score) fill(r *report.Report) {
 	}
 	s.P50Ms, s.P99Ms = r.TipLagMs.P50, r.TipLagMs.P99
 	s.FloorP99Ms, s.ParP99Ms, s.LimitMs = r.FloorMs.P99, r.ParMs.P99, *r.Limits[1].Max
-	faults := s.MissingPairs + s.NeverLive + s.BrokenPromises + s.HonestBans
+	faults := s.MissingPairs + s.NotLiveAtEnd + s.BrokenPromises + s.HonestBans
 	switch {
 	case faults > 0 || s.CutShort || !r.Limits[0].Met:
 		s.Grade = Failed
@@ -121,6 +122,9 @@ func (s Score) String() string {
 	about := s.About
 	if s.BrokenPromises+s.HonestBans > 0 {
 		about += fmt.Sprintf("; %d BROKEN PROMISES, %d HONEST BANS", s.BrokenPromises, s.HonestBans)
+	}
+	if s.NotLiveAtEnd > s.NeverLive {
+		about += fmt.Sprintf("; %d NO LONGER LIVE", s.NotLiveAtEnd-s.NeverLive)
 	}
 	if s.CutShort {
 		about += "; CUT SHORT"
