@@ -19,4 +19,4 @@ nodes:
   - {name: sao-paulo-100mbit, count: 1, region: sao-paulo, links: [{down: 100Mbit}]}
   - {name: sao-paulo-50mbit, count: 1, region: sao-paulo, links: [{down: 50Mbit}]}
 limits:
-  - {metric: tip_lag_ms.p99, max: 500}
+  - {metric: tip_lag_ms.p99, max: 400}

@@ -18,4 +18,5 @@ events:
       behaviours: [fill-slots, churn-slots, poison-addresses, false-tip, false-capacity, announce-withhold, leech]
 limits:
   - {metric: tip_lag_ms.p99, max: 2000, event: betrayal, from: -1s, to: 1s}
+  - {metric: tip_lag_ms.max, max: 5000, event: betrayal, from: -1s, to: 1s}
   - {metric: tip_lag_ms.p99, max: 800, event: betrayal, from: 9s}

@@ -4,5 +4,5 @@ nodes: [{count: 3999}]
 chain:
   eras: [{blocks: 20, bytes: 2KB}, {blocks: 10, kind: full}]
 limits:
-  - {metric: tip_lag_ms.p99, max: 350, blocks: small}
-  - {metric: tip_lag_ms.p99, max: 800, blocks: first-full}
+  - {metric: tip_lag_ms.p99, max: 200, blocks: small}
+  - {metric: tip_lag_ms.p99, max: 520, blocks: first-full}

@@ -6,5 +6,5 @@ queries: {per_second: 50}
 events:
   - {do: churn, at: -30s, every: 1m, share: 0.02}
 limits:
-  - {metric: tip_lag_ms.p99, max: 1000}
+  - {metric: tip_lag_ms.p99, max: 400}
   - {metric: answered_share, min: 0.999}

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
@@ -26,6 +28,7 @@ type runCommand struct {
 	Backend string `enum:"sim,local" default:"sim" help:"What runs the nodes: ${enum}."`
 	Report  string `placeholder:"FILE.json" help:"Write the report here, and a page of plots beside it."`
 	Record  string `placeholder:"FILE" help:"Write the raw record here."`
+	Diffs   string `type:"existingfile" placeholder:"FILE.jsonl.gz" help:"Read the diffs of recorded blocks from here."`
 
 	logFlags `group:"Simulator"`
 	Workers  int    `group:"Simulator" help:"Cores to use; all by default. The outcome is the same."`
@@ -45,6 +48,7 @@ type planFlags struct {
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
 
+	RoundTrips string        `group:"Variations" type:"existingfile" placeholder:"FILE.csv" help:"Place the nodes evenly on this matrix of round trips."`
 	Machines   string        `group:"Variations" placeholder:"COUNTxCORES" help:"In the simulator, have the nodes share the cores of so many machines."`
 	StateWrite time.Duration `group:"Variations" help:"In the simulator, charge so much for applying a write."`
 }
@@ -78,6 +82,12 @@ func (f *planFlags) plan() (*scenario.Plan, error) {
 		s.Relay = scenario.Relay(f.Relay)
 		vary("relay", f.Relay)
 	}
+	if f.RoundTrips != "" {
+		if err := s.UseRoundTrips(f.RoundTrips); err != nil {
+			return nil, err
+		}
+		vary("round-trips", filepath.Base(f.RoundTrips))
+	}
 	if f.Machines != "" {
 		if _, err := fmt.Sscanf(f.Machines, "%dx%d", &s.Machines.Count, &s.Machines.Cores); err != nil {
 			return nil, fmt.Errorf("--machines is %q, not like 125x8", f.Machines)
@@ -108,6 +118,10 @@ func (f *logFlags) handler(node int) slog.Handler {
 func (c *runCommand) Run(ctx context.Context, out io.Writer) error {
 	plan, err := c.plan()
 	if err != nil {
+		return err
+	}
+	plan.Chain.Diffs = cmp.Or(c.Diffs, plan.Chain.Diffs)
+	if err := plan.Chain.LoadDiffs(); err != nil {
 		return err
 	}
 	backend := c.simulate

@@ -28,8 +28,8 @@ const (
 // sequencer is this host's copy of the signer. Only the copy on the host of the
 // sequencer's node hands anything over; the others feed their checkers.
 //
-// A block is made half an interval before its time, when the hosts are quiet,
-// and counts as signed when that time comes.
+// A block is made a little before its time (see lead), and counts as signed when
+// that time comes.
 type sequencer struct {
 	*signer.Signer
 	r *run
@@ -38,6 +38,8 @@ type sequencer struct {
 	workload atomic.Pointer[refchain.Workload]
 	unsigned atomic.Int64 // the time of the first turn that the checker has not been told of
 	target   atomic.Int64 // the node that gets the blocks
+
+	warnLate sync.Once
 
 	queue sync.Mutex
 	turns []turn // in order of time
@@ -106,7 +108,12 @@ func (s *sequencer) due() (t turn, ok bool) {
 	return t, ok
 }
 
-func (s *sequencer) lead() time.Duration { return s.r.plan.Chain.Interval / 2 }
+// leastLead lets a fast chain keep its pace when one block is slow to make.
+const leastLead = time.Second
+
+// lead is how early a block is made: on a slow chain, between two blocks, when the
+// hosts are quiet.
+func (s *sequencer) lead() time.Duration { return max(s.r.plan.Chain.Interval/2, leastLead) }
 
 func (s *sequencer) run(ctx context.Context) {
 	s.certificate = s.Certificate()
@@ -122,6 +129,11 @@ func (s *sequencer) run(ctx context.Context) {
 		}
 		out := s.take(t)
 		at := max(t.at, s.r.now())
+		if late := at - t.at; late > s.lead() {
+			s.warnLate.Do(func() {
+				s.r.warn("the signer fell %.1f s behind, so the chain was slower than the scenario's", late.Seconds())
+			})
+		}
 		s.note(at, out)
 		select {
 		case releases <- release{out, at}:

@@ -49,6 +49,32 @@ func (q queue) finish(at time.Duration, megabits float64) time.Duration {
 	return at + time.Duration(megabits/q[i].mbit*float64(time.Second))
 }
 
+// megabits is how many can pass in a time.
+func (q queue) megabits(during span) (total float64) {
+	for i, c := range q {
+		from, to := max(c.at, during.from), during.to
+		if i+1 < len(q) {
+			to = min(to, q[i+1].at)
+		}
+		if from < to {
+			total += (to - from).Seconds() * c.mbit
+		}
+	}
+	return total
+}
+
+// leastMbit keeps every time in a queue finite.
+const leastMbit = 0.001
+
+// less is what the queue has to spare beside a steady flow.
+func (q queue) less(mbit float64) queue {
+	spare := slices.Clone(q)
+	for i := range spare {
+		spare[i].mbit = max(spare[i].mbit-mbit, leastMbit)
+	}
+	return spare
+}
+
 // raise lifts each block's wait to what it is in this queue, if that is longer.
 // Blocks reach the queue a flight after their signing, scale times their size.
 func (q queue) raise(waits []time.Duration, blocks []*record.Block, flight time.Duration, scale float64) {

@@ -25,17 +25,14 @@ func (t *timeline) judge(l scenario.Limit) Verdict {
 	if !ok {
 		return verdict
 	}
-	if l.LinkTimes > 0 && l.Max != nil {
+	verdict.Measured = v.metric(l.Metric)
+	if l.Max != nil && l.LinkTimes > 0 {
 		verdict.Measured, verdict.Max = v.closestToLinkTime(l)
-	} else {
-		verdict.Measured = v.metric(l.Metric)
+	} else if l.Max != nil {
+		verdict.Max = v.relativeMax(l)
 	}
-	if l.ParTimes > 0 && l.Max != nil {
-		par := v.boundMs(func(b bound) float64 { return b.par })
-		if par == nil {
-			return verdict
-		}
-		verdict.Max = higher(nil, *l.Max+l.ParTimes*float64(par.P99))
+	if l.Max != nil && verdict.Max == nil {
+		return verdict
 	}
 	m := verdict.Measured
 	verdict.Met = m != nil && (verdict.Min == nil || *m >= *verdict.Min) && (verdict.Max == nil || *m <= *verdict.Max)
@@ -66,6 +63,16 @@ func (t *timeline) viewOf(l scenario.Limit) (view, bool) {
 }
 
 func (v view) metric(name string) *Figure {
+	switch name {
+	case "recovery_s":
+		return v.longestRecovery()
+	case "link_use.mean":
+		mean, _ := v.linkUse()
+		return mean
+	case "link_use.min":
+		_, least := v.linkUse()
+		return least
+	}
 	f := v.figures()
 	values := map[string]*Figure{
 		"sequencer_upload_copies": f.SequencerUploadCopies, "answered_share": f.AnsweredShare,
@@ -85,21 +92,51 @@ func (v view) metric(name string) *Figure {
 	return values[name]
 }
 
-// closestToLinkTime gives each start its own limit, and returns the one that
+// relativeMax adds to a limit's Max its multiples of par and of the calm before
+// the window. It is nil if one that it needs was not measured, or is infinite.
+func (v view) relativeMax(l scenario.Limit) *Figure {
+	limit := *l.Max
+	if l.ParTimes > 0 {
+		par := v.boundMs(func(b bound) float64 { return b.par })
+		if par == nil {
+			return nil
+		}
+		limit += l.ParTimes * float64(par.P99)
+	}
+	if l.CalmTimes > 0 {
+		v.spans = []span{{v.run.From, v.spans[0].from}}
+		calm := v.metric(l.Metric)
+		if calm == nil || math.IsInf(float64(*calm), 0) {
+			return nil
+		}
+		limit += l.CalmTimes * float64(*calm)
+	}
+	return higher(nil, limit)
+}
+
+// closestToLinkTime gives each catch-up its own limit, and returns the one that
 // came closest to it or passed it furthest.
 func (v view) closestToLinkTime(l scenario.Limit) (took, allowed *Figure) {
 	slowest := math.Inf(1)
 	for _, n := range v.nodes {
 		slowest = min(slowest, n.DownMbit)
 	}
-	v.catchUps(func(n *life, c catchUp) {
-		mbit := n.DownMbit
-		if l.LinkRate > 0 {
-			mbit = float64(l.LinkRate) / float64(scenario.Mbit)
-		} else if l.SlowestLink {
-			mbit = slowest
+	each := v.catchUps
+	if l.Metric == "recovery_s" {
+		each = v.recoveries
+	}
+	each(func(n *life, c catchUp) {
+		link := steadyQueue(n.DownMbit)
+		switch {
+		case l.LinkRate > 0:
+			link = steadyQueue(l.LinkRate.Mbit())
+		case l.SlowestLink:
+			link = steadyQueue(slowest)
+		case l.SpareLink:
+			link = downlinkOf(n.Node).less(v.chainMbit())
 		}
-		limit := *l.Max + l.LinkTimes*float64(c.lacked)*8/(mbit*1e6)
+		linkTime := link.finish(c.at, float64(c.lacked)*8/1e6) - c.at
+		limit := *l.Max + l.LinkTimes*linkTime.Seconds()
 		if took == nil || c.took-limit > float64(*took-*allowed) {
 			took, allowed = higher(nil, c.took), higher(nil, limit)
 		}

@@ -64,6 +64,11 @@ func Parse(text []byte) (*Scenario, error) {
 	if err := decoder.Decode(s); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	if s.Network.RoundTrips != "" {
+		if err := s.UseRoundTrips(s.Network.RoundTrips); err != nil {
+			return nil, err
+		}
+	}
 	return s, s.Complete()
 }
 

@@ -11,6 +11,8 @@ package scenario
 import (
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/chain"
 )
 
 // Scenario is one experiment, with every default filled in.
@@ -181,6 +183,8 @@ var Behaviours = []Behaviour{
 type Network struct {
 	Regions []Region `yaml:"regions"`
 	Links   []Link   `yaml:"links"`
+	// RoundTrips is the path of a file that replaces Regions; see UseRoundTrips.
+	RoundTrips string `yaml:"round_trips"`
 
 	Loss      float64       `yaml:"loss"`       // share of packets, end to end
 	LossBurst float64       `yaml:"loss_burst"` // mean packets lost in a row; Loss stays the total
@@ -234,6 +238,9 @@ type Chain struct {
 	// blocks of the first era, unless ErasInWarmup extends the cycle back through it.
 	Eras         []Era `yaml:"eras"`
 	ErasInWarmup bool  `yaml:"eras_in_warmup"`
+	// Diffs is the path of the file for blocks of the kind RecordedBlock; see LoadDiffs.
+	Diffs    string          `yaml:"diffs"`
+	recorded [][]chain.Write // unexported, so that it is not sent to node processes
 
 	KeySkew     float64 `yaml:"key_skew"` // Zipf exponent of overwrites and queries
 	MinValue    int     `yaml:"min_value"`
@@ -270,9 +277,10 @@ type Size struct {
 type BlockKind string
 
 const (
-	FullBlock    BlockKind = "full"
-	HistoryBlock BlockKind = "history" // varies in bursts about its mean
-	EmptyBlock   BlockKind = "empty"   // one write
+	FullBlock     BlockKind = "full"
+	HistoryBlock  BlockKind = "history"  // varies in bursts about its mean
+	EmptyBlock    BlockKind = "empty"    // one write
+	RecordedBlock BlockKind = "recorded" // the next diff of Chain.Diffs, and no transactions
 )
 
 // HistoryBlocks is the height of the chain when the run begins.
@@ -297,12 +305,16 @@ type Limit struct {
 	Metric string   `yaml:"metric"`
 	Max    *float64 `yaml:"max"`
 	Min    *float64 `yaml:"min"`
-	// LinkTimes, for time_to_tip_s, adds to Max so many times the payload that
-	// the node needed over its downlink's rate, or over the slowest one's in
-	// the group if SlowestLink is set, or over LinkRate if that is.
+	// LinkTimes, for time_to_tip_s and recovery_s, adds to Max so many times the
+	// payload that the node needed over its downlink's rate, or over the slowest
+	// one's in the group if SlowestLink is set, or over LinkRate if that is.
+	// SpareLink takes what cross traffic and new blocks leave of its downlink.
 	LinkTimes   float64 `yaml:"link_times"`
 	SlowestLink bool    `yaml:"slowest_link"`
 	LinkRate    Rate    `yaml:"link_rate"`
+	SpareLink   bool    `yaml:"spare_link"`
+	// CalmTimes adds to Max so many times the same figure before the window.
+	CalmTimes float64 `yaml:"calm_times"`
 	// ParTimes, for tip_lag_ms.p99, adds to Max so many times par's p99.
 	ParTimes float64 `yaml:"par_times"`
 
@@ -322,7 +334,7 @@ var Metrics = []string{
 	"tip_lag_ms.p50", "tip_lag_ms.p99", "tip_lag_ms.max", "tip_lag_ms.worst_node_p99",
 	"copies.mean", "copies.max", "sequencer_upload_copies", "answered_share",
 	"time_to_tip_s.p50", "time_to_tip_s.max", "reorg_recovery_s", "archive_egress_copies",
-	"saved_bytes_requested_again", "longest_eclipse_s",
+	"saved_bytes_requested_again", "longest_eclipse_s", "recovery_s", "link_use.mean", "link_use.min",
 }
 
 // BlockFilter narrows a limit to some blocks.

@@ -109,10 +109,11 @@ func (f *faults) chain(c *Chain) {
 	f.share("overwrites", c.Overwrites)
 	f.share("deletes", c.Deletes)
 	f.share("overwrites + deletes", c.Overwrites+c.Deletes)
+	f.need(!hasRecorded(c.History), "recorded blocks cannot be part of the history")
 	for _, era := range slices.Concat(c.History, c.Eras) {
 		f.need(era.Blocks > 0, "an era has no blocks")
 		for _, z := range append([]Size{era.Size}, era.Mix...) {
-			oneOf(f, "kind", z.Kind, "", FullBlock, HistoryBlock, EmptyBlock)
+			oneOf(f, "kind", z.Kind, "", FullBlock, HistoryBlock, EmptyBlock, RecordedBlock)
 			f.need(z.Bytes <= chain.MaxPayloadBytes && z.Writes > 0 && z.Share > 0, "a block has at most 1MiB, and nothing negative")
 		}
 	}
@@ -187,6 +188,7 @@ func (f *faults) limit(l *Limit) {
 	oneOf(f, "metric", l.Metric, Metrics...)
 	oneOf(f, "blocks", l.Blocks, "", SmallBlocks, LargeBlocks, FirstAfterQuiet)
 	f.need(l.Max != nil || l.Min != nil, "it needs a max or a min")
+	f.need(l.To == nil || *l.To > l.From, "to must be after from")
 	f.need(l.ParTimes == 0 || l.Metric == "tip_lag_ms.p99", "par_times is only for tip_lag_ms.p99")
 	f.groupName(l.Group)
 	known := slices.ContainsFunc(f.s.Events, func(e Event) bool { return e.Name == l.Event })

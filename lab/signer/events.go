@@ -104,7 +104,7 @@ func (s *Signer) equivocate(at time.Duration) Output {
 // extend signs one block, of at least a weight.
 func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, weight uint64, defect scenario.Defect) (*link, Signed) {
 	size := s.plan.Chain.BlockSize(s.plan.LastBlockBy(at), s.rand.Float64())
-	payload := w.NextPayload(shapeOf(size))
+	payload := s.nextPayload(&w, size)
 	if defect == scenario.DuplicateKey {
 		twice := chain.Write{Key: []byte("twice"), Value: []byte{1}}
 		payload = refchain.Payload{Writes: []chain.Write{twice, twice}}

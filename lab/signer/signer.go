@@ -112,6 +112,15 @@ func shapeOf(z scenario.Size) refchain.Shape {
 	return refchain.Shape{Writes: z.Writes, Bytes: int(z.Bytes)}
 }
 
+// nextPayload moves a workload on by one block.
+func (s *Signer) nextPayload(w *refchain.Workload, size scenario.Size) refchain.Payload {
+	if size.Kind != scenario.RecordedBlock {
+		return w.NextPayload(shapeOf(size))
+	}
+	w.Skip(refchain.Shape{})
+	return refchain.Payload{Writes: s.plan.Chain.RecordedDiff(w.Height)}
+}
+
 // History signs the plan's history, which ends as the warm-up begins. Its
 // blocks have no chunks. It must be run to its end before anything else.
 func (s *Signer) History() iter.Seq[*chain.Block] {

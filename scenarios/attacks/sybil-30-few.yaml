@@ -9,5 +9,5 @@ nodes:
     attack:
       behaviours: [fill-slots, churn-slots, poison-addresses, false-tip, false-capacity, announce-withhold, leech]
 limits:
-  - {metric: tip_lag_ms.p99, max: 800}
+  - {metric: tip_lag_ms.p99, max: 450}
   - {metric: longest_eclipse_s, max: 10}

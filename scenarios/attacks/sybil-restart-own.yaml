@@ -21,4 +21,4 @@ events:
       behaviours: [fill-slots, churn-slots, poison-addresses, false-tip, withhold]
       victims: {group: victims}
 limits:
-  - {metric: time_to_tip_s.max, max: 60, group: victims}
+  - {metric: time_to_tip_s.max, max: 30, group: victims}
