@@ -100,6 +100,8 @@ func TestSpeculationCannotSupplyARootThatTheDiffDoesNotLeadTo(t *testing.T) {
 func TestTheLogIsCleanedUnderASpeculationWithoutWastingIt(t *testing.T) {
 	s := openDefault(t, Options{Inline: true})
 	twin := openDefault(t, Options{Inline: true})
+	old := puts(0, 1000, func(int) []byte { return []byte("old") })
+	produce(t, s, old)
 	write := chain.Write{Key: []byte("key"), Value: make([]byte, chain.MaxValueBytes)}
 	for s.Stats().WrittenBytes < 4*(s.limits.spareBytes+cleanStepBytes) {
 		write.Value[0]++
@@ -109,11 +111,11 @@ func TestTheLogIsCleanedUnderASpeculationWithoutWastingIt(t *testing.T) {
 	diff := chain.NewDiff([]chain.Write{write})
 	s.Speculate(1, diff.Bytes())
 	must(t, s.clean())
-	if s.debtBytes >= cleanStepBytes {
-		t.Fatalf("%d bytes are still due for cleaning", s.debtBytes)
+	if s.speculation.next.treeFloor() == s.head.treeFloor() {
+		t.Fatal("the oldest record is still needed")
 	}
 	before := s.tree.end.Load()
-	must(t, s.Apply(t.Context(), Each(Block{chain.Ref{Height: 1}, produce(t, twin, diff), diff})))
+	must(t, s.Apply(t.Context(), Each(Block{chain.Ref{Height: 2}, produce(t, twin, old, diff), diff})))
 	if wrote := s.tree.end.Load() - before; wrote > 0 {
 		t.Fatalf("the block wrote %d bytes again", wrote)
 	}
