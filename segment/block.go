@@ -54,22 +54,28 @@ func Join(contents []Content) (*chain.Body, *chain.Diff) {
 		writes = append(writes, c.Writes)
 		transactions = append(transactions, c.Transactions)
 	}
-	body, diff := slices.Concat(transactions...), slices.Concat(writes...)
+	body := slices.Concat(transactions...)
+	diff, count := lastWrites(slices.Concat(writes...))
+	joined := chain.DiffOf(diff)
+	hash := joined.Hash()
+	copy(body, hash[:])
+	binary.BigEndian.PutUint32(body[len(hash):], uint32(count))
+	return chain.BodyOf(body), joined
+}
+
+// lastWrites keeps the last write of each key, and counts those.
+func lastWrites(writes []byte) (kept []byte, keys int) {
 	last := make(map[string]int) // where each key's last write begins
 	at, count := 0, 0
-	for w := range chain.WritesOf(diff) {
+	for w := range chain.WritesOf(writes) {
 		last[string(w.Key)] = at
 		at += w.EncodedBytes()
 		count++
 	}
-	if len(last) < count {
-		diff = withoutSuperseded(diff, last)
+	if len(last) == count {
+		return writes, count
 	}
-	joined := chain.DiffOf(diff)
-	hash := joined.Hash()
-	copy(body, hash[:])
-	binary.BigEndian.PutUint32(body[len(hash):], uint32(len(last)))
-	return chain.BodyOf(body), joined
+	return withoutSuperseded(writes, last), len(last)
 }
 
 func withoutSuperseded(writes []byte, last map[string]int) []byte {
