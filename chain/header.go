@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -71,6 +72,17 @@ func (f *Fields) Sign(key ed25519.PrivateKey) *Header {
 	h := f.unsigned()
 	copy(h.signature[:], ed25519.Sign(key, h.hash[:]))
 	return h
+}
+
+// SignWith is Sign for an Ed25519 key that may be held elsewhere, as in an HSM.
+func (f *Fields) SignWith(key crypto.Signer) (*Header, error) {
+	h := f.unsigned()
+	signature, err := key.Sign(nil, h.hash[:], crypto.Hash(0))
+	if err != nil {
+		return nil, fmt.Errorf("signing block %d: %w", f.Height, err)
+	}
+	copy(h.signature[:], signature)
+	return h, nil
 }
 
 func (f *Fields) unsigned() *Header { return &Header{Fields: *f, hash: sha256.Sum256(f.Raw())} }

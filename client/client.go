@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/unixsock"
+	"github.com/tessel-network/tessel/segment"
 )
 
 const (
@@ -154,13 +155,28 @@ func (c *Client) State(ctx context.Context, q api.Query) (api.Answer, error) {
 // SubmitBlock hands the node a sealed block to publish, by the quickest way.
 // A node accepts submissions only on its --submit port and its admin socket.
 func (c *Client) SubmitBlock(ctx context.Context, b *chain.Block) error {
-	status, body, err := c.post(ctx, "/block", "application/octet-stream", api.PackBlock(b))
+	return c.upload(ctx, "/block", api.PackBlock(b))
+}
+
+// SubmitSegment hands the node a segment to publish.
+func (c *Client) SubmitSegment(ctx context.Context, s *segment.Segment) error {
+	return c.upload(ctx, "/segment", s.Encode())
+}
+
+// SubmitHeader is SubmitBlock for the block whose segments were the last to be
+// submitted. It fails with api.ErrUnknown if the node does not have them all.
+func (c *Client) SubmitHeader(ctx context.Context, h *chain.Header) error {
+	return c.upload(ctx, "/block", h.Encode())
+}
+
+func (c *Client) upload(ctx context.Context, path string, encoded []byte) error {
+	status, body, err := c.post(ctx, path, "application/octet-stream", encoded)
 	if err != nil || status == http.StatusNoContent {
 		return err
 	}
 	refused := new(api.Error)
 	if json.Unmarshal(body, refused) != nil {
-		return fmt.Errorf("%s did not take the block: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
+		return fmt.Errorf("%s did not take the upload: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
 	}
 	return refused
 }

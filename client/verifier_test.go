@@ -33,7 +33,7 @@ func tell(t *testing.T, signer refchain.Network, value string, signed time.Time)
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)
 	}
-	return story{api.BlockOf(block), api.Answer{Height: 1, Hash: block.Header.Hash(), StateRoot: root,
+	return story{api.BlockOf(block.Block), api.Answer{Height: 1, Hash: block.Header.Hash(), StateRoot: root,
 		Values: []*chain.Bytes{api.OrNull([]byte(value))}, Proofs: []chain.Bytes{presence}}}
 }
 

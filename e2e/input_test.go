@@ -45,7 +45,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	check(t, err)
 	admin := client.NewAdmin(filepath.Join(home.datadir, "admin.sock"))
 	defer admin.Close()
-	check(t, admin.SubmitBlock(t.Context(), block))
+	check(t, block.SubmitTo(t.Context(), admin))
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)

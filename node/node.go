@@ -41,6 +41,8 @@ type Node struct {
 	ports    ports
 	listened []string // the addresses, less any mapped one
 
+	submitted submitted
+
 	ctx     context.Context // ends when the node must stop
 	fail    context.CancelCauseFunc
 	closers []func() error // of what has been opened, in order

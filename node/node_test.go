@@ -50,7 +50,7 @@ func run(t *testing.T, cfg Config) *Node {
 func child(parent *chain.Header) *chain.Block {
 	diff := chain.NewDiff(nil)
 	b, _ := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff})
-	return b
+	return b.Block
 }
 
 func (n *Node) head() *chain.Header { return n.core.Stages.View().Status().Head }

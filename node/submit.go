@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // busyPause is how often a signer that outruns the disk is tried again.
@@ -38,6 +39,29 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 		case <-time.After(busyPause):
 		}
 	}
+}
+
+// SubmitSegment publishes a segment that the caller has signed, whether or not its
+// block has been. An attempt's segments should come in order.
+func (n *Node) SubmitSegment(_ context.Context, s *segment.Segment) error {
+	if err := s.Verify(n.cfg.Genesis); err != nil {
+		return err
+	}
+	n.submitted.add(s)
+	return n.call(func() error { return n.core.SubmitSegment(s) })
+}
+
+// SubmitHeader is SubmitBlock for the block whose segments were the last to be
+// submitted. It fails with api.ErrUnknown if the node does not have them all.
+func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
+	if err := n.cfg.Genesis.VerifyHeader(h); err != nil {
+		return err
+	}
+	b, err := n.submitted.assemble(h)
+	if err != nil {
+		return err
+	}
+	return n.SubmitBlock(ctx, b)
 }
 
 // SubmitCertificate publishes a finality certificate.

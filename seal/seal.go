@@ -4,12 +4,14 @@
 package seal
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Draft is a block before it is signed.
@@ -20,32 +22,74 @@ type Draft struct {
 	StateRoot chain.Hash // after Diff is applied
 	// AddWeight is what the block adds to its parent's weight. Zero means 1.
 	AddWeight uint64
-	// Uncoded saves the work of coding a block that will only ever be fetched,
+	// Uncoded makes no segments, for a block that will only ever be fetched,
 	// such as generated history. It is valid, but spreads slowly at the tip.
 	Uncoded bool
 }
 
 // Sequencer seals blocks.
 type Sequencer struct {
-	Key ed25519.PrivateKey
+	Key crypto.Signer    // an Ed25519 key, such as ReadKey's or one in an HSM
 	Now func() time.Time // nil means time.Now
 }
 
-// Seal signs a draft, unless it breaks a rule of the chain. It cannot know
-// whether the state root is right.
-func (s Sequencer) Seal(d Draft) (*chain.Block, error) {
+func (s Sequencer) nowMs() uint64 {
+	if s.Now == nil {
+		return uint64(time.Now().UnixMilli())
+	}
+	return uint64(s.Now().UnixMilli())
+}
+
+// Seal signs a draft and its segments, unless it breaks a rule of the chain. It
+// cannot know whether the state root is right.
+func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 	fields := d.Fields()
-	// Lag is measured from the header's time, so the clock is read after all
-	// the slow work, at the moment of signing.
-	now := s.Now
-	if now == nil {
-		now = time.Now
+	var segments []*segment.Segment
+	if !d.Uncoded && d.fits() {
+		first := segment.Fields{ID: segment.ID{Attempt: rand.Uint64()}, Parent: d.Parent.Ref(), TimeMs: s.nowMs()}
+		var err error
+		segments, err = SignSegments(fields.Network, s.Key, first, segment.Cut(segment.ContentOf(d.Body, d.Diff)))
+		if err != nil {
+			return nil, err
+		}
+		fields.Attempt = first.Attempt
+		fields.Segments = uint16(len(segments))
 	}
 	d.Diff.Len() // runs the diff's checks, which Block.Check then finds done
-	fields.TimeMs = uint64(now().UnixMilli())
-	block := &chain.Block{Header: fields.Sign(s.Key), Body: d.Body, Diff: d.Diff}
+	// Lag is measured from the header's time, so the clock is read after all
+	// the slow work, at the moment of signing.
+	fields.TimeMs = s.nowMs()
+	block, err := d.Sign(fields, s.Key)
+	if err != nil {
+		return nil, err
+	}
+	return &Sealed{Block: block, Segments: segments}, nil
+}
 
-	err := block.Header.CheckParent(d.Parent)
+// SignSegments makes consecutive segments, of which the first has the given fields.
+func SignSegments(network chain.Network, key crypto.Signer, first segment.Fields, contents []segment.Content) ([]*segment.Segment, error) {
+	segments := make([]*segment.Segment, len(contents))
+	fields := first
+	for i, content := range contents {
+		var err error
+		segments[i], err = segment.Sign(network, key, fields, content)
+		if err != nil {
+			return nil, err
+		}
+		fields.Index++
+	}
+	return segments, nil
+}
+
+// Sign is the last step of Seal, for a sequencer that has streamed the segments
+// itself. The fields are the draft's own, with their time, attempt and count added.
+func (d Draft) Sign(fields chain.Fields, key crypto.Signer) (*chain.Block, error) {
+	header, err := fields.SignWith(key)
+	if err != nil {
+		return nil, err
+	}
+	block := &chain.Block{Header: header, Body: d.Body, Diff: d.Diff}
+	err = header.CheckParent(d.Parent)
 	if err == nil {
 		err = block.Check()
 	}
@@ -55,14 +99,16 @@ func (s Sequencer) Seal(d Draft) (*chain.Block, error) {
 	return block, nil
 }
 
-// Fields returns the header that Seal would sign, without its time.
+func (d Draft) fits() bool { return len(d.Body.Bytes())+len(d.Diff.Bytes()) <= chain.MaxPayloadBytes }
+
+// Fields returns the header that Seal would sign, without its time and segments.
 func (d Draft) Fields() chain.Fields {
 	fields := d.Parent.Child()
 	fields.Weight = d.Parent.Weight + max(d.AddWeight, 1)
 	fields.BodyHash, fields.BodyLen = d.Body.Hash(), uint32(len(d.Body.Bytes()))
 	fields.DiffHash, fields.DiffLen = d.Diff.Hash(), uint32(len(d.Diff.Bytes()))
 	fields.StateRoot = d.StateRoot
-	if !d.Uncoded && int(fields.BodyLen)+int(fields.DiffLen) <= chain.MaxPayloadBytes {
+	if !d.Uncoded && d.fits() {
 		fields.ChunkRoot = coding.Encode(d.Body, d.Diff).Root()
 	}
 	return fields

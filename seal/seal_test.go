@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 )
 
 var network = refchain.NewNetwork(1)
@@ -56,6 +57,25 @@ func TestFinalityOnlyMovesUp(t *testing.T) {
 	for _, conflict := range []chain.Ref{{Height: 5, Hash: chain.Hash{2}}, {Height: 4}} {
 		if _, err := watcher.Finalize(conflict); err == nil {
 			t.Errorf("signed %s after %s", conflict, final)
+		}
+	}
+}
+
+func TestASealedBlocksSegmentsAreSignedAndMakeIt(t *testing.T) {
+	workload := refchain.New(1, refchain.Reference)
+	d := draft()
+	d.Body, d.Diff = workload.Next(refchain.Full)
+	sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(d)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := segment.Assemble(sealed.Header, sealed.Segments); err != nil || int(sealed.Header.Segments) != len(sealed.Segments) {
+		t.Fatalf("the header counts %d of %d segments: %v", sealed.Header.Segments, len(sealed.Segments), err)
+	}
+	for i, s := range sealed.Segments {
+		want := segment.ID{Attempt: sealed.Header.Attempt, Index: uint16(i)}
+		if err := s.Verify(network.Genesis); err != nil || s.ID != want || s.Parent != d.Parent.Ref() {
+			t.Errorf("segment %d is %+v: %v", i, s.Fields, err)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (c *codingCommand) Run() error {
 		}
 		var chunks *coding.Encoding
 		var decodeErr error
-		timed(&handing, func() { err = rpc.SubmitBlock(context.Background(), b) })
+		timed(&handing, func() { err = b.SubmitTo(context.Background(), rpc) })
 		timed(&encoding, func() { chunks = coding.Encode(b.Body, b.Diff) })
 		for _, i := range rand.Perm(coding.Total)[coding.Needed:] {
 			chunks[i] = nil

@@ -156,12 +156,12 @@ func (n *neighbours) publish(at time.Time) error {
 	if err != nil {
 		return err
 	}
-	n.shared.Add(b)
-	n.signed.Store(b.Header.Hash(), &signedBlock{b, coding.Encode(b.Body, b.Diff)})
+	n.shared.Add(b.Block)
+	n.signed.Store(b.Header.Hash(), &signedBlock{b.Block, coding.Encode(b.Body, b.Diff)})
 	n.Roots, n.headers = n.Roots[1:], append(n.headers, b.Header)
 	time.Sleep(time.Until(at))
 	ctx := context.Background()
-	err = errors.Join(n.nodes[0].SubmitBlock(ctx, b), n.nodes[0].SubmitCertificate(ctx, finalBelow(n.headers)))
+	err = errors.Join(b.SubmitTo(ctx, n.nodes[0]), n.nodes[0].SubmitCertificate(ctx, finalBelow(n.headers)))
 	if err != nil {
 		return errors.Join(err, n.nodes[0].Close()) // which says why it stopped
 	}

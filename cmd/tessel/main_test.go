@@ -187,7 +187,7 @@ func (s shell) sealBlock(datadir string) {
 	block, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: head, Body: chain.NewBody(nil, diff), Diff: diff,
 		StateRoot: proof.Root(map[string][]byte{"hello": []byte("world")})})
 	s.check(err)
-	s.check(node.SubmitBlock(s.Context(), block))
+	s.check(block.SubmitTo(s.Context(), node))
 }
 
 func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {

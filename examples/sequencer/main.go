@@ -57,7 +57,7 @@ func run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := node.SubmitBlock(ctx, block); err != nil {
+		if err := block.SubmitTo(ctx, node); err != nil {
 			return err
 		}
 		head = block.Header

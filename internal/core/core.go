@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peerset"
 	"github.com/tessel-network/tessel/internal/serve"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -40,6 +41,9 @@ type Propagation interface {
 	machine.Part
 	// Publish spreads a block that this node's signer has made.
 	Publish(*chain.Block)
+	// PublishSegment spreads a segment that this node's signer has made. Those of a
+	// block come before the block, if they come at all.
+	PublishSegment(*segment.Segment)
 	// Relaying reports whether a block is on its way, and so need not be fetched.
 	Relaying(chain.Hash) bool
 }
@@ -154,6 +158,15 @@ func (c *Core) SubmitBlock(b *chain.Block) error {
 		return err
 	}
 	c.Propagation.Publish(b)
+	return nil
+}
+
+// SubmitSegment publishes a segment from this node's signer. It checks only the signature.
+func (c *Core) SubmitSegment(s *segment.Segment) error {
+	if err := s.Verify(c.Genesis); err != nil {
+		return err
+	}
+	c.Propagation.PublishSegment(s)
 	return nil
 }
 

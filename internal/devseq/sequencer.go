@@ -24,7 +24,7 @@ import (
 type Node interface {
 	Status(context.Context) (api.Status, error)
 	Block(context.Context, api.BlockID) (*chain.Block, error)
-	SubmitBlock(context.Context, *chain.Block) error
+	seal.Node
 	SubmitCertificate(context.Context, *chain.Certificate) error
 }
 
@@ -166,12 +166,9 @@ func (s *Sequencer) extend(ctx context.Context, d seal.Draft) error {
 	})
 }
 
-func (s *Sequencer) publish(ctx context.Context, block *chain.Block) error {
+func (s *Sequencer) publish(ctx context.Context, block *seal.Sealed) error {
 	s.trail = append(s.trail, block.Header)
-	if err := s.node.SubmitBlock(ctx, block); err != nil {
-		return fmt.Errorf("submitting block %s: %w", block.Header.Ref(), err)
-	}
-	return nil
+	return block.SubmitTo(ctx, s.node)
 }
 
 // finalize certifies the block that is FinalityLag below the head.

@@ -45,7 +45,7 @@ func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) {
 		draft := seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), Uncoded: true}
 		b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(draft)
 		must(t, err)
-		_, err = r.OfferBlock(b)
+		_, err = r.OfferBlock(b.Block)
 		must(t, err)
 		if parent = b.Header; parent.Height == 40 {
 			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), parent.Ref(), network.FinalityKey))

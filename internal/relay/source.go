@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // source is the state of a node that a sequencer hands its blocks to.
@@ -167,3 +168,6 @@ func (l *link) rootCost(n int) millis {
 	passOn := rootFanOut * coding.MaxChunkBytes / millis(min(l.parent.rate(), believedRootUplink))
 	return millisOf(l.peer.RTT)/2 + millis(n)*(l.perChunk(coding.MaxChunkBytes)+passOn)
 }
+
+// PublishSegment does nothing, as this relay carries only whole blocks.
+func (r *Relay) PublishSegment(*segment.Segment) {}

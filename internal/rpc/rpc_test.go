@@ -58,6 +58,7 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_getState":          {"keys": keys("a"), "block": block.Header.Hash(), "proof": true, "maxAgeMs": 3_600_000},
 		"tessel_unsubscribe":       {"subscription": 1},
 		"tessel_submitBlock":       {"block": api.BlockOf(block)},
+		"tessel_submitSegment":     {"segment": chain.Bytes(inTwoSegments(r, network.SequencerKey).Segments[0].Encode())},
 		"tessel_submitCertificate": {"certificate": chain.Bytes(final.Encode())},
 		"admin_addPeer":            {"address": other.node.Addresses()[0]},
 		"admin_removePeer":         {"id": id},

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Chain is what queries are answered from: a *stages.View.
@@ -35,7 +36,9 @@ type Backend interface {
 	Addresses() []string
 	// PeerCounts is called for every tessel_status, and must be cheap.
 	PeerCounts() api.PeerCounts
-	// SubmitBlock and SubmitCertificate check what they are given.
+	// The Submit methods check what they are given.
+	SubmitSegment(context.Context, *segment.Segment) error
+	SubmitHeader(context.Context, *chain.Header) error
 	SubmitBlock(context.Context, *chain.Block) error
 	SubmitCertificate(context.Context, *chain.Certificate) error
 }
@@ -85,7 +88,7 @@ func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 	server := jsonrpc.Serve(listener, jsonrpc.Config{
 		Methods: s.public,
 		Workers: usualWorkers(s.cfg.Cores),
-		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload)}),
+		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
 		Origins: s.cfg.Origins,
 		Log:     s.cfg.Log,
 	})
@@ -103,7 +106,7 @@ func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
 		Methods:      union(s.public, s.submit),
-		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload)}),
+		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
 		RequestBytes: maxSubmissionBytes,
 		Origins:      s.cfg.Origins,
 		Log:          s.cfg.Log,

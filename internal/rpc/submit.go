@@ -19,6 +19,7 @@ const maxSubmissionBytes = 5 << 20
 func (s *Server) submitMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
+		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
 	}
 }
@@ -88,6 +89,9 @@ func (s *Server) uploadBlock(r *http.Request) error {
 	packed := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, packed); err != nil {
 		return err
+	}
+	if len(packed) == chain.HeaderBytes {
+		return s.submitHeader(r.Context(), packed)
 	}
 	block, err := api.UnpackBlock(packed)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/signer"
+	"github.com/tessel-network/tessel/seal"
 )
 
 const (
@@ -245,7 +246,8 @@ func (s *sequencer) submit(ctx context.Context, c *client.Client, out signer.Out
 		return err
 	}
 	for _, b := range out.Blocks {
-		if err := unlessRefused(func(ctx context.Context) error { return c.SubmitBlock(ctx, b.Block) }); err != nil {
+		sealed := seal.Sealed{Block: b.Block, Segments: b.Segments}
+		if err := unlessRefused(func(ctx context.Context) error { return sealed.SubmitTo(ctx, c) }); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"encoding/binary"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Do carries out an event that concerns the chain, and ignores any other. A
@@ -130,9 +133,31 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 		chunks = garble(chunks)
 		f.ChunkRoot = chunks.Root()
 	}
+	contents := segment.Cut(segment.ContentOf(l.Body, l.Diff))
+	if defect == scenario.WrongChunks {
+		contents[0].Transactions = append(bytes.Clone(contents[0].Transactions), 0)
+	}
+	f.Attempt = s.newAttempt()
+	f.Segments = uint16(len(contents))
+	segments := s.signSegments(key, parent, segment.ID{Attempt: f.Attempt}, at, contents)
 	l.Header = f.Sign(key)
 	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation
-	return l, Signed{Block: l.Block, Chunks: chunks, Garbled: defect == scenario.WrongChunks, Defective: !harmless}
+	return l, Signed{Block: l.Block, Segments: segments, Chunks: chunks, Garbled: defect == scenario.WrongChunks, Defective: !harmless}
+}
+
+// newAttempt returns a number that no other attempt of the run has.
+func (s *Signer) newAttempt() uint64 {
+	s.attempts++
+	return s.attempts * 0x9e3779b97f4a7c15 // in no order, as a real sequencer's are random
+}
+
+func (s *Signer) signSegments(key ed25519.PrivateKey, parent *link, first segment.ID, at time.Duration, contents []segment.Content) []*segment.Segment {
+	fields := segment.Fields{ID: first, Parent: parent.Header.Ref(), TimeMs: uint64(s.zero.Add(at).UnixMilli())}
+	segments, err := seal.SignSegments(s.Genesis.Network(), key, fields, contents)
+	if err != nil {
+		panic(err) // the key is in memory, and the contents were cut to fit
+	}
+	return segments
 }
 
 // garble commits to chunks of which one in eight is wrong, so that some sets of

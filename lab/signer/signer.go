@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Roots computes state roots along one branch at a time.
@@ -46,6 +47,8 @@ type Output struct {
 // Signed is a new block.
 type Signed struct {
 	*chain.Block
+	// Segments are to be handed over right before the block.
+	Segments  []*segment.Segment
 	Chunks    *coding.Encoding
 	Bulk      bool // part of a branch that was signed at once
 	Garbled   bool // its chunks are not its payload's
@@ -66,6 +69,7 @@ type Signer struct {
 	abandoned   *link
 	certificate *chain.Certificate
 	forks       uint64
+	attempts    uint64
 
 	halted, finalityHalted int // events in force
 }

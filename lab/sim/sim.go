@@ -18,7 +18,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/adversary"
@@ -57,12 +56,13 @@ type simulation struct {
 	run     *record.Run
 	agenda  []action
 
-	signer  *signer.Signer
-	source  *node             // to which the signer hands its blocks
-	keys    refchain.Workload // at the tip, for queries
-	history []*chain.Block
-	blocks  *model.Chain
-	codec   *codec
+	signer   *signer.Signer
+	source   *node             // to which the signer hands its blocks
+	keys     refchain.Workload // at the tip, for queries
+	history  []*chain.Block
+	blocks   *model.Chain
+	codec    *codec
+	handOver *handOver
 
 	blocked []*simnet.Rule
 	copies  map[*scenario.Step]map[*node]disk // kept for old-disk steps
@@ -226,9 +226,7 @@ func (s *simulation) addTraffic(sign int64) {
 
 // publish makes new blocks known to the lab, and hands them to the source.
 func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
-	var blocks []*chain.Block
 	for _, b := range out.Blocks {
-		blocks = append(blocks, b.Block)
 		s.blocks.Add(b.Block)
 		s.codec.add(b)
 		signed := record.BlockOf(b.Header, s.now())
@@ -247,12 +245,12 @@ func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 		s.checker.Certified(out.Certificate)
 	}
 	s.keys = s.signer.Workload()
-	s.hand(blocks)
+	s.hand(out.Blocks)
 }
 
 // hand gives the source what is new, after whatever else it lacks of the
 // signer's chain: it may have been down, or not the source, at the time.
-func (s *simulation) hand(fresh []*chain.Block) {
+func (s *simulation) hand(fresh []signer.Signed) {
 	n, c, certificate := s.source, s.source.core, s.signer.Certificate()
 	if c == nil || n.host.Paused() {
 		return
@@ -261,26 +259,20 @@ func (s *simulation) hand(fresh []*chain.Block) {
 		applied, err := c.Stages.View().Header(stages.Selector{Height: &b.Height})
 		return err == nil && applied.Hash() == b.Hash
 	})
-	missed = slices.DeleteFunc(missed, func(b *chain.Block) bool {
-		return slices.Contains(fresh, b) || c.Stages.Holds(b.Header.Ref())
-	})
-	blocks := append(missed, fresh...)
-	submit := func() {
-		// A signer can do nothing about a refusal, which its defects invite.
-		for _, b := range blocks {
-			_ = c.SubmitBlock(b)
-		}
-		if certificate != nil {
-			_ = c.SubmitCertificate(certificate)
+	var calls []call
+	for _, b := range missed {
+		isFresh := slices.ContainsFunc(fresh, func(signed signer.Signed) bool { return signed.Block == b })
+		if !isFresh && !c.Stages.Holds(b.Header.Ref()) {
+			calls = append(calls, blockCalls(signer.Signed{Block: b})...)
 		}
 	}
-	// Taking a block in by RPC and checking it costs as much as coding it. This
-	// is charged for the first block only, as the rest overlap with relaying.
-	job := machine.Job{Queue: machine.Compute, Run: func() {}}
-	if len(blocks) > 0 {
-		job.Cost.CodedBytes = blocks[0].Header.PayloadBytes()
+	for _, b := range fresh {
+		calls = append(calls, blockCalls(b)...)
 	}
-	n.host.Call(func() { c.Env.Do(job, submit) })
+	if certificate != nil {
+		calls = append(calls, call{do: func(c *core.Core) { _ = c.SubmitCertificate(certificate) }})
+	}
+	s.submit(calls...)
 }
 
 func (s *simulation) finish() {

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -169,3 +170,6 @@ func (m *Mesh) Close() error {
 	m.running.Wait()
 	return nil
 }
+
+// PublishSegment does nothing, as GossipSub carries only whole blocks.
+func (m *Mesh) PublishSegment(*segment.Segment) {}

@@ -42,7 +42,7 @@ func TestFullBlocksCrossTheMesh(t *testing.T) {
 	for range 100 { // until the mesh has formed
 		b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: body, Diff: diff, Uncoded: true})
 		if err == nil {
-			parent, err = b.Header, source.SubmitBlock(t.Context(), b)
+			parent, err = b.Header, source.SubmitBlock(t.Context(), b.Block)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -305,3 +306,6 @@ func (r *Router) tendMesh() {
 		}
 	}
 }
+
+// PublishSegment does nothing, as GossipSub carries only whole blocks.
+func (r *Router) PublishSegment(*segment.Segment) {}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/signer"
+	"github.com/tessel-network/tessel/segment"
+)
+
+// handOver is the signer's connection to one run of its node. As over RPC, calls
+// are made one after another, and each takes the time that the node needs for it.
+// A signer can do nothing about a refusal, which its defects invite.
+type handOver struct {
+	core  *core.Core
+	calls []call // the first is under way
+}
+
+type call struct {
+	cost machine.Cost
+	do   func(*core.Core)
+}
+
+// submit queues calls to the source, which must be running.
+func (s *simulation) submit(calls ...call) {
+	if s.handOver == nil || s.handOver.core != s.source.core {
+		s.handOver = &handOver{core: s.source.core}
+	}
+	h := s.handOver
+	s.source.host.Call(func() {
+		idle := len(h.calls) == 0
+		h.calls = append(h.calls, calls...)
+		if idle {
+			h.next()
+		}
+	})
+}
+
+func (h *handOver) next() {
+	if len(h.calls) == 0 {
+		return
+	}
+	first := h.calls[0]
+	h.core.Env.Do(machine.Job{Queue: machine.Compute, Cost: first.cost, Run: func() {}}, func() {
+		first.do(h.core)
+		h.calls = h.calls[1:]
+		h.next()
+	})
+}
+
+// segmentCall has the node code a segment again, to get its chunks.
+func segmentCall(part *segment.Segment) call {
+	return call{
+		cost: machine.Cost{CodedBytes: part.Len(), Signatures: 1},
+		do:   func(c *core.Core) { _ = c.SubmitSegment(part) },
+	}
+}
+
+// blockCalls hand over a block's segments, and then its header. Joining the block
+// and hashing it costs about half as much as coding it.
+func blockCalls(b signer.Signed) []call {
+	var calls []call
+	for _, part := range b.Segments {
+		calls = append(calls, segmentCall(part))
+	}
+	return append(calls, call{
+		cost: machine.Cost{CodedBytes: b.Header.PayloadBytes() / 2, Signatures: 1},
+		do:   func(c *core.Core) { _ = c.SubmitBlock(b.Block) },
+	})
+}
