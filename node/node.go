@@ -122,7 +122,10 @@ func (n *Node) openDisk(policies *core.Config) error {
 			return err
 		}
 	}
-	tree, err := stages.OpenState(state.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis, MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores})
+	tree, err := stages.OpenState(state.Options{
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
+		MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores, Log: cfg.Log,
+	})
 	if err != nil {
 		return err
 	}

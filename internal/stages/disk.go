@@ -1,8 +1,10 @@
 package stages
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/state"
@@ -11,23 +13,45 @@ import (
 
 // OnDisk is the real State: a state.Store that can be emptied while in use.
 type OnDisk struct {
-	*state.Store
 	options state.Options
-	swap    sync.RWMutex // held by whatever may run beside Reset
-	closed  bool
+	store   atomic.Pointer[state.Store] // replaced by Reset
+	damage  error                       // for which OpenState emptied the state
+
+	// swap is held for reading while a view is open, so that its files stay open.
+	swap   sync.RWMutex
+	closed bool
 }
 
-// OpenState opens the state. One that is corrupt is emptied, and the stages
-// then build it again.
+// OpenState opens the state. One that is corrupt is reported and emptied, and
+// the stages then build it again.
 func OpenState(o state.Options) (*OnDisk, error) {
 	d := &OnDisk{options: o, closed: true}
-	store, err := state.Open(o)
-	if errors.Is(err, state.ErrCorrupt) {
-		return d, d.Reset()
+	err := d.open()
+	if !errors.Is(err, state.ErrCorrupt) {
+		return d, err
 	}
-	d.Store, d.closed = store, err != nil
-	return d, err
+	if o.Log != nil {
+		o.Log.Error("the state on disk is damaged and will be built again; check the disk", "err", err)
+	}
+	d.damage = err
+	return d, d.Reset()
 }
+
+func (d *OnDisk) open() error {
+	store, err := state.Open(d.options)
+	if err != nil {
+		return err
+	}
+	d.store.Store(store)
+	d.closed = false
+	return nil
+}
+
+// DamageAtOpen is why OpenState emptied the state, or nil if it did not.
+func (d *OnDisk) DamageAtOpen() error { return d.damage }
+
+// Store is the store in use, until the next Reset.
+func (d *OnDisk) Store() *state.Store { return d.store.Load() }
 
 // Reset implements State.
 func (d *OnDisk) Reset() error {
@@ -35,16 +59,12 @@ func (d *OnDisk) Reset() error {
 	defer d.swap.Unlock()
 	if !d.closed {
 		d.closed = true
-		_ = d.Store.Close() // whatever it could not write is about to be removed
+		_ = d.Store().Close() // whatever it could not write is about to be removed
 	}
 	if err := state.Reset(d.options.FS, d.options.Dir); err != nil {
 		return err
 	}
-	store, err := state.Open(d.options)
-	if err == nil {
-		d.Store, d.closed = store, false
-	}
-	return err
+	return d.open()
 }
 
 // Close flushes and closes the state.
@@ -55,32 +75,79 @@ func (d *OnDisk) Close() error {
 		return nil
 	}
 	d.closed = true
-	return d.Store.Close()
+	return d.Store().Close()
 }
 
 // Branch implements State.
 func (d *OnDisk) Branch(height uint64) (Branch, error) {
-	branch, err := d.Fork(height)
+	branch, err := d.Store().Fork(height)
 	if err != nil {
 		return nil, err
 	}
 	return branch, nil
 }
 
+// Head implements State.
+func (d *OnDisk) Head() chain.Ref { return d.Store().Head() }
+
 // Durable implements State.
-func (d *OnDisk) Durable() chain.Ref { return d.current().Durable() }
+func (d *OnDisk) Durable() chain.Ref { return d.Store().Durable() }
 
 // WindowBytes implements State.
-func (d *OnDisk) WindowBytes() int { return d.current().WindowBytes() }
+func (d *OnDisk) WindowBytes() int { return d.Store().WindowBytes() }
+
+// Work implements State.
+func (d *OnDisk) Work() (diffBytes, liveBytes int64) { return d.Store().Work() }
+
+// Resuming implements State.
+func (d *OnDisk) Resuming() bool { return d.Store().Resuming() }
+
+// Importing implements State.
+func (d *OnDisk) Importing() (state.Progress, bool) { return d.Store().Importing() }
+
+// Plan implements State.
+func (d *OnDisk) Plan(goal uint64) state.Plan { return d.Store().Plan(goal) }
+
+// Finalize implements State.
+func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
+
+// Unwind implements State.
+func (d *OnDisk) Unwind(height uint64) error { return d.Store().Unwind(height) }
+
+// Import implements State.
+func (d *OnDisk) Import(chunks ...*proof.Chunk) error { return d.Store().Import(chunks...) }
+
+// Apply implements State.
+func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
+	return d.Store().Apply(ctx, blocks)
+}
+
+// Foresee implements State.
+func (d *OnDisk) Foresee(block chain.Ref, excerpts []chain.Excerpt) {
+	d.Store().Foresee(block, excerpts)
+}
+
+// ApplySpilled implements State.
+func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {
+	return d.Store().ApplySpilled(ctx, blocks, last, progress)
+}
+
+// FinishImport implements State.
+func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error {
+	return d.Store().FinishImport(ctx, blocks, base, root)
+}
 
 // Stats reports the state's sizes.
-func (d *OnDisk) Stats() state.Stats { return d.current().Stats() }
+func (d *OnDisk) Stats() state.Stats { return d.Store().Stats() }
 
-func (d *OnDisk) current() *state.Store {
-	d.swap.RLock()
-	defer d.swap.RUnlock()
-	return d.Store
-}
+// Oldest is the lowest height that can be read or unwound to.
+func (d *OnDisk) Oldest() uint64 { return d.Store().Oldest() }
+
+// Flush makes the head durable.
+func (d *OnDisk) Flush() error { return d.Store().Flush() }
+
+// View opens the state at a height. It must be closed before any Reset.
+func (d *OnDisk) View(height uint64) (*state.View, error) { return d.Store().View(height) }
 
 // Read implements State.
 func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
@@ -98,7 +165,10 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 		}
 		return err
 	})
-	return values, proofs, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return values, proofs, nil
 }
 
 // Export implements State.

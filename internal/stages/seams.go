@@ -36,7 +36,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of state.Store.
 //
-// Read, Export, Durable, WindowBytes and Work are called by any goroutine at any
+// Read, Export, Head, Durable, WindowBytes and Work are called by any goroutine at any
 // time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref

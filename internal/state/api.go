@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,8 +12,9 @@ import (
 )
 
 var (
-	// ErrCorrupt means that bytes on disk failed their checksum. The state
-	// cannot be mended in place: Reset it, then replay or import.
+	// ErrCorrupt means that a file or record is lost, damaged, or not the one
+	// that was written. No valid chain causes it on a sound disk. The state
+	// cannot be repaired in place: Reset it, then replay or import.
 	ErrCorrupt = errors.New("the state on disk is corrupt")
 	// ErrNotRetained means a height outside Oldest to Head.
 	ErrNotRetained = errors.New("no state is retained at that height")
@@ -39,6 +41,8 @@ type Options struct {
 	Genesis     chain.Ref // the head of a new, empty state
 	MemoryBytes int       // 0 means 192 MiB
 	Workers     int       // 0 means GOMAXPROCS
+	// Log is told of damage that no call can return. It may be nil.
+	Log *slog.Logger
 	// Inline does cleaning and checkpoints within the call that makes them
 	// due. With one worker the store then has no goroutines, and is repeatable.
 	Inline bool

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -16,59 +17,83 @@ import (
 // The checkpoint file is the only thing that says what the logs mean. It holds
 // a header record, then the pages that were in memory, parents first. It is
 // replaced by a rename, after everything that it refers to is durable.
+//
+// The header is the root of the chain of checksums: it has the salt of the rest
+// of the file, and the length and salt of every segment.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = "tessel/state\x02"
-	// formerFormat is the same, but its undo log never has a window of several blocks.
-	formerFormat = "tessel/state\x01"
+	checkpointFormat = "tessel/state\x03"
+	// headerSalt is the only salt that a reader knows without being told.
+	headerSalt salt = 0
 )
 
-func (v *version) appendHeader(b []byte) []byte {
-	b = v.landmark.append(append(b, checkpointFormat...))
-	for _, n := range []uint64{v.oldest, uint64(v.buckets), uint64(v.liveBytes), v.treeEnd, v.undoEnd} {
+// checkpoint is a version, with the segments that it needs.
+type checkpoint struct {
+	*version
+	tree, undo []segmentRef
+}
+
+func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
+	b = c.landmark.append(append(b, checkpointFormat...))
+	for _, n := range []uint64{uint64(pages), c.oldest, uint64(c.buckets), uint64(c.liveBytes), c.treeEnd, c.undoEnd} {
 		b = le.AppendUint64(b, n)
 	}
-	if v.importing != nil {
-		b = le.AppendUint64(le.AppendUint64(b, v.importing.Lowest), v.importing.Highest)
-		for _, p := range v.importing.Missing {
+	for _, listed := range [][]segmentRef{c.tree, c.undo} {
+		b = le.AppendUint64(b, uint64(len(listed)))
+		for _, r := range listed {
+			b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, r.start), r.size), uint64(r.salt))
+		}
+	}
+	if c.importing != nil {
+		b = le.AppendUint64(le.AppendUint64(b, c.importing.Lowest), c.importing.Highest)
+		for _, p := range c.importing.Missing {
 			b = append(le.AppendUint64(b, p.Bits), p.Len)
 		}
 	}
 	return b
 }
 
-func decodeCheckpoint(b []byte) (*version, error) {
-	if format := string(b[:min(len(b), len(checkpointFormat))]); format != checkpointFormat && format != formerFormat {
-		return nil, errors.New("the state was written in a format that this version cannot read")
+func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
+	b, ours := bytes.CutPrefix(b, []byte(checkpointFormat))
+	if !ours {
+		return nil, 0, errors.New("the state was written in a format that this version cannot read")
 	}
-	v := new(version)
-	v.landmark, b = decodeLandmark(b[len(checkpointFormat):]), b[len(checkpointFormat)+landmarkBytes:]
+	c := &checkpoint{version: new(version)}
+	c.landmark, b = decodeLandmark(b), b[landmarkBytes:]
 	next := func() (n uint64) {
 		n, b = le.Uint64(b), b[8:]
 		return n
 	}
-	v.oldest, v.buckets, v.liveBytes, v.treeEnd, v.undoEnd = next(), int64(next()), int64(next()), next(), next()
-	if len(b) > 0 {
-		v.importing = &Progress{Lowest: next(), Highest: next()}
-		for ; len(b) > 0; b = b[9:] {
-			v.importing.Missing = append(v.importing.Missing, proof.Prefix{Bits: le.Uint64(b), Len: b[8]})
+	pages = salt(next())
+	c.oldest, c.buckets, c.liveBytes, c.treeEnd, c.undoEnd = next(), int64(next()), int64(next()), next(), next()
+	for _, listed := range []*[]segmentRef{&c.tree, &c.undo} {
+		for range next() {
+			*listed = append(*listed, segmentRef{next(), next(), salt(next())})
 		}
 	}
-	return v, nil
+	if len(b) > 0 {
+		c.importing = &Progress{Lowest: next(), Highest: next()}
+		for ; len(b) > 0; b = b[9:] {
+			c.importing.Missing = append(c.importing.Missing, proof.Prefix{Bits: le.Uint64(b), Len: b[8]})
+		}
+	}
+	return c, pages, nil
 }
 
 // save replaces the checkpoint file and returns its size.
-func (v *version) save(fs vfs.FS, dir string) (int64, error) {
+func (c *checkpoint) save(fs vfs.FS, dir string) (int64, error) {
 	draft := fs.PathJoin(dir, checkpointName+".new")
 	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
-	w := checkpointWriter{file: file}
+	w, pages := checkpointWriter{file: file, salt: headerSalt}, newSalt()
 	w.out.begin()
-	w.out.b = v.appendHeader(w.out.b)
+	w.out.b = c.appendHeader(w.out.b, pages)
 	w.out.end()
-	w.pages(&v.root)
+	w.flush()
+	w.salt = pages
+	w.pages(&c.root)
 	w.flush()
 	// The first sync of the directory is for new segments, which must be there
 	// whenever the new checkpoint is.
@@ -84,6 +109,7 @@ func (v *version) save(fs vfs.FS, dir string) (int64, error) {
 
 type checkpointWriter struct {
 	file   vfs.File
+	salt   salt
 	out    records
 	offset uint64
 	err    error
@@ -106,7 +132,7 @@ func (w *checkpointWriter) pages(r *ref) {
 
 func (w *checkpointWriter) flush() {
 	w.out.sum()
-	w.out.place(w.offset)
+	w.out.place(w.salt, w.offset)
 	w.offset += uint64(len(w.out.b))
 	if w.err == nil {
 		_, w.err = w.file.Write(w.out.b)
@@ -114,34 +140,41 @@ func (w *checkpointWriter) flush() {
 	w.out.b = w.out.b[:0]
 }
 
-// loadCheckpoint returns the checkpoint and its size, or nil if there is none.
-func loadCheckpoint(fs vfs.FS, dir string) (*version, int64, error) {
+// loadCheckpoint returns the checkpoint and its size.
+func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
 	path := fs.PathJoin(dir, checkpointName)
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, 0, nil
-	} else if err != nil {
+		return nil, 0, corrupt("%s is missing", path)
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	defer file.Close()
-	r := checkpointReader{in: bufio.NewReaderSize(file, 64<<10), path: path}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	r := checkpointReader{in: bufio.NewReaderSize(file, 64<<10), path: path, size: uint64(info.Size()), salt: headerSalt}
 	header, err := r.next()
 	if err != nil {
 		return nil, 0, err
 	}
-	v, err := decodeCheckpoint(header)
+	c, pages, err := decodeCheckpoint(header)
 	if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", path, err)
 	}
-	err = r.pages(&v.root)
-	return v, int64(r.offset), err
+	r.salt = pages
+	err = r.pages(&c.root)
+	return c, int64(r.offset), err
 }
 
 type checkpointReader struct {
-	in     *bufio.Reader
-	path   string
-	offset uint64
-	space  scratch
+	in           *bufio.Reader
+	path         string
+	salt         salt
+	offset, size uint64
+	space        scratch
 }
 
 func (r *checkpointReader) pages(at *ref) error {
@@ -161,11 +194,11 @@ func (r *checkpointReader) pages(at *ref) error {
 
 func (r *checkpointReader) next() ([]byte, error) {
 	frame, err := r.in.Peek(frameBytes)
-	if err == nil && plausible(recordSize(frame)) {
+	if err == nil && uint64(recordSize(frame)) <= r.size-r.offset {
 		r.space.reset()
 		record := r.space.take(recordSize(frame))
 		_, err = io.ReadFull(r.in, record)
-		if body, intact := contentsOf(record, r.offset); err == nil && intact {
+		if body, intact := r.salt.contentsOf(record, r.offset); err == nil && intact {
 			r.offset += uint64(len(record))
 			return body, nil
 		}
@@ -173,5 +206,5 @@ func (r *checkpointReader) next() ([]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, err
 	}
-	return nil, corrupt("bad record at byte %d of %s", r.offset, r.path)
+	return nil, corrupt("the record at byte %d of %s is not the one that was written there", r.offset, r.path)
 }

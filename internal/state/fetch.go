@@ -72,9 +72,9 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 	for rest := f.wanted; len(rest) > 0; {
 		n, size := span(rest, readGapBytes)
 		first := rest[0].at.offset()
-		data, err := tree.readBytes(first, space.take(size))
+		data, salt, err := tree.readBytes(first, space.take(size))
 		for _, w := range rest[:n] {
-			body, ok := contentsOf(data[min(len(data), int(w.at.offset()-first)):], w.at.offset())
+			body, ok := salt.contentsOf(data[min(len(data), int(w.at.offset()-first)):], w.at.offset())
 			if err == nil && !ok { // in the next segment, larger than its hint, or damaged
 				body, err = tree.read(w.at, space)
 			}

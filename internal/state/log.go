@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sort"
 	"strconv"
@@ -41,58 +42,101 @@ type log struct {
 
 type segment struct {
 	start  uint64
+	salt   salt
 	file   vfs.File
 	size   atomic.Uint64
 	synced uint64 // belongs to whoever calls sync
 }
 
-// openLog opens the segments below end and removes the others, which were
-// written after the last checkpoint.
-func openLog(fs vfs.FS, dir, suffix string, end, minSegmentBytes uint64) (*log, error) {
+// segmentRef is what a checkpoint knows of a segment.
+type segmentRef struct {
+	start, size uint64
+	salt        salt
+}
+
+// openLog opens the segments that a checkpoint lists. It changes nothing on disk.
+func openLog(fs vfs.FS, dir, suffix string, listed []segmentRef, end, minSegmentBytes uint64) (*log, error) {
 	l := &log{fs: fs, dir: dir, suffix: suffix, minSegmentBytes: minSegmentBytes}
 	l.segments.Store(new([]*segment))
 	l.end.Store(max(end, 1))
-	names, err := fs.List(dir)
-	slices.Sort(names)
-	for _, name := range names {
-		digits, ours := strings.CutSuffix(name, suffix)
-		start, parseErr := strconv.ParseUint(digits, 16, 64)
-		switch {
-		case err != nil || !ours || parseErr != nil:
-		case start >= end:
-			err = fs.Remove(l.path(start))
-		default:
-			err = l.reopen(start)
+	for _, r := range listed {
+		if err := l.reopen(r); err != nil {
+			return nil, errors.Join(err, l.close())
 		}
 	}
-	if err != nil {
-		return nil, errors.Join(err, l.close())
-	}
 	return l, nil
+}
+
+// removeUnlisted removes the segments that were written after the checkpoint,
+// or that it no longer needs.
+func (l *log) removeUnlisted() error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		start, ours := segmentStart(name, l.suffix)
+		if !ours {
+			continue
+		}
+		if s := l.segmentAt(start); s != nil && s.start == start {
+			continue
+		}
+		if err := l.fs.Remove(l.path(start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func segmentStart(name, suffix string) (start uint64, ok bool) {
+	digits, ok := strings.CutSuffix(name, suffix)
+	start, err := strconv.ParseUint(digits, 16, 64)
+	return start, ok && err == nil && len(digits) == 16
+}
+
+// between lists the segments that hold the records from one offset up to another.
+func (l *log) between(from, to uint64) (listed []segmentRef) {
+	for _, s := range *l.segments.Load() {
+		end := min(s.start+s.size.Load(), to)
+		if end > max(s.start, from) {
+			listed = append(listed, segmentRef{s.start, end - s.start, s.salt})
+		}
+	}
+	return listed
 }
 
 func (l *log) path(start uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", start, l.suffix))
 }
 
-func (l *log) reopen(start uint64) error {
-	file, err := l.fs.Open(l.path(start))
+func (l *log) reopen(r segmentRef) error {
+	file, err := l.fs.Open(l.path(r.start))
+	if errors.Is(err, os.ErrNotExist) {
+		return corrupt("%s is missing", l.path(r.start))
+	}
 	if err != nil {
 		return err
 	}
-	s := l.add(start, file)
+	s := l.add(r.start, r.salt, file)
 	info, err := file.Stat()
-	if err == nil {
-		s.synced = uint64(info.Size())
-		s.size.Store(s.synced)
+	if err != nil {
+		return err
 	}
-	return err
+	if uint64(info.Size()) < r.size {
+		return corrupt("%s has %d bytes of the %d that were saved", l.path(r.start), info.Size(), r.size)
+	}
+	// Whatever follows was written after the checkpoint, and is never read.
+	s.synced = r.size
+	s.size.Store(r.size)
+	return nil
 }
 
-func (l *log) add(start uint64, file vfs.File) *segment {
+func (l *log) add(start uint64, salt salt, file vfs.File) *segment {
 	// The kernel's own read-ahead takes neighbouring buckets for a scan.
 	vfs.RandomReadsOption.Apply(file)
-	s := &segment{start: start, file: file}
+	s := &segment{start: start, salt: salt, file: file}
 	all := append(slices.Clone(*l.segments.Load()), s)
 	l.segments.Store(&all)
 	return s
@@ -114,7 +158,7 @@ func (l *log) append(r *records) (base uint64, err error) {
 		return 0, l.failed
 	}
 	base = l.end.Load()
-	r.place(base)
+	r.place(l.open.salt, base)
 	if _, err := l.open.file.Write(r.b); err != nil {
 		l.failed = writeFailed(err)
 		return 0, l.failed
@@ -134,7 +178,7 @@ func (l *log) makeRoom() error {
 	if err != nil {
 		return writeFailed(err)
 	}
-	l.open = l.add(start, file)
+	l.open = l.add(start, newSalt(), file)
 	l.end.Store(start)
 	return nil
 }
@@ -142,32 +186,44 @@ func (l *log) makeRoom() error {
 // read returns the contents of a record, once they have passed their checksum.
 func (l *log) read(a address, space *scratch) ([]byte, error) {
 	offset := a.offset()
-	record, err := l.readBytes(offset, space.take(a.sizeHint()))
+	record, salt, err := l.readBytes(offset, space.take(a.sizeHint()))
 	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
-		record, err = l.readBytes(offset, space.take(recordSize(record)))
+		record, salt, err = l.readBytes(offset, space.take(recordSize(record)))
 	}
 	if err != nil {
 		return nil, err
 	}
-	if body, ok := contentsOf(record, offset); ok {
-		return body, nil
+	body, intact := salt.contentsOf(record, offset)
+	if !intact {
+		return nil, l.badRecord(offset)
 	}
-	return nil, corrupt("bad record at offset %016x of the %s files in %s", offset, l.suffix, l.dir)
+	return body, nil
 }
 
-// readBytes fills as much of b as one segment can.
-func (l *log) readBytes(offset uint64, b []byte) ([]byte, error) {
+func (l *log) badRecord(offset uint64) error {
+	s := l.segmentAt(offset)
+	if s == nil {
+		return corrupt("no %s file in %s holds offset %016x", l.suffix, l.dir, offset)
+	}
+	return corrupt("the record at byte %d of %s is not the one that was written there", offset-s.start, l.path(s.start))
+}
+
+// readBytes fills as much of b as one segment can, and returns that segment's salt.
+func (l *log) readBytes(offset uint64, b []byte) ([]byte, salt, error) {
 	s := l.segmentAt(offset)
 	if s == nil && l.closed.Load() {
-		return nil, errClosed
-	} else if s == nil {
-		return nil, nil
+		return nil, 0, errClosed
 	}
-	n, err := s.file.ReadAt(b, int64(offset-s.start))
+	if s == nil {
+		return nil, 0, nil
+	}
+	// The tail that a crash left in the file may reach into the next segment's offsets.
+	left := max(int64(s.size.Load())-int64(offset-s.start), 0)
+	n, err := s.file.ReadAt(b[:min(int64(len(b)), left)], int64(offset-s.start))
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("reading the state: %w", err)
+		return nil, 0, fmt.Errorf("reading the state: %w", err)
 	}
-	return b[:n], nil
+	return b[:n], s.salt, nil
 }
 
 func (l *log) prefetch(offset uint64, size int) {
@@ -222,7 +278,7 @@ func (l *log) trim(floor uint64) (err error) {
 	l.segments.Store(&kept)
 	l.mu.Unlock()
 	for _, s := range all[:n] {
-		err = errors.Join(err, s.file.Close(), l.fs.Remove(l.path(s.start)))
+		err = errors.Join(err, s.file.Close(), l.fs.RemoveAll(l.path(s.start)))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -61,11 +62,33 @@ func (r *records) sum() {
 	}
 }
 
-// place mixes each record's offset into its checksum, so that good bytes in the
-// wrong place fail too.
-func (r *records) place(base uint64) {
+// salt is a random number that names one file for as long as it exists. A file
+// is written once, from start to end, so a salt and an offset name exactly one
+// record of all that any node has ever written. Both are mixed into the record's
+// checksum, and the reader knows both beforehand: the offset from the record's
+// parent, and the salt from the checkpoint. So a record that is intact but stale,
+// misplaced or another node's fails like a damaged one.
+type salt uint64
+
+func newSalt() salt {
+	var b [8]byte
+	rand.Read(b[:])
+	return salt(le.Uint64(b[:]))
+}
+
+// mask is what the checksum of the record at an offset is XORed with. It is the
+// output function of SplitMix64, in which every bit depends on all of the input.
+func (s salt) mask(offset uint64) uint32 {
+	x := uint64(s) + offset
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return uint32(x ^ x>>31)
+}
+
+// place binds each record's checksum to its file and its offset.
+func (r *records) place(s salt, base uint64) {
 	for at := 0; at < len(r.b); at += recordSize(r.b[at:]) {
-		le.PutUint32(r.b[at:], le.Uint32(r.b[at:])^uint32(base+uint64(at)))
+		le.PutUint32(r.b[at:], le.Uint32(r.b[at:])^s.mask(base+uint64(at)))
 	}
 }
 
@@ -74,12 +97,12 @@ func recordSize(frame []byte) int { return int(le.Uint32(frame[4:])) }
 func plausible(size int) bool { return size >= frameBytes && size <= maxRecordBytes }
 
 // contentsOf checks the record at the start of bytes that were read at an offset.
-func contentsOf(b []byte, offset uint64) (body []byte, intact bool) {
-	if len(b) < frameBytes || !plausible(recordSize(b)) || recordSize(b) > len(b) {
+func (s salt) contentsOf(b []byte, offset uint64) (body []byte, intact bool) {
+	if len(b) < frameBytes || recordSize(b) < frameBytes || recordSize(b) > len(b) {
 		return nil, false
 	}
 	b = b[:recordSize(b)]
-	return b[frameBytes:], le.Uint32(b)^uint32(offset) == crc32.Checksum(b[4:], castagnoli)
+	return b[frameBytes:], le.Uint32(b)^s.mask(offset) == crc32.Checksum(b[4:], castagnoli)
 }
 
 func corrupt(format string, args ...any) error {

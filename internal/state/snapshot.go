@@ -26,10 +26,13 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	}
 	w.scanning = true
 	w.exportLeftmost(c, n, min(maxBytes, proof.MaxChunkBytes))
-	if w.err == nil && (c.Prefix.Len > proof.MaxPrefixBits || len(c.Entries) > proof.MaxChunkBytes) {
+	if w.err != nil {
+		return nil, w.err
+	}
+	if c.Prefix.Len > proof.MaxPrefixBits || len(c.Entries) > proof.MaxChunkBytes {
 		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)
 	}
-	return c, w.err
+	return c, nil
 }
 
 // exportLeftmost adds a subtree to an empty chunk, or narrows the chunk to the

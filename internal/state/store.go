@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +16,12 @@ import (
 	"github.com/tessel-network/tessel/internal/durable"
 )
 
-const defaultMemoryBytes = 192 << 20
+const (
+	defaultMemoryBytes = 192 << 20
+
+	treeSuffix = ".tree"
+	undoSuffix = ".undo"
+)
 
 // limits shape the tree and its files.
 type limits struct {
@@ -124,22 +131,53 @@ func (s *Store) load() error {
 	if err := s.loadSpilling(); err != nil {
 		return err
 	}
+	if err := createIfNew(fs, dir); err != nil {
+		return err
+	}
 	c, size, err := loadCheckpoint(fs, dir)
 	if err != nil {
 		return err
 	}
-	if c == nil {
-		c = emptyVersion(s.options.Genesis)
+	if c.block == (chain.Ref{}) {
+		c.block = s.options.Genesis
 	}
-	if s.tree, err = openLog(fs, dir, ".tree", c.treeEnd, s.limits.segmentBytes); err != nil {
+	if err := s.openLogs(c); err != nil {
 		return err
 	}
-	if s.undo, err = openLog(fs, dir, ".undo", c.undoEnd, s.limits.segmentBytes); err != nil {
-		return errors.Join(err, s.tree.close())
-	}
-	s.head, s.savedBytes = c, size
+	s.head, s.savedBytes = c.version, size
 	s.saved = withoutTree(s.head)
 	s.growthBytes.Store(c.liveBytes / int64(c.block.Height+1))
+	return nil
+}
+
+// createIfNew gives a directory without segments its first checkpoint. So one
+// that has segments and no checkpoint has lost it.
+func createIfNew(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	if err != nil || slices.Contains(names, checkpointName) {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, treeSuffix) || strings.HasSuffix(name, undoSuffix) {
+			return nil
+		}
+	}
+	return Reset(fs, dir)
+}
+
+func (s *Store) openLogs(c *checkpoint) (err error) {
+	fs, dir := s.options.FS, s.options.Dir
+	s.tree, err = openLog(fs, dir, treeSuffix, c.tree, c.treeEnd, s.limits.segmentBytes)
+	if err != nil {
+		return err
+	}
+	s.undo, err = openLog(fs, dir, undoSuffix, c.undo, c.undoEnd, s.limits.segmentBytes)
+	if err != nil {
+		return errors.Join(err, s.tree.close())
+	}
+	if err := errors.Join(s.tree.removeUnlisted(), s.undo.removeUnlisted()); err != nil {
+		return errors.Join(err, s.tree.close(), s.undo.close())
+	}
 	return nil
 }
 
@@ -156,14 +194,16 @@ func withoutTree(v *version) *version {
 
 // Reset empties the state in a directory that is not open.
 func Reset(fs vfs.FS, dir string) error {
-	// Without a checkpoint, Open removes every segment.
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	if err := removeDurably(fs, dir, spillingName); err != nil {
 		return err
 	}
-	return removeDurably(fs, dir, checkpointName)
+	// Open fills in the genesis block, and removes the segments.
+	empty := checkpoint{version: emptyVersion(chain.Ref{})}
+	_, err := empty.save(fs, dir)
+	return err
 }
 
 // Close flushes and closes. Views that are still open then fail.

@@ -224,14 +224,16 @@ func (s *Store) checkpoint(v *version, switches int) error {
 	if err := errors.Join(s.tree.sync(), s.undo.sync()); err != nil {
 		return err
 	}
-	size, err := v.save(s.options.FS, s.options.Dir)
+	undoFloor := min(mark.from, v.undoEnd)
+	c := checkpoint{v, s.tree.between(v.treeFloor(), v.treeEnd), s.undo.between(undoFloor, v.undoEnd)}
+	size, err := c.save(s.options.FS, s.options.Dir)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.saved, s.savedBytes = withoutTree(v), size
 	if s.switches == switches {
-		s.undoFloor = min(mark.from, v.undoEnd)
+		s.undoFloor = undoFloor
 	}
 	floor := pin{min(v.treeFloor(), s.head.treeFloor()), s.undoFloor}
 	for p := range s.pins {
