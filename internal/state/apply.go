@@ -122,12 +122,15 @@ func (s *Store) checked(v *version, window []Block, keepUndo bool, cleanBytes in
 		if roots[i].hash == b.Root {
 			continue
 		}
-		if next = nil; i > 0 {
-			if next, err = s.checked(v, window[:i], keepUndo, 0); err != nil {
-				return next, err
-			}
+		verdict := &WrongRootError{b.Ref, b.Root, roots[i].hash}
+		if i == 0 {
+			return nil, s.blame(v, pathsOf(b.Diff), verdict)
 		}
-		return next, &WrongRootError{b.Ref, b.Root, roots[i].hash}
+		parent, err := s.checked(v, window[:i], keepUndo, 0)
+		if err != nil {
+			return parent, err
+		}
+		return parent, s.blame(parent, pathsOf(b.Diff), verdict)
 	}
 	return s.name(next, v, window, roots, keepUndo)
 }
@@ -138,7 +141,7 @@ func (s *Store) name(v, parent *version, blocks []Block, roots []hashedMoment, k
 	if !keptUndo {
 		v.nameFinal(last)
 		s.noteGrowth(parent, v)
-	} else if err := v.plantWithin(s.undo, parent, blocks, roots); err != nil {
+	} else if err := v.plantWithin(s.undo, blocks, roots); err != nil {
 		return nil, err
 	}
 	v.block = last
@@ -184,10 +187,11 @@ func (s *Store) newUpdate(v *version) *update {
 	return u
 }
 
-// sweep prepares the update to read about so much besides what it writes to.
-func (u *update) sweep(v *version, bytes int64) {
+// sweep prepares the update to read about so many bytes of a tree, besides what
+// it writes to.
+func (u *update) sweep(treeBytes, bytes int64) {
 	if bytes > maxTaskBytes {
-		u.sweepDepth = bits.Len64(uint64(v.liveBytes / maxTaskBytes))
+		u.sweepDepth = bits.Len64(uint64(treeBytes / maxTaskBytes))
 	}
 }
 

@@ -46,7 +46,8 @@ func (s *Store) rewound(v *version, height uint64) (*version, error) {
 	u := s.newUpdate(v)
 	u.rewindTo = &mark
 	// Undoing a write reads a bucket, which is many times its undo record.
-	u.sweep(v, 16*int64(v.undoEnd-mark.from))
+	undoBytes := int64(v.undoEnd - mark.from)
+	u.sweep(max(v.liveBytes, undoBytes), 16*undoBytes)
 	next, _, err := s.derive(v, u, nil)
 	if err != nil {
 		return nil, err

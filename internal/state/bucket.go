@@ -22,7 +22,7 @@ const (
 	// bucketOverheadBytes is a typical bucket's record without its entries,
 	// together with its ref.
 	bucketOverheadBytes = frameBytes + bucketHeaderBytes + groups*33 + refBytes
-	bucketHeaderBytes   = 8 + 4 + 1 + 1 + 1 // older record, size, count, groups present, groups of one key
+	bucketHeaderBytes   = 8 + 4 + 1 + 1 + 1 + 1 // older record, size, count, deletions, groups present, groups of one key
 )
 
 // entry is a key and its value. In a patch or an undo record a nil value
@@ -73,16 +73,17 @@ func findEntry(run, key []byte) (value []byte, found bool) {
 type bucketHeader struct {
 	older          address
 	size, count    int // of the whole bucket's entries
+	deletions      int // in this patch and the older ones, at most
 	present, alone uint8
 }
 
 func (h bucketHeader) append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(h.older)), uint32(h.size))
-	return append(b, byte(h.count), h.present, h.alone)
+	return append(b, byte(h.count), byte(h.deletions), h.present, h.alone)
 }
 
 func cutBucketHeader(b []byte) (h bucketHeader, rest []byte) {
-	return bucketHeader{address(le.Uint64(b)), int(le.Uint32(b[8:])), int(b[12]), b[13], b[14]}, b[bucketHeaderBytes:]
+	return bucketHeader{address(le.Uint64(b)), int(le.Uint32(b[8:])), int(b[12]), int(b[13]), b[14], b[15]}, b[bucketHeaderBytes:]
 }
 
 func cutGroup(b []byte) (hash *chain.Hash, run, rest []byte) {
@@ -94,6 +95,7 @@ func cutGroup(b []byte) (hash *chain.Hash, run, rest []byte) {
 // into the scratch space that it was read to.
 type bucket struct {
 	size, count int
+	deletions   int
 	records     int
 	base        address // of the oldest record, if there are patches
 	groups      [groups]group
@@ -110,7 +112,7 @@ func (b *bucket) decode(records *bucketRecords) {
 	for *b = (bucket{}); b.records < len(records) && records[b.records] != nil; b.records++ {
 		h, rest := cutBucketHeader(records[b.records])
 		if b.records == 0 {
-			b.size, b.count = h.size, h.count
+			b.size, b.count, b.deletions = h.size, h.count, h.deletions
 		}
 		b.base = cmp.Or(h.older, b.base)
 		for left := h.present; left != 0; left &= left - 1 {
@@ -163,9 +165,19 @@ func (g *group) entries(all []entry) []entry {
 	return all[:start+len(slices.DeleteFunc(all[start:], func(e entry) bool { return e.value == nil }))]
 }
 
-func hasKey(entries []entry, key []byte) bool {
-	return slices.ContainsFunc(entries, func(e entry) bool { return bytes.Equal(e.key, key) })
+// entries appends the bucket's entries, in no order.
+func (b *bucket) entries(all []entry) []entry {
+	for g := range b.groups {
+		all = b.groups[g].entries(all)
+	}
+	return all
 }
+
+func indexOfKey(entries []entry, key []byte) int {
+	return slices.IndexFunc(entries, func(e entry) bool { return bytes.Equal(e.key, key) })
+}
+
+func hasKey(entries []entry, key []byte) bool { return indexOfKey(entries, key) >= 0 }
 
 // lookUp reads only as many of a bucket's records as it takes to find a key.
 func lookUp(tree *log, r *ref, path *chain.Hash, key []byte, space *scratch) ([]byte, error) {

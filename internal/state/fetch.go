@@ -46,9 +46,17 @@ func (f *fetcher) add(newest address) {
 	f.buckets = append(f.buckets, bucketRecords{})
 }
 
-// run reads every bucket's newest record, then the ones that those name, and so on.
-func (f *fetcher) run(tree *log, space *scratch) error {
+// run reads every bucket's newest record, then the ones that those name, and so
+// on. Before each round it asks weigh whether it may hold so many bytes.
+func (f *fetcher) run(tree *log, space *scratch, weigh func(bytes int) error) error {
+	bytes := 0
 	for age := 0; len(f.wanted) > 0; age++ {
+		for _, w := range f.wanted {
+			bytes += w.at.sizeHint()
+		}
+		if err := weigh(bytes); err != nil {
+			return err
+		}
 		slices.SortFunc(f.wanted, func(a, b wantedRecord) int { return cmp.Compare(a.at, b.at) })
 		for _, w := range f.wanted {
 			f.scan.reach(w.at)
@@ -65,6 +73,16 @@ func (f *fetcher) run(tree *log, space *scratch) error {
 		f.wanted = older
 	}
 	return nil
+}
+
+// readBuckets reads a few buckets together, given their newest records.
+func readBuckets(tree *log, newest []address, space *scratch) ([]bucketRecords, error) {
+	var f fetcher
+	for _, at := range newest {
+		f.add(at)
+	}
+	err := f.run(tree, space, func(int) error { return nil })
+	return f.buckets, err
 }
 
 func (f *fetcher) round(tree *log, space *scratch, age int) error {

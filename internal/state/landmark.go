@@ -76,13 +76,13 @@ func (l *landmark) plant(undo *log, within *mark) ([skipLevels]address, error) {
 	return back, err
 }
 
-// plantWithin writes the landmarks of all but the last of the blocks that made a
-// version of its parent.
-func (v *version) plantWithin(undo *log, parent *version, blocks []Block, roots []hashedMoment) (err error) {
+// plantWithin writes the landmarks of all but the last of the blocks of the
+// window that made a version.
+func (v *version) plantWithin(undo *log, blocks []Block, roots []hashedMoment) (err error) {
 	within := mark{from: v.back[0].offset(), to: v.undoEnd}
 	for i := 0; err == nil && i < len(blocks)-1; i++ {
 		within.place = int32(i)
-		l := landmark{blocks[i].Ref, ref{hash: roots[i].hash, keys: roots[i].keys, isPage: parent.root.isPage}, v.back}
+		l := landmark{blocks[i].Ref, ref{hash: roots[i].hash, keys: roots[i].keys, isPage: true}, v.back}
 		v.back, err = l.plant(undo, &within)
 	}
 	v.undoEnd = undo.end.Load()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sort"
@@ -148,6 +149,9 @@ func (l *log) append(r *records) (base uint64, err error) {
 	if len(r.b) == 0 {
 		return 0, nil
 	}
+	if r.largest > maxRecordBytes {
+		return 0, fmt.Errorf("a record of %d bytes could not be read back from the state; this is a bug, and the disk is sound", r.largest)
+	}
 	r.sum()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -224,6 +228,36 @@ func (l *log) readBytes(offset uint64, b []byte) ([]byte, salt, error) {
 		return nil, 0, fmt.Errorf("reading the state: %w", err)
 	}
 	return b[:n], s.salt, nil
+}
+
+// verify checks the records from an offset on, about so many bytes of them, and
+// returns the offset of the next.
+func (l *log) verify(offset uint64, bytes int) (next uint64, err error) {
+	space := spaces.Get().(*scratch)
+	defer spaces.Put(space)
+	space.reset()
+	ahead := l.between(offset, math.MaxUint64)
+	if len(ahead) == 0 {
+		return math.MaxUint64, nil
+	}
+	offset = max(offset, ahead[0].start)
+	data, salt, err := l.readBytes(offset, space.take(bytes))
+	if err != nil {
+		return offset, err
+	}
+	for next = offset; ; {
+		body, intact := salt.contentsOf(data[next-offset:], next)
+		if !intact {
+			break
+		}
+		next += uint64(frameBytes + len(body))
+	}
+	if next > offset {
+		return next, nil
+	}
+	// The first record is damaged, or longer than what was read.
+	body, err := l.read(addressOf(offset, frameBytes), space)
+	return offset + uint64(frameBytes+len(body)), err
 }
 
 func (l *log) prefetch(offset uint64, size int) {

@@ -85,7 +85,7 @@ func (b *modelBlock) after(height uint64) (blocks []Block) {
 }
 
 // tiny makes a few hundred keys into a deep tree in many segments.
-var tiny = limits{bucketEntries: 3, bucketBytes: 300, patches: maxPatches, regrown: 4096, segmentBytes: 4 << 10, checkpointBytes: 4 << 20}
+var tiny = limits{bucketEntries: 3, bucketBytes: 300, patches: maxPatches, taskBytes: 16 << 10, segmentBytes: 4 << 10, checkpointBytes: 4 << 20}
 
 func openTiny(t tb, fs vfs.FS) *Store {
 	t.Helper()

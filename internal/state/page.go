@@ -49,7 +49,14 @@ type ref struct {
 	count  uint8 // of the refs at first, and hasQuarters
 }
 
-var emptyTree = ref{era: noEra}
+// emptyTree is a page over two empty buckets. So the root is a page at every
+// height, and only refs within a page ever change their kind.
+func emptyTree() ref {
+	half := ref{depth: 1, era: noEra}
+	root := ref{isPage: true, era: noEra}
+	root.hold(page{half, half})
+	return root
+}
 
 func eraOf(a address) uint32 { return uint32(a.offset() >> eraBits) }
 

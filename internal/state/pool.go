@@ -11,6 +11,9 @@ const (
 	// state does not fit in memory. maxTasks bounds the memory of them all.
 	tasksPerWorker = 4
 	maxTasks       = 32
+	// budgetBytesPerTask of the memory budget allow one task. Tasks come near
+	// their limits only when values are very large.
+	budgetBytesPerTask = 6 << 20
 	// maxIdleTaskBytes lets the buffers of an unusually large task go.
 	maxIdleTaskBytes = 4 << 20
 )
@@ -23,8 +26,9 @@ type pool struct {
 	idle  []*task
 }
 
-func newPool(workers int) *pool {
-	return &pool{turns: make(chan struct{}, min(workers*tasksPerWorker, maxTasks))}
+func newPool(workers, memoryBytes int) *pool {
+	size := min(workers*tasksPerWorker, maxTasks, max(memoryBytes/budgetBytesPerTask, tasksPerWorker))
+	return &pool{turns: make(chan struct{}, size)}
 }
 
 func (p *pool) size() int { return cap(p.turns) }
@@ -41,31 +45,36 @@ func (p *pool) take(u *update) (t *task) {
 	p.mu.Unlock()
 	if t == nil {
 		t = new(task)
+		t.reset()
 	}
-	t.update = u
-	t.timelines.reset()
-	t.space.reset()
-	t.ahead.reset()
-	t.ahead.scan = u.scan
-	t.pages, t.pagesSeen, t.bucketsSeen = t.pages[:0], 0, 0
-	t.out.reset()
-	t.undone.reset()
-	t.changes = t.changes[:0]
-	t.buckets, t.liveBytes, t.movedBytes = 0, 0, 0
+	t.update, t.ahead.scan, t.waited = u, u.scan, false
 	return t
 }
 
-func (p *pool) put(t *task) {
+// reset forgets the task's last piece of work, finished or not.
+func (t *task) reset() {
 	// Whatever points into an old tree or window would keep it alive.
 	clear(t.writes)
 	clear(t.level)
 	clear(t.placed)
 	clear(t.owed)
-	t.owed = t.owed[:0]
 	clear(t.pages)
 	clear(t.values)
+	t.writes, t.level, t.placed, t.owed, t.pages = t.writes[:0], t.level[:0], t.placed[:0], t.owed[:0], t.pages[:0]
 	t.drafts, t.items, t.entries, t.overwritten = wiped(t.drafts), wiped(t.items), wiped(t.entries), wiped(t.overwritten)
-	t.update, t.reverse, t.writes, t.placed = nil, nil, t.writes[:0], t.placed[:0]
+	t.reverse, t.changes = nil, t.changes[:0]
+	t.timelines.reset()
+	t.space.reset()
+	t.ahead.reset()
+	t.out.reset()
+	t.undone.reset()
+	t.pagesSeen, t.bucketsSeen = 0, 0
+	t.grown, t.movedBytes = growth{}, 0
+}
+
+func (p *pool) put(t *task) {
+	t.reset()
+	t.update, t.ahead.scan = nil, nil
 	if cap(t.out.b)+cap(t.undone.b)+cap(t.space.b)+cap(t.hashes)*len(chain.Hash{}) <= maxIdleTaskBytes {
 		p.mu.Lock()
 		p.idle = append(p.idle, t)

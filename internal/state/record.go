@@ -9,9 +9,12 @@ import (
 
 const (
 	frameBytes = 4 + 4 // checksum, length of the whole record
-	// maxRecordBytes keeps a damaged length from driving an allocation. The
-	// largest real record is the undo of one block's writes to one bucket.
-	maxRecordBytes = 8 << 20
+	// maxRecordBytes keeps a damaged length from driving an allocation. A bucket
+	// is within its limits at every height, so its records and undo records have
+	// at most one largest entry, or bucketBytes of smaller ones. A page's undo
+	// record has 544 bytes for each turn of a block (divide.go), and a block is a
+	// few hundred turns at most.
+	maxRecordBytes = 1 << 20
 
 	hintBits = 12
 	hintUnit = 16
@@ -39,8 +42,9 @@ func (a address) from(base uint64) address { return a + address(base<<hintBits) 
 
 // records is a run of framed records on their way to disk.
 type records struct {
-	b     []byte
-	start int
+	b       []byte
+	start   int
+	largest int // of any record so far
 }
 
 func (r *records) begin() {
@@ -51,6 +55,7 @@ func (r *records) begin() {
 // end returns the record's address within the run.
 func (r *records) end() address {
 	size := len(r.b) - r.start
+	r.largest = max(r.largest, size)
 	le.PutUint32(r.b[r.start+4:], uint32(size))
 	return addressOf(uint64(r.start), size)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -24,12 +25,41 @@ func (it *item) after() entry {
 	return it.writes[len(it.writes)-1].entry
 }
 
+// changed says whether the item belongs in a patch. Deleting an absent key changes nothing.
+func (it *item) changed() bool {
+	return len(it.writes) > 0 && (it.before.value != nil || it.after().value != nil)
+}
+
+// load is the bytes and the number of a bucket's entries.
+type load struct{ size, count int }
+
+// replace counts an entry of one size in place of another. An absent one has none.
+func (l *load) replace(before, after int) {
+	l.size += after - before
+	l.count += min(after, 1) - min(before, 1)
+}
+
 // revision is what a window does to one bucket.
 type revision struct {
-	old         *bucket
-	items       []item // of the opened groups, by path
-	opened      uint8  // the other groups stay as they are, unread
-	size, count int
+	old    *bucket
+	items  []item // of the opened groups, by path
+	opened uint8  // the other groups stay as they are, unread
+	load          // at the end of the window
+	// peak is at least the load at every height that can be read afterwards. It
+	// decides whether the bucket splits, so none is overfull at any such height.
+	peak load
+}
+
+// peakSize is the most that an item takes at any height that can be read after the window.
+func (u *update) peakSize(it *item) int {
+	if !u.keepUndo {
+		return it.after().size()
+	}
+	size := it.before.size()
+	for i := range it.writes {
+		size = max(size, it.writes[i].size())
+	}
+	return size
 }
 
 // visitBucket updates a bucket: by a patch, by rewriting it, or by splitting it.
@@ -38,7 +68,7 @@ func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
 	t.bucketsSeen++
 	d := draft{ref: ref{at: old.at, era: old.era, undo: old.undo}}
 	if t.rewinds(old) {
-		if writes, d.undo, err = t.reversal(old, at); err != nil {
+		if writes, d.undo, err = t.reversal(old.undo); err != nil {
 			return err
 		}
 	}
@@ -47,21 +77,39 @@ func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
 		opened |= 1 << bitsAt(&writes[i].path, at.depth, groupBits)
 	}
 	r := t.revise(at.depth, opened, writes)
-	if t.keepUndo {
-		t.addBucketUndo(&d, r.items)
+	t.grown.buckets--
+	t.grown.liveBytes -= liveBytes(t.old.size)
+	before := t.known(&old.hash, old.keys)
+	if t.limits.overfull(r.peak) {
+		first := firstBlock(writes)
+		items := t.revise(at.depth, 1<<groups-1, writes).items
+		t.addSplitUndo(&d, first, items)
+		t.noteChange(&at, false, first, moment{hash: before, keys: old.keys})
+		t.split(d, at, items, first)
+		t.top()[0].hash = before
+		return nil
 	}
-	t.buckets--
-	t.liveBytes -= liveBytes(t.old.size)
-	if t.limits.overfull(r.size, r.count) {
-		t.split(d, at, t.revise(at.depth, 1<<groups-1, writes).items)
-	} else {
-		t.addBucket(d, at, &r)
+	t.addBucketUndo(&d, r.items, beforehand)
+	t.addBucket(d, at, &r)
+	if t.rewinds(old) && len(writes) == 0 {
+		// An empty bucket may stand in for a subtree that was not, and the
+		// hashes above it must be computed again.
+		t.moments = append(t.moments, moment{0, before, old.keys})
 	}
-	t.top()[0].hash = t.known(&old.hash, old.keys)
+	t.top()[0].hash = before
+	t.noteChanges(&at, false, beforehand)
 	if len(writes) == 0 {
 		t.movedBytes += int64(len(t.out.b) - start)
 	}
 	return nil
+}
+
+func firstBlock(writes []write) int32 {
+	first := int32(math.MaxInt32)
+	for i := range writes {
+		first = min(first, writes[i].block)
+	}
+	return first
 }
 
 func liveBytes(entryBytes int) int64 {
@@ -71,25 +119,10 @@ func liveBytes(entryBytes int) int64 {
 	return int64(entryBytes + bucketOverheadBytes)
 }
 
-// reversal returns the writes that undo a bucket's blocks after the mark, and
-// the undo record that is then its newest.
-func (t *task) reversal(old *ref, at position) ([]write, link, error) {
-	before := map[string][]byte{}
-	rest, err := walkUndo(t.undo, old.undo, *t.rewindTo, &t.space, func(body []byte) { overlayEntries(before, body) })
-	t.reverse = t.reverse[:0]
-	for key, value := range before {
-		// A bucket inherits the undo records of the one that it split from.
-		if path := proof.PathOf([]byte(key)); at.holds(&path) {
-			t.reverse = append(t.reverse, write{path, 0, entry{[]byte(key), value}})
-		}
-	}
-	sortWrites(t.reverse)
-	return t.reverse, rest, err
-}
-
 // revise opens some groups of the loaded bucket and joins them with the writes.
 func (t *task) revise(depth int, opened uint8, writes []write) revision {
-	r := revision{old: &t.old, items: t.items[:0], opened: opened, size: t.old.size, count: t.old.count}
+	r := revision{old: &t.old, items: t.items[:0], opened: opened, load: load{t.old.size, t.old.count}}
+	r.peak = r.load
 	for g := range groups {
 		if opened>>g&1 == 0 {
 			continue
@@ -114,8 +147,10 @@ func (t *task) revise(depth int, opened uint8, writes []write) revision {
 			if i == stored {
 				i, r.items = len(r.items), append(r.items, item{path: writes[0].path, before: entry{key: writes[0].key}})
 			}
-			r.change(&r.items[i], writes[:n])
-			writes = writes[n:]
+			it := &r.items[i]
+			it.writes, writes = writes[:n], writes[n:]
+			r.replace(it.before.size(), it.after().size())
+			r.peak.replace(it.before.size(), t.peakSize(it))
 		}
 		sortItems(r.items[first:])
 	}
@@ -139,31 +174,28 @@ func sortItems(items []item) {
 	}
 }
 
-func (r *revision) change(it *item, writes []write) {
-	it.writes = writes
-	before, after := it.before.size(), it.after().size()
-	r.size += after - before
-	r.count += min(after, 1) - min(before, 1)
-}
-
-// split makes as many buckets, and pages above them, as the items need.
-func (t *task) split(d draft, at position, items []item) {
+// split makes as many buckets, and pages above them, as the items need. They
+// count as made by the block first, and keep undo for the blocks after it.
+func (t *task) split(d draft, at position, items []item, first int32) {
 	r := revision{old: &noBucket, items: items, opened: 1<<groups - 1}
 	for i := range items {
-		size := items[i].after().size()
-		r.size, r.count = r.size+size, r.count+min(size, 1)
+		r.replace(0, items[i].after().size())
+		r.peak.replace(0, t.peakSize(&items[i]))
 	}
-	if !t.limits.overfull(r.size, r.count) {
+	if !t.limits.overfull(r.peak) {
+		t.addBucketUndo(&d, items, first)
 		t.addBucket(d, at, &r)
+		t.noteChanges(&at, false, first)
 		return
 	}
-	first := len(t.drafts)
+	mark := t.stackMark()
 	left, right := cutItems(items, at.depth)
-	t.split(d, at.child(0), left)
-	t.split(d, at.child(1), right)
+	t.split(d, at.child(0), left, first)
+	t.split(d, at.child(1), right, first)
 	t.merge()
 	if at.depth%pageBits == 0 {
-		t.makePage(draft{ref: ref{undo: d.undo}, pending: d.pending}, at, first, nil)
+		t.makePage(draft{ref: ref{undo: d.undo}, pending: d.pending}, at, mark, nil)
+		t.noteChanges(&at, true, first)
 	}
 }
 
@@ -213,12 +245,16 @@ type revisedGroup struct {
 // addBucket stacks a bucket's timeline and draft, and encodes its record.
 func (t *task) addBucket(d draft, at position, r *revision) {
 	var revised [groups]revisedGroup
-	items, patchBytes := r.items, 0
+	items, patchBytes, deletions := r.items, 0, r.old.deletions
 	for g := range groups {
 		old, n := &r.old.groups[g], 0
 		for ; n < len(items) && bitsAt(&items[n].path, at.depth, groupBits) == g; n++ {
-			if len(items[n].writes) > 0 {
-				patchBytes += items[n].after().encodedSize()
+			if !items[n].changed() {
+				continue
+			}
+			patchBytes += items[n].after().encodedSize()
+			if items[n].after().value == nil {
+				deletions++
 			}
 		}
 		if r.opened>>g&1 == 0 {
@@ -232,19 +268,24 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 		}
 	}
 	stays := r.old.records > 0 && d.era >= t.cleanBelow
+	// Reading a bucket takes time in the square of the entries in its patches.
+	patchable := stays && deletions <= t.limits.bucketEntries
+	h := bucketHeader{size: r.size, count: r.count}
 	switch {
-	case stays && r.opened == 0:
+	case stays && patchBytes == 0:
 	case r.count == 0:
 		d.at, d.era = 0, noEra
-	case stays && t.keepUndo && t.limits.patches > 0 && solePatchShare*(patchBytes+r.old.patchBytes()) < r.size:
-		d.at, d.pending = t.encodeBucket(cmp.Or(r.old.base, d.at), solePatch, r, &revised), d.pending|needsAddress
-	case stays && !t.keepUndo && r.old.records <= t.limits.patches && 2*patchBytes < r.size:
-		d.at, d.pending = t.encodeBucket(d.at, furtherPatch, r, &revised), d.pending|needsAddress
+	case patchable && t.keepUndo && t.limits.patches > 0 && solePatchShare*(patchBytes+r.old.patchBytes()) < r.size:
+		h.older, h.deletions = cmp.Or(r.old.base, d.at), deletions
+		d.at, d.pending = t.encodeBucket(h, solePatch, r, &revised), d.pending|needsAddress
+	case patchable && !t.keepUndo && r.old.records <= t.limits.patches && 2*patchBytes < r.size:
+		h.older, h.deletions = d.at, deletions
+		d.at, d.pending = t.encodeBucket(h, furtherPatch, r, &revised), d.pending|needsAddress
 	default:
-		d.at, d.era, d.pending = t.encodeBucket(0, wholeBucket, r, &revised), noEra, d.pending|needsAddress
+		d.at, d.era, d.pending = t.encodeBucket(h, wholeBucket, r, &revised), noEra, d.pending|needsAddress
 	}
-	t.buckets++
-	t.liveBytes += liveBytes(r.size)
+	t.grown.buckets++
+	t.grown.liveBytes += liveBytes(r.size)
 	t.addDraft(d, at)
 }
 
@@ -266,8 +307,7 @@ const (
 const solePatchShare = 3
 
 // encodeBucket encodes a patch to an older record, or else the whole bucket.
-func (t *task) encodeBucket(older address, f form, r *revision, revised *[groups]revisedGroup) address {
-	h := bucketHeader{older: older, size: r.size, count: r.count}
+func (t *task) encodeBucket(h bucketHeader, f form, r *revision, revised *[groups]revisedGroup) address {
 	for g := range groups {
 		if f != wholeBucket && r.opened>>g&1 == 1 || f == wholeBucket && revised[g].keys != none || f == solePatch && r.old.groups[g].patched {
 			h.present |= 1 << g
@@ -302,7 +342,7 @@ func (t *task) encodeBucket(older address, f form, r *revision, revised *[groups
 // changedOrAll appends the entries that belong in a patch or a whole bucket.
 func changedOrAll(entries []entry, items []item, patch bool) []entry {
 	for i := range items {
-		if e := items[i].after(); patch && len(items[i].writes) > 0 || !patch && e.value != nil {
+		if e := items[i].after(); patch && items[i].changed() || !patch && e.value != nil {
 			entries = append(entries, e)
 		}
 	}

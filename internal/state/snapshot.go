@@ -55,8 +55,10 @@ func (w *walker) exportLeftmost(c *proof.Chunk, n *node, maxBytes int) bool {
 	return true
 }
 
-// export adds a subtree's entries, and stops as soon as they do not fit.
+// export adds a subtree's entries, and stops as soon as they do not fit. It
+// then lets go of the subtree, whose nodes take many times their entries.
 func (w *walker) export(c *proof.Chunk, n *node, maxBytes int) bool {
+	defer func() { *n = node{} }()
 	if w.unfold(n).entries == nil && n.keys != none {
 		return w.export(c, n.children[0], maxBytes) && w.export(c, n.children[1], maxBytes)
 	}

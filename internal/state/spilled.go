@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sort"
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
@@ -71,10 +72,27 @@ func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version,
 	for range loaders {
 		w.loaders <- new(loader)
 	}
+	next, verdict, err := w.longestValid(v)
+	if err != nil {
+		return nil, err
+	}
+	if verdict == nil {
+		return next, stopped
+	}
+	paths, err := w.pathsOf(len(w.blocks))
+	if err != nil {
+		return next, err
+	}
+	return next, w.store.blame(cmp.Or(next, v), paths, verdict)
+}
+
+// longestValid cuts the window short before its first wrong root, if it has one.
+// It returns the version after the blocks that are left, or nil if none is.
+func (w *spilledWindow) longestValid(v *version) (_ *version, verdict *WrongRootError, _ error) {
 	for len(w.blocks) > 0 {
 		next, roots, err := w.pass(v)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		good := 0
 		for good < len(roots) && roots[good].hash == w.blocks[good].Root {
@@ -83,11 +101,27 @@ func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version,
 		if good == len(roots) {
 			next.nameFinal(w.blocks[good-1].Ref)
 			w.store.noteGrowth(v, next)
-			return next, stopped
+			return next, verdict, nil
 		}
-		stopped, w.blocks = &WrongRootError{w.blocks[good].Ref, w.blocks[good].Root, roots[good].hash}, w.blocks[:good]
+		verdict = &WrongRootError{w.blocks[good].Ref, w.blocks[good].Root, roots[good].hash}
+		w.blocks = w.blocks[:good]
 	}
-	return nil, stopped
+	return nil, verdict, nil
+}
+
+// pathsOf returns the paths that one of the spilled blocks writes to.
+func (w *spilledWindow) pathsOf(block int) (paths []chain.Hash, _ error) {
+	after := sort.Search(len(w.runs), func(i int) bool { return w.runs[i].first > block })
+	l := <-w.loaders
+	if err := l.load(w.spill, w.runs[after-1:after], stretch{0, parts}, block+1); err != nil {
+		return nil, err
+	}
+	for _, p := range l.places {
+		if int(p.block) == block {
+			paths = append(paths, p.path)
+		}
+	}
+	return paths, nil
 }
 
 // fill spills the blocks above a height. If their source fails, that is stopped,
@@ -181,7 +215,7 @@ func (w *spilledWindow) inTurns(u *update, l *loader, refs []ref, at position) (
 			return outcome{}, err
 		}
 		if whole.history != nil {
-			out.history = append(whole.history, out.history[1:]...)
+			out = whole.followedBy(out)
 		}
 		if whole, runs = out, runs[n:]; w.store.saving.TryLock() {
 			err = u.tree.writeBack()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"strings"
@@ -29,10 +30,9 @@ type limits struct {
 	// for their refs, and larger ones more reading and hashing for each write.
 	bucketEntries, bucketBytes int
 	patches                    int // at most maxPatches
-	// To prove a key of the past, all the buckets that its own has since split
-	// into are read. Beyond regrown of them, a stranger could make a young
-	// chain's node read its whole state into memory.
-	regrown      int
+	// A task that would hold more than taskBytes of writes, of records read, or of
+	// hashes and new records is divided. That is twice what tasks are planned for.
+	taskBytes    int
 	segmentBytes uint64
 	// spareBytes of garbage are never cleaned, and checkpoints are at least
 	// checkpointBytes of writing apart, so that a small state is left in peace.
@@ -40,12 +40,15 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches, regrown: 4096,
+	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches, taskBytes: 2 * maxTaskBytes,
 	segmentBytes: 8<<20 - 256<<10, spareBytes: 16 << 20, checkpointBytes: 32 << 20,
 }
 
-func (l *limits) overfull(size, count int) bool {
-	return count > l.bucketEntries || size > l.bucketBytes && count > 1
+func (l *limits) overfull(b load) bool {
+	if b.count > l.bucketEntries {
+		return true
+	}
+	return b.size > l.bucketBytes && b.count > 1
 }
 
 // disk is what an update needs of the store.
@@ -96,9 +99,10 @@ type Store struct {
 	savedBytes   int64       // the size of the last checkpoint
 	failed       error
 
-	spilling    atomic.Bool  // see spillingName
-	spillBytes  atomic.Int64 // of the window under way
-	growthBytes atomic.Int64 // of the live data, for each block of the last window
+	scrubbedBytes atomic.Int64
+	spilling      atomic.Bool  // see spillingName
+	spillBytes    atomic.Int64 // of the window under way
+	growthBytes   atomic.Int64 // of the live data, for each block of the last window
 
 	background
 }
@@ -108,9 +112,10 @@ func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
 
 func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	s := &Store{options: o, pins: map[pin]int{}}
 	s.limits, s.workers = l, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
-	s.tasks = newPool(s.workers)
+	s.tasks = newPool(s.workers, o.MemoryBytes)
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("opening the state: %w", err)
 	}
@@ -182,7 +187,7 @@ func (s *Store) openLogs(c *checkpoint) (err error) {
 }
 
 func emptyVersion(block chain.Ref) *version {
-	return &version{landmark: landmark{block: block, root: emptyTree}, oldest: block.Height, buckets: 1}
+	return &version{landmark: landmark{block: block, root: emptyTree()}, oldest: block.Height, buckets: 2}
 }
 
 // withoutTree lets a version be remembered without keeping its pages alive.
@@ -298,12 +303,13 @@ func (s *Store) release(p pin) {
 
 // Stats are a store's sizes.
 type Stats struct {
-	DiskBytes    int64 // all files
-	UndoBytes    int64 // of those, undo
-	SpillBytes   int64 // of those, a window of blocks that is being replayed
-	LiveBytes    int64 // what the head would take without garbage
-	MemoryBytes  int64 // pages in memory at the last checkpoint
-	WrittenBytes int64 // to the logs, since the state was empty
+	DiskBytes     int64 // all files
+	UndoBytes     int64 // of those, undo
+	SpillBytes    int64 // of those, a window of blocks that is being replayed
+	LiveBytes     int64 // what the head would take without garbage
+	MemoryBytes   int64 // pages in memory at the last checkpoint
+	WrittenBytes  int64 // to the logs, since the state was empty
+	ScrubbedBytes int64 // of the tree, since the store was opened
 }
 
 // Stats reports the store's sizes.
@@ -313,7 +319,8 @@ func (s *Store) Stats() Stats {
 	undo, spill := s.undo.diskBytes(), s.spillBytes.Load()
 	return Stats{
 		DiskBytes: s.tree.diskBytes() + undo + spill + s.savedBytes, UndoBytes: undo, SpillBytes: spill, LiveBytes: s.head.liveBytes,
-		MemoryBytes:  s.savedBytes * refMemoryBytes / refBytes,
-		WrittenBytes: int64(s.tree.end.Load() + s.undo.end.Load()),
+		MemoryBytes:   s.savedBytes * refMemoryBytes / refBytes,
+		WrittenBytes:  int64(s.tree.end.Load() + s.undo.end.Load()),
+		ScrubbedBytes: s.scrubbedBytes.Load(),
 	}
 }

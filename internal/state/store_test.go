@@ -125,26 +125,6 @@ func TestEveryHeightOfALongStallCanBeRead(t *testing.T) {
 	}
 }
 
-func TestAnOldProofThatWouldReadTheWholeStateIsRefusedButItsValueIsNot(t *testing.T) {
-	l := defaultLimits
-	l.regrown = 10
-	s, err := open(Options{FS: vfs.NewMem(), Dir: "state", Inline: true}, l)
-	must(t, err)
-	produce(t, s, puts(0, 2, numbered))
-	for age := 1; age <= provableBlocks; age++ {
-		produce(t, s, puts(age*100, 100, numbered))
-		v, err := s.View(1)
-		must(t, err)
-		if _, _, err := v.Prove(modelKey(1)); errors.Is(err, ErrNotRetained) != (age == provableBlocks) {
-			t.Fatalf("%d blocks later: %v", age, err)
-		}
-		if value, err := v.Get(modelKey(1)); !bytes.Equal(value, numbered(1)) {
-			t.Fatalf("%d blocks later: %q, %v", age, value, err)
-		}
-		v.Close()
-	}
-}
-
 // Keys that share their first 32 bits or more are beyond what handles sort by,
 // and with the largest values each needs a bucket of its own, deep down.
 func TestLargestEntriesWithNearlyEqualPaths(t *testing.T) {

@@ -24,7 +24,7 @@ type task struct {
 
 	// What survey found, in the order in which visit comes to it.
 	ahead                  fetcher
-	pages                  []page
+	pages                  []openedPage
 	bucketsSeen, pagesSeen int
 	waited                 bool // for the disk, to judge by the time
 
@@ -37,8 +37,10 @@ type task struct {
 	entries     []entry
 	overwritten []overwritten
 
-	buckets, liveBytes, movedBytes int64
-	touched                        uint8 // keeps the compiler from dropping the reads that warm a page
+	divisible  bool // see weigh
+	grown      growth
+	movedBytes int64
+	touched    uint8 // keeps the compiler from dropping the reads that warm a page
 }
 
 // draft is a ref that may lack its hash, and whose addresses may be relative
@@ -93,7 +95,18 @@ func (u *unfilled) fill(hashes []chain.Hash) *records {
 }
 
 // work reads all that the task needs, and then updates the subtree.
-func (t *task) work(refs []ref, at position, writes []write) error {
+func (t *task) work(refs []ref, at position, handles []handle) error {
+	if err := t.weigh(len(handles) * taskBytesPerWrite); err != nil {
+		return err
+	}
+	t.writes = t.window.gather(t.writes, handles)
+	writes, size := t.writes, 0
+	for i := range writes {
+		size += len(writes[i].key) + len(writes[i].value)
+	}
+	if err := t.weigh(size); err != nil {
+		return err
+	}
 	if t.atTip() {
 		t.warm(refs, at.depth, writes)
 	}
@@ -101,18 +114,24 @@ func (t *task) work(refs []ref, at position, writes []write) error {
 	if err := t.survey(refs, at.depth, writes); err != nil {
 		return err
 	}
-	if err := t.ahead.run(t.tree, &t.space); err != nil {
+	if err := t.ahead.run(t.tree, &t.space, t.weigh); err != nil {
 		return err
 	}
-	t.waited = time.Since(start) > time.Duration(1+len(t.ahead.buckets))*missTime
+	if time.Since(start) > time.Duration(1+len(t.ahead.buckets))*missTime {
+		t.waited = true
+	}
 	return t.visit(refs, at, writes)
 }
 
 // survey goes the way that visit will, to open its pages and list its buckets.
-func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
-	switch {
-	case len(writes) == 0 && !t.sweepsAny(refs):
+func (t *task) survey(refs []ref, depth int, writes []write) error {
+	if len(writes) == 0 && !t.sweepsAny(refs) {
 		return nil
+	}
+	if err := t.weigh((len(t.pages) + len(t.ahead.buckets)) * taskBytesPerVisit); err != nil {
+		return err
+	}
+	switch {
 	case len(refs) == 1 && !refs[0].isPage:
 		t.ahead.add(refs[0].at)
 		return nil
@@ -120,10 +139,11 @@ func (t *task) survey(refs []ref, depth int, writes []write) (err error) {
 		if refs[0].first == nil {
 			t.scan.reach(refs[0].at)
 		}
-		if refs, err = refs[0].open(t.tree, &t.space); err != nil {
+		p, err := t.openPage(&refs[0], &t.space)
+		if err != nil {
 			return err
 		}
-		t.pages = append(t.pages, refs)
+		t.pages, refs = append(t.pages, p), p.refs
 		// In a window a page is seldom in a cache. This loop fetches all of its
 		// lines at once, where the recursion would wait for each in turn.
 		for i := range refs {
@@ -164,34 +184,39 @@ func (t *task) visit(refs []ref, at position, writes []write) error {
 		t.merge()
 		return nil
 	}
-	var err error
 	if refs[0].isPage {
-		err = t.visitPage(&refs[0], at, writes)
-	} else {
-		err = t.visitBucket(&refs[0], at, writes)
+		return t.visitPage(&refs[0], at, writes)
 	}
-	if err == nil {
-		t.noteChanges(&refs[0], &at)
+	if err := t.visitBucket(&refs[0], at, writes); err != nil {
+		return err
 	}
-	return err
+	return t.weigh(len(t.out.b) + len(t.undone.b) + len(t.hashes)*taskBytesPerCell)
 }
 
 func (t *task) visitPage(old *ref, at position, writes []write) error {
-	inner := t.pages[t.pagesSeen]
+	p, first := t.pages[t.pagesSeen], t.stackMark()
 	t.pagesSeen++
-	first, firstChange := len(t.drafts), len(t.changes)
-	if len(inner) == pageSlots && t.resident.holds(at) {
-		quarters, err := t.visitQuarters(old, inner, at, writes)
+	t.grown.buckets += p.lost.buckets
+	t.grown.liveBytes += p.lost.liveBytes
+	if len(p.refs) == pageSlots && t.resident.holds(at) {
+		quarters, err := t.visitQuarters(old, p.refs, at, writes)
 		if err != nil {
 			return err
 		}
-		return t.replacePage(old, at, first, firstChange, &quarters)
+		t.replacePage(old, p.undo, at, first, &quarters)
+		return nil
 	}
-	if err := t.visit(inner, at, writes); err != nil {
+	if err := t.visit(p.refs, at, writes); err != nil {
 		return err
 	}
-	return t.replacePage(old, at, first, firstChange, nil)
+	t.replacePage(old, p.undo, at, first, nil)
+	return nil
 }
+
+// stackMark is where a page's drafts and changes begin on the task's stacks.
+type stackMark struct{ drafts, changes int }
+
+func (t *task) stackMark() stackMark { return stackMark{len(t.drafts), len(t.changes)} }
 
 // keep stacks a subtree that does not change.
 func (t *task) keep(refs []ref, depth int) {
@@ -223,28 +248,25 @@ func (t *task) adopt(o outcome) {
 	t.drafts = append(t.drafts, draft{kept: o.refs})
 }
 
-// replacePage makes the drafts from first on, and the changes from firstChange
-// on, into the successor of a page. quarters may be nil.
-func (t *task) replacePage(old *ref, at position, first, firstChange int, quarters *[4]cell) (err error) {
-	t.top()[0].hash = t.known(&old.hash, old.keys)
-	d := draft{ref: ref{undo: old.undo}}
-	if t.addPageUndo(&d, firstChange); t.rewinds(old) {
-		d.undo, err = walkUndo(t.undo, old.undo, *t.rewindTo, &t.space, func([]byte) {})
-	}
-	t.makePage(d, at, first, quarters)
-	return err
+// replacePage makes the drafts and changes from first on into the successor of a
+// page, which continues an undo list. quarters may be nil.
+func (t *task) replacePage(old *ref, undo link, at position, first stackMark, quarters *[4]cell) {
+	t.top()[0] = moment{beforehand, t.known(&old.hash, old.keys), old.keys}
+	t.makePage(draft{ref: ref{undo: undo}}, at, first, quarters)
+	t.noteChanges(&at, true, beforehand)
 }
 
-func (t *task) makePage(d draft, at position, first int, quarters *[4]cell) {
+func (t *task) makePage(d draft, at position, first stackMark, quarters *[4]cell) {
+	t.addPageUndo(&d, first.changes)
 	d.isPage = true
-	d.hold(t.place(t.drafts[first:], quarters != nil))
+	d.hold(t.place(t.drafts[first.drafts:], quarters != nil))
 	if quarters != nil {
 		t.oweQuarters(&d.ref, quarters)
 	}
 	if d.pending |= needsEra; !t.resident.holds(at) {
 		d.pending |= needsEviction
 	}
-	t.drafts = t.drafts[:first]
+	t.drafts = t.drafts[:first.drafts]
 	t.addDraft(d, at)
 }
 
@@ -303,8 +325,7 @@ func (t *task) finish() (outcome, error) {
 	if err != nil {
 		return out, err
 	}
-	t.update.buckets.Add(t.buckets)
-	t.update.liveBytes.Add(t.liveBytes)
+	t.grow(t.grown)
 	t.update.movedBytes.Add(t.movedBytes)
 	return out, t.evict(t.complete(base, undoBase))
 }

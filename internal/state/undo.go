@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -13,8 +14,12 @@ import (
 // record is of a block after a given one (landmark.go). So the past needs no
 // index, and no memory.
 //
-// The pages and buckets that a bucket splits into all inherit its list. Within
-// a window, a bucket counts as split by the last block that wrote to it.
+// A bucket is split by the first block of a window that writes to it, far enough
+// to be within its limits at every height of the window. That block's record
+// holds all that the bucket had before, and everything that the bucket splits
+// into inherits the list. So the past of a bucket is the list of any one of its
+// descendants, no record is larger than a bucket, and whoever follows a list
+// holds no more than a bucket at a time.
 
 // link is an undo record's offset, above the place of its block in their window.
 // Zero ends a list.
@@ -51,10 +56,16 @@ func readUndo(undo *log, at link, space *scratch) (older link, body []byte, err 
 }
 
 // walkUndo visits the records of a list that lie beyond a mark, and returns
-// the first that does not.
-func walkUndo(undo *log, at link, m mark, space *scratch, visit func(body []byte)) (_ link, err error) {
+// the first that does not. A body is valid only during its visit.
+func walkUndo(undo *log, at link, m mark, visit func(body []byte)) (_ link, err error) {
+	if !m.precedes(at) {
+		return at, nil
+	}
+	space := spaces.Get().(*scratch)
+	defer spaces.Put(space)
 	for m.precedes(at) {
 		var body []byte
+		space.reset()
 		if at, body, err = readUndo(undo, at, space); err != nil {
 			return 0, err
 		}
@@ -80,31 +91,86 @@ type overwritten struct {
 	entry
 }
 
-// addBucketUndo adds a record to a bucket's list for each block that wrote to it.
-func (t *task) addBucketUndo(d *draft, items []item) {
+// A bucket's undo record is one of these bytes, and entries.
+const (
+	overwrittenEntries = iota // those that a block wrote to
+	allEntries                // of a bucket that a block split
+)
+
+// addBucketUndo adds a record to a bucket's list for each block after since that changed it.
+func (t *task) addBucketUndo(d *draft, items []item, since int32) {
+	if !t.keepUndo {
+		return
+	}
 	all := t.overwritten[:0]
 	for i := range items {
 		before := items[i].before
 		for j := range items[i].writes {
 			w := &items[i].writes[j]
-			all, before = append(all, overwritten{w.block, before}), w.entry
+			if w.block > since && (before.value != nil || w.value != nil) {
+				all = append(all, overwritten{w.block, before})
+			}
+			before = w.entry
 		}
 	}
 	slices.SortFunc(all, func(a, b overwritten) int { return cmp.Compare(a.block, b.block) })
 	for t.overwritten = all; len(all) > 0; t.undone.end() {
 		block := all[0].block
-		for t.beginUndo(d, block); len(all) > 0 && all[0].block == block; all = all[1:] {
+		t.beginUndo(d, block)
+		t.undone.b = append(t.undone.b, overwrittenEntries)
+		for ; len(all) > 0 && all[0].block == block; all = all[1:] {
 			t.undone.b = appendEntry(t.undone.b, all[0].entry)
 		}
 	}
 }
 
-func overlayEntries(values map[string][]byte, body []byte) {
-	for len(body) > 0 {
-		var e entry
-		e, body = cutEntry(body)
-		values[string(e.key)] = e.value
+// addSplitUndo adds the record of the block that splits a bucket, given all its items.
+func (t *task) addSplitUndo(d *draft, block int32, items []item) {
+	if !t.keepUndo {
+		return
 	}
+	t.beginUndo(d, block)
+	t.undone.b = append(t.undone.b, allEntries)
+	for i := range items {
+		if items[i].before.value != nil {
+			t.undone.b = appendEntry(t.undone.b, items[i].before)
+		}
+	}
+	t.undone.end()
+}
+
+// entriesAt takes a bucket's entries back to a mark, in place, and returns the
+// undo record that was then its newest. If the bucket has been split off since,
+// they are the entries of the one that it came from.
+func entriesAt(undo *log, entries []entry, newest link, m mark) ([]entry, link, error) {
+	older, err := walkUndo(undo, newest, m, func(body []byte) {
+		if body[0] == allEntries {
+			entries = entries[:0]
+		}
+		for body = body[1:]; len(body) > 0; {
+			var e entry
+			e, body = cutEntry(body)
+			if i := indexOfKey(entries, e.key); i >= 0 {
+				entries = slices.Delete(entries, i, i+1)
+			}
+			if e.value != nil {
+				entries = append(entries, entry{bytes.Clone(e.key), bytes.Clone(e.value)})
+			}
+		}
+	})
+	return entries, older, err
+}
+
+// valueAt returns a key's value at a mark, if its bucket's list has it. The
+// first block after the mark to write the key, or to split the bucket, recorded it.
+func valueAt(undo *log, key []byte, newest link, m mark) (value []byte, recorded bool, err error) {
+	_, err = walkUndo(undo, newest, m, func(body []byte) {
+		before, found := findEntry(body[1:], key)
+		if found || body[0] == allEntries {
+			value, recorded = bytes.Clone(before), true
+		}
+	})
+	return value, recorded, err
 }
 
 // A page's undo record has, for each ref that changed, a byte with its first
@@ -127,28 +193,38 @@ type hashedChange struct {
 	hash chain.Hash
 }
 
-// noteChanges stacks those of the ref whose timeline is on top.
-func (t *task) noteChanges(old *ref, at *position) {
-	if !t.keepUndo || at.depth == 0 {
+// noteChanges stacks those that the blocks after since made to the ref whose
+// timeline is on top.
+func (t *task) noteChanges(at *position, isPage bool, since int32) {
+	if !t.keepUndo {
 		return
-	}
-	tag := uint8(bitsAt(&at.path, (at.depth-1)/pageBits*pageBits, pageBits))
-	if old.isPage {
-		tag |= pageTag
 	}
 	timeline := t.top()
 	for i, m := range timeline[1:] {
-		before := &timeline[i]
-		t.want(before.hash)
-		t.changes = append(t.changes, change{m.block, tag | uint8(before.keys)<<pageBits, old.depth, before.hash})
+		if m.block > since {
+			t.noteChange(at, isPage, m.block, timeline[i])
+		}
 	}
+}
+
+// noteChange stacks what a ref was before a block.
+func (t *task) noteChange(at *position, isPage bool, block int32, before moment) {
+	if !t.keepUndo || at.depth == 0 {
+		return
+	}
+	tag := uint8(bitsAt(&at.path, (at.depth-1)/pageBits*pageBits, pageBits)) | uint8(before.keys)<<pageBits
+	if isPage {
+		tag |= pageTag
+	}
+	t.want(before.hash)
+	t.changes = append(t.changes, change{block, tag, uint8(at.depth), before.hash})
 }
 
 // addPageUndo takes the changes from first on, and adds a record to a page's list
 // for each of their blocks.
 func (t *task) addPageUndo(d *draft, first int) {
 	all := t.changes[first:]
-	slices.SortFunc(all, func(a, b change) int { return cmp.Compare(a.block, b.block) })
+	slices.SortStableFunc(all, func(a, b change) int { return cmp.Compare(a.block, b.block) })
 	for t.changes = t.changes[:first]; len(all) > 0; t.undone.end() {
 		block := all[0].block
 		for t.beginUndo(d, block); len(all) > 0 && all[0].block == block; all = all[1:] {
@@ -158,10 +234,11 @@ func (t *task) addPageUndo(d *draft, first int) {
 	}
 }
 
-// refsAt returns the hashes and the shape that a page had at a mark.
-func refsAt(undo *log, page *ref, refs []ref, m mark, space *scratch) ([]ref, error) {
+// refsAt returns the hashes and the shape that a page had at a mark, and the
+// undo record that was then its newest.
+func refsAt(undo *log, page *ref, refs []ref, m mark) ([]ref, link, error) {
 	if !m.precedes(page.undo) {
-		return refs, nil
+		return refs, page.undo, nil
 	}
 	var bySlot [pageSlots]ref
 	slot := 0
@@ -169,7 +246,7 @@ func refsAt(undo *log, page *ref, refs []ref, m mark, space *scratch) ([]ref, er
 		bySlot[slot] = r
 		slot += r.slots()
 	}
-	_, err := walkUndo(undo, page.undo, m, space, func(body []byte) {
+	older, err := walkUndo(undo, page.undo, m, func(body []byte) {
 		for ; len(body) > 0; body = body[pageUndoBytes:] {
 			tag := body[0]
 			bySlot[tag%pageSlots] = ref{
@@ -177,10 +254,10 @@ func refsAt(undo *log, page *ref, refs []ref, m mark, space *scratch) ([]ref, er
 			}
 		}
 	})
-	// Buckets only ever split, so an older ref hides the newer ones in its slots.
-	var then []ref
+	// Blocks only ever split buckets, so an older ref hides the newer ones in its slots.
+	then := make([]ref, 0, len(refs))
 	for slot := 0; slot < pageSlots; slot += bySlot[slot].slots() {
 		then = append(then, bySlot[slot])
 	}
-	return then, err
+	return then, older, err
 }

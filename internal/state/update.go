@@ -12,7 +12,7 @@ const (
 	maxTaskWrites = 160
 	// minTaskWrites are worth waking a core for.
 	minTaskWrites = 32
-	// maxTaskBytes bounds, roughly, what a task holds before it writes.
+	// maxTaskBytes is what a task is planned to hold before it writes; see divide.go.
 	maxTaskBytes = 1 << 20
 )
 
@@ -43,6 +43,11 @@ type update struct {
 type totals struct {
 	buckets, liveBytes atomic.Int64 // what the new tree has more of
 	movedBytes         atomic.Int64 // written only to clean
+}
+
+func (t *totals) grow(g growth) {
+	t.buckets.Add(g.buckets)
+	t.liveBytes.Add(g.liveBytes)
 }
 
 // outcome is a subtree after an update.
@@ -158,10 +163,7 @@ func (u *update) asTask(refs []ref, at position, handles []handle) (out outcome,
 		// the disk holds the garbage of this window beside that of the next.
 		wake(u.wakeSaver)
 	}
-	t.writes = u.window.gather(t.writes, handles)
-	if err = t.work(refs, at, t.writes); err == nil {
-		out, err = t.finish()
-	}
+	out, err = t.do(refs, at, handles)
 	return out, t.waited, err
 }
 
@@ -172,8 +174,11 @@ func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error)
 	case len(refs) > 1:
 		return refs, refs, nil
 	case refs[0].isPage:
-		inner, err = refs[0].open(u.tree, new(scratch))
-		return refs, inner, err
+		p, err := u.openPage(&refs[0], new(scratch))
+		u.grow(p.lost)
+		outer := refs[0]
+		outer.undo = p.undo
+		return []ref{outer}, p.refs, err
 	}
 	u.buckets.Add(1) // an empty bucket becomes two
 	half := ref{depth: uint8(at.depth + 1), era: noEra}
@@ -200,9 +205,13 @@ func (u *update) parent(refs []ref, at position, left, right outcome) (outcome, 
 	u.tasks.wait()
 	t := u.tasks.take(u)
 	defer u.tasks.put(t)
+	return t.joinHalves(refs, at, left, right)
+}
+
+func (t *task) joinHalves(refs []ref, at position, left, right outcome) (outcome, error) {
 	var long []hashedMoment
 	// Undo needs every moment in the circuit, and its windows are short.
-	if !u.keepUndo && len(left.history)+len(right.history) > longHistory {
+	if !t.keepUndo && len(left.history)+len(right.history) > longHistory {
 		long = mergeHistories(&t.batch, left.history, right.history)
 		left.history, right.history = ends(left.history), ends(right.history)
 	}
@@ -210,10 +219,7 @@ func (u *update) parent(refs []ref, at position, left, right outcome) (outcome, 
 	t.adopt(right)
 	t.merge()
 	if len(refs) == 1 {
-		if err := t.replacePage(&refs[0], at, 0, 0, nil); err != nil {
-			return outcome{}, err
-		}
-		t.noteChanges(&refs[0], &at)
+		t.replacePage(&refs[0], refs[0].undo, at, stackMark{}, nil)
 	}
 	out, err := t.finish()
 	if long != nil {

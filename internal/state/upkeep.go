@@ -31,7 +31,7 @@ const (
 	upkeepDelay = 500 * time.Millisecond
 )
 
-// background is the goroutines that clean and save.
+// background is the goroutines that clean, save and scrub.
 type background struct {
 	wakeCleaner chan struct{}
 	stop        chan struct{}
@@ -44,6 +44,7 @@ func (s *Store) startUpkeep() {
 	if !s.options.Inline {
 		s.stopped.Go(func() { s.whenWoken(s.wakeCleaner, s.cleanAndWake) })
 		s.stopped.Go(func() { s.whenWoken(s.wakeSaver, s.saveIfDue) })
+		s.stopped.Go(s.scrubSlowly)
 	}
 }
 
@@ -110,7 +111,7 @@ func (s *Store) overdueBytes(diffBytes int) int64 {
 func (u *update) clean(v *version, bytes int64) {
 	if bytes > 0 && v.root.era != noEra {
 		u.cleanBelow = uint32(min(v.treeFloor()+uint64(bytes), v.treeEnd) >> eraBits)
-		u.sweep(v, bytes)
+		u.sweep(v.liveBytes, bytes)
 	}
 }
 

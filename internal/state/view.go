@@ -17,7 +17,6 @@ type View struct {
 	store     *Store
 	now, then ref // the root of the head that the view looks back from, and its own
 	mark      mark
-	age       uint64 // in blocks
 	pin       pin
 }
 
@@ -36,7 +35,7 @@ func (s *Store) View(height uint64) (*View, error) {
 		s.release(p)
 		return nil, err
 	}
-	return &View{then.block, then.root.hash, s, v.root, then.root, mark, v.block.Height - then.block.Height, p}, nil
+	return &View{then.block, then.root.hash, s, v.root, then.root, mark, p}, nil
 }
 
 // Close releases the view.
@@ -62,17 +61,12 @@ func (v *View) Get(key []byte) ([]byte, error) {
 		}
 		r = refAlong(refs, int(r.depth), &path)
 	}
-	// The first block after the view's to write the key recorded the answer.
-	var value []byte
-	overwritten := false
-	_, err := walkUndo(v.store.undo, r.undo, v.mark, space, func(body []byte) {
-		if before, found := findEntry(body, key); found {
-			value, overwritten = bytes.Clone(before), true
-		}
-		space.reset()
-	})
-	if overwritten || err != nil {
-		return value, err
+	value, recorded, err := valueAt(v.store.undo, key, r.undo, v.mark)
+	if err != nil {
+		return nil, err
+	}
+	if recorded {
+		return value, nil
 	}
 	value, err = lookUp(v.store.tree, r, &path, key, space)
 	return bytes.Clone(value), err

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -11,9 +10,6 @@ import (
 	"github.com/tessel-network/tessel/internal/batchhash"
 	"github.com/tessel-network/tessel/proof"
 )
-
-// provableBlocks is how many of the newest blocks have proofs whatever they cost.
-const provableBlocks = 32
 
 // walker unfolds, as far as it is asked to, the binary tree of a view. After an
 // error every subtree that it has yet to unfold looks empty.
@@ -27,7 +23,8 @@ type walker struct {
 	scanning bool // most of each page's buckets will be unfolded
 	fetched  map[address]*bucketRecords
 
-	err error
+	rehashedBytes int // see rehash
+	err           error
 }
 
 // node is a subtree at the view's block.
@@ -66,6 +63,7 @@ func (w *walker) close() {
 	clear(w.fetched)
 	w.space.reset()
 	w.View, w.nodes, w.top, w.scanning, w.err = nil, w.nodes[:0], nil, false, nil
+	w.rehashedBytes = 0
 	walkers.Put(w)
 }
 
@@ -148,11 +146,10 @@ func (w *walker) overQuarters(at position, page *ref) *node {
 
 // overGroups is for a bucket that is as it was at the view's block.
 func (w *walker) overGroups(at position, refs []ref) *node {
-	if w.fetch(refs); w.err != nil {
+	b := w.bucket(&refs[0])
+	if w.err != nil {
 		return &node{}
 	}
-	b := new(bucket)
-	b.decode(w.fetched[refs[0].at])
 	return w.overParts(at, 0, groups, func(i int, n *node) {
 		if g := &b.groups[i]; g.keys != none {
 			n.group, n.hash, n.keys = g, *g.hash, g.keys
@@ -173,7 +170,7 @@ func (w *walker) unfold(n *node) *node {
 	case n.quarter:
 		full = w.aboveBuckets(n.at, n.now, n.then)
 	case n.group != nil:
-		leaves, entries := w.byPath(n.group.entries(nil), n.at)
+		leaves, entries := byPath(&w.batch, n.group.entries(nil))
 		full = w.withinBucket(n.at, leaves, entries)
 	case asThen && n.now[0].quarters() != nil:
 		full = w.overQuarters(n.at, &n.now[0])
@@ -182,16 +179,16 @@ func (w *walker) unfold(n *node) *node {
 	case n.then[0].isPage:
 		var now, then []ref
 		if now, w.err = n.now[0].open(w.store.tree, &w.space); w.err == nil {
-			then, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark, &w.space)
+			then, _, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark)
 		}
 		if w.err == nil && w.scanning {
-			w.fetch(now)
+			w.fetchAhead(now)
 		}
 		if w.err == nil {
 			full = w.aboveBuckets(n.at, now, then)
 		}
 	default:
-		leaves, entries := w.byPath(w.contents(n.now), n.at)
+		leaves, entries := byPath(&w.batch, w.contents(n.now))
 		full = w.withinBucket(n.at, leaves, entries)
 	}
 	if w.err == nil && full.hash != n.hash {
@@ -201,104 +198,71 @@ func (w *walker) unfold(n *node) *node {
 	return n
 }
 
-// contents returns the entries that a subtree had at the view's block, and
-// perhaps some that its neighbours had.
-func (w *walker) contents(now []ref) []entry {
-	entries := make([]entry, 0, w.store.limits.bucketEntries)
-	before, seen := map[string][]byte{}, map[link]bool{}
-	var undone []undoRecord
-	buckets := 0
-	w.eachBucket(now, func(r *ref) {
-		if buckets++; buckets > w.store.limits.regrown && w.age >= provableBlocks {
-			w.err = fmt.Errorf("%w: the state has grown too much since block %s to prove anything there", ErrNotRetained, w.Block)
-			return
-		}
-		if w.fetched[r.at] == nil {
-			w.fetch([]ref{*r})
-		}
-		if w.err != nil {
-			return
-		}
-		var b bucket
-		b.decode(w.fetched[r.at])
-		for g := range b.groups {
-			entries = b.groups[g].entries(entries)
-		}
-		// Buckets that were once one share the older part of their lists.
-		for next := r.undo; w.err == nil && w.mark.precedes(next) && !seen[next]; {
-			record := undoRecord{at: next}
-			next, record.body, w.err = readUndo(w.store.undo, next, &w.space)
-			undone, seen[record.at] = append(undone, record), true
-		}
-	})
-	sort.Slice(undone, func(i, j int) bool { return undone[i].at > undone[j].at })
-	for _, u := range undone {
-		overlayEntries(before, u.body)
+// contents returns the entries that a bucket had at the view's block, given the
+// refs that now tile its subtree.
+func (w *walker) contents(now []ref) (entries []entry) {
+	var r *ref
+	if r, w.err = firstBucket(w.store.tree, now, &w.space); w.err != nil {
+		return nil
 	}
-	entries = slices.DeleteFunc(entries, func(e entry) bool { _, changed := before[string(e.key)]; return changed })
-	for key, value := range before {
-		if value != nil {
-			entries = append(entries, entry{[]byte(key), value})
-		}
+	entries = w.bucket(r).entries(make([]entry, 0, w.store.limits.bucketEntries))
+	if w.err == nil {
+		entries, _, w.err = entriesAt(w.store.undo, entries, r.undo, w.mark)
 	}
 	return entries
 }
 
-// fetch reads the buckets among some refs together.
-func (w *walker) fetch(refs []ref) {
-	var f fetcher
-	for _, r := range refs {
-		if r.isPage {
-			r.at = 0
+// bucket reads one, unless it has been fetched ahead. After an error it is empty.
+func (w *walker) bucket(r *ref) *bucket {
+	b := new(bucket)
+	records := w.fetched[r.at]
+	delete(w.fetched, r.at)
+	if records == nil {
+		var read []bucketRecords
+		if read, w.err = readBuckets(w.store.tree, []address{r.at}, &w.space); w.err != nil {
+			return b
 		}
-		f.add(r.at)
+		records = &read[0]
 	}
-	w.err = f.run(w.store.tree, &w.space)
-	for i, r := range refs {
-		if !r.isPage {
-			w.fetched[r.at] = &f.buckets[i]
+	b.decode(records)
+	return b
+}
+
+// fetchAhead reads together those of a page's buckets that a scan is sure to need.
+func (w *walker) fetchAhead(refs []ref) {
+	var newest []address
+	for i := range refs {
+		if r := &refs[i]; !r.isPage && r.at != 0 && !w.mark.precedes(r.undo) {
+			newest = append(newest, r.at)
 		}
+	}
+	var read []bucketRecords
+	read, w.err = readBuckets(w.store.tree, newest, &w.space)
+	for i, at := range newest {
+		w.fetched[at] = &read[i]
 	}
 }
 
-type undoRecord struct {
-	at   link
-	body []byte
-}
-
-// byPath hashes and sorts the entries that lie in a subtree, and drops the others.
-func (w *walker) byPath(all []entry, at position) ([]proof.Leaf, []entry) {
-	hashed, order := make([]proof.Leaf, len(all)), make([]int, 0, len(all))
+// byPath hashes a bucket's entries, and sorts them.
+func byPath(batch *batchhash.Batch, all []entry) ([]proof.Leaf, []entry) {
+	hashed, order := make([]proof.Leaf, len(all)), make([]int, len(all))
 	for i, e := range all {
-		w.batch.Add((*[32]byte)(&hashed[i].Path), e.key)
-		w.batch.Add((*[32]byte)(&hashed[i].Hash), e.value)
+		batch.Add((*[32]byte)(&hashed[i].Path), e.key)
+		batch.Add((*[32]byte)(&hashed[i].Hash), e.value)
 	}
-	w.batch.Flush()
+	batch.Flush()
 	for i := range hashed {
-		if path, hash := (*[32]byte)(&hashed[i].Path), (*[32]byte)(&hashed[i].Hash); at.holds(&hashed[i].Path) {
-			w.batch.AddPair(hash, proof.LeafDomain, path, hash)
-			order = append(order, i)
-		}
+		path, hash := (*[32]byte)(&hashed[i].Path), (*[32]byte)(&hashed[i].Hash)
+		batch.AddPair(hash, proof.LeafDomain, path, hash)
+		order[i] = i
 	}
-	w.batch.Flush()
+	batch.Flush()
 	slices.SortFunc(order, func(i, j int) int { return bytes.Compare(hashed[i].Path[:], hashed[j].Path[:]) })
 	leaves, entries := make([]proof.Leaf, len(order)), make([]entry, len(order))
 	for to, from := range order {
 		leaves[to], entries[to] = hashed[from], all[from]
 	}
 	return leaves, entries
-}
-
-func (w *walker) eachBucket(refs []ref, visit func(*ref)) {
-	for i := 0; w.err == nil && i < len(refs); i++ {
-		if !refs[i].isPage {
-			visit(&refs[i])
-		} else if inner, err := refs[i].open(w.store.tree, &w.space); err != nil {
-			w.err = err
-		} else {
-			w.eachBucket(inner, visit)
-		}
-	}
 }
 
 // only returns the entry of a subtree that has one key.

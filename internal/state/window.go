@@ -38,6 +38,8 @@ func handleOf(path *chain.Hash, index int) handle {
 
 func (h handle) bitsAt(depth, n int) int { return int(h << depth >> (64 - n)) }
 
+func (w *window) placeOf(h handle) *place { return &w.places[uint32(h)] }
+
 // write is one write at hand.
 type write struct {
 	path  chain.Hash
@@ -106,7 +108,7 @@ func (w *window) gather(writes []write, handles []handle) []write {
 	// Both loops miss the cache on every turn. Being short and free of
 	// branches, they have many misses in flight at once.
 	for i, h := range handles {
-		p := &w.places[uint32(h)]
+		p := w.placeOf(h)
 		writes[i].path, writes[i].block, writes[i].key = p.path, int32(p.block), w.diffs[p.block][p.offset:]
 	}
 	for i := range writes {
