@@ -122,10 +122,8 @@ func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
 	return d.Store().Apply(ctx, blocks)
 }
 
-// Foresee implements State.
-func (d *OnDisk) Foresee(block chain.Ref, excerpts []chain.Excerpt) {
-	d.Store().Foresee(block, excerpts)
-}
+// Speculate implements State.
+func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Speculate(attempt, writes...) }
 
 // ApplySpilled implements State.
 func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {

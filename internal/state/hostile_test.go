@@ -159,7 +159,7 @@ func (l *life) applyAtTip(tip *block) {
 	l.change("applying at the tip", from, tip, func() error {
 		for _, b := range tip.since(from) {
 			if l.IntN(4) == 0 {
-				l.store.Foresee(b.Ref, []chain.Excerpt{{Bytes: leadingWrites(b.Diff, l.IntN(b.Diff.Len()+1))}})
+				l.store.Speculate(b.Ref.Height, leadingWrites(b.Diff, l.IntN(b.Diff.Len()+1)))
 			}
 			if err := l.store.Apply(l.t.Context(), state.Each(b)); err != nil {
 				return err
