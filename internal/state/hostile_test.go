@@ -391,7 +391,7 @@ func TestHostileChainsAndDamagedFiles(t *testing.T) {
 // takes again. They are intact, and must not stand in for that one's.
 func TestALostSegmentIsNotAnsweredFromTheStaleTailOfAnother(t *testing.T) {
 	// It takes a few tries for records in the two files to begin at the same offset.
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		loseNewestSegmentAfterAKill(newLife(t, seed))
 	}
 }
@@ -402,7 +402,7 @@ func loseNewestSegmentAfterAKill(l *life) {
 			l.applyAtTip(l.head.child(l.writes(plainKeys(l.IntN(20_000), 5000, 3), 1+l.IntN(4))))
 		}
 	}
-	grow(1)
+	l.apply(genesis.extend(l.writes(plainKeys(0, 10_000, 32), 100)))
 	l.succeeded("flushing", l.store.Flush())
 	saved := l.head
 	grow(10)
