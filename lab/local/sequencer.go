@@ -65,6 +65,8 @@ func newSequencer(r *run) *sequencer {
 	if isLong(r.plan) {
 		r.roots = newStoredRoots(r)
 		roots = r.roots
+	} else if isFast(r.plan) {
+		roots = rootsAhead(r.plan)
 	}
 	s := &sequencer{Signer: signer.New(r.plan, roots, r.zero), r: r}
 	s.target.Store(int64(r.plan.Sequencer))
