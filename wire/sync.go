@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/tessel-network/tessel/chain"
+import (
+	"errors"
+
+	"github.com/tessel-network/tessel/chain"
+)
 
 // Kinds of message about saved data. Every request carries an id of the
 // asker's choice and gets exactly one reply: its answer, or a Refusal.
@@ -191,6 +195,10 @@ var wantFormat = Nested(func(w *Want, c *Codec) {
 	c.Fixed(2, w.Block.Hash[:])
 	c.Bool(3, &w.Body)
 	c.Bool(4, &w.Diff)
+	// Without its hash a want would take two bytes to send, and 48 to hold.
+	if c.Decoding() && w.Block.Hash == (chain.Hash{}) {
+		c.Fail(errors.New("a want names no block"))
+	}
 })
 
 // GetPayloads asks for bodies and diffs by block, on any branch.

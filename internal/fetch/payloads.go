@@ -249,6 +249,12 @@ func (r *round) holdsUpTip(need stages.Need, q *request) bool {
 }
 
 func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
+	// 8 KB of empty payloads take 4,096 hashes to decode, so none may come unasked.
+	s.answersLeft--
+	if s.answersLeft < 0 {
+		f.lied(s, "sent payloads that were not asked for")
+		return
+	}
 	r := f.replied(s, m.ID)
 	if r == nil || len(r.needs) == 0 {
 		return

@@ -48,6 +48,7 @@ func (f *Fetcher) open(r *request) {
 	r.id, r.sentAt = f.lastID, now
 	r.dueAt = now.Add(min(minOverdue+overdueFactor*s.expected(r.bytes), limit+2*s.peer.RTT))
 	s.requests = append(s.requests, r)
+	s.answersLeft++
 	s.openBytes += r.bytes
 	s.awaited += awaitedFactor * r.bytes
 	f.requests = append(f.requests, r)

@@ -6,6 +6,8 @@
 //     subnet get one share.
 //   - An answer is read only once the peer has taken most of the last. One that
 //     never reads holds about one answer of memory.
+//   - Work that sends nothing, such as an answer that is read and then cancelled,
+//     is rationed by host. A host gains about one answer a second, and all eight.
 //   - Every queue is bounded, and "busy" is the reply beyond that.
 //   - History waits while a new block is on its way through this node, and keeps
 //     within the operator's cap.
@@ -14,6 +16,7 @@
 package serve
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,10 +79,12 @@ type Server struct {
 	clients []*client // the peers that have asked for something, in that order
 	wants   int       // in all queues
 	reading int       // answers being read
+	history int       // those of them that are not about the tip
 	turn    uint64    // the bytes that the group last served had had
 	timer   machine.Timer
 
 	pace      pace
+	waste     waste
 	sent      recent
 	unclaimed recent // of those, what its asker may not have had time to claim
 	counters  Counters
@@ -105,6 +110,7 @@ type job struct {
 	id        uint64
 	request   wire.Message
 	wants     int
+	lowest    uint64 // of the heights that it asks for; zero for state
 	at        time.Time
 	cancelled bool
 }
@@ -124,6 +130,7 @@ func (s *Server) Joined(*machine.Peer) {}
 func (s *Server) Left(p *machine.Peer) {
 	if i := slices.IndexFunc(s.clients, func(c *client) bool { return c.peer == p }); i >= 0 {
 		s.clients[i].gone = true
+		s.waste.charge(s.env.Now(), p, s.clients[i].unsent)
 		s.wants -= s.clients[i].wants
 		s.clients = slices.Delete(s.clients, i, i+1)
 	}
@@ -133,9 +140,9 @@ func (s *Server) Left(p *machine.Peer) {
 func (s *Server) Received(p *machine.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.GetHeaders:
-		s.enqueue(s.client(p), &job{id: m.ID, request: m})
+		s.enqueue(s.client(p), &job{id: m.ID, request: m, lowest: m.First})
 	case *wire.GetPayloads:
-		s.enqueue(s.client(p), &job{id: m.ID, request: m, wants: len(m.Wants)})
+		s.enqueue(s.client(p), &job{id: m.ID, request: m, wants: len(m.Wants), lowest: lowestOf(m.Wants)})
 	case *wire.GetSnapshot:
 		if !prefixOf(m).Valid() {
 			s.refuse(s.client(p), m.ID, wire.NotHeld)
@@ -153,6 +160,13 @@ func (s *Server) Received(p *machine.Peer, m wire.Message) {
 		c.holdersAt = now
 		s.env.Send(p, &wire.Holders{ID: m.ID, Holders: s.directory.Holders(m.Height, p)})
 	}
+}
+
+func lowestOf(wants []wire.Want) uint64 {
+	if len(wants) == 0 {
+		return 0
+	}
+	return slices.MinFunc(wants, func(a, b wire.Want) int { return cmp.Compare(a.Block.Height, b.Block.Height) }).Block.Height
 }
 
 func prefixOf(m *wire.GetSnapshot) proof.Prefix { return proof.Prefix{Bits: m.Path, Len: m.Len} }
@@ -212,6 +226,7 @@ func (s *Server) cancel(c *client, id uint64) {
 		answer, ok := m.(*wire.Payloads)
 		if ok = ok && answer.ID == id; ok {
 			recalled = true
+			s.waste.charge(s.env.Now(), c.peer, wire.Size(m))
 		}
 		return ok
 	})

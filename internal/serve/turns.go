@@ -12,6 +12,8 @@ import (
 const (
 	// maxReading answers at once keep a disk busy, and bound their memory.
 	maxReading = 4
+	// maxReadingHistory leaves one of those, and so one of the Env's readers, for the tip.
+	maxReadingHistory = maxReading - 1
 	// laneBytes may wait in a peer's lane: 1 Gbit/s for longer than pumpTick.
 	// Once all lanes together have totalLaneBytes, only empty ones are filled.
 	laneBytes      = 2 << 20
@@ -50,6 +52,7 @@ func (s *Server) next(now time.Time) *client {
 		return nil
 	}
 	yielding := s.pace.yielding(now, s.ledger.Head(), s.ledger.Best())
+	yielding = yielding || s.history >= maxReadingHistory
 	total := 0
 	for _, c := range s.clients {
 		if c.unsent > 0 {
@@ -60,6 +63,10 @@ func (s *Server) next(now time.Time) *client {
 	var best *client
 	for _, c := range s.clients {
 		if len(c.queue) == 0 || yielding && !s.urgent(c.queue[0]) {
+			continue
+		}
+		if !s.waste.allows(now, c.peer) {
+			c.peer.Slowed = "its host asked for much that it did not take"
 			continue
 		}
 		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
@@ -77,18 +84,7 @@ func (s *Server) next(now time.Time) *client {
 
 // urgent reports whether a request is about the tip rather than history.
 func (s *Server) urgent(j *job) bool {
-	var height uint64
-	switch m := j.request.(type) {
-	case *wire.GetHeaders:
-		height = m.First
-	case *wire.GetPayloads:
-		if len(m.Wants) > 0 {
-			height = m.Wants[0].Block.Height
-		}
-	default:
-		return false
-	}
-	return height+liveBlocks > s.ledger.Best().Height
+	return j.lowest > 0 && j.lowest+liveBlocks > s.ledger.Best().Height
 }
 
 func (s *Server) start(c *client, j *job) {
@@ -103,7 +99,15 @@ func (s *Server) start(c *client, j *job) {
 	s.pace.debt += wire.MaxAnswerBytes
 	c.reading = append(c.reading, j)
 	s.reading++
-	s.read(j.request, func(answer wire.Message) { s.finish(c, j, answer) })
+	history := 1
+	if s.urgent(j) {
+		history = 0
+	}
+	s.history += history
+	s.read(j.request, func(answer wire.Message) {
+		s.history -= history
+		s.finish(c, j, answer)
+	})
 }
 
 // seeks counts the places on disk that a request can touch. Each is charged for,
@@ -153,21 +157,24 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	s.reading--
 	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
-	size := 0
+	size, sent := 0, 0
+	if answer != nil {
+		size = wire.Size(answer)
+	}
 	switch {
 	case c.gone:
 	case answer == nil:
 		s.refuse(c, j.id, wire.NotHeld)
 	case j.cancelled:
-		size = wire.Size(answer) // it has cost the read
 		s.refuse(c, j.id, wire.Cancelled)
 	default:
-		size = wire.Size(answer)
+		sent = size
 		s.counters.Answers++
 		s.counters.BytesSent += uint64(size)
 		c.unsent += size
 		s.env.Send(c.peer, answer)
 	}
+	s.waste.charge(s.env.Now(), c.peer, max(size, jobBytes*int(seeks(j.request)))-sent)
 	c.group.bytes = c.group.bytes + uint64(size) - wire.MaxAnswerBytes
 	s.pace.debt += float64(size - wire.MaxAnswerBytes)
 	s.pump()

@@ -1,0 +1,77 @@
+package serve
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func peerAt(host int) *machine.Peer {
+	return &machine.Peer{Remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(host)}), 1)}
+}
+
+// countingLedger counts the payloads that are read.
+type countingLedger struct {
+	*bench
+	reads int
+}
+
+func (l *countingLedger) ReadPayloads(wants []wire.Want, most int, done func([]*chain.Body, []*chain.Diff)) {
+	l.reads++
+	l.bench.ReadPayloads(wants, most, done)
+}
+
+func TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot(t *testing.T) {
+	const duration = 40 * time.Second
+	for name, spoil := range map[string]func(b *bench, p *machine.Peer, id uint64){
+		"cancelled": func(b *bench, p *machine.Peer, id uint64) { b.Received(p, &wire.Cancel{ID: id}) },
+		"left":      func(b *bench, p *machine.Peer, _ uint64) { b.Left(p) },
+	} {
+		for _, hosts := range []int{1, 50} {
+			b := newBench(Config{})
+			ledger := &countingLedger{bench: b}
+			b.Server = New(b, ledger, b, Config{})
+			honest, asked := peerAt(200), 0
+			for end := b.now.Add(duration); b.now.Before(end); asked++ {
+				for host := range hosts {
+					p := peerAt(host)
+					spoil(b, p, b.ask(p, 1, true))
+					b.run(time.Millisecond)
+					b.Left(p)
+				}
+				b.ask(honest, 1, true)
+				b.run(50 * time.Millisecond)
+			}
+			rate := min(hosts*hostWasteBytesPerSec, totalWasteBytesPerSec)
+			most := rate*int((duration+wasteGrace).Seconds())/blockBytes + 2*hosts
+			if wasted := ledger.reads - asked; wasted > most || b.answers(honest) != asked {
+				t.Errorf("%s by %d hosts: %d reads were wasted, of at most %d; the honest peer got %d of %d", name, hosts, wasted, most, b.answers(honest), asked)
+			}
+		}
+	}
+}
+
+// stuckState never finishes reading a chunk.
+type stuckState struct{ *bench }
+
+func (stuckState) ReadChunk(uint64, proof.Prefix, func(chain.Ref, *proof.Chunk)) {}
+
+func TestHistoryNeverTakesTheLastReaderFromTheTip(t *testing.T) {
+	b := newBench(Config{})
+	b.Server = New(b, stuckState{b}, b, Config{})
+	for host := range 2 * maxReading {
+		b.Received(peerAt(host), &wire.GetSnapshot{ID: 1})
+	}
+	atTip, disguised := peerAt(100), peerAt(101)
+	b.Received(disguised, &wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: chain.Ref{Height: topHeight}, Body: true}, {Block: chain.Ref{Height: 1}, Body: true}}})
+	b.ask(atTip, topHeight, false)
+	b.run(time.Second)
+	if b.answers(atTip) != 1 || b.answers(disguised) != 0 {
+		t.Errorf("%d answers about the tip, and %d about history behind it", b.answers(atTip), b.answers(disguised))
+	}
+}
