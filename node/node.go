@@ -152,7 +152,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		n.feed = feed.New()
 		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
 		if n.cfg.ownsRuntime {
-			threads, room := new(spareThreads), new(heapRoom)
+			threads, room := newSpareThreads(), new(heapRoom)
 			n.core.Stages.Listen(stages.Listener{
 				Head: func(stages.HeadChange) { collector.headMoved() },
 				Changed: func() {

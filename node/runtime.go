@@ -93,10 +93,17 @@ const farBehindBlocks = 1000
 // milliseconds, in which a gigabit overflows the socket; a sender takes that for
 // congestion, and on a long path needs minutes to recover. With more threads
 // than workers the kernel decides, and it favours a thread that has just woken.
-type spareThreads struct{ cores int } // zero while there are none
+type spareThreads struct {
+	allowed bool
+	cores   int // zero while there are none
+}
+
+// newSpareThreads makes none if the operator has set GOMAXPROCS.
+func newSpareThreads() *spareThreads { return &spareThreads{allowed: os.Getenv("GOMAXPROCS") == ""} }
 
 func (t *spareThreads) adjust(status stages.Status) {
 	switch {
+	case !t.allowed:
 	case t.cores == 0 && status.Target.Height > status.Head.Height+farBehindBlocks:
 		t.cores = runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(2*t.cores + 2) // the state's workers, the policies', and two more
