@@ -24,7 +24,10 @@ var history = flag.Uint64("history", 300, "how many blocks of history a new node
 // patience is only there to end a test that has hung.
 const patience = 3 * time.Minute
 
-var program string
+var (
+	program string
+	given   = flag.String("program", "", "test this build of tessel, such as an older commit's")
+)
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "tessel-e2e")
@@ -33,7 +36,11 @@ func TestMain(m *testing.M) {
 	}
 	program = filepath.Join(dir, "tessel")
 	code := 1
-	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {
+	flag.Parse()
+	if *given != "" {
+		program = *given
+		code = m.Run()
+	} else if out, err := exec.Command("go", "build", "-o", program, "../cmd/tessel").CombinedOutput(); err != nil {
 		fmt.Printf("building tessel: %v\n%s", err, out)
 	} else {
 		code = m.Run()
