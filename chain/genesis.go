@@ -125,6 +125,17 @@ func (g *Genesis) sequencerAt(height uint64) *Sequencer {
 	return &g.Sequencers[i]
 }
 
+// KeysHash tells apart the genesis files of one network, which differ by the
+// sequencer keys that have been appended.
+func (g *Genesis) KeysHash() Hash {
+	var b []byte
+	for _, s := range g.Sequencers {
+		b = binary.BigEndian.AppendUint64(b, s.FromHeight)
+		b = append(b, s.PublicKey...)
+	}
+	return sha256.Sum256(b)
+}
+
 // VerifyHeader returns ErrMismatch unless the sequencer of the header's height
 // signed it for this network. Block 0 is not signed and never passes.
 func (g *Genesis) VerifyHeader(h *Header) error {

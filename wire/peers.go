@@ -54,6 +54,7 @@ type Hello struct {
 	TimeMs     uint64         // the sender's clock
 	Weight     uint64         // of the sender's head: a hint, never trusted
 	DialBack   bool           // the dialler would like to learn whether it is reachable
+	Keys       chain.Hash     // of the sequencer keys in the sender's genesis, or zero
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -68,6 +69,7 @@ func (m *Hello) Fields(c *Codec) {
 	Uint(c, 7, &m.TimeMs)
 	Uint(c, 8, &m.Weight)
 	c.Bool(9, &m.DialBack)
+	c.Fixed(10, m.Keys[:])
 }
 
 // Ping asks for a Pong.
@@ -129,10 +131,11 @@ const (
 	ByeFlooding
 	ByePrivate
 	ByeStopping
+	ByeOtherKeys
 )
 
 var farewells = [...]string{"no longer needed", "no room", "different genesis", "banned", "silent",
-	"replaced", "too many messages", "only pinned peers are accepted", "shutting down"}
+	"replaced", "too many messages", "only pinned peers are accepted", "shutting down", "different sequencer keys"}
 
 func (f Farewell) String() string {
 	if int(f) < len(farewells) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"slices"
 	"syscall"
@@ -31,12 +32,13 @@ type diagnosis struct {
 	Healthy  bool          `json:"healthy"`
 	State    api.State     `json:"state"` // or "down"
 	Findings []api.Finding `json:"findings"`
+	Bans     []api.Ban     `json:"bans,omitzero"` // on the admin socket only
 }
 
 func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
 	node, paint := c.find(ctx, from), painterFor(out)
 	r, err := node.report(ctx)
-	d, headline := diagnosis{State: r.State, Findings: r.Findings}, paint.headline(r)
+	d, headline := diagnosis{State: r.State, Findings: r.Findings, Bans: r.Bans}, paint.headline(r)
 	if errors.Is(err, errNoAnswer) {
 		d, headline = diagnosis{State: "down", Findings: c.whyDown(node, err)}, paint.in(red, "down")
 	} else if err != nil {
@@ -48,7 +50,7 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 	if c.JSON {
 		err = printJSON(out, d)
 	} else {
-		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability))
+		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability)+describeBans(d.Bans))
 	}
 	if err == nil && !d.Healthy {
 		return errReported
@@ -71,6 +73,22 @@ func (p painter) findings(findings []api.Finding, reachability string) (text str
 		} else if reachability == "unknown" {
 			text += "No other node has connected to it yet, so its port may be closed.\n"
 		}
+	}
+	return text
+}
+
+// describeBans counts the bans for each reason. They are no fault in themselves.
+func describeBans(bans []api.Ban) string {
+	if len(bans) == 0 {
+		return ""
+	}
+	counts := map[string]int{}
+	for _, ban := range bans {
+		counts[ban.Reason]++
+	}
+	text := "\nBanned peers, which `tessel peers` lists:\n"
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("%8d %s\n", counts[reason], reason)
 	}
 	return text
 }

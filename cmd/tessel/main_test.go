@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -206,7 +207,10 @@ func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {
 	s.expect("peers --datadir b ban "+shortID(first)+" --for 1h", "Banned")
 	s.await("peers --datadir b", "No peers")
 	s.await("peers --datadir b", shortID(first)+" is banned")
-	s.expect("peers --datadir b unban "+shortID(first), "lifted")
+	s.await("doctor --datadir b", "1 banned by the operator")
+	id, err := p2p.ParseID(first[strings.LastIndex(first, "/")+1:])
+	s.check(err)
+	s.expect("peers --datadir b unban "+id.Short(), "lifted") // as the log names a peer
 	s.expect("peers --datadir b add "+first, "Connecting")
 	s.await("peers --datadir b", "pinned")
 	s.expect("peers --datadir b remove "+first[strings.LastIndex(first, "/")+1:], "Removed")

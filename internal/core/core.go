@@ -21,7 +21,7 @@ import (
 
 // Config is the policies' settings and what they keep their data in.
 type Config struct {
-	Peers  peerset.Config // New fills in Network, Log, Replaying and Uplink
+	Peers  peerset.Config // New fills in Network, Keys, Log, Replaying and Uplink
 	Stages stages.Config
 	Store  stages.Store
 	State  stages.State
@@ -98,6 +98,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 		return nil, err
 	}
 	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
+	cfg.Peers.Keys = c.Genesis.KeysHash()
 	cfg.Peers.Replaying = c.Stages.Replaying
 	cfg.Peers.Uplink = func() int { return c.uplink() }
 	c.Peers = peerset.New(env, cfg.Peers)

@@ -39,6 +39,8 @@ type Peer struct {
 	RTT    time.Duration // least recent round trip; known before Part.Joined
 	Group  uint64        // network group of Remote
 	Random bool          // holds an outbound slot that only chance can win
+	// OtherKeys says that its genesis lists other sequencer keys than this node's.
+	OtherKeys bool
 	// Stranger holds from Machine.Connected until the peer is admitted. The Env
 	// need not keep much for it.
 	Stranger bool

@@ -19,6 +19,8 @@ const (
 	// A clock that is off by wrongClock spoils figures for lag. By a part of
 	// --max-head-age, it makes the node misjudge its head.
 	wrongClock = 2 * time.Second
+	// recentDrop is how long the dropping of a peer is worth mentioning.
+	recentDrop = 5 * time.Minute
 	// lowDiskBytes is about an hour of full blocks.
 	lowDiskBytes = 4 << 30
 	// fullDiskBytes is a few segments of the logs, and may be gone in moments.
@@ -50,7 +52,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable,
+		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -153,9 +155,26 @@ func clock(e evidence) *api.Finding {
 	return finding(severity, "wrong-clock", fmt.Sprintf("This machine's clock is %s %s %s.", units.Duration(offset.Abs()), direction, than), advice)
 }
 
+// missedRotation reports that the head stands still, while peers that list other
+// sequencer keys send what this node cannot verify.
+func (e evidence) missedRotation() bool {
+	return e.Peers.Suspects > 0 && (e.peers() == 0 || e.headAge() >= settleTime)
+}
+
+func oldGenesis(e evidence) *api.Finding {
+	if !e.missedRotation() {
+		return nil
+	}
+	return finding(api.Problem, "old-genesis",
+		fmt.Sprintf("The genesis file is probably out of date: %d of the nodes met list other sequencer keys, and have sent blocks that this node cannot verify.", e.Peers.Suspects),
+		"The sequencer's key has probably been rotated. Get the current genesis file from the chain's operator, and restart the node with it. Keep the data directory.")
+}
+
 func lonely(e evidence) (f *api.Finding) {
 	known := e.Peers.NewAddresses + e.Peers.TriedAddresses
 	switch {
+	case e.missedRotation():
+		return nil
 	case e.peers() > 0:
 		if e.Hidden || !e.settled() || e.Peers.Outbound >= fewOutbound || known <= 2*e.peers()+fewOutbound {
 			return nil
@@ -172,6 +191,9 @@ func lonely(e evidence) (f *api.Finding) {
 			"Give it --bootstrap with the address of any node of the network. The first node of a new network need only wait for others.")
 	case !e.settled():
 		return nil
+	case len(e.Peers.Bans) > 0:
+		f = finding(api.Problem, "peers-banned", fmt.Sprintf("The node has no peers, and has banned %d.", len(e.Peers.Bans)),
+			"`tessel peers` says why, and `tessel peers unban` lifts a ban. If all were banned for bad signatures, check that --genesis is the current file.")
 	case e.Peers.Dials == 0:
 		f = finding(api.Problem, "nothing-to-dial", "The node has no peers, and may not dial any address that it knows.",
 			"Check that the addresses in --bootstrap and --pin resolve, lie inside --allow-net, and are not this node's own.")
@@ -208,6 +230,9 @@ func fallingBehind(e evidence) *api.Finding {
 }
 
 func noNewBlocks(e evidence) *api.Finding {
+	if e.missedRotation() {
+		return nil
+	}
 	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || e.Chain.Target.Height > e.Chain.Head.Height+1 {
 		return nil
 	}
@@ -272,6 +297,18 @@ func smallBuffer(e evidence) *api.Finding {
 	return finding(api.Warning, "small-buffer",
 		fmt.Sprintf("The system allows a UDP buffer of only %s, so packets are lost whenever the node is busy for a moment.", units.Bytes(e.BufferBytes)),
 		"As root, run `sysctl -w net.core.rmem_max=7500000 net.core.wmem_max=7500000` (on macOS, kern.ipc.maxsockbuf=8441037), and restart the node.")
+}
+
+func costlyPeers(e evidence) *api.Finding {
+	drop := e.Peers.LastDrop
+	if e.At.Sub(drop.At) > recentDrop {
+		return nil
+	}
+	f := finding(api.Warning, "costly-peers",
+		fmt.Sprintf("The node has dropped %d peers for what they cost. The latest %s.", e.Peers.Dropped, drop.Reason),
+		"This is the node defending itself, and needs nothing from you unless it goes on. If honest peers are dropped for memory, give it more --memory.")
+	f.Detail = fmt.Sprintf("It was at %s.", drop.Remote)
+	return f
 }
 
 func unreachable(e evidence) *api.Finding {

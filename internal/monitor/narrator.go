@@ -45,7 +45,9 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 		n.log.Info("live, and answering queries", "head", r.Head.Height, "peers", peers)
 	}
 	if r.State != api.Syncing || r.Target.Height <= r.Head.Height {
-		if n.behind = (time.Time{}); n.live && now.Sub(n.lastLine) >= quietEvery && r.Lag != nil {
+		n.behind = time.Time{}
+		following := n.live && !r.Stale && peers > 0
+		if following && now.Sub(n.lastLine) >= quietEvery && r.Lag != nil {
 			n.lastLine = now
 			n.log.Info("following the tip", "head", r.Head.Height, "finalized", r.Finalized.Height, "lag", units.Ms(r.Lag.Median), "peers", peers)
 		}

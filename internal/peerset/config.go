@@ -13,6 +13,7 @@ import (
 type Config struct {
 	Self       wire.PeerID
 	Network    chain.Hash // of block 0
+	Keys       chain.Hash // of the sequencer keys in the genesis
 	ListenPort uint16     // 0 if the node accepts no connections
 
 	Bootstraps []wire.Address

@@ -1,6 +1,8 @@
 package peerset
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -69,6 +71,9 @@ func (s *Set) HeadChanged(h *chain.Header) {
 		t.freshAt, t.everFresh = now, t.everFresh || s.running && signed.After(s.started)
 	}
 	t.weight, t.height, t.signed, t.changedAt = h.Weight, h.Height, signed, now
+	for _, liar := range s.suspects.convict(signed) {
+		s.env.After(0, func() { s.ban(liar) })
+	}
 }
 
 func (s *Set) scout(now time.Time) {
@@ -86,6 +91,7 @@ func (s *Set) scout(now time.Time) {
 		}
 	}
 	s.askForLeads(now)
+	s.tryFormerSuppliers(now)
 	// A scout that does not answer has told us nothing, and is made up for.
 	for _, d := range s.dials {
 		if age := now.Sub(d.began); t.searching && d.purpose == wire.ForScout && age >= hedgeAfter && age < hedgeAfter+tickEvery {
@@ -186,6 +192,40 @@ func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 	return true
 }
 
+// unsupplied reports that the tip is stale, and that no peer is delivering.
+func (s *Set) unsupplied(now time.Time) bool { return s.tip.stale(now) && s.suppliers(now) == 0 }
+
+// triesAsScout gives a trial to a peer that claims to be ahead, and for which
+// there is no slot of the kind that it was dialled for. If it were closed, its next
+// turn would come only after every other address has had one.
+func (s *Set) triesAsScout(now time.Time, c *conn, m *wire.Hello) bool {
+	if !s.unsupplied(now) || !s.claimScoutSlot(now, m) {
+		return false
+	}
+	c.purpose = wire.ForScout
+	return true
+}
+
+func (s *Set) noteFormerSupplier(c *conn) {
+	a, dialable := s.Address(c.Peer)
+	switch {
+	case c.record.Streak() > 0:
+		s.former.remove(c.ID)
+	case c.record.Total() > 0 && dialable:
+		s.former.add(a, s.ticked)
+	}
+}
+
+func (s *Set) tryFormerSuppliers(now time.Time) {
+	if !s.unsupplied(now) {
+		return
+	}
+	// When the chain halts every node does this, so it slows as the scouts do.
+	for _, a := range s.former.due(now, max(formerSupplierGap, maxFormerSuppliers*s.scoutGap(now)/2)) {
+		s.start(now, &dial{to: a, purpose: wire.ForScout})
+	}
+}
+
 // judgeScouts ends trials. A scout that has delivered takes the near slot of a
 // peer that has delivered less.
 func (s *Set) judgeScouts(now time.Time) {
@@ -216,13 +256,15 @@ func (s *Set) vacateNearSlot(scout *conn) bool {
 	if len(holders) < NearSlots {
 		return true
 	}
-	least := holders[0]
-	for _, c := range holders {
-		if c.record.Recent(s.ticked) < least.record.Recent(s.ticked) {
-			least = c
+	// Credit takes a minute to fade, so in a search it counts only while a peer still delivers.
+	worth := func(c *conn) float64 {
+		if s.tip.searching && c != scout && !s.supplying(c) {
+			return 0
 		}
+		return c.record.Recent(s.ticked)
 	}
-	if least.record.Recent(s.ticked) >= scout.record.Recent(s.ticked) {
+	least := slices.MinFunc(holders, func(a, b *conn) int { return cmp.Compare(worth(a), worth(b)) })
+	if worth(least) >= worth(scout) {
 		return false
 	}
 	s.drop(least, wire.ByeReplaced)

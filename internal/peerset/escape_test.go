@@ -216,3 +216,56 @@ func TestANodeWithNoPeersDoesNotHammerItsBootstraps(t *testing.T) {
 		t.Error("it did not find the bootstrap that came back")
 	}
 }
+
+func TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor(t *testing.T) {
+	for _, purpose := range []wire.Purpose{wire.ForVisit, wire.ForRandom} {
+		r, _ := settled(t)
+		r.halted = true
+		r.run(10 * time.Second)
+		honest := r.crowd(1, 1, far)[0]
+		honest.weight = r.height + 1
+		r.start(r.now, &dial{to: honest.Address, purpose: purpose})
+		if r.run(time.Second); !r.has(honest) {
+			t.Errorf("it was dialled with purpose %d, and closed untried", purpose)
+		}
+	}
+}
+
+func TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(300, 300, near)
+	r.boot(Config{}, crowd[0])
+	r.each(30*time.Second, func() {
+		for _, x := range r.inSlot(wire.ForNear) {
+			r.Served(x.peer, 1<<20)
+		}
+	})
+	r.halted = true
+	r.run(6 * time.Second)
+	honest := r.crowd(1, 1, far)[0]
+	honest.weight = r.height + 1
+	r.start(r.now, &dial{to: honest.Address, purpose: wire.ForScout})
+	r.run(time.Second)
+	connection := honest.peer
+	r.each(20*time.Second, func() { r.Served(connection, 1<<16) })
+	if len(r.inSlot(wire.ForNear)) != NearSlots || connOf(connection) == nil {
+		t.Errorf("with %d near peers, the only one that delivers was kept: %v", len(r.inSlot(wire.ForNear)), connOf(connection) != nil)
+	}
+}
+
+func TestAStarvedNodeSoonDialsAPeerThatUsedToSupplyIt(t *testing.T) {
+	r := newRig(t)
+	r.boot(Config{}, r.crowd(3000, 3000, far)[0])
+	r.run(20 * time.Second)
+	honest := r.inSlot(wire.ForRandom)[0]
+	r.Served(honest.peer, 1<<20)
+	r.Close(honest.peer)
+	r.halted = true
+	r.run(2 * time.Minute) // in which it is tried, and has nothing new either
+	honest.weight = r.height + 1
+	found := false
+	r.each(2*formerSupplierGap, func() { found = found || r.has(honest) })
+	if !found {
+		t.Error("it was not tried again")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -14,6 +15,7 @@ func (s *Set) sendHello(now time.Time, c *conn, echo uint64) {
 	}
 	s.env.Send(c.Peer, &wire.Hello{
 		Network:    s.cfg.Network,
+		Keys:       s.cfg.Keys,
 		Nonce:      s.newNonce(now, c),
 		Echo:       echo,
 		Purpose:    purpose,
@@ -26,8 +28,11 @@ func (s *Set) sendHello(now time.Time, c *conn, echo uint64) {
 }
 
 func (s *Set) onHello(now time.Time, c *conn, m *wire.Hello) {
+	if c.phase != awaitHello {
+		return
+	}
+	c.OtherKeys = m.Keys != s.cfg.Keys && m.Keys != chain.Hash{}
 	switch {
-	case c.phase != awaitHello:
 	case m.Network != s.cfg.Network:
 		s.otherNetwork(c)
 		s.drop(c, wire.ByeOtherNetwork)
@@ -48,13 +53,22 @@ func (s *Set) greetCaller(now time.Time, c *conn, m *wire.Hello) {
 			s.dialBack(now, a)
 		}
 	}
-	if s.turnsAway(now, c) {
-		s.counters.Refusals++
-		s.drop(c, wire.ByeFull)
+	if c.purpose != wire.ForVisit && !s.admits(now, c) {
 		return
 	}
 	c.phase = awaitPong
 	s.sendHello(now, c, m.Nonce)
+}
+
+// admits decides whether a caller may have a slot, and closes it if not.
+func (s *Set) admits(now time.Time, c *conn) bool {
+	if s.turnsAway(now, c) {
+		s.counters.Refusals++
+		s.drop(c, wire.ByeFull)
+		return false
+	}
+	c.mayDisplace = s.inboundFull()
+	return true
 }
 
 // greeted decides whether to stay with a node that has answered a dial.
@@ -64,7 +78,7 @@ func (s *Set) greeted(now time.Time, c *conn, m *wire.Hello) {
 	s.book.Answered(c.dial.to)
 	c.phase, c.port = visiting, m.ListenPort
 	s.sighted(now, c, m)
-	if s.claimSlot(now, c, m) {
+	if s.claimSlot(now, c, m) || s.triesAsScout(now, c, m) {
 		s.env.Send(c.Peer, &wire.Pong{Echo: m.Nonce, ListenPort: s.advertisedPort()})
 		s.join(now, c)
 	} else if !c.askedFar {
@@ -79,10 +93,15 @@ func (s *Set) onPong(now time.Time, c *conn, m *wire.Pong) {
 	}
 	s.measured(now, c)
 	c.port = m.ListenPort
-	if c.phase == awaitPong {
-		s.makeRoom(now, c)
-		s.join(now, c)
+	if c.phase != awaitPong {
+		return
 	}
+	// A visitor has not been judged, and the slot that another was promised may have gone.
+	if !c.mayDisplace && s.inboundFull() && !s.admits(now, c) {
+		return
+	}
+	s.makeRoom(now, c)
+	s.join(now, c)
 }
 
 func (s *Set) join(now time.Time, c *conn) {

@@ -16,6 +16,8 @@ func (s *Set) refuses(now time.Time, c *conn) (wire.Farewell, bool) {
 		return wire.ByeStopping, true
 	case s.memory.Banned(now, c.ID):
 		return wire.ByeBanned, true
+	case s.suspects.refuses(now, c.ID):
+		return wire.ByeOtherKeys, true
 	case s.pinned(c.ID):
 		return 0, false
 	case s.cfg.Hidden || c.ID == s.cfg.Self:
@@ -56,6 +58,8 @@ func (s *Set) inboundSlots() int {
 	return InboundSlotsFor(s.cfg.Uplink())
 }
 
+func (s *Set) inboundFull() bool { return len(s.callers()) >= s.inboundSlots() }
+
 // InboundSlotsFor is how many callers a node keeps if it can relay so many bytes a second.
 func InboundSlotsFor(uplink int) int {
 	return min(max(InboundSlots, uplink/uplinkPerSlot), maxInboundSlots)
@@ -68,7 +72,7 @@ func InboundSlotsFor(uplink int) int {
 // churn dies down once the best claims are in.
 func (s *Set) turnsAway(now time.Time, c *conn) bool {
 	switch {
-	case s.pinned(c.ID) || c.purpose == wire.ForVisit:
+	case s.pinned(c.ID):
 		return false
 	case c.purpose == wire.ForNear && s.nearInboundFull(now):
 		return true

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -288,5 +289,57 @@ func TestCallersCannotMakeANodeDialWithoutBound(t *testing.T) {
 	r.run(dialBackDelay + time.Second)
 	if n := len(slices.DeleteFunc(callers, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n == 0 || n > dialBackBurst+1 {
 		t.Errorf("%d were dialled back", n)
+	}
+}
+
+func TestNeitherAVisitNorAnEarlyHelloGetsRoundAdmission(t *testing.T) {
+	for _, purpose := range []wire.Purpose{wire.ForVisit, wire.ForRandom} {
+		r, _ := settled(t)
+		crowd := r.crowd(200, 1, time.Second)
+		for _, x := range crowd {
+			r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: purpose})
+		}
+		r.besiege(r.crowd(InboundSlots, InboundSlots, time.Millisecond))
+		r.run(time.Second)
+		if evicted := r.Counters().Evictions; evicted > displacementBurst+crowdedGroup+2 {
+			t.Errorf("with purpose %d, one subnet evicted %d peers at once", purpose, evicted)
+		}
+	}
+}
+
+// callWithKeys has x join, saying that its genesis lists these sequencer keys.
+func (r *rig) callWithKeys(x *remote, keys chain.Hash) bool {
+	r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForRandom, Keys: keys})
+	r.run(x.rtt)
+	return r.has(x)
+}
+
+func TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.halted = true
+	r.callWithKeys(x, chain.Hash{9})
+	r.Lied(x.peer, "sent a bad signature")
+	if r.run(time.Second); r.callWithKeys(x, chain.Hash{9}) {
+		t.Error("it came straight back")
+	}
+	if r.run(10 * time.Minute); len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
+		t.Errorf("with the head standing still: %+v", r.Status())
+	}
+	r.halted = false
+	if r.run(5 * time.Second); len(r.Status().Bans) != 1 || r.Status().Suspects > 0 {
+		t.Errorf("with new blocks: %+v", r.Status())
+	}
+}
+
+func TestOnlyTheOperatorsBansOutliveAChangeOfKeys(t *testing.T) {
+	r, _ := settled(t)
+	peers := r.inSlot(wire.ForRandom)
+	r.Lied(peers[0].peer, "sent a bad signature")
+	r.Ban(peers[1].ID, time.Hour)
+	r.run(time.Second)
+	r.boot(Config{Keys: chain.Hash{9}})
+	if bans := r.Status().Bans; len(bans) != 1 || bans[0].ID != peers[1].ID {
+		t.Errorf("bans: %v", bans)
 	}
 }

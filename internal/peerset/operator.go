@@ -91,8 +91,14 @@ func (s *Set) Status() Status {
 		ClockOffset:  s.clockOffset(),
 		Searching:    s.tip.searching,
 		LastFailure:  s.lastFailure,
+		LastDrop:     s.lastDrop,
+		Suspects:     len(s.suspects.list),
 	}
 	for _, c := range s.peers {
+		reasons := c.record.Reasons(now)
+		if c.Slowed != "" {
+			reasons = append(reasons, "has been slowed: "+c.Slowed)
+		}
 		status.Peers = append(status.Peers, PeerStatus{
 			ID: c.ID, Remote: c.Remote, Outbound: c.Outbound, TCP: c.TCP, RTT: c.RTT,
 			Slot:        s.slotName(c),
@@ -100,7 +106,7 @@ func (s *Set) Status() Status {
 			Age:         now.Sub(c.since),
 			Score:       s.score(c),
 			ServedBytes: c.record.Total(),
-			Reasons:     c.record.Reasons(now),
+			Reasons:     reasons,
 		})
 	}
 	for id, b := range s.memory.Bans(now) {

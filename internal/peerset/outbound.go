@@ -36,7 +36,7 @@ func (s *Set) allowed(a wire.Address) bool {
 
 // free reports whether an address may be dialled now.
 func (s *Set) free(now time.Time, a wire.Address) bool {
-	if s.byID[a.ID] != nil || !s.allowed(a) || s.memory.Banned(now, a.ID) {
+	if s.byID[a.ID] != nil || !s.allowed(a) || s.banned(now, a.ID) {
 		return false
 	}
 	// A shunned host may also be the home of the last honest node.

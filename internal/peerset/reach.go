@@ -128,6 +128,9 @@ func (s *Set) spareAPeer(now time.Time) {
 		return
 	}
 	c := s.worst(random)
+	if s.tip.stale(now) || s.mainstay(c) {
+		return
+	}
 	s.drop(c, wire.ByeDone)
 	r.spared, r.sparedAt = c.ID, now
 	r.spares++

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/reputation"
 	"github.com/tessel-network/tessel/wire"
@@ -28,6 +29,7 @@ type saved struct {
 	Book    []byte
 	Anchors []wire.Address
 	Bans    []Ban
+	Keys    chain.Hash // under which the bans were given
 }
 
 func (s *Set) saveIfDue(now time.Time) {
@@ -47,7 +49,7 @@ func (s *Set) save(done func()) {
 		}
 		return
 	}
-	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors()}
+	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Keys: s.cfg.Keys}
 	for id, b := range s.memory.Bans(now) {
 		state.Bans = append(state.Bans, Ban{id, b.Reason, b.Until})
 	}
@@ -121,6 +123,9 @@ func (s *Set) load() {
 	}
 	s.anchors, s.saving.anchors = state.Anchors, state.Anchors
 	for _, b := range state.Bans {
-		s.memory.Restore(b.ID, reputation.Ban{Reason: b.Reason, Until: b.Until})
+		// What was a lie under other keys may be the truth under these.
+		if state.Keys == s.cfg.Keys || b.Reason == reputation.ByOperator {
+			s.memory.Restore(b.ID, reputation.Ban{Reason: b.Reason, Until: b.Until})
+		}
 	}
 }

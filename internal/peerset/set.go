@@ -49,6 +49,8 @@ type Set struct {
 	near      nearSearch
 	tip       tipWatch
 	reach     reach
+	former    formerSuppliers
+	suspects  suspects
 	saving    saving
 
 	started, ticked time.Time
@@ -65,6 +67,7 @@ type Set struct {
 	unanswered                             int // dials in a row
 	counters                               Counters
 	lastFailure                            string
+	lastDrop                               Drop
 }
 
 type phase uint8
@@ -80,14 +83,15 @@ const (
 // conn is the set's side of a machine.Peer.
 type conn struct {
 	*machine.Peer
-	phase     phase
-	purpose   wire.Purpose // the dialler's
-	announced bool         // the Part knows it
-	port      uint16       // where it says that it listens
-	dial      *dial        // nil if inbound
-	heard     time.Time
-	messages  allowance
-	record    reputation.Record
+	phase       phase
+	purpose     wire.Purpose // the dialler's
+	mayDisplace bool         // it was admitted while the inbound slots were full
+	announced   bool         // the Part knows it
+	port        uint16       // where it says that it listens
+	dial        *dial        // nil if inbound
+	heard       time.Time
+	messages    allowance
+	record      reputation.Record
 
 	since    time.Time // of the phase
 	sighting sighting
@@ -199,7 +203,7 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	switch {
 	case own && !c.chatter.take(s.ticked, chatterPerSecond, chatterBurst),
 		!c.messages.take(s.ticked, messagesPerSecond, messageBurst) && !s.pinned(c.ID):
-		s.Failed(p, "sent too many messages")
+		s.overLimit(c, "sent too many messages")
 		s.drop(c, wire.ByeFlooding)
 	case own:
 		s.handle(c, m)
@@ -246,7 +250,11 @@ func (s *Set) Disconnected(p *machine.Peer) {
 	if c == nil {
 		return
 	}
+	if p.Dropped != "" {
+		s.overLimit(c, p.Dropped)
+	}
 	s.retire(c)
+	s.noteFormerSupplier(c)
 	if c.announced {
 		s.counters.Leaves++
 		s.part.Left(p)

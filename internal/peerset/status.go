@@ -26,6 +26,17 @@ type Status struct {
 	ClockOffset  time.Duration // local clock minus the median of outbound peers' clocks
 	Searching    bool          // the tip is stale, and better peers are being sought
 	LastFailure  string        // why the latest dial or hello failed
+	LastDrop     Drop          // the latest peer that was dropped for what it cost
+	// Suspects counts the peers with other sequencer keys that have sent what this
+	// node cannot verify, since it last accepted a new block.
+	Suspects int
+}
+
+// Drop describes the dropping of a peer.
+type Drop struct {
+	Remote netip.AddrPort
+	Reason string
+	At     time.Time
 }
 
 // Counters are cheap to read. Those from Dials on only grow.
@@ -39,6 +50,8 @@ type Counters struct {
 	OtherNetwork        uint64 // hellos that named a different genesis
 	Scouts              uint64 // nodes tried because the tip was stale
 	Banned              uint64
+	Dropped             uint64 // for what they cost
+	OtherKeys           uint64 // peers set aside, and not banned, because their genesis lists other keys
 }
 
 // PeerStatus describes one peer.
