@@ -56,6 +56,8 @@ type Config struct {
 	PortMapping bool
 	// NoUDP uses TCP alone, and NoTCP QUIC alone.
 	NoUDP, NoTCP bool
+	// NoDatagrams sends everything on QUIC's own streams, which is slower on long or lossy paths.
+	NoDatagrams bool
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
 

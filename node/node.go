@@ -85,7 +85,7 @@ func (n *Node) open() error {
 	if err := n.openPorts(); err != nil {
 		return err
 	}
-	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP,
+	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
 		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
 	if err != nil {
 		return err

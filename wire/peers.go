@@ -16,6 +16,7 @@ const (
 	KindGetAddresses
 	KindAddresses
 	KindGoodbye
+	KindTunnel
 )
 
 // MaxAddresses is the most that one message may list.
@@ -28,6 +29,7 @@ func init() {
 	Register(Spec{"get-addresses", Control, 64, func() Message { return new(GetAddresses) }})
 	Register(Spec{"addresses", Control, 8192, func() Message { return new(Addresses) }})
 	Register(Spec{"goodbye", Control, 64, func() Message { return new(Goodbye) }})
+	Register(Spec{"tunnel", Live, maxTunnelBytes + 32, func() Message { return new(Tunnel) }})
 }
 
 // Purpose is why a node dialled.
@@ -173,4 +175,23 @@ func decodeEndpoint(b []byte) (netip.AddrPort, error) {
 		return netip.AddrPort{}, errors.New("malformed address")
 	}
 	return netip.AddrPortFrom(ip.Unmap(), uint16(b[n])<<8|uint16(b[n+1])), nil
+}
+
+// maxTunnelBytes holds sixteen full datagrams.
+const maxTunnelBytes = 24 << 10
+
+// Tunnel carries datagrams over a path that does not. The transport makes it and
+// takes it, and no policy sees one.
+type Tunnel struct {
+	Seq       uint64 // of the first datagram
+	Count     uint64
+	Datagrams []byte // of equal length, neither sealed nor headed
+}
+
+func (*Tunnel) Kind() Kind { return KindTunnel }
+
+func (m *Tunnel) Fields(c *Codec) {
+	Uint(c, 1, &m.Seq)
+	Uint(c, 2, &m.Count)
+	c.Bytes(3, &m.Datagrams, maxTunnelBytes)
 }

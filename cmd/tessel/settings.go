@@ -57,6 +57,7 @@ type settings struct {
 	GroupFile   string   `group:"Peers" type:"path" placeholder:"FILE" help:"Lines of 'PREFIX GROUP' that say which addresses belong together."`
 	PortMapping bool     `group:"Peers" help:"Ask the router to forward the port, by UPnP or NAT-PMP."`
 	NoUDP       bool     `group:"Peers" name:"no-udp" help:"Use TCP alone."`
+	NoDatagrams bool     `group:"Peers" help:"Send everything on QUIC's own streams, for networks that drop other UDP. It is slower on long or lossy paths."`
 	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
 
 	RPC         string   `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
@@ -92,6 +93,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		GroupFile:            s.GroupFile,
 		PortMapping:          s.PortMapping,
 		NoUDP:                s.NoUDP,
+		NoDatagrams:          s.NoDatagrams,
 		UploadBytesPerSecond: int(s.UploadLimit),
 		Submit:               s.Submit,
 		Metrics:              s.Metrics,

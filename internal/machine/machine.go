@@ -28,6 +28,9 @@ type Peer struct {
 	// Overflowed counts the bytes of chunks for it that a full queue has dropped. It
 	// can make up about a fifth of what it is sent.
 	Overflowed int64
+	// Stalled holds while the transport has sent to it and heard nothing for several
+	// round trips.
+	Stalled bool
 
 	// Slowed is the latest reason for which the Env or a policy has made the peer
 	// wait, and Dropped the limit for which the Env has ended the connection. Both
@@ -88,6 +91,17 @@ type Env interface {
 	// that lets a lane's queue pass its bound is disconnected. Some of the
 	// relay's may overtake others, and chunks are lost if their path fails (package spray).
 	Send(p *Peer, m wire.Message)
+	// Push queues a message of the Live lane. Among all peers, the lowest priority that
+	// its peer's credit allows leaves first, and equal ones leave in order. Pushed
+	// messages arrive in any order. They are repeated until they are recalled or some
+	// seconds old, and are dropped if the peer's backlog is over its bound.
+	Push(p *Peer, m wire.Message, priority uint64)
+	// Allot gives p a standing share, from 0 to 1, of this node's downlink for what it
+	// pushes. Shares may add up to a little over 1. A peer with none still gets a small
+	// rate, but only those with one are believed about the state of the downlink.
+	Allot(p *Peer, share float64)
+	// Link is what the transport has measured of this node's own access link. It is cheap.
+	Link() Link
 	// Recall drops the matching messages that have not begun to leave, and
 	// perhaps some that have.
 	Recall(p *Peer, lane wire.Lane, match func(wire.Message) bool)
@@ -99,6 +113,18 @@ type Env interface {
 
 	// Do runs job.Run on another goroutine, and then done, which may be nil.
 	Do(job Job, done func())
+}
+
+// Link describes a node's access link.
+type Link struct {
+	// Up and Down estimate what is available, in bytes a second at the IP layer. They
+	// are never zero, and are a moderate guess until they have been measured.
+	Up, Down float64
+	// DownBusy says that the downlink is full, or that credit is what holds the
+	// parents back. Late chunks are then no parent's fault, and asking others cannot help.
+	DownBusy bool
+	// UpBacklog is how long the uplink needs for what has been pushed and not sent.
+	UpBacklog time.Duration
 }
 
 // ErrConnected is how a dial fails when there is a connection to that id

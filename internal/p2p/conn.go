@@ -19,6 +19,7 @@ type conn struct {
 	lanes   [wire.Lanes]lane
 
 	detours detours
+	carrier *carrier
 	spray   *sprayer // nil over TCP
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
@@ -91,6 +92,7 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 	n.conns[c.peer], n.byID[s.id] = c, c
 	n.gate.connections.Add(1)
 	c.startSpray()
+	c.carrier = newCarrier(c)
 	for id := range wire.Lanes {
 		l := &c.lanes[id]
 		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
@@ -127,6 +129,7 @@ func (c *conn) forget() {
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
 	c.spray.stop()
+	c.carrier.close()
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out

@@ -114,6 +114,7 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 // wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {
 	in, out = c.session.wireBytes()
+	in, out = in+c.carrier.received, out+c.carrier.sent
 	if c.spray != nil {
 		in, out = in+c.spray.received, out+c.spray.sent
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/spray"
 )
 
@@ -115,6 +116,10 @@ func (d *detourIn) readPiece(r io.Reader, number, size uint64) error {
 
 // divert takes a packet from the socket, unless it is one for QUIC.
 func (t *quicTransport) divert(packet []byte) bool {
+	if len(packet) > 0 && packet[0] == datagram.Mark {
+		t.divertDatagram(packet)
+		return true
+	}
 	if len(packet) > 0 && packet[0] == spray.Mark {
 		t.divertSpray(packet)
 		return true

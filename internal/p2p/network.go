@@ -43,7 +43,9 @@ type Config struct {
 	// Allow, unless empty, is the only addresses that may be dialled.
 	Allow        []netip.Prefix
 	NoUDP, NoTCP bool
-	PortMapping  bool
+	// NoDatagrams leaves every connection to its streams.
+	NoDatagrams bool
+	PortMapping bool
 	// MemoryBytes is what all connections together may make the node hold. Less
 	// than 96 MiB counts as that.
 	MemoryBytes int
@@ -83,6 +85,7 @@ type Network struct {
 	byID      map[wire.PeerID]*conn
 	strangers strangers
 	spray     sprayShared
+	transport transport
 	soon      []func() // to run before this turn ends
 	written   []*lane  // whose writers are to be woken when it does
 }
@@ -125,6 +128,7 @@ func Listen(cfg Config) (*Network, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.clock.alarm = time.NewTimer(time.Hour)
+	n.startTransport()
 	n.startWorkers()
 	return n, nil
 }
@@ -179,8 +183,10 @@ func (n *Network) Call(f func()) bool {
 		return false
 	}
 	f()
+	n.transport.Flush(transportTime())
 	for i := 0; i < len(n.soon); i++ {
 		n.soon[i]()
+		n.transport.Flush(transportTime())
 	}
 	// Waking writers only now lets all that a turn sends a peer share packets.
 	for _, l := range n.written {

@@ -36,6 +36,7 @@ type quicTransport struct {
 
 	detours       sync.Map // from the id in its datagrams to a *detourIn
 	detourWindows budget
+	carriers      sync.Map // from the id of its key to a *carrier
 	sprayers      sync.Map // likewise, to a *sprayer
 
 	mu    sync.Mutex

@@ -100,7 +100,7 @@ func (c counted) Read(b []byte) (int, error) {
 // Arrived implements machine.Env.
 func (n *Network) Arrived(p *machine.Peer, lane wire.Lane) int64 {
 	if c := n.open(p); c != nil {
-		return c.lanes[lane].arrived.Load()
+		return c.lanes[lane].arrived.Load() + c.carrier.link.Arrived(lane)
 	}
 	return 0
 }
@@ -123,7 +123,9 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if m != nil {
+		if t, ok := m.(*wire.Tunnel); ok {
+			c.pause(c.carrier.receiveTunnel(t, wire.Size(t)))
+		} else if m != nil {
 			n.Call(func() {
 				if !c.closing {
 					n.machine.Received(c.peer, m)
@@ -149,7 +151,16 @@ func (c *conn) awaitSurplus() {
 	if delay == 0 {
 		return
 	}
-	n.Call(func() { c.peer.Slowed = "it sent more than its share of messages" })
+	n.Call(func() { c.peer.Slowed = tooManyMessages })
+	c.pause(delay)
+}
+
+const tooManyMessages = "it sent more than its share of messages"
+
+func (c *conn) pause(delay time.Duration) {
+	if delay == 0 {
+		return
+	}
 	select {
 	case <-time.After(delay):
 	case <-c.ctx.Done():

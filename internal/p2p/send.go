@@ -13,6 +13,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -58,7 +59,10 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	if c == nil {
 		return
 	}
-	if size := wire.Size(m); !c.spray.send(m, size) {
+	size := wire.Size(m)
+	if n.transport.pushes && datagram.IsControl(m.Kind()) {
+		c.carrier.link.SendControl(m, size)
+	} else if !c.spray.send(m, size) {
 		c.stream(m, size)
 	}
 }
@@ -92,7 +96,9 @@ func (l *lane) count(sign, size int) {
 // Recall implements machine.Env.
 func (n *Network) Recall(p *machine.Peer, id wire.Lane, match func(wire.Message) bool) {
 	if c := n.open(p); c != nil {
-		if c.lanes[id].drop(match); id == wire.Live && c.spray != nil {
+		c.carrier.link.Recall(id, match)
+		c.carrier.charge()
+		if c.lanes[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) }); id == wire.Live && c.spray != nil {
 			c.spray.link.Recall(match)
 		}
 	}
@@ -104,12 +110,16 @@ func (n *Network) Queued(p *machine.Peer, id wire.Lane) int {
 	if c == nil {
 		return 0
 	}
-	l := &c.lanes[id]
+	bytes := c.lanes[id].queued() + c.carrier.link.Queued(id)
+	if id == wire.Live && c.spray != nil {
+		bytes += c.spray.link.Queued()
+	}
+	return bytes
+}
+
+func (l *lane) queued() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if id == wire.Live && c.spray != nil {
-		return l.bytes + c.spray.link.Queued()
-	}
 	return l.bytes
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -35,7 +36,8 @@ type conn struct {
 	unsent  bool  // listed in host.unsent
 	waiting uint8 // a bit for each lane that has something to send
 	spray   *spray.Link
-	tcp     bool // as in peer, which is on other cache lines
+	link    *datagram.Link // nil until it is needed
+	tcp     bool           // as in peer, which is on other cache lines
 	probes  uint8
 	lossRun int32 // packets that the current burst of loss will still take
 
@@ -65,7 +67,8 @@ type conn struct {
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
 
-	sprayed int64 // bytes that have come in pieces
+	tunnelled int64 // bytes of the live lane that the link has counted
+	sprayed   int64 // bytes that have come in pieces
 
 	since   time.Duration
 	dialled func(*machine.Peer, error)

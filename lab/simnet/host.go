@@ -59,6 +59,7 @@ func (h *Host) Start(build func(machine.Env) machine.Machine) {
 		rand: rand.New(rand.NewPCG(h.rand.Uint64(), h.rand.Uint64())),
 	}
 	h.process = p
+	p.startTransport()
 	p.After(time.Duration(h.rand.Int64N(int64(sweepEvery))), p.sweep)
 	p.machine = charged{build(p), h}
 	h.settle()
@@ -122,6 +123,9 @@ func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, a
 // settle follows every call into the machine. Sending only now lets the
 // messages of one call share packets, as they do behind a real writer.
 func (h *Host) settle() {
+	if h.process != nil {
+		h.process.transport.Flush(h.Now())
+	}
 	for _, c := range h.unsent {
 		c.unsent = false
 		c.pump()

@@ -37,6 +37,8 @@ type Options struct {
 	Costs   Costs // default: Measured
 	// Reencode passes every message through its encoding, which is slow.
 	Reencode bool
+	// NoDatagrams leaves every connection to its streams.
+	NoDatagrams bool
 	// Take varies the losses, and every choice that a machine leaves to chance.
 	Take uint64
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -31,6 +32,10 @@ type process struct {
 	// One message often goes to many peers in a row.
 	sized     wire.Message
 	sizedSize int
+
+	transport  *datagram.Node
+	deliveries []datagram.Delivery
+	pushes     bool // the machine uses the datagram transport, and not the spray
 
 	spray   spray.Node
 	way     governor.RightOfWay
@@ -79,21 +84,32 @@ func (t *timer) fire(h *Host) {
 	}
 }
 
-func (p *process) Send(to *machine.Peer, m wire.Message) {
-	prefetchAll(connOf(to))
+// sending returns the connection on which a message can be sent, if there is one,
+// and leaves its size in sizedSize.
+func (p *process) sending(to *machine.Peer, m wire.Message) *conn {
 	c := p.known(to)
 	if c == nil || c.state != open {
-		return
+		return nil
 	}
-	prefetchSlice(c.flight)
-	prefetchAll(c.out[m.Kind().Lane()].last)
 	prefetch(unsafe.Pointer(c.farHost), 1)
-	h := p.host
-	if h.Tap != nil {
-		h.Tap(to, m)
+	if p.host.Tap != nil {
+		p.host.Tap(to, m)
 	}
 	if m != p.sized {
 		p.sized, p.sizedSize = m, wire.Size(m)
+	}
+	return c
+}
+
+func (p *process) Send(to *machine.Peer, m wire.Message) {
+	c := p.sending(to, m)
+	if c == nil {
+		return
+	}
+	h := p.host
+	if p.pushes && datagram.IsControl(m.Kind()) && p.sizedSize <= m.Kind().Spec().MaxBytes {
+		c.datagrams().SendControl(p.reencoded(m), p.sizedSize)
+		return
 	}
 	if m.Kind().Lane() == wire.Live && p.detours {
 		p.way.Sending(Epoch.Add(h.now))
@@ -111,7 +127,7 @@ func (p *process) stream(c *conn, m wire.Message, size int) {
 	next.size = int32(size + (bits.Len(uint(size))+6)/7) // behind its length
 	if size > kind.Spec().MaxBytes {
 		next.garbled = fmt.Errorf("%s: %d bytes, above the limit", kind, size)
-	} else if h.net.options.Reencode {
+	} else if h.net.options.Reencode && kind != wire.KindTunnel {
 		next.message, next.garbled = wire.Decode(wire.Append(nil, m))
 	}
 	lane := &c.out[kind.Lane()]
@@ -127,6 +143,9 @@ func (p *process) stream(c *conn, m wire.Message, size int) {
 func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Message) bool) {
 	if c := p.known(to); c != nil {
 		c.out[lane].recall(match)
+		if c.link != nil {
+			c.link.Recall(lane, match)
+		}
 		if c.relist(lane); lane == wire.Live && c.spray != nil {
 			c.spray.Recall(match)
 		}
@@ -134,23 +153,33 @@ func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Messa
 }
 
 func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
-	if c := p.known(to); c != nil {
-		if lane == wire.Live && c.spray != nil {
-			return c.out[lane].queued + c.spray.Queued()
-		}
-		return c.out[lane].queued
+	c := p.known(to)
+	if c == nil {
+		return 0
 	}
-	return 0
+	bytes := c.out[lane].queued
+	if lane == wire.Live && c.spray != nil {
+		bytes += c.spray.Queued()
+	}
+	if c.link != nil {
+		bytes += c.link.Queued(lane)
+	}
+	return bytes
 }
 
 func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
-	if c := p.known(from); c != nil {
-		if lane == wire.Live {
-			return c.in[lane].have + c.sprayed
-		}
-		return c.in[lane].have
+	c := p.known(from)
+	if c == nil {
+		return 0
 	}
-	return 0
+	bytes := c.in[lane].have
+	if lane == wire.Live {
+		bytes += c.sprayed - c.tunnelled
+	}
+	if c.link != nil {
+		bytes += c.link.Arrived(lane)
+	}
+	return bytes
 }
 
 func (p *process) Close(peer *machine.Peer) {
@@ -169,6 +198,10 @@ func (p *process) forget(c *conn) {
 		return
 	}
 	c.known = false
+	if c.link != nil {
+		c.link.Close()
+		c.link = nil
+	}
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
 	p.machine.Disconnected(&c.peer)
 }

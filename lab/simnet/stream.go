@@ -64,7 +64,7 @@ func (l *outLane) recall(match func(wire.Message) bool) {
 	l.head, l.tail = nil, nil
 	for p := rest; p != nil; p = rest {
 		rest, p.next = p.next, nil
-		if l.queued -= int(p.size); p.garbled != nil || !match(p.message) {
+		if l.queued -= int(p.size); p.garbled != nil || p.kind == wire.KindTunnel || !match(p.message) {
 			l.add(p)
 		}
 	}
@@ -77,7 +77,9 @@ func (l *outLane) begin(upTo int64, t *Traffic) {
 		l.head, p.next = p.next, nil
 		l.begun += int64(p.size)
 		p.end = l.begun
-		t.SentByKind[p.kind] += int64(p.size)
+		if p.kind != wire.KindTunnel {
+			t.SentByKind[p.kind] += int64(p.size)
+		}
 		if l.last == nil {
 			l.first = p
 		} else {
@@ -129,6 +131,11 @@ func (c *conn) deliver(lane wire.Lane) {
 		}
 		m := p.message
 		l.delivered, p.message = p, nil
+		if t, ok := m.(*tunnelled); ok {
+			c.tunnelled += int64(p.size)
+			c.receiveRun(&t.Run)
+			continue
+		}
 		h.Traffic.ReceivedByKind[p.kind] += int64(p.size)
 		if p.garbled != nil {
 			c.process.machine.Garbled(&c.peer, p.garbled)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
@@ -49,6 +50,7 @@ type train struct {
 	datagramBytes uint16
 	batch         spray.Batch // a poll if it has no pieces
 	report        *spray.Report
+	run           datagram.Run
 }
 
 func (t *train) packets() int {
@@ -212,7 +214,10 @@ func (t *train) land(h *Host) {
 			c.signal(goodbye)
 		}
 	case t.datagrams > 0:
-		if c.state == open {
+		if c.state == open && t.run.Seq != 0 {
+			c.receiveDatagrams(t)
+			h.settle()
+		} else if c.state == open {
 			c.receiveSpray(t)
 		}
 	case t.kind == ack:

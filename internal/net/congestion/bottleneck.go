@@ -1,0 +1,291 @@
+package congestion
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// MinRate is 128 kbit/s. No evidence takes an estimate lower, so that there is
+	// always traffic enough to correct it.
+	MinRate = 16e3
+	// maxRate is 10 Gbit/s.
+	maxRate = 1.25e9
+
+	// queueNoise is the delay that timers, interrupts and drift explain.
+	queueNoise = 4 * time.Millisecond
+	// A round lasts at least minRound, which is ten times the grain of the clock that
+	// reads a socket. It is abandoned after a silence of maxGap.
+	minRound = 10 * time.Millisecond
+	maxGap   = 150 * time.Millisecond
+	// Quorum is how many peers must see a delay or a loss for it to be the shared link's.
+	Quorum = 3
+
+	// The link is full once its queue has grown by minGrowth, at a slope of at least
+	// minSlope and over minEvidence bytes. A Reno flow beside us grows a queue ten
+	// times as slowly, and says nothing about the room that is left.
+	minGrowth   = 8 * time.Millisecond
+	minSlope    = 0.05
+	minEvidence = 8 * PacketBytes
+
+	// Losses are judged lossSample packets at a time. With a queue, a share of
+	// overflowLoss is five times what chance takes on a bad path. Without one, as
+	// behind a policer, it takes policedLoss.
+	lossSample   = 48
+	overflowLoss = 0.1
+	policedLoss  = 0.3
+
+	// horizon is about how long a change of limit takes to show, on a long path.
+	// The limit aims to fill or drain the queue to its allowance in that time.
+	horizon = 300 * time.Millisecond
+	minGain = 0.8
+	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
+	probeRamp = 400 * time.Millisecond
+
+	// After an overflow the allowance is half of the queue that was seen, but at least
+	// minAllowance. It doubles again in about allowanceRecovery.
+	minAllowance      = 2 * time.Millisecond
+	allowanceRecovery = 2 * time.Minute
+)
+
+// Sample is a run of one peer's datagrams that has crossed the link, or failed to.
+type Sample struct {
+	Peer uint32
+	// Left is when the last of it left the link's queue.
+	Left time.Duration
+	// Queue is how long it was delayed, here or elsewhere on its path.
+	Queue time.Duration
+	// Votes is false if Queue is unknown or the peer is not to be believed. Its
+	// bytes still count.
+	Votes   bool
+	Bytes   int  // that got through
+	Packets int  // that got through
+	Lost    int  // packets
+	Held    bool // the limit had kept it waiting
+}
+
+// point is the link at one moment.
+type point struct {
+	left  time.Duration
+	queue time.Duration
+	total int64 // bytes delivered by then
+}
+
+type vote struct {
+	point
+	peer uint32
+}
+
+// Bottleneck measures one direction of a node's access link, and limits its use.
+//
+// Samples are gathered in rounds. The link's own queue in a round is the lower
+// quartile of the peers' least delays: a peer can add delay of its own, but none
+// escapes the shared queue. So liars must be three quarters of a round to invent
+// a queue, and a quarter to hide one; an overflow shows even then.
+type Bottleneck struct {
+	rate  float64 // the estimate
+	probe float64 // what is being tried; never below rate
+	calm  time.Duration
+
+	// allowance is the queue that a burst may cause, as of overflowedAt.
+	allowance, maxAllowance time.Duration
+	overflowedAt            time.Duration
+	overflows               uint64
+
+	last   point // the latest sample
+	queued point // the latest round's verdict
+	// anchor is where the queue began to grow. The link has been busy ever since.
+	anchor   point
+	anchored bool
+
+	round  round
+	losses losses
+}
+
+type round struct {
+	start point
+	votes []vote // one for each peer
+	held  bool
+	idled bool // the link stood empty at some time
+}
+
+type losses struct {
+	packets, lost int
+	peers         []uint32 // that lost any; at most Quorum
+	queue         time.Duration
+	rate          float64 // of the quickest round
+}
+
+// NewBottleneck starts from a guess at the rate. A burst may queue for up to
+// allowance, unless the link turns out to hold less.
+func NewBottleneck(now time.Duration, guess float64, allowance time.Duration) Bottleneck {
+	long := point{left: now - time.Hour}
+	return Bottleneck{
+		rate: guess, probe: guess, calm: probeRamp,
+		allowance: allowance, maxAllowance: allowance, overflowedAt: long.left,
+		last: long, queued: long,
+	}
+}
+
+// Rate is the estimate of what the link has available.
+func (b *Bottleneck) Rate() float64 { return b.rate }
+
+// Overflows counts the times that the link's queue was found to be dropping packets.
+func (b *Bottleneck) Overflows() uint64 { return b.overflows }
+
+// Overflowing reports whether recent losses are explained by this link.
+func (b *Bottleneck) Overflowing(now time.Duration) bool { return now-b.overflowedAt < horizon }
+
+// Queue is the delay in the link's queue. One that has not been seen for a while
+// is taken to have drained.
+func (b *Bottleneck) Queue(now time.Duration) time.Duration {
+	unseen := max(now-b.last.left, 0)
+	return max(b.queued.queue-unseen, 0)
+}
+
+// Busy reports whether the link is full.
+func (b *Bottleneck) Busy(now time.Duration) bool {
+	return b.Queue(now) > queueNoise || b.Overflowing(now)
+}
+
+// Limit is what all peers together may put on the link.
+func (b *Bottleneck) Limit(now time.Duration) Limit {
+	allowance := b.allowanceAt(now)
+	gain := max(1+float64(allowance-b.Queue(now))/float64(horizon), minGain)
+	return Limit{Rate: b.probe * gain, Burst: b.rate * allowance.Seconds()}
+}
+
+func (b *Bottleneck) allowanceAt(now time.Duration) time.Duration {
+	growth := 1 + float64(now-b.overflowedAt)/float64(allowanceRecovery)
+	return min(time.Duration(float64(b.allowance)*growth), b.maxAllowance)
+}
+
+// Raise takes in proof that the link has carried a rate.
+func (b *Bottleneck) Raise(rate float64) {
+	b.rate = max(b.rate, min(rate, maxRate))
+	b.probe = max(b.probe, b.rate)
+}
+
+// Add takes in samples in the order in which they crossed the link. Voters is how
+// many peers could vote at present. It reports whether the limit may have changed.
+func (b *Bottleneck) Add(s Sample, voters int) bool {
+	r := &b.round
+	now := point{left: max(s.Left, b.last.left), queue: s.Queue, total: b.last.total + int64(s.Bytes)}
+	entered := s.Left - s.Queue
+	if entered-b.last.left > maxGap {
+		*r = round{start: now, votes: r.votes[:0]}
+		b.losses = losses{peers: b.losses.peers[:0]}
+		b.anchored = false
+		b.queued.queue = 0
+	} else if entered-b.last.left > queueNoise {
+		r.idled = true
+	}
+	b.last = now
+	r.held = r.held || s.Held
+	if s.Votes {
+		r.vote(vote{now, s.Peer})
+	}
+	b.losses.add(s)
+	quorum := min(voters, Quorum)
+	if now.left-r.start.left < minRound || len(r.votes) < quorum {
+		return false
+	}
+	b.endRound(max(quorum, 1))
+	*r = round{start: now, votes: r.votes[:0]}
+	return true
+}
+
+func (r *round) vote(v vote) {
+	for i := range r.votes {
+		if old := &r.votes[i]; old.peer == v.peer {
+			if v.queue <= old.queue {
+				*old = v
+			}
+			return
+		}
+	}
+	r.votes = append(r.votes, v)
+}
+
+func (b *Bottleneck) endRound(quorum int) {
+	r := &b.round
+	b.queued = point{left: b.last.left, total: b.last.total}
+	if len(r.votes) > 0 {
+		slices.SortFunc(r.votes, func(x, y vote) int { return cmp.Compare(x.queue, y.queue) })
+		b.queued = r.votes[len(r.votes)/4].point
+	}
+	span := b.last.left - r.start.left
+	bytes := float64(b.last.total - r.start.total)
+	// A reader that has stalled finds packets closer together than the link brought
+	// them. They cannot have come faster than they were sent.
+	delivered := bytes / (span + max(r.start.queue-b.last.queue, 0)).Seconds()
+	b.Raise(delivered)
+	if r.held && b.queued.queue <= queueNoise {
+		b.calm = min(b.calm+span, probeRamp)
+		step := 1 + float64(b.calm)/float64(probeRamp)
+		b.probe = max(b.probe, min(delivered*step, maxRate))
+	}
+	b.watchGrowth()
+	b.watchLosses(bytes/span.Seconds(), quorum)
+}
+
+// watchGrowth measures the link while its queue grows.
+func (b *Bottleneck) watchGrowth() {
+	p := b.queued
+	span := p.left - b.anchor.left
+	growth := p.queue - b.anchor.queue
+	bytes := float64(p.total - b.anchor.total)
+	if b.anchored && !b.round.idled && float64(growth) > minSlope*float64(span) {
+		if growth < minGrowth || span < 2*minRound || bytes < minEvidence {
+			return
+		}
+		b.settle(bytes / span.Seconds())
+	}
+	b.anchor, b.anchored = p, p.queue > queueNoise
+}
+
+func (l *losses) add(s Sample) {
+	l.packets += s.Packets
+	if s.Lost == 0 {
+		return
+	}
+	// One peer's claim fills no more than a third of a sample.
+	lost := min(s.Lost, lossSample/Quorum)
+	l.packets += lost
+	l.lost += lost
+	if len(l.peers) < Quorum && !slices.Contains(l.peers, s.Peer) {
+		l.peers = append(l.peers, s.Peer)
+	}
+}
+
+// watchLosses finds out whether the queue has overflowed, and then how much it holds.
+func (b *Bottleneck) watchLosses(delivered float64, quorum int) {
+	l := &b.losses
+	l.queue = max(l.queue, b.queued.queue)
+	l.rate = max(l.rate, delivered)
+	if l.packets < lossSample {
+		return
+	}
+	tolerated := policedLoss
+	if l.queue > queueNoise/2 {
+		tolerated = overflowLoss
+	}
+	if len(l.peers) >= quorum && float64(l.lost) > tolerated*float64(l.packets) {
+		now := b.last.left
+		if !b.Overflowing(now) {
+			b.overflows++
+			b.allowance = min(max(l.queue/2, minAllowance), b.maxAllowance)
+		}
+		b.overflowedAt = now
+		b.settle(min(l.rate, b.rate))
+	}
+	*l = losses{peers: l.peers[:0]}
+}
+
+// settle takes in the rate of the link when it was full.
+func (b *Bottleneck) settle(rate float64) {
+	b.rate = min(max(rate, MinRate), maxRate)
+	b.probe = b.rate
+	b.calm = 0
+}

@@ -1,0 +1,112 @@
+package datagram
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+)
+
+// downlink shares the node's downlink among the peers that push to it.
+type downlink struct {
+	congestion.Bottleneck
+	parents []*Link // those with a share, which alone vote on the link's state
+	voters  int     // parents that send directly, as of the last review
+
+	announced congestion.Limit // the whole link's, when grants were last compared with it
+	reviewAt  time.Duration
+	heldAt    time.Duration // when a parent last said that credit held it back
+	loss      lossRate
+}
+
+func newDownlink(now time.Duration) downlink {
+	return downlink{
+		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkAllowance),
+		reviewAt:   never, heldAt: now - heldDelay,
+	}
+}
+
+func (d *downlink) busy(now time.Duration) bool { return d.Busy(now) || now-d.heldAt < reportDelay }
+
+func (d *downlink) allot(l *Link, share float64) {
+	share = min(max(share, 0), 1)
+	was := l.in.share
+	if share == was {
+		return
+	}
+	l.in.share = share
+	if was == 0 {
+		d.parents = append(d.parents, l)
+	} else if share == 0 {
+		d.parents = slices.DeleteFunc(d.parents, func(other *Link) bool { return other == l })
+	}
+	d.countVoters()
+	// A smaller share can wait for the next report, as a peer that is asked for less sends less.
+	if share > max(was, minShare) {
+		l.in.reportBy(l.in.reportedAt)
+		l.touch()
+	}
+}
+
+// countVoters lets fewer than a quorum of parents speak for the link only if most of
+// it is theirs. Otherwise their own narrow paths would pass for it.
+func (d *downlink) countVoters() {
+	d.voters = 0
+	shares := 0.0
+	for _, l := range d.parents {
+		if !l.in.tunnelled {
+			d.voters++
+			shares += l.in.share
+		}
+	}
+	if d.voters > 0 && shares < 0.5 {
+		d.voters = max(d.voters, congestion.Quorum)
+	}
+}
+
+func (d *downlink) grant(now time.Duration, share float64) congestion.Limit {
+	return d.Limit(now).Scale(max(share, minShare))
+}
+
+// add measures the link by a run that has arrived. A tunnel's delays are mostly
+// those of its own congestion control, and say nothing.
+func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) {
+	if r.Class != Signal {
+		l.in.arrived[r.Class] += int64(r.Datagrams() * r.pieceBytes())
+	}
+	s := congestion.Sample{Peer: l.id, Left: arrival, Queue: queue, Bytes: r.wireBytes(), Packets: r.Datagrams()}
+	if l.in.share > 0 {
+		s.Votes, s.Lost, s.Held = !r.Tunnelled, lost, r.Held
+	}
+	if s.Held {
+		d.heldAt = arrival
+	}
+	if d.Add(s, d.voters) && differ(d.announced, d.Limit(arrival)) {
+		d.review(arrival)
+	}
+}
+
+// review tells the parents of a limit that has changed much. A rise matters only to
+// those that the old one held back.
+func (d *downlink) review(now time.Duration) {
+	d.announced, d.reviewAt = d.Limit(now), never
+	d.countVoters()
+	for _, l := range d.parents {
+		in := &l.in
+		grant := d.announced.Scale(max(in.share, minShare))
+		fell := grant.Rate < in.granted.Rate
+		if differ(grant, in.granted) && (fell || now-in.heldAt < activeFor) {
+			in.reportBy(max(now, in.reportedAt+reportDelay))
+			l.touch()
+		}
+	}
+	// The limit rises again by itself as the queue drains.
+	if d.Busy(now) {
+		d.reviewAt = onTick(now + heldDelay)
+	}
+}
+
+func differ(a, b congestion.Limit) bool {
+	far := func(x, y float64) bool { return max(x, y) > grantChange*min(x, y) }
+	return far(a.Rate, b.Rate) || far(a.Burst, b.Burst)
+}

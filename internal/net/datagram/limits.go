@@ -1,0 +1,129 @@
+package datagram
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+)
+
+// Sizes.
+const (
+	// largeDatagram fills an MTU of 1500 under IPv6, and smallDatagram crosses any
+	// path that QUIC does.
+	largeDatagram = 1452
+	smallDatagram = 1200
+	// UDPBytes is what IPv4 and UDP add to a datagram.
+	UDPBytes = 28
+	// maxPieces leaves the sixteenth index for parity.
+	maxPieces = 15
+	// maxTipBytes fits in maxPieces small datagrams. A larger message takes the stream.
+	maxTipBytes = maxPieces * (smallDatagram - pieceOverhead)
+	// maxBundleBytes leaves room for the largest report in a small datagram.
+	maxBundleBytes = smallDatagram - bundleOverhead - maxReportBytes
+)
+
+// What a peer can make a node hold or do.
+const (
+	// numberWindow is how many control and tip messages may be under way. That is 4 MB
+	// of chunks, a round trip of a quarter of a gigabit on a long path.
+	numberWindow = 512
+	// maxPartial incomplete messages are kept, at most 2 MB. A full window at 2% loss
+	// has half as many.
+	maxPartial = 128
+	// A pushed message is given up after maxAge, when its block has long been fetched.
+	// An incomplete one is kept as long.
+	maxAge = 8 * time.Second
+	// maxBacklogBytes of pushed messages may wait for one peer, which is a reorg of 20
+	// full blocks. Each is charged messageBytes more, for its place in the queue.
+	maxBacklogBytes = 24 << 20
+	messageBytes    = 128
+	// A pushed message is sent at most maxCopies times over, whatever a peer reports.
+	// Any other goes through the tunnel after that.
+	maxCopies = 4
+	// replayWindow is how far a datagram may be overtaken. Message numbers cannot wrap within it.
+	replayWindow = 1 << 14
+
+	// A peer may have this many fragments of history under way: 24 MB, which fills a
+	// gigabit at 100 ms with a round trip to spare for repair.
+	maxFragments = 1152
+)
+
+var (
+	// messageRate bounds the control and tip messages that a peer can begin. It is above
+	// a third of a gigabit of chunks.
+	messageRate = congestion.Limit{Rate: 5000, Burst: 2 * numberWindow}
+	// reportRate bounds the reports that a peer can cause. Twice as many are read as are
+	// sent, since they can arrive in bunches.
+	reportRate = congestion.Limit{Rate: 150, Burst: 64}
+	readRate   = reportRate.Scale(2)
+)
+
+// Reports and polls.
+const (
+	// Deadlines are rounded up to a tick, so that many links share a wake-up.
+	tick = 8 * time.Millisecond
+	// A report waits for reportDelay, to cover what follows. It waits for heldDelay if
+	// the sender says that more is coming slowly, and for lazyDelay if it covers only
+	// control messages, so that it can mostly ride on one that goes the other way.
+	reportDelay = 3 * tick
+	heldDelay   = 12 * tick
+	lazyDelay   = 100 * tick
+	// After reportEvery datagrams it waits only for the next tick.
+	reportEvery = 32
+	// minReportGap lets one report cover the gaps that an overflow leaves.
+	minReportGap = 2 * time.Millisecond
+	// A gap is named in gapRepeats reports, of which each names at most maxGaps.
+	gapRepeats = 3
+	maxGaps    = 48
+
+	// A report is overdue pollSlack after it could have come. A poll queues behind the
+	// data, so a hasty one costs only itself.
+	pollSlack = 3 * tick
+	// Each poll waits twice as long as the last. After stalledPolls the peer is stalled,
+	// and after deadPolls the link falls back to the tunnel.
+	stalledPolls = 2
+	deadPolls    = 5
+	// It also falls back after deadRun pieces in a row are lost while reports still
+	// come, which is what a path does whose MTU has shrunk.
+	deadRun = 100
+
+	// Small datagrams are tried only after largeProbes, so that chance seldom decides.
+	largeProbes = 3
+	// The wait between probes doubles from firstProbeGap to maxProbeGap.
+	firstProbeGap = 250 * time.Millisecond
+	maxProbeGap   = 5 * time.Minute
+	// maxTunnelBacklog bytes may wait in the stream, where they cannot be recalled or overtaken.
+	maxTunnelBacklog = 32 << 10
+)
+
+// Sharing the access link.
+const (
+	// Until they are measured, the links are taken to be those of an ordinary home.
+	uplinkGuess   = 25e6 / 8
+	downlinkGuess = 50e6 / 8
+	// A burst may queue for so long. The sender can keep its queue to itself, where it
+	// is ordered by priority, but a downlink's is all that joins its senders' bursts.
+	uplinkAllowance   = 10 * time.Millisecond
+	downlinkAllowance = 100 * time.Millisecond
+	// minShare of the downlink goes to any peer, so that a first chunk need not wait.
+	minShare = 1.0 / 36
+	// A grant is sent unasked once it has changed by grantChange.
+	grantChange = 1.2
+	// A peer counts as active for activeFor after its last piece, which spans two blocks.
+	activeFor = 4 * time.Second
+	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
+	paceTick = time.Millisecond
+)
+
+// Parity.
+const (
+	// It is asked for where repairs would delay the average chunk by parityWorth
+	// seconds. The piece itself takes a fifth of a millisecond at 50 Mbit/s, but
+	// every chunk behind it waits too.
+	parityWorth = 0.004
+	// It never adds more than one part in minForParity.
+	minForParity = 6
+	// Losses are remembered for about so many messages.
+	nodeLossMemory = 400
+	linkLossMemory = 100
+)

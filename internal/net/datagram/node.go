@@ -1,0 +1,156 @@
+// Package datagram carries a node's traffic in datagrams beside its connections.
+//
+// There are three priorities. Control messages leave at once, in bundles. The tip's
+// chunks wait in one queue for the whole node, paced at the uplink's rate and held
+// to what each receiver has granted. History takes what is left. The rules, their
+// reasons, and what a liar gains:
+//
+//   - A message is cut into pieces that leave in one call, and is delivered the
+//     moment that it is whole. No loss holds up any other message but history's.
+//   - The receiver reports which datagrams have come, and the sender repeats the
+//     rest. False reports get a peer at most maxCopies of what it was due.
+//   - The receiver owns its downlink, since only it sees all its senders. It grants
+//     each a share of the link as a token bucket, which stands until it is changed,
+//     so a burst costs no round trip. Repeats spend the same credit.
+//   - Every datagram has a timestamp. The delay that a receiver sees from all its
+//     senders is its downlink's, and it reports the rest. The part of that which a
+//     sender hears from all its receivers is its uplink's (package congestion).
+//   - Where losses are frequent and a repair is slow, the receiver asks for a
+//     parity piece with each chunk. A liar can cost it a sixth more bytes.
+//   - Until a probe has shown that a path carries datagrams, and whenever it stops,
+//     the same datagrams are tunnelled through the connection's stream. So credit,
+//     priorities and measurement work over TCP too.
+//
+// It has no clock, socket or goroutine, so a node and the simulator run the same
+// code. Only a node needs the bytes (codec.go and keys.go). Times count from any
+// fixed moment.
+package datagram
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/congestion"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Counters count since the start.
+type Counters struct {
+	Sent              uint64 // pieces, the first time
+	Repeated          uint64 // pieces
+	Abandoned         uint64 // pushed messages that were too old, too many or too often lost
+	Fallbacks         uint64 // times that a link went back to its tunnel
+	UplinkOverflows   uint64
+	DownlinkOverflows uint64
+}
+
+// Node is what all of a node's links share: the two directions of its access
+// link, the order in which links send, and one alarm.
+//
+// Nothing leaves until Flush, which the driver calls at the end of every turn.
+type Node struct {
+	wakeAt  func(time.Duration)
+	alarm   time.Duration
+	counted Counters
+	links   uint32 // ever made
+	pushes  uint64 // orders messages of equal priority
+	backlog int    // bytes that have been pushed and not sent
+
+	up   uplink
+	down downlink
+
+	touched []*Link   // in this turn
+	ready   linkQueue // those that only wait for the uplink
+	timers  linkQueue // by their next deadline
+	paceAt  time.Duration
+	run     Run // the one that is being sent
+}
+
+// NewNode makes a node's transport. It calls wakeAt to ask for a call of Flush at a
+// time, in place of any that it asked for before.
+func NewNode(now time.Duration, wakeAt func(time.Duration)) *Node {
+	return &Node{
+		wakeAt: wakeAt, alarm: never, paceAt: never,
+		up: newUplink(now), down: newDownlink(now),
+		ready: linkQueue{slot: readySlot}, timers: linkQueue{slot: timerSlot},
+	}
+}
+
+// Counters returns what the node has counted.
+func (n *Node) Counters() Counters {
+	c := n.counted
+	c.UplinkOverflows = n.up.Overflows()
+	c.DownlinkOverflows = n.down.Overflows()
+	return c
+}
+
+// Measured is what the node knows of its access link.
+func (n *Node) Measured(now time.Duration) machine.Link {
+	return machine.Link{
+		Up:        n.up.Rate(),
+		Down:      n.down.Rate(),
+		DownBusy:  n.down.busy(now),
+		UpBacklog: congestion.Time(float64(n.backlog), n.up.Rate()),
+	}
+}
+
+// Flush does what has come due, and sends what may be sent.
+func (n *Node) Flush(now time.Duration) {
+	if len(n.touched) == 0 && now < n.alarm {
+		return
+	}
+	if now >= n.alarm {
+		n.alarm = never
+	}
+	if now >= n.down.reviewAt {
+		n.down.review(now)
+	}
+	for n.timers.len() > 0 && n.timers.first().rank.due(now) {
+		l := n.timers.first().link
+		n.timers.remove(l)
+		l.touch()
+	}
+	for _, l := range n.touched {
+		l.touched = false
+		l.serve(now)
+	}
+	clear(n.touched)
+	n.touched = n.touched[:0]
+	n.pump(now)
+	n.arm()
+}
+
+// pump sends the most urgent pieces, as far as the uplink's pace allows.
+func (n *Node) pump(now time.Duration) {
+	n.paceAt = never
+	for n.ready.len() > 0 {
+		room, wait := n.up.room(now)
+		if room == 0 {
+			n.paceAt = now + max(wait, paceTick)
+			return
+		}
+		l := n.ready.first().link
+		if !l.sendPieces(now, room) {
+			n.paceAt = now + paceTick
+			return
+		}
+		l.schedule(now)
+	}
+}
+
+// arm keeps the alarm at or before the next deadline, which mostly moves later.
+func (n *Node) arm() {
+	at := min(n.paceAt, n.down.reviewAt)
+	if n.timers.len() > 0 {
+		at = min(at, n.timers.first().rank.time())
+	}
+	if at < n.alarm {
+		n.alarm = at
+		n.wakeAt(at)
+	}
+}
+
+// onTick rounds a deadline up to the next tick.
+func onTick(at time.Duration) time.Duration { return at.Truncate(tick) + tick }

@@ -1,0 +1,351 @@
+package datagram
+
+import (
+	"crypto/subtle"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// receiver is the receiving half of a link.
+type receiver struct {
+	// Every datagram above floor and up to largest has come, but for those in gaps.
+	floor, largest uint64
+	gaps           []gap
+	tunnelled      bool // the way that the newest came
+	direct         bool // the way that reports go, which is that of the last that needed one
+
+	base            congestion.BaseDelay
+	queue, downlink time.Duration // as in a Report
+
+	unreported int // datagrams that need a report
+	reportAt   time.Duration
+	reportedAt time.Duration
+	reports    congestion.Bucket
+
+	share   float64
+	granted congestion.Limit // in the last report
+	heldAt  time.Duration    // when the peer last said that credit held it back
+	loss    lossRate
+
+	next     uint16    // one more than the highest number of control or the tip
+	whole    numberSet // of those before it
+	partials []partial // oldest first
+	begun    congestion.Bucket
+	history  *historyReceiver // nil until there is some
+	arrived  [Signal]int64
+	buffered int // bytes of incomplete messages and fragments
+}
+
+func newReceiver(now time.Duration) receiver {
+	return receiver{reportAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor}
+}
+
+type gap struct {
+	first, count uint64
+	reports      int // that have named it
+}
+
+// partial is a message of which some pieces have come.
+type partial struct {
+	Shape
+	number uint16
+	held   Pieces
+	late   bool // a piece came after a later one
+	ends   bool
+	since  time.Duration
+	body   *Body  // in the simulator
+	bytes  []byte // in a node: a place for every piece
+}
+
+// Arrived counts the bytes that have come in a lane, those of incomplete messages included.
+func (l *Link) Arrived(lane wire.Lane) int64 { return l.in.arrived[Class(lane)] }
+
+// Receive takes in a run, or a part of one without holes, and appends to out the
+// messages that it completes. In a node it is one datagram with its content, which
+// is not kept; in the simulator it has a Body. It arrived at a time, which may be before now.
+func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out []Delivery) []Delivery {
+	in := &l.in
+	if !r.Tunnelled && (!l.route.udp || r.Seq+replayWindow <= in.largest) {
+		return out
+	}
+	kept := true
+	switch r.Class {
+	case Control, Tip:
+		out, kept = l.take(now, r, content, out)
+	case History:
+		out, kept = l.takeHistory(now, r, content, out)
+	}
+	if !kept {
+		return out // as if it were lost
+	}
+	l.touch()
+	if r.Seq > in.largest {
+		l.peer.Stalled = false
+		l.hear(now, arrival, r)
+	} else if r.Tunnelled && r.Poll {
+		in.direct = false
+		in.reportBy(now)
+	}
+	if r.Report != nil {
+		l.reported(now, r)
+	}
+	return out
+}
+
+// hear notes the newest datagrams: their delay, what is missing before them, and
+// when to report them.
+func (l *Link) hear(now, arrival time.Duration, r *Run) {
+	in, d := &l.in, &l.node.down
+	missing := r.Seq - in.largest - 1
+	if missing > 0 {
+		in.addGap(in.largest+1, missing)
+	}
+	// The two ways overtake each other, which is no loss.
+	if r.Tunnelled || in.tunnelled {
+		missing = 0
+	}
+	in.largest = r.Seq + uint64(r.Datagrams()) - 1
+	in.tunnelled = r.Tunnelled
+
+	least, _ := in.base.Least()
+	queue := in.base.Queue(now, r.Sent.before(arrival, least))
+	if r.Held {
+		in.heldAt = now
+	}
+	d.add(l, r, arrival, queue, int(min(missing, math.MaxInt16)))
+	if r.Class == Tip || r.Class == History {
+		in.queue, in.downlink = queue, min(d.Queue(arrival), queue)
+	}
+
+	if r.Class == Signal && !r.Poll {
+		return
+	}
+	in.direct = !r.Tunnelled
+	in.unreported += r.Datagrams()
+	switch {
+	case r.Poll || missing > 0:
+		in.reportBy(now)
+	case in.unreported >= reportEvery:
+		in.reportBy(onTick(now))
+	default:
+		in.reportBy(onTick(now + reportWait(r.Class, r.Held)))
+	}
+}
+
+// reportWait is how long the report of a datagram may be put off.
+func reportWait(c Class, held bool) time.Duration {
+	switch {
+	case c == Control:
+		return lazyDelay
+	case held:
+		return heldDelay
+	default:
+		return reportDelay
+	}
+}
+
+func (in *receiver) addGap(first, count uint64) {
+	if len(in.gaps) == maxGaps {
+		in.forgetGaps(1)
+	}
+	in.gaps = append(in.gaps, gap{first: first, count: count})
+}
+
+// forgetGaps raises the floor above the oldest gaps. A sender that has not heard of
+// what lies below it sends that again, which is safe.
+func (in *receiver) forgetGaps(count int) {
+	if count > 0 {
+		last := in.gaps[count-1]
+		in.floor = last.first + last.count - 1
+		in.gaps = slices.Delete(in.gaps, 0, count)
+	}
+}
+
+func (in *receiver) reportBy(at time.Duration) {
+	in.reportAt = min(in.reportAt, max(at, in.reportedAt+minReportGap))
+}
+
+func (in *receiver) owesReport() bool { return in.reportAt != never }
+
+func (l *Link) reportIfDue(now time.Duration) {
+	in := &l.in
+	if now < in.reportAt {
+		return
+	}
+	if !in.reports.Take(now, reportRate) {
+		in.reportAt = onTick(now)
+		return
+	}
+	l.transmit(now, Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct})
+}
+
+// report makes a report, which the caller sends.
+func (l *Link) report(now time.Duration) *Report {
+	in, d := &l.in, &l.node.down
+	stale := 0
+	for i, g := range in.gaps {
+		if g.reports >= gapRepeats || in.largest-g.first >= math.MaxUint16 {
+			stale = i + 1
+		}
+	}
+	in.forgetGaps(stale)
+	in.granted = d.grant(now, in.share)
+	in.unreported, in.reportAt, in.reportedAt = 0, never, now
+	r := &Report{
+		Largest: uint32(in.largest), Covers: uint16(min(in.largest-in.floor, math.MaxUint16)),
+		Queue: in.queue, Downlink: in.downlink, Overflowing: d.Overflowing(now),
+		Grant: in.granted, Parity: l.wantsParity(),
+	}
+	for i := range in.gaps {
+		g := &in.gaps[i]
+		g.reports++
+		r.Gaps = append(r.Gaps, Gap{Back: uint16(in.largest - g.first), Count: uint16(g.count)})
+	}
+	if in.history != nil {
+		r.Fragments, r.HasFragments = in.history.limit(), true
+	}
+	r.round()
+	return r
+}
+
+// take keeps pieces of a bundle or a pushed message, and reports false if it has no
+// room for them.
+func (l *Link) take(now time.Duration, r *Run, content []byte, out []Delivery) ([]Delivery, bool) {
+	in := &l.in
+	in.advance(now, r.Number)
+	if in.next-r.Number > numberWindow || in.whole.has(r.Number) {
+		return out, true
+	}
+	i := slices.IndexFunc(in.partials, func(p partial) bool { return p.number == r.Number })
+	if i < 0 {
+		if !in.begun.Take(now, messageRate) {
+			return out, false
+		}
+		if len(in.partials) == maxPartial && r.Pieces.Len() < int(r.Count) {
+			return out, false
+		}
+		i = len(in.partials)
+		in.partials = append(in.partials, partial{Shape: r.Shape, number: r.Number, since: now})
+	}
+	p := &in.partials[i]
+	if p.Shape != r.Shape {
+		return out, false
+	}
+	in.buffered += p.add(r, content)
+	if !p.whole() {
+		return out, true
+	}
+	in.whole.add(r.Number)
+	in.buffered -= len(p.bytes)
+	l.countLoss(now, p)
+	d := Delivery{Class: r.Class, Body: p.body}
+	if p.bytes != nil {
+		d.Parts = [][]byte{p.assemble()}
+	}
+	in.partials = slices.Delete(in.partials, i, i+1)
+	return append(out, d), true
+}
+
+// advance moves the window up to a number, and drops the parts that will never be completed.
+func (in *receiver) advance(now time.Duration, number uint16) {
+	ahead := int(int16(number - in.next))
+	if ahead < 0 {
+		return
+	}
+	if ahead >= numberWindow {
+		in.whole, in.next = numberSet{}, number
+	}
+	for ; in.next != number+1; in.next++ {
+		in.whole.remove(in.next)
+	}
+	for len(in.partials) > 0 && (in.next-in.partials[0].number > numberWindow || now-in.partials[0].since > maxAge) {
+		in.buffered -= len(in.partials[0].bytes)
+		in.partials = slices.Delete(in.partials, 0, 1)
+	}
+}
+
+func (p *partial) whole() bool { return p.held.Len() >= int(p.Count) }
+
+// add keeps pieces, and returns how many bytes it has allocated.
+func (p *partial) add(r *Run, content []byte) (allocated int) {
+	if p.whole() {
+		return 0
+	}
+	if content != nil {
+		if p.bytes == nil {
+			allocated = p.places() * p.pieceBytes()
+			p.bytes = make([]byte, allocated)
+		}
+		copy(p.place(r.Pieces), content)
+	}
+	p.body = r.Body
+	p.late = p.late || r.Pieces&-r.Pieces < p.held
+	p.held |= r.Pieces
+	return allocated
+}
+
+// places is how many pieces the message can have.
+func (s Shape) places() int {
+	if s.Count >= minForParity {
+		return int(s.Count) + 1
+	}
+	return int(s.Count)
+}
+
+func (p *partial) place(piece Pieces) []byte {
+	return p.bytes[bits.TrailingZeros16(uint16(piece))*p.pieceBytes():][:p.pieceBytes()]
+}
+
+// assemble returns the message, with parity standing in for a missing piece.
+func (p *partial) assemble() []byte {
+	if missing := p.data() &^ p.held; missing != 0 {
+		hole := p.place(missing)
+		for rest := p.held; rest != 0; rest &= rest - 1 {
+			subtle.XORBytes(hole, hole, p.place(rest))
+		}
+	}
+	return p.bytes[:p.Bytes:p.Bytes]
+}
+
+// lossRate is the share of recent messages that lost a piece by chance.
+type lossRate struct{ damaged, all float32 }
+
+func (r *lossRate) add(damaged bool, memory float32) {
+	r.all++
+	if damaged {
+		r.damaged++
+	}
+	if r.all > 2*memory {
+		r.damaged, r.all = r.damaged/2, r.all/2
+	}
+}
+
+// countLoss notes whether a message would have been helped by parity. Only peers with
+// a share count towards the node's rate.
+func (l *Link) countLoss(now time.Duration, p *partial) {
+	d := &l.node.down
+	if p.Count < minForParity || d.Overflowing(now) {
+		return
+	}
+	damaged := p.late || p.held&p.data() != p.data()
+	l.in.loss.add(damaged, linkLossMemory)
+	if l.in.share > 0 {
+		d.loss.add(damaged, nodeLossMemory)
+	}
+}
+
+// wantsParity weighs the wait for a repair against the extra piece. One link sees
+// few losses, so its own count only corrects the node's.
+func (l *Link) wantsParity() bool {
+	node, own := l.node.down.loss, l.in.loss
+	usual := node.damaged / max(node.all, linkLossMemory)
+	chance := (own.damaged + usual*linkLossMemory) / (own.all + linkLossMemory)
+	// On a thin link the piece itself takes longer than the repair that it saves.
+	worth := parityWorth * max(downlinkGuess/l.node.down.Rate(), 1)
+	return float64(chance)*l.peer.RTT.Seconds() > worth
+}

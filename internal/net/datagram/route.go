@@ -1,0 +1,54 @@
+package datagram
+
+import "time"
+
+// route is which way a link's datagrams go: directly, or through the tunnel.
+type route struct {
+	udp      bool // whether there is a direct way to try
+	datagram int  // the size that it is known to carry, or zero
+
+	probe      uint64 // the latest poll that has tried it
+	probeBytes int
+	probes     int // since it last worked
+	probeAt    time.Duration
+}
+
+func newRoute(now time.Duration, udp bool) route { return route{udp: udp, probeAt: now} }
+
+func (r *route) direct() bool { return r.datagram != 0 }
+
+// size is that to which messages are cut. Those cut for the tunnel may yet be sent
+// directly, so they fit any path.
+func (r *route) size() int { return max(r.datagram, smallDatagram) }
+
+// probe tries the direct way, ever more rarely. It sets no timer, so an idle link is silent.
+func (l *Link) probe(now time.Duration) {
+	r := &l.route
+	if !r.udp || r.direct() || now < r.probeAt {
+		return
+	}
+	r.probeAt = now + 2*l.peer.RTT + min(firstProbeGap<<min(r.probes, 16), maxProbeGap)
+	r.probes++
+	r.probeBytes = largeDatagram
+	if r.probes%(largeProbes+1) == 0 {
+		r.probeBytes = smallDatagram
+	}
+	r.probe, _ = l.transmit(now, Run{Class: Signal, Poll: true, Padding: r.probeBytes - signalOverhead})
+}
+
+// confirm hears a report that came directly, and so proves the way back as well.
+func (r *route) confirm(a *acks) {
+	if r.probe != 0 && a.arrived(r.probe, 1) != 0 {
+		r.datagram, r.probe, r.probes = r.probeBytes, 0, 0
+	}
+}
+
+// fallBack gives up the direct way, and with it all that is under way.
+func (l *Link) fallBack(now time.Duration) {
+	l.node.counted.Fallbacks++
+	l.route = newRoute(now, true)
+	l.out.lostInARow = 0
+	for l.out.flights.len() > 0 {
+		l.land(l.out.flights.pop(), 0)
+	}
+}

@@ -1,0 +1,575 @@
+package datagram
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// sender is the sending half of a link.
+//
+// A message is in its class's queue exactly while it has unsent pieces. It is
+// finished once it has none of those and none in flight.
+type sender struct {
+	seq     uint64       // the last that was used
+	number  uint16       // the next for control or the tip
+	open    numberSet    // of those that have begun and not finished
+	flights fifo[flight] // in order of seq
+	flying  [Signal]int  // bytes of each class in flights
+
+	bundle  []bundled      // control messages of this turn
+	control fifo[*message] // bundles to repeat
+
+	tip      fifo[*message] // by rank
+	tipBytes int            // unsent
+	grant    congestion.Limit
+	credit   congestion.Bucket
+	path     congestion.Path
+	held     bool // the next run of the tip has waited for credit
+	parity   bool
+
+	history *historySender // nil until there is some
+
+	heard      uint64 // the datagram that brought the newest report
+	reads      congestion.Bucket
+	queue      time.Duration // on the path, as last reported
+	pollAt     time.Duration
+	polls      int // since the last report
+	lostInARow int
+	activeAt   time.Duration // of the last piece
+}
+
+func newSender(now time.Duration) sender {
+	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
+	return sender{grant: first.Scale(minShare), pollAt: never, activeAt: now - 2*activeFor}
+}
+
+type bundled struct {
+	message wire.Message
+	size    int
+}
+
+// message is a bundle, a pushed message, or a fragment of history.
+type message struct {
+	class  Class
+	rank   rank
+	body   *Body
+	offset int
+	since  time.Duration
+	Shape
+	number uint16
+
+	unsent  Pieces
+	flying  uint8 // pieces
+	sent    uint8 // pieces, repeats included
+	spare   bool  // parity makes up for one more loss
+	begun   bool  // it has its number
+	dropped bool  // nothing more of it is to be sent
+}
+
+func (m *message) unsentBytes() int { return m.unsent.Len() * m.pieceBytes() }
+
+func (m *message) datagramBytes() int { return m.pieceBytes() + pieceOverhead + UDPBytes }
+
+func (m *message) exhausted() bool { return int(m.sent) >= maxCopies*int(m.Count) }
+
+// flight is a run whose fate is not known yet.
+type flight struct {
+	message   *message
+	seq       uint64
+	at        time.Duration
+	record    uint64 // in the uplink's log
+	burst     burst
+	pieces    Pieces
+	tunnelled bool
+	held      bool
+}
+
+// SendControl queues a message whose encoding has a size. It leaves at the next Flush.
+func (l *Link) SendControl(m wire.Message, size int) {
+	l.touch()
+	if !l.route.direct() || framedBytes(size) > maxBundleBytes {
+		l.carrier.Stream(m)
+		return
+	}
+	l.out.bundle = append(l.out.bundle, bundled{m, size})
+}
+
+// framedBytes is the room that a message takes in a bundle, behind its length.
+func framedBytes(size int) int { return size + varintBytes(uint64(size)) }
+
+func (l *Link) sendControl(now time.Duration) {
+	s := &l.out
+	for s.control.len() > 0 {
+		m := s.control.pop()
+		l.launch(now, m, m.unsent)
+	}
+	for rest := s.bundle; len(rest) > 0; {
+		if !l.route.direct() || s.open.has(s.number) {
+			l.carrier.Stream(rest[0].message)
+			rest = rest[1:]
+			continue
+		}
+		m, body := newMessage()
+		body.Message, body.Size = rest[0].message, framedBytes(rest[0].size)
+		for rest = rest[1:]; len(rest) > 0 && body.Size+framedBytes(rest[0].size) <= maxBundleBytes; rest = rest[1:] {
+			body.More = append(body.More, rest[0].message)
+			body.Size += framedBytes(rest[0].size)
+		}
+		m.class, m.Shape, m.unsent = Control, Shape{uint16(body.Size), 1}, 1
+		l.launch(now, m, m.unsent)
+	}
+	clear(s.bundle)
+	s.bundle = s.bundle[:0]
+}
+
+// newMessage makes a message and its body in one allocation.
+func newMessage() (*message, *Body) {
+	both := new(struct {
+		message
+		Body
+	})
+	both.body = &both.Body
+	return &both.message, both.body
+}
+
+// Push queues a message of the tip whose encoding has a size.
+func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority uint64) {
+	n, s := l.node, &l.out
+	l.touch()
+	if size > maxTipBytes {
+		l.pushOversized(pushed, size)
+		return
+	}
+	if s.tipBytes+size+messageBytes*s.tip.len() > maxBacklogBytes {
+		n.counted.Abandoned++
+		return
+	}
+	n.pushes++
+	m, body := newMessage()
+	body.Message, body.Size = pushed, size
+	m.class, m.since = Tip, now
+	m.rank = rank{min(priority, historyPriority-1), n.pushes}
+	m.Shape = cut(size, l.route.size())
+	pieces := m.data()
+	if s.parity && m.Count >= minForParity && l.route.direct() {
+		pieces |= m.parity()
+		m.spare = true
+	}
+	l.enqueue(m, pieces)
+}
+
+// pushOversized leaves a message to the stream, short of the backlog that would disconnect the peer.
+func (l *Link) pushOversized(m wire.Message, size int) {
+	if l.carrier.TunnelBacklog()+size > maxBacklogBytes/4 {
+		l.node.counted.Abandoned++
+		return
+	}
+	l.carrier.Stream(m)
+}
+
+// enqueue marks pieces of a message as unsent.
+func (l *Link) enqueue(m *message, pieces Pieces) {
+	s := &l.out
+	queued := m.unsent != 0
+	m.unsent |= pieces
+	if m.class == Tip {
+		l.addBacklog(pieces.Len() * m.pieceBytes())
+	}
+	if queued {
+		return
+	}
+	switch m.class {
+	case Control:
+		s.control.push(m)
+	case History:
+		s.history.fragments.push(m)
+		sortLast(s.history.fragments.all(), func(other *message) bool { return int16(m.number-other.number) < 0 })
+	case Tip:
+		s.tip.push(m)
+		sortLast(s.tip.all(), func(other *message) bool { return m.rank.before(other.rank) })
+	}
+}
+
+// sortLast moves the last message forward past those that it goes before.
+func sortLast(queue []*message, before func(*message) bool) {
+	for i := len(queue) - 1; i > 0 && before(queue[i-1]); i-- {
+		queue[i], queue[i-1] = queue[i-1], queue[i]
+	}
+}
+
+func (l *Link) addBacklog(bytes int) {
+	l.out.tipBytes += bytes
+	l.node.backlog += bytes
+}
+
+// Recall drops the matching messages of a lane. Those of the tip go even if they
+// have partly left, and so do their repeats.
+func (l *Link) Recall(lane wire.Lane, match func(wire.Message) bool) {
+	s := &l.out
+	switch lane {
+	case wire.Bulk:
+		s.history.recall(match)
+	case wire.Live:
+		for _, f := range s.flights.all() {
+			if m := f.message; m.class == Tip && m.unsent == 0 && !m.dropped {
+				m.dropped = match(m.body.Message)
+			}
+		}
+		if s.tip.len() == 0 {
+			return
+		}
+		s.tip.deleteFunc(func(m *message) bool {
+			if match(m.body.Message) {
+				l.drop(m)
+			}
+			return m.dropped
+		})
+		l.touch()
+	}
+}
+
+// drop gives up a pushed message, which the caller takes out of the queue.
+func (l *Link) drop(m *message) {
+	l.addBacklog(-m.unsentBytes())
+	m.unsent, m.dropped = 0, true
+	l.finishIfDone(m)
+}
+
+func (l *Link) finishIfDone(m *message) {
+	switch {
+	case !m.begun || m.unsent != 0 || m.flying > 0:
+	case m.class == History:
+		l.out.history.finish(m)
+	default:
+		l.out.open.remove(m.number)
+	}
+}
+
+// Queued counts the bytes of a lane that have yet to leave.
+func (l *Link) Queued(lane wire.Lane) int {
+	switch {
+	case lane == wire.Live:
+		return l.out.tipBytes
+	case lane == wire.Bulk && l.out.history != nil:
+		return l.out.history.bytes
+	default:
+		return 0
+	}
+}
+
+// next returns the message that only the uplink holds back, if there is one, and
+// when credit will let out one more urgent.
+func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
+	s := &l.out
+	for s.tip.len() > 0 && now-(*s.tip.front()).since > maxAge {
+		l.node.counted.Abandoned++
+		l.drop(s.tip.pop())
+	}
+	if s.tip.len() == 0 && s.history == nil {
+		s.held = false
+		return nil, never
+	}
+	if !l.route.direct() && l.carrier.TunnelBacklog() > maxTunnelBacklog {
+		return nil, onTick(now + reportDelay)
+	}
+	m, creditAt = l.nextTip(now)
+	if m != nil || s.history == nil {
+		return m, creditAt
+	}
+	m, historyAt := l.nextHistory(now)
+	return m, min(creditAt, historyAt)
+}
+
+// tipLimit always has room for one datagram, and for a timer that fires a little late.
+func (s *sender) tipLimit() congestion.Limit {
+	limit := s.path.Limit(s.grant)
+	limit.Burst = max(limit.Burst, congestion.PacketBytes+limit.Rate*paceTick.Seconds())
+	return limit
+}
+
+func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
+	s := &l.out
+	if s.tip.len() == 0 {
+		s.held = false
+		return nil, never
+	}
+	limit := s.tipLimit()
+	// Credit is renewed by time alone, so a peer that has fallen silent needs this bound.
+	mayFly := limit.Burst + maxTipBytes + 2*limit.Rate*(l.peer.RTT+heldDelay).Seconds()
+	if float64(s.flying[Tip]) >= mayFly {
+		return nil, never
+	}
+	m := s.firstTip()
+	if m == nil {
+		return nil, never
+	}
+	wait := s.credit.Wait(now, limit, runBytes(m, limit))
+	if wait > 0 {
+		s.held = true
+		return nil, now + wait
+	}
+	return m, never
+}
+
+// firstTip is the most urgent pushed message. When numbers have run out it is the
+// most urgent repeat, as only those can free one.
+func (s *sender) firstTip() *message {
+	if !s.open.has(s.number) {
+		return *s.tip.front()
+	}
+	for _, m := range s.tip.all() {
+		if m.begun {
+			return m
+		}
+	}
+	return nil
+}
+
+// runBytes is the credit to wait for. Each run costs a wake-up and a system call,
+// so it is as much of the message as a burst allows.
+func runBytes(m *message, limit congestion.Limit) float64 {
+	each := float64(m.datagramBytes())
+	fit := math.Floor((limit.Burst - limit.Rate*paceTick.Seconds()) / each)
+	return each * min(float64(m.unsent.Len()), max(fit, 1))
+}
+
+// sendPieces sends one run of about room bytes at most. It reports false if the
+// host could not take it.
+func (l *Link) sendPieces(now time.Duration, room float64) bool {
+	s := &l.out
+	m, _ := l.next(now)
+	if m == nil {
+		return true
+	}
+	queue, credit, limit := &s.tip, &s.credit, s.tipLimit()
+	if m.class == History {
+		queue, credit, limit = &s.history.fragments, &s.history.credit, s.history.window.Limit(l.peer.RTT)
+	}
+	count := int(min(room, credit.Available(now, limit))) / m.datagramBytes()
+	pieces := m.unsent.first(max(count, 1))
+	if !l.launch(now, m, pieces) {
+		return false
+	}
+	credit.Spend(float64(pieces.Len() * m.datagramBytes()))
+	switch {
+	case m.unsent != 0:
+	case m == *queue.front():
+		queue.pop()
+	default:
+		queue.deleteFunc(func(other *message) bool { return other == m })
+	}
+	return true
+}
+
+// launch sends some of a message's unsent pieces.
+func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
+	n, s := l.node, &l.out
+	if !m.begun {
+		m.number = s.number
+	}
+	r := Run{
+		Class: m.class, Number: m.number, Shape: m.Shape, Pieces: pieces, Body: m.body, Offset: m.offset,
+		Held: m.class == Tip && s.held,
+		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.Size,
+	}
+	r.Tunnelled = !l.route.direct() || m.exhausted() && m.class != Tip
+	if m.class != Control && r.DatagramBytes() > l.route.size() {
+		r.Tunnelled = true // it was cut before the path shrank
+	}
+	if m.class == Control && !r.Tunnelled && l.in.owesReport() {
+		r.Report = l.report(now)
+	}
+	seq, sent := l.transmit(now, r)
+	if !sent {
+		return false
+	}
+	if !m.begun {
+		m.begun = true
+		s.open.add(m.number)
+		s.number++
+	}
+	count := pieces.Len()
+	if m.sent < m.Count {
+		n.counted.Sent += uint64(count)
+	} else {
+		n.counted.Repeated += uint64(count)
+	}
+	m.unsent &^= pieces
+	m.flying += uint8(count)
+	m.sent += uint8(count)
+	s.flying[m.class] += count * m.datagramBytes()
+	f := flight{message: m, seq: seq, at: now, pieces: pieces, tunnelled: r.Tunnelled, held: r.Held}
+	if m.class == Tip {
+		l.addBacklog(-count * m.pieceBytes())
+		s.held = false
+	}
+	if m.class != Control {
+		f.record, f.burst = n.up.log(now, l, count, r.wireBytes())
+	}
+	s.flights.push(f)
+	if s.polls == 0 {
+		s.pollAt = min(s.pollAt, l.overdueAt(f))
+	}
+	return true
+}
+
+// overdueAt is when a flight's report should have come.
+func (l *Link) overdueAt(f flight) time.Duration {
+	return onTick(f.at + l.peer.RTT + l.out.queue + reportWait(f.message.class, f.held) + tick + pollSlack)
+}
+
+// poll asks for a report that is overdue. What was lost then shows as a gap before the poll.
+func (l *Link) poll(now time.Duration) {
+	s := &l.out
+	if s.polls >= stalledPolls {
+		l.peer.Stalled = true
+	}
+	if s.polls >= deadPolls && l.route.direct() {
+		l.fallBack(now)
+		l.sendControl(now)
+	}
+	l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: !l.route.direct()})
+	s.pollAt = onTick(now + (l.peer.RTT+s.queue+pollSlack)<<min(s.polls, deadPolls))
+	s.polls++
+}
+
+// acks is a report with its datagrams numbered in full.
+type acks struct {
+	*Report
+	largest uint64
+}
+
+// arrived has a bit for each of count datagrams from seq that the report says has come.
+func (a *acks) arrived(seq uint64, count int) (mask uint32) {
+	within := func(from, to uint64) uint32 {
+		from, to = max(from, seq), min(to, seq+uint64(count))
+		if from >= to {
+			return 0
+		}
+		return 1<<(to-seq) - 1<<(from-seq)
+	}
+	mask = within(a.largest+1-min(uint64(a.Covers), a.largest), a.largest+1)
+	for _, g := range a.Gaps {
+		from := a.largest - min(uint64(g.Back), a.largest)
+		mask &^= within(from, from+uint64(g.Count))
+	}
+	return mask
+}
+
+// tally is what one report has settled of one class.
+type tally struct {
+	delivered, lost int
+	newest          flight // of which a piece was delivered
+}
+
+// reported takes in a report, which came in a datagram.
+func (l *Link) reported(now time.Duration, in *Run) {
+	n, s, r := l.node, &l.out, in.Report
+	behind := uint64(uint32(s.seq) - r.Largest)
+	if in.Seq <= s.heard || behind > s.seq || !s.reads.Take(now, readRate) {
+		return
+	}
+	a := acks{r, s.seq - behind}
+	s.heard, s.parity, s.queue, s.grant = in.Seq, r.Parity, min(r.Queue, time.Second), r.Grant
+	s.credit.Forgive(s.tipLimit())
+	if !in.Tunnelled {
+		l.route.confirm(&a)
+	}
+	var tallies [Signal]tally
+	for s.flights.len() > 0 && s.flights.front().seq <= a.largest {
+		f := s.takeFlight(a.largest)
+		arrived := a.arrived(f.seq, f.pieces.Len())
+		lost := l.land(f, arrived)
+		t := &tallies[f.message.class]
+		t.delivered += f.pieces.Len() - lost
+		t.lost += lost
+		if arrived != 0 {
+			t.newest = f
+		}
+		if f.message.class != Control {
+			n.up.settle(f, lost, r.Overflowing)
+		}
+	}
+	l.learn(now, r, &tallies[Tip], &tallies[History])
+
+	s.polls, s.pollAt = 0, never
+	for _, f := range s.flights.all() {
+		s.pollAt = min(s.pollAt, max(l.overdueAt(f), onTick(now+reportDelay)))
+		if f.message.class != Control {
+			break
+		}
+	}
+}
+
+// takeFlight removes the first flight, or the part of it up to a datagram.
+func (s *sender) takeFlight(largest uint64) flight {
+	rest := s.flights.front()
+	count := largest - rest.seq + 1
+	if count >= uint64(rest.pieces.Len()) {
+		return s.flights.pop()
+	}
+	f := *rest
+	f.pieces = rest.pieces.first(int(count))
+	rest.pieces &^= f.pieces
+	rest.seq += count
+	f.burst.bytes -= rest.pieces.Len() * f.message.datagramBytes()
+	return f
+}
+
+// land settles a flight, of which some datagrams have arrived, and counts those that are lost.
+func (l *Link) land(f flight, arrived uint32) int {
+	s, m := &l.out, f.message
+	m.flying -= uint8(f.pieces.Len())
+	s.flying[m.class] -= f.pieces.Len() * m.datagramBytes()
+	var lost Pieces
+	for rest := f.pieces; rest != 0 && !f.tunnelled; rest &= rest - 1 {
+		if arrived&1 == 0 {
+			lost |= 1 << bits.TrailingZeros16(uint16(rest))
+		}
+		arrived >>= 1
+	}
+	repeat := lost
+	if repeat != 0 && m.spare {
+		repeat &= repeat - 1
+		m.spare = false
+	}
+	switch {
+	case repeat == 0 || m.dropped:
+	case m.class == Tip && m.exhausted():
+		l.node.counted.Abandoned++
+	default:
+		l.enqueue(m, repeat)
+	}
+	l.finishIfDone(m)
+	return lost.Len()
+}
+
+// learn passes what a report has shown to the congestion controllers.
+func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
+	n, s := l.node, &l.out
+	newest := tip.newest
+	if history.newest.seq > newest.seq {
+		newest = history.newest
+	}
+	if newest.message != nil {
+		n.up.measure(now, l, newest, r)
+		s.lostInARow = 0
+	}
+	n.up.advance(now)
+	if !r.Overflowing && !n.up.Overflowing(now) {
+		s.path.Add(tip.delivered, tip.lost, s.grant)
+		if newest.message == nil {
+			s.lostInARow += tip.lost + history.lost
+		}
+	}
+	if s.history != nil {
+		s.history.reported(now, r, history, l.peer.RTT)
+	}
+	if s.lostInARow >= deadRun && l.route.direct() {
+		l.fallBack(now)
+	}
+}

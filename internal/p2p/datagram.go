@@ -1,0 +1,329 @@
+package p2p
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// This file drives package datagram. No goroutine stands between it and the machine:
+// the socket's reader opens a datagram and takes the turn, and whoever has the turn
+// seals and sends at its end. Only history is decoded on a goroutine of its own.
+
+// transport is what the connections' datagrams share. It belongs to the turn.
+type transport struct {
+	*datagram.Node
+	encoder datagram.Encoder
+	sealed  []byte
+	alarm   machine.Timer
+	pushes  bool // the machine uses it, and not the spray
+}
+
+func transportTime() time.Duration { return time.Since(clockZero) }
+
+func (n *Network) startTransport() {
+	t := &n.transport
+	t.Node = datagram.NewNode(transportTime(), func(at time.Duration) {
+		if t.alarm != nil {
+			t.alarm.Stop()
+		}
+		t.alarm = n.After(at-transportTime(), func() {}) // every turn ends with a Flush
+	})
+}
+
+// carrier is a connection as its datagram.Link sees it.
+type carrier struct {
+	conn *conn
+	quic *quic.Conn // nil if the link has only its tunnel
+	// controlRate is the peer's own allowance of control messages.
+	controlRate *rate.Limiter
+	historyRate *rate.Limiter
+
+	opening sync.Mutex // anyone can send a packet with the id to either socket
+	opener  *datagram.Opener
+
+	// The rest belongs to the turn.
+	link           *datagram.Link
+	sealer         *datagram.Sealer
+	received, sent uint64              // at the IP layer
+	charged        int                 // to the connection's account
+	deafUntil      time.Duration       // to control messages, as the peer has sent too many
+	history        []datagram.Delivery // that waits for the decoder
+	decoding       bool
+}
+
+// newCarrier leaves a connection to its tunnel if its key's id is taken, which chance
+// does to one in millions.
+func newCarrier(c *conn) *carrier {
+	n := c.network
+	k := &carrier{
+		conn:        c,
+		controlRate: rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
+		historyRate: rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10),
+	}
+	if m, ok := c.muxer.(quicMuxer); ok && !n.cfg.NoDatagrams {
+		k.drawKeys(m)
+	}
+	k.link = n.transport.NewLink(transportTime(), k, c.peer, k.quic != nil)
+	return k
+}
+
+func (k *carrier) drawKeys(m quicMuxer) {
+	state := m.conn.ConnectionState().TLS
+	secrets, err := state.ExportKeyingMaterial(datagram.ExporterLabel, nil, 2*datagram.SecretBytes)
+	if err != nil {
+		return
+	}
+	in, out := [datagram.SecretBytes]byte(secrets), [datagram.SecretBytes]byte(secrets[datagram.SecretBytes:])
+	if k.conn.peer.Outbound {
+		in, out = out, in
+	}
+	k.opener, k.sealer = datagram.NewOpener(in), datagram.NewSealer(out)
+	_, taken := m.transport.carriers.LoadOrStore(k.opener.ID(), k)
+	if !taken {
+		k.quic = m.conn
+	}
+}
+
+func (k *carrier) close() {
+	if k.quic != nil {
+		k.conn.network.quic.carriers.Delete(k.opener.ID())
+	}
+	k.link.Close()
+	k.history = nil
+}
+
+// Push implements machine.Env.
+func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
+	n.transport.pushes = true
+	if c := n.open(p); c != nil {
+		c.carrier.link.Push(transportTime(), m, wire.Size(m), priority)
+	}
+}
+
+// Allot implements machine.Env.
+func (n *Network) Allot(p *machine.Peer, share float64) {
+	n.transport.pushes = true
+	if c := n.open(p); c != nil {
+		c.carrier.link.Allot(share)
+	}
+}
+
+// Link implements machine.Env.
+func (n *Network) Link() machine.Link {
+	n.transport.pushes = true
+	return n.transport.Measured(transportTime())
+}
+
+// Transmit implements datagram.Carrier.
+func (k *carrier) Transmit(r *datagram.Run) bool {
+	c, t := k.conn, &k.conn.network.transport
+	if c.closing {
+		return true
+	}
+	var first wire.Message // encoding history forgets it
+	if r.Pieces&1 != 0 {
+		first = r.Body.Message
+	}
+	if r.Tunnelled {
+		k.Stream(t.encoder.Tunnel(r))
+	} else {
+		t.sealed = t.encoder.AppendSealed(t.sealed[:0], r, k.sealer)
+		if !k.write(t.sealed, r.DatagramBytes()) {
+			return false
+		}
+	}
+	if first != nil {
+		k.countSent(first, r)
+	}
+	return true
+}
+
+func (k *carrier) countSent(first wire.Message, r *datagram.Run) {
+	sent := &k.conn.network.traffic.sent
+	if r.Class != datagram.Control {
+		sent[first.Kind()].add(r.Body.Size)
+		return
+	}
+	sent[first.Kind()].add(wire.Size(first))
+	for _, m := range r.Body.More {
+		sent[m.Kind()].add(wire.Size(m))
+	}
+}
+
+// write sends to the address that QUIC has validated, from the port that it uses.
+func (k *carrier) write(datagrams []byte, each int) bool {
+	c := k.conn
+	socket, to := c.network.quic.socketFor(c.peer.Outbound), k.quic.RemoteAddr().(*net.UDPAddr)
+	eager, ok := socket.(eagerSocket)
+	if !ok {
+		for one := range slices.Chunk(datagrams, each) {
+			socket.WriteTo(one, to) // a failure is one more loss
+		}
+	} else if !eager.offer(datagrams, each, to) {
+		return false
+	}
+	k.sent += uint64(len(datagrams)) + uint64(len(datagrams)/each)*headerBytes(c.remote)
+	return true
+}
+
+// Stream implements datagram.Carrier.
+func (k *carrier) Stream(m wire.Message) {
+	if !k.conn.closing {
+		k.conn.stream(m, wire.Size(m))
+	}
+}
+
+// TunnelBacklog implements datagram.Carrier.
+func (k *carrier) TunnelBacklog() int { return k.conn.lanes[wire.Live].queued() }
+
+// divertDatagram runs on a socket's reader.
+func (t *quicTransport) divertDatagram(packet []byte) {
+	id, ok := datagram.KeyID(packet)
+	if !ok {
+		return
+	}
+	if k, ok := t.carriers.Load(id); ok {
+		k.(*carrier).receive(packet)
+	}
+}
+
+func (k *carrier) receive(packet []byte) {
+	arrival := transportTime()
+	k.opening.Lock()
+	seq, plain, ok := k.opener.Open(packet)
+	k.opening.Unlock()
+	if !ok {
+		return
+	}
+	run, content, ok := datagram.Parse(seq, plain)
+	if !ok {
+		return
+	}
+	var few [1]datagram.Delivery
+	deliveries := few[:0]
+	k.conn.network.Call(func() {
+		k.received += uint64(len(packet)) + headerBytes(k.conn.remote)
+		if k.listening() && (run.Class != datagram.Control || arrival >= k.deafUntil) {
+			deliveries = k.divideDeliveries(k.link.Receive(transportTime(), arrival, &run, content, deliveries))
+		}
+	})
+	k.deliver(deliveries)
+}
+
+// receiveTunnel returns how long the stream's reader must pause.
+func (k *carrier) receiveTunnel(t *wire.Tunnel, frameBytes int) time.Duration {
+	k.opening.Lock()
+	if k.opener != nil {
+		k.opener.Follow(t.Seq)
+	}
+	k.opening.Unlock()
+	var deliveries []datagram.Delivery
+	k.conn.network.Call(func() {
+		k.conn.lanes[wire.Live].arrived.Add(-int64(frameBytes)) // the link counts it
+		if k.listening() {
+			deliveries = k.divideDeliveries(k.link.ReceiveTunnel(transportTime(), t, nil))
+		}
+	})
+	return k.deliver(deliveries)
+}
+
+func (k *carrier) listening() bool { return !k.conn.closing && !k.conn.peer.Stranger }
+
+// divideDeliveries passes history to its decoder, and returns the rest.
+func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.Delivery {
+	k.charge()
+	rest := deliveries[:0]
+	for _, d := range deliveries {
+		if d.Class == datagram.History {
+			k.history = append(k.history, d)
+		} else {
+			rest = append(rest, d)
+		}
+	}
+	if len(k.history) > 0 && !k.decoding {
+		k.decoding = true
+		k.conn.network.routines.Go(k.decodeHistory)
+	}
+	return rest
+}
+
+// charge brings the connection's account up to date with what the link holds.
+func (k *carrier) charge() {
+	held := k.link.Buffered()
+	k.conn.account.charge(held - k.charged)
+	k.charged = held
+}
+
+// decodeHistory delivers history in order, until none is left.
+func (k *carrier) decodeHistory() {
+	c, n := k.conn, k.conn.network
+	for {
+		var batch []datagram.Delivery
+		n.Call(func() {
+			batch, k.history = k.history, nil
+			k.decoding = len(batch) > 0
+		})
+		if len(batch) == 0 {
+			return
+		}
+		for i, d := range batch {
+			batch[i] = datagram.Delivery{}
+			if k.historyRate.Wait(c.ctx) != nil {
+				return
+			}
+			k.deliver([]datagram.Delivery{d})
+		}
+	}
+}
+
+// deliver decodes messages, which hashes them and so is not for a turn, and hands
+// them to the machine. It returns how long the peer's control messages must wait.
+func (k *carrier) deliver(deliveries []datagram.Delivery) (pause time.Duration) {
+	n := k.conn.network
+	for _, d := range deliveries {
+		var messages []wire.Message
+		err := d.Decode(func(m wire.Message, size int) {
+			n.traffic.received[m.Kind()].add(size)
+			messages = append(messages, m)
+		})
+		if d.Class == datagram.Control && !k.controlRate.AllowN(time.Now(), len(messages)) {
+			pause = n.surplus.ReserveN(time.Now(), len(messages)).Delay()
+		}
+		n.Call(func() { k.hand(d, messages, err, pause) })
+	}
+	return pause
+}
+
+func (k *carrier) hand(d datagram.Delivery, messages []wire.Message, err error, pause time.Duration) {
+	c, n := k.conn, k.conn.network
+	if c.closing {
+		return
+	}
+	if d.Class == datagram.History {
+		k.link.Handled(d)
+		k.charge()
+	}
+	if err != nil {
+		n.machine.Garbled(c.peer, err)
+		n.Close(c.peer)
+		return
+	}
+	if pause > 0 {
+		c.peer.Slowed = tooManyMessages
+		k.deafUntil = transportTime() + pause
+	}
+	for _, m := range messages {
+		if !c.closing {
+			n.machine.Received(c.peer, m)
+		}
+	}
+}
