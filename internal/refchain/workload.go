@@ -93,6 +93,13 @@ func (w *Workload) Skip(s Shape) { w.advance(s) }
 
 // NextPayload is Next for a caller that wants to change the block first.
 func (w *Workload) NextPayload(s Shape) Payload {
+	p, _ := w.nextPayload(s)
+	return p
+}
+
+// nextPayload also lists a write, by its index, each time that the draw for an
+// overwrite found its key again.
+func (w *Workload) nextPayload(s Shape) (_ Payload, repeats []int) {
 	old := w.Keys
 	p, source := w.advance(s)
 	rng := rand.New(source)
@@ -103,15 +110,18 @@ func (w *Workload) NextPayload(s Shape) Payload {
 
 	out := Payload{Writes: make([]chain.Write, 0, p.Writes)}
 	arena := make([]byte, 0, min(room, p.Writes*(KeyBytes+w.MaxValueBytes)))
-	taken := make(map[uint64]struct{}, p.overwrites+p.deletes)
+	taken := make(map[uint64]int, p.overwrites+p.deletes)
 	popular := newZipf(old, w.Skew)
 	for i := range p.Writes {
 		number := old + uint64(i)
 		valueBytes := w.MinValueBytes + rng.IntN(w.MaxValueBytes-w.MinValueBytes+1)
 		if i >= p.creates+p.overwrites {
-			number, valueBytes = untaken(rng, newZipf(old, 0), taken), 0
+			number, _ = untaken(rng, newZipf(old, 0), taken, nil)
+			taken[number] = i
+			valueBytes = 0
 		} else if i >= p.creates {
-			number = untaken(rng, popular, taken)
+			number, repeats = untaken(rng, popular, taken, repeats)
+			taken[number] = i
 		}
 		size := chain.WriteOverheadBytes + KeyBytes + valueBytes
 		if size+chain.TransactionOverheadBytes > room {
@@ -130,7 +140,7 @@ func (w *Workload) NextPayload(s Shape) Payload {
 		room = min(room, p.BodyBytes)
 	}
 	out.Transactions = transactions(source, room)
-	return out
+	return out, repeats
 }
 
 // plan is a shape with its writes divided by kind.
@@ -166,17 +176,19 @@ func (w *Workload) advance(s Shape) (plan, *rand.PCG) {
 	return p, source
 }
 
-// untaken draws a key number that is not in taken, and adds it.
-func untaken(rng *rand.Rand, z zipf, taken map[uint64]struct{}) uint64 {
+// untaken draws a key number that is not in taken. It appends to repeats what taken
+// has for the numbers that it drew before.
+func untaken(rng *rand.Rand, z zipf, taken map[uint64]int, repeats []int) (uint64, []int) {
 	for try := 0; ; try++ {
 		if try == zipfRedraws {
 			z = newZipf(z.n, 0)
 		}
 		number := z.draw(rng)
-		if _, dup := taken[number]; !dup {
-			taken[number] = struct{}{}
-			return number
+		index, dup := taken[number]
+		if !dup {
+			return number, repeats
 		}
+		repeats = append(repeats, index)
 	}
 }
 

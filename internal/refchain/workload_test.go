@@ -1,6 +1,7 @@
 package refchain
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -145,5 +146,32 @@ func TestABlockTooSmallForItsOwnOverheadIsEmpty(t *testing.T) {
 	w := New(1, Reference)
 	if got := next(t, &w, Sized(1)).Header.PayloadBytes(); got != chain.BodyOverheadBytes {
 		t.Errorf("it has %d bytes", got)
+	}
+}
+
+func TestStepsComeToTheSameBlockWithSupersededWritesBesides(t *testing.T) {
+	whole := New(1, Reference)
+	for range 10 {
+		whole.Skip(Full)
+	}
+	streamed := whole
+	want, steps := whole.NextPayload(Full), streamed.NextSteps(Full)
+	last, count := map[string][]byte{}, 0
+	for i, step := range steps {
+		if !bytes.Equal(step.Transaction, want.Transactions[i]) {
+			t.Fatalf("transaction %d differs", i)
+		}
+		for _, w := range step.Writes {
+			last[string(w.Key)] = w.Value
+			count++
+		}
+	}
+	for _, w := range want.Writes {
+		if !bytes.Equal(last[string(w.Key)], w.Value) {
+			t.Fatalf("key %x ends with another value", w.Key)
+		}
+	}
+	if streamed != whole || len(steps) != len(want.Transactions) || len(last) != len(want.Writes) || count < len(last)*11/10 {
+		t.Fatalf("%d steps make %d writes to %d keys", len(steps), count, len(last))
 	}
 }
