@@ -47,6 +47,7 @@ type planFlags struct {
 	Blocks int           `group:"Variations" help:"Measure so many blocks."`
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
+	Stream bool          `group:"Variations" help:"Have the sequencer stream its blocks."`
 
 	RoundTrips string        `group:"Variations" type:"existingfile" placeholder:"FILE.csv" help:"Place the nodes evenly on this matrix of round trips."`
 	Machines   string        `group:"Variations" placeholder:"COUNTxCORES" help:"In the simulator, have the nodes share the cores of so many machines."`
@@ -81,6 +82,10 @@ func (f *planFlags) plan() (*scenario.Plan, error) {
 	if f.Relay != "" {
 		s.Relay = scenario.Relay(f.Relay)
 		vary("relay", f.Relay)
+	}
+	if f.Stream {
+		s.Chain.Stream = true
+		s.Name += " --stream"
 	}
 	if f.RoundTrips != "" {
 		if err := s.UseRoundTrips(f.RoundTrips); err != nil {

@@ -138,6 +138,7 @@ func (s *sequencer) run(ctx context.Context) {
 			})
 		}
 		s.note(at, out)
+		s.stream(ctx, &handing, out.Early)
 		select {
 		case releases <- release{out, at}:
 		case <-ctx.Done():
@@ -215,12 +216,7 @@ func (s *sequencer) handOver(ctx context.Context, releases <-chan release) {
 		case <-ctx.Done():
 			return
 		}
-		var c *client.Client
-		if m := s.r.byIndex[int(s.target.Load())]; m != nil {
-			m.mu.Lock()
-			c = m.client
-			m.mu.Unlock()
-		}
+		c := s.targetClient()
 		if c != nil && s.handedTo != c && s.backfill(ctx, c, next.at) == nil {
 			s.handedTo = c
 		}

@@ -15,6 +15,8 @@ import (
 	"gopkg.in/yaml.v3"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Reference returns the reference network and chain, with no nodes.
@@ -37,6 +39,8 @@ func Reference() *Scenario {
 			Interval: 2 * time.Second, Eras: []Era{{}},
 			KeySkew: 0.99, MinValue: 32, MaxValue: 160, Overwrites: 0.33, Deletes: 0.02,
 			MaxWeight: 1, FinalityLag: 900,
+			LateShare: refchain.LateShare, AbandonEvery: refchain.AbandonEvery,
+			SegmentPeriod: segment.DefaultPace.Period, SegmentMinBytes: Bytes(segment.DefaultPace.MinBytes),
 		},
 		Queries: Queries{Absent: 0.1, Proofs: 0.1},
 	}

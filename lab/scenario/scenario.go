@@ -232,6 +232,19 @@ type Chain struct {
 	// Jitter, at most the interval, makes each signing late by up to so much.
 	Jitter time.Duration `yaml:"jitter"`
 	Clump  Clump         `yaml:"clump"`
+
+	// Stream has the sequencer publish each block while it learns it, evenly through
+	// the time since the last. LateShare of it is learnt only at signing, and one block
+	// in AbandonEvery, unless that is zero, is abandoned half-way and begun again.
+	Stream       bool    `yaml:"stream"`
+	LateShare    float64 `yaml:"late_share"`
+	AbandonEvery int     `yaml:"abandon_every"`
+	// SegmentPeriod and SegmentMinBytes are the sequencer's segment.Pace.
+	SegmentPeriod   time.Duration `yaml:"segment_period"`
+	SegmentMinBytes Bytes         `yaml:"segment_min_bytes"`
+	// StreamFaults is the share of streamed blocks in which the sequencer misbehaves.
+	StreamFaults float64 `yaml:"stream_faults"`
+
 	// History is signed before the run begins.
 	History []Era `yaml:"history"`
 	// Eras are signed from time zero, in turn and over again. The warm-up has

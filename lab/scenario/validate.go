@@ -104,6 +104,9 @@ func (f *faults) chain(c *Chain) {
 		f.need(c.Clump.Blocks > 1 && c.Clump.Gap > 0, "a clump needs at least two blocks and a gap")
 		f.need(c.Clump.Gap <= c.Interval && c.Jitter <= c.Clump.Gap, "a clump's gap must be from the jitter to the interval")
 	}
+	f.share("late_share", c.LateShare)
+	f.share("stream_faults", c.StreamFaults)
+	f.need(c.AbandonEvery >= 0 && c.SegmentPeriod >= 0, "abandon_every or segment_period is negative")
 	f.need(c.KeySkew >= 0, "key_skew is negative")
 	f.need(0 < c.MinValue && c.MinValue <= c.MaxValue && c.MaxValue <= chain.MaxValueBytes, "values have from 1 to %d bytes", chain.MaxValueBytes)
 	f.share("overwrites", c.Overwrites)

@@ -42,6 +42,7 @@ type BulkRoots interface {
 type Output struct {
 	Blocks      []Signed
 	Certificate *chain.Certificate // may be nil
+	Early       []Early            // of the next block, in order of time
 }
 
 // Signed is a new block.
@@ -53,6 +54,7 @@ type Signed struct {
 	Bulk      bool // part of a branch that was signed at once
 	Garbled   bool // its chunks are not its payload's
 	Defective bool // breaks a rule by itself
+	Streamed  bool // Segments are only its last
 }
 
 // Signer holds the keys and the recent blocks of every branch.
@@ -67,6 +69,7 @@ type Signer struct {
 	tip, final  *link
 	rooted      *link // where roots stands
 	abandoned   *link
+	open        *attempt // the block that is being streamed, if any
 	certificate *chain.Certificate
 	forks       uint64
 	attempts    uint64
@@ -201,14 +204,26 @@ func onEveryCore(count int, do func(i int)) {
 	working.Wait()
 }
 
-// Next signs the block that is due at a time, unless the sequencer is halted.
+// Next signs the block that is due at a time, unless the sequencer is halted. If
+// the chain is streamed, it also begins the following one. A block whose parent a
+// reorg has replaced is dropped, and a whole one is signed in its place.
 func (s *Signer) Next(at time.Duration) Output {
+	open := s.open
+	s.open = nil
 	if s.halted > 0 {
 		return Output{}
 	}
 	var signed Signed
-	s.tip, signed = s.extend(s.tip, s.tip.after, at, 0, "")
-	return Output{[]Signed{signed}, s.finalize()}
+	if open != nil && open.parent == s.tip {
+		s.tip, signed = s.complete(open, at)
+	} else {
+		s.tip, signed = s.extend(s.tip, s.tip.after, at, 0, "")
+	}
+	out := Output{Blocks: []Signed{signed}, Certificate: s.finalize()}
+	if s.plan.Chain.Stream {
+		out.Early = s.begin(at)
+	}
+	return out
 }
 
 // fields describes a link whose parent and payload are set, and moves the roots to it.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/signer"
@@ -55,15 +56,37 @@ func segmentCall(part *segment.Segment) call {
 	}
 }
 
+// handEarly gives the source a segment of a block that is still being built. If the
+// source is away, the segment is lost.
+func (s *simulation) handEarly(part *segment.Segment) {
+	if s.source.core != nil && !s.source.host.Paused() {
+		s.submit(segmentCall(part))
+	}
+}
+
 // blockCalls hand over a block's segments, and then its header. Joining the block
 // and hashing it costs about half as much as coding it.
+//
+// A streamed block's time is when the sequencer learns its last bytes. So it is also
+// charged for coding those, for joining the block, and for the rest of the root.
 func blockCalls(b signer.Signed) []call {
 	var calls []call
-	for _, part := range b.Segments {
-		calls = append(calls, segmentCall(part))
-	}
-	return append(calls, call{
+	header := call{
 		cost: machine.Cost{CodedBytes: b.Header.PayloadBytes() / 2, Signatures: 1},
 		do:   func(c *core.Core) { _ = c.SubmitBlock(b.Block) },
-	})
+	}
+	for _, part := range b.Segments {
+		next := segmentCall(part)
+		if b.Streamed {
+			next.cost.CodedBytes *= 2
+			for range chain.WritesOf(part.Writes) {
+				header.cost.StateWrites++
+			}
+		}
+		calls = append(calls, next)
+	}
+	if b.Streamed {
+		header.cost.CodedBytes *= 2
+	}
+	return append(calls, header)
 }

@@ -246,6 +246,9 @@ func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 	}
 	s.keys = s.signer.Workload()
 	s.hand(out.Blocks)
+	for _, e := range out.Early {
+		s.at(e.At, func() { s.handEarly(e.Segment) })
+	}
 }
 
 // hand gives the source what is new, after whatever else it lacks of the
