@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/machine", "internal/net/", "internal/governor", "internal/spray", "internal/refchain", "internal/batchhash", "internal/durable", "internal/hugepages", "internal/units", "internal/unixsock", "internal/version"},
 	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},
 	policies,
-	{"internal/monitor", "internal/feed", "internal/rpc", "internal/devseq", "client"},
+	{"internal/monitor", "internal/feed", "internal/rpc", "internal/devseq", "client", "sequencer"},
 	{"node"},
 	{"internal/", "cmd/tessel", "cmd/tessel/", "examples/"},
 	{"lab/", "cmd/tessel-lab", "scenarios", "e2e"},

@@ -92,6 +92,12 @@ func (d *Diff) Len() int {
 	return d.count
 }
 
+// Check returns ErrInvalid unless the bytes are well-formed writes of distinct keys.
+func (d *Diff) Check() error {
+	d.checked.Do(d.check)
+	return d.err
+}
+
 // Writes yields the writes, which point into the diff's bytes. It stops at the
 // first one that is malformed.
 func (d *Diff) Writes() iter.Seq[Write] { return WritesOf(d.raw) }
@@ -251,8 +257,7 @@ func (h *Header) CheckDiff(d *Diff) error {
 	if len(d.raw) != int(h.DiffLen) {
 		return invalid("the diff has %d bytes and the header says %d", len(d.raw), h.DiffLen)
 	}
-	d.checked.Do(d.check)
-	return d.err
+	return d.Check()
 }
 
 // Block is a signed header with its body and diff.

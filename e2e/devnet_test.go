@@ -75,6 +75,14 @@ func TestADevnet(t *testing.T) {
 		t.Run("stops all its nodes on SIGTERM", n.stopsCleanly)
 }
 
+func TestADevnetThatStreams(t *testing.T) {
+	t.Parallel()
+	n := startDevnet(t, "--nodes", "3", "--stream", "--history", "100", "--interval", "400ms", "--block-bytes", "200000", "--finality-lag", "100")
+	_ = t.Run("makes a written key readable on every node, with a proof", n.provesAPut) &&
+		t.Run("is exact on every node after a reorg", n.isExactAfterAReorg) &&
+		t.Run("stops all its nodes on SIGTERM", n.stopsCleanly)
+}
+
 func (n *network) provesAPut(t *testing.T) {
 	key, absent, value := chain.Bytes("greeting"), chain.Bytes("nothing"), chain.Bytes("hello")
 	var result map[string]uint64

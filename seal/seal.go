@@ -22,6 +22,8 @@ type Draft struct {
 	StateRoot chain.Hash // after Diff is applied
 	// AddWeight is what the block adds to its parent's weight. Zero means 1.
 	AddWeight uint64
+	// Time is for a block of an imported history. Zero means the moment of signing.
+	Time time.Time
 	// Uncoded makes no segments, for a block that will only ever be fetched,
 	// such as generated history. It is valid, but spreads slowly at the tip.
 	Uncoded bool
@@ -59,6 +61,9 @@ func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 	// Lag is measured from the header's time, so the clock is read after all
 	// the slow work, at the moment of signing.
 	fields.TimeMs = s.nowMs()
+	if !d.Time.IsZero() {
+		fields.TimeMs = uint64(d.Time.UnixMilli())
+	}
 	block, err := d.Sign(fields, s.Key)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ type devnetCommand struct {
 	History     uint64        `placeholder:"BLOCKS" help:"First generate this many blocks of history, of about 76 kB each."`
 	BlockBytes  int           `default:"65536" help:"The size of each new block, up to 1048576."`
 	Interval    time.Duration `default:"2s" help:"The time between blocks."`
+	Stream      bool          `help:"Publish each block in segments while it is being built."`
 	FinalityLag uint64        `default:"900" help:"How many blocks finality trails the tip by."`
 	Seed        uint64        `default:"1" help:"Decides the keys and the contents of the blocks."`
 }
@@ -48,6 +49,7 @@ func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 		History:     c.History,
 		BlockBytes:  c.BlockBytes,
 		Interval:    c.Interval,
+		Stream:      c.Stream,
 		FinalityLag: c.FinalityLag,
 		Seed:        c.Seed,
 		Program:     program,

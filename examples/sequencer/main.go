@@ -13,11 +13,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
 )
 
 // settlement is how many blocks we pretend that the parent chain takes.
@@ -25,6 +24,8 @@ const settlement = 5
 
 var (
 	submit       = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
+	genesisFile  = flag.String("genesis", "genesis.json", "the chain's genesis file")
+	stream       = flag.Bool("stream", false, "publish transactions while their block is being built")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")
 )
@@ -41,29 +42,37 @@ func main() {
 func run(ctx context.Context) error {
 	blockKey, err1 := seal.ReadKey(*sequencerKey)
 	finalKey, err2 := seal.ReadKey(*finalityKey)
-	if err := errors.Join(err1, err2); err != nil {
+	text, err3 := os.ReadFile(*genesisFile)
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}
-	node := client.New(*submit)
-	head, err := node.Header(ctx, api.Latest)
+	genesis, err := chain.ParseGenesis(text)
 	if err != nil {
 		return err
 	}
-	sequencer, watcher := seal.Sequencer{Key: blockKey}, seal.Watcher{Network: head.Child().Network, Key: finalKey}
+	node := client.New(*submit)
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey}
 
 	var unsettled []chain.Ref
 	for tick := time.Tick(2 * time.Second); ; {
-		block, err := sequencer.Seal(execute(head))
+		block := s.Begin(ctx)
+		if err := execute(block); err != nil {
+			return err
+		}
+		sealed, err := block.Seal(ctx)
 		if err != nil {
 			return err
 		}
-		if err := block.SubmitTo(ctx, node); err != nil {
-			return err
-		}
-		head = block.Header
+		head := sealed.Header
 		log.Println("sealed block", head.Ref())
 
-		if unsettled = append(unsettled, head.Ref()); len(unsettled) > settlement {
+		unsettled = append(unsettled, head.Ref())
+		if len(unsettled) > settlement {
 			certificate, err := watcher.Finalize(unsettled[0])
 			if err != nil {
 				return err
@@ -71,6 +80,7 @@ func run(ctx context.Context) error {
 			if err := node.SubmitCertificate(ctx, certificate); err != nil {
 				return err
 			}
+			s.Finalize(unsettled[0].Height)
 			unsettled = unsettled[1:]
 		}
 		select {
@@ -82,14 +92,8 @@ func run(ctx context.Context) error {
 }
 
 // execute stands for a rollup's execution engine, which orders transactions,
-// runs them, and knows the diff and the state root that result.
-func execute(parent *chain.Header) seal.Draft {
+// runs them, and appends each with the writes that it made.
+func execute(block *sequencer.Block) error {
 	now := []byte(time.Now().UTC().Format(time.RFC3339))
-	diff := chain.NewDiff([]chain.Write{{Key: []byte("time"), Value: now}})
-	return seal.Draft{
-		Parent:    parent,
-		Body:      chain.NewBody([][]byte{[]byte("tick")}, diff),
-		Diff:      diff,
-		StateRoot: proof.Root(map[string][]byte{"time": now}),
-	}
+	return block.Append([]byte("tick"), chain.Write{Key: []byte("time"), Value: now})
 }

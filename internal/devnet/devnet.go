@@ -35,6 +35,7 @@ type Config struct {
 	History     uint64
 	BlockBytes  int
 	Interval    time.Duration
+	Stream      bool
 	FinalityLag uint64
 	Seed        uint64
 	Program     string // the tessel executable
@@ -110,7 +111,7 @@ func (d *devnet) sequence(ctx context.Context) error {
 	defer own.Close()
 	sequencer, err := devseq.Open(ctx, devseq.Config{
 		Network: d.network, Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
-		FS: vfs.Default, Dir: d.dir.path("sequencer", "scratch"),
+		Stream: d.Stream, FS: vfs.Default, Dir: d.dir.path("sequencer", "scratch"),
 	}, own)
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -23,14 +22,14 @@ func (s *Sequencer) Generate(ctx context.Context, height uint64, reached func(ui
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	first, end := s.head(), uint64(time.Now().UnixMilli())
-	sealer := seal.Sequencer{Key: s.cfg.Network.SequencerKey, Now: func() time.Time {
-		span := end - min(end, first.TimeMs)
-		return time.UnixMilli(int64(first.TimeMs + span*(s.head().Height+1-first.Height)/(height-first.Height)))
-	}}
-	s.state.Finalize(height - min(height, s.cfg.FinalityLag)) // as it will be by the end
+	span := end - min(end, first.TimeMs)
+	timeOf := func(at uint64) time.Time {
+		return time.UnixMilli(int64(first.TimeMs + span*(at-first.Height)/(height-first.Height)))
+	}
+	s.chain.Finalize(height - min(height, s.cfg.FinalityLag)) // as it will be by the end
 	for s.failed == nil && s.head().Height < height {
 		before := s.head().Height
-		s.failed = s.generate(ctx, sealer, min(historyBatch, height-before))
+		s.failed = s.generate(ctx, timeOf, min(historyBatch, height-before))
 		if s.failed == nil {
 			s.failed = s.awaitNode(ctx, before) // one batch behind, so both sides work at once
 			reached(before)
@@ -43,23 +42,20 @@ func (s *Sequencer) Generate(ctx context.Context, height uint64, reached func(ui
 	return s.failed
 }
 
-func (s *Sequencer) generate(ctx context.Context, sealer seal.Sequencer, count uint64) error {
-	bodies, diffs := make([]*chain.Body, count), make([]*chain.Diff, count)
+func (s *Sequencer) generate(ctx context.Context, timeOf func(height uint64) time.Time, count uint64) error {
+	drafts := make([]seal.Draft, count)
 	var making sync.WaitGroup
 	for i := range count {
-		workload := s.workload
+		workload, d := s.workload, &drafts[i]
 		s.workload.Skip(refchain.History)
-		making.Go(func() { bodies[i], diffs[i] = workload.Next(refchain.History) })
+		*d = seal.Draft{Time: timeOf(s.head().Height + 1 + i), Uncoded: true}
+		making.Go(func() {
+			d.Body, d.Diff = workload.Next(refchain.History)
+			d.Diff.Len() // runs the diff's checks here, on every core
+		})
 	}
 	making.Wait()
-	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
-		block, err := sealer.Seal(seal.Draft{Parent: s.head(), Body: bodies[i], Diff: diffs[i], StateRoot: root, Uncoded: true})
-		if err != nil {
-			return chain.Ref{}, err
-		}
-		return block.Header.Ref(), s.publish(ctx, block)
-	})
-	if err != nil {
+	if err := s.extend(ctx, drafts...); err != nil {
 		return err
 	}
 	return s.finalize(ctx)

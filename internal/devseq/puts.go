@@ -29,7 +29,11 @@ func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	if !s.puts.add(key, value) {
 		return 0, api.ErrLimit.With("%d blocks of puts are waiting already", maxBatches)
 	}
-	return s.head().Height + uint64(len(s.puts)), nil
+	height := s.head().Height + uint64(len(s.puts))
+	if s.open != nil {
+		height++ // which has its puts already
+	}
+	return height, nil
 }
 
 // putQueue has a batch for each coming block.
@@ -43,7 +47,7 @@ type putBatch struct {
 func (q *putQueue) add(key, value []byte) bool {
 	size := chain.WriteOverheadBytes + len(key) + len(value)
 	if len(*q) == 0 || (*q)[len(*q)-1].bytes+size > maxBatchBytes {
-		if len(*q) == maxBatches {
+		if len(*q) >= maxBatches {
 			return false
 		}
 		*q = append(*q, putBatch{values: map[string][]byte{}})
@@ -59,6 +63,14 @@ func (q *putQueue) next() (batch putBatch) {
 		batch, *q = (*q)[0], (*q)[1:]
 	}
 	return batch
+}
+
+// putBack undoes next, so that every batch keeps the height that it was promised.
+func (q *putQueue) putBack(batch putBatch) {
+	if batch.values == nil {
+		batch.values = map[string][]byte{}
+	}
+	*q = slices.Insert(*q, 0, batch)
 }
 
 // over adds the batch to writes, in place of any to the same keys.

@@ -6,8 +6,6 @@ package devseq
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -18,13 +16,12 @@ import (
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
 )
 
 // Node is the sequencer's own node, an archive: a *client.Client.
 type Node interface {
-	Status(context.Context) (api.Status, error)
-	Block(context.Context, api.BlockID) (*chain.Block, error)
-	seal.Node
+	sequencer.Node
 	SubmitCertificate(context.Context, *chain.Certificate) error
 }
 
@@ -35,6 +32,8 @@ type Config struct {
 	BlockBytes  int
 	Interval    time.Duration
 	FinalityLag uint64
+	// Stream has Run publish each block while it builds it, through the interval.
+	Stream bool
 	// FS and Dir are scratch space for the state, emptied by Open.
 	FS  vfs.FS
 	Dir string
@@ -46,7 +45,8 @@ type Sequencer struct {
 	node Node
 
 	mu       sync.Mutex // held while the chain changes
-	state    *state.Store
+	chain    *sequencer.Sequencer
+	open     *openBlock // nil unless a block is being streamed
 	workload refchain.Workload
 	watcher  seal.Watcher
 	trail    []*chain.Header // from the final block to the head
@@ -57,56 +57,49 @@ type Sequencer struct {
 
 // Open carries on from the chain that the node has.
 func Open(ctx context.Context, cfg Config, node Node) (*Sequencer, error) {
-	genesis := cfg.Network.Genesis.Block().Header
 	if err := state.Reset(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
-	store, err := state.Open(state.Options{FS: cfg.FS, Dir: cfg.Dir, Genesis: genesis.Ref()})
+	status, err := node.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s := &Sequencer{
 		cfg:      cfg,
 		node:     node,
-		state:    store,
 		workload: refchain.New(cfg.Seed, refchain.Reference),
 		watcher:  seal.Watcher{Network: cfg.Network.Genesis.Network(), Key: cfg.Network.FinalityKey},
-		trail:    []*chain.Header{genesis},
+		trail:    []*chain.Header{cfg.Network.Genesis.Block().Header},
 	}
-	if err := s.replay(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("replaying the chain so far: %w", err), store.Close())
+	if status.Head.Height > 0 {
+		s.watcher.Last = status.Finalized
+		s.workload = s.workload.Fork(status.Head.Height)
+	}
+	s.chain, err = sequencer.Open(ctx, sequencer.Config{
+		Genesis:  cfg.Network.Genesis,
+		Key:      cfg.Network.SequencerKey,
+		Node:     node,
+		FS:       cfg.FS,
+		Dir:      cfg.Dir,
+		Replayed: s.replayed,
+		Stream:   cfg.Stream,
+	})
+	if err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
-func (s *Sequencer) replay(ctx context.Context) error {
-	status, err := s.node.Status(ctx)
-	if err != nil || status.Head.Height == 0 {
-		return err
+func (s *Sequencer) replayed(block *chain.Block) {
+	s.trail = append(s.trail, block.Header)
+	if block.Header.Height <= s.watcher.Last.Height {
+		s.trail = s.trail[1:]
 	}
-	s.state.Finalize(status.Finalized.Height)
-	s.watcher.Last = status.Finalized
-	s.workload = s.workload.Fork(status.Head.Height)
-	return s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
-		for height := uint64(1); height <= status.Head.Height; height++ {
-			block, err := s.node.Block(ctx, api.AtHeight(height))
-			if err != nil {
-				yield(state.Block{}, err)
-				return
-			}
-			if s.trail = append(s.trail, block.Header); height <= status.Finalized.Height {
-				s.trail = s.trail[1:]
-			}
-			s.workload.Skip(refchain.Shape{Writes: block.Diff.Len()})
-			if !yield(state.BlockOf(block.Header, block.Diff), nil) {
-				return
-			}
-		}
-	})
+	s.workload.Skip(refchain.Shape{Writes: block.Diff.Len()})
 }
 
 // Close must follow the return of every other call.
-func (s *Sequencer) Close() error { return s.state.Close() }
+func (s *Sequencer) Close() error { return s.chain.Close() }
 
 // Head is the last block signed.
 func (s *Sequencer) Head() *chain.Header {
@@ -121,54 +114,60 @@ func (s *Sequencer) head() *chain.Header { return s.trail[len(s.trail)-1] }
 func (s *Sequencer) Run(ctx context.Context) error {
 	ticker := time.NewTicker(s.cfg.Interval)
 	defer ticker.Stop()
-	for {
-		if err := s.Step(ctx); err != nil && ctx.Err() == nil {
+	for tick := time.Now(); ; {
+		err := s.Step(ctx)
+		if err == nil && s.cfg.Stream {
+			err = s.feedUntil(ctx, tick.Add(s.cfg.Interval))
+		}
+		if err != nil && ctx.Err() == nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case tick = <-ticker.C:
 		}
 	}
 }
 
-// Step makes one block, unless the sequencer is paused.
+// Step makes one block, or completes the open one, unless the sequencer is paused.
 func (s *Sequencer) Step(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.paused || s.failed != nil {
 		return s.failed
 	}
-	if s.failed = s.extend(ctx, s.draft(s.puts.next())); s.failed == nil {
+	if s.open != nil {
+		s.failed = s.sealOpen(ctx)
+	} else {
+		s.failed = s.extend(ctx, s.draft(s.puts.next()))
+	}
+	if s.failed == nil {
 		s.failed = s.finalize(ctx)
 	}
 	return s.failed
 }
 
+// shapeBeside is what some puts leave of a block for the reference workload.
+func (s *Sequencer) shapeBeside(puts putBatch) refchain.Shape {
+	return refchain.Sized(max(s.cfg.BlockBytes-puts.bytes, 1))
+}
+
 // draft fills a block with the puts, and the rest with the reference workload.
 func (s *Sequencer) draft(puts putBatch) seal.Draft {
-	payload := s.workload.NextPayload(refchain.Sized(max(s.cfg.BlockBytes-puts.bytes, 1)))
+	payload := s.workload.NextPayload(s.shapeBeside(puts))
 	payload.Writes = puts.over(payload.Writes)
 	body, diff := payload.Encode()
 	return seal.Draft{Body: body, Diff: diff}
 }
 
-// extend puts a draft on the head and publishes it.
-func (s *Sequencer) extend(ctx context.Context, d seal.Draft) error {
-	return s.state.Produce(ctx, []*chain.Diff{d.Diff}, func(_ int, root chain.Hash) (chain.Ref, error) {
-		d.Parent, d.StateRoot = s.head(), root
-		block, err := seal.Sequencer{Key: s.cfg.Network.SequencerKey}.Seal(d)
-		if err != nil {
-			return chain.Ref{}, err
-		}
-		return block.Header.Ref(), s.publish(ctx, block)
-	})
-}
-
-func (s *Sequencer) publish(ctx context.Context, block *seal.Sealed) error {
-	s.trail = append(s.trail, block.Header)
-	return block.SubmitTo(ctx, s.node)
+// extend puts drafts on the head and publishes them.
+func (s *Sequencer) extend(ctx context.Context, drafts ...seal.Draft) error {
+	sealed, err := s.chain.Extend(ctx, drafts...)
+	for _, block := range sealed {
+		s.trail = append(s.trail, block.Header)
+	}
+	return err
 }
 
 // finalize certifies the block that is FinalityLag below the head.
@@ -178,7 +177,7 @@ func (s *Sequencer) finalize(ctx context.Context) error {
 		return nil
 	}
 	s.trail = s.trail[above-s.cfg.FinalityLag:]
-	s.state.Finalize(s.trail[0].Height)
+	s.chain.Finalize(s.trail[0].Height)
 	certificate, err := s.watcher.Finalize(s.trail[0].Ref())
 	if err != nil {
 		return err
@@ -202,12 +201,11 @@ func (s *Sequencer) Reorg(ctx context.Context, depth uint64) (chain.Ref, error) 
 	}
 	s.trail = s.trail[:len(s.trail)-int(depth)]
 	s.workload = s.workload.Fork(old.Weight)
-	s.failed = s.state.Unwind(s.head().Height)
+	s.abandon()
+	s.failed = s.chain.Unwind(s.head())
 	for s.failed == nil && s.head().Height < old.Height {
 		d := s.draft(putBatch{})
-		// Only the last block makes the branch the heavier, so no node has a
-		// use for the others' chunks.
-		if d.Uncoded = s.head().Height+1 < old.Height; !d.Uncoded {
+		if s.head().Height+1 == old.Height {
 			d.AddWeight = old.Weight + 1 - s.head().Weight
 		}
 		s.failed = s.extend(ctx, d)
@@ -215,7 +213,8 @@ func (s *Sequencer) Reorg(ctx context.Context, depth uint64) (chain.Ref, error) 
 	return s.head().Ref(), s.failed
 }
 
-// Pause stops or restarts the making of blocks, and returns the head.
+// Pause stops or restarts the making of blocks, and returns the head. An open block
+// stays open.
 func (s *Sequencer) Pause(paused bool) chain.Ref {
 	s.mu.Lock()
 	defer s.mu.Unlock()

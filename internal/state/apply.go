@@ -237,7 +237,7 @@ func (s *Store) Produce(ctx context.Context, diffs []*chain.Diff, seal func(i in
 	return s.inWindows(ctx, drafts, final, func(window []Block, diffBytes int) error {
 		return s.advance(func(v *version, cleanBytes int64) (*version, error) {
 			keepUndo := window[0].Ref.Height > final
-			next, roots, err := s.extend(v, diffs[done:done+len(window)], keepUndo, cleanBytes)
+			next, roots, err := s.extendDrafts(v, diffs[done:done+len(window)], keepUndo, cleanBytes)
 			for i := 0; err == nil && i < len(roots); i, done = i+1, done+1 {
 				window[i].Ref, err = seal(done, roots[i].hash)
 			}

@@ -69,24 +69,45 @@ func (s *Store) dropSpeculation() {
 	}
 }
 
-// finishSpeculation returns the version after a block, if the speculation began
-// at v and leads to the block's root, and otherwise nil.
+// finishSpeculation returns the version after a block, if the speculation leads
+// from v to the block's root, and otherwise nil.
 func (s *Store) finishSpeculation(v *version, b Block, cleanBytes int64) *version {
-	sp := s.speculation
-	if sp == nil || sp.head != v {
-		return nil
-	}
-	rest, count, covered := sp.remainder(b.Diff)
-	if !covered {
-		return nil
-	}
-	next, _, err := s.pass(sp.next, [][]byte{rest}, []int{count}, true, cleanBytes)
-	if err != nil || next.root.hash != b.Root {
+	next, _ := s.extendSpeculation(v, b.Diff, cleanBytes)
+	if next == nil || next.root.hash != b.Root {
 		return nil
 	}
 	s.speculation = nil
 	next.block = b.Ref
 	return next
+}
+
+// extendSpeculation is extend for one diff above finality. It returns nil unless
+// the speculation began at v, and is of use.
+func (s *Store) extendSpeculation(v *version, diff *chain.Diff, cleanBytes int64) (*version, []hashedMoment) {
+	sp := s.speculation
+	if sp == nil || sp.head != v {
+		return nil, nil
+	}
+	rest, count, covered := sp.remainder(diff)
+	if !covered {
+		return nil, nil
+	}
+	next, roots, err := s.pass(sp.next, [][]byte{rest}, []int{count}, true, cleanBytes)
+	if err != nil {
+		return nil, nil
+	}
+	return next, roots
+}
+
+// extendDrafts is extend for a sequencer, which has no root to compare with.
+func (s *Store) extendDrafts(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
+	if keepUndo && len(diffs) == 1 {
+		if next, roots := s.extendSpeculation(v, diffs[0], cleanBytes); next != nil {
+			s.speculation = nil
+			return next, roots, nil
+		}
+	}
+	return s.extend(v, diffs, keepUndo, cleanBytes)
 }
 
 // record notes runs of encoded writes, and returns each key's last as a diff. A

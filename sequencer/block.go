@@ -1,0 +1,184 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
+)
+
+// ErrClosed means that a block has been sealed or abandoned already.
+var ErrClosed = errors.New("the block is no longer open")
+
+// Block is a block that is being built.
+//
+// Its contents are cut as the pace allows, and each cut goes to two goroutines: one
+// that publishes it, if the sequencer streams, and one that applies its writes to
+// the state. Their queues hold a whole attempt, so neither holds up Append.
+type Block struct {
+	// AddWeight is what the block adds to its parent's weight. Zero means 1.
+	AddWeight uint64
+
+	sequencer *Sequencer
+	stream    *stream // nil unless the sequencer streams
+	writes    chan []byte
+	applying  sync.WaitGroup
+
+	mu       sync.Mutex      // for what follows, which the timer uses too
+	cutter   *segment.Cutter // nil once the block is closed
+	contents []segment.Content
+	timer    *time.Timer // runs cutIfDue
+}
+
+// Begin abandons any open block, and opens one on the head. If ctx ends, the block's
+// segments are no longer published.
+func (s *Sequencer) Begin(ctx context.Context) *Block {
+	s.abandon()
+	attempt := rand.Uint64()
+	b := &Block{
+		sequencer: s,
+		writes:    make(chan []byte, segment.MaxPerAttempt),
+		cutter:    segment.NewCutter(s.cfg.Pace, time.Now()),
+	}
+	if s.cfg.Stream {
+		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt)
+	}
+	b.applying.Go(func() {
+		for writes := range b.writes {
+			s.state.Speculate(attempt, writes)
+		}
+	})
+	s.open = b
+	return b
+}
+
+// Append adds a transaction, unless it is nil, and the writes that it made. A write
+// replaces any earlier one of its key. All is copied. With an error, such as
+// segment.ErrFull, nothing is added and the block can still be sealed.
+func (b *Block) Append(transaction []byte, writes ...chain.Write) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.cutter == nil {
+		return ErrClosed
+	}
+	var transactions [][]byte
+	if transaction != nil {
+		transactions = [][]byte{transaction}
+	}
+	if err := b.cutter.Append(transactions, writes); err != nil {
+		return err
+	}
+	b.cutIfDue()
+	return nil
+}
+
+// cutIfDue passes on what is due, or sets the timer for it. The caller holds mu.
+func (b *Block) cutIfDue() {
+	for _, content := range b.cutter.Cut(time.Now()) {
+		b.emit(content)
+		if len(content.Writes) > 0 {
+			b.writes <- content.Writes
+		}
+	}
+	due, ok := b.cutter.Due()
+	if ok && b.timer == nil {
+		b.timer = time.AfterFunc(time.Until(due), b.wake)
+	}
+}
+
+func (b *Block) wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.timer = nil
+	if b.cutter != nil {
+		b.cutIfDue()
+	}
+}
+
+func (b *Block) emit(content segment.Content) {
+	b.contents = append(b.contents, content)
+	if b.stream != nil {
+		b.stream.contents <- content
+	}
+}
+
+// end closes the block, having cut the rest of it if it is to be sealed. It reports
+// whether the block was open.
+func (b *Block) end(sealing bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.cutter == nil {
+		return false
+	}
+	if sealing {
+		for _, content := range b.cutter.Finish() {
+			b.emit(content)
+		}
+	}
+	b.cutter = nil
+	b.sequencer.open = nil
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+	if b.stream != nil {
+		close(b.stream.contents)
+	}
+	close(b.writes)
+	for range b.writes {
+		// What has not been begun is cheaper as part of the last pass.
+	}
+	return true
+}
+
+// Abandon drops the block, unless it has been sealed. What was streamed stays
+// public, but no node acts on it.
+func (b *Block) Abandon() {
+	if b.end(false) {
+		b.stream.stop()
+		b.applying.Wait()
+	}
+}
+
+// Seal signs the block, makes it the head and hands it to the node. Signing never
+// waits for segments that are still on their way to the node.
+//
+// If the block was signed it is returned, even with an error. The node then did not
+// take it, and it must be handed over again with SubmitTo. Otherwise it is abandoned.
+func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
+	// The header's time is when the last bytes were known, so that the lag which
+	// nodes report includes what is left of the sequencer's work.
+	signedAt := time.Now()
+	if !b.end(true) {
+		return nil, ErrClosed
+	}
+	defer b.stream.stop()
+	d := seal.Draft{AddWeight: b.AddWeight}
+	d.Body, d.Diff = segment.Join(b.contents)
+	b.applying.Wait()
+
+	s := b.sequencer
+	if b.stream == nil {
+		sealed, err := s.Extend(ctx, d)
+		if len(sealed) == 0 {
+			return nil, err
+		}
+		return sealed[0], err
+	}
+	sealed, err := s.produce(ctx, []seal.Draft{d}, func(d seal.Draft) (*seal.Sealed, error) {
+		fields := d.Fields()
+		fields.TimeMs = uint64(signedAt.UnixMilli())
+		fields.Attempt = b.stream.attempt
+		fields.Segments = uint16(len(b.contents))
+		block, err := d.Sign(fields, s.cfg.Key)
+		return &seal.Sealed{Block: block}, err
+	})
+	if len(sealed) == 0 {
+		return nil, err
+	}
+	return sealed[0], b.stream.finish(ctx, sealed[0])
+}

@@ -1,0 +1,316 @@
+package sequencer_test
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"io"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.uber.org/goleak"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+var network = refchain.NewNetwork(1)
+
+// The compressor's channels must be made outside any test's fake clock.
+func TestMain(m *testing.M) {
+	if _, err := segment.Sign(network.Genesis.Network(), network.SequencerKey, segment.Fields{}, segment.Content{Writes: []byte{0}}); err != nil {
+		panic(err)
+	}
+	goleak.VerifyTestMain(m)
+}
+
+// fakeNode takes what a node would, and keeps the last chain that it was handed.
+type fakeNode struct {
+	mu       sync.Mutex
+	blocks   []*chain.Block
+	segments []*segment.Segment // of the latest attempt
+	whole    int                // blocks that came with their payload
+	stall    chan struct{}      // if set, segments wait until it is closed
+}
+
+func (n *fakeNode) SubmitSegment(ctx context.Context, s *segment.Segment) error {
+	if n.stall != nil {
+		select {
+		case <-n.stall:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s.Index == 0 {
+		n.segments = nil
+	}
+	n.segments = append(n.segments, s)
+	return s.Verify(network.Genesis)
+}
+
+func (n *fakeNode) SubmitHeader(_ context.Context, h *chain.Header) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.segments) != int(h.Segments) || n.segments[0].Attempt != h.Attempt {
+		return api.ErrUnknown
+	}
+	b, err := segment.Assemble(h, n.segments)
+	if err != nil {
+		return err
+	}
+	return n.adopt(b)
+}
+
+func (n *fakeNode) SubmitBlock(_ context.Context, b *chain.Block) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.whole++
+	return n.adopt(b)
+}
+
+func (n *fakeNode) adopt(b *chain.Block) error {
+	n.blocks = append(n.blocks[:b.Header.Height], b)
+	return errors.Join(network.Genesis.VerifyHeader(b.Header), b.Check(), b.Header.CheckParent(n.blocks[b.Header.Height-1].Header))
+}
+
+func (n *fakeNode) Status(context.Context) (api.Status, error) {
+	return api.Status{Head: n.blocks[len(n.blocks)-1].Header.Ref()}, nil
+}
+
+func (n *fakeNode) Block(_ context.Context, at api.BlockID) (*chain.Block, error) {
+	if *at.Height >= uint64(len(n.blocks)) {
+		return nil, api.ErrUnknown
+	}
+	return n.blocks[*at.Height], nil
+}
+
+func (n *fakeNode) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
+	b, err := n.Block(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return b.Header, nil
+}
+
+func (n *fakeNode) segmentCount() int {
+	synctest.Wait()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.segments)
+}
+
+// watchedKey counts its signatures, and fails while it is broken.
+type watchedKey struct {
+	crypto.Signer
+	mu         sync.Mutex
+	signatures int
+	broken     bool
+}
+
+func (k *watchedKey) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byte, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.broken {
+		return nil, errors.New("the HSM is unplugged")
+	}
+	k.signatures++
+	return k.Signer.Sign(r, digest, o)
+}
+
+func (k *watchedKey) setBroken(broken bool) {
+	synctest.Wait()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.broken = broken
+}
+
+// rig is a sequencer on a fake clock, with the state that its head should have.
+type rig struct {
+	*testing.T
+	*sequencer.Sequencer
+	cfg      sequencer.Config
+	node     *fakeNode
+	key      *watchedKey
+	workload refchain.Workload
+	state    map[string][]byte
+}
+
+func withRig(t *testing.T, stream bool, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
+		r.node = &fakeNode{blocks: []*chain.Block{network.Genesis.Block()}}
+		r.key = &watchedKey{Signer: network.SequencerKey}
+		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", Stream: stream}
+		r.open()
+		defer func() { r.check(r.Close()) }()
+		test(r)
+	})
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) open() {
+	r.Helper()
+	var err error
+	r.Sequencer, err = sequencer.Open(r.Context(), r.cfg)
+	r.check(err)
+}
+
+// build begins a block, and fills it over a second. It returns the state after it.
+func (r *rig) build() (*sequencer.Block, map[string][]byte) {
+	b, after := r.Begin(r.Context()), maps.Clone(r.state)
+	steps := r.workload.NextSteps(refchain.Sized(256 << 10))
+	for _, step := range steps {
+		time.Sleep(time.Second / time.Duration(len(steps)))
+		r.check(b.Append(step.Transaction, step.Writes...))
+		for _, w := range step.Writes {
+			after[string(w.Key)] = w.Value
+			if w.Value == nil {
+				delete(after, string(w.Key))
+			}
+		}
+	}
+	return b, after
+}
+
+// seal checks that a block reaches the node, with the root of a state.
+func (r *rig) seal(b *sequencer.Block, after map[string][]byte) *seal.Sealed {
+	r.Helper()
+	sealed, err := b.Seal(r.Context())
+	r.check(err)
+	status, _ := r.node.Status(r.Context())
+	if status.Head != sealed.Header.Ref() || r.Head() != sealed.Header || sealed.Header.StateRoot != proof.Root(after) {
+		r.Fatalf("sealed %+v, and the node is at %s", sealed.Header.Fields, status.Head)
+	}
+	r.state = after
+	return sealed
+}
+
+func TestAStreamedBlockLeavesAtThePaceAndIsNotSentAgain(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		for range 3 {
+			b, after := r.build()
+			early := r.node.segmentCount()
+			sealed := r.seal(b, after)
+			if early != 9 || len(sealed.Segments) != 10 || r.node.segments[0] != sealed.Segments[0] || r.node.whole > 0 {
+				r.Fatalf("%d of %d segments left early, and %d blocks went whole", early, len(sealed.Segments), r.node.whole)
+			}
+		}
+	})
+}
+
+func TestContentLeavesAfterThePeriodWithNoFurtherAppend(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		r.check(r.Begin(r.Context()).Append(make([]byte, segment.DefaultPace.MinBytes)))
+		before := r.node.segmentCount()
+		time.Sleep(segment.DefaultPace.Period)
+		if after := r.node.segmentCount(); before != 0 || after != 1 {
+			r.Fatalf("%d segments left at once, and %d after the period", before, after)
+		}
+	})
+}
+
+func TestWithoutStreamingNothingLeavesBeforeSealing(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		b, after := r.build()
+		if early := r.node.segmentCount(); early > 0 {
+			r.Fatalf("%d segments left early", early)
+		}
+		r.seal(b, after)
+	})
+}
+
+func TestAnAbandonedBlockLeavesNoTraceInTheRoot(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		r.seal(r.build())
+		abandoned, _ := r.build()
+		r.seal(r.build())
+		if _, err := abandoned.Seal(r.Context()); !errors.Is(err, sequencer.ErrClosed) || !errors.Is(abandoned.Append(nil), sequencer.ErrClosed) {
+			r.Fatalf("sealing it gave %v", err)
+		}
+		r.seal(r.Begin(r.Context()), r.state)
+	})
+}
+
+func TestSigningDoesNotWaitForAStalledStream(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		r.node.stall = make(chan struct{})
+		b, after := r.build()
+		var sealing sync.WaitGroup
+		defer sealing.Wait()
+		defer close(r.node.stall)
+		sealing.Go(func() { r.seal(b, after) })
+		synctest.Wait()
+		if r.key.signatures != 2 {
+			r.Errorf("%d signatures were made, and not those of the first segment and the header", r.key.signatures)
+		}
+	})
+}
+
+func TestANodeThatRestartsInMidBlockGetsEverySegmentAgain(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		b, after := r.build()
+		synctest.Wait()
+		r.node.segments = nil
+		r.seal(b, after)
+		if r.node.whole > 0 {
+			r.Fatal("the block went without its segments")
+		}
+	})
+}
+
+func TestABlockIsHandedOverEvenIfASegmentCouldNotBeSigned(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		r.key.setBroken(true)
+		b, after := r.build()
+		r.key.setBroken(false)
+		r.seal(b, after)
+
+		b, _ = r.build()
+		r.key.setBroken(true)
+		if sealed, err := b.Seal(r.Context()); sealed != nil || err == nil {
+			r.Fatalf("without a key: %v, %v", sealed, err)
+		}
+		r.key.setBroken(false)
+		r.seal(r.build())
+	})
+}
+
+func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		fork := r.seal(r.build()).Header
+		atFork := r.state
+		r.seal(r.build())
+		r.seal(r.build())
+		kept, atKept := append([]*chain.Block(nil), r.node.blocks...), r.state
+
+		// The saved state ends on a branch that the node does not have.
+		r.check(r.Unwind(fork))
+		r.state = atFork
+		r.seal(r.build())
+		r.check(r.Close())
+		r.node.blocks, r.state = kept, atKept
+		replayed := 0
+		r.cfg.Replayed = func(*chain.Block) { replayed++ }
+		r.open()
+		if r.seal(r.build()).Header.Height != 4 || replayed != 2 {
+			r.Fatalf("replayed %d blocks, and is at %s", replayed, r.Head().Ref())
+		}
+	})
+}

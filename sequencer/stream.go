@@ -1,0 +1,75 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
+)
+
+// stream is the goroutine that signs one attempt's segments and submits them, in
+// order. Its failures cost only time, since the block can be handed over whole.
+type stream struct {
+	cfg      *Config
+	attempt  uint64
+	contents chan segment.Content // closed once the block is
+	cancel   context.CancelFunc
+	done     chan struct{}
+
+	// These may be read once done is closed.
+	segments  []*segment.Segment // nil if any could not be signed
+	submitted bool               // the node has taken them all
+}
+
+func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uint64) *stream {
+	s := &stream{cfg: cfg, attempt: attempt, contents: make(chan segment.Content, segment.MaxPerAttempt), done: make(chan struct{})}
+	ctx, s.cancel = context.WithCancel(ctx)
+	go s.run(ctx, parent)
+	return s
+}
+
+func (s *stream) run(ctx context.Context, parent chain.Ref) {
+	defer close(s.done)
+	fields := segment.Fields{ID: segment.ID{Attempt: s.attempt}, Parent: parent}
+	var segments []*segment.Segment
+	var refused error // after one gap the node could not use the others
+	for content := range s.contents {
+		fields.TimeMs = uint64(time.Now().UnixMilli())
+		signed, err := segment.Sign(s.cfg.Genesis.Network(), s.cfg.Key, fields, content)
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		segments = append(segments, signed)
+		fields.Index++
+		if refused == nil {
+			refused = s.cfg.Node.SubmitSegment(ctx, signed)
+		}
+	}
+	s.segments = segments
+	s.submitted = refused == nil
+}
+
+// finish hands over the signed block after the last of its segments, and gives it
+// those. A node that lacks any, perhaps because it has restarted, gets all again.
+func (s *stream) finish(ctx context.Context, block *seal.Sealed) error {
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	block.Segments = s.segments
+	if s.submitted && s.cfg.Node.SubmitHeader(ctx, block.Header) == nil {
+		return nil
+	}
+	return block.SubmitTo(ctx, s.cfg.Node)
+}
+
+// stop ends the goroutine of a stream whose contents are closed. s may be nil.
+func (s *stream) stop() {
+	if s != nil {
+		s.cancel()
+		<-s.done
+	}
+}
