@@ -9,11 +9,13 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessel-network/tessel/internal/hugepages"
 	"github.com/tessel-network/tessel/internal/version"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
@@ -46,13 +48,34 @@ func (c *worldsCommand) seeds() []uint64 {
 	return seeds
 }
 
+func (c *worldsCommand) workers() int {
+	return min(cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), len(c.seeds()))
+}
+
+// A typical world needs heapPerWorld, with the collector's slack, and the largest
+// needs largestHeap.
+const (
+	heapPerWorld = 1 << 30
+	largestHeap  = 4 << 30
+)
+
+// tuneHeap asks for huge pages, which save a third of the time, and has the
+// collector work harder before the heap grows past what the worlds need.
+func tuneHeap(worlds int) {
+	hugepages.Prefer(worlds * heapPerWorld)
+	preferTimeToMemory()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(largestHeap + int64(worlds-1)*heapPerWorld)
+	}
+}
+
 // Run fails on a broken promise or a crash. How close the worlds came to par is a
 // measurement, which it only reports.
 func (c *worldsCommand) Run(ctx context.Context, out io.Writer) error {
 	if c.Print || c.List {
 		return c.describe(out)
 	}
-	preferTimeToMemory()
+	tuneHeap(c.workers())
 	scores, interrupted := c.runAll(ctx, out)
 	if len(scores) == 0 {
 		return interrupted
@@ -90,7 +113,7 @@ func (c *worldsCommand) runAll(ctx context.Context, out io.Writer) ([]worlds.Sco
 	var scores []worlds.Score
 	fmt.Fprintln(out, worlds.Heading)
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(cmp.Or(c.Workers, runtime.GOMAXPROCS(0)))
+	workers.SetLimit(c.workers())
 	for _, seed := range c.seeds() {
 		workers.Go(func() error {
 			if ctx.Err() != nil {
