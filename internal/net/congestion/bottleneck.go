@@ -43,6 +43,9 @@ const (
 	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
 	probeRamp = 400 * time.Millisecond
 
+	// measuredFor spans a few blocks.
+	measuredFor = 10 * time.Second
+
 	// After an overflow the allowance is half of the queue that was seen, but at least
 	// minAllowance. It doubles again in about allowanceRecovery.
 	minAllowance      = 2 * time.Millisecond
@@ -84,9 +87,10 @@ type vote struct {
 // escapes the shared queue. So liars must be three quarters of a round to invent
 // a queue, and a quarter to hide one; an overflow shows even then.
 type Bottleneck struct {
-	rate  float64 // the estimate
-	probe float64 // what is being tried; never below rate
-	calm  time.Duration
+	rate      float64       // the estimate
+	probe     float64       // what is being tried; never below rate
+	calm      time.Duration // for which the limit has held traffic back from an empty queue
+	settledAt time.Duration
 
 	// allowance is the queue that a burst may cause, as of overflowedAt.
 	allowance, maxAllowance time.Duration
@@ -122,7 +126,7 @@ type losses struct {
 func NewBottleneck(now time.Duration, guess float64, allowance time.Duration) Bottleneck {
 	long := point{left: now - time.Hour}
 	return Bottleneck{
-		rate: guess, probe: guess, calm: probeRamp,
+		rate: guess, probe: guess, calm: probeRamp, settledAt: long.left,
 		allowance: allowance, maxAllowance: allowance, overflowedAt: long.left,
 		last: long, queued: long,
 	}
@@ -167,6 +171,15 @@ func (b *Bottleneck) Raise(rate float64) {
 	b.probe = max(b.probe, b.rate)
 }
 
+// Lower takes in proof that the link carries no more than a rate.
+func (b *Bottleneck) Lower(rate float64) {
+	b.rate = max(min(b.rate, rate), MinRate)
+	b.probe = b.rate
+}
+
+// Measured reports whether the estimate is the rate that the link lately had when full.
+func (b *Bottleneck) Measured(now time.Duration) bool { return now-b.settledAt < measuredFor }
+
 // Add takes in samples in the order in which they crossed the link. Voters is how
 // many peers could vote at present. It reports whether the limit may have changed.
 func (b *Bottleneck) Add(s Sample, voters int) bool {
@@ -175,7 +188,6 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	entered := s.Left - s.Queue
 	if entered-b.last.left > maxGap {
 		*r = round{start: now, votes: r.votes[:0]}
-		b.losses = losses{peers: b.losses.peers[:0]}
 		b.anchored = false
 		b.queued.queue = 0
 	} else if entered-b.last.left > queueNoise {
@@ -223,7 +235,8 @@ func (b *Bottleneck) endRound(quorum int) {
 	b.Raise(delivered)
 	if r.held && b.queued.queue <= queueNoise {
 		b.calm = min(b.calm+span, probeRamp)
-		step := 1 + float64(b.calm)/float64(probeRamp)
+		ramp := float64(b.calm) / float64(probeRamp)
+		step := 1 + ramp*ramp
 		b.probe = max(b.probe, min(delivered*step, maxRate))
 	}
 	b.watchGrowth()
@@ -288,4 +301,5 @@ func (b *Bottleneck) settle(rate float64) {
 	b.rate = min(max(rate, MinRate), maxRate)
 	b.probe = b.rate
 	b.calm = 0
+	b.settledAt = b.last.left
 }

@@ -1,12 +1,16 @@
 package congestion
 
+import "time"
+
 const (
 	// A path is judged pathSample packets at a time, and is too narrow if it loses
 	// more than narrowLoss of them. Chance, even in bursts, seldom takes so many.
-	pathSample = 32
-	narrowLoss = 0.3
-	// pathRecovery is the growth for each sample that gets through.
-	pathRecovery = 1.25
+	pathSample = 64
+	narrowLoss = 0.35
+	// Its limit grows by pathRecovery for each sample that gets through, and lapses
+	// pathMemory after it was last lowered.
+	pathRecovery = 1.5
+	pathMemory   = 10 * time.Second
 )
 
 // Path holds the tip's traffic on one connection to what the path between two
@@ -14,6 +18,7 @@ const (
 // The zero value is ready.
 type Path struct {
 	rate          float64 // zero for no limit of its own
+	loweredAt     time.Duration
 	packets, lost int32
 }
 
@@ -27,7 +32,10 @@ func (p *Path) Limit(granted Limit) Limit {
 
 // Add takes in the fate of some packets, without the losses that either access
 // link has owned up to.
-func (p *Path) Add(delivered, lost int, granted Limit) {
+func (p *Path) Add(now time.Duration, delivered, lost int, granted Limit) {
+	if now-p.loweredAt > pathMemory {
+		p.rate = 0
+	}
 	p.packets += int32(delivered + lost)
 	p.lost += int32(lost)
 	if p.packets < pathSample {
@@ -38,9 +46,8 @@ func (p *Path) Add(delivered, lost int, granted Limit) {
 	switch {
 	case loss > narrowLoss:
 		p.rate = max(p.Limit(granted).Rate*max(1-loss, 0.5), MinRate)
-	case p.rate > granted.Rate:
-		p.rate = 0
+		p.loweredAt = now
 	case loss < overflowLoss:
-		p.rate *= pathRecovery
+		p.rate = min(p.rate*pathRecovery, maxRate)
 	}
 }

@@ -28,9 +28,10 @@ const (
 
 	// The type has the class in its top two bits.
 	classShift = 6
-	// Below them a piece has its index and a flag, which is Held or Ends.
+	// Below them a piece has its index, a flag which is Held or Ends, and Last.
 	indexMask = 0x0f
 	pieceFlag = 0x10
+	lastFlag  = 0x20
 	// The others have these.
 	hasReport = 0x01
 	isPoll    = 0x02
@@ -40,6 +41,7 @@ const (
 	parityFlag      = 0x02
 	fragmentsFlag   = 0x04
 	gapsFlag        = 0x08
+	truncatedFlag   = 0x10
 
 	// reportBytes are the flags, Largest, Covers, two delays and the grant's two numbers.
 	reportBytes    = 1 + 4 + 2 + 2*2 + 2*1
@@ -98,7 +100,7 @@ func flag(set bool, bit byte) byte {
 }
 
 func (r *Report) append(b []byte) []byte {
-	flags := flag(r.Overflowing, overflowingFlag) | flag(r.Parity, parityFlag)
+	flags := flag(r.Overflowing, overflowingFlag) | flag(r.Parity, parityFlag) | flag(r.Truncated, truncatedFlag)
 	flags |= flag(r.HasFragments, fragmentsFlag) | flag(len(r.Gaps) > 0, gapsFlag)
 	b = append(b, flags)
 	b = binary.BigEndian.AppendUint32(b, r.Largest)
@@ -179,7 +181,7 @@ func (r *Run) appendPlain(b, content []byte) []byte {
 	kind := byte(r.Class) << classShift
 	index := bits.TrailingZeros16(uint16(r.Pieces))
 	if r.Class == Tip || r.Class == History {
-		kind |= byte(index) | flag(r.Held || r.Ends, pieceFlag)
+		kind |= byte(index) | flag(r.Held || r.Ends, pieceFlag) | flag(r.Last, lastFlag)
 	} else {
 		kind |= flag(r.Report != nil, hasReport) | flag(r.Poll, isPoll)
 	}
@@ -220,6 +222,7 @@ func Parse(seq uint64, plain []byte) (r Run, content []byte, ok bool) {
 		content, ok = r.parsePiece(kind, plain)
 		return r, content, ok
 	}
+	r.Last = r.Class == Control
 	r.Poll = kind&isPoll != 0
 	if kind&hasReport != 0 {
 		r.Report, ok = parseReport(plain)
@@ -252,6 +255,7 @@ func (r *Run) parsePiece(kind byte, b []byte) (content []byte, ok bool) {
 	}
 	index := int(kind & indexMask)
 	r.Number, r.Shape, r.Pieces = binary.BigEndian.Uint16(b), Shape{uint16(bytes), uint8(count)}, 1<<index
+	r.Last = kind&lastFlag != 0
 	r.Held = r.Class == Tip && kind&pieceFlag != 0
 	r.Ends = r.Class == History && kind&pieceFlag != 0
 	return content, index < r.places() && len(content) == r.pieceBytes()
@@ -264,6 +268,7 @@ func parseReport(b []byte) (*Report, bool) {
 	flags := b[0]
 	r := &Report{
 		Overflowing:  flags&overflowingFlag != 0,
+		Truncated:    flags&truncatedFlag != 0,
 		Parity:       flags&parityFlag != 0,
 		HasFragments: flags&fragmentsFlag != 0,
 		Largest:      binary.BigEndian.Uint32(b[1:]),

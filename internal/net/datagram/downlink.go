@@ -11,7 +11,7 @@ import (
 type downlink struct {
 	congestion.Bottleneck
 	parents []*Link // those with a share, which alone vote on the link's state
-	voters  int     // parents that send directly, as of the last review
+	voters  int     // as of the last review
 
 	announced congestion.Limit // the whole link's, when grants were last compared with it
 	reviewAt  time.Duration
@@ -54,7 +54,7 @@ func (d *downlink) countVoters() {
 	d.voters = 0
 	shares := 0.0
 	for _, l := range d.parents {
-		if !l.in.tunnelled {
+		if l.in.votes() {
 			d.voters++
 			shares += l.in.share
 		}
@@ -64,19 +64,21 @@ func (d *downlink) countVoters() {
 	}
 }
 
+// votes leaves out tunnels, whose delays are mostly those of their own congestion control.
+func (in *receiver) votes() bool { return in.share > 0 && !in.tunnelled }
+
 func (d *downlink) grant(now time.Duration, share float64) congestion.Limit {
 	return d.Limit(now).Scale(max(share, minShare))
 }
 
-// add measures the link by a run that has arrived. A tunnel's delays are mostly
-// those of its own congestion control, and say nothing.
+// add measures the link by a run that has arrived.
 func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) {
 	if r.Class != Signal {
 		l.in.arrived[r.Class] += int64(r.Datagrams() * r.pieceBytes())
 	}
 	s := congestion.Sample{Peer: l.id, Left: arrival, Queue: queue, Bytes: r.wireBytes(), Packets: r.Datagrams()}
 	if l.in.share > 0 {
-		s.Votes, s.Lost, s.Held = !r.Tunnelled, lost, r.Held
+		s.Votes, s.Lost, s.Held = l.in.votes(), lost, r.Held
 	}
 	if s.Held {
 		d.heldAt = arrival

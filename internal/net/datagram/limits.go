@@ -70,6 +70,9 @@ const (
 	lazyDelay   = 100 * tick
 	// After reportEvery datagrams it waits only for the next tick.
 	reportEvery = 32
+	// The rest of a run is lost once none of it has come for quietAfter, or on a thin
+	// path for twice the delay that the last one met.
+	quietAfter = 2 * tick
 	// minReportGap lets one report cover the gaps that an overflow leaves.
 	minReportGap = 2 * time.Millisecond
 	// A gap is named in gapRepeats reports, of which each names at most maxGaps.
@@ -79,10 +82,12 @@ const (
 	// A report is overdue pollSlack after it could have come. A poll queues behind the
 	// data, so a hasty one costs only itself.
 	pollSlack = 3 * tick
-	// Each poll waits twice as long as the last. After stalledPolls the peer is stalled,
-	// and after deadPolls the link falls back to the tunnel.
-	stalledPolls = 2
-	deadPolls    = 5
+	// Each round of polls has one more than the last, up to maxPollsAtOnce.
+	maxPollsAtOnce = 3
+	// A peer is stalled once polls have gone unanswered for stalledTrips round trips.
+	// After deadAfter more, which is longer than any queue, the link falls back to its tunnel.
+	stalledTrips = 2
+	deadAfter    = 3 * time.Second
 	// It also falls back after deadRun pieces in a row are lost while reports still
 	// come, which is what a path does whose MTU has shrunk.
 	deadRun = 100
@@ -111,6 +116,10 @@ const (
 	grantChange = 1.2
 	// A peer counts as active for activeFor after its last piece, which spans two blocks.
 	activeFor = 4 * time.Second
+	// A peer that is sent chunks also gets a small datagram on an idle uplink in every
+	// baseInterval, up to refreshTicks after a burst.
+	baseInterval = 5 * time.Second
+	refreshTicks = 128
 	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
 	paceTick = time.Millisecond
 )

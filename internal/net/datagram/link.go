@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -104,6 +105,7 @@ func (l *Link) serve(now time.Duration) {
 		l.poll(now)
 	}
 	l.reportIfDue(now)
+	l.refreshBase(now)
 	l.schedule(now)
 }
 
@@ -116,7 +118,7 @@ func (l *Link) schedule(now time.Duration) {
 	} else {
 		n.ready.remove(l)
 	}
-	if at := min(creditAt, l.in.reportAt, l.out.pollAt); at != never {
+	if at := min(creditAt, l.in.dueAt(), l.out.pollAt, l.out.refreshAt); at != never {
 		n.timers.set(l, rankAt(at))
 	} else {
 		n.timers.remove(l)
@@ -135,6 +137,9 @@ func (l *Link) transmit(now time.Duration, r Run) (seq uint64, sent bool) {
 		return 0, false
 	}
 	l.out.seq += uint64(r.Datagrams())
+	if r.wireBytes() < congestion.PacketBytes/4 && n.up.idle(now) {
+		l.out.baseAt = now
+	}
 	n.up.spend(now, r.wireBytes())
 	return r.Seq, true
 }

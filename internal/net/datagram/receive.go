@@ -16,8 +16,9 @@ type receiver struct {
 	// Every datagram above floor and up to largest has come, but for those in gaps.
 	floor, largest uint64
 	gaps           []gap
-	tunnelled      bool // the way that the newest came
-	direct         bool // the way that reports go, which is that of the last that needed one
+	truncatedAt    time.Duration // when the rest of the newest run counts as lost
+	tunnelled      bool          // the way that the newest came
+	direct         bool          // the way that reports go, which is that of the last that needed one
 
 	base            congestion.BaseDelay
 	queue, downlink time.Duration // as in a Report
@@ -42,7 +43,7 @@ type receiver struct {
 }
 
 func newReceiver(now time.Duration) receiver {
-	return receiver{reportAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor}
+	return receiver{reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor}
 }
 
 type gap struct {
@@ -110,7 +111,10 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 		missing = 0
 	}
 	in.largest = r.Seq + uint64(r.Datagrams()) - 1
-	in.tunnelled = r.Tunnelled
+	if in.tunnelled != r.Tunnelled {
+		in.tunnelled = r.Tunnelled
+		d.countVoters()
+	}
 
 	least, _ := in.base.Least()
 	queue := in.base.Queue(now, r.Sent.before(arrival, least))
@@ -120,6 +124,12 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	d.add(l, r, arrival, queue, int(min(missing, math.MaxInt16)))
 	if r.Class == Tip || r.Class == History {
 		in.queue, in.downlink = queue, min(d.Queue(arrival), queue)
+	}
+
+	in.truncatedAt = never
+	if !r.Last && !r.Tunnelled && (r.Class == Tip || r.Class == History) {
+		// The datagram's own delay includes the time that it took on the narrowest link.
+		in.truncatedAt = onTick(now + max(quietAfter, 2*(queue-in.downlink)))
 	}
 
 	if r.Class == Signal && !r.Poll {
@@ -170,15 +180,17 @@ func (in *receiver) reportBy(at time.Duration) {
 	in.reportAt = min(in.reportAt, max(at, in.reportedAt+minReportGap))
 }
 
+func (in *receiver) dueAt() time.Duration { return min(in.reportAt, in.truncatedAt) }
+
 func (in *receiver) owesReport() bool { return in.reportAt != never }
 
 func (l *Link) reportIfDue(now time.Duration) {
 	in := &l.in
-	if now < in.reportAt {
+	if now < in.dueAt() {
 		return
 	}
 	if !in.reports.Take(now, reportRate) {
-		in.reportAt = onTick(now)
+		in.reportAt, in.truncatedAt = onTick(now), max(in.truncatedAt, onTick(now))
 		return
 	}
 	l.transmit(now, Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct})
@@ -200,6 +212,9 @@ func (l *Link) report(now time.Duration) *Report {
 		Largest: uint32(in.largest), Covers: uint16(min(in.largest-in.floor, math.MaxUint16)),
 		Queue: in.queue, Downlink: in.downlink, Overflowing: d.Overflowing(now),
 		Grant: in.granted, Parity: l.wantsParity(),
+	}
+	if now >= in.truncatedAt {
+		r.Truncated, in.truncatedAt = true, never
 	}
 	for i := range in.gaps {
 		g := &in.gaps[i]

@@ -96,6 +96,7 @@ type Run struct {
 	Number uint16 // history is numbered apart from the rest
 	Shape
 	Pieces Pieces
+	Last   bool // the run ends here, and is not a part of a longer one
 	Held   bool // it has waited for the receiver's credit
 	Ends   bool // it is the last fragment of a message of history
 	Body   *Body
@@ -128,6 +129,7 @@ func (r *Run) wireBytes() int { return r.Datagrams() * (r.DatagramBytes() + UDPB
 // Slice returns count of the run's datagrams, after skipping some.
 func (r Run) Slice(skip, count int) Run {
 	r.Seq += uint64(skip)
+	r.Last = r.Last && skip+count == r.Datagrams()
 	r.Pieces = (r.Pieces &^ r.Pieces.first(skip)).first(count)
 	return r
 }
@@ -138,6 +140,8 @@ type Report struct {
 	Largest uint32
 	Covers  uint16
 	Gaps    []Gap // oldest first
+	// Truncated says that the rest of the run that Largest belongs to is lost.
+	Truncated bool
 
 	// Queue is the queueing delay of the newest piece, and Downlink the part of it that
 	// was the receiver's own.

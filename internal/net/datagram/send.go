@@ -33,18 +33,21 @@ type sender struct {
 
 	history *historySender // nil until there is some
 
-	heard      uint64 // the datagram that brought the newest report
-	reads      congestion.Bucket
-	queue      time.Duration // on the path, as last reported
-	pollAt     time.Duration
-	polls      int // since the last report
-	lostInARow int
-	activeAt   time.Duration // of the last piece
+	heard       uint64 // the datagram that brought the newest report
+	reads       congestion.Bucket
+	queue       time.Duration // on the path, as last reported
+	pollAt      time.Duration
+	polls       int // since the last report
+	lostInARow  int
+	silentSince time.Duration // the first of those polls
+	activeAt    time.Duration // when the uplink last counted it as active
+	refreshAt   time.Duration
+	baseAt      time.Duration // when a small datagram last left on an idle uplink
 }
 
 func newSender(now time.Duration) sender {
 	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
-	return sender{grant: first.Scale(minShare), pollAt: never, activeAt: now - 2*activeFor}
+	return sender{grant: first.Scale(minShare), pollAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 type bundled struct {
@@ -82,7 +85,6 @@ type flight struct {
 	seq       uint64
 	at        time.Duration
 	record    uint64 // in the uplink's log
-	burst     burst
 	pieces    Pieces
 	tunnelled bool
 	held      bool
@@ -372,7 +374,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		m.number = s.number
 	}
 	r := Run{
-		Class: m.class, Number: m.number, Shape: m.Shape, Pieces: pieces, Body: m.body, Offset: m.offset,
+		Last: true, Class: m.class, Number: m.number, Shape: m.Shape, Pieces: pieces, Body: m.body, Offset: m.offset,
 		Held: m.class == Tip && s.held,
 		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.Size,
 	}
@@ -383,6 +385,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 	if m.class == Control && !r.Tunnelled && l.in.owesReport() {
 		r.Report = l.report(now)
 	}
+	first := now > n.up.drainedAt
 	seq, sent := l.transmit(now, r)
 	if !sent {
 		return false
@@ -408,7 +411,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		s.held = false
 	}
 	if m.class != Control {
-		f.record, f.burst = n.up.log(now, l, count, r.wireBytes())
+		f.record = n.up.log(now, l, &r, first)
 	}
 	s.flights.push(f)
 	if s.polls == 0 {
@@ -422,19 +425,44 @@ func (l *Link) overdueAt(f flight) time.Duration {
 	return onTick(f.at + l.peer.RTT + l.out.queue + reportWait(f.message.class, f.held) + tick + pollSlack)
 }
 
-// poll asks for a report that is overdue. What was lost then shows as a gap before the poll.
+// poll asks for a report that is overdue. What was lost then shows as a gap before the
+// poll. Losses come in runs, so polls are repeated without waiting for an answer.
 func (l *Link) poll(now time.Duration) {
 	s := &l.out
-	if s.polls >= stalledPolls {
+	if s.polls == 0 {
+		s.silentSince = now
+	}
+	silence, roundTrip := now-s.silentSince, l.peer.RTT+s.queue+pollSlack
+	if silence >= stalledTrips*roundTrip {
 		l.peer.Stalled = true
 	}
-	if s.polls >= deadPolls && l.route.direct() {
+	if silence >= stalledTrips*roundTrip+deadAfter && l.route.direct() {
 		l.fallBack(now)
 		l.sendControl(now)
 	}
-	l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: !l.route.direct()})
-	s.pollAt = onTick(now + (l.peer.RTT+s.queue+pollSlack)<<min(s.polls, deadPolls))
 	s.polls++
+	if !l.route.direct() {
+		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: true})
+		s.pollAt = onTick(now + max(roundTrip, silence))
+		return
+	}
+	for range min(s.polls, maxPollsAtOnce) {
+		l.transmit(now, Run{Class: Signal, Poll: true})
+	}
+	s.pollAt = onTick(now + max(roundTrip, silence)/3)
+}
+
+// refreshBase lets the peer see the delay of an empty path, which it cannot if all
+// that it gets comes in bursts.
+func (l *Link) refreshBase(now time.Duration) {
+	s := &l.out
+	if now < s.refreshAt {
+		return
+	}
+	s.refreshAt = never
+	if now-s.baseAt >= baseInterval && l.node.up.idle(now) {
+		l.transmit(now, Run{Class: Signal, Tunnelled: !l.route.direct()})
+	}
 }
 
 // acks is a report with its datagrams numbered in full.
@@ -481,7 +509,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	var tallies [Signal]tally
 	for s.flights.len() > 0 && s.flights.front().seq <= a.largest {
-		f := s.takeFlight(a.largest)
+		f := s.takeFlight(a.largest, r.Truncated)
 		arrived := a.arrived(f.seq, f.pieces.Len())
 		lost := l.land(f, arrived)
 		t := &tallies[f.message.class]
@@ -496,6 +524,10 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	l.learn(now, r, &tallies[Tip], &tallies[History])
 
+	if s.flights.len() == 0 && tallies[Tip].delivered > 0 && now-s.baseAt >= baseInterval {
+		// Links differ in their waits, so that some find both access links idle.
+		s.refreshAt = onTick(now + time.Duration((uint64(l.id)+s.seq)%refreshTicks)*tick)
+	}
 	s.polls, s.pollAt = 0, never
 	for _, f := range s.flights.all() {
 		s.pollAt = min(s.pollAt, max(l.overdueAt(f), onTick(now+reportDelay)))
@@ -505,18 +537,18 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 }
 
-// takeFlight removes the first flight, or the part of it up to a datagram.
-func (s *sender) takeFlight(largest uint64) flight {
+// takeFlight removes the first flight, but for any of it after the largest datagram
+// that may still come.
+func (s *sender) takeFlight(largest uint64, truncated bool) flight {
 	rest := s.flights.front()
 	count := largest - rest.seq + 1
-	if count >= uint64(rest.pieces.Len()) {
+	if truncated || count >= uint64(rest.pieces.Len()) {
 		return s.flights.pop()
 	}
 	f := *rest
 	f.pieces = rest.pieces.first(int(count))
 	rest.pieces &^= f.pieces
 	rest.seq += count
-	f.burst.bytes -= rest.pieces.Len() * f.message.datagramBytes()
 	return f
 }
 
@@ -556,12 +588,12 @@ func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
 		newest = history.newest
 	}
 	if newest.message != nil {
-		n.up.measure(now, l, newest, r)
+		n.up.measure(newest, r)
 		s.lostInARow = 0
 	}
 	n.up.advance(now)
 	if !r.Overflowing && !n.up.Overflowing(now) {
-		s.path.Add(tip.delivered, tip.lost, s.grant)
+		s.path.Add(now, tip.delivered, tip.lost, s.grant)
 		if newest.message == nil {
 			s.lostInARow += tip.lost + history.lost
 		}

@@ -13,41 +13,44 @@ const (
 	maxReportWait = 2 * time.Second
 	// clockError is added to a delay before it proves a rate.
 	clockError = 500 * time.Microsecond
+	// Jitter can make it far larger. That is allowed for while the estimate rests on
+	// better evidence, and before a delay disproves a rate.
+	jitterError = 20 * time.Millisecond
+	// A rate is disproved by all the runs of ceilingPeriod together.
+	ceilingPeriod = time.Second
 )
 
 // uplink paces all that the node sends, and measures the link from the reports of
 // all its peers. Those come in any order, so a log puts them back in that of sending.
 type uplink struct {
 	congestion.Bottleneck
-	credit congestion.Bucket
-	held   bool // the next run has waited for credit
+	credit    congestion.Bucket
+	held      bool          // the next run has waited for credit
+	drainedAt time.Duration // when the link, at its estimated rate, will have sent everything
+	active    activePeers
 
 	records fifo[record]
 	first   uint64        // the number of the first of those
 	newest  time.Duration // when the latest run that has been reported was sent
-	queue   time.Duration // by the last vote
 
-	burst      burst
-	burstStart time.Duration
-	drainedAt  time.Duration // when the link, at its estimated rate, will have sent the burst
-
-	// active counts the peers that were sent pieces directly in this period and the last.
-	active   [2]int
-	activeAt time.Duration // when this period began
-	proof    proof
+	// The rest is as of the last record that has left the log.
+	queue      time.Duration // by the last vote
+	burstStart time.Duration // when the link was last idle
+	burstEnd   time.Duration // when all of it had arrived
+	burstBytes int           // that have got through since
+	proof      proof
+	ceiling    ceiling
 }
 
 // record is a run of pieces in the uplink's log.
 type record struct {
 	congestion.Sample
 	at        time.Duration
-	unsettled int // packets
-}
-
-// burst is what had been sent, up to the end of a run, since the link was last idle.
-type burst struct {
-	bytes int
-	span  time.Duration
+	delay     time.Duration // all the way to the receiver, if measured
+	unsettled int           // packets
+	measured  bool
+	tunnelled bool
+	first     bool // of a burst
 }
 
 // proof is the highest rate that one peer alone has vouched for.
@@ -57,27 +60,54 @@ type proof struct {
 	at   time.Duration
 }
 
+// ceiling is the highest rate that the delays of a period leave possible. Only
+// its longest bursts count, since a short one leaves any rate possible.
+type ceiling struct {
+	bytes int // the shortest that counts
+	rate  float64
+	since time.Duration
+}
+
+// activePeers counts the peers that were sent pieces directly, in this period and in the last.
+type activePeers struct {
+	counts [2]int
+	since  time.Duration
+}
+
+func (a *activePeers) add(now time.Duration, l *Link) {
+	if now-a.since >= activeFor {
+		*a = activePeers{counts: [2]int{0, a.counts[0]}, since: now}
+	}
+	if l.route.direct() && l.out.activeAt < a.since {
+		a.counts[0]++
+		l.out.activeAt = now
+	}
+}
+
+func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
+
 func newUplink(now time.Duration) uplink {
 	return uplink{
 		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkAllowance),
-		newest:     now, drainedAt: now, burstStart: now, activeAt: now,
+		newest:     now, drainedAt: now, burstStart: now, active: activePeers{since: now},
 	}
 }
 
 func (u *uplink) limit(now time.Duration) congestion.Limit {
 	limit := u.Limit(now)
-	limit.Burst = max(limit.Burst, 2*congestion.PacketBytes)
+	limit.Burst = max(limit.Burst, 2*congestion.PacketBytes, 2*limit.Rate*paceTick.Seconds())
 	return limit
 }
+
+func (u *uplink) idle(now time.Duration) bool { return now > u.drainedAt && !u.Busy(now) }
 
 // room returns how large a run may leave now or, if none, how long to wait. A run
 // may overdraw, so that a chunk is not cut in two for want of a few bytes.
 func (u *uplink) room(now time.Duration) (bytes float64, wait time.Duration) {
 	limit := u.limit(now)
-	wait = u.credit.Wait(now, limit, limit.Burst/2)
 	if u.credit.Available(now, limit) <= 0 {
 		u.held = true
-		return 0, wait
+		return 0, u.credit.Wait(now, limit, limit.Burst/4)
 	}
 	return limit.Burst, 0
 }
@@ -85,32 +115,21 @@ func (u *uplink) room(now time.Duration) (bytes float64, wait time.Duration) {
 func (u *uplink) spend(now time.Duration, bytes int) {
 	u.credit.Available(now, u.limit(now))
 	u.credit.Spend(float64(bytes))
-	if now > u.drainedAt {
-		u.burst, u.burstStart, u.drainedAt = burst{}, now, now
-	}
-	u.drainedAt += congestion.Time(float64(bytes), u.Rate())
-	u.burst = burst{u.burst.bytes + bytes, now - u.burstStart}
+	// The link cannot be further behind than the limit allows, or the estimate is too low.
+	u.drainedAt = min(max(u.drainedAt, now), now+2*uplinkAllowance) + congestion.Time(float64(bytes), u.Rate())
 }
 
-// log records a run of pieces that has just been paid for.
-func (u *uplink) log(now time.Duration, l *Link, packets, bytes int) (uint64, burst) {
-	if now-u.activeAt >= activeFor {
-		u.active, u.activeAt = [2]int{0, u.active[0]}, now
-		u.advance(now)
-	}
-	if l.out.activeAt < u.activeAt {
-		u.active[0]++
-	}
-	l.out.activeAt = now
+// log records a run of pieces, and returns its number.
+func (u *uplink) log(now time.Duration, l *Link, r *Run, first bool) uint64 {
+	u.active.add(now, l)
+	u.advance(now)
 	u.records.push(record{
-		Sample: congestion.Sample{Peer: l.id, Bytes: bytes, Packets: packets, Held: u.held},
-		at:     now, unsettled: packets,
+		Sample: congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held},
+		at:     now, unsettled: r.Datagrams(), first: first, tunnelled: r.Tunnelled,
 	})
 	u.held = false
-	return u.first + uint64(u.records.len()) - 1, u.burst
+	return u.first + uint64(u.records.len()) - 1
 }
-
-func (u *uplink) voters() int { return max(u.active[0], u.active[1]) }
 
 func (u *uplink) find(f flight) *record {
 	if f.record < u.first {
@@ -134,31 +153,15 @@ func (u *uplink) settle(f flight, lost int, excused bool) {
 	}
 }
 
-// measure takes in the delay of a flight.
-func (u *uplink) measure(now time.Duration, l *Link, f flight, report *Report) {
-	if r := u.find(f); r != nil {
-		r.Votes, r.Queue = true, max(report.Queue-report.Downlink, 0)
-	}
-	if len(report.Gaps) > 0 || u.Overflowing(now) {
+// measure takes in the delay of a flight that has been settled.
+func (u *uplink) measure(f flight, report *Report) {
+	r := u.find(f)
+	if r == nil || r.unsettled > 0 {
 		return
 	}
-	// The link is first in, first out, so all of the burst had crossed it when this arrived.
-	rate := float64(f.burst.bytes) / (f.burst.span + report.Queue + clockError).Seconds()
-	if rate <= u.Rate() {
-		return
-	}
-	p := &u.proof
-	if now-p.at > activeFor {
-		*p = proof{}
-	}
-	if u.voters() < congestion.Quorum {
-		u.Raise(rate)
-	} else if p.peer != l.id {
-		u.Raise(min(rate, p.rate))
-	}
-	if rate > p.rate {
-		*p = proof{l.id, rate, now}
-	}
+	r.delay, r.measured = report.Queue, true
+	r.Queue = max(report.Queue-report.Downlink, 0)
+	r.Votes = !f.tunnelled // its delays are mostly those of its own congestion control
 }
 
 // advance passes the runs whose reports have come, or are not worth waiting for, to the Bottleneck.
@@ -168,14 +171,81 @@ func (u *uplink) advance(now time.Duration) {
 		if r.unsettled > 0 && u.newest-r.at < reportSpread && now-r.at < maxReportWait {
 			return
 		}
+		u.followBurst(r)
 		if r.Votes {
 			u.queue = r.Queue
 		} else {
 			r.Queue = min(u.queue, u.Queue(r.at))
 		}
 		r.Left = r.at + r.Queue
-		u.Add(r.Sample, u.voters())
+		u.Add(r.Sample, u.active.voters())
 		u.records.pop()
 		u.first++
 	}
+}
+
+// followBurst judges the estimate by the burst so far. A tunnel's stream may hold
+// back what it was given, so tunnels count only on a node that has nothing else.
+func (u *uplink) followBurst(r *record) {
+	if r.first {
+		u.burstStart, u.burstEnd, u.burstBytes = r.at, r.at, 0
+	}
+	if r.unsettled > 0 || r.tunnelled && u.active.voters() > 0 {
+		return
+	}
+	u.burstBytes += r.Bytes
+	if !r.measured {
+		return
+	}
+	if !r.tunnelled || r.at+r.delay > u.burstEnd {
+		u.burstEnd = r.at + r.delay
+	}
+	u.prove(r)
+	u.disprove(r)
+}
+
+// prove raises the estimate by a burst too short to fill the link. The link is first
+// in, first out, so all that was sent before a run had crossed it when that arrived.
+// Where there are several peers, two must agree.
+func (u *uplink) prove(r *record) {
+	margin := clockError
+	if u.Measured(r.at) {
+		margin = jitterError / 2
+	}
+	rate := float64(u.burstBytes) / (u.burstEnd - u.burstStart + margin).Seconds()
+	if rate <= u.Rate() {
+		return
+	}
+	p := &u.proof
+	if r.at-p.at > activeFor {
+		*p = proof{}
+	}
+	if u.active.voters() < congestion.Quorum {
+		u.Raise(rate)
+	} else if p.peer != r.Peer {
+		u.Raise(min(rate, p.rate))
+	}
+	if rate > p.rate {
+		*p = proof{r.Peer, rate, r.at}
+	}
+}
+
+// disprove lowers the estimate of a node that has too few voters, or sends too little,
+// for a queue to be seen growing: one that has only tunnels, or a very thin uplink.
+func (u *uplink) disprove(r *record) {
+	c := &u.ceiling
+	if r.at-c.since > ceilingPeriod {
+		if c.rate > 0 && c.rate < u.Rate() && u.active.voters() < congestion.Quorum {
+			u.Lower(c.rate)
+		}
+		*c = ceiling{since: r.at}
+	}
+	if u.burstBytes > 2*c.bytes {
+		c.rate, c.bytes = 0, u.burstBytes
+	}
+	if u.burstBytes < c.bytes {
+		return
+	}
+	took := max(r.at-u.burstStart+r.Queue-jitterError, time.Microsecond)
+	c.rate = max(c.rate, float64(u.burstBytes)/took.Seconds())
 }
