@@ -1,4 +1,6 @@
-about: History blocks, which are the chain's everyday load.
+about: >
+  History blocks, which are the chain's everyday load. They come in runs of 16, of about 38 KB or, one time in five,
+  228 KB. So the seed decides their mean: one with no busy run is the hardest on copies, and one with many on lag.
 nodes: [{count: 299}]
 chain:
   eras: [{kind: history}]

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +26,8 @@ type worldsCommand struct {
 	Count   uint64   `default:"200" help:"How many worlds to run."`
 	Seed    uint64   `default:"1" help:"The seed of the first world. The others have the following seeds."`
 	Only    []uint64 `placeholder:"SEED" help:"Run the worlds of these seeds instead."`
-	Report  string   `placeholder:"FILE.json" help:"Write the scores here, also if the run is interrupted."`
+	Report  string   `placeholder:"FILE.json" help:"Write the scores here, also if the run is interrupted, and a plot of lag against floor beside them."`
+	Merge   []string `type:"existingfile" placeholder:"FILE.json" help:"Take the scores from these reports, and run nothing."`
 	Workers int      `help:"Worlds to run at once; by default one for each core."`
 	List    bool     `help:"Describe each world in a line, and run nothing."`
 	Print   bool     `help:"Print the first world as a scenario file, for 'run' with the same seed, and run nothing."`
@@ -75,13 +78,17 @@ func (c *worldsCommand) Run(ctx context.Context, out io.Writer) error {
 	if c.Print || c.List {
 		return c.describe(out)
 	}
-	tuneHeap(c.workers())
-	scores, interrupted := c.runAll(ctx, out)
+	gather := c.runAll
+	if len(c.Merge) > 0 {
+		gather = c.merge
+	}
+	result, interrupted := gather(ctx, out)
+	scores := result.Worlds
 	if len(scores) == 0 {
 		return interrupted
 	}
 	slices.SortFunc(scores, func(a, b worlds.Score) int { return cmp.Compare(a.Seed, b.Seed) })
-	result := worldsReport{version.String(), worlds.Summarise(scores), scores}
+	result.Summary = worlds.Summarise(scores)
 	fmt.Fprintln(out, result.Summary)
 	problems := []error{interrupted, c.write(result)}
 	for _, s := range scores {
@@ -108,7 +115,8 @@ func (c *worldsCommand) describe(out io.Writer) error {
 }
 
 // runAll returns the scores of the worlds that ended, even if some did not.
-func (c *worldsCommand) runAll(ctx context.Context, out io.Writer) ([]worlds.Score, error) {
+func (c *worldsCommand) runAll(ctx context.Context, out io.Writer) (worldsReport, error) {
+	tuneHeap(c.workers())
 	var mu sync.Mutex // for scores and out
 	var scores []worlds.Score
 	fmt.Fprintln(out, worlds.Heading)
@@ -135,7 +143,32 @@ func (c *worldsCommand) runAll(ctx context.Context, out io.Writer) ([]worlds.Sco
 		})
 	}
 	err := workers.Wait()
-	return scores, err
+	return worldsReport{Commit: version.String(), Worlds: scores}, err
+}
+
+// merge takes the commit from the last report, and a seed's score from the first.
+func (c *worldsCommand) merge(_ context.Context, out io.Writer) (worldsReport, error) {
+	var all worldsReport
+	seen := make(map[uint64]bool)
+	fmt.Fprintln(out, worlds.Heading)
+	for _, path := range c.Merge {
+		var part worldsReport
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &part)
+		}
+		if err != nil {
+			return worldsReport{}, fmt.Errorf("%s: %w", path, err)
+		}
+		all.Commit = part.Commit
+		for _, s := range part.Worlds {
+			if !seen[s.Seed] {
+				seen[s.Seed], all.Worlds = true, append(all.Worlds, s)
+				fmt.Fprintln(out, s)
+			}
+		}
+	}
+	return all, nil
 }
 
 func (c *worldsCommand) write(result worldsReport) error {
@@ -146,5 +179,12 @@ func (c *worldsCommand) write(result worldsReport) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.Report, append(text, '\n'), 0o644)
+	if err := os.WriteFile(c.Report, append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	svg, err := worlds.Plot(result.Worlds)
+	if err != nil || svg == nil {
+		return err
+	}
+	return os.WriteFile(strings.TrimSuffix(c.Report, filepath.Ext(c.Report))+".svg", svg, 0o644)
 }

@@ -121,3 +121,12 @@ limits:
 		}
 	}
 }
+
+func TestARunThatPassesItsBudgetOfEventsIsCutShort(t *testing.T) {
+	const text = "{warmup: 4s, blocks: 20, nodes: [{count: 4}], chain: {eras: [{kind: empty}]}}"
+	whole, _ := simulate(t, text, Options{})
+	cut, _ := simulate(t, text, Options{MaxEvents: whole.Events / 2})
+	if whole.CutShort || !cut.CutShort || cut.End >= whole.To || cut.Events >= whole.Events {
+		t.Errorf("with half of %d events the run ended at %v, after %d", whole.Events, cut.End, cut.Events)
+	}
+}

@@ -138,6 +138,21 @@ func (s Score) String() string {
 	return fmt.Sprintf(lineFormat, s.Seed, s.Grade, whole(s.P99Ms), whole(s.ParP99Ms), whole(s.LimitMs), copies, s.MissingPairs, s.NeverLive, about)
 }
 
+// Plot draws each world's lag against its floor, as SVG. It is nil if no world has one.
+func Plot(scores []Score) ([]byte, error) {
+	grades := []Grade{Close, Within, Failed}
+	series := make([]report.Series, len(grades))
+	for i, grade := range grades {
+		series[i].Name = strings.ToLower(string(grade))
+		for _, s := range scores {
+			if s.Grade == grade {
+				series[i].Points = append(series[i].Points, report.LagAndFloor{Lag: s.P99Ms, Floor: s.FloorP99Ms})
+			}
+		}
+	}
+	return report.AgainstFloor(fmt.Sprintf("%d random worlds", len(scores)), series)
+}
+
 // Summary holds a set of scores against the target: nine worlds in ten Close, and
 // none Failed.
 type Summary struct {

@@ -1,11 +1,16 @@
 package worlds
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
 
@@ -78,5 +83,29 @@ func TestNineInTenMustBeCloseAndNoneMayFail(t *testing.T) {
 		if got := Summarise(scores); got.Met != c.met {
 			t.Errorf("with %v: %v", c.others, got)
 		}
+	}
+}
+
+// The world is cut down, to run in a moment.
+func TestAWorldIsScoredAndTheScoreSurvivesItsFile(t *testing.T) {
+	w := generate(t, 6)
+	w.Plan.Scale(20)
+	w.Plan.Warmup, w.Plan.Blocks, w.Plan.Settle = 6*time.Second, 4, 2*time.Second
+	w.Plan = w.Plan.Scenario.Plan(6)
+	s, err := w.Run(t.Context())
+	if err != nil || s.Crash != "" {
+		t.Fatal(err, s.Crash)
+	}
+	if s.FloorP99Ms <= 0 || s.P99Ms <= s.FloorP99Ms || math.Abs(float64(1.15*s.ParP99Ms+75-s.LimitMs)) > 1e-6 {
+		t.Errorf("got %+v", s)
+	}
+	s.P99Ms = report.Figure(math.Inf(1))
+	text, _ := json.Marshal(s)
+	var again Score
+	if err := json.Unmarshal(text, &again); err != nil || again.P99Ms != s.P99Ms {
+		t.Errorf("%s was read as %+v: %v", text, again, err)
+	}
+	if svg, err := Plot([]Score{again}); err != nil || !bytes.Contains(svg, []byte("never")) {
+		t.Errorf("the plot has no place for an infinite lag: %v", err)
 	}
 }
