@@ -211,6 +211,10 @@ type Query struct {
 	Block    BlockID       `json:"block,omitzero"`
 	Proof    bool          `json:"proof,omitzero"`
 	MaxAgeMs *uint64       `json:"maxAgeMs,omitzero"`
+	// MinHeight makes the node wait for its head to get there, for WaitMs or else
+	// for a second. Pass the greatest height seen so far, never to read backwards.
+	MinHeight uint64  `json:"minHeight,omitzero"`
+	WaitMs    *uint64 `json:"waitMs,omitzero"`
 }
 
 // Answer is the result of tessel_getState. Values and Proofs follow the order
@@ -230,4 +234,50 @@ type HeadEvent struct {
 	Header
 	Removed []chain.Ref `json:"removed,omitzero"` // lowest first
 	Added   []chain.Ref `json:"added,omitzero"`   // in their place, ending in the head
+}
+
+// The topics of tessel_subscribe.
+const (
+	TopicHeads   = "heads"
+	TopicChanges = "changes"
+)
+
+// Subscription is the parameters of tessel_subscribe. All but Topic are for TopicChanges.
+type Subscription struct {
+	Topic  string `json:"topic"`
+	Filter `json:",inline"`
+	// After lists blocks that the caller has applied, newest first. Events start after
+	// the first that is on the node's chain and retained. With none, after its head.
+	After []chain.Hash `json:"after,omitzero"`
+}
+
+// Filter selects the keys that it names and those that start with one of its
+// prefixes. An empty one selects every key.
+type Filter struct {
+	Keys     []chain.Bytes `json:"keys,omitzero"`
+	Prefixes []chain.Bytes `json:"prefixes,omitzero"`
+}
+
+// ChangeType says which way a ChangeEvent goes.
+type ChangeType string
+
+const (
+	// Apply is a block that extends the subscriber's chain, with what it wrote.
+	Apply ChangeType = "apply"
+	// Undo is the subscriber's newest block, which a reorg has removed, with the values
+	// from before it.
+	Undo ChangeType = "undo"
+)
+
+// ChangeEvent is one notification of the topic "changes". Every block has one, even
+// if it wrote no key that the filter selects.
+type ChangeEvent struct {
+	Type   ChangeType `json:"type"`
+	Height uint64     `json:"height"`
+	Hash   chain.Hash `json:"hash"`
+	Parent chain.Hash `json:"parent"`
+	// Finalized is the newest final block among those that the subscriber has after
+	// this event. Neither it nor any before it will be undone.
+	Finalized chain.Ref `json:"finalized"`
+	Changes   []Write   `json:"changes"`
 }

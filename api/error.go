@@ -18,8 +18,9 @@ var (
 
 	ErrRejected = &Error{-32000, "rejected"}
 	ErrNotLive  = &Error{-32001, "not live"}
-	ErrUnknown  = &Error{-32002, "unknown or not retained"}
+	ErrUnknown  = &Error{-32002, "unknown or not yet here"}
 	ErrTooOld   = &Error{-32003, "older than maxAgeMs"}
+	ErrPruned   = &Error{-32004, "no longer retained"}
 	ErrLimit    = &Error{-32005, "over a limit"}
 )
 

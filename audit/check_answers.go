@@ -206,12 +206,29 @@ func (c *checker) refusal(b bracket, ask call) {
 		c.hold("available", !b.before.live() || c.fellBehind(b.life, b.before, ask.Got), "refused at %v: %s", b.before.Head, ask.Message)
 	case ask.Code == -32003 && state && ask.Params.MaxAgeMs > 0:
 		c.hold("max-age", l == nil || ask.Got+1-l.Time > ask.Params.MaxAgeMs, "refused a young block: %s", ask.Message)
-	case ask.Code == -32002:
+	case ask.notHeld():
+		c.hold("codes", rightReason(b, ask, l), "%s at %s gave %d with %v final", ask.Method, ask.Params.Block, ask.Code, b.after.Finalized)
 		c.hold("retained", !c.mustHave(b, ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
 			ask.Method, ask.Params.Block, b.after.Finalized, b.after.Head, ask.Message)
 	default:
 		c.hold("codes", false, "%s gave %d: %s", ask.Method, ask.Code, ask.Message)
 	}
+}
+
+// notHeld reports whether a call was refused for a block that is not yet, or no longer, there.
+func (c call) notHeld() bool { return c.Code == -32002 || c.Code == -32004 }
+
+// rightReason reports whether "not yet" and "no longer" were told apart, as far as the
+// statuses around the call can show.
+func rightReason(b bracket, ask call, l *link) bool {
+	if l == nil || !b.still() {
+		return true
+	}
+	if ask.Code == -32004 {
+		return !b.after.head.contains(l) || l.Height <= b.after.Finalized.Height || ask.Params.Proof
+	}
+	byHeight := string(ask.Params.Block) == string(encode(l.Height))
+	return !byHeight || ask.Method != "tessel_getState" || l.Height >= b.before.Finalized.Height
 }
 
 // mustHave reports whether the documents oblige the node to hold what was asked for.
@@ -273,10 +290,10 @@ func (c *checker) readiness(b bracket, ask call) {
 	}
 }
 
-// mayBeUnsteady reports whether the node had cause to drop out in the last
-// 10 s, which /readyz may hold against it. Statuses can miss a short drop.
+// mayBeUnsteady reports whether the node had cause to drop out around the time
+// of a call. Statuses can miss a short drop.
 func (c *checker) mayBeUnsteady(l *life, head *link, ask call) bool {
-	since := ask.Sent - 10_000 - 1_000
+	since := ask.Sent - 1_000
 	for _, p := range c.Probes {
 		if p.Node == l.Node && since <= p.After.Got && p.Before.Sent <= ask.Sent {
 			v := c.view(p.Before)

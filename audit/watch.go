@@ -57,9 +57,9 @@ func (s *story) judge(before status, ask call, after status) error {
 		}
 	}
 	switch {
-	case garbled(ask.Failure), ask.Code != 0 && ask.Code != -32001 && ask.Code != -32002:
+	case garbled(ask.Failure), ask.Code != 0 && ask.Code != -32001 && !ask.notHeld():
 		return fmt.Errorf("it gave %d %s%s", ask.Code, ask.Message, ask.Failure)
-	case ask.Code == -32002 && meant != nil && meant.Height >= after.Finalized.Height && (!ask.Params.Proof || meant.Height > head.Height-32):
+	case ask.notHeld() && meant != nil && meant.Height >= after.Finalized.Height && (!ask.Params.Proof || meant.Height > head.Height-32):
 		return fmt.Errorf("it must hold %v, but: %s", meant.ref, ask.Message)
 	case !ask.ok():
 		return nil

@@ -149,8 +149,8 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		if n.core, err = core.New(env, policies); err != nil {
 			return absent{env}
 		}
-		n.feed = feed.New()
-		n.core.Stages.Listen(stages.Listener{Head: n.headChanged, Fatal: n.fail})
+		n.feed = feed.New(stages.Applied{View: n.core.Stages.View()})
+		n.core.Stages.Listen(stages.Listener{Changed: n.feed.StatusChanged, Head: n.headChanged, Fatal: n.fail})
 		if n.cfg.ownsRuntime {
 			threads, room := newSpareThreads(), new(heapRoom)
 			n.core.Stages.Listen(stages.Listener{

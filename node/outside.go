@@ -38,7 +38,7 @@ func (n *Node) serve() error {
 	})
 	n.network.Call(func() {
 		n.server = server
-		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }, Changed: server.StatusChanged})
+		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }})
 	})
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)

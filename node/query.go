@@ -3,13 +3,13 @@ package node
 import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/monitor"
-	"github.com/tessel-network/tessel/internal/rpc"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
 // The methods here are the JSON-RPC's, for an embedder, and refuse with the
-// same errors: api.ErrNotLive and api.ErrUnknown.
+// same errors: api.ErrNotLive, api.ErrUnknown and api.ErrPruned.
 
 // Status says what the node is doing.
 func (n *Node) Status() api.Status {
@@ -39,5 +39,5 @@ func reading[R any](n *Node, read func(*stages.View) (R, error)) (result R, err 
 		return result, ErrStopped
 	}
 	result, err = read(n.core.Stages.View())
-	return result, rpc.Refusal(err)
+	return result, feed.Refusal(err)
 }

@@ -6,35 +6,46 @@
 package feed
 
 import (
-	"context"
+	"errors"
 	"sync"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-const (
-	// maxHeadsAtOnce is the longest step of the head that is announced block by
-	// block. Catch-up takes steps of thousands, which no subscriber could follow.
-	maxHeadsAtOnce = 64
-	// keptHeads is how far a subscriber to heads may fall behind.
-	keptHeads = 1024
-	// refBytes is what a reorg's notification holds for each block that it names.
-	refBytes = 128
-)
+// Chain is what events are made from: a stages.Applied.
+type Chain interface {
+	Status() stages.Status
+	Header(stages.Selector) (*chain.Header, error)
+	FirstDiff() uint64
+	Parent(*chain.Header) (*chain.Header, error)
+	Diff(*chain.Header) (*chain.Diff, error)
+	Values(at chain.Ref, keys [][]byte) ([][]byte, error)
+}
 
 // Feed is one node's events. Its methods are safe for concurrent use.
 type Feed struct {
-	mu     sync.RWMutex
-	heads  [keptHeads]*api.HeadEvent // event i is at i % keptHeads
-	events uint64                    // how many there have been
-	moved  chan struct{}             // closed and replaced at each move
+	chain Chain
+	diffs diffCache
+
+	mu      sync.RWMutex
+	heads   [keptHeads]*api.HeadEvent // event i is at i % keptHeads
+	events  uint64                    // how many there have been
+	mode    stages.Mode
+	changed chan struct{}
 }
 
 // New makes a feed that has had no event.
-func New() *Feed { return &Feed{moved: make(chan struct{})} }
+func New(from Chain) *Feed { return &Feed{chain: from, changed: make(chan struct{})} }
+
+// Changed returns a channel that is closed when the head or the node's mode next
+// changes. Take it before looking at the status, so that no change is missed.
+func (f *Feed) Changed() <-chan struct{} {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.changed
+}
 
 // HeadChanged takes a move of the head. It never waits for a subscriber.
 func (f *Feed) HeadChanged(change stages.HeadChange) {
@@ -44,63 +55,35 @@ func (f *Feed) HeadChanged(change stages.HeadChange) {
 		f.heads[f.events%keptHeads] = event
 		f.events++
 	}
+	f.wake()
+}
+
+// StatusChanged is to be called whenever the node's mode may have changed.
+func (f *Feed) StatusChanged() {
+	mode := f.chain.Status().Mode
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if mode != f.mode {
+		f.mode = mode
+		f.wake()
+	}
+}
+
+func (f *Feed) wake() {
 	// Waking thousands of goroutines takes milliseconds, which the policies cannot spare.
-	go func(moved chan struct{}) { close(moved) }(f.moved)
-	f.moved = make(chan struct{})
+	go func(changed chan struct{}) { close(changed) }(f.changed)
+	f.changed = make(chan struct{})
 }
 
-func eventsOf(change stages.HeadChange) (events []*api.HeadEvent) {
-	if len(change.Removed) > 0 {
-		return []*api.HeadEvent{{Type: "reorg", Header: api.HeaderOf(change.Head), Removed: refs(change.Removed), Added: refs(change.Added)}}
+// Refusal gives an error of the stages its code.
+func Refusal(err error) error {
+	switch {
+	case errors.Is(err, stages.ErrNotLive):
+		return &api.Error{Code: api.ErrNotLive.Code, Message: err.Error()}
+	case errors.Is(err, stages.ErrUnknown):
+		return &api.Error{Code: api.ErrUnknown.Code, Message: err.Error()}
+	case errors.Is(err, stages.ErrPruned):
+		return &api.Error{Code: api.ErrPruned.Code, Message: err.Error()}
 	}
-	heads := change.Added
-	if len(heads) == 0 || len(heads) > maxHeadsAtOnce {
-		heads = []*chain.Header{change.Head}
-	}
-	for _, head := range heads {
-		events = append(events, &api.HeadEvent{Type: "head", Header: api.HeaderOf(head)})
-	}
-	return events
-}
-
-func refs(headers []*chain.Header) []chain.Ref {
-	out := make([]chain.Ref, len(headers))
-	for i, h := range headers {
-		out[i] = h.Ref()
-	}
-	return out
-}
-
-// Heads is a subscription to new heads and reorgs, for one goroutine.
-type Heads struct {
-	feed *Feed
-	next uint64
-}
-
-// Heads subscribes to every move after this call.
-func (f *Feed) Heads() *Heads {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return &Heads{f, f.events}
-}
-
-// Next waits for the next event, whose slices must not be changed.
-func (h *Heads) Next(ctx context.Context) (api.HeadEvent, error) {
-	for {
-		f := h.feed
-		f.mu.RLock()
-		behind, event, moved := f.events-h.next, f.heads[h.next%keptHeads], f.moved
-		f.mu.RUnlock()
-		if behind > keptHeads {
-			return api.HeadEvent{}, api.ErrLimit.With("the subscriber is too slow: it is over %d heads behind", keptHeads)
-		}
-		if behind > 0 {
-			h.next++
-			return *event, jsonrpc.Hold(ctx, refBytes*(len(event.Removed)+len(event.Added)))
-		}
-		err := jsonrpc.Wait(ctx, moved)
-		if err != nil {
-			return api.HeadEvent{}, err
-		}
-	}
+	return err
 }

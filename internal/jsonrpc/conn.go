@@ -22,7 +22,7 @@ type socketConn interface {
 
 // conn is a caller's connection, made so that whatever library uses it is metered
 // and cannot keep a worker waiting. Read gives up the worker while it waits and
-// returns with one. Write never waits: what the kernel will not take is queued,
+// returns with one, unless it fails. Write never waits: what the kernel will not take is queued,
 // and charged to the caller.
 //
 // One goroutine reads. Any may write.
@@ -68,16 +68,20 @@ func (s *Server) newConn(socket socketConn) (*conn, error) {
 
 func (c *conn) Read(b []byte) (int, error) {
 	c.task.leave()
-	n, err := 0, c.awaitSent(c.ctx)
-	if err == nil {
-		n, err = c.socketConn.Read(b)
+	err := c.awaitSent(c.ctx)
+	if err != nil {
+		return 0, err
+	}
+	n, err := c.socketConn.Read(b)
+	if err != nil {
+		return n, err // all that follows is to let go of the connection's memory
 	}
 	waited := c.task.enter()
 	c.activeAt.Store(c.task.since.UnixNano())
-	if err == nil && waited >= hangUpCheckAfter && c.hungUp() {
+	if waited >= hangUpCheckAfter && c.hungUp() {
 		return 0, errHungUp
 	}
-	return n, err
+	return n, nil
 }
 
 // expectWithin sets the time for the reads that follow. Zero is no limit.

@@ -79,7 +79,7 @@ func (s *Server) answer(ctx context.Context, out *bytes.Buffer, message jsontext
 }
 
 func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsontext.Value) error {
-	err := payToDecode(ctx, len(message))
+	err := s.payToDecode(ctx, message)
 	if err != nil {
 		return err
 	}
@@ -114,14 +114,17 @@ func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsont
 	return nil
 }
 
-func payToDecode(ctx context.Context, messageBytes int) error {
-	if messageBytes > freeBytes {
+func (s *Server) payToDecode(ctx context.Context, message []byte) error {
+	if s.limited && bytes.Count(message, []byte(",")) > maxValues {
+		return api.ErrLimit.With("a request holds at most %d values", maxValues)
+	}
+	if len(message) > freeBytes {
 		err := Heavy(ctx)
 		if err != nil {
 			return err
 		}
 	}
-	return Hold(ctx, requestCopies*messageBytes)
+	return Hold(ctx, requestCopies*len(message))
 }
 
 func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {

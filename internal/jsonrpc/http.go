@@ -29,13 +29,13 @@ func (s *Server) serveHTTP(c *conn) {
 
 // serveRequest reports whether the connection can take another.
 func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration) bool {
-	if in.Buffered() > 0 {
-		c.task.enter()
+	if in.Buffered() > 0 { // a caller that pipelines is after throughput, and can wait
+		c.task.demote()
 	}
 	headBytes, err := awaitHead(c, in, patience)
 	w := &response{conn: c, in: in, header: http.Header{}, body: borrow(), status: http.StatusOK, last: true}
 	defer giveBack(w.body)
-	if err == bufio.ErrBufferFull {
+	if err == bufio.ErrBufferFull || err == errTooLarge {
 		http.Error(w, "the request's headers are too long", http.StatusRequestHeaderFieldsTooLarge)
 		return w.send()
 	}
@@ -73,22 +73,24 @@ var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge,
 // awaitHead returns once a request's line and headers are all in the buffer, so that
 // nothing is parsed, and so multiplied in memory, for a caller that then stalls.
 func awaitHead(c *conn, in *bufio.Reader, patience time.Duration) (size int, _ error) {
-	for searched, reads := 0, 0; ; reads++ {
+	c.expectWithin(patience)
+	for lines := 0; lines <= maxHeaders; {
 		held, _ := in.Peek(in.Buffered())
-		for ; searched < len(held); searched++ {
-			line := held[:searched+1]
-			if held[searched] == '\n' && (bytes.HasSuffix(line, []byte("\n\r\n")) || bytes.HasSuffix(line, []byte("\n\n"))) {
-				return len(line), nil
+		line, _, whole := bytes.Cut(held[size:], []byte("\n"))
+		if !whole {
+			_, err := in.Peek(len(held) + 1)
+			if err != nil {
+				return 0, err
 			}
+			continue
 		}
-		if reads == 0 {
-			c.expectWithin(patience)
-		}
-		_, err := in.Peek(len(held) + 1)
-		if err != nil {
-			return 0, err
+		size += len(line) + 1
+		lines++
+		if len(line) == 0 || string(line) == "\r" {
+			return size, nil
 		}
 	}
+	return 0, errTooLarge
 }
 
 // wellFormed makes the checks that http.Server adds to http.ReadRequest. A proxy that

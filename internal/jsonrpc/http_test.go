@@ -73,14 +73,15 @@ func TestPipelinedRequestsAreAnsweredInOrderHoweverTheyAreCut(t *testing.T) {
 func TestAConnectionEndsAfterARequestThatIsOddOrTheLast(t *testing.T) {
 	f := serve(t)
 	for request, want := range map[string]int{
-		rawPost("Connection: close\r\n", repeat(1)):                      http.StatusOK,
-		strings.Replace(rawPost("", repeat(1)), "1.1", "1.0", 1):         http.StatusOK,
-		strings.Replace(rawPost("", repeat(1)), "1.1", "2.0", 1):         http.StatusBadRequest,
-		rawPost("Transfer-Encoding : chunked\r\n", "{}"):                 http.StatusBadRequest,
-		rawPost("Transfer-Encoding: gzip\r\n", "{}"):                     http.StatusBadRequest,
-		rawPost("content-length: 1\r\n", "{}"):                           http.StatusBadRequest,
-		rawPost("Host: other\r\n", "{}"):                                 http.StatusBadRequest,
-		postLine + "\r\n":                                                http.StatusBadRequest,
+		rawPost("Connection: close\r\n", repeat(1)):              http.StatusOK,
+		strings.Replace(rawPost("", repeat(1)), "1.1", "1.0", 1): http.StatusOK,
+		strings.Replace(rawPost("", repeat(1)), "1.1", "2.0", 1): http.StatusBadRequest,
+		rawPost("Transfer-Encoding : chunked\r\n", "{}"):         http.StatusBadRequest,
+		rawPost("Transfer-Encoding: gzip\r\n", "{}"):             http.StatusBadRequest,
+		rawPost("content-length: 1\r\n", "{}"):                   http.StatusBadRequest,
+		rawPost("Host: other\r\n", "{}"):                         http.StatusBadRequest,
+		rawPost(strings.Repeat("a: b\r\n", maxHeaders), ""):      http.StatusRequestHeaderFieldsTooLarge,
+		postLine + "\r\n": http.StatusBadRequest,
 		rawPost("Cookie: "+strings.Repeat("c", maxHeadBytes)+"\r\n", ""): http.StatusRequestHeaderFieldsTooLarge,
 	} {
 		conn := f.connectFrom(1)

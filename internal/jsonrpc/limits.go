@@ -15,6 +15,11 @@ const (
 	// maxHeadBytes bounds a request's line and headers, and is each connection's
 	// read buffer. Common proxies allow the same for a single header.
 	maxHeadBytes = 8 << 10
+	// maxHeaders is several times what a browser and a proxy send together.
+	maxHeaders = 100
+	// maxValues in a message are more than fit if they are keys of the usual size, and
+	// take some milliseconds to decode. A server with no limit on workers allows more.
+	maxValues = 20_000
 	// maxIDBytes bounds the one part of a request that is echoed.
 	maxIDBytes = 256
 	// maxReplyBytes is where a batch stops being answered.

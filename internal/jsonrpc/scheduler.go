@@ -34,10 +34,6 @@ type account struct {
 	wake  chan struct{} // of a leaf
 }
 
-// clockTick moves a clock on at every turn. Otherwise a stream of newcomers, who
-// all start at the clock, would starve every account that is ahead of it.
-const clockTick = time.Microsecond
-
 func (a *account) newLeaf() *account { return &account{parent: a, wake: make(chan struct{}, 1)} }
 
 // acquire takes a worker, and reports whether it had to wait for one.
@@ -67,6 +63,9 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	defer s.mu.Unlock()
 	for a := leaf; a.parent != nil; a = a.parent {
 		a.used += held
+		// Newcomers all start at the clock, so a stream of them would starve every account
+		// that is ahead of it. It therefore also creeps on, at half the pace of a fair share.
+		a.parent.clock += held / time.Duration(2*(len(a.parent.queue)+s.running))
 		if a.queued {
 			heap.Fix(&a.parent.queue, a.index)
 		}
@@ -88,7 +87,7 @@ func (s *scheduler) dispatch() {
 		leaf := &s.root
 		for len(leaf.queue) > 0 {
 			next := leaf.queue[0]
-			leaf.clock = max(leaf.clock, next.used) + clockTick
+			leaf.clock = max(leaf.clock, next.used)
 			leaf = next
 		}
 		for a := leaf; a.parent != nil && len(a.queue) == 0; a = a.parent {

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,29 @@ func TestCallersGetEqualTimeWhateverTheirConnectionsAndTheLengthOfTheirTurns(t *
 				t.Errorf("a caller had %v of two workers' 10 s", had)
 			}
 		}
+	})
+}
+
+func TestAStreamOfNewcomersDoesNotStarveATaskThatHasHadATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s scheduler
+		s.setWorkers(1)
+		until := time.Now().Add(10 * time.Second)
+		var newcomers sync.WaitGroup
+		for range 4 {
+			newcomers.Go(func() {
+				for time.Now().Before(until) {
+					leaf := s.root.newLeaf()
+					s.acquire(leaf)
+					time.Sleep(time.Millisecond)
+					s.release(leaf, time.Millisecond)
+				}
+			})
+		}
+		if had := sum(busy(&s, &s.root, 1, 10*time.Millisecond, until)); had < 500*time.Millisecond {
+			t.Errorf("beside four newcomers at a time it had %v of 10 s", had)
+		}
+		newcomers.Wait()
 	})
 }
 

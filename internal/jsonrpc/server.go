@@ -42,6 +42,7 @@ type Server struct {
 	routes       *http.ServeMux
 	origins      originPolicy
 	requestBytes int
+	limited      bool // in workers
 	log          *slog.Logger
 
 	scheduler scheduler
@@ -61,6 +62,7 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		routes:       http.NewServeMux(),
 		origins:      originPolicy{cfg.Origins},
 		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
+		limited:      cfg.Workers > 0,
 		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}
 	for pattern, handler := range cfg.Routes {
@@ -157,6 +159,9 @@ func (s *Server) readMessage(c *conn, from io.Reader, size int, into *bytes.Buff
 		err := t.resize(&t.held, before+room)
 		if err != nil {
 			return err
+		}
+		if room > freeBytes && t.account != t.heavy {
+			t.demote()
 		}
 		into.Grow(room - into.Len())
 		for into.Len() < room && err == nil {

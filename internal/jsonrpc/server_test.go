@@ -132,6 +132,7 @@ var exchanges = []struct{ request, reply string }{
 	{`[1,`, `-32700`},
 	{` `, `-32700`},
 	{`[]`, `-32600`},
+	{call("repeat", "["+strings.Repeat("0,", maxValues)+"0]"), `at most 20000 values`},
 	{`[` + strings.Repeat(unanswered+",", MaxBatchCalls) + unanswered + `]`, `-32005`},
 	{`[` + strings.Repeat(call("repeat", `{"n":1000000}`)+",", 20) + `1]`, `reply is too large`},
 }

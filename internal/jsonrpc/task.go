@@ -65,22 +65,20 @@ func (t *task) leave() {
 	t.since = time.Time{}
 	t.worked += turn
 	t.conn.server.scheduler.release(t.account, turn)
+	if turn >= quantum {
+		t.account = t.heavy
+	}
 }
 
-// requeue lets others go first.
-func (t *task) requeue(on *account) {
+// demote moves the message to the heavy account, and lets others go first.
+func (t *task) demote() {
 	t.leave()
-	t.account = on
+	t.account = t.heavy
 	t.enter()
 }
 
 // beginMessage starts the count of what a message costs.
-func (t *task) beginMessage() {
-	if time.Since(t.since) >= quantum {
-		t.requeue(t.light)
-	}
-	t.worked, t.waited = 0, 0
-}
+func (t *task) beginMessage() { t.worked, t.waited = 0, 0 }
 
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
@@ -156,7 +154,7 @@ func Yield(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if time.Since(t.since) >= quantum {
-		t.requeue(t.heavy)
+		t.demote()
 	}
 	return t.check(ctx)
 }
@@ -164,7 +162,7 @@ func Yield(ctx context.Context) error {
 // Heavy is Yield for a Method whose very first step may be long.
 func Heavy(ctx context.Context) error {
 	if t := taskOf(ctx); t != nil && t.account != t.heavy {
-		t.requeue(t.heavy)
+		t.demote()
 	}
 	return Yield(ctx)
 }
@@ -185,10 +183,12 @@ func Keep(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// Wait gives up the worker until a channel is closed or ctx ends.
+// Wait gives up the worker until a channel is closed or ctx ends. The message is heavy
+// from then on, since thousands may be woken together.
 func Wait(ctx context.Context, done <-chan struct{}) error {
 	if t := taskOf(ctx); t != nil {
 		t.leave()
+		t.account = t.heavy
 		defer t.enter()
 	}
 	select {

@@ -125,16 +125,19 @@ func TestSlowQueriesNeverTakeEveryCoreNorKeepOthersOut(t *testing.T) {
 	}
 }
 
+// running reports whether any goroutine is within a function.
+func running(function string) bool {
+	stacks := make([]byte, 1<<20)
+	return strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), function)
+}
+
 func TestWorkStopsWhenItsCallerHangsUp(t *testing.T) {
 	r, slow := startSlow(t, 4)
 	conn := r.sendSlowBatch()
 	r.await("the batch to begin", func(api.Status) bool { return slow.keys.Load() > 0 })
 	conn.Close()
 	before := slow.keys.Load()
-	r.await("the batch to end", func(api.Status) bool {
-		stacks := make([]byte, 1<<20)
-		return !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "jsonrpc.(*Server).answer")
-	})
+	r.await("the batch to end", func(api.Status) bool { return !running("jsonrpc.(*Server).answer") })
 	if after := slow.keys.Load() - before; after > 10 {
 		t.Errorf("%d keys were read for a caller that had gone", after)
 	}

@@ -2,9 +2,9 @@ package rpc
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -51,22 +51,29 @@ type blockParams struct {
 	Block api.BlockID `json:"block"`
 }
 
-func (s *Server) getHeader(_ context.Context, p blockParams) (api.Header, error) {
+func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, error) {
+	// Any other block may have to be searched for, through the index of all history.
+	if p.Block != api.Latest {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return api.Header{}, err
+		}
+	}
 	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
 	if err != nil {
-		return api.Header{}, Refusal(err)
+		return api.Header{}, feed.Refusal(err)
 	}
 	return api.HeaderOf(header), nil
 }
 
 func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error) {
-	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
-	if err != nil {
-		return api.Block{}, Refusal(err)
-	}
-	err = jsonrpc.Heavy(ctx)
+	err := jsonrpc.Heavy(ctx)
 	if err != nil {
 		return api.Block{}, err
+	}
+	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	if err != nil {
+		return api.Block{}, feed.Refusal(err)
 	}
 	err = jsonrpc.Hold(ctx, blockBytesPerByte*header.PayloadBytes())
 	if err != nil {
@@ -74,7 +81,7 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error)
 	}
 	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
 	if err != nil {
-		return api.Block{}, Refusal(err)
+		return api.Block{}, feed.Refusal(err)
 	}
 	items := block.Diff.Len()
 	for range block.Body.Transactions() {
@@ -85,15 +92,4 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error)
 		return api.Block{}, err
 	}
 	return api.BlockOf(block), nil
-}
-
-// Refusal gives an error of the stages its code.
-func Refusal(err error) error {
-	switch {
-	case errors.Is(err, stages.ErrNotLive):
-		return &api.Error{Code: api.ErrNotLive.Code, Message: err.Error()}
-	case errors.Is(err, stages.ErrUnknown):
-		return &api.Error{Code: api.ErrUnknown.Code, Message: err.Error()}
-	}
-	return err
 }

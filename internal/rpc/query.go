@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 )
@@ -28,6 +29,11 @@ const (
 	// that are stepGrowth times as long, so that a fast chain cannot starve it.
 	stepGrowth     = 4
 	maxKeysPerStep = 64
+
+	// defaultWait covers the usual difference between two nodes' heads. maxWait is
+	// below the time for which proxies wait for a reply.
+	defaultWait = time.Second
+	maxWait     = 30 * time.Second
 )
 
 func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error) {
@@ -35,21 +41,11 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error)
 	if err != nil {
 		return nil, err
 	}
-	if q.Block != api.Latest || len(keys) > valuesPerStep {
-		err = jsonrpc.Heavy(ctx)
-		if err != nil {
-			return nil, err
-		}
+	read := s.read
+	if q.MinHeight > 0 {
+		read = s.readFromMinHeight
 	}
-	step := valuesPerStep
-	if q.Proof {
-		step = proofsPerStep
-	}
-	found, err := s.readInSteps(ctx, q, keys, step)
-	for errors.Is(err, errBlockGone) {
-		step = min(step*stepGrowth, maxKeysPerStep)
-		found, err = s.readInSteps(ctx, q, keys, step)
-	}
+	found, err := read(ctx, q, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +57,62 @@ func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error)
 	return answerOf(found), nil
 }
 
+// readFromMinHeight waits for the head to reach the query's MinHeight. It never answers
+// for "latest" or "finalized" below that, even if a reorg lowers the head meanwhile.
+func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]byte) (stages.Answer, error) {
+	wait := defaultWait
+	if q.WaitMs != nil {
+		wait = time.Duration(min(*q.WaitMs, uint64(maxWait.Milliseconds()))) * time.Millisecond
+	}
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for {
+		changed := s.cfg.Feed.Changed()
+		status := s.cfg.Chain.Status()
+		reached := status.Head
+		if q.Block.Finalized {
+			reached = status.Finalized
+		}
+		switch {
+		case reached.Height >= q.MinHeight:
+			found, err := s.read(ctx, q, keys)
+			if err != nil || q.Block != api.Latest || found.Header.Height >= q.MinHeight {
+				return found, err
+			}
+		case waiting.Err() == nil && status.Mode != stages.Halted:
+			_ = jsonrpc.Wait(waiting, changed) // either way, look once more
+		case status.Mode != stages.Live:
+			return stages.Answer{}, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
+		default:
+			return stages.Answer{}, api.ErrUnknown.With("the node is at block %d, below minHeight, after waiting %s", reached.Height, wait)
+		}
+		err := jsonrpc.Yield(ctx)
+		if err != nil {
+			return stages.Answer{}, err
+		}
+	}
+}
+
+func (s *Server) read(ctx context.Context, q api.Query, keys [][]byte) (stages.Answer, error) {
+	if q.Block != api.Latest || len(keys) > valuesPerStep {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return stages.Answer{}, err
+		}
+	}
+	step := valuesPerStep
+	if q.Proof {
+		step = proofsPerStep
+	}
+	for {
+		found, err := s.readInSteps(ctx, q, keys, step)
+		if !errors.Is(err, errBlockGone) {
+			return found, err
+		}
+		step = min(step*stepGrowth, maxKeysPerStep)
+	}
+}
+
 var errBlockGone = errors.New("the block was replaced or finalized during the query")
 
 // readInSteps reads all keys at the block that the first step finds.
@@ -68,7 +120,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 	first := min(step, len(keys))
 	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
 	if err != nil {
-		return found, Refusal(err)
+		return found, feed.Refusal(err)
 	}
 	size, err := holdPart(ctx, found, 0)
 	if err != nil {
@@ -94,10 +146,10 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 }
 
 func goneUnlessFailed(err error) error {
-	if err == nil || errors.Is(err, stages.ErrUnknown) {
+	if err == nil || errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
 		return errBlockGone
 	}
-	return Refusal(err)
+	return feed.Refusal(err)
 }
 
 // holdPart charges for a part of an answer, and returns the answer's size with it.

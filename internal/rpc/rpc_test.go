@@ -33,8 +33,10 @@ func (r *rig) expect(want error, method string, p params) {
 	}
 }
 
-func (r *rig) get(path string) string {
-	response, err := http.Get(r.node.RPCURL() + path)
+func (r *rig) get(path string) string { return r.getFrom(r.node.RPCURL() + path) }
+
+func (r *rig) getFrom(url string) string {
+	response, err := http.Get(url)
 	r.check(err)
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
@@ -55,7 +57,7 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_report":            {"history": true},
 		"tessel_getHeader":         {"block": "finalized"},
 		"tessel_getBlock":          {"block": 2},
-		"tessel_getState":          {"keys": keys("a"), "block": block.Header.Hash(), "proof": true, "maxAgeMs": 3_600_000},
+		"tessel_getState":          {"keys": keys("a"), "block": block.Header.Hash(), "proof": true, "maxAgeMs": 3_600_000, "minHeight": 8, "waitMs": 10},
 		"tessel_unsubscribe":       {"subscription": 1},
 		"tessel_submitBlock":       {"block": api.BlockOf(block)},
 		"tessel_submitSegment":     {"segment": chain.Bytes(inTwoSegments(r, network.SequencerKey).Segments[0].Encode())},
@@ -99,7 +101,12 @@ func TestRefusalsCarryTheirCodes(t *testing.T) {
 	time.Sleep(2 * time.Millisecond) // the head is then certainly older than 1 ms
 	r.expect(api.ErrTooOld, "tessel_getState", params{"keys": keys("a"), "maxAgeMs": 1})
 	r.expect(nil, "tessel_getState", params{"keys": keys("a"), "block": 8 - finalityLag})
-	r.expect(api.ErrUnknown, "tessel_getState", params{"keys": keys("a"), "block": 1})
+	first, err := r.Header(t.Context(), api.AtHeight(1))
+	r.check(err)
+	r.expect(api.ErrPruned, "tessel_getState", params{"keys": keys("a"), "block": 1})
+	r.expect(api.ErrPruned, "tessel_getState", params{"keys": keys("a"), "block": first.Hash()})
+	r.expect(api.ErrUnknown, "tessel_getState", params{"keys": keys("a"), "block": 9})
+	r.expect(api.ErrUnknown, "tessel_getState", params{"keys": keys("a"), "block": chain.Hash{1}})
 	r.expect(api.ErrUnknown, "tessel_getHeader", params{"block": 9})
 	r.expect(api.ErrUnknown, "tessel_getBlock", params{"block": chain.Hash{1}})
 	r.expect(api.ErrLimit, "tessel_getState", params{"keys": slices.Repeat(keys("a"), rpc.MaxKeys+1)})

@@ -62,11 +62,10 @@ type Config struct {
 
 // Server answers for one node, on all of its listeners.
 type Server struct {
-	cfg       Config
-	public    jsonrpc.Methods
-	submit    jsonrpc.Methods // only for a signer's port and the admin socket
-	readiness readiness
-	priority  blockPriority
+	cfg      Config
+	public   jsonrpc.Methods
+	submit   jsonrpc.Methods // only for a signer's port and the admin socket
+	priority blockPriority
 }
 
 // New makes a server that listens nowhere yet.

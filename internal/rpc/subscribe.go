@@ -9,16 +9,22 @@ import (
 
 const notificationMethod = "tessel_subscription"
 
-type subscribeParams struct {
-	Topic string `json:"topic"`
-}
-
-func (s *Server) subscribe(ctx context.Context, p subscribeParams) (uint64, error) {
-	if p.Topic != "heads" {
-		return 0, api.ErrInvalidParams.With(`the only topic is "heads"`)
+func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, error) {
+	switch p.Topic {
+	case api.TopicHeads:
+		if len(p.Keys)+len(p.Prefixes)+len(p.After) > 0 {
+			return 0, api.ErrInvalidParams.With(`keys, prefixes and after are for the topic "changes"`)
+		}
+		heads := s.cfg.Feed.Heads()
+		return jsonrpc.Subscribe(ctx, notificationMethod, 0, func(ctx context.Context) (any, error) { return heads.Next(ctx) })
+	case api.TopicChanges:
+		changes, err := s.cfg.Feed.Changes(ctx, p.Filter, p.After)
+		if err != nil {
+			return 0, err
+		}
+		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) { return changes.Next(ctx) })
 	}
-	heads := s.cfg.Feed.Heads()
-	return jsonrpc.Subscribe(ctx, notificationMethod, 0, func(ctx context.Context) (any, error) { return heads.Next(ctx) })
+	return 0, api.ErrInvalidParams.With(`the topics are "heads" and "changes"`)
 }
 
 type unsubscribeParams struct {

@@ -15,7 +15,8 @@ import (
 // Reasons for which a View refuses.
 var (
 	ErrNotLive = errors.New("not live")
-	ErrUnknown = errors.New("unknown or not retained")
+	ErrUnknown = errors.New("unknown or not yet here")
+	ErrPruned  = errors.New("no longer retained")
 )
 
 // Selector names a block on the head's chain. Its zero value is the head. For
@@ -82,7 +83,7 @@ func (p *published) recentAt(at Selector) *chain.Header {
 	return p.Head
 }
 
-// Header finds a header, or fails with ErrUnknown.
+// Header finds a header, or fails with ErrUnknown or ErrPruned.
 func (v *View) Header(at Selector) (*chain.Header, error) { return v.header(v.latest.Load(), at) }
 
 func (v *View) header(p *published, at Selector) (*chain.Header, error) {
@@ -107,8 +108,11 @@ func (v *View) header(p *published, at Selector) (*chain.Header, error) {
 	if height == 0 {
 		return v.genesis.Header, nil
 	}
-	if height < p.final.First || height >= p.Finalized.Height {
+	if height >= p.Finalized.Height {
 		return nil, ErrUnknown
+	}
+	if height < p.final.First {
+		return nil, ErrPruned
 	}
 	line, err := readFinal(v.store, p.final, height, height)
 	if err != nil {
@@ -120,7 +124,7 @@ func (v *View) header(p *published, at Selector) (*chain.Header, error) {
 	return line[0].Header, nil
 }
 
-// Block finds a block, or fails with ErrUnknown.
+// Block finds a block, or fails with ErrUnknown or ErrPruned.
 func (v *View) Block(at Selector) (*chain.Block, error) {
 	var deadline <-chan time.Time
 	for {
@@ -132,7 +136,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 		case h.Height == 0:
 			return v.genesis, nil
 		case h.Height <= p.Base.Height || !p.kept.Keeps(h.Height):
-			return nil, ErrUnknown
+			return nil, ErrPruned
 		}
 		b, err := readBlock(v.store, h, blockstore.Payload)
 		hash, unsettled := h.Hash(), h.Height > p.Finalized.Height
@@ -140,7 +144,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 		case err == nil:
 			return b, nil
 		case unsettled && p.recentAt(Selector{Hash: &hash}) == nil:
-			return nil, ErrUnknown // a reorg removed it, and finality has discarded it
+			return nil, ErrPruned // a reorg removed it, and finality has discarded it
 		case !unsettled || !v.awaitNews(p, &deadline):
 			return nil, v.unknown(err)
 		}
@@ -174,7 +178,7 @@ func (v *View) unknown(err error) error {
 	return fmt.Errorf("%w: %v", ErrUnknown, err)
 }
 
-// State answers a query, or fails with ErrNotLive or ErrUnknown.
+// State answers a query, or fails with ErrNotLive, ErrUnknown or ErrPruned.
 func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	var deadline <-chan time.Time
 	for {
@@ -184,7 +188,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		}
 		h := p.recentAt(at)
 		if h == nil {
-			return Answer{}, ErrUnknown
+			return Answer{}, v.whyNoState(p, at)
 		}
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
 		switch {
@@ -200,7 +204,23 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		case at.Height == nil && at.Hash == nil:
 			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, Unwinding)
 		default:
-			return Answer{}, ErrUnknown
+			return Answer{}, ErrPruned
 		}
 	}
+}
+
+// whyNoState tells a block that finality has passed from one that may yet come.
+func (v *View) whyNoState(p *published, at Selector) error {
+	height := at.Height
+	if height == nil {
+		h, err := v.header(p, at)
+		if err != nil {
+			return err
+		}
+		height = &h.Height
+	}
+	if *height < p.Finalized.Height {
+		return fmt.Errorf("%w: state is kept from the finalized block, %d", ErrPruned, p.Finalized.Height)
+	}
+	return ErrUnknown
 }

@@ -3,6 +3,7 @@
 package callers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Load is one way of abusing the port.
@@ -31,6 +34,9 @@ type Target struct {
 	// Hosts is how many loopback addresses the connections come from. Zero leaves
 	// the choice to the system, which makes them look like every other local caller.
 	Hosts int
+	// BytesPerSecond caps what the load sends, so that it does not simply fill a link.
+	// Zero is 500 Mbit/s.
+	BytesPerSecond int
 }
 
 // Traffic is what a load has sent and received.
@@ -40,8 +46,14 @@ type Traffic struct {
 	ReceivedBytes int64
 }
 
-// redialPause keeps a load that is being turned away from using up the local ports.
-const redialPause = 10 * time.Millisecond
+const (
+	// redialPause keeps a load that is being turned away from using up the local ports.
+	redialPause = 10 * time.Millisecond
+	// defaultBytesPerSecond is half of the fastest link in the reference network.
+	defaultBytesPerSecond = 500e6 / 8
+	// largestWrite is above every load's message.
+	largestWrite = 2 << 20
+)
 
 // Run applies the load for a time, or until ctx ends.
 func (l Load) Run(ctx context.Context, target Target, duration time.Duration) (Traffic, error) {
@@ -50,7 +62,7 @@ func (l Load) Run(ctx context.Context, target Target, duration time.Duration) (T
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	var counts counters
+	counts := counters{pace: rate.NewLimiter(rate.Limit(cmp.Or(target.BytesPerSecond, defaultBytesPerSecond)), largestWrite)}
 	var running sync.WaitGroup
 	for i := range l.Connections {
 		var dialer net.Dialer
@@ -79,13 +91,18 @@ func (l Load) connect(ctx context.Context, dialer *net.Dialer, to netip.AddrPort
 	defer c.Close()
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	defer stop()
-	l.abuse(ctx, countedConn{c, counts})
+	l.abuse(ctx, countedConn{c, ctx, counts})
 }
 
-type counters struct{ connections, sent, received atomic.Int64 }
+// counters are shared by a load's connections.
+type counters struct {
+	connections, sent, received atomic.Int64
+	pace                        *rate.Limiter
+}
 
 type countedConn struct {
 	net.Conn
+	ctx    context.Context
 	counts *counters
 }
 
@@ -96,6 +113,11 @@ func (c countedConn) Read(b []byte) (int, error) {
 }
 
 func (c countedConn) Write(b []byte) (int, error) {
+	err := c.counts.pace.WaitN(c.ctx, len(b))
+	if err != nil {
+		<-c.ctx.Done() // its turn would come after the end
+		return 0, err
+	}
 	n, err := c.Conn.Write(b)
 	c.counts.sent.Add(int64(n))
 	return n, err

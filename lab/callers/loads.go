@@ -19,8 +19,10 @@ func Loads() []Load {
 	manyKeys := post(call("tessel_getState", `{"block":"finalized","keys":`+keys(0, 1024)+`}`))
 	reports := post(batch(func(int) string { return call("tessel_report", `{"history":true}`) }))
 	statuses := post(batch(func(int) string { return call("tessel_status", "null") }))
+	unknown := post(batch(func(i int) string { return call("tessel_getHeader", fmt.Sprintf(`{"block":"0x%064x"}`, i+1)) }))
+	waiting := post(call("tessel_getState", `{"minHeight":1000000000000,"waitMs":30000,"keys":[]}`))
 	oneKey := post(call("tessel_getState", `{"proof":true,"keys":`+keys(0, 1)+`}`))
-	denseJSON := post(call("tessel_getState", `{"keys":[`+strings.Repeat(`"0x",`, 200_000)+`"0x"]}`))
+	denseJSON := post(call("tessel_getState", `{"keys":[`+strings.Repeat(`"0x`+strings.Repeat("00", 28)+`",`, 19_000)+`"0x"]}`))
 	upload := post(strings.Repeat(" ", 1<<20))
 	return []Load{
 		{"old-proofs", "batches of proofs at the finalized block", 256, pipeline(nil, oldProofs)},
@@ -28,18 +30,22 @@ func Loads() []Load {
 		{"many-keys", "1,024 keys at the finalized block", 256, pipeline(nil, manyKeys)},
 		{"blocks", "batches of whole blocks", 64, pipeline(nil, blocks)},
 		{"unread-replies", "the same batches, never read", 512, sendAndIgnore(blocks, 5*time.Second)},
+		{"unknown-hashes", "batches of headers that the whole index is searched for", 256, pipeline(nil, unknown)},
+		{"waiters", "queries for a height that never comes, which every head wakes", 10_000, sendAndRead(waiting)},
 		{"reports", "batches of reports, which take a lock of the monitor's", 256, pipeline(nil, reports)},
 		{"statuses", "batches of statuses, which take the policies' lock", 256, pipeline(nil, statuses)},
 		{"small-queries", "one key to a request, pipelined", 1000, pipeline(nil, bytes.Repeat(oneKey, 50))},
-		{"dense-json", "a megabyte of empty keys", 128, pipeline(nil, denseJSON)},
+		{"dense-json", "a megabyte with as many values as a request may have", 128, pipeline(nil, denseJSON)},
 		{"garbage", "the shortest request that gets a reply, pipelined", 1000, pipeline(nil, bytes.Repeat(post("x"), 100))},
 		{"scrapes", "GET /metrics, pipelined", 256, pipeline(nil, bytes.Repeat(get("/metrics", "Accept-Encoding: gzip\r\n"), 50))},
-		{"many-headers", "a request with a thousand headers, whose body never comes", 4000, sendAndRead(manyHeaders())},
+		{"many-headers", "a request with as many headers as it may have, whose body never comes", 4000, sendAndRead(manyHeaders())},
 		{"stalled-uploads", "all but the last byte of a megabyte", 512, sendAndRead(upload[:len(upload)-1])},
 		{"churn", "connecting and hanging up", 256, sendAndIgnore(nil, 0)},
 		{"idle", "more silent connections than a node keeps", 14_000, sendAndRead(nil)},
 		{"pings", "WebSocket pings", 256, pipeline(upgrade, bytes.Repeat(frame(opPing, ""), 1000))},
 		{"subscriptions", "as many subscriptions to heads as a connection may have", 4000, sendAndRead(subscribe(8, `{"topic":"heads"}`))},
+		{"all-changes", "subscriptions to every change", 256, sendAndRead(subscribe(8, `{"topic":"changes"}`))},
+		{"unread-changes", "the same, never read", 1000, sendAndIgnore(subscribe(8, `{"topic":"changes"}`), time.Minute)},
 	}
 }
 
@@ -85,8 +91,8 @@ func get(path, headers string) []byte {
 
 func manyHeaders() []byte {
 	request := []byte("POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n")
-	for i := range 1000 {
-		request = fmt.Appendf(request, "%x:\r\n", i)
+	for i := range 95 {
+		request = fmt.Appendf(request, "%070x:\r\n", i)
 	}
 	return append(request, "\r\n"...)
 }

@@ -207,7 +207,7 @@ func (m *member) lookBack(ctx context.Context, c *client.Client, q api.Query, he
 	case kind < 10:
 		height := head.Height - rest%min(30, head.Height+1)
 		q.Block = api.AtHeight(height)
-		if _, at, err := m.ask(ctx, c, q); errors.Is(err, api.ErrUnknown) {
+		if _, at, err := m.ask(ctx, c, q); errors.Is(err, api.ErrUnknown) || errors.Is(err, api.ErrPruned) {
 			m.checker.NotRetained(at, head, height)
 		}
 	case kind == 10:

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Rewind is an event that a Follower makes itself, when it resumes on a node that is
+// on another branch. The reader must take back every block above the event's Height.
+// No node can supply the old values then, so the event has no Changes.
+const Rewind api.ChangeType = "rewind"
+
+const (
+	// DefaultSilence is five missed blocks of the reference chain.
+	DefaultSilence = 10 * time.Second
+
+	// The pause between attempts doubles from the first of these to the second.
+	firstPause   = 20 * time.Millisecond
+	longestPause = time.Second
+	// denseBlocks of the newest are all named when resuming, and then ever fewer.
+	denseBlocks = 16
+)
+
+// Follower follows the changes of a chain through failures of nodes, connections and
+// load balancers, without missing or repeating a block. Set its fields, and then call
+// Next from one goroutine. It believes what the nodes say.
+type Follower struct {
+	// Nodes are tried in turn. One load balancer will do.
+	Nodes  []*Client
+	Filter api.Filter
+	// Applied is the blocks that the reader has applied, oldest first. It must start with
+	// a final one, such as the genesis block or the last event's Finalized. Next keeps
+	// it up to date.
+	Applied []chain.Ref
+	// Silence is how long a node may say nothing before another is tried, which costs
+	// only a reconnection. It is also how long every node must have said that the
+	// blocks are no longer retained before Next gives up. Zero is DefaultSilence.
+	Silence time.Duration
+	// Retrying, if set, hears of each failure that Next will try to get past.
+	Retrying func(error)
+
+	stream  *Subscription[api.ChangeEvent]
+	pending *api.ChangeEvent // which follows a Rewind
+	turn    int
+}
+
+// Next waits for the next api.Apply, api.Undo or Rewind. It fails only if ctx ends, the
+// filter is invalid, or no node retains the blocks after Applied (api.ErrPruned).
+func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
+	if len(f.Nodes) == 0 || len(f.Applied) == 0 {
+		return api.ChangeEvent{}, errors.New("a Follower needs a node, and a final block to start from")
+	}
+	silence := cmp.Or(f.Silence, DefaultSilence)
+	var prunedSince time.Time // a node that is merely behind says the same for a moment
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		event, err := f.next(ctx, silence)
+		if err == nil {
+			return event, nil
+		}
+		f.Close()
+		pruned := errors.Is(err, api.ErrPruned)
+		if pruned && prunedSince.IsZero() {
+			prunedSince = time.Now()
+		} else if !pruned {
+			prunedSince = time.Time{}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return api.ChangeEvent{}, ctx.Err()
+		case errors.Is(err, api.ErrInvalidParams), pruned && time.Since(prunedSince) > silence:
+			return api.ChangeEvent{}, err
+		case f.Retrying != nil:
+			f.Retrying(err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause/2 + rand.N(pause/2)): // so that a failed node's subscribers do not all return at once
+		}
+	}
+}
+
+func (f *Follower) next(ctx context.Context, silence time.Duration) (api.ChangeEvent, error) {
+	for {
+		event, err := f.receive(ctx, silence)
+		if err != nil {
+			return event, err
+		}
+		// A node that is behind sends blocks again that another has sent.
+		if event.Type != api.Apply || f.find(event.Hash) < 0 {
+			return f.follow(event)
+		}
+	}
+}
+
+func (f *Follower) receive(ctx context.Context, silence time.Duration) (_ api.ChangeEvent, err error) {
+	if f.pending != nil {
+		event := *f.pending
+		f.pending = nil
+		return event, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	if f.stream == nil {
+		node := f.Nodes[f.turn%len(f.Nodes)]
+		f.turn++
+		f.stream, err = node.Changes(ctx, f.Filter, f.locator()...)
+		if err != nil {
+			return api.ChangeEvent{}, err
+		}
+	}
+	return f.stream.Next(ctx)
+}
+
+// follow moves Applied along an event, or along the Rewind that must come before it.
+func (f *Follower) follow(event api.ChangeEvent) (api.ChangeEvent, error) {
+	from, oldest := event.Parent, 0
+	if event.Type == api.Undo {
+		from, oldest = event.Hash, 1 // the first block is final
+	}
+	at := f.find(from)
+	if at < oldest {
+		return event, fmt.Errorf("the node sent %q for block %d, which does not fit the blocks applied", event.Type, event.Height)
+	}
+	if at < len(f.Applied)-1 {
+		f.Applied, f.pending = f.Applied[:at+1], &event
+		return api.ChangeEvent{Type: Rewind, Height: f.Applied[at].Height, Hash: from, Finalized: f.Applied[0]}, nil
+	}
+	if event.Type == api.Undo {
+		f.Applied = f.Applied[:at]
+	} else {
+		f.Applied = append(f.Applied, chain.Ref{Height: event.Height, Hash: event.Hash})
+	}
+	f.Applied = f.Applied[max(0, f.find(event.Finalized.Hash)):]
+	event.Finalized = f.Applied[0] // one node may know less of finality than the last
+	return event, nil
+}
+
+func (f *Follower) find(hash chain.Hash) int {
+	return slices.IndexFunc(f.Applied, func(block chain.Ref) bool { return block.Hash == hash })
+}
+
+// locator names the newest blocks, ever fewer of the older ones, and the final one.
+func (f *Follower) locator() (hashes []chain.Hash) {
+	for i, step := len(f.Applied)-1, 1; i > 0; i -= step {
+		hashes = append(hashes, f.Applied[i].Hash)
+		if len(hashes) >= denseBlocks {
+			step *= 2
+		}
+	}
+	return append(hashes, f.Applied[0].Hash)
+}
+
+// Close hangs up. Next may be called again, and then resumes.
+func (f *Follower) Close() {
+	if f.stream != nil {
+		f.stream.Close()
+		f.stream = nil
+	}
+}

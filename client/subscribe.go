@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Subscription is a stream of events on one connection to one node.
+type Subscription[Event any] struct{ conn *websocket.Conn }
+
+// Heads subscribes to a node's new heads and reorgs. Every change after it returns is
+// reported, until an error.
+func (c *Client) Heads(ctx context.Context) (*Subscription[api.HeadEvent], error) {
+	return subscribe[api.HeadEvent](ctx, c, api.Subscription{Topic: api.TopicHeads})
+}
+
+// Changes subscribes to what each block writes, as api.Subscription describes. It ends
+// with its connection; a Follower carries on.
+func (c *Client) Changes(ctx context.Context, filter api.Filter, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
+	return subscribe[api.ChangeEvent](ctx, c, api.Subscription{Topic: api.TopicChanges, Filter: filter, After: after})
+}
+
+func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {
+	conn, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: c.http})
+	if err != nil {
+		return nil, err
+	}
+	conn.SetReadLimit(maxEventBytes)
+	s := &Subscription[Event]{conn}
+	err = s.start(ctx, params)
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// maxEventBytes is above what a node will hold for one caller. An undo can be far
+// larger than a block, which may delete many large values.
+const maxEventBytes = 64 << 20
+
+func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription) error {
+	call, err := json.Marshal(request{"2.0", 1, "tessel_subscribe", params})
+	if err != nil {
+		return err
+	}
+	err = s.conn.Write(ctx, websocket.MessageText, call)
+	if err != nil {
+		return err
+	}
+	var r reply
+	err = s.read(ctx, &r)
+	if err == nil && r.Error != nil {
+		return r.Error
+	}
+	return err
+}
+
+// Next waits for the next event. After an error the subscription is over. If the node
+// ended it, the error is an *api.Error that says why.
+func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) {
+	var notification struct {
+		Params struct {
+			Result Event      `json:"result"`
+			Error  *api.Error `json:"error"`
+		} `json:"params"`
+	}
+	err := s.read(ctx, &notification)
+	if err == nil && notification.Params.Error != nil {
+		err = notification.Params.Error
+	}
+	return notification.Params.Result, err
+}
+
+func (s *Subscription[Event]) read(ctx context.Context, into any) error {
+	_, message, err := s.conn.Read(ctx)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(message, into)
+}
+
+// Close ends the subscription.
+func (s *Subscription[Event]) Close() { _ = s.conn.CloseNow() }

@@ -1,0 +1,99 @@
+package feed
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+)
+
+const (
+	// MaxFilter bounds a filter's keys and prefixes together, so that matching a
+	// block takes well under a millisecond.
+	MaxFilter = 1024
+	// sliceBytes is what a key or value takes in memory beside its bytes.
+	sliceBytes = 32
+)
+
+// filter is a checked api.Filter. Invariant: no key is selected twice over, so the
+// matches in a diff are never more than its writes.
+type filter struct {
+	keys     [][]byte
+	prefixes [][]byte
+}
+
+func newFilter(given api.Filter) (filter, error) {
+	if len(given.Keys)+len(given.Prefixes) > MaxFilter {
+		return filter{}, api.ErrInvalidParams.With("a filter has at most %d keys and prefixes", MaxFilter)
+	}
+	var f filter
+	for _, prefix := range sortedCopy(given.Prefixes) {
+		if len(prefix) > chain.MaxKeyBytes {
+			return filter{}, api.ErrInvalidParams.With("a prefix has at most %d bytes", chain.MaxKeyBytes)
+		}
+		if !f.hasPrefixOf(prefix) {
+			f.prefixes = append(f.prefixes, prefix)
+		}
+	}
+	for _, key := range sortedCopy(given.Keys) {
+		if len(key) == 0 || len(key) > chain.MaxKeyBytes {
+			return filter{}, api.ErrInvalidParams.With("a key has 1 to %d bytes", chain.MaxKeyBytes)
+		}
+		if !f.hasPrefixOf(key) {
+			f.keys = append(f.keys, key)
+		}
+	}
+	return f, nil
+}
+
+// sortedCopy leaves out repeats.
+func sortedCopy(given []chain.Bytes) [][]byte {
+	all := make([][]byte, len(given))
+	for i, b := range given {
+		all[i] = bytes.Clone(b)
+	}
+	slices.SortFunc(all, bytes.Compare)
+	return slices.CompactFunc(all, bytes.Equal)
+}
+
+// hasPrefixOf relies on the prefixes being sorted, with none a prefix of another.
+func (f filter) hasPrefixOf(key []byte) bool {
+	i, equal := slices.BinarySearchFunc(f.prefixes, key, bytes.Compare)
+	return equal || i > 0 && bytes.HasPrefix(key, f.prefixes[i-1])
+}
+
+func (f filter) bytes() (total int) {
+	for _, b := range slices.Concat(f.keys, f.prefixes) {
+		total += len(b) + sliceBytes
+	}
+	return total
+}
+
+// match returns the writes that the filter selects, in the diff's order.
+func (f filter) match(diff *indexedDiff) []api.Write {
+	if len(f.keys)+len(f.prefixes) == 0 {
+		return diff.writes
+	}
+	var places []int32
+	for _, key := range f.keys {
+		from := diff.from(key)
+		if len(from) > 0 && bytes.Equal(diff.writes[from[0]].Key, key) {
+			places = append(places, from[0])
+		}
+	}
+	for _, prefix := range f.prefixes {
+		for _, place := range diff.from(prefix) {
+			if !bytes.HasPrefix(diff.writes[place].Key, prefix) {
+				break
+			}
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	matches := make([]api.Write, len(places))
+	for i, place := range places {
+		matches[i] = diff.writes[place]
+	}
+	return matches
+}
