@@ -149,6 +149,13 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"available", "a needless refusal", refused("tessel_getState", -32001, 0)},
 		{"available", "needless syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
 		{"available", "no reply", func(r *record) { target(r, false).Ask.Failure = "reset" }},
+		{"codes", "not yet for no longer", func(r *record) {
+			for i := range r.Probes {
+				if ask := &r.Probes[i].Ask; ask.Code == -32004 {
+					ask.Code = -32002
+				}
+			}
+		}},
 		{"retained", "the head unknown", refused("tessel_getState", -32002, 0)},
 		{"codes", "an internal error", refused("tessel_getState", -32603, 0)},
 		{"ready", "a steady node not ready", refused("/readyz", 503, 0)},
