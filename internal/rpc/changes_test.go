@@ -293,7 +293,10 @@ func TestAFollowerNeitherRepeatsNorMissesABlockAcrossNodesThatDiffer(t *testing.
 
 	give(behind, trunk[:2]...)
 	first.check(first.node.Close())
-	go func() { // while the follower resumes, whichever comes first
+	go func() { // once the follower has resumed there
+		for !running("feed.(*Changes).Next") && t.Context().Err() == nil {
+			time.Sleep(2 * time.Millisecond)
+		}
 		for _, b := range trunk[2:] {
 			_ = behind.node.SubmitBlock(t.Context(), b.Block)
 		}

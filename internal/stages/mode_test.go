@@ -195,7 +195,7 @@ func TestStateIsAnsweredFromFinalizedToHeadOnly(t *testing.T) {
 	for height := range uint64(12) {
 		answer, err := n.View().State(stages.Selector{Height: &height}, allKeys, false)
 		if height < 4 || height > 9 {
-			if !errors.Is(err, stages.ErrUnknown) {
+			if !errors.Is(err, map[bool]error{true: stages.ErrPruned, false: stages.ErrUnknown}[height < 4]) {
 				t.Errorf("height %d: %v", height, err)
 			}
 		} else if err != nil || answer.Header.Ref() != tip.at(height).ref() {
