@@ -21,8 +21,7 @@ var (
 )
 
 // WrongRootError says that a block's diff does not lead to its header's root.
-// Everything that went into Computed has been hashed up to the parent's root,
-// except in FinishImport, where it passed its checksum.
+// Everything that went into Computed has been hashed again, from the entries up.
 type WrongRootError struct {
 	Block            chain.Ref
 	Signed, Computed chain.Hash

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -43,11 +44,14 @@ type life struct {
 	options  state.Options
 	store    *state.Store
 
-	known   map[chain.Ref]*block
-	head    *block
-	final   uint64
-	damaged bool // files have been touched since the state was last empty
-	noticed bool // and a call has failed for it
+	known map[chain.Ref]*block
+	head  *block
+	final uint64
+	// snapshot is every chunk of the state at base.
+	snapshot []*proof.Chunk
+	base     *block
+	damaged  bool // files have been touched since the state was last empty
+	noticed  bool // and a call has failed for it
 }
 
 func newLife(t *testing.T, seed uint64) *life {
@@ -108,6 +112,12 @@ func (l *life) start() {
 	var err error
 	l.store, err = state.Open(l.options)
 	if !l.succeeded("opening", err) {
+		return
+	}
+	if _, importing := l.store.Importing(); importing {
+		l.finishSnapshot()
+	}
+	if l.noticed {
 		return
 	}
 	at := l.known[l.store.Head()]
@@ -263,22 +273,50 @@ func (l *life) query(at *block, keys int) {
 }
 
 // serveSnapshot exports the first chunks of the state at a block.
-func (l *life) serveSnapshot(at *block, chunks int) {
+func (l *life) serveSnapshot(at *block, chunks, chunkBytes int) (served []*proof.Chunk) {
 	l.view(at, func(v *state.View, work int64) {
 		for missing := []proof.Prefix{{}}; len(missing) > 0 && chunks > 0; chunks-- {
 			var chunk *proof.Chunk
-			served := l.call("exporting", work, func() (err error) {
-				chunk, err = v.Export(missing[0], proof.MaxChunkBytes)
+			ok := l.call("exporting", work, func() (err error) {
+				chunk, err = v.Export(missing[0], chunkBytes)
 				if chunk != nil && chunk.Verify(at.Root) != nil {
 					l.t.Fatalf("false chunk: %s at %s does not verify (%v)", chunk.Prefix, at.Ref, err)
 				}
 				return err
 			})
-			if !served {
+			if !ok {
 				return
 			}
-			missing = append(missing[0].Without(chunk.Prefix), missing[1:]...)
+			served, missing = append(served, chunk), append(missing[0].Without(chunk.Prefix), missing[1:]...)
 		}
+	})
+	return served
+}
+
+// beginSnapshot replaces the state with some of its own chunks. The next start finishes it.
+func (l *life) beginSnapshot() {
+	base := l.head.at(l.final)
+	chunks := l.serveSnapshot(base, math.MaxInt, base.trie.size()/2)
+	if !l.noticed {
+		l.snapshot, l.base = chunks, base
+		l.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
+		l.change("importing", genesis, base, func() error { return l.store.Import(chunks[:1+l.IntN(len(chunks))]...) })
+	}
+}
+
+// finishSnapshot imports the chunks that are missing.
+func (l *life) finishSnapshot() {
+	progress, _ := l.store.Importing()
+	l.change("finishing a snapshot", genesis, l.base, func() error {
+		for _, chunk := range l.snapshot {
+			if !slices.ContainsFunc(progress.Missing, func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) }) {
+				continue
+			}
+			if err := l.store.Import(chunk); err != nil {
+				return err
+			}
+		}
+		return l.store.FinishImport(l.t.Context(), state.Each(), l.base.Ref, l.base.Root)
 	})
 }
 
@@ -321,8 +359,7 @@ func (l *life) restart() {
 }
 
 // sabotage damages a file while the store runs, or after it has stopped.
-func (l *life) sabotage() {
-	running := l.IntN(3) == 0
+func (l *life) sabotage(running bool) {
 	if !running {
 		l.stop(l.IntN(3) > 0)
 	}
@@ -333,15 +370,15 @@ func (l *life) sabotage() {
 	if !running {
 		l.start()
 	}
-	if l.store != nil && l.store.Head() == l.head.Ref {
+	if l.store != nil && l.store.Head() == l.head.Ref && !l.noticed {
 		l.query(l.head, 5000)
 		l.query(l.retained(), 20)
-		l.serveSnapshot(l.retained(), 2)
+		l.serveSnapshot(l.retained(), 2, proof.MaxChunkBytes)
 	}
 }
 
 func (l *life) step(faults bool) {
-	switch choice := l.IntN(16); {
+	switch choice := l.IntN(17); {
 	case choice < 4:
 		l.grow()
 	case choice < 6:
@@ -356,10 +393,18 @@ func (l *life) step(faults bool) {
 		l.succeeded("flushing", l.store.Flush())
 	case choice < 12:
 		l.restart()
-	case choice < 13 || !faults:
-		l.serveSnapshot(l.retained(), 4)
+	case choice == 12 && l.snapshot == nil && l.head.at(l.final).trie.size() < 8<<20:
+		l.t.Log("snapshot")
+		l.beginSnapshot()
+		if faults && l.IntN(2) == 0 {
+			l.sabotage(false)
+		} else {
+			l.restart()
+		}
+	case choice < 14 || !faults:
+		l.serveSnapshot(l.retained(), 4, proof.MaxChunkBytes)
 	default:
-		l.sabotage()
+		l.sabotage(l.IntN(3) == 0)
 	}
 	if faults && l.IntN(4) == 0 {
 		l.succeeded("copying a file", l.saboteur.backUp())
@@ -382,7 +427,7 @@ func TestHostileChainsAndDamagedFiles(t *testing.T) {
 				l.repair()
 			}
 			l.query(l.head, 200)
-			l.serveSnapshot(l.head.at(l.final), 2)
+			l.serveSnapshot(l.head.at(l.final), 2, proof.MaxChunkBytes)
 		})
 	}
 }
@@ -430,7 +475,7 @@ func TestASmallFinalStateIsServedWholeAfterTheHeadHasOutgrownIt(t *testing.T) {
 	for range 40 {
 		l.apply(l.head.child(nil))
 	}
-	l.serveSnapshot(final, 1)
+	l.serveSnapshot(final, 1, proof.MaxChunkBytes)
 	l.query(final, 5)
 }
 

@@ -315,6 +315,28 @@ func (m *modelled) check(t *rapid.T) {
 	checkHeight(t, m.store, m.retained(t), m.random, 60)
 }
 
+// checkShape holds every bucket to its limits, and the head's totals to a count.
+func (m *modelled) checkShape(t *rapid.T) {
+	must(t, m.store.Scrub(t.Context()))
+	head, counted := m.store.head, growth{}
+	eachRef(t, m.store, &head.root, func(r *ref) {
+		if r.isPage {
+			return
+		}
+		records, err := readBuckets(m.store.tree, []address{r.at}, new(scratch))
+		must(t, err)
+		var b bucket
+		b.decode(&records[0])
+		if m.limits.overfull(load{b.size, b.count}) || b.deletions > m.limits.bucketEntries {
+			t.Fatalf("a bucket of %d entries, %d bytes and %d deletions", b.count, b.size, b.deletions)
+		}
+		counted = growth{counted.buckets + 1, counted.liveBytes + liveBytes(b.size)}
+	})
+	if totals := (growth{head.buckets, head.liveBytes}); totals != counted {
+		t.Fatalf("the totals are %+v, and a count gives %+v", totals, counted)
+	}
+}
+
 func TestStoreAgreesWithANaiveModel(t *testing.T) { rapid.Check(t, agreesWithModel) }
 
 func FuzzStoreAgreesWithANaiveModel(f *testing.F) { f.Fuzz(rapid.MakeFuzz(agreesWithModel)) }
@@ -328,11 +350,13 @@ func agreesWithModel(t *rapid.T) {
 	if rapid.Bool().Draw(t, "large buckets") {
 		m.limits.bucketEntries, m.limits.bucketBytes = defaultLimits.bucketEntries, defaultLimits.bucketBytes
 	}
+	m.limits.taskBytes = rapid.SampledFrom([]int{defaultLimits.taskBytes, defaultLimits.taskBytes, 16 << 10, 2 << 10}).Draw(t, "task bytes")
 	m.open(t)
 	t.Repeat(map[string]func(*rapid.T){
 		"": m.check, "apply": m.apply, "apply again": m.apply, "wrong root": m.applyWrongRoot, "finalize": m.finalize,
 		"unwind": m.unwind, "rival": m.rival, "hold view": m.holdView, "power cut": m.powerCut, "spilled": m.applySpilled,
 		"speculate": m.speculate, "speculate again": m.speculate,
-		"flush": func(t *rapid.T) { must(t, m.store.Flush()) },
+		"check shape": m.checkShape,
+		"flush":       func(t *rapid.T) { must(t, m.store.Flush()) },
 	})
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -60,6 +61,9 @@ func (s *Store) blame(parent *version, paths []chain.Hash, verdict *WrongRootErr
 	w := s.walkerOf(parent)
 	defer w.close()
 	w.rehash(w.root(), func(at position) bool {
+		if at.depth == 0 {
+			return true // an empty diff rests on the root alone
+		}
 		i := sort.Search(len(paths), func(i int) bool { return bytes.Compare(paths[i][:], at.path[:]) >= 0 })
 		return i < len(paths) && at.holds(&paths[i])
 	})
@@ -67,6 +71,15 @@ func (s *Store) blame(parent *version, paths []chain.Hash, verdict *WrongRootErr
 		return w.err
 	}
 	return verdict
+}
+
+// blameBase is blame for the base of a snapshot, whose state has no parent to
+// rest on. So all of it is hashed again.
+func (s *Store) blameBase(ctx context.Context, v *version, verdict *WrongRootError) error {
+	w := s.walkerOf(v)
+	defer w.close()
+	w.rehash(w.root(), func(position) bool { return ctx.Err() == nil })
+	return cmp.Or(w.err, ctx.Err(), error(verdict))
 }
 
 func pathsOf(diff *chain.Diff) []chain.Hash {

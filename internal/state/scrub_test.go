@@ -27,7 +27,7 @@ func flipBit(t *testing.T, l *log, offset uint64) {
 }
 
 // eachRef visits every ref below one.
-func eachRef(t *testing.T, s *Store, r *ref, visit func(*ref)) {
+func eachRef(t tb, s *Store, r *ref, visit func(*ref)) {
 	if !r.isPage {
 		return
 	}
@@ -103,6 +103,10 @@ func TestAValidBlockIsNotBlamedForAHashThatChangedInMemory(t *testing.T) {
 		"spilled": func(s *Store, blocks Blocks) error {
 			s.Finalize(tip.Ref.Height)
 			return s.ApplySpilled(t.Context(), blocks, tip.Ref.Height, func(float64) {})
+		},
+		"after a snapshot": func(s *Store, blocks Blocks) error {
+			s.head.importing = &Progress{Lowest: 1, Highest: 1}
+			return s.FinishImport(t.Context(), blocks, tip.Ref, tip.Root)
 		},
 	} {
 		noticed := 0

@@ -161,7 +161,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 		case height != base.Height:
 			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to its base %s", height, base)
 		case v.root.hash != root:
-			return nil, &WrongRootError{base, root, v.root.hash}
+			return nil, s.blameBase(ctx, v, &WrongRootError{base, root, v.root.hash})
 		}
 		done := *v
 		done.importing = nil
