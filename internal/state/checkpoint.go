@@ -203,8 +203,8 @@ func (r *checkpointReader) next() ([]byte, error) {
 			return body, nil
 		}
 	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err != nil && !isShortRead(err) {
 		return nil, err
 	}
-	return nil, corrupt("the record at byte %d of %s is not the one that was written there", r.offset, r.path)
+	return nil, badRecordAt(r.path, r.offset)
 }

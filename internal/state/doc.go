@@ -21,6 +21,19 @@
 // above finality overwrote (undo.go, landmark.go), for reading the past and for
 // unwinding.
 //
+// # How it is checked
+//
+// The checkpoint names every file that it needs, with its length and its salt
+// (record.go), so a record passes its checksum only where it was written. A block
+// is blamed for its root only once all that it touched hashes up to its parent's,
+// and a slow scrub hashes everything else (scrub.go). Whatever fails is an
+// ErrCorrupt, and never an answer or a verdict.
+//
+// Users choose the keys and values, so nothing relies on their being spread
+// evenly. No bucket is overfull at any retained height, no undo record is larger
+// than a bucket (undo.go), undoing reads each record once (rewind.go), and a task
+// that turns out too large is divided (divide.go).
+//
 // # How it is changed
 //
 // One kind of pass does everything (update.go, task.go, rewrite.go). Given a

@@ -2,9 +2,11 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -131,10 +133,8 @@ func damage(t *testing.T, fs vfs.FS, random *rand.Rand) {
 	must(t, err)
 	slices.Sort(names)
 	path := fs.PathJoin("state", names[random.IntN(len(names))])
-	file, err := fs.Open(path)
-	must(t, err)
-	data, err := io.ReadAll(file)
-	must(t, errors.Join(err, file.Close(), fs.Remove(path)))
+	data := readFile(t, fs, path)
+	must(t, fs.Remove(path))
 	switch at := random.IntN(len(data)); random.IntN(8) {
 	case 0:
 		return
@@ -143,10 +143,102 @@ func damage(t *testing.T, fs vfs.FS, random *rand.Rand) {
 	default:
 		data[at] ^= 1 << random.IntN(8)
 	}
-	file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
+	writeFile(t, fs, path, data)
+}
+
+func readFile(t *testing.T, fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
+	must(t, err)
+	data, err := io.ReadAll(file)
+	must(t, errors.Join(err, file.Close()))
+	return data
+}
+
+func writeFile(t *testing.T, fs vfs.FS, path string, data []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
 	_, err = file.Write(data)
 	must(t, errors.Join(err, file.Close()))
+}
+
+// The twins differ only in their values' bytes, so every record of one has an
+// intact counterpart at the same offset of the other.
+func TestRecordsFromAnotherStateAreNotTakenForOurOwn(t *testing.T) {
+	twin := func(filler byte) *vfs.MemFS {
+		fs := vfs.NewCrashableMem()
+		s := openTiny(t, fs)
+		for range 3 {
+			produce(t, s, puts(0, modelKeys, func(int) []byte { return []byte{filler + byte(s.Head().Height)} }))
+		}
+		must(t, s.Close())
+		return fs
+	}
+	ours, theirs := twin(10), twin(20)
+	names, err := ours.List("state")
+	must(t, err)
+	noticed := 0
+	for _, name := range names {
+		path, fs := "state/"+name, ours.CrashClone(vfs.CrashCloneCfg{})
+		data := readFile(t, theirs, path)
+		if name == checkpointName { // our header, and their pages
+			own := readFile(t, ours, path)
+			copy(data, own[:recordSize(own)])
+		}
+		writeFile(t, fs, path, data)
+		s, err := open(Options{FS: fs, Dir: "state", Workers: 1, Inline: true}, tiny)
+		for height := uint64(1); err == nil && height <= 3; height++ {
+			err = expectEverywhere(s, height, 10+byte(height-1))
+		}
+		if errors.Is(err, ErrCorrupt) {
+			noticed++
+		} else if err != nil {
+			t.Fatalf("with their %s: %v", name, err)
+		}
+	}
+	if noticed < 3 {
+		t.Fatalf("only %d of %d files were noticed", noticed, len(names))
+	}
+}
+
+func expectEverywhere(s *Store, height uint64, want byte) error {
+	v, err := s.View(height)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	for i := range modelKeys {
+		value, err := v.Get(modelKey(i))
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(value, []byte{want}) {
+			return fmt.Errorf("%s at %d is %d, not %d", modelKey(i), height, value, want)
+		}
+	}
+	return nil
+}
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	s := openTiny(t, disk)
+	produce(t, s, puts(0, modelKeys, numbered))
+	must(t, s.Close())
+	for _, suffix := range []string{checkpointName, treeSuffix} {
+		fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+			if isRead && strings.HasSuffix(op.Path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		s, err := open(Options{FS: fs, Dir: "state", Workers: 1, Inline: true}, tiny)
+		if err == nil {
+			err = s.Scrub(t.Context())
+		}
+		if !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: %v", suffix, err)
+		}
+	}
 }
 
 func TestDamageIsReportedAsCorruptionAndNeverAsAnAnswerOrABadBlock(t *testing.T) {

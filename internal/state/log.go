@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -209,7 +210,7 @@ func (l *log) badRecord(offset uint64) error {
 	if s == nil {
 		return corrupt("no %s file in %s holds offset %016x", l.suffix, l.dir, offset)
 	}
-	return corrupt("the record at byte %d of %s is not the one that was written there", offset-s.start, l.path(s.start))
+	return badRecordAt(l.path(s.start), offset-s.start)
 }
 
 // readBytes fills as much of b as one segment can, and returns that segment's salt.
@@ -224,7 +225,7 @@ func (l *log) readBytes(offset uint64, b []byte) ([]byte, salt, error) {
 	// The tail that a crash left in the file may reach into the next segment's offsets.
 	left := max(int64(s.size.Load())-int64(offset-s.start), 0)
 	n, err := s.file.ReadAt(b[:min(int64(len(b)), left)], int64(offset-s.start))
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !isShortRead(err) {
 		return nil, 0, fmt.Errorf("reading the state: %w", err)
 	}
 	return b[:n], s.salt, nil
@@ -258,6 +259,12 @@ func (l *log) verify(offset uint64, bytes int) (next uint64, err error) {
 	// The first record is damaged, or longer than what was read.
 	body, err := l.read(addressOf(offset, frameBytes), space)
 	return offset + uint64(frameBytes+len(body)), err
+}
+
+// isShortRead says whether an error of reading means only that the bytes are not
+// there. EIO is a bad sector, or damage that the file system itself has noticed.
+func isShortRead(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
 }
 
 func (l *log) prefetch(offset uint64, size int) {

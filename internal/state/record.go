@@ -114,6 +114,10 @@ func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
 
+func badRecordAt(path string, offset uint64) error {
+	return corrupt("the record at byte %d of %s cannot be read, or is not the one that was written there", offset, path)
+}
+
 // scratch hands out buffers that all stay valid until reset.
 type scratch struct{ b []byte }
 

@@ -50,10 +50,10 @@ type revision struct {
 	peak load
 }
 
-// peakSize is the most that an item takes at any height that can be read after the window.
-func (u *update) peakSize(it *item) int {
+// pastSize is the most that an item takes at any height that undo will keep readable.
+func (u *update) pastSize(it *item) int {
 	if !u.keepUndo {
-		return it.after().size()
+		return 0
 	}
 	size := it.before.size()
 	for i := range it.writes {
@@ -149,8 +149,9 @@ func (t *task) revise(depth int, opened uint8, writes []write) revision {
 			}
 			it := &r.items[i]
 			it.writes, writes = writes[:n], writes[n:]
-			r.replace(it.before.size(), it.after().size())
-			r.peak.replace(it.before.size(), t.peakSize(it))
+			before, after := it.before.size(), it.after().size()
+			r.replace(before, after)
+			r.peak.replace(before, max(after, t.pastSize(it)))
 		}
 		sortItems(r.items[first:])
 	}
@@ -179,8 +180,9 @@ func sortItems(items []item) {
 func (t *task) split(d draft, at position, items []item, first int32) {
 	r := revision{old: &noBucket, items: items, opened: 1<<groups - 1}
 	for i := range items {
-		r.replace(0, items[i].after().size())
-		r.peak.replace(0, t.peakSize(&items[i]))
+		after := items[i].after().size()
+		r.replace(0, after)
+		r.peak.replace(0, max(after, t.pastSize(&items[i])))
 	}
 	if !t.limits.overfull(r.peak) {
 		t.addBucketUndo(&d, items, first)

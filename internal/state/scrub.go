@@ -20,8 +20,8 @@ import (
 // have no checksum.
 
 const (
-	// A step takes a millisecond or two of one core and about sixty reads. At this
-	// rate a pass takes 7 hours for 3 GB and a month for 300.
+	// A step takes about 1.5 ms of one core and 40 reads, which is 0.04 reads for
+	// each write of full blocks. A pass takes 7 hours for 3 GB and a month for 300.
 	scrubStepBytes = 64 << 10
 	scrubInterval  = 500 * time.Millisecond
 	// scrubBytesPerKey stands for the hashing above a key, so that a step of tiny

@@ -79,7 +79,7 @@ type hole struct {
 	cell   cell
 }
 
-func (u *unfilled) reset() { u.b, u.holes = u.b[:0], u.holes[:0] }
+func (u *unfilled) reset() { u.records, u.holes = records{b: u.b[:0]}, u.holes[:0] }
 
 // leaveHole appends room for a cell that has been asked for.
 func (u *unfilled) leaveHole(c cell) {
