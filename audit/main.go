@@ -22,7 +22,7 @@ import (
 )
 
 type options struct {
-	keep, badSigner, powerCuts, amid         bool
+	keep, badSigner, powerCuts, amid, stream bool
 	tessel, dir, saved, spillAt              string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
@@ -71,6 +71,7 @@ func main() {
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
 	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
 	flag.BoolVar(&o.amid, "amid", false, "with --bad-signer, also trickle and falsify chunks, and strike amid blocks and backlogs")
+	flag.BoolVar(&o.stream, "stream", false, "have the sequencer stream its blocks; they are applied early only from about --block-bytes 100000")
 	flag.StringVar(&o.saved, "check", "", "check this record instead of making one")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs of a clean run too")
 	flag.Parse()
@@ -128,6 +129,9 @@ func (o options) record(ctx context.Context) (*record, error) {
 	devnet := exec.Command(o.tessel, "devnet", "--dir", dir, "--nodes", fmt.Sprint(o.nodes), "--seed", fmt.Sprint(o.seed),
 		"--history", fmt.Sprint(o.history), "--block-bytes", fmt.Sprint(o.blockBytes),
 		"--finality-lag", fmt.Sprint(o.lag), "--interval", o.interval.String())
+	if o.stream {
+		devnet.Args = append(devnet.Args, "--stream")
+	}
 	devnet.Stderr = os.Stderr
 	if err := devnet.Start(); err != nil {
 		return nil, err

@@ -17,13 +17,18 @@ type swarmCommand struct {
 	Seed    uint64 `default:"1" help:"The first seed."`
 	Seeds   uint64 `default:"1" help:"How many seeds to run. With one, its scenario and report are printed."`
 	Workers int    `help:"Seeds to run at once; by default one for each core."`
+	Stream  bool   `help:"Have the sequencer stream its blocks, and misbehave in doing so."`
 	logFlags
 }
 
 func (c *swarmCommand) Run(ctx context.Context, out io.Writer) error {
+	text, run, command := swarm.Scenario, swarm.Run, "tessel-lab swarm"
+	if c.Stream {
+		text, run, command = swarm.StreamedScenario, swarm.RunStreamed, "tessel-lab swarm --stream"
+	}
 	if c.Seeds == 1 {
-		fmt.Fprintln(out, swarm.Scenario(c.Seed))
-		r, err := swarm.Run(ctx, c.Seed, sim.Options{Log: c.handler})
+		fmt.Fprintln(out, text(c.Seed))
+		r, err := run(ctx, c.Seed, sim.Options{Log: c.handler})
 		if r != nil {
 			r.WriteTable(out)
 		}
@@ -35,10 +40,10 @@ func (c *swarmCommand) Run(ctx context.Context, out io.Writer) error {
 	for range cmp.Or(c.Workers, runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
 			for i := next.Add(1); i <= c.Seeds && ctx.Err() == nil; i = next.Add(1) {
-				if _, err := swarm.Run(ctx, c.Seed+i-1, sim.Options{}); err != nil && ctx.Err() == nil {
+				if _, err := run(ctx, c.Seed+i-1, sim.Options{}); err != nil && ctx.Err() == nil {
 					failed.Add(1)
 					printing.Lock()
-					fmt.Fprintf(out, "tessel-lab swarm --seed %d: %v\n", c.Seed+i-1, err)
+					fmt.Fprintf(out, "%s --seed %d: %v\n", command, c.Seed+i-1, err)
 					printing.Unlock()
 				}
 			}

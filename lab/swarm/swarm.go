@@ -28,7 +28,16 @@ const (
 
 // Run runs one seed. Its error says what broke.
 func Run(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
-	s, err := scenario.Parse([]byte(Scenario(seed)))
+	return run(ctx, Scenario(seed), seed, options)
+}
+
+// RunStreamed is Run for the seed's StreamedScenario.
+func RunStreamed(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
+	return run(ctx, StreamedScenario(seed), seed, options)
+}
+
+func run(ctx context.Context, text string, seed uint64, options sim.Options) (*report.Report, error) {
+	s, err := scenario.Parse([]byte(text))
 	if err != nil {
 		return nil, err
 	}
@@ -37,11 +46,11 @@ func Run(ctx context.Context, seed uint64, options sim.Options) (*report.Report,
 		// Short chains fill these windows as a long one fills the usual ones.
 		options.Adjust = func(_ int, cfg *core.Config) { cfg.Stages.MemoryBytes, cfg.Stages.WindowHeaders = 64<<10, 16 }
 	}
-	run, err := sim.Run(ctx, s.Plan(seed), options)
+	recorded, err := sim.Run(ctx, s.Plan(seed), options)
 	if err != nil {
 		return nil, err
 	}
-	r := report.New(run, s)
+	r := report.New(recorded, s)
 	if len(r.Violations) > 0 {
 		v := r.Violations[0]
 		return r, fmt.Errorf("promise %d, node %d at %.1f s: %s", v.Promise, v.Node, v.AtS, v.What)
@@ -50,7 +59,13 @@ func Run(ctx context.Context, seed uint64, options sim.Options) (*report.Report,
 }
 
 // Scenario returns the text of a seed's scenario.
-func Scenario(seed uint64) string {
+func Scenario(seed uint64) string { return write(seed, false) }
+
+// StreamedScenario has a sequencer that streams, and often misbehaves in doing so.
+// A block is then open at nearly every moment, so the other faults strike in mid-block.
+func StreamedScenario(seed uint64) string { return write(seed, true) }
+
+func write(seed uint64, streamed bool) string {
 	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0))}
 	w.line("name: swarm\nstorage: real\nwarmup: 6s\nblocks: %d\nsettle: %ds", (faultyTime+longestFault)/2, healingTime)
 	w.line("queries: {per_second: 1, proofs: 0.2}")
@@ -58,7 +73,14 @@ func Scenario(seed uint64) string {
 		pick(w, 0, 0.001, 0.02), pick(w, 1, 1, 3), pick(w, "0s", "20ms"), pick(w, 0, 0.05))
 	history, lag := pick(w, 0, 0, 10, 60, 300), pick(w, 0, 2, 8, 25, 900)
 	w.line("chain:\n  finality_lag: %d\n  max_weight: %d\n  deletes: %v", lag, pick(w, 1, 1, 4), pick(w, 0.02, 0.3))
-	w.line("  eras: [{mix: [{kind: empty, share: 10}, {bytes: 2KB, share: 10}, {bytes: 40KB, writes: 30, share: 1}]}]")
+	if streamed {
+		w.line("  stream: true\n  stream_faults: %v\n  abandon_every: %d\n  late_share: %v\n  segment_min_bytes: %s",
+			pick(w, 0, 0.3, 1), pick(w, 3, 50), pick(w, 0, 0.05, 0.25), pick(w, "1KB", "16KB"))
+		// Only the largest have enough writes to be applied speculatively, in two passes or so.
+		w.line("  eras: [{mix: [{kind: empty, share: 1}, {bytes: 8KB, share: 2}, {bytes: 90KB, writes: 600, share: 2}]}]")
+	} else {
+		w.line("  eras: [{mix: [{kind: empty, share: 10}, {bytes: 2KB, share: 10}, {bytes: 40KB, writes: 30, share: 1}]}]")
+	}
 	if history > 0 {
 		w.line("  history: [{blocks: %d, bytes: 1KB}]", history)
 	}

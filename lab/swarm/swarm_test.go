@@ -14,6 +14,9 @@ func TestEverySeedIsAValidScenario(t *testing.T) {
 		if _, err := scenario.Parse([]byte(Scenario(seed))); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
+		if _, err := scenario.Parse([]byte(StreamedScenario(seed))); err != nil {
+			t.Fatalf("seed %d, streamed: %v", seed, err)
+		}
 	}
 }
 
@@ -28,6 +31,17 @@ func TestNoPromiseBreaksAndASeedReplays(t *testing.T) {
 			}
 			if again, _ := Run(t.Context(), seed, sim.Options{}); !reflect.DeepEqual(first.BytesByKind, again.BytesByKind) {
 				t.Errorf("the replay differs: %v, and then %v", first.BytesByKind, again.BytesByKind)
+			}
+		})
+	}
+}
+
+func TestNoPromiseBreaksWhileAFaultySequencerStreams(t *testing.T) {
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := RunStreamed(t.Context(), seed, sim.Options{}); err != nil {
+				t.Fatalf("tessel-lab swarm --stream --seed %d: %v", seed, err)
 			}
 		})
 	}
