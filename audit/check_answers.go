@@ -203,7 +203,8 @@ func (c *checker) refusal(b bracket, ask call) {
 	l, state := c.fixed(b, ask.Params.Block), ask.Method == "tessel_getState"
 	switch {
 	case ask.Code == -32001 && state:
-		c.hold("available", !b.before.live() || c.fellBehind(b.life, b.before, ask.Got), "refused at %v: %s", b.before.Head, ask.Message)
+		need := !b.before.live() || c.fellBehind(b.life, b.before, ask.Got) || c.mayBeRuledOut(b.before.head, ask.Got)
+		c.hold("available", need, "refused at %v: %s", b.before.Head, ask.Message)
 	case ask.Code == -32003 && state && ask.Params.MaxAgeMs > 0:
 		c.hold("max-age", l == nil || ask.Got+1-l.Time > ask.Params.MaxAgeMs, "refused a young block: %s", ask.Message)
 	case ask.notHeld():

@@ -31,7 +31,12 @@ func (c *checker) fellBehind(l *life, since *view, by int64) bool {
 // mayFollow reports whether a head may be replaced by another: by a better one,
 // or by any once finality has ruled it out.
 func (c *checker) mayFollow(old, next *link, by int64) bool {
-	return !old.beats(next) || !c.tip.contains(old) && c.mayBeFinal(c.tip.fork(old).Height+1, by)
+	return !old.beats(next) || c.mayBeRuledOut(old, by)
+}
+
+// mayBeRuledOut reports whether finality may have excluded a block by some time.
+func (c *checker) mayBeRuledOut(l *link, by int64) bool {
+	return !c.tip.contains(l) && c.mayBeFinal(c.tip.fork(l).Height+1, by)
 }
 
 // between returns the heads that a node announced from one status's head to a later
