@@ -14,6 +14,8 @@ const (
 	MaxAttemptBytes = 2 * chain.MaxPayloadBytes
 	// maxEarlySegments leaves enough indexes for all that an attempt can still hold.
 	maxEarlySegments = MaxPerAttempt - 2*MaxAttemptBytes/CutBytes
+	// fullBytes are cut at once. The margin keeps them, as a rule, in one segment.
+	fullBytes = CutBytes - CutBytes/16
 )
 
 // ErrFull means that a block has no room for what was to be added to it.
@@ -22,8 +24,12 @@ var ErrFull = errors.New("the block is full")
 // Pace says how often a block that is being built is cut into segments. Whatever is
 // uncut at signing must still cross every link, while each segment costs every node
 // a signature check, and every chunk a manifest and a proof.
+//
+// A sequencer that knows when it will sign gets both: each cut waits until half of
+// the time to that deadline has passed. So segments are large at first and small at
+// the end, and a link that carries the chain at all has each before the deadline.
 type Pace struct {
-	// Period is the least time between two cuts, unless CutBytes are waiting.
+	// Period is the least time between two cuts, unless a full segment is waiting.
 	Period time.Duration
 	// MinBytes is the least content that is worth sending early.
 	MinBytes int
@@ -38,18 +44,20 @@ var DefaultPace = Pace{Period: 100 * time.Millisecond, MinBytes: 16 << 10}
 // What Cut and Finish return, in order, is always within the limits of an attempt,
 // and Join makes a valid body and diff of it.
 type Cutter struct {
-	pace    Pace
-	lastCut time.Time
-	uncut   Content
+	pace     Pace
+	deadline time.Time
+	lastCut  time.Time
+	uncut    Content
 
 	count, cutBytes int            // of the contents that have been returned
 	payloadBytes    int            // of the block, were it to end here
 	writeBytes      map[string]int // of each key's last write
 }
 
-// NewCutter begins a block at a time.
-func NewCutter(pace Pace, now time.Time) *Cutter {
-	return &Cutter{pace: pace, lastCut: now, payloadBytes: chain.BodyOverheadBytes, writeBytes: map[string]int{}}
+// NewCutter begins a block that is expected to be signed at a deadline, or at any
+// moment if that is zero. A wrong deadline costs only time or bandwidth.
+func NewCutter(pace Pace, now, deadline time.Time) *Cutter {
+	return &Cutter{pace: pace, deadline: deadline, lastCut: now, payloadBytes: chain.BodyOverheadBytes, writeBytes: map[string]int{}}
 }
 
 // Append copies transactions and writes into the block: all of them, or with an
@@ -105,10 +113,11 @@ func (c *Cutter) Due() (time.Time, bool) {
 	switch {
 	case c.count >= maxEarlySegments:
 		return time.Time{}, false
-	case c.uncut.Len() >= CutBytes:
+	case c.uncut.Len() >= fullBytes:
 		return c.lastCut, true
 	default:
-		return c.lastCut.Add(c.pace.Period), c.uncut.Len() >= max(c.pace.MinBytes, 1)
+		wait := max(c.pace.Period, c.deadline.Sub(c.lastCut)/2)
+		return c.lastCut.Add(wait), c.uncut.Len() >= max(c.pace.MinBytes, 1)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 func TestACutWaitsForThePeriodAndForEnoughBytes(t *testing.T) {
 	start := time.UnixMilli(0)
-	c := segment.NewCutter(segment.Pace{Period: time.Second, MinBytes: 1000}, start)
+	c := segment.NewCutter(segment.Pace{Period: time.Second, MinBytes: 1000}, start, time.Time{})
 	for i, step := range []struct {
 		bytes int
 		at    time.Duration
@@ -39,10 +39,27 @@ func TestACutWaitsForThePeriodAndForEnoughBytes(t *testing.T) {
 	}
 }
 
+func TestCutsComeCloserAsTheDeadlineNears(t *testing.T) {
+	start := time.UnixMilli(0)
+	c := segment.NewCutter(segment.Pace{Period: 100 * time.Millisecond}, start, time.UnixMilli(1600))
+	var cuts []int64
+	for ms := range int64(1800) {
+		if err := c.Append([][]byte{nil}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if c.Cut(time.UnixMilli(ms)) != nil {
+			cuts = append(cuts, ms)
+		}
+	}
+	if want := []int64{800, 1200, 1400, 1500, 1600, 1700}; !slices.Equal(cuts, want) {
+		t.Fatalf("cut at %v ms, not at %v", cuts, want)
+	}
+}
+
 func TestWhatWasCutJoinsToWhatWasAppendedWithinEveryLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		now := time.UnixMilli(0)
-		c := segment.NewCutter(segment.Pace{Period: time.Duration(rapid.IntRange(0, 5).Draw(t, "period"))}, now)
+		c := segment.NewCutter(segment.Pace{Period: time.Duration(rapid.IntRange(0, 5).Draw(t, "period"))}, now, time.Time{})
 		txBytes := rapid.SampledFrom([]int{0, 10, 8 << 10}).Draw(t, "transaction")
 		size := rapid.IntRange(0, rapid.SampledFrom([]int{10, chain.MaxValueBytes}).Draw(t, "value"))
 		key := rapid.ByteRange(0, rapid.Byte().Draw(t, "keys"))
@@ -85,7 +102,7 @@ func TestWhatWasCutJoinsToWhatWasAppendedWithinEveryLimit(t *testing.T) {
 }
 
 func TestABlockIsFullAtExactlyThePayloadLimit(t *testing.T) {
-	c := segment.NewCutter(segment.DefaultPace, time.Time{})
+	c := segment.NewCutter(segment.DefaultPace, time.Time{}, time.Time{})
 	w := chain.Write{Key: []byte("key"), Value: []byte("value")}
 	room := chain.MaxPayloadBytes - chain.BodyOverheadBytes - chain.TransactionOverheadBytes - w.EncodedBytes()
 	if err := errors.Join(c.Append([][]byte{make([]byte, room)}, []chain.Write{w}), c.Append(nil, []chain.Write{w})); err != nil {

@@ -37,13 +37,16 @@ type Block struct {
 
 // Begin abandons any open block, and opens one on the head. If ctx ends, the block's
 // segments are no longer published.
-func (s *Sequencer) Begin(ctx context.Context) *Block {
+//
+// SealBy is when the caller expects to seal it, or zero if that is not known. It is
+// only a hint, with which streaming takes fewer bytes and signatures.
+func (s *Sequencer) Begin(ctx context.Context, sealBy time.Time) *Block {
 	s.abandon()
 	attempt := rand.Uint64()
 	b := &Block{
 		sequencer: s,
 		writes:    make(chan []byte, segment.MaxPerAttempt),
-		cutter:    segment.NewCutter(s.cfg.Pace, time.Now()),
+		cutter:    segment.NewCutter(s.cfg.Pace, time.Now(), sealBy),
 	}
 	if s.cfg.Stream {
 		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt)

@@ -56,11 +56,12 @@ func Example() {
 	defer s.Close()
 
 	alice := []byte("alice")
-	block := s.Begin(ctx)
+	sealBy := time.Now().Add(2 * time.Second)
+	block := s.Begin(ctx, sealBy)
 	check(block.Append([]byte("mint 100"), chain.Write{Key: alice, Value: []byte("100")}))
 	block.Abandon()
 
-	block = s.Begin(ctx)
+	block = s.Begin(ctx, sealBy)
 	check(block.Append([]byte("mint 10"), chain.Write{Key: alice, Value: []byte("10")}))
 	check(block.Append([]byte("burn 3"), chain.Write{Key: alice, Value: []byte("7")}))
 	sealed, err := block.Seal(ctx)

@@ -174,7 +174,7 @@ func (r *rig) open() {
 
 // build begins a block, and fills it over a second. It returns the state after it.
 func (r *rig) build() (*sequencer.Block, map[string][]byte) {
-	b, after := r.Begin(r.Context()), maps.Clone(r.state)
+	b, after := r.Begin(r.Context(), time.Time{}), maps.Clone(r.state)
 	steps := r.workload.NextSteps(refchain.Sized(256 << 10))
 	for _, step := range steps {
 		time.Sleep(time.Second / time.Duration(len(steps)))
@@ -217,7 +217,7 @@ func TestAStreamedBlockLeavesAtThePaceAndIsNotSentAgain(t *testing.T) {
 
 func TestContentLeavesAfterThePeriodWithNoFurtherAppend(t *testing.T) {
 	withRig(t, true, func(r *rig) {
-		r.check(r.Begin(r.Context()).Append(make([]byte, segment.DefaultPace.MinBytes)))
+		r.check(r.Begin(r.Context(), time.Time{}).Append(make([]byte, segment.DefaultPace.MinBytes)))
 		before := r.node.segmentCount()
 		time.Sleep(segment.DefaultPace.Period)
 		if after := r.node.segmentCount(); before != 0 || after != 1 {
@@ -244,7 +244,7 @@ func TestAnAbandonedBlockLeavesNoTraceInTheRoot(t *testing.T) {
 		if _, err := abandoned.Seal(r.Context()); !errors.Is(err, sequencer.ErrClosed) || !errors.Is(abandoned.Append(nil), sequencer.ErrClosed) {
 			r.Fatalf("sealing it gave %v", err)
 		}
-		r.seal(r.Begin(r.Context()), r.state)
+		r.seal(r.Begin(r.Context(), time.Time{}), r.state)
 	})
 }
 

@@ -59,9 +59,9 @@ func run(ctx context.Context) error {
 	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey}
 
 	var unsettled []chain.Ref
-	for tick := time.Tick(2 * time.Second); ; {
-		block := s.Begin(ctx)
-		if err := execute(block); err != nil {
+	for sealBy := time.Now(); ; sealBy = time.Now().Add(2 * time.Second) {
+		block := s.Begin(ctx, sealBy)
+		if err := execute(ctx, block, sealBy); err != nil {
 			return err
 		}
 		sealed, err := block.Seal(ctx)
@@ -83,17 +83,17 @@ func run(ctx context.Context) error {
 			s.Finalize(unsettled[0].Height)
 			unsettled = unsettled[1:]
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-tick:
-		}
 	}
 }
 
 // execute stands for a rollup's execution engine, which orders transactions,
-// runs them, and appends each with the writes that it made.
-func execute(block *sequencer.Block) error {
+// runs them, and appends each with the writes that it made, until a deadline.
+func execute(ctx context.Context, block *sequencer.Block, until time.Time) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(time.Until(until)):
+	}
 	now := []byte(time.Now().UTC().Format(time.RFC3339))
 	return block.Append([]byte("tick"), chain.Write{Key: []byte("time"), Value: now})
 }

@@ -24,39 +24,39 @@ type openBlock struct {
 // feedUntil appends to the open block evenly, up to the time of its signing.
 func (s *Sequencer) feedUntil(ctx context.Context, signing time.Time) error {
 	for {
-		left := time.Until(signing)
-		if left < feedPeriod || ctx.Err() != nil {
+		if time.Until(signing) < feedPeriod || ctx.Err() != nil {
 			return nil
 		}
-		if err := s.feed(ctx, 1-float64(left)/float64(s.cfg.Interval)); err != nil {
+		if err := s.feed(ctx, signing); err != nil {
 			return err
 		}
 		time.Sleep(feedPeriod)
 	}
 }
 
-// feed appends what is known once a share of the interval has passed.
-func (s *Sequencer) feed(ctx context.Context, elapsed float64) error {
+// feed appends what is known by now of the block that is to be signed at a time.
+func (s *Sequencer) feed(ctx context.Context, signing time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.paused || s.failed != nil {
 		return s.failed
 	}
+	elapsed := min(1-float64(time.Until(signing))/float64(s.cfg.Interval), 1)
 	if s.open == nil {
-		s.begin(ctx)
+		s.begin(ctx, signing)
 		s.open.doomed = (s.head().Height+1)%refchain.AbandonEvery == 0
 	}
 	if s.open.doomed && elapsed >= 0.5 {
 		s.abandon()
-		s.begin(ctx)
+		s.begin(ctx, signing)
 	}
 	s.failed = s.open.appendUpTo(elapsed * (1 - refchain.LateShare))
 	return s.failed
 }
 
-func (s *Sequencer) begin(ctx context.Context) {
+func (s *Sequencer) begin(ctx context.Context, signing time.Time) {
 	puts := s.puts.next()
-	s.open = &openBlock{Block: s.chain.Begin(ctx), steps: s.workload.NextSteps(s.shapeBeside(puts)), puts: puts}
+	s.open = &openBlock{Block: s.chain.Begin(ctx, signing), steps: s.workload.NextSteps(s.shapeBeside(puts)), puts: puts}
 }
 
 // abandon drops the open block, if there is one. Its puts go into the next.

@@ -40,7 +40,7 @@ func Reference() *Scenario {
 			KeySkew: 0.99, MinValue: 32, MaxValue: 160, Overwrites: 0.33, Deletes: 0.02,
 			MaxWeight: 1, FinalityLag: 900,
 			LateShare: refchain.LateShare, AbandonEvery: refchain.AbandonEvery,
-			SegmentPeriod: segment.DefaultPace.Period, SegmentMinBytes: Bytes(segment.DefaultPace.MinBytes),
+			SegmentPeriod: segment.DefaultPace.Period, SegmentMinBytes: Bytes(segment.DefaultPace.MinBytes), SegmentDeadline: true,
 		},
 		Queries: Queries{Absent: 0.1, Proofs: 0.1},
 	}

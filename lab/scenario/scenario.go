@@ -242,6 +242,8 @@ type Chain struct {
 	// SegmentPeriod and SegmentMinBytes are the sequencer's segment.Pace.
 	SegmentPeriod   time.Duration `yaml:"segment_period"`
 	SegmentMinBytes Bytes         `yaml:"segment_min_bytes"`
+	// SegmentDeadline says that it knows when it will sign, but for the jitter.
+	SegmentDeadline bool `yaml:"segment_deadline"`
 	// StreamFaults is the share of streamed blocks in which the sequencer misbehaves.
 	StreamFaults float64 `yaml:"stream_faults"`
 

@@ -67,7 +67,11 @@ func (s *Signer) build(w refchain.Workload, size scenario.Size, from, until time
 	c := &s.plan.Chain
 	steps := s.nextSteps(&w, size)
 	a := &attempt{id: s.newAttempt(), parent: s.tip, after: w}
-	cutter := segment.NewCutter(segment.Pace{Period: c.SegmentPeriod, MinBytes: int(c.SegmentMinBytes)}, s.zero.Add(from))
+	var deadline time.Time
+	if c.SegmentDeadline {
+		deadline = s.zero.Add(until - c.Jitter) // the earliest, as jitter takes the sequencer by surprise too
+	}
+	cutter := segment.NewCutter(segment.Pace{Period: c.SegmentPeriod, MinBytes: int(c.SegmentMinBytes)}, s.zero.Add(from), deadline)
 	now := from
 	// cutBy makes the cut that falls due by a time, unless that is at signing.
 	cutBy := func(by time.Duration) {

@@ -76,6 +76,7 @@ func write(seed uint64, streamed bool) string {
 	if streamed {
 		w.line("  stream: true\n  stream_faults: %v\n  abandon_every: %d\n  late_share: %v\n  segment_min_bytes: %s",
 			pick(w, 0, 0.3, 1), pick(w, 3, 50), pick(w, 0, 0.05, 0.25), pick(w, "1KB", "16KB"))
+		w.line("  segment_deadline: %v", pick(w, true, false))
 		// Only the largest have enough writes to be applied speculatively, in two passes or so.
 		w.line("  eras: [{mix: [{kind: empty, share: 1}, {bytes: 8KB, share: 2}, {bytes: 90KB, writes: 600, share: 2}]}]")
 	} else {
