@@ -21,11 +21,13 @@ One file for each key decision: the problem, the options with their numbers, the
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
+| [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
 | [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
 | [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
+| [history-compression.md](history-compression.md) | Compressed answers, and how far a peer may make them expand |
 | [reorg.md](reorg.md) | Where a deep reorg's seconds go |
 | [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |
 | [moving-the-head.md](moving-the-head.md) | Knowing which of nine million headers are final, and one owner for the head |

@@ -51,7 +51,11 @@ func example(t testing.TB, kind Kind, d protoreflect.MessageDescriptor) []byte {
 func filled(d protoreflect.MessageDescriptor) *dynamicpb.Message {
 	m := dynamicpb.NewMessage(d)
 	for i := range d.Fields().Len() {
-		if f := d.Fields().Get(i); f.IsList() {
+		f := d.Fields().Get(i)
+		if strings.HasPrefix(d.ParentFile().SourceLocations().ByDescriptor(f).TrailingComments, " in place of") {
+			continue // it excludes other fields, and has a test of its own
+		}
+		if f.IsList() {
 			m.Mutable(f).List().Append(valueFor(f))
 			m.Mutable(f).List().Append(valueFor(f))
 		} else {

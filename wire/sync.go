@@ -207,6 +207,8 @@ type GetPayloads struct {
 	Wants []Want
 	// Insist says that the asker has no other source, and rules out Shared.
 	Insist bool
+	// Compress says that the asker can read a compressed answer.
+	Compress bool
 }
 
 func (*GetPayloads) Kind() Kind { return KindGetPayloads }
@@ -215,6 +217,7 @@ func (m *GetPayloads) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
 	Repeated(c, 2, &m.Wants, MaxWants, wantFormat)
 	c.Bool(3, &m.Insist)
+	c.Bool(4, &m.Compress)
 }
 
 // Payloads answers GetPayloads with the parts of one or more of the first
@@ -223,12 +226,25 @@ type Payloads struct {
 	ID     uint64
 	Bodies []*chain.Body
 	Diffs  []*chain.Diff
+
+	compressed []byte // if set, it is encoded in place of the parts; see Compress
 }
 
 func (*Payloads) Kind() Kind { return KindPayloads }
 
 func (m *Payloads) Fields(c *Codec) {
 	Uint(c, 1, &m.ID)
+	if m.compressed == nil {
+		m.parts(c)
+	}
+	packed := m.compressed
+	c.Bytes(4, &packed, KindPayloads.Spec().MaxBytes)
+	if c.Decoding() && packed != nil {
+		c.Fail(m.decompress(packed))
+	}
+}
+
+func (m *Payloads) parts(c *Codec) {
 	Repeated(c, 2, &m.Bodies, MaxWants, BodyFormat)
 	Repeated(c, 3, &m.Diffs, MaxWants, DiffFormat)
 }

@@ -168,7 +168,7 @@ func (r *round) askPayloads(q *request) {
 		return
 	}
 	r.assign(q)
-	m := &wire.GetPayloads{ID: q.id, Wants: make([]wire.Want, len(q.needs)), Insist: r.insisting(r.now)}
+	m := &wire.GetPayloads{ID: q.id, Wants: make([]wire.Want, len(q.needs)), Insist: r.insisting(r.now), Compress: true}
 	for i, need := range q.needs {
 		m.Wants[i] = wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
 	}

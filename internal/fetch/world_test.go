@@ -3,6 +3,7 @@ package fetch_test
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -47,7 +48,9 @@ func (w *world) grow(parent *chain.Header, count, bytes int) (blocks []*chain.Bl
 	w.salt++
 	for i := range count {
 		diff := chain.NewDiff([]chain.Write{{Key: fmt.Append(nil, w.salt, "/", i), Value: []byte{1}}})
-		body := chain.NewBody([][]byte{make([]byte, bytes)}, diff)
+		transaction := make([]byte, bytes)
+		_, _ = rand.NewChaCha8(diff.Hash()).Read(transaction) // or answers would be compressed
+		body := chain.NewBody([][]byte{transaction}, diff)
 		fields := chain.Fields{
 			Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1,
 			TimeMs:   uint64(simnet.Epoch.Add(w.net.Now()).UnixMilli()) + 1,

@@ -294,3 +294,20 @@ func TestSearchesForHoldersAreRationed(t *testing.T) {
 		t.Errorf("%d searches in a second", n)
 	}
 }
+
+func (b *bench) Do(job machine.Job, done func()) {
+	job.Run()
+	b.After(0, done)
+}
+
+func TestOnlyAnAskerThatCanReadItGetsACompressedAnswer(t *testing.T) {
+	for _, compress := range []bool{false, true} {
+		b, p := newBench(Config{}), new(machine.Peer)
+		b.Joined(p)
+		b.Received(p, &wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: chain.Ref{Height: 1}, Body: true}}, Compress: compress})
+		b.run(time.Second)
+		if size := wire.Size(b.replies[p][0]); b.answers(p) != 1 || (size < blockBytes) != compress {
+			t.Errorf("with compress %v, the reply has %d bytes", compress, size)
+		}
+	}
+}

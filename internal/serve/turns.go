@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -24,6 +25,8 @@ const (
 	maxPumpTick = 80 * time.Millisecond
 	// jobBytes is charged for every request, so that refusals take turns too.
 	jobBytes = 4 << 10
+	// leastCompressedBytes of an answer are worth a job. Less is a few packets anyway.
+	leastCompressedBytes = 8 << 10
 )
 
 // pump starts answers for as long as there is a peer that may have one.
@@ -141,7 +144,14 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 				done(nil)
 				return
 			}
-			done(&wire.Payloads{ID: m.ID, Bodies: bodies, Diffs: diffs})
+			answer := &wire.Payloads{ID: m.ID, Bodies: bodies, Diffs: diffs}
+			size := wire.Size(answer)
+			if !m.Compress || size < leastCompressedBytes {
+				done(answer)
+				return
+			}
+			job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: size}, Run: answer.Compress}
+			s.env.Do(job, func() { done(answer) })
 		})
 	case *wire.GetSnapshot:
 		s.ledger.ReadChunk(m.MinHeight, prefixOf(m), func(at chain.Ref, chunk *proof.Chunk) {

@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// maxExpansion bounds what a compressed byte may stand for, and so what a peer
+	// gains by it in the receiver's memory and CPU. Real diffs expand about twice.
+	maxExpansion = 8
+	// An answer is compressed only if that saves one part in leastSaving, since the
+	// asker must then decompress it.
+	leastSaving = 16
+	// compressionsAtOnce bounds the memory of the compressor, and of the decompressor.
+	compressionsAtOnce = 4
+	// skippableMagic opens a Zstandard frame that is only padding.
+	skippableMagic = 0x184d2a50
+)
+
+var (
+	compressor = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(compressionsAtOnce), zstd.WithWindowSize(MaxAnswerBytes))
+	})
+	decompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(compressionsAtOnce),
+			zstd.WithDecoderMaxMemory(uint64(KindPayloads.Spec().MaxBytes)))
+	})
+)
+
+// Compress makes the answer travel compressed, if that pays. It takes milliseconds,
+// and must come before the message is sent.
+func (m *Payloads) Compress() {
+	encoder, err := compressor()
+	if err != nil {
+		return
+	}
+	size := Size(m)
+	c := Codec{mode: encoding, buf: make([]byte, 0, size)}
+	m.parts(&c)
+	packed := encoder.EncodeAll(c.buf, nil)
+	if lacking := len(c.buf)/maxExpansion + 1 - len(packed); lacking > 0 {
+		packed = binary.LittleEndian.AppendUint32(packed, skippableMagic)
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(lacking))
+		packed = append(packed, make([]byte, lacking)...)
+	}
+	if len(packed) < len(c.buf)-len(c.buf)/leastSaving {
+		m.compressed = packed
+	}
+}
+
+// decompress fills in the parts. It allocates only what the frame declares, and
+// only if that is within both limits.
+func (m *Payloads) decompress(packed []byte) error {
+	if len(m.Bodies)+len(m.Diffs) > 0 {
+		return errors.New("payloads come both plain and compressed")
+	}
+	var frame zstd.Header
+	if err := frame.Decode(packed); err != nil {
+		return err
+	}
+	limit := min(KindPayloads.Spec().MaxBytes, maxExpansion*len(packed))
+	if !frame.HasFCS || frame.FrameContentSize > uint64(limit) {
+		return fmt.Errorf("compressed payloads must declare a size of at most %d bytes", limit)
+	}
+	decoder, err := decompressor()
+	if err != nil {
+		return err
+	}
+	plain, err := decoder.DecodeAll(packed, make([]byte, 0, frame.FrameContentSize))
+	if err != nil {
+		return err
+	}
+	return decodeFields(plain, m.parts)
+}
