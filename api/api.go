@@ -25,15 +25,24 @@ const (
 
 // Status is the result of tessel_status.
 type Status struct {
-	State     State      `json:"state"`
-	Reason    string     `json:"reason,omitempty"` // why the node is not live
-	Stale     bool       `json:"stale"`
-	Head      chain.Ref  `json:"head"`
-	Finalized chain.Ref  `json:"finalized"`
-	Base      chain.Ref  `json:"base"`
-	Saved     Saved      `json:"saved"`
+	State     State     `json:"state"`
+	Reason    string    `json:"reason,omitempty"` // why the node is not live
+	Stale     bool      `json:"stale"`
+	Head      chain.Ref `json:"head"`
+	Finalized chain.Ref `json:"finalized"`
+	Base      chain.Ref `json:"base"`
+	Saved     Saved     `json:"saved"`
+	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
+	// have yet to be fetched.
+	Gaps      []Span     `json:"gaps,omitempty"`
 	Peers     PeerCounts `json:"peers"`
 	Addresses []string   `json:"addresses"`
+}
+
+// Span is the heights from First to Last, both included.
+type Span struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // Saved is the height that each stage has durably reached.

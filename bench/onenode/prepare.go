@@ -101,6 +101,9 @@ func (c *prepareCommand) extend(store *blockstore.Store, tree *state.Store, shap
 		fields.TimeMs = parent.TimeMs + uint64(interval.Milliseconds())
 		h := fields.Sign(network.SequencerKey)
 		c.headers, batch.Puts = append(c.headers, h), append(batch.Puts, blockstore.Put{Header: h, Parts: parts, Body: bodies[i], Diff: diffs[i]})
+		if final := len(c.headers) - 1 - finalityLag; final > 0 {
+			batch.Puts = append(batch.Puts, blockstore.Put{Header: c.headers[final], Parts: blockstore.Final})
+		}
 		return h.Ref(), nil
 	})
 	return errors.Join(err, store.Commit(&batch), store.Tidy(blockstore.Retention{}))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"text/tabwriter"
@@ -46,6 +47,7 @@ func (d *dataDir) use(create bool, f func(*offline.Data) error) error {
 	reported := time.Now()
 	data, err := offline.Open(offline.Options{
 		FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		Progress: func(step string, done, total uint64) {
 			if time.Since(reported) >= reportEvery {
 				reported = time.Now()
@@ -95,7 +97,7 @@ type dbCheckCommand struct {
 func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
 	return c.use(false, func(data *offline.Data) error {
 		r, err := data.Check(ctx)
-		if err == nil && c.Repair && !r.Sound() {
+		if err == nil && c.Repair && (!r.Sound() || r.Invalid > 0) {
 			err = data.Repair(r)
 		}
 		if err == nil && c.JSON {
@@ -114,10 +116,10 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	const listed = 10
 	fmt.Fprintf(out, "Verified %s headers, %s blocks and %s keys.\n", units.Count(r.Headers), units.Count(r.Blocks), units.Count(r.Keys))
 	if r.Invalid > 0 {
-		fmt.Fprintf(out, "Blocks that were signed but are invalid: %d.\n", r.Invalid)
+		fmt.Fprintf(out, "Signed blocks that the node has found invalid: %d. After --repair it judges them again.\n", r.Invalid)
 	}
 	if r.DamagedBlocks > 0 {
-		fmt.Fprintf(out, "Damaged blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])
+		fmt.Fprintf(out, "Damaged or missing blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])
 	}
 	if r.DamagedState {
 		fmt.Fprintln(out, "The state is damaged.")

@@ -9,7 +9,7 @@ import (
 var (
 	// ErrNotFound means that the data was never saved, or has been discarded.
 	ErrNotFound = errors.New("not held")
-	// ErrDamaged means that saved data has failed its checksum.
+	// ErrDamaged means that saved data has failed its checksum, or is not where it was put.
 	ErrDamaged = errors.New("damaged on disk")
 )
 
@@ -21,6 +21,9 @@ const (
 	Body
 	Diff
 	Invalid // the mark on a signed block that breaks a rule
+	// Final is the mark on a header that is linked to a certificate. That it has
+	// no rival on disk would prove nothing, as a file may be lost or stale.
+	Final
 
 	Payload = Body | Diff
 	Whole   = Header | Payload
@@ -45,10 +48,11 @@ type Put struct {
 }
 
 // Batch is the changes that share one fsync. A power cut may keep any of its
-// Puts, but keeps Discards and Progress only together with everything else.
+// Puts, but keeps Discards, Pardons and Progress only together with everything else.
 type Batch struct {
 	Puts     []Put
 	Discards []chain.Ref // blocks that finality has ruled out, removed after the Puts
+	Pardons  []chain.Ref // blocks whose Invalid marks are removed, after the Puts
 	Progress *Progress   // replaces the last, unless nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -13,16 +15,17 @@ const (
 	// pageHeights makes a page about 230 KB, and 9 million blocks 2,200 pages.
 	pageHeights = 4096
 	// maxCleanPages covers a window of catch-up, and as much again for peers.
-	maxCleanPages = 48
-	slotBytes     = 2 + len(id{}) + 1 + 3*12
+	maxCleanPages   = 48
+	generationBytes = 8
+	slotBytes       = 2 + len(id{}) + 1 + 3*12
 )
 
 // slot is where the parts of one block are.
 type slot struct {
-	id      id
-	places  [kindInvalid]place
-	offset  uint16 // of its height in the page
-	invalid bool
+	id     id
+	places [kindInvalid]place
+	offset uint16 // of its height in the page
+	marks  Parts  // Invalid and Final
 }
 
 func (s *slot) parts() (parts Parts) {
@@ -31,10 +34,7 @@ func (s *slot) parts() (parts Parts) {
 			parts |= 1 << k
 		}
 	}
-	if s.invalid {
-		parts |= Invalid
-	}
-	return parts
+	return parts | s.marks
 }
 
 // page is the slots of a stretch of heights, in order of height.
@@ -69,18 +69,20 @@ func (p *page) note(r *record) {
 	switch p.dirty = true; r.kind {
 	case kindDiscard:
 		p.slots = slices.Delete(p.slots, i, i+1)
-	case kindInvalid:
-		p.slots[i].invalid = true
+	case kindInvalid, kindFinal:
+		p.slots[i].marks |= r.kind.part()
+	case kindPardon:
+		p.slots[i].marks &^= Invalid
 	default:
 		p.slots[i].places[r.kind] = r.place
 	}
 }
 
-func (p *page) encode() []byte {
+func (p *page) encode(generation uint64) []byte {
 	be := binary.BigEndian
-	b := make([]byte, 0, len(p.slots)*slotBytes+4)
+	b := be.AppendUint64(make([]byte, 0, generationBytes+len(p.slots)*slotBytes+crc32.Size), generation)
 	for _, s := range p.slots {
-		b = append(append(be.AppendUint16(b, s.offset), s.id[:]...), byte(s.parts()&Invalid))
+		b = append(append(be.AppendUint16(b, s.offset), s.id[:]...), byte(s.marks))
 		for _, at := range s.places {
 			b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, uint32(at.segment)), at.offset), at.length)
 		}
@@ -93,7 +95,7 @@ func decodePage(b []byte) *page {
 	p := &page{slots: make([]slot, len(b)/slotBytes)}
 	for i := range p.slots {
 		s := &p.slots[i]
-		s.offset, s.id, s.invalid, b = be.Uint16(b), id(b[2:18]), b[18] != 0, b[19:]
+		s.offset, s.id, s.marks, b = be.Uint16(b), id(b[2:18]), Parts(b[18]), b[19:]
 		for k := range s.places {
 			s.places[k], b = place{segment(be.Uint32(b)), be.Uint32(b[4:]), be.Uint32(b[8:])}, b[12:]
 		}
@@ -104,15 +106,18 @@ func decodePage(b []byte) *page {
 func pageName(number uint64) string { return fmt.Sprintf("%08d.page", number) }
 
 // index finds records by height. It is only a cache of what the segments say: a
-// page that is damaged is built again from them.
+// page that is damaged or stale is built again from them.
 type index struct {
 	dir
 	rebuild func(number uint64, why error) (*page, error)
 
 	mu      sync.Mutex
 	numbers []uint64 // of all pages, in order
-	pages   map[uint64]*page
-	clock   uint64
+	// generations rise each time that a page is written.
+	// The manifest keeps them, so that an older copy of a page is noticed.
+	generations map[uint64]uint64
+	pages       map[uint64]*page
+	clock       uint64
 	// prints are four bytes of each slot's id, for the pages that have been
 	// searched by hash. A map by hash would cost a random write for each block.
 	prints map[uint64][]uint32
@@ -149,7 +154,10 @@ func (x *index) load(number uint64, create bool) (*page, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return decodePage(data), nil
+	if binary.BigEndian.Uint64(data) < x.generations[number] {
+		return x.rebuild(number, fmt.Errorf("%s is an older copy: %w", x.join(pageName(number)), ErrDamaged))
+	}
+	return decodePage(data[generationBytes:]), nil
 }
 
 func (x *index) evict() {
@@ -264,23 +272,26 @@ func (x *index) search(number uint64, block id) (height uint64, found bool, err 
 	return height, found, nil
 }
 
-// flush writes the pages that have changed, and lists all there are. It does not
-// hold up readers, and must not run beside note.
-func (x *index) flush() ([]uint64, error) {
+// flush writes the pages that have changed, and returns the generations of all.
+// It does not hold up readers, and must not run beside note.
+func (x *index) flush(newest segment) (map[uint64]uint64, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, number := range x.numbers {
 		if p := x.pages[number]; p != nil && p.dirty {
-			data := p.encode()
+			// By following the segments, it rises even if the manifest has been lost.
+			generation := max(x.generations[number]+1, uint64(newest)<<32)
+			data := p.encode(generation)
 			x.mu.Unlock()
 			err := x.replaceChecked(pageName(number), data)
 			x.mu.Lock()
 			if err != nil {
 				return nil, err
 			}
+			x.generations[number] = generation
 			p.dirty = false // damage that was forgotten meanwhile will be found again
 		}
 	}
 	x.evict()
-	return slices.Clone(x.numbers), nil
+	return maps.Clone(x.generations), nil
 }

@@ -10,13 +10,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 )
 
-// A segment is a file of records, each a frame followed by data:
+// A segment is the store's identity and then records, each a frame followed by data:
 //
 //	frame checksum 4 | kind 1 | height 8 | id 16 | data length 4 | data checksum 4
 //
@@ -44,11 +45,16 @@ const (
 	kindBody
 	kindDiff
 	kindInvalid
+	kindFinal
+	kindPardon
 	kindDiscard
 	kindCommit // ends a batch; its data is the Progress, if that changed
 )
 
 func (k kind) isPayload() bool { return k == kindBody || k == kindDiff }
+
+// part is what a record of a kind up to kindFinal says is saved.
+func (k kind) part() Parts { return 1 << k }
 
 // segment numbers a file. Numbers start at 1, and the top bit marks a file of
 // the records that outlived pruning.
@@ -91,7 +97,7 @@ type record struct {
 // logs reads segments.
 type logs struct {
 	dir
-	salt uint32
+	identity []byte
 
 	mu    sync.RWMutex // held to read from a file, and held alone to close one
 	files map[segment]vfs.File
@@ -118,25 +124,29 @@ func (l *logs) parseFrame(b []byte, at place) (r record, ok bool) {
 	return record{kind: kind(b[4]), height: be.Uint64(b[5:]), id: id(b[13:29]), place: at}, true
 }
 
-// parse returns the data of the record that b starts with, if it is sound.
-func (l *logs) parse(b []byte, at place) (data []byte, ok bool) {
-	if r, ok := l.parseFrame(b, at); !ok || r.place != at || len(b) < frameBytes+int(at.length) {
+// parse returns the data of the record that b starts with, if it is sound and is
+// the one that is wanted.
+func (l *logs) parse(b []byte, want record) (data []byte, ok bool) {
+	r, ok := l.parseFrame(b, want.place)
+	same := r.kind == want.kind && r.height == want.height && r.id == want.id && r.place == want.place
+	if !ok || !same || len(b) < frameBytes+int(r.place.length) {
 		return nil, false
 	}
-	data = b[frameBytes:][:at.length:at.length]
+	data = b[frameBytes:][:r.place.length:r.place.length]
 	return data, checksum(data) == binary.BigEndian.Uint32(b[frameBytes-4:])
 }
 
-// data reads one record's data, or fails with ErrDamaged.
-func (l *logs) data(at place) ([]byte, error) {
+// data reads one record's data, or fails with ErrDamaged. So does a bad sector.
+func (l *logs) data(r record) ([]byte, error) {
+	at := r.place
 	b, err := l.readAt(at.segment, at.offset, make([]byte, at.end()-at.offset))
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	if data, ok := l.parse(b, at); ok {
+	if data, ok := l.parse(b, r); ok {
 		return data, nil
 	}
-	return nil, fmt.Errorf("%s at byte %d: %w", l.join(at.segment.name()), at.offset, ErrDamaged)
+	return nil, errors.Join(fmt.Errorf("%s at byte %d: %w", l.join(at.segment.name()), at.offset, ErrDamaged), err)
 }
 
 // readAt fills as much of b as the segment has, which is none if it is gone.
@@ -190,7 +200,10 @@ func (l *logs) remove(s segment) error {
 		delete(l.files, s)
 	}
 	l.mu.Unlock()
-	return l.fs.Remove(l.join(s.name()))
+	if err := l.fs.Remove(l.join(s.name())); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (l *logs) close() {
@@ -207,7 +220,7 @@ func (l *logs) close() {
 func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
 	buffer := make([]byte, scanBytes)
 	var ahead []byte
-	for at, skipped := (place{segment: s}), false; ; {
+	for at, skipped := (place{segment: s, offset: identityBytes}), false; ; {
 		if len(ahead) < frameBytes {
 			var err error
 			if ahead, err = l.readAt(s, at.offset, buffer); err != nil || len(ahead) < frameBytes {
@@ -250,6 +263,9 @@ func (l *logs) createSegment(s segment) (*appender, error) {
 // write makes records durable with one fsync, and fills in their places.
 func (a *appender) write(records []record) error {
 	b := a.buffer[:0]
+	if a.size == 0 {
+		b, a.size = append(b, a.logs.identity...), identityBytes
+	}
 	for i := range records {
 		r := &records[i]
 		r.place = place{a.segment, a.size, uint32(len(r.data))}

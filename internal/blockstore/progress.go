@@ -7,7 +7,8 @@ import (
 )
 
 // Progress is what a node has learnt that the blocks themselves do not show.
-// The store only keeps it. The zero Progress is that of a new node.
+// The store only keeps it, and adds to Gaps what it finds lost when it opens.
+// The zero Progress is that of a new node.
 type Progress struct {
 	// Final is the runs of saved headers that are known to be final, lowest
 	// first. A node in step with its peers has one, from block 0.
@@ -16,10 +17,20 @@ type Progress struct {
 	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
 	Checkpoint  chain.Ref          // the one from which the state was, or is being, fetched
 	Base        chain.Ref          // the block at which it was complete
-	// Kept is the payloads that may be promised to peers.
-	Kept Retention
-	// Damaged is final heights that an offline check has left to be fetched again.
-	Damaged []uint64
+	// Earlier is runs below the first of Final, lowest first. A node that skips
+	// ahead to a snapshot has them until the headers between have come.
+	Earlier []Run
+	// Applied is the highest block that has been both final and applied.
+	Applied uint64
+	// Payloads are promised to peers if they are above Start, named by Kept, and
+	// not in Gaps. Start is the first snapshot's base, if the node began with one.
+	Start uint64
+	Kept  Retention
+	// Gaps is the heights at which something may be missing or damaged, until they
+	// have been checked and fetched again.
+	Gaps Spans
+	// Scrubbed is the height that the background check has reached.
+	Scrubbed uint64
 }
 
 // Run is a stretch of final headers, each the parent of the next. A final block
@@ -30,13 +41,13 @@ type Run struct {
 	Hash        chain.Hash // of the block at Last
 }
 
+// plainProgress is Progress without its methods.
+type plainProgress Progress
+
 // savedProgress is Progress with its certificates as bytes.
 type savedProgress struct {
-	Final                 []Run
+	plainProgress
 	Certificate, Conflict chain.Bytes
-	Checkpoint, Base      chain.Ref
-	Kept                  Retention
-	Damaged               []uint64 `json:",omitempty"`
 }
 
 // MarshalJSON writes the form that is saved.
@@ -47,7 +58,7 @@ func (p Progress) MarshalJSON() ([]byte, error) {
 		}
 		return c.Encode()
 	}
-	return json.Marshal(savedProgress{p.Final, encode(p.Certificate), encode(p.Conflict), p.Checkpoint, p.Base, p.Kept, p.Damaged})
+	return json.Marshal(savedProgress{plainProgress(p), encode(p.Certificate), encode(p.Conflict)})
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
@@ -60,6 +71,7 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 		}
 		return c
 	}
-	*p = Progress{saved.Final, decode(saved.Certificate), decode(saved.Conflict), saved.Checkpoint, saved.Base, saved.Kept, saved.Damaged}
+	*p = Progress(saved.plainProgress)
+	p.Certificate, p.Conflict = decode(saved.Certificate), decode(saved.Conflict)
 	return err
 }

@@ -19,6 +19,7 @@ const (
 // summary describes a sealed segment.
 type summary struct {
 	Segment   segment
+	Bytes     uint32 // that are durable, and that the index may refer to
 	Low, High uint64 // the heights of its records
 	// Due is the height that pruning must pass before the segment is retired, or
 	// zero if it holds nothing that can be pruned.
@@ -28,6 +29,7 @@ type summary struct {
 // tally sums up a segment as it is written.
 type tally struct {
 	low, high uint64
+	end       uint32
 	payloads  []weight
 }
 
@@ -35,6 +37,7 @@ type weight struct{ height, bytes uint64 }
 
 func (t *tally) add(records []record) {
 	for _, r := range records {
+		t.end = r.place.end()
 		if r.kind == kindCommit {
 			continue
 		}
@@ -50,7 +53,7 @@ func (t *tally) add(records []record) {
 }
 
 func (t *tally) summary(seg segment) summary {
-	m := summary{Segment: seg, Low: t.low, High: t.high}
+	m := summary{Segment: seg, Bytes: t.end, Low: t.low, High: t.high}
 	slices.SortFunc(t.payloads, func(a, b weight) int { return cmp.Compare(a.height, b.height) })
 	var total, bulk uint64
 	for _, w := range t.payloads {
@@ -70,6 +73,9 @@ func (t *tally) summary(seg segment) summary {
 // is expected.
 func (s *Store) Tidy(keep Retention) error {
 	return s.write(func() error {
+		if err := s.leaveDamagedFiles(); err != nil {
+			return err
+		}
 		due := s.due(keep)
 		if s.active.size < s.segmentBytes && len(due) < maxRetired {
 			return nil
@@ -104,14 +110,14 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 			return nil
 		}
 		slot, err := s.index.slot(r.height, r.id)
-		if err != nil || r.kind == kindInvalid && !slot.invalid || r.kind != kindInvalid && slot.places[r.kind] != r.place {
+		if err != nil || !slot.restsOn(r) {
 			return err
 		}
 		if r.kind.isPayload() && !keep.Keeps(r.height) {
 			_, err := s.index.forget(&r)
 			return err
 		}
-		switch r.data, err = s.logs.data(r.place); {
+		switch r.data, err = s.logs.data(r); {
 		case errors.Is(err, ErrDamaged):
 			return nil // whoever reads it next will find it gone
 		case r.kind.isPayload() && !keep.Slice.Has(r.height):
@@ -130,6 +136,21 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 	return err
 }
 
+// restsOn reports whether a slot would differ if it were built without a record.
+func (s *slot) restsOn(r record) bool {
+	switch r.kind {
+	case kindInvalid, kindFinal:
+		return s.marks.Has(r.kind.part())
+	case kindPardon:
+		return !s.marks.Has(Invalid)
+	}
+	return s.places[r.kind] == r.place
+}
+
+// keptExtent is how much of a file of kept records the index has taken in, and
+// how much of that it may refer to.
+type keptExtent struct{ Scanned, Needed uint32 }
+
 func (s *Store) appendKept(records []record) (err error) {
 	if s.kept == nil || s.kept.size >= s.segmentBytes {
 		if s.kept != nil {
@@ -144,5 +165,6 @@ func (s *Store) appendKept(records []record) (err error) {
 	if err := s.kept.write(records); err != nil {
 		return err
 	}
+	s.keptFiles[s.kept.segment] = keptExtent{s.kept.size, s.kept.size}
 	return s.index.note(records)
 }

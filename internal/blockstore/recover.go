@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,15 +17,15 @@ const manifestName = "MANIFEST"
 // manifest is a checkpoint: the index on disk covers every segment below Next.
 type manifest struct {
 	Next     segment
+	Active   bool // Next had been created
 	Sealed   []summary
-	Pages    []uint64
+	Kept     map[segment]keptExtent
+	Pages    map[uint64]uint64 // the generation of each
 	Progress Progress
 }
 
-// checkpoint seals the active segment and saves the index, leaving out the
-// retired segments, which it then deletes.
-func (s *Store) checkpoint(retired []segment) error {
-	sealed := slices.DeleteFunc(slices.Clone(*s.sealed.Load()), func(m summary) bool { return slices.Contains(retired, m.Segment) })
+// seal ends the active segment.
+func (s *Store) seal() error {
 	active := s.active
 	if active.size > 0 {
 		// A last batch that holds only the progress shows that those before it
@@ -31,19 +33,28 @@ func (s *Store) checkpoint(retired []segment) error {
 		if err := s.append(nil, s.progress.Load()); err != nil {
 			return err
 		}
-		sealed = append(sealed, s.tally.summary(active.segment))
+		sealed := append(slices.Clip(*s.sealed.Load()), s.tally.summary(active.segment))
+		s.sealed.Store(&sealed)
 	} else {
-		retired = append(retired, active.segment)
+		s.unused = append(s.unused, active.segment)
 	}
 	s.active = nil
-	if err := active.file.Close(); err != nil {
-		return err
-	}
-	pages, err := s.index.flush()
+	return active.file.Close()
+}
+
+// checkpoint saves the index, leaving out the retired segments, which it then
+// deletes. The active segment, if there is one, must be empty.
+func (s *Store) checkpoint(retired []segment) error {
+	sealed := slices.DeleteFunc(slices.Clone(*s.sealed.Load()), func(m summary) bool { return slices.Contains(retired, m.Segment) })
+	pages, err := s.index.flush(s.last)
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(manifest{s.last + 1, sealed, pages, s.Progress()})
+	m := manifest{Next: s.last + 1, Sealed: sealed, Kept: s.keptFiles, Pages: pages, Progress: s.Progress()}
+	if s.active != nil {
+		m.Next, m.Active = s.active.segment, true
+	}
+	data, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
@@ -52,6 +63,7 @@ func (s *Store) checkpoint(retired []segment) error {
 		return err
 	}
 	s.sealed.Store(&sealed)
+	retired, s.unused = append(retired, s.unused...), nil
 	for _, seg := range retired {
 		if err := s.logs.remove(seg); err != nil {
 			return err
@@ -69,9 +81,9 @@ func inOrder(steps ...func() error) error {
 	return nil
 }
 
-// roll is checkpoint, and then a new active segment.
+// roll starts a new active segment, and makes a checkpoint of all before it.
 func (s *Store) roll(retired []segment) error {
-	return inOrder(func() error { return s.checkpoint(retired) }, s.startSegment)
+	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) })
 }
 
 func (s *Store) startSegment() (err error) {
@@ -84,29 +96,36 @@ func (s *Store) startSegment() (err error) {
 // recover brings the index up to date with the log. It never writes to an old
 // segment, so a power cut during recovery leaves everything as it was.
 func (s *Store) recover(genesis chain.Hash) error {
-	d := s.logs.dir
-	names, err := d.fs.List(d.path)
+	names, err := s.logs.fs.List(s.logs.path)
 	if err != nil {
 		return err
 	}
-	if s.logs.salt, err = d.identify(genesis, names); err != nil {
+	segments := segmentsIn(names)
+	identity, err := s.identify(genesis, segments)
+	if err != nil {
 		return err
 	}
+	s.logs.identity, s.logs.salt, s.index.salt = identity.encode(), identity.salt, identity.salt
 	m, err := s.readManifest(names)
 	if err != nil {
 		return err
 	}
-	s.index.numbers, s.last = m.Pages, max(m.Next, 1)-1
-	s.progress.Store(&m.Progress)
-	s.sealed.Store(&m.Sealed)
-	var doubtful []record
-	replayed := false
-	for _, seg := range segmentsIn(names) {
+	s.adopt(m)
+	if m.Active && !slices.Contains(segments, m.Next) {
+		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
+	}
+	for _, seg := range segments {
 		s.last = max(s.last, seg&^keptBit)
+	}
+	var doubtful []record
+	replayed := m.Next == 0
+	for _, seg := range segments {
 		_, sealed := slices.BinarySearchFunc(m.Sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
-		switch kept := seg&keptBit != 0; {
-		case kept && m.Next > 0 || sealed:
-		case !kept && seg < m.Next:
+		switch {
+		case sealed:
+		case seg&keptBit != 0:
+			err = s.replayKept(seg, segments)
+		case seg < m.Next:
 			err = s.logs.remove(seg) // retired just before a crash
 		default:
 			replayed = true
@@ -116,13 +135,38 @@ func (s *Store) recover(genesis chain.Hash) error {
 			return err
 		}
 	}
-	if err := s.startSegment(); err != nil || !replayed && m.Next > 0 {
+	lost, err := s.forgetLost()
+	if err != nil {
 		return err
 	}
-	if err := s.append(doubtful, s.progress.Load()); err != nil {
+	progress := s.Progress()
+	for _, span := range lost {
+		progress.Gaps = progress.Gaps.With(span.First, span.Last)
+	}
+	if err := s.startSegment(); err != nil {
+		return err
+	}
+	if !replayed && len(lost) == 0 {
+		return s.checkpoint(nil)
+	}
+	if err := s.append(doubtful, &progress); err != nil {
 		return err
 	}
 	return s.roll(nil)
+}
+
+// adopt starts from what a manifest says.
+func (s *Store) adopt(m manifest) {
+	s.index.numbers = slices.Sorted(maps.Keys(m.Pages))
+	s.index.generations, s.keptFiles = map[uint64]uint64{}, map[segment]keptExtent{}
+	maps.Copy(s.index.generations, m.Pages)
+	maps.Copy(s.keptFiles, m.Kept)
+	s.last = m.Next
+	if !m.Active && m.Next > 0 {
+		s.last--
+	}
+	s.progress.Store(&m.Progress)
+	s.sealed.Store(&m.Sealed)
 }
 
 // readManifest returns the zero manifest if the whole log must be replayed.
@@ -151,6 +195,36 @@ func segmentsIn(names []string) (segments []segment) {
 	return segments
 }
 
+// replayKept takes in the kept records that the manifest does not cover. After a
+// crash they may not be durable, but their source is still there and is preferred.
+// If the source is gone, it is the manifest that is stale or lost.
+func (s *Store) replayKept(seg segment, present []segment) error {
+	extent := s.keptFiles[seg]
+	size, err := s.logs.size(seg)
+	if err != nil || size <= extent.Scanned {
+		return err
+	}
+	err = s.logs.scan(seg, func(r record, _ bool) error {
+		if r.place.offset < extent.Scanned || r.place.end() > size {
+			return nil
+		}
+		if r.kind < kindInvalid {
+			slot, err := s.index.slot(r.height, r.id)
+			if source := slot.places[r.kind].segment; err != nil || source != seg && slices.Contains(present, source) {
+				return err
+			}
+			extent.Needed = r.place.end()
+		}
+		return s.index.note([]record{r})
+	})
+	if err != nil {
+		return err
+	}
+	s.keptFiles[seg] = keptExtent{size, extent.Needed}
+	_, err = s.index.flush(s.last + 1) // so that a replay of everything needs little memory
+	return err
+}
+
 // replay takes in a segment that the index does not cover.
 //
 // Only its last batch can be torn. That batch may also be readable but not
@@ -175,12 +249,9 @@ func (s *Store) replay(seg segment, doubtful []record) ([]record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if seg&keptBit != 0 {
-		return doubtful, s.index.note(batch) // its source was deleted only once it was durable
-	}
 	sealed := append(*s.sealed.Load(), count.summary(seg))
 	s.sealed.Store(&sealed)
-	if _, err := s.index.flush(); err != nil { // so that a replay of everything needs little memory
+	if _, err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
 		return nil, err
 	}
 	return s.salvage(batch, torn, doubtful)
@@ -190,12 +261,12 @@ func (s *Store) salvage(batch []record, torn bool, doubtful []record) ([]record,
 	var discards []record
 	for _, r := range batch {
 		var err error
-		switch r.data, err = s.logs.data(r.place); {
+		switch r.data, err = s.logs.data(r); {
 		case errors.Is(err, ErrDamaged):
 			torn = true
 		case err != nil:
 			return nil, err
-		case r.kind == kindDiscard:
+		case r.kind == kindDiscard || r.kind == kindPardon:
 			discards = append(discards, r)
 		case r.kind != kindCommit:
 			doubtful = append(doubtful, r)
@@ -210,7 +281,7 @@ func (s *Store) readProgress(commit record) error {
 	if commit.place.length == 0 {
 		return nil
 	}
-	data, err := s.logs.data(commit.place)
+	data, err := s.logs.data(commit)
 	if errors.Is(err, ErrDamaged) {
 		s.report(err)
 		return nil

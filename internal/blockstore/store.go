@@ -9,7 +9,10 @@
 // that is still needed.
 //
 // Damaged bytes are never returned. The record is forgotten instead, so that it
-// can be fetched and saved again. After a write fails nothing more is written.
+// can be fetched and saved again. Every record stays true whatever else is lost,
+// and the manifest says how long each segment and how new each page of the index
+// must be. So a lost, short, stale or misplaced file costs only what was in it.
+// After a write fails nothing more is written.
 package blockstore
 
 import (
@@ -23,6 +26,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,17 +62,20 @@ type Store struct {
 	progress     atomic.Pointer[Progress]
 	sealed       atomic.Pointer[[]summary] // in order
 	damaged      atomic.Uint64
+	suspects     sync.Map // the segments in which a read has found damage since the last write
 
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
+	keptFiles    map[segment]keptExtent
 	tally        tally // of active
 	last         segment
+	unused       []segment // sealed while empty, and deleted at the next checkpoint
 	failed       error
 }
 
 // Open locks, and creates or recovers, the store in a directory.
 func Open(o Options) (*Store, error) {
-	d := dir{o.FS, o.Dir}
+	d := dir{fs: o.FS, path: o.Dir}
 	if err := d.create(); err != nil {
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
@@ -100,7 +107,7 @@ func (s *Store) Close() error {
 	case errClosed:
 		return nil
 	case nil:
-		err = s.checkpoint(nil)
+		err = inOrder(s.seal, func() error { return s.checkpoint(nil) })
 	}
 	s.failed = errClosed
 	return errors.Join(err, s.release())
@@ -138,11 +145,20 @@ func (s *Store) Commit(b *Batch) error {
 		if p.Parts.Has(Invalid) {
 			add(kindInvalid, nil)
 		}
+		if p.Parts.Has(Final) {
+			add(kindFinal, nil)
+		}
+	}
+	for _, block := range b.Pardons {
+		records = append(records, record{kind: kindPardon, height: block.Height, id: idOf(block.Hash)})
 	}
 	for _, block := range b.Discards {
 		records = append(records, record{kind: kindDiscard, height: block.Height, id: idOf(block.Hash)})
 	}
 	return s.write(func() error {
+		if err := s.leaveDamagedFiles(); err != nil {
+			return err
+		}
 		if s.active.size >= maxSegmentBytes {
 			if err := s.roll(nil); err != nil {
 				return err
@@ -150,6 +166,24 @@ func (s *Store) Commit(b *Batch) error {
 		}
 		return s.append(records, b.Progress)
 	})
+}
+
+// leaveDamagedFiles stops appending to a file in which damage has been found. Its
+// name may now be another file's, and then nothing written to it could be read.
+func (s *Store) leaveDamagedFiles() error {
+	roll := false
+	for seg := range s.suspects.Range {
+		s.suspects.Delete(seg)
+		roll = roll || seg == s.active.segment
+		if s.kept != nil && seg == s.kept.segment {
+			s.kept.file.Close() // already synced
+			s.kept = nil
+		}
+	}
+	if roll {
+		return s.roll(nil)
+	}
+	return nil
 }
 
 // write runs f as the one writer, unless a write has failed before.
@@ -211,7 +245,7 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 		if r.place.segment == 0 {
 			return nil, ErrNotFound
 		}
-		data, err := s.logs.data(r.place)
+		data, err := s.logs.data(r)
 		if !errors.Is(err, ErrDamaged) {
 			return data, err
 		}
@@ -219,15 +253,17 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 		if current, indexErr := s.index.forget(&r); indexErr != nil {
 			return nil, indexErr
 		} else if current {
+			s.suspects.Store(r.place.segment, true)
 			s.report(err)
 			return nil, err
 		}
 	}
 }
 
-// report logs damage, less often the more there is.
+// report logs damage: the first finds all, and then less often the more there are.
 func (s *Store) report(err error) {
-	if n := s.damaged.Add(1); n&(n-1) == 0 {
+	const alwaysLogged = 16
+	if n := s.damaged.Add(1); n <= alwaysLogged || n&(n-1) == 0 {
 		s.log.Error("the block store is damaged; check the disk", "err", err, "times", n)
 	}
 }
@@ -269,14 +305,14 @@ func neighbours(slots []slot) int {
 func (s *Store) appendEntries(entries []Entry, base uint64, slots []slot) ([]Entry, error) {
 	start, end := slots[0].places[kindHeader], slots[len(slots)-1].places[kindHeader].end()
 	b, err := s.logs.readAt(start.segment, start.offset, make([]byte, end-start.offset))
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	for _, slot := range slots {
-		at := slot.places[kindHeader]
-		data, ok := s.logs.parse(b[min(int(at.offset-start.offset), len(b)):], at)
+		r := record{kind: kindHeader, height: base + uint64(slot.offset), id: slot.id, place: slot.places[kindHeader]}
+		data, ok := s.logs.parse(b[min(int(r.place.offset-start.offset), len(b)):], r)
 		if !ok {
-			if data, err = s.read(base+uint64(slot.offset), slot.id, kindHeader); errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
+			if data, err = s.read(r.height, r.id, kindHeader); errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
 				continue
 			} else if err != nil {
 				return nil, err

@@ -270,7 +270,7 @@ func TestADirectoryInUseOrOfAnotherChainOrFormatIsRefused(t *testing.T) {
 	must(t, open(t, fs).Close())
 	line := fmt.Appendf(nil, identityLine, Format+1, chain.Hash{}, 0)
 	must(t, s.logs.replace(identityName, fmt.Appendf(line, " sum %08x\n", checksum(line))))
-	refused(Options{}, "format 2")
+	refused(Options{}, fmt.Sprint("format ", Format+1))
 }
 
 // FuzzRecovery opens a store whose last segment has been overwritten in part.

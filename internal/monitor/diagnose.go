@@ -52,7 +52,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, smallBuffer, unreachable, costlyPeers,
+		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -208,7 +208,8 @@ func lonely(e evidence) (f *api.Finding) {
 }
 
 func stuck(e evidence) *api.Finding {
-	if e.Fetch.Stuck == "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+	onlyGaps := len(e.Chain.Gaps) > 0 && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
+	if e.Fetch.Stuck == "" || onlyGaps || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}
 	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",
@@ -286,8 +287,18 @@ func damage(e evidence) *api.Finding {
 	if e.Chain.Counters.Damaged == 0 {
 		return nil
 	}
-	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have failed their checksums.", e.Chain.Counters.Damaged),
-		"The node fetches them again and never serves them, but the disk may be failing. With the node stopped, `tessel db check --repair` finds any more.")
+	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have been found damaged or lost.", e.Chain.Counters.Damaged),
+		"The node fetches them again and never serves them, but the disk may be failing. It looks for more in the background; with the node stopped, `tessel db check --repair` finds all at once.")
+}
+
+func gaps(e evidence) *api.Finding {
+	missing := e.Chain.Gaps
+	if len(missing) == 0 {
+		return nil
+	}
+	return finding(api.Warning, "history-gap",
+		fmt.Sprintf("Up to %s old blocks are missing, between heights %d and %d.", units.Count(int(missing.Count())), missing[0].First, missing[len(missing)-1].Last),
+		"They were skipped or damaged, and the head does not need them. The node fetches them from any peer that has them; `tessel peers add` can point it at an archive.")
 }
 
 func smallBuffer(e evidence) *api.Finding {

@@ -67,6 +67,9 @@ var ailments = []struct {
 	{"peers-banned", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Bans = make([]peerset.Ban, 3) }},
 	{"costly-peers", func(e *evidence) { e.Peers.LastDrop.At = e.At.Add(-time.Minute) }},
 	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
+	{"history-gap", func(e *evidence) {
+		e.Chain.Gaps, e.Fetch.Stuck = e.Chain.Gaps.With(7, 9), "no peer supplies the blocks at height 7"
+	}},
 	{"no-new-blocks", func(e *evidence) { e.headIs(2 * time.Minute) }},
 	{"no-new-blocks", func(e *evidence) { e.Chain.Mode = stages.Syncing; e.headIs(20 * time.Second) }},
 	{"never-fresh", func(e *evidence) { e.Chain.Mode, e.MaxHeadAge = stages.Syncing, time.Millisecond }},

@@ -26,6 +26,10 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 	// The stages count on the best chain, which in a reorg forks below the head.
 	// The head's own chain is saved all the same.
 	head := c.Head.Height
+	var gaps []api.Span
+	for _, gap := range c.Gaps {
+		gaps = append(gaps, api.Span(gap))
+	}
 	return api.Status{
 		State:     api.State(c.Mode),
 		Reason:    c.Reason,
@@ -34,6 +38,7 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		Finalized: c.Finalized.Ref(),
 		Base:      c.Base,
 		Saved:     api.Saved{Headers: max(c.Saved.Headers, head), Bodies: max(c.Saved.Bodies, head), Diffs: max(c.Saved.Diffs, head)},
+		Gaps:      gaps,
 		Peers:     peers,
 		Addresses: addresses,
 	}

@@ -14,37 +14,36 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// maxListed bounds the damaged heights that are listed, and left for the node to
-// fetch again in one go. A disk with more than this needs replacing.
-const maxListed = 1024
-
 // Report is what a check has found.
 type Report struct {
-	Headers       int      `json:"headers"` // whose signatures passed
-	Blocks        int      `json:"blocks"`  // whose payloads match their headers
-	Keys          int      `json:"keys"`    // that hash to the state root
-	Invalid       int      `json:"invalid"` // blocks that the sequencer got wrong; no fault of the disk's
-	DamagedBlocks int      `json:"damagedBlocks"`
-	Heights       []uint64 `json:"damagedHeights"` // the first of them
-	DamagedState  bool     `json:"damagedState"`
+	Headers       int `json:"headers"`       // whose signatures passed
+	Blocks        int `json:"blocks"`        // whose payloads match their headers
+	Keys          int `json:"keys"`          // that hash to the state root
+	Invalid       int `json:"invalid"`       // blocks that the node has judged invalid
+	DamagedBlocks int `json:"damagedBlocks"` // or missing
+	// Heights covers the damaged blocks. If they are very scattered, it covers some sound ones too.
+	Heights      blockstore.Spans `json:"damagedHeights"`
+	DamagedState bool             `json:"damagedState"`
+
+	verdicts []chain.Ref // the invalid blocks
 }
 
 // Sound reports whether nothing is damaged.
 func (r Report) Sound() bool { return r.DamagedBlocks == 0 && !r.DamagedState }
 
 func (r *Report) damaged(height uint64) {
-	if r.DamagedBlocks++; len(r.Heights) < maxListed {
-		r.Heights = append(r.Heights, height)
-	}
+	r.DamagedBlocks++
+	r.Heights = r.Heights.With(height, height)
 }
 
 // Check reads every header, payload and key, and verifies them as it would a
 // peer's: signatures, links, hashes and the state root.
 func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	p := d.progress()
-	top := max(d.store.Top(), p.Final[0].Last)
+	runs := slices.Concat(p.Earlier, p.Final)
+	top, applied := max(d.store.Top(), p.Final[0].Last), max(p.Applied, d.state.Head().Height)
 	var parent *chain.Header
-	for first := max(p.Final[0].First, 1); first <= top; first += stride {
+	for first := max(runs[0].First, 1); first <= top; first += stride {
 		d.Progress("blocks", first, top)
 		last := min(first+stride-1, top)
 		entries, err := d.store.Entries(first, last)
@@ -53,18 +52,24 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 		}
 		errs := inParallel(entries, func(e blockstore.Entry) error { return d.checkEntry(p, e) })
 		for height := first; height <= last; height++ {
-			final := slices.ContainsFunc(p.Final, func(run blockstore.Run) bool { return run.First <= height && height <= run.Last })
-			var header *chain.Header
-			sound := true
+			var final *chain.Header
+			sound, whole := true, false
 			for ; len(entries) > 0 && entries[0].Header.Height == height; entries, errs = entries[1:], errs[1:] {
-				header, sound = entries[0].Header, sound && errs[0] == nil
-				r.count(entries[0], errs[0])
+				e := entries[0]
+				sound, whole = sound && errs[0] == nil, whole || e.Parts.Has(blockstore.Whole)
+				if e.Parts.Has(blockstore.Final) {
+					final = e.Header
+				}
+				r.count(e, errs[0])
 			}
-			if !sound || final && (header == nil || parent != nil && header.Parent != parent.Hash()) {
-				r.damaged(height)
-			}
-			if parent = header; !final {
+			if slices.ContainsFunc(runs, func(run blockstore.Run) bool { return run.First <= height && height <= run.Last }) {
+				sound = sound && final != nil && (parent == nil || final.Parent == parent.Hash())
+				parent = final
+			} else {
 				parent = nil
+			}
+			if !sound || !whole && height <= applied && isPromised(p, height) {
+				r.damaged(height)
 			}
 		}
 	}
@@ -84,12 +89,17 @@ func (r *Report) count(e blockstore.Entry, err error) {
 	}
 	if e.Parts.Has(blockstore.Invalid) {
 		r.Invalid++
+		r.verdicts = append(r.verdicts, e.Header.Ref())
 	}
+}
+
+func isPromised(p blockstore.Progress, height uint64) bool {
+	return height > p.Start && p.Kept.Keeps(height)
 }
 
 func (d *Data) checkEntry(p blockstore.Progress, e blockstore.Entry) error {
 	h := e.Header
-	if h.Height > p.Base.Height && h.Height <= min(p.Final[0].Last, d.state.Head().Height) && p.Kept.Keeps(h.Height) {
+	if e.Parts.Has(blockstore.Final) && h.Height <= max(p.Applied, d.state.Head().Height) && isPromised(p, h.Height) {
 		e.Parts |= blockstore.Payload // promised, so it must be there
 	}
 	if e.Parts.Has(blockstore.Body) {
@@ -107,6 +117,9 @@ func (d *Data) checkEntry(p blockstore.Progress, e blockstore.Entry) error {
 
 // checkState hashes the whole state, and counts its keys.
 func (d *Data) checkState(ctx context.Context) (keys int, err error) {
+	if err := errors.Join(d.state.DamageAtOpen(), d.state.Store().Scrub(ctx)); err != nil {
+		return 0, err
+	}
 	if _, importing := d.state.Importing(); importing {
 		return 0, nil
 	}
@@ -142,7 +155,8 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 
 // Repair has the node mend what a check has found, when it next runs. It will
 // fetch damaged blocks again, and build a damaged state from its own blocks or,
-// if it has pruned them, from its peers' state.
+// if it has pruned them, from its peers' state. It will also judge again the
+// blocks that it has found invalid, in case damage was the cause.
 func (d *Data) Repair(r Report) error {
 	if r.DamagedState {
 		if err := d.state.Reset(); err != nil {
@@ -150,8 +164,10 @@ func (d *Data) Repair(r Report) error {
 		}
 	}
 	p := d.progress()
-	p.Damaged = r.Heights
-	return d.store.Commit(&blockstore.Batch{Progress: &p})
+	for _, span := range r.Heights {
+		p.Gaps = p.Gaps.With(span.First, span.Last)
+	}
+	return d.store.Commit(&blockstore.Batch{Pardons: r.verdicts, Progress: &p})
 }
 
 // inParallel calls check for every item, on all cores.

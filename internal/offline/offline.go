@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,7 @@ type Options struct {
 	FS                  vfs.FS
 	BlocksDir, StateDir string
 	Genesis             *chain.Genesis
+	Log                 *slog.Logger // hears which files are damaged; may be nil
 	// Progress, if set, hears now and then how far a long step has come.
 	Progress func(step string, done, total uint64)
 }
@@ -41,11 +43,11 @@ func Open(o Options) (*Data, error) {
 		o.Progress = func(string, uint64, uint64) {}
 	}
 	genesis := o.Genesis.Block().Header.Ref()
-	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash})
+	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
 	if err != nil {
 		return nil, err
 	}
-	tree, err := stages.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis})
+	tree, err := stages.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -125,6 +127,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		p.Certificate = nil
 	}
 	p.Final, p.Conflict, p.Kept.From = []blockstore.Run{run}, nil, min(p.Kept.From, height+1)
+	p.Applied = min(p.Applied, height)
 	// From the top down, and the progress last: headers that are final need not
 	// fit in memory, but any others that a node finds must.
 	for top := d.store.Top(); top > height && ctx.Err() == nil; top -= min(stride, top-height) {
@@ -153,13 +156,14 @@ func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
 		return d.Genesis.Block().Header, nil
 	}
 	entries, err := d.store.Entries(height, height)
-	if err == nil && len(entries) != 1 {
-		err = fmt.Errorf("header %d is damaged; run `tessel db check --repair`", height)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return entries[0].Header, nil
+	i := slices.IndexFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Final) })
+	if i < 0 {
+		return nil, fmt.Errorf("header %d is damaged; run `tessel db check --repair`", height)
+	}
+	return entries[i].Header, nil
 }
 
 // run starts the node's own stages, as they were last configured, and lets them

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -33,13 +34,15 @@ func open(t testing.TB, fs vfs.FS) *Data {
 }
 
 // synced is the data of a node at block 50, with finality at 40, and its export.
-func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) {
+func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) { return syncedTo(t, 50) }
+
+func syncedTo(t testing.TB, height int) (d *Data, head chain.Ref, file []byte) {
 	d = open(t, vfs.NewMem())
 	r, err := d.run(t.Context())
 	must(t, err)
 	parent, state := network.Genesis.Block().Header, map[string][]byte{}
-	for i := range 50 {
-		write := chain.Write{Key: fmt.Append(nil, "key", i), Value: fmt.Append(nil, "value", i, ".")}
+	for i := range height {
+		write := chain.Write{Key: fmt.Append(nil, "key", i%50), Value: fmt.Append(nil, "value", i, ".")}
 		state[string(write.Key)] = write.Value
 		diff := chain.NewDiff([]chain.Write{write})
 		draft := seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), Uncoded: true}
@@ -47,7 +50,7 @@ func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) {
 		must(t, err)
 		_, err = r.OfferBlock(b.Block)
 		must(t, err)
-		if parent = b.Header; parent.Height == 40 {
+		if parent = b.Header; parent.Height == uint64(height)-10 {
 			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), parent.Ref(), network.FinalityKey))
 		}
 		must(t, r.settle(t.Context()))
@@ -119,7 +122,7 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 	}
 	d = open(t, fs)
 	report, err := d.Check(t.Context())
-	if err != nil || !slices.Equal(report.Heights, []uint64{7}) || !report.DamagedState {
+	if err != nil || !slices.Equal(report.Heights, blockstore.Spans{{First: 7, Last: 7}}) || !report.DamagedState {
 		t.Fatalf("%+v, %v", report, err)
 	}
 	report.DamagedState = false // first the blocks alone, which nothing else would read
@@ -132,6 +135,61 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 	wantImport(t, d, file, 50, "")
 	if report, _ = d.Check(t.Context()); !report.Sound() || report.Keys != 50 {
 		t.Fatalf("%+v", report)
+	}
+}
+
+func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
+	const height = 1500
+	d, _, _ := syncedTo(t, height)
+	must(t, d.Close())
+	fs := d.FS.(*vfs.MemFS)
+	names, _ := fs.List("blocks")
+	for _, name := range names {
+		data, _ := fs.UnsafeGetFileDataBuffer("blocks/" + name)
+		copy(data, bytes.ReplaceAll(data, []byte("value"), []byte("VALUE")))
+	}
+	d = open(t, fs)
+	report, err := d.Check(t.Context())
+	must(t, err)
+	must(t, d.Repair(report))
+	r, err := d.run(t.Context())
+	must(t, err)
+	for fed := true; fed; {
+		needs := slices.Collect(r.MissingPayloads())
+		for _, need := range needs {
+			i := need.Header.Height - 1
+			diff := chain.NewDiff([]chain.Write{{Key: fmt.Append(nil, "key", i%50), Value: fmt.Append(nil, "value", i, ".")}})
+			_, err := r.OfferPayload(need.Header, nil, diff)
+			must(t, err)
+		}
+		must(t, r.settle(t.Context()))
+		fed = len(needs) > 0
+	}
+	if report, err = d.Check(t.Context()); err != nil || !report.Sound() || report.Blocks != height {
+		t.Fatalf("%d blocks are still damaged: %v", report.DamagedBlocks, err)
+	}
+}
+
+func TestRepairHasAVerdictReachedAgain(t *testing.T) {
+	from, head, file := synced(t)
+	d := open(t, vfs.NewMem())
+	wantImport(t, d, export(t, from, 1, 44), 44, "")
+	entries, err := from.store.Entries(45, 45)
+	must(t, err)
+	must(t, d.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: entries[0].Header, Parts: blockstore.Header | blockstore.Invalid}}}))
+	wantImport(t, d, file, 44, "it is invalid")
+	report, err := d.Check(t.Context())
+	must(t, err)
+	must(t, d.Repair(report))
+	wantImport(t, d, file, head.Height, "")
+}
+
+func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
+	d, _, _ := synced(t)
+	must(t, d.Close())
+	must(t, d.FS.Remove("state/checkpoint"))
+	if report, err := open(t, d.FS).Check(t.Context()); err != nil || !report.DamagedState {
+		t.Fatalf("%+v, %v", report, err)
 	}
 }
 

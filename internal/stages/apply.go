@@ -235,7 +235,9 @@ func (s *Stages) moveHead() bool {
 	s.applier.warm = slices.DeleteFunc(s.applier.warm, func(l loose) bool {
 		return l.node.Height <= s.head.Height && (l.node.Dead() || l.node.Notes.saved.Has(blockstore.Whole))
 	})
-	s.tellHead(change)
+	if s.footing.former == nil {
+		s.tellHead(change)
+	}
 	return true
 }
 
@@ -249,12 +251,12 @@ func (s *Stages) tellHead(change HeadChange) {
 
 // settle moves the root up to the highest block that is final and applied.
 func (s *Stages) settle() {
-	s.forgetLost()
 	root := s.tree.Root()
 	if height := min(s.durable.Final[0].Last, s.head.Height, s.at.Height); height > root.Height {
 		if n := s.tree.Ancestor(s.head, height); n.Ready() {
 			s.tree.Advance(n)
 			s.recent = s.recent[height-root.Height:]
+			s.progress.Applied = max(s.progress.Applied, height)
 		}
 	}
 	s.retain()

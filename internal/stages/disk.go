@@ -18,14 +18,18 @@ type OnDisk struct {
 	damage  error                       // for which OpenState emptied the state
 
 	// swap is held for reading while a view is open, so that its files stay open.
-	swap   sync.RWMutex
-	closed bool
+	swap     sync.RWMutex
+	closed   bool
+	incoming bool // the store in use is the one in incomingDir
 }
 
 // OpenState opens the state. One that is corrupt is reported and emptied, and
 // the stages then build it again.
 func OpenState(o state.Options) (*OnDisk, error) {
 	d := &OnDisk{options: o, closed: true}
+	if err := d.resumePromotion(); err != nil {
+		return d, err
+	}
 	err := d.open()
 	if !errors.Is(err, state.ErrCorrupt) {
 		return d, err
@@ -34,11 +38,11 @@ func OpenState(o state.Options) (*OnDisk, error) {
 		o.Log.Error("the state on disk is damaged and will be built again; check the disk", "err", err)
 	}
 	d.damage = err
-	return d, d.Reset()
+	return d, d.reset()
 }
 
 func (d *OnDisk) open() error {
-	store, err := state.Open(d.options)
+	store, err := state.Open(d.current())
 	if err != nil {
 		return err
 	}
@@ -47,21 +51,27 @@ func (d *OnDisk) open() error {
 	return nil
 }
 
-// DamageAtOpen is why OpenState emptied the state, or nil if it did not.
+// DamageAtOpen is why OpenState emptied the state, or nil if it did not or if
+// the state has been Reset since.
 func (d *OnDisk) DamageAtOpen() error { return d.damage }
 
-// Store is the store in use, until the next Reset.
+// Store is the store in use, until the next Reset or snapshot.
 func (d *OnDisk) Store() *state.Store { return d.store.Load() }
 
 // Reset implements State.
 func (d *OnDisk) Reset() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
+	d.damage = nil
+	return d.reset()
+}
+
+func (d *OnDisk) reset() error {
 	if !d.closed {
 		d.closed = true
 		_ = d.Store().Close() // whatever it could not write is about to be removed
 	}
-	if err := state.Reset(d.options.FS, d.options.Dir); err != nil {
+	if err := state.Reset(d.options.FS, d.current().Dir); err != nil {
 		return err
 	}
 	return d.open()
@@ -114,9 +124,6 @@ func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
 // Unwind implements State.
 func (d *OnDisk) Unwind(height uint64) error { return d.Store().Unwind(height) }
 
-// Import implements State.
-func (d *OnDisk) Import(chunks ...*proof.Chunk) error { return d.Store().Import(chunks...) }
-
 // Apply implements State.
 func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
 	return d.Store().Apply(ctx, blocks)
@@ -128,11 +135,6 @@ func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Specula
 // ApplySpilled implements State.
 func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {
 	return d.Store().ApplySpilled(ctx, blocks, last, progress)
-}
-
-// FinishImport implements State.
-func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error {
-	return d.Store().FinishImport(ctx, blocks, base, root)
 }
 
 // Stats reports the state's sizes.

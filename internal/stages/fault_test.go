@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -35,8 +36,11 @@ func (s story) tell(n *node, from int) {
 }
 
 func flush(n *node) {
-	if n.fatal == nil {
-		n.fatal = n.state.Flush()
+	if n.fatal != nil {
+		return
+	}
+	if err := n.state.Flush(); !n.damaged || !errors.Is(err, state.ErrCorrupt) { // the stages will find that for themselves
+		n.fatal = err
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 // does. So each certificate starts a run of final headers, which grows downwards
 // until it meets the run below. The first run holds the starting point.
 //
-// A final header has no rivals, so it can be found on disk by its height alone,
-// and need not stay in memory. That is what bounds memory over any history.
+// A final header is marked so on disk, where it can then be found by its height
+// alone, and need not stay in memory. That is what bounds memory over any history.
 
 const (
 	// maxRuns bounds the certificates that wait for their headers. Leaving one
@@ -139,6 +139,11 @@ func (s *Stages) haltOnInvalid(n *node) {
 	s.haltWith(fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", n.Ref()))
 }
 
+func (s *Stages) haltOnContradiction(below, above blockstore.Run) {
+	s.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
+		below.Last, below.Hash.Short(), above.Parent.Short()))
+}
+
 func (s *Stages) haltWith(reason string) {
 	if s.halt == "" {
 		s.halt = reason
@@ -156,8 +161,7 @@ func (s *Stages) link() {
 		switch {
 		case run.First-1 > below.Last:
 		case run.Parent != below.Hash:
-			s.haltWith(fmt.Sprintf("finality contradicts itself at height %d, where both %s and %s are final; check --checkpoint, and the parent chain",
-				below.Last, below.Hash.Short(), run.Parent.Short()))
+			s.haltOnContradiction(*below, *run)
 		default:
 			below.Last, below.Hash = run.Last, run.Hash
 			s.progress.Final = slices.Delete(s.progress.Final, i, i+1)
@@ -182,6 +186,9 @@ func (s *Stages) descend(run *blockstore.Run) bool {
 	}
 	if n.Notes.final = true; n.Dead() {
 		s.haltOnInvalid(n)
+	}
+	if !n.Notes.held.Has(blockstore.Final) {
+		s.put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Final})
 	}
 	if n.Height > s.horizon() {
 		s.finality.leaving = append(s.finality.leaving, n)
@@ -287,45 +294,4 @@ func (s *Stages) loadFinal() {
 			}
 		}
 	})
-}
-
-// readFinal reads the headers from first to last in a saved run. If any is lost
-// it fails with a *lostHeaders.
-func readFinal(store Store, run blockstore.Run, first, last uint64) ([]blockstore.Entry, error) {
-	entries, want, err := readToAnchor(store, run, first, last)
-	if err != nil {
-		return nil, err
-	}
-	line := make([]blockstore.Entry, last-first+1)
-	for i := len(entries) - 1; want.Height >= first; i-- {
-		if i < 0 || entries[i].Header.Height < want.Height {
-			gap := Gap{Tip: want, First: first, Last: want.Height}
-			if i >= 0 {
-				gap.First = entries[i].Header.Height + 1
-			}
-			return nil, &lostHeaders{gap}
-		}
-		if h := entries[i].Header; h.Ref() == want {
-			if h.Height <= last {
-				line[h.Height-first] = entries[i]
-			}
-			want = parentOf(h)
-		}
-	}
-	return line, nil
-}
-
-// readToAnchor reads from first up to a block at or above last whose hash is
-// beyond doubt. Unless the disk is damaged, that is the one at last.
-func readToAnchor(store Store, run blockstore.Run, first, last uint64) ([]blockstore.Entry, chain.Ref, error) {
-	entries, err := store.Entries(first, last)
-	for step := uint64(1); err == nil && last < run.Last; step *= 2 {
-		if n := len(entries); n > 0 && entries[n-1].Header.Height == last && (n == 1 || entries[n-2].Header.Height < last) {
-			return entries, entries[n-1].Header.Ref(), nil
-		}
-		var more []blockstore.Entry
-		more, err = store.Entries(last+1, min(last+step, run.Last))
-		entries, last = append(slices.Clip(entries), more...), min(last+step, run.Last)
-	}
-	return entries, chain.Ref{Height: run.Last, Hash: run.Hash}, err
 }

@@ -1,40 +1,24 @@
 package stages
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/state"
 )
 
-// maxMends bounds the lost payloads that are being fetched again. Any others are
-// found again when they are next read.
-const maxMends = 64
-
-// mending is the saved data that has been found damaged, and is wanted again.
+// mending is the final headers that have been found lost, and without which the
+// head cannot move. Losses up to the head can wait, and go to the repairer.
 type mending struct {
-	headers    *Gap // final ones; one gap at a time
-	payloads   []lostPayload
-	unsaved    int // replacements, for blocks outside the tree, that are being saved
-	revisiting bool
+	headers *Gap // one gap at a time
+	unsaved int  // records of blocks outside the tree that are being saved
 }
 
 // busy reports whether reading final headers from disk would fail again.
 func (m *mending) busy() bool { return m.headers != nil || m.unsaved > 0 }
-
-func (m *mending) parts(block chain.Ref) blockstore.Parts {
-	for _, lost := range m.payloads {
-		if lost.header.Ref() == block {
-			return lost.parts
-		}
-	}
-	return 0
-}
 
 // lostHeaders is final headers that should be on disk and are not.
 type lostHeaders struct{ gap Gap }
@@ -90,9 +74,13 @@ func (s *Stages) survive(err error) bool {
 		s.loseHeaders(headers)
 	case errors.As(err, &payload):
 		s.losePayload(*payload)
-	case errors.Is(err, state.ErrCorrupt):
+	case errors.Is(err, state.ErrCorrupt), errors.Is(err, state.ErrNotRetained):
+		// The state forgets only what is final, so the second means lost certificates.
 		s.damaged(err)
-		s.footing.found, s.footing.reset, s.footing.former = false, true, cmp.Or(s.footing.former, s.head.Header)
+		if s.footing.found {
+			s.footing.former = s.formerChain()
+		}
+		s.footing.found, s.footing.reset = false, true
 	default:
 		s.fail(err)
 	}
@@ -105,79 +93,90 @@ func (s *Stages) damaged(err error) {
 }
 
 func (s *Stages) loseHeaders(lost *lostHeaders) {
-	if s.mending.busy() {
-		return
+	gap := lost.gap
+	switch {
+	case s.footing.found && gap.Last <= s.tree.Root().Height:
+		if !s.progress.Gaps.Has(gap.Last) {
+			s.damaged(lost)
+			s.addGap(gap.First, gap.Last)
+		}
+	case !s.mending.busy():
+		if gap.Tip != s.config.Checkpoint {
+			s.damaged(lost)
+		}
+		s.mending.headers, s.wanting.gapsKnown = &gap, false
 	}
-	if lost.gap.Tip != s.config.Checkpoint {
-		s.damaged(lost)
-	}
-	s.mending.headers, s.wanting.gapsKnown = &lost.gap, false
 }
 
+// losePayload has a payload fetched again: as any missing one if it has yet to be
+// applied, and otherwise by the repairer.
 func (s *Stages) losePayload(lost lostPayload) {
 	h := lost.header
-	if n := s.tree.Get(h.Ref()); n != nil && n != s.tree.Root() {
-		if lost.parts &= n.Notes.saved; lost.parts == 0 || n.Dead() {
+	n := s.tree.Get(h.Ref())
+	switch {
+	case n == nil && h.Height > s.tree.Root().Height:
+		return
+	case n != nil && n != s.tree.Root():
+		if n.Dead() || !s.noteLoss(lost) {
 			return
 		}
-		n.Notes.held, n.Notes.saved = n.Notes.held&^lost.parts, n.Notes.saved&^lost.parts
 		if s.tree.Ancestor(s.at, n.Height) != n {
 			s.damaged(&lost)
 			s.tree.SetWhole(n, false)
 			s.saver.savedUpTo.bodies, s.saver.savedUpTo.diffs = nil, nil
 			return
 		}
-	} else if h.Height > s.tree.Root().Height || !s.promised(h.Height) {
-		return
 	}
-	if s.mending.parts(h.Ref()) == 0 && len(s.mending.payloads) < maxMends {
+	if s.promised(h.Height) && !s.progress.Gaps.Has(h.Height) {
 		s.damaged(&lost)
-		s.mending.payloads = append(s.mending.payloads, lost)
+		s.addGap(h.Height, h.Height)
 	}
 }
 
-// forgetLost stops wanting the lost payloads that would not be kept anyway.
-func (s *Stages) forgetLost() {
-	s.mending.payloads = slices.DeleteFunc(s.mending.payloads, func(lost lostPayload) bool {
-		n := s.tree.Get(lost.header.Ref())
-		return n != nil && n.Dead() || !s.promised(lost.header.Height)
-	})
+// noteLoss takes parts out of a block's notes, and reports whether they were there.
+func (s *Stages) noteLoss(lost lostPayload) bool {
+	n := s.tree.Get(lost.header.Ref())
+	if n == nil || n == s.tree.Root() {
+		return false
+	}
+	parts := lost.parts & n.Notes.saved
+	n.Notes.held &^= parts
+	n.Notes.saved &^= parts
+	return parts != 0
 }
 
-// promised reports whether the payload at a final height should be on disk.
+// promised reports whether the payload at a height up to the head should be on disk.
 func (s *Stages) promised(height uint64) bool {
-	return s.footing.found && height > s.progress.Base.Height && s.progress.Kept.Keeps(height)
+	return s.footing.found && height > s.progress.Start && s.progress.Kept.Keeps(height)
 }
 
 // mendHeaders saves again those of the headers that were lost, and counts them.
-func (s *Stages) mendHeaders(headers []*chain.Header) (count int) {
-	for _, h := range slices.Backward(headers) {
-		if gap := s.mending.headers; gap != nil && h.Ref() == gap.Tip {
-			s.put(nil, blockstore.Put{Header: h, Parts: blockstore.Header})
-			s.mending.unsaved++
-			count++
-			if gap.Tip, gap.Last = parentOf(h), h.Height-1; gap.Last < gap.First {
-				s.mending.headers = nil
-			}
-		}
+func (s *Stages) mendHeaders(headers []*chain.Header) int {
+	var urgent, old int
+	s.mending.headers, urgent = s.fill(s.mending.headers, headers)
+	s.repairer.headers, old = s.fill(s.repairer.headers, headers)
+	if old > 0 {
+		s.awaitCommit()
+		s.awaitPeers()
 	}
-	return count
+	return urgent + old
 }
 
-// mendPayload reports whether a put replaces something lost.
-func (s *Stages) mendPayload(put blockstore.Put) bool {
-	m := &s.mending
-	i := slices.IndexFunc(m.payloads, func(lost lostPayload) bool { return lost.header.Ref() == put.Header.Ref() })
-	if i < 0 {
-		return false
+// fill saves the headers that belong at the top of a gap in the final chain, and
+// returns what is left of it, or nil.
+func (s *Stages) fill(gap *Gap, headers []*chain.Header) (_ *Gap, count int) {
+	for _, h := range slices.Backward(headers) {
+		if gap == nil || h.Ref() != gap.Tip {
+			continue
+		}
+		s.put(nil, blockstore.Put{Header: h, Parts: blockstore.Header | blockstore.Final})
+		count++
+		gap.Tip, gap.Last = parentOf(h), h.Height-1
+		if gap.Last < gap.First {
+			gap = nil
+		}
 	}
-	if m.payloads[i].parts &^= put.Parts; m.payloads[i].parts == 0 {
-		m.payloads = slices.Delete(m.payloads, i, i+1)
-	}
-	if s.tree.Get(put.Header.Ref()) == nil {
-		m.unsaved++
-	}
-	return true
+	return gap, count
 }
 
 // hearOfDamage takes up what the View's readers have found.
@@ -185,30 +184,4 @@ func (s *Stages) hearOfDamage() {
 	if err := s.view.damage.Swap(nil); err != nil && s.footing.found {
 		s.survive(*err)
 	}
-}
-
-// revisit reads the blocks that an offline check has found damaged, one at a
-// time, so that each is mended as any other.
-func (s *Stages) revisit() {
-	m := &s.mending
-	if len(s.progress.Damaged) == 0 || !s.footing.found || m.revisiting || m.busy() || len(m.payloads) > 0 {
-		return
-	}
-	m.revisiting = true
-	run, height := s.durable.Final[0], s.progress.Damaged[0]
-	payload := s.promised(height) && height <= s.tree.Root().Height
-	var err error
-	s.do(machine.Read, machine.Cost{ReadBytes: usualBlockBytes}, func() {
-		if height < run.First || height > run.Last {
-			return
-		}
-		var h *chain.Header
-		if h, err = s.readFinalHeader(run, height); err == nil && payload {
-			_, err = readBlock(s.store, h, blockstore.Payload)
-		}
-	}, func() {
-		if m.revisiting = false; s.survive(err) || !m.busy() && len(m.payloads) == 0 {
-			s.progress.Damaged, s.saver.progressed = s.progress.Damaged[1:], true
-		}
-	})
 }

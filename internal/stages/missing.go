@@ -68,6 +68,9 @@ func (s *Stages) MissingHeaders() []Gap {
 	if s.mending.headers != nil {
 		w.gaps = slices.Insert(w.gaps, 0, *s.mending.headers)
 	}
+	if s.repairer.headers != nil {
+		w.gaps = append(w.gaps, *s.repairer.headers)
+	}
 	return w.gaps
 }
 
@@ -166,7 +169,7 @@ func (s *Stages) MissingPayloads() iter.Seq[Need] {
 		window := s.windowBytes()
 		next := func(n *node) bool {
 			missing := blockstore.Payload &^ n.Notes.held
-			return missing == 0 || s.mending.parts(n.Ref()) != 0 || yield(needOf(n.Header, missing))
+			return missing == 0 || s.repairer.parts(n.Ref()) != 0 || yield(needOf(n.Header, missing))
 		}
 		for _, tip := range s.contenders() {
 			for n := range s.toFetch(tip) {
@@ -177,7 +180,7 @@ func (s *Stages) MissingPayloads() iter.Seq[Need] {
 				}
 			}
 		}
-		for _, lost := range s.mending.payloads {
+		for _, lost := range s.repairer.payloads {
 			if !yield(needOf(lost.header, lost.parts)) {
 				return
 			}

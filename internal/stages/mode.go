@@ -207,7 +207,9 @@ func (s *Stages) mode() (Mode, string) {
 		return Syncing, s.snapshotReason()
 	case !s.footing.found && s.mending.headers != nil:
 		return Syncing, fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", s.mending.headers.Tip)
-	case !s.footing.found || !s.footing.recovered || s.rebuilding():
+	case !s.footing.found && s.footing.awaits > 0:
+		return Syncing, fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", s.footing.awaits)
+	case !s.footing.found || !s.footing.recovered || s.footing.former != nil:
 		return Syncing, "replaying saved blocks"
 	case s.head.Dead() || s.tree.Ancestor(s.at, s.head.Height) != s.head:
 		return Unwinding, "leaving a branch that finality has ruled out"

@@ -50,6 +50,10 @@ type node struct {
 	fatal    error
 	withheld map[chain.Ref]bool // payloads that the peer will not send
 	damaged  bool               // so saved data may be asked for again
+	sound    func(*block) bool  // if set, names the blocks that damage does not excuse
+	// The peer has no payload below firstBlock, and no header below firstHeader.
+	firstBlock, firstHeader uint64
+	announced               *chain.Header // the head, as a listener knows it
 }
 
 func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {
@@ -83,9 +87,9 @@ func (n *node) boot() (err error) {
 	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.DiscardHandler), n.config); err != nil {
 		return err
 	}
-	n.fatal, n.changes = nil, nil
+	n.fatal, n.changes, n.announced = nil, nil, nil
 	n.Listen(stages.Listener{
-		Head:      func(c stages.HeadChange) { n.changes = append(n.changes, c) },
+		Head:      n.checkChange,
 		Saved:     func(h *chain.Header) { n.saved[h.Ref()] = true },
 		Certified: func(c *chain.Certificate) { n.certified = c.Block.Height },
 		Changed:   n.checkAnswers,
@@ -161,6 +165,25 @@ func (n *node) ruledOut(ref chain.Ref) bool {
 	return n.world.blocks[ref].at(height) != n.world.blocks[c.Block].at(height)
 }
 
+// checkChange holds each move of the head to follow from the last.
+func (n *node) checkChange(c stages.HeadChange) {
+	from := n.world.blocks[n.world.genesis.ref()]
+	if n.announced != nil {
+		from = n.world.blocks[n.announced.Ref()]
+	}
+	for _, h := range slices.Backward(c.Removed) {
+		if n.announced != nil && h.Ref() != from.ref() {
+			n.t.Fatalf("%s is said to be removed, but the head was %s", h.Ref(), from.ref())
+		}
+		from = n.world.blocks[h.Ref()].parent
+	}
+	unjudged := n.Status().Base.Height > from.Header.Height // a snapshot may leave the fate of old blocks unknown
+	if n.world.blocks[c.Head.Ref()].at(from.Header.Height) != from && !unjudged {
+		n.t.Fatalf("the head went from %s to %s without notice", from.ref(), c.Head.Ref())
+	}
+	n.changes, n.announced = append(n.changes, c), c.Head
+}
+
 func (n *node) checkAnswers() {
 	status := n.Status()
 	if n.recovered() {
@@ -226,8 +249,10 @@ func (n *node) serve() {
 }
 
 func (n *node) serveSome() bool {
-	if gaps := n.MissingHeaders(); len(gaps) > 0 {
+	gaps := slices.DeleteFunc(slices.Clone(n.MissingHeaders()), func(g stages.Gap) bool { return g.Last < n.firstHeader })
+	if len(gaps) > 0 {
 		gap := gaps[n.rng.IntN(len(gaps))]
+		gap.First = max(gap.First, n.firstHeader)
 		if tip := n.world.blocks[gap.Tip]; tip != nil {
 			n.serveHeaders(gap, tip)
 			return true
@@ -235,10 +260,10 @@ func (n *node) serveSome() bool {
 	}
 	var needs []stages.Need
 	for need := range n.MissingPayloads() {
-		if n.saved[need.Header.Ref()] && !n.damaged {
+		if n.saved[need.Header.Ref()] && (!n.damaged || n.sound != nil && n.sound(n.world.blocks[need.Header.Ref()])) {
 			n.t.Fatalf("block %s was saved, and is asked for again", need.Header.Ref())
 		}
-		if !n.withheld[need.Header.Ref()] && len(needs) < 4 {
+		if !n.withheld[need.Header.Ref()] && need.Header.Height >= n.firstBlock && len(needs) < 4 {
 			needs = append(needs, need)
 		}
 	}

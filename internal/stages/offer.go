@@ -137,6 +137,9 @@ func (s *Stages) OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Dif
 	}
 	wantBody, wantDiff := s.Needs(h)
 	n := s.tree.Get(h.Ref())
+	if n == s.tree.Root() {
+		n = nil // its notes say that it is whole, whatever the disk has
+	}
 	put := blockstore.Put{Header: h}
 	if body != nil && wantBody {
 		put.Parts, put.Body = put.Parts|blockstore.Body, body
@@ -147,7 +150,7 @@ func (s *Stages) OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Dif
 	if put.Parts == 0 || s.overfull() && h.Height > s.head.Height+tipBlocks {
 		return 0, nil
 	}
-	if mends := s.mendPayload(put); n == nil && !mends {
+	if wanted := s.repairPayload(put); n == nil && !wanted {
 		return 0, nil
 	}
 	s.put(n, put)
@@ -176,7 +179,7 @@ func (s *Stages) arrived(n *node, put blockstore.Put) {
 // Needs says which parts of a block's payload would be kept if they were
 // offered now: none if they are saved or being saved, or the block is ruled out.
 func (s *Stages) Needs(h *chain.Header) (body, diff bool) {
-	missing := s.mending.parts(h.Ref())
+	missing := s.repairer.parts(h.Ref())
 	if n := s.tree.Get(h.Ref()); n != nil && !n.Dead() {
 		missing |= blockstore.Payload &^ n.Notes.held
 	} else if n == nil && !s.settled(h.Height) && !s.excluded(h) {

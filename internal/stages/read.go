@@ -19,14 +19,8 @@ func (s *Stages) Held() (headers wire.Span, blocks []wire.Span) {
 		last, whole = tip.Height, tip.Height
 	}
 	if last > 0 {
-		headers = wire.Span{First: max(s.durable.Final[0].First, 1), Last: last}
-	}
-	if !s.rooted() {
-		return headers, nil
-	}
-	kept, start := s.progress.Kept, s.progress.Base.Height+1
-	if s.snapshot != nil {
-		kept, start = blockstore.Retention{}, s.tree.Root().Height+1
+		run := s.durable.Final[0]
+		headers = wire.Span{First: max(run.First, 1), Last: max(last, run.First)}
 	}
 	add := func(first, last uint64) {
 		if n := len(blocks); n > 0 && blocks[n-1].Last+1 >= first {
@@ -35,19 +29,43 @@ func (s *Stages) Held() (headers wire.Span, blocks []wire.Span) {
 			blocks = append(blocks, wire.Span{First: first, Last: last})
 		}
 	}
-	if sl := kept.Slice; sl.Blocks > 0 && sl.Every > 0 {
-		for at := sl.Index * sl.Blocks; at < kept.From && len(blocks) < wire.MaxSpans-1; at += sl.Every * sl.Blocks {
-			add(max(at, start), min(at+sl.Blocks, kept.From)-1)
-		}
+	top := s.progress.Applied
+	if s.footing.found {
+		top = whole
+	}
+	for _, span := range promisedSpans(s.progress, top) {
+		add(span.First, span.Last)
+	}
+	if !s.rooted() {
+		return headers, blocks
+	}
+	if s.snapshot != nil {
+		add(s.tree.Root().Height+1, whole)
 	}
 	window := s.windowBytes()
-	add(max(kept.From, start), whole)
 	for n := s.tree.BestAt(whole + 1); n != nil && n.Height <= tip.Height && s.inWindow(n, window); n = s.tree.BestAt(n.Height + 1) {
 		if n.Notes.saved.Has(blockstore.Whole) {
 			add(n.Height, n.Height)
 		}
 	}
 	return headers, blocks
+}
+
+// promisedSpans lists the whole blocks up to a height, or the highest of them if
+// they are in so many spans that the download would be left none.
+func promisedSpans(p blockstore.Progress, top uint64) blockstore.Spans {
+	const most = wire.MaxSpans * 3 / 4
+	var spans blockstore.Spans
+	if sl := p.Kept.Slice; sl.Blocks > 0 && sl.Every > 0 {
+		for at := sl.Index * sl.Blocks; at < p.Kept.From && len(spans) < most; at += sl.Every * sl.Blocks {
+			spans = spans.With(max(at, p.Start+1), min(at+sl.Blocks-1, top))
+		}
+	}
+	spans = spans.With(max(p.Kept.From, p.Start+1), top)
+	for _, gap := range p.Gaps {
+		spans = spans.Without(gap.First, gap.Last)
+	}
+	return spans[max(0, len(spans)-most):]
 }
 
 // read runs a job for a peer. Unless it finds damage it changes nothing, and a

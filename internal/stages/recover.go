@@ -22,8 +22,13 @@ type footing struct {
 	unwind    bool // it is at a block that the store cannot vouch for
 	reset     bool // it is corrupt
 	resuming  bool // it is amid spilled windows, and so no lower than it ever was
+	fetching  bool // a snapshot has been begun, and only its end will do
 	recovered bool
-	former    *chain.Header // the head when the state was found corrupt
+	// awaits is the height of a state that is ahead of the saved certificates, and
+	// cannot go back. It is kept, and waits until finality has reached it again.
+	awaits uint64
+	former *formerChain // nil unless the state is being built or fetched again
+	frozen *published   // what the node goes on reporting while it skips ahead
 }
 
 // rooted reports whether the tree's root is the block to build on.
@@ -72,7 +77,10 @@ func (s *Stages) resumeProgress(p blockstore.Progress) blockstore.Progress {
 	p.Final = slices.Clone(p.Final)
 	old, checkpoint := p.Checkpoint, s.config.Checkpoint
 	_, importing := s.state.Importing()
-	blank := s.state.Head().Height == 0 && !importing && p.Base == chain.Ref{}
+	if s.state.Head().Height > 0 && !importing {
+		p = undoSkip(p)
+	}
+	blank := s.state.Head().Height == 0 && !importing && p.Base == chain.Ref{} && !s.hasFirstBlock()
 	switch {
 	case len(p.Final) == 0, blank && old != checkpoint && p.Final[0].First == p.Final[0].Last:
 		first := blockstore.Run{Hash: s.genesis.Header.Hash()}
@@ -94,8 +102,18 @@ func (s *Stages) resumeProgress(p blockstore.Progress) blockstore.Progress {
 	return p
 }
 
+// hasFirstBlock reports whether a replay from genesis has begun. After a crash, the
+// state alone may not show that.
+func (s *Stages) hasFirstBlock() bool {
+	entries, _ := s.store.Entries(1, 1) // recovery will meet any error again
+	return slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Whole) })
+}
+
 func (s *Stages) needsFooting() bool {
-	return (!s.footing.found && s.snapshot == nil || s.footing.reset) && !s.applier.busy && !s.mending.busy()
+	f, run := &s.footing, s.durable.Final[0]
+	lost := !f.found && s.snapshot == nil || f.reset
+	saved := run.First == s.progress.Final[0].First && run.Last >= f.awaits
+	return lost && saved && !s.applier.busy && !s.mending.busy()
 }
 
 func (s *Stages) findFooting() {
@@ -111,13 +129,14 @@ type ground struct {
 	at       chain.Ref
 	snapshot bool // replay cannot go on from there
 	imported state.Progress
+	ahead    bool // the state cannot go back, and finality has not reached it
 	resuming bool
 	plan     state.Plan // if resuming
 }
 
 // survey is one attempt to find a footing.
 func (s *Stages) survey() (run, done func()) {
-	f, progress := s.footing, s.durable
+	f, progress, discardAbove := s.footing, s.durable, s.skipper.discardAbove
 	s.footing.found, s.footing.unwind, s.footing.reset = false, false, false
 	s.applier.busy, s.snapshot = true, nil
 	s.dropBranch()
@@ -128,31 +147,74 @@ func (s *Stages) survey() (run, done func()) {
 		case f.reset:
 			err = s.state.Reset()
 		case f.unwind:
-			if err = s.state.Unwind(s.state.Head().Height - 1); errors.Is(err, state.ErrNotRetained) {
-				err = s.state.Reset()
-			}
+			g, err = s.stepBack(progress)
 		}
-		if err == nil {
-			g, err = s.readGround(progress)
+		if err == nil && discardAbove != nil {
+			err = s.clearForSnapshot(*discardAbove)
+		}
+		if err == nil && !g.ahead {
+			g, err = s.readGround(progress, discardAbove != nil || f.fetching)
 		}
 	}
 	return run, func() {
-		if s.applier.busy = false; s.survive(err) {
+		s.applier.busy = false
+		if s.survive(err) {
+			s.skipper.discardAbove = nil
 			s.stand(g)
 		}
 	}
 }
 
+// stepBack undoes the state's last block. It runs in a job.
+func (s *Stages) stepBack(p blockstore.Progress) (ground, error) {
+	at := s.state.Head()
+	err := s.state.Unwind(at.Height - 1)
+	switch {
+	case !errors.Is(err, state.ErrNotRetained):
+		return ground{}, err
+	case at.Height > p.Final[0].Last:
+		return ground{at: at, ahead: true}, nil
+	}
+	return ground{}, s.state.Reset()
+}
+
+// clearForSnapshot sets the state aside, and drops an import that could not be
+// finished without the block above a height. It runs in a job.
+func (s *Stages) clearForSnapshot(height uint64) error {
+	if err := s.state.KeepAside(); err != nil {
+		return err
+	}
+	imported, importing := s.state.Importing()
+	if importing && imported.Lowest <= height {
+		return s.state.Reset()
+	}
+	return nil
+}
+
 // readGround runs in a job.
-func (s *Stages) readGround(p blockstore.Progress) (g ground, err error) {
+func (s *Stages) readGround(p blockstore.Progress, snapshot bool) (g ground, err error) {
 	run := p.Final[0]
 	g.at = s.state.Head()
 	height := min(g.at.Height, run.Last)
-	if g.imported, g.snapshot = s.state.Importing(); g.snapshot {
-		height = min(g.imported.Lowest, run.Last)
-	} else if height < max(run.First, p.Base.Height) || s.prunedAbove(p, height) {
-		g.snapshot, g.imported = true, state.Progress{}
-		_, err = s.readFinalHeader(run, run.First) // a checkpoint's own header is fetched as if lost
+	if snapshot || height < max(run.First, p.Base.Height) || s.prunedAbove(p, height) {
+		g.snapshot = true
+		if err := s.state.KeepAside(); err != nil {
+			return g, err
+		}
+	}
+	imported, importing := s.state.Importing()
+	if importing && imported.Lowest < run.First {
+		importing, g.snapshot = false, true // it began before a skip
+		if err := s.state.Reset(); err != nil {
+			return g, err
+		}
+	}
+	if importing {
+		g.snapshot, g.imported, height = true, imported, min(imported.Lowest, run.Last)
+	} else if g.snapshot {
+		if run.First == s.config.Checkpoint.Height {
+			_, err = s.readFinalHeader(run, run.First) // a checkpoint's own header is fetched as if lost
+		}
 		return g, err
 	}
 	if g.resuming = s.state.Resuming() && height+tipBlocks < run.Last; g.resuming {
@@ -188,6 +250,11 @@ func (s *Stages) readFinalHeader(run blockstore.Run, height uint64) (*chain.Head
 
 // stand builds on what a survey has found, or asks for another.
 func (s *Stages) stand(g ground) {
+	if g.ahead {
+		s.damaged(fmt.Errorf("the state is at the final block %s, but the saved blocks and certificates end below it", g.at))
+		s.footing.awaits = g.at.Height
+		return
+	}
 	s.footing.resuming = g.resuming
 	if s.adopt(g.plan, usualBlockBytes); g.root != nil {
 		s.reroot(g.root)
@@ -208,7 +275,16 @@ func (s *Stages) stand(g ground) {
 	for n := at; n != nil; n = n.Previous() {
 		s.recent[n.Height-g.root.Height] = n.Header
 	}
-	s.at, s.head, s.footing.found = at, at, true
+	s.at, s.head, s.footing.found, s.footing.frozen = at, at, true, nil
+	if p := &s.progress; p.Base.Height == 0 && p.Final[0].First > 0 {
+		// The state came from a snapshot, and the record of its base has been lost.
+		s.setBase(g.root)
+	}
+	if s.footing.awaits > 0 {
+		s.footing.awaits = 0
+		s.addGap(max(s.progress.Applied, s.progress.Start)+1, g.root.Height)
+	}
+	s.progress.Applied = max(s.progress.Applied, g.root.Height)
 }
 
 // reroot makes a final block the root and, for now, the head.
@@ -235,17 +311,4 @@ func (s *Stages) markRecovered() {
 		s.publish()
 		close(s.view.recovered)
 	}
-}
-
-// rebuilding reports whether a state that was found corrupt has yet to regain
-// the head that it had.
-func (s *Stages) rebuilding() bool {
-	former := s.footing.former
-	if former == nil {
-		return false
-	}
-	if n := s.tree.Get(former.Ref()); !former.Beats(s.head.Header) || n != nil && n.Dead() || n == nil && s.finalTop().Height <= s.head.Height {
-		s.footing.former = nil
-	}
-	return s.footing.former != nil
 }

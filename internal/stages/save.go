@@ -81,6 +81,8 @@ func (s *Stages) put(n *node, p blockstore.Put) {
 	w.urgent = w.urgent || n == nil || p.Parts&blockstore.Payload != 0
 	if n != nil {
 		n.Notes.held |= p.Parts
+	} else {
+		s.mending.unsaved++
 	}
 }
 
@@ -177,7 +179,14 @@ func (s *Stages) progressSaved(p blockstore.Progress) {
 // retain narrows what is promised to peers to Config.History.
 func (s *Stages) retain() {
 	if history := s.config.History; history > 0 && s.head.Height > history {
-		s.progress.Kept.From = max(s.progress.Kept.From, min(s.head.Height-history, s.tree.Root().Height)+1)
+		p := &s.progress
+		p.Kept.From = max(p.Kept.From, min(s.head.Height-history, s.tree.Root().Height)+1)
+		if first := p.Final[0].First; len(p.Earlier) > 0 && p.Kept.From >= first {
+			// No skipped block would be kept, so the node starts where it skipped to.
+			p.Earlier, p.Start, p.Gaps = nil, max(p.Start, first-1), p.Gaps.Without(0, first-1)
+			s.repairer.stopWaiting()
+			s.saver.progressed, s.wanting.gapsKnown = true, false
+		}
 	}
 }
 

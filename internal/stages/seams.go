@@ -60,6 +60,13 @@ type State interface {
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 
+	// KeepAside leaves the state on disk as it is, and goes over to an incoming one,
+	// which is empty or a part of a snapshot. FinishImport replaces the old one with
+	// that, and until then a restart finds the old one.
+	KeepAside() error
+	// DropIncoming deletes an incoming state that is not in use. It may be called
+	// beside any other method.
+	DropIncoming() error
 	Import(chunks ...*proof.Chunk) error
 	Importing() (state.Progress, bool)
 	FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error
@@ -77,7 +84,8 @@ type Branch interface {
 type Config struct {
 	Genesis *chain.Genesis
 	// Checkpoint is a block that the operator knows to be final, or zero. A node
-	// with no state starts from a snapshot at or above it.
+	// with no state starts from a snapshot at or above it. So does one whose state
+	// is below it, if no peer sends the next block.
 	Checkpoint chain.Ref
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
@@ -89,6 +97,9 @@ type Config struct {
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default
 	// 64 MiB.
 	MemoryBytes int
+	// ScrubBytesPerSecond is the rate at which saved blocks are read back and
+	// checked in the background. Zero checks none.
+	ScrubBytesPerSecond int
 	// Readers is how many goroutines may read blocks back for the state. Zero
 	// leaves that to the job itself.
 	Readers int

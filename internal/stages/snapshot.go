@@ -35,8 +35,12 @@ type snapshot struct {
 
 func (s *Stages) beginSnapshot(g ground) {
 	s.snapshot = &snapshot{Progress: g.imported, begun: g.root != nil}
+	s.footing.fetching, s.footing.awaits = true, 0
 	if g.root == nil {
 		s.snapshot.Missing = []proof.Prefix{{}}
+	}
+	if frozen := s.footing.frozen; frozen != nil && !frozen.found {
+		s.footing.frozen = nil // there was no state, so the new run has all that there is to report
 	}
 }
 
@@ -159,15 +163,25 @@ func (s *Stages) finishSnapshot() {
 			return
 		}
 		s.reroot(h)
-		s.snapshot, s.footing.found = nil, true
+		s.snapshot = nil
+		s.footing.found, s.footing.fetching, s.footing.frozen = true, false, nil
 		s.log.Info("the state is complete", "base", h.Ref())
-		s.tellHead(HeadChange{Head: h, Added: []*chain.Header{h}})
+		if s.footing.former == nil {
+			s.tellHead(HeadChange{Head: h, Added: []*chain.Header{h}})
+		}
 	})
 }
 
+// setBase records where the new state is. A node that has had one before keeps its
+// blocks, and takes any that it has not applied for a gap until it has read them.
 func (s *Stages) setBase(h *chain.Header) {
-	s.progress.Base = h.Ref()
-	s.progress.Kept.From = max(s.progress.Kept.From, h.Height+1)
+	p := &s.progress
+	if p.Applied == 0 && s.footing.frozen == nil {
+		p.Earlier, p.Start, p.Kept.From = nil, h.Height, max(p.Kept.From, h.Height+1)
+	} else {
+		s.addGap(p.Applied+1, h.Height)
+	}
+	p.Base, p.Applied = h.Ref(), max(p.Applied, h.Height)
 	s.saver.progressed, s.saver.urgent = true, true
 }
 

@@ -13,7 +13,8 @@
 //
 // missing.go says what to ask peers for, and read.go what to give them.
 // recover.go, snapshot.go and mend.go find a footing after a crash, with no
-// state, and after damage on disk.
+// state, and after damage on disk; skip.go does so when the next block is not to
+// be had. scrub.go looks for damage in old blocks, and repair.go fills the gaps.
 //
 // Stages is a policy: its methods are called on the policies' goroutine and
 // never block. Each event changes some facts and then calls react, which starts
@@ -78,6 +79,9 @@ type Stages struct {
 	footing    footing
 	snapshot   *snapshot // nil unless the state is being fetched
 	mending    mending
+	repairer   repairer
+	scrubber   scrubber
+	skipper    skipper
 	wanting    wanting
 	liveness   liveness
 	counters   Counters
@@ -167,12 +171,15 @@ func (s *Stages) react() {
 func (s *Stages) work() {
 	if !s.stopped() {
 		s.hearOfDamage()
-		s.revisit()
 		s.findFooting()
 		s.finishSnapshot()
 		s.moveOn()
+		s.regainHead()
 		s.loadFinal()
+		s.watchNextBlock()
+		s.repair()
 		s.save()
+		s.scrub()
 		s.tidy()
 		s.watchRivals()
 		s.noteRecovered()

@@ -21,6 +21,9 @@ type Status struct {
 	// Saved is the height up to which each stage is durable without a gap, on
 	// the best chain.
 	Saved struct{ Headers, Bodies, Diffs uint64 }
+	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
+	// have yet to be fetched.
+	Gaps blockstore.Spans
 	// HeadersMissing estimates those between the start and Target. It falls
 	// while Saved.Headers stands still, as history is linked from the top down.
 	HeadersMissing uint64
@@ -48,6 +51,7 @@ type Counters struct {
 	HeadersSaved, PayloadBytesSaved, Commits         uint64
 	BlocksApplied, WritesApplied, StateBytesImported uint64
 	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
+	BytesScrubbed                                    uint64
 }
 
 // published is all that the View knows. It never changes.
@@ -56,18 +60,19 @@ type published struct {
 	found  bool            // there is a state, at Head
 	recent []*chain.Header // from Finalized to Head
 	left   []*chain.Header // blocks that were on the head's chain, oldest departure first
-	final  blockstore.Run
+	final  []blockstore.Run
+	start  uint64
 	kept   blockstore.Retention
 
 	superseded chan struct{} // closed once there is a later one; nil if readers never wait
 }
 
 func (s *Stages) publish() {
-	p := &published{found: s.footing.found, recent: s.recent, final: s.durable.Final[0], kept: s.progress.Kept}
+	p := &published{found: s.footing.found, recent: s.recent, final: linkedRuns(s.durable), start: s.progress.Start, kept: s.progress.Kept}
 	if p.Mode, p.Reason = s.mode(); p.Mode == Syncing && s.liveness.stuck != "" {
 		p.Reason += "; " + s.liveness.stuck
 	}
-	p.Base, p.Counters = s.progress.Base, s.counters
+	p.Base, p.Counters, p.Gaps = s.progress.Base, s.counters, s.progress.Gaps
 	if !p.found {
 		p.recent, p.Base = []*chain.Header{s.genesis.Header}, chain.Ref{}
 	}
@@ -83,7 +88,7 @@ func (s *Stages) publish() {
 	}
 	to := &s.saver.savedUpTo
 	if p.found || s.snapshot != nil {
-		p.Saved.Headers = max(s.savedHeight(&to.headers, blockstore.Header), p.final.Last, s.saver.savedAhead)
+		p.Saved.Headers = max(s.savedHeight(&to.headers, blockstore.Header), s.durable.Final[0].Last, s.saver.savedAhead)
 	}
 	if p.found { // until a snapshot is complete, there is no base to count from
 		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
@@ -101,6 +106,9 @@ func (s *Stages) publish() {
 	}
 	if p.Snapshot = s.snapshot != nil; p.Snapshot {
 		p.SnapshotShare = s.snapshot.stateShare()
+	}
+	if old := s.footing.frozen; old != nil {
+		p.recent, p.Finalized, p.Head, p.Base, p.Saved = old.recent, old.Finalized, old.Head, old.Base, old.Saved
 	}
 	before := s.view.latest.Load()
 	if before != nil {

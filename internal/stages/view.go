@@ -111,10 +111,11 @@ func (v *View) header(p *published, at Selector) (*chain.Header, error) {
 	if height >= p.Finalized.Height {
 		return nil, ErrUnknown
 	}
-	if height < p.final.First {
+	run, linked := runAt(p.final, height)
+	if !linked {
 		return nil, ErrPruned
 	}
-	line, err := readFinal(v.store, p.final, height, height)
+	line, err := readFinal(v.store, run, height, height)
 	if err != nil {
 		return nil, v.unknown(err)
 	}
@@ -135,7 +136,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 			return nil, err
 		case h.Height == 0:
 			return v.genesis, nil
-		case h.Height <= p.Base.Height || !p.kept.Keeps(h.Height):
+		case h.Height <= p.start || !p.kept.Keeps(h.Height):
 			return nil, ErrPruned
 		}
 		b, err := readBlock(v.store, h, blockstore.Payload)

@@ -118,9 +118,15 @@ func (r *run) fill(ctx context.Context, store *blockstore.Store) error {
 	saved := make(chan error, 1)
 	saved <- nil
 	batch, bytes := new(blockstore.Batch), 0
+	var unfinal []*chain.Header
 	for b := range r.chain.History() {
 		r.noteHistory(b)
 		batch.Puts = append(batch.Puts, blockstore.Put{Header: b.Header, Parts: blockstore.Whole, Body: b.Body, Diff: b.Diff})
+		unfinal = append(unfinal, b.Header)
+		if uint64(len(unfinal)) > r.plan.Chain.FinalityLag {
+			batch.Puts = append(batch.Puts, blockstore.Put{Header: unfinal[0], Parts: blockstore.Final})
+			unfinal = unfinal[1:]
+		}
 		if bytes += chain.HeaderBytes + b.Header.PayloadBytes(); bytes < commitBytes {
 			continue
 		}

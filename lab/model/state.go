@@ -162,6 +162,12 @@ func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 	return nil, state.ErrNotRetained
 }
 
+// KeepAside does nothing, as no snapshot will come.
+func (s *State) KeepAside() error { return nil }
+
+// DropIncoming has nothing to drop.
+func (s *State) DropIncoming() error { return nil }
+
 // Import always fails.
 func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
 

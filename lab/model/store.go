@@ -56,6 +56,9 @@ func (c *Chain) NewDisk(start Start) (*Store, *State) {
 		} else {
 			store.add(b, blockstore.Header)
 		}
+		if b.Header.Height <= state.final {
+			store.add(b, blockstore.Final)
+		}
 	}
 	return store, state
 }
@@ -137,6 +140,11 @@ func (s *Store) Commit(batch *blockstore.Batch) error {
 	}
 	s.chain.mu.RLock()
 	defer s.chain.mu.RUnlock()
+	for _, ref := range batch.Pardons {
+		if b := s.chain.byHash[ref.Hash]; s.held(b) != 0 {
+			s.parts[b.index] &^= blockstore.Invalid
+		}
+	}
 	for _, ref := range batch.Discards {
 		if b := s.chain.byHash[ref.Hash]; s.held(b) != 0 {
 			s.parts[b.index] = 0

@@ -1,0 +1,153 @@
+package blockstore
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/faultfs"
+)
+
+func TestALostOrGarbledFormatFileLosesNothingAndIsWrittenAgain(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	puts := fill(t, s, 40, 1, keepAll)
+	must(t, s.Close())
+	sound, err := s.logs.read(identityName)
+	must(t, err)
+	garbled := slices.Clone(sound)
+	for i := range identityCopies {
+		garbled[i*len(sound)/identityCopies+20+i/2] ^= 0xff
+	}
+	another, err := open(t, vfs.NewMem()).logs.read(identityName)
+	must(t, err)
+	for name, data := range map[string][]byte{"lost": nil, "empty": {}, "garbled in every copy": garbled, "another store's": another} {
+		d := dir{fs: fs.CrashClone(vfs.CrashCloneCfg{}), path: s.logs.path}
+		must(t, d.fs.Remove(d.join(identityName)))
+		if data != nil {
+			must(t, d.replace(identityName, slices.Clone(data)))
+		}
+		s := open(t, d.fs)
+		for _, p := range puts {
+			if held(t, s, p) != Whole {
+				t.Fatalf("%s: block %d is lost", name, p.Header.Height)
+			}
+		}
+		again, err := d.read(identityName)
+		if stats, _ := s.Stats(); err != nil || !bytes.Equal(again, sound) || stats.Damaged != 1 {
+			t.Errorf("%s: %d reports, and the file is %q: %v", name, stats.Damaged, again, err)
+		}
+	}
+}
+
+func TestALostSegmentIsNamedOnceAndItsHeightsAreLeftToBeFetched(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	puts := fill(t, s, 40, 1, keepAll)
+	slot, err := s.index.slot(20, idOf(puts[19].Header.Hash()))
+	must(t, err, s.Close())
+	name := slot.places[kindBody].segment.name()
+	must(t, fs.Remove("data/blocks/"+name))
+	var log strings.Builder
+	for range 2 {
+		s, err := Open(Options{FS: fs, Dir: "data/blocks", Log: slog.New(slog.NewTextHandler(&log, nil))})
+		must(t, err)
+		for _, p := range puts {
+			if parts := held(t, s, p); (parts != Whole) != s.Progress().Gaps.Has(p.Header.Height) {
+				t.Fatalf("block %d has parts %b, and the gaps are %v", p.Header.Height, parts, s.Progress().Gaps)
+			}
+		}
+		must(t, s.Close())
+	}
+	if strings.Count(log.String(), name) != 1 {
+		t.Errorf("the log is %q", log.String())
+	}
+}
+
+// The model is naive: a part must be there unless its bytes were in a harmed segment.
+func TestHarmToFilesCostsOnlyWhatWasInThem(t *testing.T) {
+	for seed := range uint64(40) {
+		r, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
+		vandal := faultfs.Vandal{Dirs: []string{"data/blocks"}}
+		s, keep := open(t, fs), Retention{Slice: Slice{Blocks: 1, Every: 3}}
+		owed := map[Put]Parts{}
+		var story []string
+		for height := uint64(1); height < 20*pageHeights; {
+			for range r.IntN(30) {
+				height += r.Uint64N(pageHeights / 4)
+				p := put(height+1, len(owed), 2000)
+				owed[p], keep.From = Whole, max(keep.From, height-min(height, r.Uint64N(40*pageHeights)))
+				must(t, s.Commit(&Batch{Puts: []Put{p}}), s.Tidy(keep))
+			}
+			must(t, vandal.Remember(fs))
+			if r.IntN(2) == 0 {
+				must(t, s.Close())
+			}
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			harm, err := vandal.Strike(fs, false, r)
+			must(t, err)
+			story, s = append(story, harm.What), open(t, fs)
+			for p, parts := range owed {
+				for _, data := range harm.Before {
+					if bytes.Contains(data, p.Header.Encode()) || bytes.Contains(data, p.Body.Bytes()) {
+						parts = 0
+					}
+				}
+				if !keep.Keeps(p.Header.Height) {
+					parts &^= Payload
+				}
+				owed[p] = parts
+				if got := held(t, s, p); !got.Has(parts) {
+					t.Fatalf("seed %d: block %d has parts %b, not %b, after %q", seed, p.Header.Height, got, parts, story)
+				}
+			}
+		}
+	}
+}
+
+func TestAPardonOutlivesPruningAndALostIndex(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	p := put(1, 1, 10)
+	p.Parts |= Invalid
+	prune := func(height uint64) Retention { return Retention{From: height} }
+	must(t, s.Commit(&Batch{Puts: []Put{p}}))
+	fill(t, s, 60, 1, prune)
+	must(t, s.Commit(&Batch{Pardons: []chain.Ref{p.Header.Ref()}}))
+	fill(t, s, 60, 2, prune)
+	must(t, s.Close(), fs.Remove("data/blocks/"+manifestName))
+	if parts := held(t, open(t, fs), p); parts != Header {
+		t.Fatalf("it has parts %b", parts)
+	}
+}
+
+func TestSpansNeverLoseAHeightAndStayFew(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, heights := range []uint64{100, 10_000} {
+		var spans Spans
+		model := map[uint64]bool{}
+		for range 2000 {
+			first, add := r.Uint64N(heights), r.IntN(3) > 0
+			last := first + r.Uint64N(4)
+			if add {
+				spans = spans.With(first, last)
+			} else {
+				spans = spans.Without(first, last)
+			}
+			for height := first; height <= last; height++ {
+				model[height] = add
+			}
+		}
+		for height, want := range model {
+			if got := spans.Has(height); got != want && (want || heights < maxSpans) || len(spans) > maxSpans {
+				t.Fatalf("height %d: %t among %d spans", height, got, len(spans))
+			}
+		}
+	}
+}

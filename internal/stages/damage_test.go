@@ -1,0 +1,334 @@
+package stages_test
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/lab/faultfs"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/wire"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "of TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired")
+	seeds     = flag.Uint64("seeds", 60, "how many it runs")
+)
+
+func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
+
+// spoil overwrites some bytes wherever a directory's files have them.
+func (n *node) spoil(dir string, text []byte) {
+	names, _ := n.fs.List(dir)
+	for _, name := range names {
+		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(dir + "/" + name)
+		copy(data, bytes.ReplaceAll(data, text, make([]byte, len(text))))
+	}
+	n.damaged = true
+}
+
+// spoilState damages every value of the state at a block, and has a query find that.
+func (n *node) spoilState(at *block) {
+	flush(n)
+	for _, value := range at.state {
+		n.spoil("state", value)
+	}
+	if _, err := n.View().State(stages.Selector{}, allKeys, false); err == nil {
+		n.t.Fatal("the damage was not noticed")
+	}
+}
+
+func TestStateDamageCostsACheckpointedArchiveNoBlock(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 90)
+	from := source(t, w, tip)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), MemoryBytes: 8 << 10})
+	n.certify(tip.at(20))
+	n.sync(from, tip.at(70), 30*time.Second)
+	n.certify(tip.at(60))
+	n.spoilState(tip.at(70))
+	n.sound = func(*block) bool { return true }
+	n.sync(from, tip, time.Minute)
+	for range 2 {
+		n.wantHead(tip)
+		n.wantHeld(wire.Span{First: 21, Last: 90})
+		n.wantBlocks(tip, 21, 90)
+		n.cutPower()
+	}
+}
+
+func TestListenersNeverHearTheHeadGoBackDuringARebuild(t *testing.T) {
+	for _, reorg := range []bool{false, true} {
+		w, n, tip := following(t, 40)
+		n.certify(tip.at(20))
+		n.spoilState(tip)
+		next := w.grow(tip, 1)
+		if reorg {
+			next = w.grow(tip.at(30), 3)
+			n.OfferCertificate(next.certificate())
+		}
+		n.changes = nil
+		n.announce(next)
+		n.wantHead(next)
+		if reorg != slices.ContainsFunc(n.changes, func(c stages.HeadChange) bool { return len(c.Removed) == 10 }) {
+			t.Fatal(n.changes)
+		}
+	}
+}
+
+func TestARivalThatIsAloneOnDiskIsNotTakenForTheFinalBlock(t *testing.T) {
+	w, n, tip := following(t, 10)
+	rival := w.grow(tip.at(4), 1)
+	n.certify(tip.at(8))
+	err := n.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: rival.Header, Parts: blockstore.Whole, Body: rival.Body, Diff: rival.Diff}}})
+	if err != nil { // as if the record that discarded it were lost
+		t.Fatal(err)
+	}
+	n.spoil("blocks", tip.at(5).Header.Encode())
+	if b, err := n.View().Block(stages.Selector{Height: &rival.Header.Height}); err == nil {
+		t.Fatalf("the final block is said to be %s", b.Header.Ref())
+	}
+	n.OfferCertificate(tip.at(5).certificate())
+	n.pass(time.Minute)
+	n.serve()
+	n.wantMode(stages.Live)
+	n.wantBlocks(tip, 1, 10)
+}
+
+func TestTheScrubFindsAndRepairsWhatNobodyReads(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 100)
+	const rate = 4000
+	n := start(t, w, stages.Config{ScrubBytesPerSecond: rate})
+	n.certify(tip.at(90))
+	n.announce(tip)
+	harmed := []*block{tip.at(3), tip.at(50), tip.at(95)}
+	n.spoil("blocks", tip.at(20).Header.Encode())
+	n.spoil("blocks", tip.at(97).Header.Encode())
+	for _, b := range harmed {
+		n.spoil("blocks", b.Body.Bytes())
+	}
+	n.sound = func(b *block) bool { return !slices.Contains(harmed, b) }
+	n.sync(n, tip, time.Minute)
+	if read, most := n.Status().Counters.BytesScrubbed, rate*n.env.Now().Sub(epoch).Seconds(); float64(read) > most+2*rate {
+		t.Errorf("it read %d bytes, and may read %.0f", read, most)
+	}
+	n.stop()
+	n.mustBoot()
+	n.wantHead(tip)
+	n.wantBlocks(tip, 1, 100)
+}
+
+func TestAStateThatIsAheadOfLostBlocksIsKept(t *testing.T) {
+	w, n, tip := following(t, 30)
+	n.certify(tip)
+	n.push(w.grow(tip, 1))
+	n.stop()
+	if err := n.fs.RemoveAll("blocks"); err != nil {
+		t.Fatal(err)
+	}
+	n.damaged = true
+	n.mustBoot()
+	next := w.grow(tip, 2)
+	n.certify(tip)
+	n.sync(n, next, 20*time.Second)
+	n.wantHead(next)
+	n.wantBlocks(next, 1, 32)
+	if applied := n.Status().Counters.BlocksApplied; applied > 2 {
+		t.Fatalf("it applied %d blocks", applied)
+	}
+}
+
+// ordeal is a play in which files are harmed too. Its model of the disk is naive:
+// a block must not be asked for again unless its bytes were in a harmed file.
+type ordeal struct {
+	*play
+	r        *rand.Rand
+	vandal   faultfs.Vandal
+	story    []string
+	harmed   [][]byte // what the harmed files held
+	doubtful bool     // the node may be writing to a file that has lost its name
+	excused  map[*block]bool
+	pruned   uint64 // the highest that the node has ever let go of
+}
+
+func (o *ordeal) isSound(b *block) bool {
+	if o.doubtful || o.excused[b] || b.Header.Height < o.pruned || !o.allowed(b) && o.final.at(b.Header.Height) != b {
+		return false
+	}
+	return !slices.ContainsFunc(o.harmed, func(data []byte) bool {
+		return bytes.Contains(data, b.Header.Encode()) || bytes.Contains(data, b.Body.Bytes()) || bytes.Contains(data, b.Diff.Bytes())
+	})
+}
+
+func (o *ordeal) strike(running bool) {
+	for range 1 + o.r.IntN(2) {
+		inPlace := o.r.IntN(2) == 0
+		harm, err := o.vandal.Strike(o.fs, inPlace, o.r)
+		if err != nil {
+			o.t.Fatal(err)
+		}
+		o.story = append(o.story, fmt.Sprintf("%s (running %t, in place %t)", harm.What, running, inPlace))
+		for name, data := range harm.Before {
+			if strings.HasSuffix(name, ".log") || strings.HasSuffix(name, ".kept") {
+				o.harmed, o.doubtful = append(o.harmed, data), o.doubtful || running
+			}
+		}
+	}
+	o.damaged = true
+}
+
+// restart stops the node cleanly or by a power cut, and does something meanwhile.
+func (o *ordeal) restart(meanwhile func()) {
+	if o.r.IntN(2) == 0 {
+		o.pass(time.Second)
+		_ = errors.Join(o.state.Close(), o.store.Close()) // a damaged state may say so
+	}
+	o.fs = o.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	if o.doubtful {
+		for b := range maps.Values(o.world.blocks) {
+			o.excused[b] = true
+		}
+	}
+	o.doubtful, o.headers = false, 0
+	meanwhile()
+	o.mustBoot()
+}
+
+// probe asks for a block as clients and peers do. Any refusal is allowed.
+func (o *ordeal) probe(height uint64) {
+	status := o.Status()
+	head := o.world.blocks[status.Head.Ref()]
+	if status.Mode == stages.Halted || o.fatal != nil || o.invalid[head] || o.final.at(status.Finalized.Height).ref() != status.Finalized.Ref() {
+		o.t.Fatalf("%v: %+v", o.fatal, status)
+	}
+	want := head.at(height)
+	if h, err := o.View().Header(stages.Selector{Height: &height}); err == nil && h.Ref() != want.ref() {
+		o.t.Fatalf("header %d is said to be %s, not %s", height, h.Ref(), want.ref())
+	}
+	b, err := o.View().Block(stages.Selector{Height: &height})
+	if err == nil && (b.Header.Ref() != want.ref() || !bytes.Equal(b.Body.Bytes(), want.Body.Bytes()) || !bytes.Equal(b.Diff.Bytes(), want.Diff.Bytes())) {
+		o.t.Fatalf("block %d is said to be %s, not %s", height, b.Header.Ref(), want.ref())
+	}
+	o.ReadHeaders(head.ref(), height, 3, func(headers []*chain.Header) {
+		for _, h := range headers {
+			if h.Height <= status.Finalized.Height && h.Ref() != head.at(h.Height).ref() {
+				o.t.Fatalf("a peer is sent the header %s, which is not final", h.Ref())
+			}
+		}
+	})
+	o.ReadPayloads([]wire.Want{{Block: want.ref(), Body: true, Diff: true}}, 0, func(bodies []*chain.Body, diffs []*chain.Diff) {
+		if len(bodies) > 0 && (!bytes.Equal(bodies[0].Bytes(), want.Body.Bytes()) || !bytes.Equal(diffs[0].Bytes(), want.Diff.Bytes())) {
+			o.t.Fatalf("a peer is sent a wrong payload for %s", want.ref())
+		}
+	})
+	o.ReadChunk(height, proof.Prefix{}, func(at chain.Ref, chunk *proof.Chunk) {
+		if chunk != nil && chunk.Verify(o.world.blocks[at].Header.StateRoot) != nil {
+			o.t.Fatalf("a peer is sent a false chunk of %s", at)
+		}
+	})
+}
+
+func (o *ordeal) act() {
+	o.pruned = max(o.pruned, o.store.Progress().Kept.From)
+	switch o.r.IntN(40) {
+	case 0:
+		o.strike(true)
+	case 1, 2:
+		o.restart(func() { o.strike(false) })
+	case 3, 4, 5:
+		if err := o.vandal.Remember(o.fs); err != nil {
+			o.t.Fatal(err)
+		}
+	case 6, 7, 8, 9:
+		o.certify(o.final)
+		o.announce(o.best())
+	case 10, 11, 12, 13:
+		o.probe(1 + o.r.Uint64N(o.best().Header.Height))
+	case 14:
+		if o.r.IntN(3) == 0 { // it comes back to peers that have moved on
+			o.restart(func() { o.config.Checkpoint = o.final.ref() })
+			o.firstBlock = o.final.Header.Height
+			o.firstHeader = max(o.firstHeader, o.firstBlock*o.r.Uint64N(2))
+		}
+	case 15:
+		o.sync(o.source, o.best(), time.Duration(o.r.IntN(45))*time.Second)
+	default:
+		o.script = make([]byte, 32)
+		for i := range o.script {
+			o.script[i] = byte(o.r.Uint32())
+		}
+		o.play.act()
+	}
+}
+
+func (o *ordeal) heal(d time.Duration) {
+	for end := o.env.Now().Add(d); o.env.Now().Before(end); o.pass(5 * time.Second) {
+		o.certify(o.final)
+		o.announce(o.best())
+		o.serveChunk(o.source)
+	}
+	o.probe(1)
+	o.wantHead(o.best())
+}
+
+func TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, r := newWorld(), seeded(seed)
+			w.rng = seeded(seed + 1<<32)
+			p := &play{invalid: map[*block]bool{}, final: w.grow(w.genesis, 3)}
+			p.signed, p.source = []*block{p.final}, source(t, w, p.final)
+			config := stages.Config{
+				WindowHeaders: 12 << r.IntN(4), MemoryBytes: 8 << 10, History: r.Uint64N(2) * r.Uint64N(12), ScrubBytesPerSecond: 1 << 20,
+				Slice: blockstore.Slice{Blocks: 2, Every: 8, Index: 1}, AllowStaleStart: true,
+			}
+			if r.IntN(4) == 0 {
+				config.Checkpoint = p.final.ref()
+			}
+			p.node = start(t, w, config)
+			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
+			o.vandal.Dirs, o.sound = [][]string{{"blocks"}, {"blocks"}, {"state"}, {"blocks", "state"}}[r.IntN(4)], o.isSound
+			defer func() {
+				if t.Failed() && o.store != nil {
+					t.Logf("the peer has blocks from %d and headers from %d; the node has %+v, after:\n%s", o.firstBlock, o.firstHeader, o.store.Progress(), strings.Join(o.story, "\n"))
+				}
+			}()
+			for range 150 {
+				o.act()
+			}
+			o.heal(3 * time.Minute)
+
+			o.firstBlock, o.firstHeader = 0, 0
+			o.restart(func() {})
+			o.heal(2 * time.Minute)
+			o.wantMode(stages.Live)
+			best, progress := o.best(), o.store.Progress()
+			_, blocks := o.Held()
+			for height := uint64(1); height <= best.Header.Height; height++ {
+				claimed := slices.ContainsFunc(blocks, func(s wire.Span) bool { return s.Has(height) })
+				kept := config.History == 0 || config.Slice.Has(height) || height > o.final.Header.Height
+				if claimed || kept && height > progress.Start {
+					o.wantBlocks(best, height, height)
+				}
+			}
+			if gaps := o.Status().Gaps; len(gaps) > 0 {
+				t.Fatal("there are still gaps:", gaps)
+			}
+		})
+	}
+}
