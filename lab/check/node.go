@@ -72,6 +72,14 @@ func (n *Node) Started(at time.Duration, found Disk) {
 	}
 }
 
+// Harmed notes that files were damaged under the running node. Until it starts
+// again it may be writing to a file that is gone, so it may ask for any block again.
+func (n *Node) Harmed() {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	n.damaged, n.harmed = true, true
+}
+
 // Stopped notes a kill, a power cut or a clean stop that the scenario caused.
 func (n *Node) Stopped(at time.Duration) {
 	n.c.mu.Lock()

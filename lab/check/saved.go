@@ -27,6 +27,7 @@ const (
 type disk struct {
 	since      time.Duration // when the disk was last replaced
 	damaged    bool
+	harmed     bool // in the life that is running
 	marks      []mark
 	base       uint64
 	final      *block
@@ -178,7 +179,7 @@ func (n *Node) pulled(at time.Duration, b *block, chunks int) {
 
 // mayLack reports whether the node has an excuse for no longer holding b.
 func (n *Node) mayLack(at time.Duration, b *block) bool {
-	return at < n.since || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b)
+	return at < n.since || n.harmed || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b)
 }
 
 func (n *Node) mayHaveDiscarded(b *block) bool {

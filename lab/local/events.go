@@ -149,6 +149,8 @@ func chores(e *scenario.Event, number int) (do, undo func(*member)) {
 		return func(m *member) { m.stop(cutPower) }, (*member).start
 	case scenario.Wipe, scenario.OldDisk, scenario.FlipBytes:
 		return func(m *member) { kill(m); m.spoilDisk(e.Do, number) }, (*member).start
+	case scenario.HarmFiles:
+		return func(m *member) { m.r.warn("%s is only for the simulator, and was left out", e.Do) }, func(*member) {}
 	case scenario.Pause:
 		return func(m *member) { m.pause(true) }, func(m *member) { m.pause(false) }
 	case scenario.FullDisk, scenario.FailFsync:

@@ -39,10 +39,11 @@ type Event struct {
 	// Direction confines cross-traffic or link to the downlink or the uplink.
 	Direction Direction `yaml:"direction"`
 
-	Skew   time.Duration `yaml:"skew"`   // clock-skew
-	Age    time.Duration `yaml:"age"`    // old-disk: how old the copy is
-	Depth  int           `yaml:"depth"`  // reorg, bad-branch: blocks replaced
-	Length int           `yaml:"length"` // reorg, bad-branch: blocks signed; default Depth+1
+	Skew    time.Duration `yaml:"skew"`    // clock-skew
+	Age     time.Duration `yaml:"age"`     // old-disk, harm-files: how old the copy is
+	Running bool          `yaml:"running"` // harm-files: do not stop the node
+	Depth   int           `yaml:"depth"`   // reorg, bad-branch: blocks replaced
+	Length  int           `yaml:"length"`  // reorg, bad-branch: blocks signed; default Depth+1
 	// Fork, in place of Depth, forks a reorg at or just below the finalized block.
 	Fork   Fork   `yaml:"fork"`
 	Defect Defect `yaml:"defect"` // bad-block, bad-branch
@@ -63,11 +64,14 @@ const (
 	OldDisk    Action = "old-disk"
 	FlipBytes  Action = "flip-bytes"
 	NewAddress Action = "new-address"
-	Churn      Action = "churn" // like Kill, but each target at its own time within Every
-	Pause      Action = "pause"
-	FullDisk   Action = "full-disk" // undone by freeing space and starting the node again
-	FailFsync  Action = "fail-fsync"
-	ClockSkew  Action = "clock-skew"
+	// HarmFiles deletes, truncates, swaps or overwrites a few files of the stores,
+	// or brings back the copies from Age ago. It is like FlipBytes, unless Running.
+	HarmFiles Action = "harm-files"
+	Churn     Action = "churn" // like Kill, but each target at its own time within Every
+	Pause     Action = "pause"
+	FullDisk  Action = "full-disk" // undone by freeing space and starting the node again
+	FailFsync Action = "fail-fsync"
+	ClockSkew Action = "clock-skew"
 
 	Partition    Action = "partition" // targets and others cannot reach each other
 	Reach        Action = "reach"     // targets can reach only others
@@ -88,7 +92,7 @@ const (
 
 var (
 	nodeActions = []Action{
-		Start, Kill, PowerCut, Wipe, OldDisk, FlipBytes, NewAddress, Churn, Pause, FullDisk, FailFsync,
+		Start, Kill, PowerCut, Wipe, OldDisk, FlipBytes, HarmFiles, NewAddress, Churn, Pause, FullDisk, FailFsync,
 		ClockSkew, Partition, Reach, Path, CrossTraffic, SetLink, MoveSequencer, SwitchAttack,
 	}
 	chainActions = []Action{HaltSequencer, HaltFinality, Reorg, FlipBack, BadBlock, BadBranch}

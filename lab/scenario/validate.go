@@ -179,8 +179,8 @@ func (f *faults) event(e *Event) {
 	case CrossTraffic, SetLink:
 		f.need(e.Rate > 0, "%s needs a rate", e.Do)
 		oneOf(f, "direction", e.Direction, BothWays, Downlink, Uplink)
-	case OldDisk:
-		f.need(e.Age > 0 && e.Progress == 0 && !e.Busiest, "old-disk needs an age, and a time and targets that are known ahead")
+	case OldDisk, HarmFiles:
+		f.need(e.Age > 0 && e.Progress == 0 && !e.Busiest, "%s needs an age, and a time and targets that are known ahead", e.Do)
 	case SwitchAttack:
 		g := f.s.Group(e.Group)
 		f.need(g != nil && g.Role == Hostile, "attack needs a hostile group")

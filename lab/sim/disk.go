@@ -21,6 +21,9 @@ type disk interface {
 	// fail makes writes or syncs fail from now on, or with "" work again.
 	fail(scenario.Action)
 	flip()
+	// remember takes copies of the files, which harm may bring back.
+	remember()
+	harm()
 	close()
 }
 
@@ -81,4 +84,6 @@ func (d *modelDisk) clone() disk {
 
 func (d *modelDisk) fail(how scenario.Action) { d.failing = how != "" }
 func (d *modelDisk) flip()                    {} // it has no bytes
+func (d *modelDisk) remember()                {}
+func (d *modelDisk) harm()                    {}
 func (d *modelDisk) close()                   {}

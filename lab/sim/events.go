@@ -19,6 +19,13 @@ func (s *simulation) scheduleSteps() {
 	for i := range s.plan.Steps {
 		step := &s.plan.Steps[i]
 		s.at(step.At, func() { s.await(step) })
+		if step.Event.Do == scenario.HarmFiles {
+			s.at(max(step.At-step.Event.Age, -s.plan.Warmup), func() {
+				for _, n := range s.targets(step) {
+					n.disk.remember()
+				}
+			})
+		}
 		if step.Event.Do != scenario.OldDisk {
 			continue
 		}
@@ -101,6 +108,13 @@ func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
 
 // suffer carries out a step on one node, and returns what undoes it.
 func (n *node) suffer(step *scenario.Step) (undo func()) {
+	if step.Event.Do == scenario.HarmFiles && step.Event.Running {
+		n.tamper(step)
+		if n.Honest() && n.core != nil {
+			n.check.Harmed()
+		}
+		return func() {}
+	}
 	switch e := step.Event; e.Do {
 	case scenario.Start:
 		n.start()
@@ -156,6 +170,10 @@ func (n *node) tamper(step *scenario.Step) {
 			n.found = check.DiskDamaged // the copy may be, too
 			return
 		}
+	case scenario.HarmFiles:
+		n.disk.harm()
+		n.found, n.flipped = check.DiskDamaged, true
+		return
 	case scenario.FlipBytes:
 		n.disk.flip()
 		n.found, n.flipped = check.DiskDamaged, true

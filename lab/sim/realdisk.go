@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
 
@@ -27,6 +28,7 @@ const (
 	// A crash comes after fewer than so many writes of the jobs in progress.
 	maxLastWrites = 6
 	flips         = 3
+	maxHarms      = 3
 )
 
 // realDisk runs the node's own stores on a file system in memory, which knows
@@ -35,6 +37,7 @@ type realDisk struct {
 	node    *node
 	files   *memory
 	book    book
+	vandal  faultfs.Vandal
 	closers []io.Closer
 
 	mu         sync.Mutex // the stores have goroutines of their own
@@ -60,6 +63,9 @@ func newRealDisk(n *node, held []*chain.Block, certificate *chain.Certificate) (
 	}
 	if certificate != nil {
 		final := certificate.Block
+		for i := range final.Height {
+			batch.Puts[i].Parts |= blockstore.Final
+		}
 		batch.Progress = &blockstore.Progress{Certificate: certificate, Final: []blockstore.Run{{Last: final.Height, Hash: final.Hash}}}
 	}
 	return d, errors.Join(cfg.Store.Commit(batch), cfg.State.Apply(context.Background(), state.Each(blocks...)))
@@ -78,6 +84,7 @@ func (d *realDisk) open(cfg *core.Config) error {
 	}
 	d.closers = append(d.closers, tree)
 	cfg.Store, cfg.State, cfg.Peers.Store = store, tree, &d.book
+	cfg.Stages.ScrubBytesPerSecond = stages.ScrubBytesPerSecond
 	return nil
 }
 
@@ -138,6 +145,22 @@ func (d *realDisk) fail(how scenario.Action) {
 }
 
 func (d *realDisk) flip() { d.files.flip(flips, d.node.rand) }
+
+func (d *realDisk) remember() {
+	d.vandal.Dirs = []string{blocksDir, stateDir}
+	_ = d.vandal.Remember(d.files) // files in memory can always be read
+}
+
+func (d *realDisk) harm() {
+	r := d.node.rand
+	d.vandal.Dirs = []string{blocksDir, stateDir}
+	for range 1 + r.IntN(maxHarms) {
+		harm, err := d.vandal.Strike(d.files, r.IntN(2) == 0, r)
+		if d.node.log != nil {
+			d.node.log.Info("harm", "what", harm.What, "err", err)
+		}
+	}
+}
 
 func (d *realDisk) close() {
 	for _, c := range slices.Backward(d.closers) {

@@ -151,11 +151,13 @@ func (w *writer) faults() []func() string {
 		return func() string { return fmt.Sprintf("%s, %s, %s", action, pick(w, targets...), lasting()) }
 	}
 	mortal := []string{"group: followers, count: 1", "group: followers", "group: newcomer"}
+	harm := func(how string) func() string { return on("harm-files, "+how, mortal...) }
 	anyone := append([]string{"count: 2", "share: 1", "group: sequencer"}, mortal...)
 	reorg := func() string { return fmt.Sprintf("reorg, depth: %d, length: %d", 1+w.IntN(12), 1+w.IntN(12)) }
 	faults := []func() string{
 		on("kill", anyone...), on("power-cut", anyone...), on("power-cut", anyone...), on("pause", anyone...),
 		on("wipe", mortal...), on("old-disk, age: 20s", mortal...), on("flip-bytes", mortal...), on("new-address", mortal...),
+		harm("age: 20s"), harm("age: 3s"), harm("age: 10s, running: true"),
 		on("full-disk", anyone...), on("fail-fsync", anyone...),
 		on("clock-skew, skew: 5s", mortal...), on("clock-skew, skew: -5s", mortal...),
 		on("partition", anyone...), on("partition, one_way: true", anyone...),
