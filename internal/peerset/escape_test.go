@@ -234,6 +234,9 @@ func TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor(t *testing.T) 
 func TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
 	r := newRig(t)
 	crowd := r.crowd(300, 300, near)
+	for _, x := range crowd {
+		x.hints = crowd
+	}
 	r.boot(Config{}, crowd[0])
 	r.each(30*time.Second, func() {
 		for _, x := range r.inSlot(wire.ForNear) {
@@ -242,14 +245,17 @@ func TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
 	})
 	r.halted = true
 	r.run(6 * time.Second)
+	if held := r.held(wire.ForNear); held != NearSlots {
+		t.Fatalf("only %d near slots are taken", held)
+	}
 	honest := r.crowd(1, 1, far)[0]
 	honest.weight = r.height + 1
 	r.start(r.now, &dial{to: honest.Address, purpose: wire.ForScout})
 	r.run(time.Second)
 	connection := honest.peer
 	r.each(20*time.Second, func() { r.Served(connection, 1<<16) })
-	if len(r.inSlot(wire.ForNear)) != NearSlots || connOf(connection) == nil {
-		t.Errorf("with %d near peers, the only one that delivers was kept: %v", len(r.inSlot(wire.ForNear)), connOf(connection) != nil)
+	if connOf(connection) == nil {
+		t.Error("the only peer that delivers was closed")
 	}
 }
 
