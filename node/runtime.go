@@ -31,6 +31,10 @@ const tipHeapBytes = 320 << 20
 // once the state had filled its share.
 const spareBytes = 400 << 20
 
+// heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
+// budget, however much garbage peers and callers cause.
+const heapMarginBytes = 208 << 20
+
 // tipThreads read sockets while a new block is hashed on every core. Go would
 // leave a packet waiting for up to 10 ms, and the kernel does not.
 const tipThreads = 2
@@ -65,7 +69,7 @@ func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
 		allowed = math.MaxInt
 	}
 	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2, max(int(allowed)-spareBytes, int(allowed)/2))
-	return int64(min(c.MemoryBytes+max(c.MemoryBytes/3, 256<<20), int(allowed)/5*4))
+	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))
 }
 
 // heapRoom sets how far the heap may grow, by whether the node is live.
