@@ -18,12 +18,12 @@ import (
 const resolveTimeout = 10 * time.Second
 
 // The state gets half of the memory budget, as a larger window makes replay
-// faster, and the blocks on their way to it an eighth. Connections may hold a
-// quarter, which they reach only under attack. The rest is for garbage that awaits
+// faster, and the blocks on their way to it an eighth. Connections may hold
+// another, which they reach only under attack. The rest is for garbage that awaits
 // collection.
 func (c *Config) stateBytes() int   { return c.MemoryBytes / 2 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
-func (c *Config) peerBytes() int    { return c.MemoryBytes / 4 }
+func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 
 // policies translates the configuration, as far as needs no disk and no port.
 func (c *Config) policies() (core.Config, error) {
@@ -33,6 +33,7 @@ func (c *Config) policies() (core.Config, error) {
 			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderPatience: readerPatience,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
+		Cores:                c.Cores,
 		Log:                  c.Log,
 	}
 	if c.History != AllHistory {

@@ -85,3 +85,9 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAWantMustNameItsBlock(t *testing.T) {
+	if _, err := Decode(Append(nil, &GetPayloads{Wants: make([]Want, MaxWants)})); err == nil {
+		t.Error("4 KB were decoded into 2,048 wants")
+	}
+}

@@ -27,6 +27,8 @@ type Config struct {
 	State  stages.State
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
+	// Cores, unless zero, bounds the share of the processor that serving may take.
+	Cores int
 	// Propagation makes the policy that spreads new blocks. All else in the Core
 	// is ready when it is called. Nil is Relay(nil).
 	Propagation func(*Core) Propagation
@@ -110,7 +112,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 		MemoryBytes: cfg.Stages.MemoryBytes,
 		Relaying:    func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
 	})
-	c.Server = serve.New(env, embargoed{c.Stages, c}, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
+	c.Server = serve.New(env, embargoed{c.Stages, c}, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive, Cores: cfg.Cores})
 	c.Propagation = cfg.Propagation(c)
 
 	c.Stages.Listen(stages.Listener{

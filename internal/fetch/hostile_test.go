@@ -256,3 +256,15 @@ func TestAHeavierChainThatNobodyHasDoesNotStarveOneThatSomebodyHas(t *testing.T)
 		})
 	}
 }
+
+func TestPayloadsThatNobodyAskedForAreALie(t *testing.T) {
+	w := newWorld(t, 2)
+	n, hostile := w.holder(nil), w.holder(nil)
+	n.dial(hostile)
+	w.run(time.Second)
+	hostile.host.Call(func() { hostile.Env.Send(hostile.peers[0], &wire.Payloads{ID: 1}) })
+	w.run(time.Second)
+	if !n.blames(hostile) {
+		t.Error("it was ignored")
+	}
+}

@@ -115,6 +115,9 @@ func (c *conn) reap() {
 	c.close()
 	c.cancel(context.Cause(c.account.ended))
 	n := c.network
+	if context.Cause(c.account.ended) == errFragmenting {
+		n.gate.holdOff(c.remote.Addr())
+	}
 	n.gate.connections.Add(-1)
 	n.Call(c.forget)
 }

@@ -141,6 +141,18 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	return s
 }
 
+// holdOff charges a source three bursts of handshakes, so that it has none for six
+// seconds. Each new connection would bring it a new allowance of tiny frames.
+func (g *gate) holdOff(from netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.sources[sourceOf(from)]; s != nil {
+		for range 3 {
+			s.rate.ReserveN(time.Now(), sourceHandshakeBurst)
+		}
+	}
+}
+
 func (s *source) charge(held time.Duration) {
 	debt := max(time.Until(s.clearAt), 0) + max(held, leastHold)*restFactor
 	s.clearAt = time.Now().Add(min(debt, maxDebt))

@@ -134,3 +134,16 @@ func TestFloodingPeersShareOneRateOfControlMessages(t *testing.T) {
 		t.Fatalf("%d messages took %v, and the peers were marked as slowed: %v", got, took, slowed)
 	}
 }
+
+func TestASourceThatWasDroppedForTinyFramesCannotDialStraightBack(t *testing.T) {
+	cfg := Config{NoUDP: true}
+	victim, flooder := start(t, cfg), start(t, cfg)
+	_, p := connect(flooder, victim)
+	victim.Call(func() { victim.conns[p].account.chargeFrames(unpaidFrameBurst + 1) })
+	began := time.Now()
+	victim.await("the end", func() bool { return victim.dropped == errFragmenting.Error() })
+	_, err := flooder.connect(victim.Self())
+	if err == nil && time.Since(began) < 5*time.Second {
+		t.Error("it was let in")
+	}
+}

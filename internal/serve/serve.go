@@ -61,6 +61,8 @@ type Config struct {
 	UploadBytesPerSec int
 	// Archive says that this node keeps all history.
 	Archive bool
+	// Cores, unless zero, is how many the node has. Cutting chunks of state gets half.
+	Cores int
 }
 
 // Counters count since the start.
@@ -78,9 +80,8 @@ type Server struct {
 
 	clients []*client // the peers that have asked for something, in that order
 	wants   int       // in all queues
-	reading int       // answers being read
-	history int       // those of them that are not about the tip
-	turn    uint64    // the bytes that the group last served had had
+	reading readers
+	turn    uint64 // the bytes that the group last served had had
 	timer   machine.Timer
 
 	pace      pace
@@ -92,16 +93,17 @@ type Server struct {
 
 // client is a peer that has asked for something.
 type client struct {
-	peer      *machine.Peer
-	group     *group
-	queue     []*job
-	wants     int
-	reading   []*job
-	unsent    int       // bytes in its lane, as last seen
-	served    uint64    // when it last had a turn, counted in answers
-	sharedAt  time.Time // when an archive last began to send it final blocks
-	holdersAt time.Time
-	gone      bool
+	peer       *machine.Peer
+	group      *group
+	queue      []*job
+	wants      int
+	reading    []*job
+	unsent     int       // bytes in its lane, as last seen
+	served     uint64    // when it last had a turn, counted in answers
+	sharedAt   time.Time // when an archive last began to send it final blocks
+	holdersAt  time.Time
+	answeredAt time.Time
+	gone       bool
 }
 
 type group struct{ bytes uint64 }
@@ -112,6 +114,8 @@ type job struct {
 	wants     int
 	lowest    uint64 // of the heights that it asks for; zero for state
 	at        time.Time
+	class     class // once it is being read
+	readAt    time.Time
 	cancelled bool
 }
 

@@ -255,7 +255,7 @@ func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
 				t.Fatalf("request %d got %d replies", id+1, n)
 			}
 		}
-		if b.wants != 0 || b.reading != 0 || len(b.timers) != 0 {
+		if b.wants != 0 || b.reading != (readers{}) || len(b.timers) != 0 {
 			t.Fatalf("idle, with %d wants, %d reads and %d timers", b.wants, b.reading, len(b.timers))
 		}
 	})

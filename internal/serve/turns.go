@@ -11,14 +11,16 @@ import (
 )
 
 const (
-	// maxReading answers at once keep a disk busy, and bound their memory.
-	maxReading = 4
-	// maxReadingHistory leaves one of those, and so one of the Env's readers, for the tip.
-	maxReadingHistory = maxReading - 1
 	// laneBytes may wait in a peer's lane: 1 Gbit/s for longer than pumpTick.
 	// Once all lanes together have totalLaneBytes, only empty ones are filled.
 	laneBytes      = 2 << 20
 	totalLaneBytes = 16 << 20
+	// History waits while lanes hold herdBytes, so that an honest herd is slowed well
+	// before the Env would drop peers for their memory. An answer older than
+	// herdPatience does not count, or peers that never read could stop all service.
+	// Those are left to the Env.
+	herdBytes    = 64 << 20
+	herdPatience = 5 * time.Second
 	// The transport does not say when it has drained a lane, so it is polled:
 	// quickly at first, and less often while nothing moves.
 	pumpTick    = 10 * time.Millisecond
@@ -27,12 +29,15 @@ const (
 	jobBytes = 4 << 10
 	// leastCompressedBytes of an answer are worth a job. Less is a few packets anyway.
 	leastCompressedBytes = 8 << 10
+	// A chunk of state is cut at the finalized block, by undoing the blocks above it,
+	// so its size says little of its cost. It is charged workBytesPerSec for its time.
+	workBytesPerSec = 50 << 20
 )
 
 // pump starts answers for as long as there is a peer that may have one.
 func (s *Server) pump() {
 	now := s.env.Now()
-	for s.reading < maxReading {
+	for s.reading.haveRoom(ofTip, s.config.Cores) {
 		c := s.next(now)
 		if c == nil {
 			break
@@ -55,17 +60,24 @@ func (s *Server) next(now time.Time) *client {
 		return nil
 	}
 	yielding := s.pace.yielding(now, s.ledger.Head(), s.ledger.Best())
-	yielding = yielding || s.history >= maxReadingHistory
-	total := 0
+	total, fresh := 0, 0
 	for _, c := range s.clients {
 		if c.unsent > 0 {
 			c.unsent = s.env.Queued(c.peer, wire.Bulk)
 			total += c.unsent
 		}
+		if now.Sub(c.answeredAt) < herdPatience {
+			fresh += c.unsent
+		}
 	}
+	yielding = yielding || fresh >= herdBytes
 	var best *client
 	for _, c := range s.clients {
-		if len(c.queue) == 0 || yielding && !s.urgent(c.queue[0]) {
+		if len(c.queue) == 0 {
+			continue
+		}
+		class := s.classOf(c.queue[0])
+		if (yielding && class != ofTip) || !s.reading.haveRoom(class, s.config.Cores) {
 			continue
 		}
 		if !s.waste.allows(now, c.peer) {
@@ -85,9 +97,14 @@ func (s *Server) next(now time.Time) *client {
 	return best
 }
 
-// urgent reports whether a request is about the tip rather than history.
-func (s *Server) urgent(j *job) bool {
-	return j.lowest > 0 && j.lowest+liveBlocks > s.ledger.Best().Height
+func (s *Server) classOf(j *job) class {
+	switch {
+	case j.request.Kind() == wire.KindGetSnapshot:
+		return ofState
+	case j.lowest > 0 && j.lowest+liveBlocks > s.ledger.Best().Height:
+		return ofTip
+	}
+	return ofHistory
 }
 
 func (s *Server) start(c *client, j *job) {
@@ -101,16 +118,9 @@ func (s *Server) start(c *client, j *job) {
 	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
 	s.pace.debt += wire.MaxAnswerBytes
 	c.reading = append(c.reading, j)
-	s.reading++
-	history := 1
-	if s.urgent(j) {
-		history = 0
-	}
-	s.history += history
-	s.read(j.request, func(answer wire.Message) {
-		s.history -= history
-		s.finish(c, j, answer)
-	})
+	j.class, j.readAt = s.classOf(j), s.env.Now()
+	s.reading[j.class]++
+	s.read(j.request, func(answer wire.Message) { s.finish(c, j, answer) })
 }
 
 // seeks counts the places on disk that a request can touch. Each is charged for,
@@ -165,7 +175,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 }
 
 func (s *Server) finish(c *client, j *job, answer wire.Message) {
-	s.reading--
+	s.reading[j.class]--
 	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
 	size, sent := 0, 0
 	if answer != nil {
@@ -182,10 +192,18 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		s.counters.Answers++
 		s.counters.BytesSent += uint64(size)
 		c.unsent += size
+		c.answeredAt = s.env.Now()
 		s.env.Send(c.peer, answer)
 	}
-	s.waste.charge(s.env.Now(), c.peer, max(size, jobBytes*int(seeks(j.request)))-sent)
-	c.group.bytes = c.group.bytes + uint64(size) - wire.MaxAnswerBytes
+	now, work := s.env.Now(), size
+	if j.class == ofState {
+		work = max(work, int(now.Sub(j.readAt).Seconds()*workBytesPerSec))
+	}
+	if sent == 0 {
+		s.waste.charge(now, c.peer, work)
+	}
+	s.waste.charge(now, c.peer, jobBytes*int(seeks(j.request))-size)
+	c.group.bytes = c.group.bytes + uint64(work) - wire.MaxAnswerBytes
 	s.pace.debt += float64(size - wire.MaxAnswerBytes)
 	s.pump()
 }

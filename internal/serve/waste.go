@@ -11,7 +11,7 @@ import (
 
 const (
 	// hostWasteBytesPerSec lets an honest peer lose the race for every block of the
-	// chain twice over. A chunk of state, the dearest megabyte, is 2% of a core.
+	// chain twice over. At workBytesPerSec it is 2% of a core.
 	hostWasteBytesPerSec = 1 << 20
 	// totalWasteBytesPerSec is shared by all hosts that are in debt.
 	totalWasteBytesPerSec = 8 << 20

@@ -75,3 +75,58 @@ func TestHistoryNeverTakesTheLastReaderFromTheTip(t *testing.T) {
 		t.Errorf("%d answers about the tip, and %d about history behind it", b.answers(atTip), b.answers(disguised))
 	}
 }
+
+// slowReaders is an Env whose peers never take their answers.
+type slowReaders struct{ *bench }
+
+func (s slowReaders) Queued(p *machine.Peer, _ wire.Lane) int { return s.answers(p) * blockBytes }
+
+func TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem(t *testing.T) {
+	const atOnce = herdBytes/blockBytes + maxReading
+	b := newBench(Config{})
+	b.Server = New(slowReaders{b}, b, b, Config{})
+	var herd []*machine.Peer
+	for host := range 3 * atOnce / 2 {
+		herd = append(herd, peerAt(host))
+		b.ask(herd[host], 1, true)
+	}
+	if b.run(time.Second); b.answers(herd...) > atOnce {
+		t.Errorf("%d answers wait at once", b.answers(herd...))
+	}
+	if b.run(herdPatience); b.answers(herd...) != len(herd) {
+		t.Errorf("%d of %d were answered in the end", b.answers(herd...), len(herd))
+	}
+}
+
+// slowState takes half a second over each small chunk.
+type slowState struct {
+	*bench
+	busy time.Duration
+}
+
+func (s *slowState) ReadChunk(_ uint64, _ proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+	s.busy += time.Second / 2
+	s.After(time.Second/2, func() { done(chain.Ref{}, &proof.Chunk{}) })
+}
+
+func TestChunksOfStateGetHalfOfTheCoresAndCancelledOnesFarLess(t *testing.T) {
+	const duration = 100 * time.Second
+	for cancel, mostCores := range map[bool]float64{false: 2.05, true: 0.2} {
+		b := newBench(Config{})
+		state := &slowState{bench: b}
+		b.Server = New(b, state, b, Config{Cores: 4})
+		peers := []*machine.Peer{peerAt(1), peerAt(2), peerAt(3), peerAt(4)}
+		for id := range uint64(duration / (100 * time.Millisecond)) {
+			for _, p := range peers {
+				b.Received(p, &wire.GetSnapshot{ID: id})
+				if cancel {
+					b.Received(p, &wire.Cancel{ID: id})
+				}
+			}
+			b.run(100 * time.Millisecond)
+		}
+		if cores := state.busy.Seconds() / duration.Seconds(); cores > mostCores || cores < mostCores/4 {
+			t.Errorf("with cancelling %v, chunks took %.2f cores", cancel, cores)
+		}
+	}
+}

@@ -479,6 +479,92 @@
   never: 'len(n.cfg.Allow) > 0'
   test: TestADialFailsUnlessTheAddressIsAllowedAndTheIdentityRight
 
+# What peers cost.
+- name: Connections share one budget of memory
+  file: internal/p2p/memory.go
+  never: 'bytes > 0 && b.total > b.limit'
+  test: TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget
+- name: What has waited longest goes first, and not what is largest
+  old: 'float64(a.held-a.reserve) * waited.Seconds()'
+  new: 'float64(a.held-a.reserve) + 0*waited.Seconds()'
+  test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
+- name: A dialled peer keeps room for one answer, however slow it is
+  old: 'a.reserve = dialledReserveBytes'
+  new: 'a.reserve = 0'
+  test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
+- name: Tables that never shrink stay charged
+  never: 's.small > s.places'
+  test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood
+- name: Sent data is charged until it is acknowledged
+  file: internal/p2p/memory_quic.go
+  never: 'end > u.ends[f.StreamID]'
+  test: TestSentDataIsChargedOnceAndUntilItIsAcknowledged
+- name: Flooding peers share one rate of control messages
+  file: internal/p2p/receive.go
+  never: '!own.AllowN(time.Now(), paceBatch)'
+  test: TestFloodingPeersShareOneRateOfControlMessages
+- name: Answers that are read and not taken are rationed
+  file: internal/serve/turns.go
+  never: '!s.waste.allows(now, c.peer)'
+  test: TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot
+- name: A chunk of state is charged for its time
+  never: 'j.class == ofState'
+  test: TestChunksOfStateGetHalfOfTheCoresAndCancelledOnesFarLess
+- name: A herd waits for its answers, and is not dropped
+  never: 'fresh >= herdBytes'
+  test: TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem
+- name: History leaves a reader for the tip
+  file: internal/serve/readers.go
+  always: 'old < maxReading-1'
+  test: TestHistoryNeverTakesTheLastReaderFromTheTip
+- name: Chunks of state get half of the cores
+  never: 'r[ofState] >= max(cores/2, 1)'
+  test: TestChunksOfStateGetHalfOfTheCoresAndCancelledOnesFarLess
+- name: A source that has flooded with tiny frames waits for its next handshake
+  file: internal/p2p/conn.go
+  never: 'context.Cause(c.account.ended) == errFragmenting'
+  test: TestASourceThatWasDroppedForTinyFramesCannotDialStraightBack
+- name: Payloads that nobody asked for are a lie
+  file: internal/fetch/payloads.go
+  never: 's.answersLeft < 0'
+  test: TestPayloadsThatNobodyAskedForAreALie
+- name: A want without a hash is refused
+  file: wire/sync.go
+  never: 'w.Block.Hash == (chain.Hash{})'
+  test: TestAWantMustNameItsBlock
+- name: A caller is judged when it takes a slot
+  file: internal/peerset/hello.go
+  never: '!c.mayDisplace'
+  test: TestNeitherAVisitNorAnEarlyHelloGetsRoundAdmission
+- name: A starved node tries whoever claims to be ahead
+  never: 's.triesAsScout(now, c, m)'
+  test: TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor
+- name: A scout that delivers outranks peers that only used to
+  file: internal/peerset/escape.go
+  never: 's.tip.searching && c != scout'
+  test: TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo
+- name: A starved node goes back to its former suppliers
+  never: 'c.record.Total() > 0 && dialable'
+  test: TestAStarvedNodeSoonDialsAPeerThatUsedToSupplyIt
+- name: A missed key rotation bans nobody
+  file: internal/peerset/judge.go
+  always: '!p.OtherKeys'
+  package: node
+  test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
+- name: Claiming other keys only delays a ban
+  file: internal/peerset/suspects.go
+  never: 'signed.Sub(s.list[count].at) > oldHead'
+  test: TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs
+- name: Bans for lying end when the keys change
+  file: internal/peerset/saved.go
+  always: 'state.Keys == s.cfg.Keys'
+  test: TestOnlyTheOperatorsBansOutliveAChangeOfKeys
+- name: A certificate of an earlier launch is refused
+  file: chain/genesis.go
+  old: 'c.Network != g.Network()'
+  new: 'c.ChainID != g.ChainID'
+  test: TestNothingSignedForAnEarlierLaunchPasses
+
 # Fetching and serving.
 - name: A peer that claims and denies is asked ever less
   file: internal/fetch/source.go
@@ -542,7 +628,7 @@
   new: 'jobBytes'
   test: TestScatteredWantsArePaidForThoughTheyYieldNothing
 - name: History waits for a new block
-  never: 'yielding && !s.urgent(c.queue[0])'
+  never: 'yielding && class != ofTip'
   test: TestHistoryWaitsForANewBlockButNotForLong
 
 # The relay.
