@@ -230,7 +230,7 @@ func (s *Server) cancel(c *client, id uint64) {
 		answer, ok := m.(*wire.Payloads)
 		if ok = ok && answer.ID == id; ok {
 			recalled = true
-			s.waste.charge(s.env.Now(), c.peer, wire.Size(m))
+			s.waste.charge(s.env.Now(), c.peer, plainBytes(m))
 		}
 		return ok
 	})

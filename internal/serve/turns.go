@@ -174,6 +174,14 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 	}
 }
 
+// plainBytes is what was read for an answer with payloads, before any compression.
+func plainBytes(answer wire.Message) int {
+	if m, ok := answer.(*wire.Payloads); ok {
+		return wire.Size(&wire.Payloads{Bodies: m.Bodies, Diffs: m.Diffs})
+	}
+	return 0
+}
+
 func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	s.reading[j.class]--
 	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
@@ -195,7 +203,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		c.answeredAt = s.env.Now()
 		s.env.Send(c.peer, answer)
 	}
-	now, work := s.env.Now(), size
+	now, work := s.env.Now(), max(size, plainBytes(answer))
 	if j.class == ofState {
 		work = max(work, int(now.Sub(j.readAt).Seconds()*workBytesPerSec))
 	}
