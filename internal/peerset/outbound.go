@@ -258,11 +258,14 @@ func (s *Set) supplying(c *conn) bool {
 }
 
 // mainstay reports whether c has lately supplied a large part of what the node
-// needed. It may be the only honest peer, however slow or far it is.
+// needed. It may be the only honest peer, however slow or far it is. Credit takes
+// a minute to fade, so one that delivers is compared only with others that still do.
 func (s *Set) mainstay(c *conn) bool {
-	total := 0.0
+	total, delivers := 0.0, s.supplying(c)
 	for _, other := range s.peers {
-		total += other.record.Recent(s.ticked)
+		if !delivers || s.supplying(other) {
+			total += other.record.Recent(s.ticked)
+		}
 	}
 	return c.record.Recent(s.ticked) > total/4
 }

@@ -546,6 +546,10 @@
 - name: A starved node goes back to its former suppliers
   never: 'c.record.Total() > 0 && dialable'
   test: TestAStarvedNodeSoonDialsAPeerThatUsedToSupplyIt
+- name: The only peer that delivers keeps its slot, whatever credit others still have
+  file: internal/peerset/outbound.go
+  always: '!delivers'
+  test: TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo
 - name: A missed key rotation bans nobody
   file: internal/peerset/judge.go
   always: '!p.OtherKeys'
