@@ -3,6 +3,8 @@
 "Shared" is the 32-core Xeon at a load of 10 to 28, with four cores kept free; "quiet" is the EPYC. All is on 3 GB of state, with full blocks and seed 1.
 The runs are in [results/state.md](../results/state.md).
 
+Excerpts of a diff have since given way to [the writes of segments](streaming.md#applying-writes-speculatively), which may be superseded. The passes are the same.
+
 ## The problem
 
 From its last chunk until it answered queries, a block took 28 to 40 ms, in every node's lag. Under 20,000 queries a second, either that grew or the queries waited too long.

@@ -36,7 +36,7 @@ type Pace struct {
 }
 
 // DefaultPace was chosen by measurement; see journal/streaming.md.
-var DefaultPace = Pace{Period: 100 * time.Millisecond, MinBytes: 16 << 10}
+var DefaultPace = Pace{Period: 100 * time.Millisecond, MinBytes: 48 << 10}
 
 // Cutter divides a block into the contents of segments while it is being built. It
 // has no clock of its own, and is for one goroutine at a time.

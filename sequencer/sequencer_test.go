@@ -23,7 +23,10 @@ import (
 	"github.com/tessel-network/tessel/sequencer"
 )
 
-var network = refchain.NewNetwork(1)
+var (
+	network = refchain.NewNetwork(1)
+	pace    = segment.Pace{Period: 100 * time.Millisecond, MinBytes: 16 << 10}
+)
 
 // The compressor's channels must be made outside any test's fake clock.
 func TestMain(m *testing.M) {
@@ -151,7 +154,7 @@ func withRig(t *testing.T, stream bool, test func(*rig)) {
 		r := &rig{T: t, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
 		r.node = &fakeNode{blocks: []*chain.Block{network.Genesis.Block()}}
 		r.key = &watchedKey{Signer: network.SequencerKey}
-		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", Stream: stream}
+		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", Stream: stream, Pace: pace}
 		r.open()
 		defer func() { r.check(r.Close()) }()
 		test(r)
@@ -217,9 +220,9 @@ func TestAStreamedBlockLeavesAtThePaceAndIsNotSentAgain(t *testing.T) {
 
 func TestContentLeavesAfterThePeriodWithNoFurtherAppend(t *testing.T) {
 	withRig(t, true, func(r *rig) {
-		r.check(r.Begin(r.Context(), time.Time{}).Append(make([]byte, segment.DefaultPace.MinBytes)))
+		r.check(r.Begin(r.Context(), time.Time{}).Append(make([]byte, pace.MinBytes)))
 		before := r.node.segmentCount()
-		time.Sleep(segment.DefaultPace.Period)
+		time.Sleep(pace.Period)
 		if after := r.node.segmentCount(); before != 0 || after != 1 {
 			r.Fatalf("%d segments left at once, and %d after the period", before, after)
 		}

@@ -5,15 +5,16 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 )
 
 const (
 	// maxAttempts are followed at once, each on another parent. A node at the tip
 	// needs no more, and with maxAttemptBytes it bounds the writes that wait.
 	maxAttempts = tipBlocks + 1
-	// maxAttemptBytes of one attempt's writes are taken. That leaves room for a full
-	// diff whose every write replaced another; the rest waits for the signed block.
-	maxAttemptBytes = 2 * chain.MaxPayloadBytes
+	// maxAttemptBytes of one attempt's writes are taken, which is all that an honest
+	// sequencer streams. The rest waits for the signed block.
+	maxAttemptBytes = segment.MaxAttemptBytes
 	// maxSpeculatedBytes are applied to one state, over all attempts. It bounds the
 	// CPU, and the garbage on disk, that a sequencer causes by never signing.
 	maxSpeculatedBytes = 2 * maxAttemptBytes

@@ -72,7 +72,7 @@ func TestAStreamedBlockIsFullAndItsLateShareComesOnlyAtSigning(t *testing.T) {
 
 func TestStreamFaultsSpoilSegmentsButNeverTheBlock(t *testing.T) {
 	spoilt, whole := 0, 0
-	for _, b := range stream(t, "stream_faults: 1, eras: [{bytes: 64KB}]", 60) {
+	for _, b := range stream(t, "stream_faults: 1, segment_min_bytes: 8KB, eras: [{bytes: 64KB}]", 60) {
 		if _, err := segment.Assemble(b.Header, b.own()); err != nil {
 			spoilt++
 		} else if !b.Streamed {
