@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/model"
+	"github.com/tessel-network/tessel/lab/simnet"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -221,6 +222,40 @@ func TestABacklogThatTheRelayIsBringingIsNotCalledStuck(t *testing.T) {
 		n.publish(backlog[i : i+1])
 		if w.run(time.Second); n.fetcher.Status().Stuck != "" {
 			t.Fatalf("after %d blocks: %s", i+1, n.fetcher.Status().Stuck)
+		}
+	}
+}
+
+// On a thin link the relay's traffic can hold up a whole pipeline of answers.
+func TestAnswersThatAreMinutesLateAreStillUsed(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 600, 50*kb)
+	n, peer := w.holder(nil), w.holder(tip(blocks))
+	late := map[chain.Hash]bool{} // bodies
+	answers := 0
+	peer.tamper = func(m wire.Message, send func(wire.Message)) {
+		answer, ok := m.(*wire.Payloads)
+		if ok {
+			answers++
+		}
+		switch {
+		case !ok || answers <= 10:
+			send(m)
+		case peer.Now().Sub(simnet.Epoch) < 30*time.Second:
+			for _, body := range answer.Bodies {
+				late[body.Hash()] = true
+			}
+			peer.After(150*time.Second, func() { send(m) })
+		}
+	}
+	n.dial(peer)
+	w.run(200 * time.Second)
+	if len(late) == 0 {
+		t.Fatal("no answer was late")
+	}
+	for _, b := range blocks {
+		if late[b.Body.Hash()] && !n.saved[b.Header.Hash()] {
+			t.Fatalf("block %d arrived and was thrown away", b.Header.Height)
 		}
 	}
 }

@@ -14,6 +14,10 @@ const (
 	// maxRequests a peer covers 1 Gbit/s over a 250 ms path, and is within what
 	// a server queues.
 	maxRequests = 48
+	// maxUnanswered is how many requests that are still of use are remembered for
+	// a peer. Beyond a full pipeline it gets one for each minute of silence, so an
+	// answer is used unless it is the better part of an hour late.
+	maxUnanswered = 2 * maxRequests
 
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.

@@ -173,7 +173,7 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 }
 
 // review releases the requests that are overdue, withdraws those whose work is
-// done, and forgets those that will never be answered.
+// done, and forgets those whose answers would be of no use.
 func (f *Fetcher) review(now time.Time) {
 	f.listenToRelay(now)
 	open := 0
@@ -201,7 +201,7 @@ func (f *Fetcher) review(now time.Time) {
 		s := r.source
 		switch {
 		case r.answered:
-		case r.overdue && now.Sub(r.sentAt) > silence && (r.cancelled || len(s.requests) > 2):
+		case r.overdue && now.Sub(r.sentAt) > silence && (r.cancelled || len(s.requests) > maxUnanswered):
 			f.retire(r)
 			i--
 		case !r.cancelled && f.useless(r):
