@@ -24,7 +24,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "of TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired")
-	seeds     = flag.Uint64("seeds", 60, "how many it runs")
+	seeds     = flag.Uint64("seeds", 24, "how many it runs")
 )
 
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

@@ -15,12 +15,14 @@ import (
 // at most wire.MaxSpans rising spans. It takes time in proportion to the window.
 func (s *Stages) Held() (headers wire.Span, blocks []wire.Span) {
 	last, whole, tip := s.view.latest.Load().Saved.Headers, s.wholeHeight(), s.offered()
+	if s.snapshot != nil {
+		last = max(last, s.durable.Final[0].Last, whole)
+	}
 	if tip != s.tree.Best() {
 		last, whole = tip.Height, tip.Height
 	}
-	if last > 0 {
-		run := s.durable.Final[0]
-		headers = wire.Span{First: max(run.First, 1), Last: max(last, run.First)}
+	if first := max(s.durable.Final[0].First, 1); last >= first {
+		headers = wire.Span{First: first, Last: last}
 	}
 	add := func(first, last uint64) {
 		if n := len(blocks); n > 0 && blocks[n-1].Last+1 >= first {

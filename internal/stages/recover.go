@@ -35,7 +35,14 @@ type footing struct {
 func (s *Stages) rooted() bool { return s.footing.found || s.snapshot != nil && s.snapshot.begun }
 
 func (s *Stages) recover() error {
-	s.progress = s.resumeProgress(s.store.Progress())
+	saved := s.store.Progress()
+	s.progress = s.resumeProgress(saved)
+	if len(s.progress.Earlier) < len(saved.Earlier) && saved.Checkpoint != s.config.Checkpoint {
+		// Nothing linked the old checkpoint to this chain, so its snapshot may be of another.
+		if err := s.state.DropIncoming(); err != nil {
+			return err
+		}
+	}
 	s.durable = s.progress
 	s.durable.Final = slices.Clone(s.progress.Final)
 	for i, run := range s.progress.Final {

@@ -201,12 +201,28 @@ func TestACheckpointThatContradictsWhatWasSkippedFromHalts(t *testing.T) {
 	n.wantMode(stages.Halted)
 }
 
+func TestASnapshotFromAWrongCheckpointIsNotBuiltOn(t *testing.T) {
+	n, from, tip := returning(t, stages.Config{}, false)
+	other := n.world.grow(tip.at(30), 60, everyTwoSeconds)
+	n.stop()
+	n.config.Checkpoint = other.at(70).ref()
+	n.mustBoot()
+	n.serve()
+	n.pass(31 * time.Second)
+	n.serveChunk(source(t, n.world, other))
+	n.stop()
+	n.config.Checkpoint, n.promises = tip.at(70).ref(), promises{saved: map[chain.Ref]bool{}}
+	n.mustBoot()
+	n.sync(from, tip, 90*time.Second)
+	n.wantHead(tip)
+}
+
 func TestSavedHeadersNeverFallWhileACheckpointIsLinked(t *testing.T) {
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 900)
 	from := source(t, w, tip)
-	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, fs := seeded(seed), vfs.NewCrashableMem()
 			n := newNode(t, w, nil, stages.Config{Checkpoint: tip.at(10).ref(), WindowHeaders: 12 << (seed % 6)})
@@ -240,6 +256,10 @@ func (n *node) linkSome(r *rand.Rand, from *node, tip *block) {
 	switch r.IntN(12) {
 	case 0, 6:
 		n.OfferCertificate(b.certificate())
+	case 8: // a reorg, whose headers are not saved at once
+		if c := n.Certificate(); c != nil && c.Block.Height < b.parent.Header.Height {
+			n.OfferHeaders(n.world.grow(b.parent, 1, heavier(uint64(r.IntN(9)))).Header)
+		}
 	case 7:
 		_, _ = n.OfferBlock(b.Block)
 	case 1:

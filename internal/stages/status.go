@@ -88,9 +88,12 @@ func (s *Stages) publish() {
 	}
 	to := &s.saver.savedUpTo
 	if p.found || s.snapshot != nil {
-		p.Saved.Headers = max(s.savedHeight(&to.headers, blockstore.Header), s.durable.Final[0].Last, s.saver.savedAhead)
+		p.Saved.Headers = s.durable.Final[0].Last
 	}
-	if p.found { // until a snapshot is complete, there is no base to count from
+	// Until a snapshot is complete there is no base to count from. Nor is there a head
+	// to show a reorg, so only final headers count: no restart or rival takes those back.
+	if p.found {
+		p.Saved.Headers = max(p.Saved.Headers, s.savedHeight(&to.headers, blockstore.Header), s.saver.savedAhead)
 		p.Saved.Bodies = s.savedHeight(&to.bodies, blockstore.Body)
 		p.Saved.Diffs = s.savedHeight(&to.diffs, blockstore.Diff)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -53,6 +54,16 @@ func TestASeedGivesOneRecordOnAnyNumberOfCores(t *testing.T) {
 		if err := r.Err(); err != nil || r.TipLagMs.Pairs < 100 {
 			t.Errorf("%s: %v, with %d pairs", variant, err, r.TipLagMs.Pairs)
 		}
+	}
+}
+
+func TestReturningNodesAmongPrunedPeersReachTheTip(t *testing.T) {
+	text, err := os.ReadFile("../../scenarios/returning.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, r := simulate(t, string(text), Options{}); r.Err() != nil {
+		t.Fatal(r.Err())
 	}
 }
 

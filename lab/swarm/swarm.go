@@ -108,7 +108,7 @@ func (w *writer) nodes(history, lag int) {
 		1+w.IntN(3), pick(w, 0, 0.5), pick(w, 0, 0, 0.5), pick(w, "0s", "100ms", "400ms"), pick(w, "all", "43200", "10"))
 	start := pick(w, "data: none", fmt.Sprint("behind: ", w.IntN(history+1)))
 	if final := history - lag; final > 0 && w.IntN(2) == 0 {
-		start = fmt.Sprint("data: none, checkpoint: ", 1+w.IntN(final))
+		start = fmt.Sprint(start, ", checkpoint: ", 1+w.IntN(final))
 	}
 	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, "1Mbit", "100Mbit"))
 	if w.hostile = w.IntN(3) == 0; w.hostile {
