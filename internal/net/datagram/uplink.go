@@ -178,7 +178,9 @@ func (u *uplink) advance(now time.Duration) {
 			r.Queue = min(u.queue, u.Queue(r.at))
 		}
 		r.Left = r.at + r.Queue
-		u.Add(r.Sample, u.active.voters())
+		if voters := u.active.voters(); voters > 0 {
+			u.Add(r.Sample, voters)
+		}
 		u.records.pop()
 		u.first++
 	}
