@@ -17,6 +17,7 @@ const (
 	KindAddresses
 	KindGoodbye
 	KindTunnel
+	KindUpgrade
 )
 
 // MaxAddresses is the most that one message may list.
@@ -30,6 +31,7 @@ func init() {
 	Register(Spec{"addresses", Control, 8192, func() Message { return new(Addresses) }})
 	Register(Spec{"goodbye", Control, 64, func() Message { return new(Goodbye) }})
 	Register(Spec{"tunnel", Live, maxTunnelBytes + 32, func() Message { return new(Tunnel) }})
+	Register(Spec{"upgrade", Control, 64, func() Message { return new(Upgrade) }})
 }
 
 // Purpose is why a node dialled.
@@ -195,3 +197,11 @@ func (m *Tunnel) Fields(c *Codec) {
 	Uint(c, 2, &m.Count)
 	c.Bytes(3, &m.Datagrams, maxTunnelBytes)
 }
+
+// Upgrade says that the sender speaks the datagram transport. A peer that never
+// says so gets every message on its lane's stream. No policy sees one.
+type Upgrade struct{ Version uint32 }
+
+func (*Upgrade) Kind() Kind { return KindUpgrade }
+
+func (m *Upgrade) Fields(c *Codec) { Uint(c, 1, &m.Version) }

@@ -18,7 +18,6 @@ type conn struct {
 	since   time.Time
 	lanes   [wire.Lanes]lane
 
-	detours detours
 	carrier *carrier
 	spray   *sprayer // nil over TCP
 
@@ -86,7 +85,6 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 		network: n,
 		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
 		since:   time.Now(),
-		detours: detours{opened: make(chan struct{})},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -57,6 +58,9 @@ type carrier struct {
 	charged        int                 // to the connection's account
 	deafUntil      time.Duration       // to control messages, as the peer has sent too many
 	history        []datagram.Delivery // that waits for the decoder
+	offered        bool                // our Upgrade has been sent
+	upgraded       bool                // the peer's has come
+	streamsHistory bool                // some has taken the bulk stream, so the rest must follow it
 	decoding       bool
 }
 
@@ -101,11 +105,60 @@ func (k *carrier) close() {
 	k.history = nil
 }
 
+// offerUpgrade precedes the first message about blocks. Requests share its lane, so
+// a peer knows of it before it has anything to answer.
+func (k *carrier) offerUpgrade() {
+	if !k.offered {
+		k.offered = true
+		k.Stream(&wire.Upgrade{Version: datagram.Version})
+	}
+}
+
+// send reports whether the link has taken a message, which otherwise is for its stream.
+func (k *carrier) send(m wire.Message, size int) bool {
+	kind := m.Kind()
+	if kind >= wire.KindAnnounce {
+		k.offerUpgrade()
+	}
+	switch {
+	case kind.Lane() == wire.Bulk:
+		return k.sendHistory(m, size)
+	case k.upgraded && k.conn.network.transport.pushes && datagram.IsControl(kind):
+		k.link.SendControl(m, size)
+		return true
+	default:
+		return false
+	}
+}
+
+func (k *carrier) sendHistory(m wire.Message, size int) bool {
+	k.streamsHistory = k.streamsHistory || !k.upgraded
+	if k.streamsHistory {
+		return false
+	}
+	if k.link.Queued(wire.Bulk)+size > maxQueuedBytes[wire.Bulk] {
+		k.conn.cancel(errSlow)
+		k.conn.abandon()
+		return true
+	}
+	k.link.SendHistory(transportTime(), m, size)
+	k.charge()
+	return true
+}
+
 // Push implements machine.Env.
 func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
 	n.transport.pushes = true
-	if c := n.open(p); c != nil {
-		c.carrier.link.Push(transportTime(), m, wire.Size(m), priority)
+	c := n.open(p)
+	if c == nil {
+		return
+	}
+	k := c.carrier
+	k.offerUpgrade()
+	if k.upgraded {
+		k.link.Push(transportTime(), m, wire.Size(m), priority)
+	} else {
+		k.link.PushOnStream(m, wire.Size(m))
 	}
 }
 
@@ -185,7 +238,34 @@ func (k *carrier) Stream(m wire.Message) {
 // TunnelBacklog implements datagram.Carrier.
 func (k *carrier) TunnelBacklog() int { return k.conn.lanes[wire.Live].queued() }
 
-// divertDatagram runs on a socket's reader.
+// eagerSocket sends a run of equal datagrams without ever waiting. It reports
+// false if it had room for none of them; any other failure is a loss.
+type eagerSocket interface {
+	offer(datagrams []byte, each int, to *net.UDPAddr) bool
+}
+
+// wireBytes is the session's and the datagrams' together. It belongs to the turn.
+func (c *conn) wireBytes() (in, out uint64) {
+	in, out = c.session.wireBytes()
+	if c.spray != nil {
+		in, out = in+c.spray.received, out+c.spray.sent
+	}
+	return in + c.carrier.received, out + c.carrier.sent
+}
+
+// divert takes the datagrams out of what a socket's reader has for QUIC.
+func (t *quicTransport) divert(packet []byte) bool {
+	if len(packet) > 0 && packet[0] == spray.Mark {
+		t.divertSpray(packet)
+		return true
+	}
+	if len(packet) == 0 || packet[0] != datagram.Mark {
+		return false
+	}
+	t.divertDatagram(packet)
+	return true
+}
+
 func (t *quicTransport) divertDatagram(packet []byte) {
 	id, ok := datagram.KeyID(packet)
 	if !ok {

@@ -30,7 +30,6 @@ import (
 	"github.com/multiformats/go-multistream"
 	"golang.org/x/time/rate"
 
-	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -67,7 +66,6 @@ type Network struct {
 	protocols *multistream.MultistreamMuxer[string]
 	guests    sync.Map // protocol name to its handler
 	traffic   meter
-	live      governor.RightOfWay
 	mapped    atomic.Pointer[netip.AddrPort]
 	udpMisses atomic.Int32 // connections in a row that only TCP could make
 
@@ -110,7 +108,7 @@ func Listen(cfg Config) (*Network, error) {
 		conns:     map[*machine.Peer]*conn{},
 		byID:      map[wire.PeerID]*conn{},
 	}
-	for _, name := range append(laneProtocols[:], detourProtocol) {
+	for _, name := range laneProtocols {
 		n.protocols.AddHandler(name, nil)
 	}
 	err := n.bind()

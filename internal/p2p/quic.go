@@ -34,10 +34,8 @@ type quicTransport struct {
 	windows    budget
 	memory     *memoryBudget
 
-	detours       sync.Map // from the id in its datagrams to a *detourIn
-	detourWindows budget
-	carriers      sync.Map // from the id of its key to a *carrier
-	sprayers      sync.Map // likewise, to a *sprayer
+	carriers sync.Map // from the id of its key to a *carrier
+	sprayers sync.Map // likewise, to a *sprayer
 
 	mu    sync.Mutex
 	grown map[*quic.Conn]int64 // what each session has taken from windows

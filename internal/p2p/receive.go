@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -46,8 +47,6 @@ func (c *conn) serveStream(s Stream) {
 	s.SetDeadline(time.Time{})
 	if i := slices.Index(laneProtocols[:], protocol); i >= 0 {
 		c.serveLane(wire.Lane(i), s)
-	} else if protocol == detourProtocol {
-		c.serveDetour(s)
 	} else {
 		c.serveGuest(protocol, s)
 	}
@@ -55,12 +54,8 @@ func (c *conn) serveStream(s Stream) {
 
 func (c *conn) serveLane(lane wire.Lane, s Stream) {
 	var err error = garbled{errLaneTwice}
-	var from io.Reader = s
-	if lane == wire.Bulk {
-		from = &bulkReader{Reader: s, conn: c}
-	}
 	if l := &c.lanes[lane]; !l.reading.Swap(true) {
-		err = c.read(lane, bufio.NewReaderSize(counted{from, &l.arrived}, readBufferBytes))
+		err = c.read(lane, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
 	}
 	if g, ok := err.(garbled); ok {
 		c.network.Call(func() {
@@ -108,7 +103,6 @@ func (n *Network) Arrived(p *machine.Peer, lane wire.Lane) int64 {
 // read delivers a lane's messages. They are decoded, and so hashed, here and
 // not during the machine's turn.
 func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
-	n := c.network
 	if lane == wire.Bulk {
 		if _, err := r.Peek(1); err != nil {
 			return err
@@ -123,15 +117,7 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if t, ok := m.(*wire.Tunnel); ok {
-			c.pause(c.carrier.receiveTunnel(t, wire.Size(t)))
-		} else if m != nil {
-			n.Call(func() {
-				if !c.closing {
-					n.machine.Received(c.peer, m)
-				}
-			})
-		}
+		c.dispatch(m)
 		if count%paceBatch != 0 {
 			continue
 		}
@@ -141,6 +127,24 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		if lane == wire.Control && !own.AllowN(time.Now(), paceBatch) {
 			c.awaitSurplus()
 		}
+	}
+}
+
+// dispatch hands a message to the transport or to the machine.
+func (c *conn) dispatch(m wire.Message) {
+	n := c.network
+	switch m := m.(type) {
+	case nil:
+	case *wire.Tunnel:
+		c.pause(c.carrier.receiveTunnel(m, wire.Size(m)))
+	case *wire.Upgrade:
+		n.Call(func() { c.carrier.upgraded = c.carrier.upgraded || m.Version == datagram.Version })
+	default:
+		n.Call(func() {
+			if !c.closing {
+				n.machine.Received(c.peer, m)
+			}
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package p2p
 import (
 	"context"
 	"encoding/binary"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -41,13 +39,6 @@ type lane struct {
 	finished bool
 }
 
-// laneStream is what a lane is written to.
-type laneStream interface {
-	io.Writer
-	SetWriteDeadline(time.Time) error
-	CloseWrite() error
-}
-
 type outgoing struct {
 	message wire.Message
 	size    int
@@ -60,9 +51,7 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 		return
 	}
 	size := wire.Size(m)
-	if n.transport.pushes && datagram.IsControl(m.Kind()) {
-		c.carrier.link.SendControl(m, size)
-	} else if !c.spray.send(m, size) {
+	if !c.carrier.send(m, size) && !c.spray.send(m, size) {
 		c.stream(m, size)
 	}
 }
@@ -156,21 +145,14 @@ func signal(c chan struct{}) {
 // write feeds the lane's stream until the lane is finished or fails.
 func (l *lane) write() error {
 	c := l.conn
-	var s laneStream
 	s, err := c.openStream(l.id, laneProtocols[l.id])
 	if err != nil {
 		return err
 	}
 	var batch []outgoing
-	if l.id == wire.Bulk {
-		s = c.bulkStream(s)
-	}
 	for {
 		var finished bool
 		if batch, finished = l.next(batch); len(batch) > 0 {
-			if l.id == wire.Live {
-				c.network.live.Sending(time.Now())
-			}
 			if err := c.network.writeFrames(s, batch); err != nil {
 				return err
 			}
@@ -208,7 +190,7 @@ func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
 	return batch, l.finished
 }
 
-func (n *Network) writeFrames(s laneStream, batch []outgoing) error {
+func (n *Network) writeFrames(s Stream, batch []outgoing) error {
 	size := 0
 	for _, o := range batch {
 		size += binary.MaxVarintLen32 + o.size

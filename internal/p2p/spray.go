@@ -20,12 +20,6 @@ import (
 // sprayLabel draws the keys from the connection's TLS, so nothing is negotiated.
 const sprayLabel = "EXPORTER-tessel-spray-1"
 
-// eagerSocket sends a run of equal datagrams without ever waiting. It reports
-// false if it had room for none of them; any other failure is a loss.
-type eagerSocket interface {
-	offer(datagrams []byte, each int, to *net.UDPAddr) bool
-}
-
 // sprayShared belongs to the turn.
 type sprayShared struct {
 	spray.Node
@@ -147,9 +141,6 @@ func (s *sprayer) write(datagrams []byte, each int) bool {
 
 func (s *sprayer) SendPieces(b spray.Batch, m wire.Message) bool {
 	n := s.conn.network
-	if m.Kind().Lane() == wire.Live {
-		n.live.Sending(time.Now())
-	}
 	n.spray.encoded = wire.Append(n.spray.encoded[:0], m)
 	sent := s.write(s.out.AppendPieces(n.spray.sealed, b, n.spray.encoded), b.DatagramBytes())
 	if sent && b.Pieces&1 != 0 {

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"encoding/binary"
-	"io"
 	"testing"
 
 	"github.com/tessel-network/tessel/wire"
@@ -19,13 +18,6 @@ func TestAStrangerCannotBeginAnAnswer(t *testing.T) {
 	begun := append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk))
 	intrude(t, Config{}, victim).mustOpen(t, laneProtocols[wire.Bulk]).Write(begun)
 	victim.await("the end", func() bool { return victim.left == 1 && len(victim.garbled) == 0 })
-}
-
-func TestAStrangerGetsNoDetour(t *testing.T) {
-	s := intrude(t, Config{}, startWary(t, Config{})).mustOpen(t, detourProtocol)
-	if _, err := io.ReadFull(s, make([]byte, len(proposal(detourProtocol))+len(ticket{}))); err == nil {
-		t.Error("it was given a key")
-	}
 }
 
 func TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay(t *testing.T) {

@@ -30,7 +30,6 @@ type tcpTransport struct {
 	listener   *net.TCPListener
 	dialer     net.Dialer
 	noise      *noise.Transport
-	bbr        bool // whether its sockets have that congestion control
 	gate       *gate
 	handshakes places
 	windows    budget
@@ -53,23 +52,22 @@ func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate, memory *memoryBud
 	if t.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at)); err != nil {
 		return nil, err
 	}
-	t.bbr = tune(t.listener)
+	tune(t.listener)
 	if !at.Addr().IsUnspecified() {
 		t.dialer.LocalAddr = &net.TCPAddr{IP: at.Addr().AsSlice()}
 	}
 	return t, nil
 }
 
-// tune sets what options the system has, and reports whether BBR is among them.
+// tune sets what options the system has, BBR among them.
 // Loss-based TCP starts slowly again after each gap between blocks.
-func tune(socket syscall.Conn) (bbr bool) {
+func tune(socket syscall.Conn) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-			bbr = useBBR(int(fd))
+			useBBR(int(fd))
 		})
 	}
-	return bbr
 }
 
 func (t *tcpTransport) serve(ctx context.Context, accept func(*session)) {

@@ -59,10 +59,6 @@ type conn struct {
 	rtt          rttEstimate
 	pacer        pacer
 	reno         reno
-	lostBytes    uint64
-
-	held, heldAt time.Duration // how long bulk data has waited, and since when
-	detour       *detour
 
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
@@ -99,7 +95,7 @@ func (p *process) newConn(far *Host, peer machine.Peer) *conn {
 	c := &conn{
 		host: h, farHost: far, process: p, peer: peer, tcp: peer.TCP, delay: h.net.delay[h.region][far.region],
 		since: h.now, ackDue: h.now, lastArrival: h.now, pathFree: h.now, sentAt: h.now,
-		lossAt: never, alarmAt: never, paceAt: never, heldAt: never,
+		lossAt: never, alarmAt: never, paceAt: never,
 		pacer: pacer{burstPackets * packetBytes, h.now},
 		reno:  reno{window: initialWindow, threshold: maxWindow},
 	}
@@ -126,7 +122,6 @@ func (c *conn) pump() {
 		}
 		c.launch(c.take(next, packets))
 	}
-	c.watchBulk()
 	for lanes := c.waiting; lanes != 0; lanes &= lanes - 1 {
 		// A writer holds the next message even while it waits for the window.
 		l := &c.out[bits.TrailingZeros8(lanes)]
@@ -224,18 +219,11 @@ func (c *conn) launch(s span) {
 	c.inFlight += size
 	c.pacer.budget = max(0, c.pacer.budget-float64(size))
 	c.sentAt = h.now
-	if c.detour != nil && s.lane == wire.Bulk {
-		c.detour.governor.Spend(int(s.size))
-	}
 	c.transmit(t, size)
 }
 
 // acknowledged handles the news of which packets of a train arrived.
 func (c *conn) acknowledged(t *train) {
-	if t.first < 0 {
-		c.detour.acknowledged(t)
-		return
-	}
 	i := slices.IndexFunc(c.flight, func(f flight) bool { return f.first == t.first })
 	if i < 0 || c.flight[i].open&t.mask == 0 {
 		return
@@ -298,7 +286,6 @@ func (c *conn) giveUp(f *flight) span {
 	index := bits.TrailingZeros64(f.open)
 	f.open &^= 1 << index
 	c.inFlight -= f.weigh(1 << index)
-	c.lostBytes += packetPayload
 	return f.slice(index, 1)
 }
 

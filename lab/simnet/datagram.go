@@ -50,6 +50,15 @@ func (p *process) Push(to *machine.Peer, m wire.Message, priority uint64) {
 	}
 }
 
+func (p *process) sendHistory(c *conn, m wire.Message) {
+	link := c.datagrams()
+	if link.Queued(wire.Bulk)+p.sizedSize > maxQueued[wire.Bulk] {
+		p.Close(&c.peer)
+		return
+	}
+	link.SendHistory(p.host.Now(), p.reencoded(m), p.sizedSize)
+}
+
 func (p *process) Allot(to *machine.Peer, share float64) {
 	p.pushes = true
 	if c := p.known(to); c != nil && c.state == open {

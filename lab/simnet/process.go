@@ -9,7 +9,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/tessel-network/tessel/internal/governor"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/spray"
@@ -37,9 +36,7 @@ type process struct {
 	deliveries []datagram.Delivery
 	pushes     bool // the machine uses the datagram transport, and not the spray
 
-	spray   spray.Node
-	way     governor.RightOfWay
-	detours bool // whether any has been opened
+	spray spray.Node
 
 	queues  [machine.Queues]jobQueue
 	working []*job // jobs in progress, in all queues
@@ -111,8 +108,9 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 		c.datagrams().SendControl(p.reencoded(m), p.sizedSize)
 		return
 	}
-	if m.Kind().Lane() == wire.Live && p.detours {
-		p.way.Sending(Epoch.Add(h.now))
+	if m.Kind().Lane() == wire.Bulk && p.sizedSize <= m.Kind().Spec().MaxBytes {
+		p.sendHistory(c, m)
+		return
 	}
 	if spray.Carries(m.Kind()) && c.sprayLink() != nil && c.spray.Send(h.Now(), m, p.sizedSize) {
 		return

@@ -48,6 +48,9 @@ func (p *probe) Disconnected(peer *machine.Peer) {
 }
 
 func (p *probe) Received(from *machine.Peer, m wire.Message) {
+	if answer, ok := m.(*answer); ok {
+		m = &answer.note
+	}
 	if p.lastAt = p.host.Now(); p.received != nil {
 		p.received(from, m.(*note))
 	} else {

@@ -255,11 +255,7 @@ func (c *conn) receive(t *train) {
 		mask &^= lowBits(first + run)
 	}
 	t.kind, t.host, t.to, t.from, t.savedAck = ack, c.farHost, c.far, c, false
-	if t.first < 0 {
-		c.transmit(t, datagramAckBytes)
-	} else {
-		c.transmit(t, c.acks(bits.OnesCount64(t.mask))*ackBytes)
-	}
+	c.transmit(t, c.acks(bits.OnesCount64(t.mask))*ackBytes)
 	if in.have > before {
 		c.deliver(lane)
 		h.settle()

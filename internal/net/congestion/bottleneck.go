@@ -57,6 +57,8 @@ type Sample struct {
 	Peer uint32
 	// Left is when the last of it left the link's queue.
 	Left time.Duration
+	// Inferred says that Left was not seen, and so proves no rate.
+	Inferred bool
 	// Queue is how long it was delayed, here or elsewhere on its path.
 	Queue time.Duration
 	// Votes is false if Queue is unknown or the peer is not to be believed. Its
@@ -108,10 +110,11 @@ type Bottleneck struct {
 }
 
 type round struct {
-	start point
-	votes []vote // one for each peer
-	held  bool
-	idled bool // the link stood empty at some time
+	start    point
+	votes    []vote // one for each peer
+	held     bool
+	inferred bool
+	idled    bool // the link stood empty at some time
 }
 
 type losses struct {
@@ -119,6 +122,8 @@ type losses struct {
 	peers         []uint32 // that lost any; at most Quorum
 	queue         time.Duration
 	rate          float64 // of the quickest round
+	bytes         float64 // delivered in all of them
+	span          time.Duration
 }
 
 // NewBottleneck starts from a guess at the rate. A burst may queue for up to
@@ -195,6 +200,7 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	}
 	b.last = now
 	r.held = r.held || s.Held
+	r.inferred = r.inferred || s.Inferred
 	if s.Votes {
 		r.vote(vote{now, s.Peer})
 	}
@@ -232,15 +238,17 @@ func (b *Bottleneck) endRound(quorum int) {
 	// A reader that has stalled finds packets closer together than the link brought
 	// them. They cannot have come faster than they were sent.
 	delivered := bytes / (span + max(r.start.queue-b.last.queue, 0)).Seconds()
-	b.Raise(delivered)
+	if !r.inferred {
+		b.Raise(delivered)
+	}
 	if r.held && b.queued.queue <= queueNoise {
 		b.calm = min(b.calm+span, probeRamp)
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp
-		b.probe = max(b.probe, min(delivered*step, maxRate))
+		b.probe = max(b.probe, min(min(delivered, b.probe)*step, maxRate))
 	}
 	b.watchGrowth()
-	b.watchLosses(bytes/span.Seconds(), quorum)
+	b.watchLosses(bytes, span, quorum)
 }
 
 // watchGrowth measures the link while its queue grows.
@@ -273,10 +281,12 @@ func (l *losses) add(s Sample) {
 }
 
 // watchLosses finds out whether the queue has overflowed, and then how much it holds.
-func (b *Bottleneck) watchLosses(delivered float64, quorum int) {
+func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, quorum int) {
 	l := &b.losses
 	l.queue = max(l.queue, b.queued.queue)
-	l.rate = max(l.rate, delivered)
+	l.rate = max(l.rate, bytes/span.Seconds())
+	l.bytes += bytes
+	l.span += span
 	if l.packets < lossSample {
 		return
 	}
@@ -291,7 +301,7 @@ func (b *Bottleneck) watchLosses(delivered float64, quorum int) {
 			b.allowance = min(max(l.queue/2, minAllowance), b.maxAllowance)
 		}
 		b.overflowedAt = now
-		b.settle(min(l.rate, b.rate))
+		b.settle(min(l.rate, max(b.rate, l.bytes/l.span.Seconds())))
 	}
 	*l = losses{peers: l.peers[:0]}
 }

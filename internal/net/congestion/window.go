@@ -1,14 +1,20 @@
 package congestion
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// queueTarget is the delay that history may add to everything else, or on a long
 	// path a twelfth of the round trip.
 	queueTarget = 6 * time.Millisecond
-	// A flow may always keep ownQueue bytes in a queue, as Vegas does. So flows share
-	// a thin link evenly, and one beside Reno or BBR is slowed but not stopped.
-	ownQueue = 8 * PacketBytes
+	// A flow may keep ownQueue bytes in a queue, as Vegas does. So flows share a thin
+	// link evenly, and one beside Reno or BBR is slowed but not stopped.
+	ownQueue = 6 * PacketBytes
+	// A stream has a buffer of its own, and grows its window only while that is full.
+	// It also stands still for a round trip at each loss.
+	streamQueue = 128 << 10
 
 	initialWindow = 32 * PacketBytes // QUIC's own
 	minWindow     = 2 * PacketBytes
@@ -17,27 +23,64 @@ const (
 	// The window grows by growthStep more in each review that finds no queue, up to maxGrowth.
 	growthStep = 0.02
 	maxGrowth  = 0.3
+
+	// A loss counts as an overflow only if there was a queue of at least lossQueue.
+	// The others are chance, and are remembered for about chanceMemory packets.
+	lossQueue    = 3 * time.Millisecond
+	chanceMemory = 4096
+	// After an overflow the window keeps overflowShare, and then grows by renoGrowth a
+	// round trip, which together take as much as Reno does (RFC 9438, section 4.3).
+	// That lasts for renoReviews, or until chance shows that Reno could not fill the path.
+	overflowShare = 0.7
+	renoGrowth    = 0.53 * PacketBytes
+	renoReviews   = 128
+
 	// An unused window halves in each idleHalfLife, as the path may have changed.
 	idleHalfLife = 2 * time.Second
 	// burstTime makes up for timers that fire late, and is too short to be a queue.
 	burstTime = 3 * time.Millisecond
+	// While it yields to the tip, history keeps minYield of its rate, and its window
+	// keeps yieldShare in each review. So it is back at once when a block has passed.
+	minYield   = 0.1
+	yieldShare = 0.9
 )
+
+// Feedback is what one report says of history.
+type Feedback struct {
+	Delivered, Lost int           // packets
+	Sent            time.Duration // when the newest of them was
+	Queue           time.Duration // its delay
+	RTT             time.Duration // of the empty path
+	Stream          bool          // they went through a tunnel
+	Yield           bool          // the receiver is getting the tip
+}
 
 // Window gives history what one connection's path has to spare. It grows while
 // the path shows no queue and shrinks as soon as it shows one, so it yields to the
-// tip and to other programs. The zero value is ready.
+// tip and to other programs. Where a queue is too short to show, it acts like Reno.
+// The zero value is ready.
 type Window struct {
 	bytes  float64
-	queue  time.Duration // the latest
-	growth float64       // in the last review
-	found  bool          // the path's rate, so that slow start is over
-	cut    bool          // by the last review
+	latest Feedback
+	growth float64   // in the last review
+	found  bool      // the path's rate, so that slow start is over
+	cut    bool      // by the last review
+	reno   int       // reviews for which it still grows as Reno does
+	chance lossCount // where there was no queue
 
 	// The rest is of the present review, which ends when something sent in it is reported.
 	since           time.Duration
 	leastQueue      time.Duration
 	delivered, lost int
+	queued          lossCount // where there was one
 	held            bool
+}
+
+type lossCount struct{ packets, lost float64 }
+
+func (c *lossCount) add(f Feedback) {
+	c.packets += float64(f.Delivered + f.Lost)
+	c.lost += float64(f.Lost)
 }
 
 // Bytes is how much may be sent in a round trip.
@@ -46,8 +89,19 @@ func (w *Window) Bytes() float64 { return w.bytes }
 // Limit spreads the window over the present round trip, so that a queue slows the
 // sender even before a review.
 func (w *Window) Limit(rtt time.Duration) Limit {
-	rate := w.bytes / (max(rtt, time.Millisecond) + w.queue).Seconds()
+	f := &w.latest
+	rate := w.bytes / (max(rtt, time.Millisecond) + f.Queue).Seconds()
+	if f.Yield && f.Queue > f.target() {
+		rate *= max(float64(f.target())/float64(f.Queue), minYield)
+	}
 	return Limit{Rate: rate, Burst: max(rate*burstTime.Seconds(), 2*PacketBytes)}
+}
+
+func (f *Feedback) target() time.Duration {
+	if f.Stream {
+		return max(queueTarget, f.RTT)
+	}
+	return max(queueTarget, f.RTT/12)
 }
 
 // Resume is called when there is history to send after there was none.
@@ -56,54 +110,96 @@ func (w *Window) Resume(now time.Duration) {
 		*w = Window{bytes: initialWindow, since: now}
 	}
 	if halvings := (now - w.since) / idleHalfLife; halvings > 0 {
-		*w = Window{bytes: max(w.bytes/float64(int64(1)<<min(halvings, 32)), min(w.bytes, initialWindow)), since: now}
+		kept := max(math.Ldexp(w.bytes, -int(halvings)), min(w.bytes, initialWindow))
+		*w = Window{bytes: kept, since: now, chance: w.chance}
 	}
 }
 
 // Held notes that the window has kept something waiting. Only then may it grow.
 func (w *Window) Held() { w.held = true }
 
-// Add takes in a report: the fate of some packets, when the newest of them was
-// sent, and its queueing delay.
-func (w *Window) Add(now, sent time.Duration, delivered, lost int, queue, rtt time.Duration) {
-	if w.delivered+w.lost == 0 || queue < w.leastQueue {
-		w.leastQueue = queue
+// Add takes in a report.
+func (w *Window) Add(now time.Duration, f Feedback) {
+	if w.delivered+w.lost == 0 || f.Queue < w.leastQueue {
+		w.leastQueue = f.Queue
 	}
-	w.queue = queue
-	w.delivered += delivered
-	w.lost += lost
-	if sent < w.since || now-w.since < minReview {
+	w.latest = f
+	if f.Queue < lossQueue {
+		w.addChance(f)
+	} else {
+		w.queued.add(f)
+	}
+	w.delivered += f.Delivered
+	w.lost += f.Lost
+	if f.Sent < w.since || now-w.since < minReview {
 		return
 	}
-	w.review(max(rtt, time.Millisecond))
+	w.review()
 	w.since, w.delivered, w.lost, w.held = now, 0, 0, false
+	w.queued = lossCount{}
 }
 
-func (w *Window) review(rtt time.Duration) {
-	queue := w.leastQueue
+func (w *Window) review() {
+	rtt, queue := max(w.latest.RTT, time.Millisecond), w.leastQueue
+	target := w.latest.target()
 	rate := w.bytes / (rtt + queue).Seconds()
-	target := max(queueTarget, rtt/12, Time(ownQueue, rate))
-	overflowed := float64(w.lost) > overflowLoss*float64(w.delivered+w.lost)+4
-	settling := w.cut
-	w.cut = false
 	switch {
-	case settling: // a cut shows only in the review after next
-	case overflowed:
-		w.shrink(0.7)
+	case w.latest.Yield:
+	case w.latest.Stream:
+		target += Time(streamQueue, rate)
+	default:
+		target = max(target, Time(ownQueue, rate))
+	}
+	w.reno = max(w.reno-1, 0)
+	if w.cut { // which shows only in the review after next
+		w.cut = false
+		return
+	}
+	switch {
+	case w.overflowed():
+		if w.found {
+			w.reno = renoReviews
+		}
+		w.shrink(overflowShare)
+	case queue > target && w.latest.Yield:
+		w.shrink(yieldShare)
 	case queue > target:
-		w.shrink(float64(rtt+target/2) / float64(rtt+queue))
+		w.shrink(max(float64(rtt+target/2)/float64(rtt+queue), 0.5))
 	case queue > target/2:
 		w.found, w.growth = true, 0
 	case !w.held:
 	case !w.found:
 		w.bytes *= 2
+	case w.reno > 0:
+		w.bytes += renoGrowth
 	default:
 		w.growth = min(w.growth+growthStep, maxGrowth)
 		w.bytes += max(w.bytes*w.growth, PacketBytes)
 	}
 }
 
+// overflowed reports whether more was lost in this review than chance explains.
+func (w *Window) overflowed() bool {
+	if float64(w.lost) > overflowLoss*float64(w.delivered+w.lost)+lossSample/Quorum {
+		return true // even without a queue, as behind a policer
+	}
+	expected := 2 * w.queued.packets * w.chance.lost / max(w.chance.packets, 1)
+	return w.queued.lost > expected+4*math.Sqrt(expected)
+}
+
+func (w *Window) addChance(f Feedback) {
+	c := &w.chance
+	c.add(f)
+	if c.packets > 2*chanceMemory {
+		c.packets, c.lost = c.packets/2, c.lost/2
+	}
+	// Reno's window is about the root of the packets between losses.
+	if window := w.bytes / PacketBytes; c.lost*window*window > 8*c.packets && c.lost > Quorum {
+		w.reno = 0
+	}
+}
+
 func (w *Window) shrink(share float64) {
-	w.bytes = max(w.bytes*max(share, 0.5), minWindow)
+	w.bytes = max(w.bytes*share, minWindow)
 	w.found, w.cut, w.growth = true, true, 0
 }

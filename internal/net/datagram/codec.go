@@ -42,6 +42,7 @@ const (
 	fragmentsFlag   = 0x04
 	gapsFlag        = 0x08
 	truncatedFlag   = 0x10
+	yieldFlag       = 0x20
 
 	// reportBytes are the flags, Largest, Covers, two delays and the grant's two numbers.
 	reportBytes    = 1 + 4 + 2 + 2*2 + 2*1
@@ -101,7 +102,7 @@ func flag(set bool, bit byte) byte {
 
 func (r *Report) append(b []byte) []byte {
 	flags := flag(r.Overflowing, overflowingFlag) | flag(r.Parity, parityFlag) | flag(r.Truncated, truncatedFlag)
-	flags |= flag(r.HasFragments, fragmentsFlag) | flag(len(r.Gaps) > 0, gapsFlag)
+	flags |= flag(r.HasFragments, fragmentsFlag) | flag(len(r.Gaps) > 0, gapsFlag) | flag(r.Yield, yieldFlag)
 	b = append(b, flags)
 	b = binary.BigEndian.AppendUint32(b, r.Largest)
 	b = binary.BigEndian.AppendUint16(b, r.Covers)
@@ -269,6 +270,7 @@ func parseReport(b []byte) (*Report, bool) {
 	r := &Report{
 		Overflowing:  flags&overflowingFlag != 0,
 		Truncated:    flags&truncatedFlag != 0,
+		Yield:        flags&yieldFlag != 0,
 		Parity:       flags&parityFlag != 0,
 		HasFragments: flags&fragmentsFlag != 0,
 		Largest:      binary.BigEndian.Uint32(b[1:]),

@@ -16,13 +16,14 @@ type downlink struct {
 	announced congestion.Limit // the whole link's, when grants were last compared with it
 	reviewAt  time.Duration
 	heldAt    time.Duration // when a parent last said that credit held it back
+	tipAt     time.Duration // when a parent's piece last came
 	loss      lossRate
 }
 
 func newDownlink(now time.Duration) downlink {
 	return downlink{
 		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkAllowance),
-		reviewAt:   never, heldAt: now - heldDelay,
+		reviewAt:   never, heldAt: now - heldDelay, tipAt: now - heldDelay,
 	}
 }
 
@@ -79,6 +80,9 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	s := congestion.Sample{Peer: l.id, Left: arrival, Queue: queue, Bytes: r.wireBytes(), Packets: r.Datagrams()}
 	if l.in.share > 0 {
 		s.Votes, s.Lost, s.Held = l.in.votes(), lost, r.Held
+	}
+	if l.in.share > 0 && r.Class == Tip {
+		d.tipAt = arrival
 	}
 	if s.Held {
 		d.heldAt = arrival

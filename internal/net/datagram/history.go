@@ -123,11 +123,11 @@ func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt tim
 	if t.delivered+t.lost == 0 {
 		return
 	}
-	sent := now - rtt
+	f := congestion.Feedback{Delivered: t.delivered, Lost: t.lost, Sent: now - rtt, Queue: r.Queue, RTT: rtt, Yield: r.Yield}
 	if t.newest.message != nil {
-		sent = t.newest.at
+		f.Sent, f.Stream = t.newest.at, t.newest.tunnelled
 	}
-	h.window.Add(now, sent, t.delivered, t.lost, r.Queue, rtt)
+	h.window.Add(now, f)
 }
 
 // fragmentBytes is the most that a fragment holds.

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// Version is what a wire.Upgrade names.
+	Version = 1
 	// Mark is the first byte of a datagram. No QUIC packet begins with it.
 	Mark = 2
 	// ExporterLabel draws the secrets from the connection's TLS, so nothing is negotiated.

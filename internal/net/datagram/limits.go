@@ -98,7 +98,7 @@ const (
 	firstProbeGap = 250 * time.Millisecond
 	maxProbeGap   = 5 * time.Minute
 	// maxTunnelBacklog bytes may wait in the stream, where they cannot be recalled or overtaken.
-	maxTunnelBacklog = 32 << 10
+	maxTunnelBacklog = 64 << 10
 )
 
 // Sharing the access link.

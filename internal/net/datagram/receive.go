@@ -223,6 +223,7 @@ func (l *Link) report(now time.Duration) *Report {
 	}
 	if in.history != nil {
 		r.Fragments, r.HasFragments = in.history.limit(), true
+		r.Yield = now-d.tipAt < heldDelay
 	}
 	r.round()
 	return r

@@ -151,6 +151,8 @@ type Report struct {
 
 	Grant  congestion.Limit // for the tip
 	Parity bool             // is wanted
+	// Yield says that the tip is arriving, and history should leave it the link.
+	Yield bool
 	// Fragments is the first number of history that may not be sent yet. It is absent
 	// until there has been some.
 	Fragments    uint16

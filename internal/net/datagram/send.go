@@ -41,13 +41,14 @@ type sender struct {
 	lostInARow  int
 	silentSince time.Duration // the first of those polls
 	activeAt    time.Duration // when the uplink last counted it as active
+	cloggedAt   time.Duration // since when the tunnel has been full
 	refreshAt   time.Duration
 	baseAt      time.Duration // when a small datagram last left on an idle uplink
 }
 
 func newSender(now time.Duration) sender {
 	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
-	return sender{grant: first.Scale(minShare), pollAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
+	return sender{grant: first.Scale(minShare), pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 type bundled struct {
@@ -143,7 +144,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	n, s := l.node, &l.out
 	l.touch()
 	if size > maxTipBytes {
-		l.pushOversized(pushed, size)
+		l.PushOnStream(pushed, size)
 		return
 	}
 	if s.tipBytes+size+messageBytes*s.tip.len() > maxBacklogBytes {
@@ -164,8 +165,8 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	l.enqueue(m, pieces)
 }
 
-// pushOversized leaves a message to the stream, short of the backlog that would disconnect the peer.
-func (l *Link) pushOversized(m wire.Message, size int) {
+// PushOnStream leaves a message to its lane's stream, short of the backlog that would disconnect the peer.
+func (l *Link) PushOnStream(m wire.Message, size int) {
 	if l.carrier.TunnelBacklog()+size > maxBacklogBytes/4 {
 		l.node.counted.Abandoned++
 		return
@@ -276,8 +277,11 @@ func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
 		return nil, never
 	}
 	if !l.route.direct() && l.carrier.TunnelBacklog() > maxTunnelBacklog {
-		return nil, onTick(now + reportDelay)
+		// Nothing says when the stream has drained, so it is asked ever less often.
+		s.cloggedAt = min(s.cloggedAt, now)
+		return nil, now + min(paceTick+(now-s.cloggedAt)/2, heldDelay)
 	}
+	s.cloggedAt = never
 	m, creditAt = l.nextTip(now)
 	if m != nil || s.history == nil {
 		return m, creditAt

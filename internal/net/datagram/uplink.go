@@ -124,7 +124,7 @@ func (u *uplink) log(now time.Duration, l *Link, r *Run, first bool) uint64 {
 	u.active.add(now, l)
 	u.advance(now)
 	u.records.push(record{
-		Sample: congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held},
+		Sample: congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held, Inferred: true},
 		at:     now, unsettled: r.Datagrams(), first: first, tunnelled: r.Tunnelled,
 	})
 	u.held = false
@@ -178,9 +178,11 @@ func (u *uplink) advance(now time.Duration) {
 			r.Queue = min(u.queue, u.Queue(r.at))
 		}
 		r.Left = r.at + r.Queue
-		if voters := u.active.voters(); voters > 0 {
-			u.Add(r.Sample, voters)
+		voters := u.active.voters()
+		if voters == 0 && (u.burstEnd-r.at > jitterError || r.at-u.burstStart < ceilingPeriod) {
+			r.Held = false // without votes, only a long flow that meets no delay may probe
 		}
+		u.Add(r.Sample, voters)
 		u.records.pop()
 		u.first++
 	}

@@ -1,0 +1,171 @@
+package simnet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	mbit       = 1e6 / 8
+	chunkBytes = 8300
+	// A block is 144 chunks, 1.2 MB, and comes every blockInterval.
+	blockChunks   = 144
+	blockInterval = 2 * time.Second
+)
+
+// fan is a hub with spokes on gigabit links, 20, 90 and 200 ms away.
+type fan struct {
+	*Network
+	hub    *probe
+	spokes []*probe
+	blocks uint64
+	got    int           // chunks of the present block
+	lastAt time.Duration // when the latest came
+}
+
+func newFan(t testing.TB, spokes int, hubLink, network string, options Options) *fan {
+	n, probes := build(t, fmt.Sprintf(`
+network:
+  regions:
+    - {name: a, share: 0.5, rtt_ms: [20, 90, 200]}
+    - {name: b, share: 0.3, rtt_ms: [20, 150]}
+    - {name: c, share: 0.2, rtt_ms: [20]}
+  %s
+nodes: [{role: sequencer, region: a, links: [{%s}]}, {count: %d, links: [{down: 1Gbit}]}]`, network, hubLink, spokes), options)
+	f := &fan{Network: n, hub: probes[0], spokes: probes[1:]}
+	for _, p := range f.spokes {
+		p.dial(f.hub)
+	}
+	n.RunUntil(-time.Second)
+	for _, p := range probes {
+		p.received = f.count
+		p.host.Call(func() {
+			for _, peer := range p.peers {
+				p.env.Allot(peer, 1/float64(max(len(p.peers), 8)))
+			}
+		})
+	}
+	n.RunUntil(0)
+	return f
+}
+
+func (f *fan) count(from *machine.Peer, n *note) {
+	if n.Number == f.blocks {
+		f.got++
+		f.lastAt = max(f.lastAt, connOf(from).host.Now())
+	}
+}
+
+// block runs one interval, and returns how long the chunks took to arrive.
+func (f *fan) block(chunks int, push func()) time.Duration {
+	f.blocks++
+	f.got = 0
+	start := f.Now()
+	push()
+	f.RunUntil(start + blockInterval)
+	if f.got < chunks {
+		return blockInterval
+	}
+	return f.lastAt - start
+}
+
+func (f *fan) push(p *probe, after time.Duration, chunks int) {
+	number := f.blocks
+	p.host.Call(func() {
+		p.env.After(after, func() {
+			for i := range chunks {
+				p.env.Push(p.peers[i%len(p.peers)], &note{number, filler[:chunkBytes]}, number)
+			}
+		})
+	})
+}
+
+// download has the spokes push a block to the hub, beginning within 50 ms of each other.
+func (f *fan) download() time.Duration {
+	return f.block(blockChunks, func() {
+		for i, p := range f.spokes {
+			f.push(p, time.Duration(i*37%50)*time.Millisecond, blockChunks/len(f.spokes))
+		}
+	})
+}
+
+// upload has the hub push chunks to its spokes in turn.
+func (f *fan) upload(chunks int) time.Duration {
+	return f.block(chunks, func() { f.push(f.hub, 0, chunks) })
+}
+
+func (f *fan) setRate(down, up float64) {
+	link := f.hub.host.Node.Link
+	link.Down, link.Up = scenario.Rate(down*1e6), scenario.Rate(up*1e6)
+	f.hub.host.SetLink(link)
+}
+
+func (f *fan) measured() machine.Link { return f.hub.host.Transport().Measured(f.Now()) }
+
+
+// answer is a message of the bulk lane.
+type answer struct{ note }
+
+func (*answer) Kind() wire.Kind { return 254 }
+
+func init() {
+	wire.Register(wire.Spec{Name: "answer", Lane: wire.Bulk, MaxBytes: 2 << 20, New: func() wire.Message { return new(answer) }})
+}
+
+const answerBytes = 64 << 10
+
+// pour keeps a lane to the probe's first peer full: the bulk lane with history, and
+// the live lane's stream with a Reno flow.
+func (p *probe) pour(lane wire.Lane) {
+	var number uint64
+	var fill func()
+	fill = func() {
+		for p.env.Queued(p.peers[0], lane) < 4<<20 {
+			number++
+			n := note{number, filler[:answerBytes]}
+			if lane == wire.Bulk {
+				p.env.Send(p.peers[0], &answer{n})
+			} else {
+				p.env.Send(p.peers[0], &n)
+			}
+		}
+		p.env.After(10*time.Millisecond, fill)
+	}
+	p.host.Call(fill)
+}
+
+// pouring connects senders to a hub, and has the first few send history and the rest Reno.
+func pouring(t testing.TB, history, reno int, hubLink, network string, rtt int, options Options) (*Network, *probe) {
+	n, probes := build(t, fmt.Sprintf(`
+network: {regions: [{name: a, share: 1, rtt_ms: [%d]}], %s}
+nodes: [{role: sequencer, links: [{%s}]}, {count: %d, links: [{down: 1Gbit}]}]`, rtt, network, hubLink, history+reno), options)
+	hub := probes[0]
+	for _, p := range probes[1:] {
+		p.dial(hub)
+	}
+	n.RunUntil(0)
+	hub.received = func(*machine.Peer, *note) {}
+	for i, p := range probes[1:] {
+		if i < history {
+			p.pour(wire.Bulk)
+		} else {
+			p.pour(wire.Live)
+		}
+	}
+	return n, hub
+}
+
+// rates runs for a time, and returns the Mbit/s of history and of Reno that the hub got.
+func rates(n *Network, hub *probe, d time.Duration) (history, reno float64) {
+	before := hub.host.Traffic.ReceivedByKind
+	n.RunUntil(n.Now() + d)
+	rate := func(kind wire.Kind) float64 {
+		return float64(hub.host.Traffic.ReceivedByKind[kind]-before[kind]) / d.Seconds() / mbit
+	}
+	return rate(new(answer).Kind()), rate(new(note).Kind())
+}
