@@ -21,11 +21,17 @@ const (
 	maxGap   = 150 * time.Millisecond
 	// Quorum is how many peers must see a delay or a loss for it to be the shared link's.
 	Quorum = 3
+	// A round waits for half of the voters, up to wideQuorum, but only for patientRound.
+	wideQuorum   = 8
+	patientRound = 40 * time.Millisecond
 
 	// The link is full once its queue has grown by minGrowth, at a slope of at least
 	// minSlope and over minEvidence bytes. A Reno flow beside us grows a queue ten
 	// times as slowly, and says nothing about the room that is left.
-	minGrowth   = 8 * time.Millisecond
+	minGrowth = 8 * time.Millisecond
+	// It must also have reached fullQueue. Less than that can be common to all peers
+	// by chance, when their own links are thin and fill with the same block.
+	fullQueue   = 25 * time.Millisecond
 	minSlope    = 0.05
 	minEvidence = 8 * PacketBytes
 
@@ -206,7 +212,11 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	}
 	b.losses.add(s)
 	quorum := min(voters, Quorum)
-	if now.left-r.start.left < minRound || len(r.votes) < quorum {
+	wanted := quorum
+	if now.left-r.start.left < patientRound {
+		wanted = max(quorum, min(voters/2, wideQuorum))
+	}
+	if now.left-r.start.left < minRound || len(r.votes) < wanted {
 		return false
 	}
 	b.endRound(max(quorum, 1))
@@ -231,7 +241,7 @@ func (b *Bottleneck) endRound(quorum int) {
 	b.queued = point{left: b.last.left, total: b.last.total}
 	if len(r.votes) > 0 {
 		slices.SortFunc(r.votes, func(x, y vote) int { return cmp.Compare(x.queue, y.queue) })
-		b.queued = r.votes[len(r.votes)/4].point
+		b.queued = r.votes[(len(r.votes)-1)/4].point
 	}
 	span := b.last.left - r.start.left
 	bytes := float64(b.last.total - r.start.total)
@@ -258,7 +268,7 @@ func (b *Bottleneck) watchGrowth() {
 	growth := p.queue - b.anchor.queue
 	bytes := float64(p.total - b.anchor.total)
 	if b.anchored && !b.round.idled && float64(growth) > minSlope*float64(span) {
-		if growth < minGrowth || span < 2*minRound || bytes < minEvidence {
+		if growth < minGrowth || p.queue < fullQueue || span < 2*minRound || bytes < minEvidence {
 			return
 		}
 		b.settle(bytes / span.Seconds())

@@ -108,7 +108,7 @@ const (
 	downlinkGuess = 50e6 / 8
 	// A burst may queue for so long. The sender can keep its queue to itself, where it
 	// is ordered by priority, but a downlink's is all that joins its senders' bursts.
-	uplinkAllowance   = 10 * time.Millisecond
+	uplinkAllowance   = 5 * time.Millisecond
 	downlinkAllowance = 100 * time.Millisecond
 	// minShare of the downlink goes to any peer, so that a first chunk need not wait.
 	minShare = 1.0 / 36
@@ -118,7 +118,7 @@ const (
 	activeFor = 4 * time.Second
 	// A peer that is sent chunks also gets a small datagram on an idle uplink in every
 	// baseInterval, up to refreshTicks after a burst.
-	baseInterval = 5 * time.Second
+	baseInterval = 3 * time.Second
 	refreshTicks = 128
 	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
 	paceTick = time.Millisecond

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -137,9 +136,6 @@ func (l *Link) transmit(now time.Duration, r Run) (seq uint64, sent bool) {
 		return 0, false
 	}
 	l.out.seq += uint64(r.Datagrams())
-	if r.wireBytes() < congestion.PacketBytes/4 && n.up.idle(now) {
-		l.out.baseAt = now
-	}
 	n.up.spend(now, r.wireBytes())
 	return r.Seq, true
 }

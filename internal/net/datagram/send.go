@@ -43,7 +43,7 @@ type sender struct {
 	activeAt    time.Duration // when the uplink last counted it as active
 	cloggedAt   time.Duration // since when the tunnel has been full
 	refreshAt   time.Duration
-	baseAt      time.Duration // when a small datagram last left on an idle uplink
+	baseAt      time.Duration // when the peer was last shown the empty path
 }
 
 func newSender(now time.Duration) sender {
@@ -464,7 +464,8 @@ func (l *Link) refreshBase(now time.Duration) {
 		return
 	}
 	s.refreshAt = never
-	if now-s.baseAt >= baseInterval && l.node.up.idle(now) {
+	if l.node.up.idle(now) {
+		s.baseAt = now
 		l.transmit(now, Run{Class: Signal, Tunnelled: !l.route.direct()})
 	}
 }
@@ -523,12 +524,12 @@ func (l *Link) reported(now time.Duration, in *Run) {
 			t.newest = f
 		}
 		if f.message.class != Control {
-			n.up.settle(f, lost, r.Overflowing)
+			n.up.settle(f, lost, r.Overflowing && 2*r.Downlink > r.Queue)
 		}
 	}
 	l.learn(now, r, &tallies[Tip], &tallies[History])
 
-	if s.flights.len() == 0 && tallies[Tip].delivered > 0 && now-s.baseAt >= baseInterval {
+	if tallies[Tip].delivered > 0 && s.refreshAt == never && now-s.baseAt >= baseInterval {
 		// Links differ in their waits, so that some find both access links idle.
 		s.refreshAt = onTick(now + time.Duration((uint64(l.id)+s.seq)%refreshTicks)*tick)
 	}

@@ -47,6 +47,7 @@ type record struct {
 	congestion.Sample
 	at        time.Duration
 	delay     time.Duration // all the way to the receiver, if measured
+	arrived   int           // bytes
 	unsettled int           // packets
 	measured  bool
 	tunnelled bool
@@ -124,8 +125,8 @@ func (u *uplink) log(now time.Duration, l *Link, r *Run, first bool) uint64 {
 	u.active.add(now, l)
 	u.advance(now)
 	u.records.push(record{
-		Sample: congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held, Inferred: true},
-		at:     now, unsettled: r.Datagrams(), first: first, tunnelled: r.Tunnelled,
+		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held, Inferred: true},
+		arrived: r.wireBytes(), at: now, unsettled: r.Datagrams(), first: first, tunnelled: r.Tunnelled,
 	})
 	u.held = false
 	return u.first + uint64(u.records.len()) - 1
@@ -146,6 +147,7 @@ func (u *uplink) settle(f flight, lost int, excused bool) {
 		return
 	}
 	r.unsettled -= f.pieces.Len()
+	r.arrived -= lost * f.message.datagramBytes()
 	if !excused {
 		r.Lost += lost
 		r.Packets -= lost
@@ -160,8 +162,8 @@ func (u *uplink) measure(f flight, report *Report) {
 		return
 	}
 	r.delay, r.measured = report.Queue, true
-	r.Queue = max(report.Queue-report.Downlink, 0)
-	r.Votes = !f.tunnelled // its delays are mostly those of its own congestion control
+	r.Queue = max(report.Queue-report.Downlink*3/2, 0) // the receiver learns late of a queue that grows
+	r.Votes = !f.tunnelled                             // its delays are mostly those of its own congestion control
 }
 
 // advance passes the runs whose reports have come, or are not worth waiting for, to the Bottleneck.
@@ -197,7 +199,7 @@ func (u *uplink) followBurst(r *record) {
 	if r.unsettled > 0 || r.tunnelled && u.active.voters() > 0 {
 		return
 	}
-	u.burstBytes += r.Bytes
+	u.burstBytes += r.arrived
 	if !r.measured {
 		return
 	}
