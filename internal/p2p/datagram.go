@@ -32,7 +32,7 @@ func transportTime() time.Duration { return time.Since(clockZero) }
 
 func (n *Network) startTransport() {
 	t := &n.transport
-	t.Node = datagram.NewNode(transportTime(), func(at time.Duration) {
+	t.Node = datagram.NewNode(transportTime(), n.rand, func(at time.Duration) {
 		if t.alarm != nil {
 			t.alarm.Stop()
 		}

@@ -67,6 +67,9 @@ func (h *host) Received(p *machine.Peer, m wire.Message) {
 	if h.peers[p.ID] != p {
 		h.t.Error("a message from a peer that has gone")
 	}
+	if n, ok := m.(*notice); ok {
+		m = &n.note
+	}
 	if c, ok := m.(*wire.Chunk); ok {
 		h.chunks = append(h.chunks, c.Chunk)
 	} else if h.received != nil {

@@ -432,44 +432,39 @@
 - name: Strangers share one allowance of bytes
   never: 'total > strangersBytes'
   test: TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay
-- name: A stranger gets no detour
-  file: internal/p2p/detour_in.go
-  old: '!c.mayAnswer()'
-  new: 'false'
-  test: TestAStrangerGetsNoDetour
-- name: A detour holds no more than its window
-  always: 'number < d.first+uint64(d.size()+d.recalled)'
-  test: TestADetourHoldsNoMoreThanItsWindow
-- name: An unused window is recalled when another wants it
-  file: internal/p2p/detour_window.go
-  never: 'refusals != seen'
-  test: TestPeersThatSitOnWideWindowsLoseThemToOneThatIsInUse
-- name: and whoever does not give it up is dropped
-  never: 'max(w.end(), w.polled) > w.first+uint64(w.size())'
-  test: TestADownloaderThatStopsReportingLosesItsConnectionWhenTheBudgetIsWanted
+- name: A stranger's datagrams are not read
+  file: internal/p2p/datagram.go
+  old: '!k.conn.closing && !k.conn.peer.Stranger'
+  new: '!k.conn.closing'
+  test: TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled
+- name: History is held no further than its window
+  file: internal/net/datagram/history.go
+  never: 'index >= 2*maxFragments-h.unread/fragmentBytes || index >= maxFragments'
+  test: TestAPeerCanMakeALinkHoldOnlySoMuch
 - name: A receiver cannot claim a wider path than it has
-  file: internal/p2p/detour_out.go
-  never: 'uint64(d.salts) != r.salts'
-  test: TestAReceiverCannotClaimPiecesThatItHasNotSeen
-- name: False reports get a peer three copies at most
-  always: 'p.sends < maxTries'
+  file: internal/net/datagram/send.go
+  never: 'l.route.claimsSkipped(&a)'
+  test: TestAReceiverThatClaimsWhatWasNeverSentGetsNoMoreDatagrams
+- name: False reports get a peer five copies at most
+  old: '!l.route.direct() || m.exhausted()'
+  new: '!l.route.direct()'
   test: TestFalseReportsGetAPeerFewCopies
-- name: A peer that reports and never settles pins no old chunks
-  file: internal/spray/send.go
-  never: 'now-o.since > keepMessage'
-  test: TestAPeerThatReportsAndNeverSettlesPinsNoOldChunks
+- name: A peer that takes nothing pins no old chunks
+  never: 'now-(*s.tip.front()).since > maxAge'
+  test: TestAPeerThatTakesNothingPinsNoOldChunks
 - name: Reports are read at a bounded rate
-  file: internal/spray/send.go
-  never: '!s.read.take(now, 2*reportsPerSecond, 2*reportBurst)'
+  never: '!s.reads.Take(now, readRate)'
   test: TestAFloodOfReportsIsReadAtABoundedRate
 - name: Polls cannot fill the uplink with reports
-  file: internal/spray/receive.go
-  never: '!r.reported.take(now, reportsPerSecond, reportBurst)'
-  test: TestSmallPollsCannotFillTheUplinkWithLargeReports
+  file: internal/net/datagram/receive.go
+  never: '!in.reports.Take(now, reportRate)'
+  test: TestPollsCannotFillTheUplinkWithReports
 - name: Datagrams begin messages at a bounded rate
-  file: internal/spray/receive.go
-  never: '!r.begun.take(now, messagesPerSecond, messageBurst)'
-  test: TestAFloodIsReadAndAnsweredAtABoundedRate
+  never: '!in.begun.Take(now, messageRate)'
+  test: TestAFloodOfMessagesIsReadAtABoundedRate
+- name: Few incomplete messages are kept
+  never: 'len(in.partials) == maxPartial'
+  test: TestAPeerCanMakeALinkHoldOnlySoMuch
 - name: Connections that end leave nothing behind (CVE-2023-40583)
   file: internal/p2p/conn.go
   old: 'delete(n.conns, c.peer)'

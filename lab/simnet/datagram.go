@@ -31,7 +31,7 @@ func (a *transportAlarm) fire(h *Host) {
 
 func (p *process) startTransport() {
 	h := p.host
-	p.transport = datagram.NewNode(h.now, func(at time.Duration) { h.schedule(max(at, h.Now()), (*transportAlarm)(p)) })
+	p.transport = datagram.NewNode(h.now, p.rand, func(at time.Duration) { h.schedule(max(at, h.Now()), (*transportAlarm)(p)) })
 }
 
 // datagrams makes the link when it is first needed, which for many connections is never.

@@ -169,3 +169,126 @@ func rates(n *Network, hub *probe, d time.Duration) (history, reno float64) {
 	}
 	return rate(new(answer).Kind()), rate(new(note).Kind())
 }
+
+func near(t *testing.T, what string, bytesPerSecond, wantMbit float64) {
+	t.Helper()
+	if got := bytesPerSecond / mbit; got < 0.85*wantMbit || got > 1.15*wantMbit {
+		t.Errorf("%s is taken for %.1f Mbit/s, and has %v", what, got, wantMbit)
+	}
+}
+
+// linkTime is what some chunks need on a link, with their overheads.
+func linkTime(chunks int, rateMbit float64) time.Duration {
+	return time.Duration(float64(chunks) * chunkBytes * 1.05 / (rateMbit * mbit) * float64(time.Second))
+}
+
+func TestADownlinkIsKeptFullAndNotOverrunAsItsRateSteps(t *testing.T) {
+	for _, queue := range []string{"100ms", "1s"} {
+		f := newFan(t, 18, "down: 50Mbit, queue: "+queue, "loss: 0", Options{})
+		for _, rate := range []float64{50, 8, 50, 15} {
+			f.setRate(rate, 20)
+			f.download()
+			f.download()
+			dropped := f.hub.host.Traffic.Dropped
+			took := f.download()
+			near(t, "the downlink", f.measured().Down, rate)
+			if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 0 || took > linkTime(blockChunks, rate)+60*time.Millisecond {
+				t.Errorf("at %v Mbit/s with a queue of %s, the third block took %v and lost %d packets", rate, queue, took, dropped)
+			}
+		}
+	}
+}
+
+func TestEighteenParentsSeldomOverflowAQueueOfSixteenPackets(t *testing.T) {
+	f := newFan(t, 18, "down: 8Mbit, queue: 10ms", "loss: 0", Options{})
+	f.download()
+	dropped := f.hub.host.Traffic.Dropped
+	for range 10 {
+		within(t, "a block", f.download(), 1250, 1500)
+	}
+	if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 10*blockChunks*6/20 {
+		t.Errorf("%d packets were dropped, over one in twenty", dropped)
+	}
+}
+
+func TestChanceLossesAreNotTakenForAFullLink(t *testing.T) {
+	f := newFan(t, 18, "down: 100Mbit", "loss: 0.02\n  loss_burst: 4", Options{})
+	for range 30 {
+		f.download()
+	}
+	if down := f.measured().Down / mbit; down < 85 {
+		t.Errorf("the downlink is taken for %.0f Mbit/s", down)
+	}
+	if counted := f.hub.host.Transport().Counters(); counted.DownlinkOverflows > 1 {
+		t.Errorf("%+v", counted)
+	}
+}
+
+func TestAnUplinkIsMeasuredWithinThreeBurstsAsItsRateSteps(t *testing.T) {
+	for _, options := range []Options{{}, {Reencode: true}} {
+		f := newFan(t, 24, "down: 1Gbit", "loss: 0.001", options)
+		for _, rate := range []float64{50, 8, 100, 0.5} {
+			f.setRate(1000, rate)
+			for range 3 {
+				f.upload(max(int(3*rate), 6))
+			}
+			near(t, "the uplink", f.measured().Up, rate)
+		}
+	}
+}
+
+func TestAChildOnANarrowPathDoesNotPassForTheUplink(t *testing.T) {
+	f := newFan(t, 24, "down: 100Mbit", "loss: 0", Options{})
+	from, to := make([]bool, len(f.Hosts)), make([]bool, len(f.Hosts))
+	from[0] = true
+	for i := 1; i <= 8; i++ {
+		to[i] = true
+	}
+	f.AddRule(Rule{From: from, To: to, Rate: scenario.Mbit})
+	for range 6 {
+		f.upload(200)
+	}
+	if up := f.measured().Up / mbit; up < 80 {
+		t.Errorf("the uplink is taken for %.0f Mbit/s", up)
+	}
+}
+
+func TestHistoryFillsALongLossyPath(t *testing.T) {
+	for _, network := range []string{"loss: 0.001", "loss: 0.03", "loss: 0.02, loss_burst: 4"} {
+		n, hub := pouring(t, 1, 0, "down: 10Mbit", network, 215, Options{})
+		if history, _ := rates(n, hub, 30*time.Second); history < 8.5 {
+			t.Errorf("with %s it got %.1f of 10 Mbit/s", network, history)
+		}
+	}
+}
+
+func TestHistoryTakesNoMoreThanItsShareBesideReno(t *testing.T) {
+	for _, queue := range []string{"10ms", "20ms", "50ms", "300ms"} {
+		n, hub := pouring(t, 1, 1, "down: 20Mbit, queue: "+queue, "loss: 0", 90, Options{})
+		if history, reno := rates(n, hub, 40*time.Second); history > reno || history < 0.25 {
+			t.Errorf("with a queue of %s history got %.1f Mbit/s, and Reno %.1f", queue, history, reno)
+		}
+	}
+}
+
+func TestHistoryYieldsToTheTip(t *testing.T) {
+	f := newFan(t, 18, "down: 15Mbit", "loss: 0", Options{})
+	for _, p := range f.spokes[:4] {
+		p.pour(wire.Bulk)
+	}
+	f.hub.pour(wire.Bulk)
+	f.blocks = 1 << 32 // so that no answer is counted as a chunk
+	var down, up time.Duration
+	for i := range 12 {
+		d, u := f.download(), f.upload(72)
+		if i >= 2 {
+			down, up = down+d/10, up+u/10
+		}
+	}
+	if down > linkTime(blockChunks, 15)*5/4 || up > linkTime(72, 15)+200*time.Millisecond {
+		t.Errorf("beside history, a block came in %v and half of one left in %v", down, up)
+	}
+	if history, _ := rates(f.Network, f.hub, 2*time.Second); history < 10 {
+		t.Errorf("history has only %.1f Mbit/s afterwards", history)
+	}
+}

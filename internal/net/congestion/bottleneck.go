@@ -184,8 +184,10 @@ func (b *Bottleneck) Raise(rate float64) {
 
 // Lower takes in proof that the link carries no more than a rate.
 func (b *Bottleneck) Lower(rate float64) {
-	b.rate = max(min(b.rate, rate), MinRate)
-	b.probe = b.rate
+	rate = max(rate, MinRate)
+	if rate < b.rate {
+		b.rate, b.probe = rate, rate
+	}
 }
 
 // Measured reports whether the estimate is the rate that the link lately had when full.

@@ -181,7 +181,7 @@ func (r *Run) TunnelBytes() int { return 10 + r.Datagrams()*(r.DatagramBytes()-h
 func (r *Run) appendPlain(b, content []byte) []byte {
 	kind := byte(r.Class) << classShift
 	index := bits.TrailingZeros16(uint16(r.Pieces))
-	if r.Class == Tip || r.Class == History {
+	if r.inPieces() {
 		kind |= byte(index) | flag(r.Held || r.Ends, pieceFlag) | flag(r.Last, lastFlag)
 	} else {
 		kind |= flag(r.Report != nil, hasReport) | flag(r.Poll, isPoll)
@@ -219,7 +219,7 @@ func Parse(seq uint64, plain []byte) (r Run, content []byte, ok bool) {
 	kind := plain[0]
 	r = Run{Seq: seq, Class: Class(kind >> classShift), Sent: Stamp(binary.BigEndian.Uint32(plain) & stampMask)}
 	plain = plain[4:]
-	if r.Class == Tip || r.Class == History {
+	if r.inPieces() {
 		content, ok = r.parsePiece(kind, plain)
 		return r, content, ok
 	}

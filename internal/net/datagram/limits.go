@@ -37,9 +37,12 @@ const (
 	// full blocks. Each is charged messageBytes more, for its place in the queue.
 	maxBacklogBytes = 24 << 20
 	messageBytes    = 128
-	// A pushed message is sent at most maxCopies times over, whatever a peer reports.
-	// Any other goes through the tunnel after that.
+	// A message is sent at most maxCopies times over, whatever a peer reports. What is
+	// missing after that goes through the tunnel, once.
 	maxCopies = 4
+	// One number in skipEvery is skipped. The receiver takes it for a loss, so it is
+	// rarer than chance losses are.
+	skipEvery = 1024
 	// replayWindow is how far a datagram may be overtaken. Message numbers cannot wrap within it.
 	replayWindow = 1 << 14
 

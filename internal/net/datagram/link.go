@@ -132,10 +132,10 @@ func (l *Link) transmit(now time.Duration, r Run) (seq uint64, sent bool) {
 	sent = l.carrier.Transmit(&n.run)
 	n.run = Run{}
 	// Only pieces wait for room in the socket. The rest count as lost.
-	if !sent && (r.Class == Tip || r.Class == History) {
+	if !sent && r.inPieces() {
 		return 0, false
 	}
 	l.out.seq += uint64(r.Datagrams())
-	n.up.spend(now, r.wireBytes())
+	n.up.spend(now, r.wireBytes(), r.inPieces())
 	return r.Seq, true
 }

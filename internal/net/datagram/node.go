@@ -8,7 +8,8 @@
 //   - A message is cut into pieces that leave in one call, and is delivered the
 //     moment that it is whole. No loss holds up any other message but history's.
 //   - The receiver reports which datagrams have come, and the sender repeats the
-//     rest. False reports get a peer at most maxCopies of what it was due.
+//     rest. False reports get a peer at most five times what it was due. The sender
+//     skips a number now and then, and a peer that claims to have had it gets no more datagrams.
 //   - The receiver owns its downlink, since only it sees all its senders. It grants
 //     each a share of the link as a token bucket, which stands until it is changed,
 //     so a burst costs no round trip. Repeats spend the same credit.
@@ -28,6 +29,7 @@ package datagram
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -40,7 +42,7 @@ const never = time.Duration(math.MaxInt64)
 type Counters struct {
 	Sent              uint64 // pieces, the first time
 	Repeated          uint64 // pieces
-	Abandoned         uint64 // pushed messages that were too old, too many or too often lost
+	Abandoned         uint64 // pushed messages that were too old or too many
 	Fallbacks         uint64 // times that a link went back to its tunnel
 	UplinkOverflows   uint64
 	DownlinkOverflows uint64
@@ -51,6 +53,7 @@ type Counters struct {
 //
 // Nothing leaves until Flush, which the driver calls at the end of every turn.
 type Node struct {
+	rand    *rand.Rand // which peers must not be able to predict
 	wakeAt  func(time.Duration)
 	alarm   time.Duration
 	counted Counters
@@ -70,9 +73,9 @@ type Node struct {
 
 // NewNode makes a node's transport. It calls wakeAt to ask for a call of Flush at a
 // time, in place of any that it asked for before.
-func NewNode(now time.Duration, wakeAt func(time.Duration)) *Node {
+func NewNode(now time.Duration, r *rand.Rand, wakeAt func(time.Duration)) *Node {
 	return &Node{
-		wakeAt: wakeAt, alarm: never, paceAt: never,
+		rand: r, wakeAt: wakeAt, alarm: never, paceAt: never,
 		up: newUplink(now), down: newDownlink(now),
 		ready: linkQueue{slot: readySlot}, timers: linkQueue{slot: timerSlot},
 	}

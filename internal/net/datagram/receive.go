@@ -122,12 +122,12 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 		in.heldAt = now
 	}
 	d.add(l, r, arrival, queue, int(min(missing, math.MaxInt16)))
-	if r.Class == Tip || r.Class == History {
+	if r.inPieces() {
 		in.queue, in.downlink = queue, min(d.Queue(arrival), queue)
 	}
 
 	in.truncatedAt = never
-	if !r.Last && !r.Tunnelled && (r.Class == Tip || r.Class == History) {
+	if !r.Last && !r.Tunnelled && r.inPieces() {
 		// The datagram's own delay includes the time that it took on the narrowest link.
 		in.truncatedAt = onTick(now + max(quietAfter, 2*(queue-in.downlink)))
 	}

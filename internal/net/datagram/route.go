@@ -11,6 +11,9 @@ type route struct {
 	probeBytes int
 	probes     int // since it last worked
 	probeAt    time.Duration
+
+	skipped uint64 // a number that was never sent, until a report has passed it
+	skipAt  uint64 // the next is skipped once numbers have got this far
 }
 
 func newRoute(now time.Duration, udp bool) route { return route{udp: udp, probeAt: now} }
@@ -51,4 +54,28 @@ func (l *Link) fallBack(now time.Duration) {
 	for l.out.flights.len() > 0 {
 		l.land(l.out.flights.pop(), 0)
 	}
+}
+
+// skip leaves out a number from time to time, as QUIC does. Without that a peer could
+// report all that is sent as received, and have the node send faster than any path carries.
+func (l *Link) skip() {
+	r, s := &l.route, &l.out
+	if r.skipped != 0 || s.seq < r.skipAt {
+		return
+	}
+	if r.skipAt != 0 {
+		s.seq++
+		r.skipped = s.seq
+	}
+	r.skipAt = s.seq + 1 + l.node.rand.Uint64N(2*skipEvery)
+}
+
+// claimsSkipped reports whether a report names a datagram that never was.
+func (r *route) claimsSkipped(a *acks) bool {
+	if r.skipped == 0 || a.largest < r.skipped {
+		return false
+	}
+	seq := r.skipped
+	r.skipped = 0
+	return a.arrived(seq, 1) != 0
 }

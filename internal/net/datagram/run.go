@@ -108,6 +108,9 @@ type Run struct {
 	Padding int
 }
 
+// inPieces reports whether the run is of a class that is cut into pieces and paced.
+func (r *Run) inPieces() bool { return r.Class == Tip || r.Class == History }
+
 // Datagrams is how many the run has.
 func (r *Run) Datagrams() int { return max(r.Pieces.Len(), 1) }
 

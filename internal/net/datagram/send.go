@@ -382,14 +382,16 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		Held: m.class == Tip && s.held,
 		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.Size,
 	}
-	r.Tunnelled = !l.route.direct() || m.exhausted() && m.class != Tip
+	r.Tunnelled = !l.route.direct() || m.exhausted()
 	if m.class != Control && r.DatagramBytes() > l.route.size() {
 		r.Tunnelled = true // it was cut before the path shrank
 	}
 	if m.class == Control && !r.Tunnelled && l.in.owesReport() {
 		r.Report = l.report(now)
 	}
-	first := now > n.up.drainedAt
+	if m.class != Control && !r.Tunnelled {
+		l.skip()
+	}
 	seq, sent := l.transmit(now, r)
 	if !sent {
 		return false
@@ -415,7 +417,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		s.held = false
 	}
 	if m.class != Control {
-		f.record = n.up.log(now, l, &r, first)
+		f.record = n.up.log(now, l, &r)
 	}
 	s.flights.push(f)
 	if s.polls == 0 {
@@ -509,6 +511,10 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	a := acks{r, s.seq - behind}
 	s.heard, s.parity, s.queue, s.grant = in.Seq, r.Parity, min(r.Queue, time.Second), r.Grant
 	s.credit.Forgive(s.tipLimit())
+	if l.route.claimsSkipped(&a) {
+		l.fallBack(now)
+		l.route.probeAt = never
+	}
 	if !in.Tunnelled {
 		l.route.confirm(&a)
 	}
@@ -574,11 +580,7 @@ func (l *Link) land(f flight, arrived uint32) int {
 		repeat &= repeat - 1
 		m.spare = false
 	}
-	switch {
-	case repeat == 0 || m.dropped:
-	case m.class == Tip && m.exhausted():
-		l.node.counted.Abandoned++
-	default:
+	if repeat != 0 && !m.dropped {
 		l.enqueue(m, repeat)
 	}
 	l.finishIfDone(m)

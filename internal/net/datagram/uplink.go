@@ -18,6 +18,10 @@ const (
 	jitterError = 20 * time.Millisecond
 	// A rate is disproved by all the runs of ceilingPeriod together.
 	ceilingPeriod = time.Second
+	// Its longest burst must have been minDisproof bytes, or any hiccup would do.
+	minDisproof = 4 * congestion.PacketBytes
+	// A burst of longFlow is a flow: by then a thin link would have shown a delay.
+	longFlow = 300 * time.Millisecond
 )
 
 // uplink paces all that the node sends, and measures the link from the reports of
@@ -27,6 +31,7 @@ type uplink struct {
 	credit    congestion.Bucket
 	held      bool          // the next run has waited for credit
 	drainedAt time.Duration // when the link, at its estimated rate, will have sent everything
+	idled     bool          // since the last run of pieces
 	active    activePeers
 
 	records fifo[record]
@@ -45,13 +50,14 @@ type uplink struct {
 // record is a run of pieces in the uplink's log.
 type record struct {
 	congestion.Sample
-	at        time.Duration
-	delay     time.Duration // all the way to the receiver, if measured
-	arrived   int           // bytes
-	unsettled int           // packets
-	measured  bool
-	tunnelled bool
-	first     bool // of a burst
+	at         time.Duration
+	delay      time.Duration // all the way to the receiver, if measured
+	reportWait time.Duration // beyond the usual
+	arrived    int           // bytes
+	unsettled  int           // packets
+	measured   bool
+	tunnelled  bool
+	first      bool // of a burst
 }
 
 // proof is the highest rate that one peer alone has vouched for.
@@ -64,9 +70,10 @@ type proof struct {
 // ceiling is the highest rate that the delays of a period leave possible. Only
 // its longest bursts count, since a short one leaves any rate possible.
 type ceiling struct {
-	bytes int // the shortest that counts
-	rate  float64
-	since time.Duration
+	proved [3]float64 // the best proof of this period and of the last two
+	bytes  int        // the shortest that counts
+	rate   float64
+	since  time.Duration
 }
 
 // activePeers counts the peers that were sent pieces directly, in this period and in the last.
@@ -90,7 +97,7 @@ func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
 func newUplink(now time.Duration) uplink {
 	return uplink{
 		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkAllowance),
-		newest:     now, drainedAt: now, burstStart: now, active: activePeers{since: now},
+		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now},
 	}
 }
 
@@ -113,22 +120,27 @@ func (u *uplink) room(now time.Duration) (bytes float64, wait time.Duration) {
 	return limit.Burst, 0
 }
 
-func (u *uplink) spend(now time.Duration, bytes int) {
-	u.credit.Available(now, u.limit(now))
-	u.credit.Spend(float64(bytes))
+// spend charges for a run. What is not paced runs up no debt, or it could shut out the
+// pieces by which a low estimate is corrected.
+func (u *uplink) spend(now time.Duration, bytes int, paced bool) {
+	available := u.credit.Available(now, u.limit(now))
+	if paced || available > float64(bytes) {
+		u.credit.Spend(float64(bytes))
+	}
+	u.idled = u.idled || now > u.drainedAt
 	// The link cannot be further behind than the limit allows, or the estimate is too low.
 	u.drainedAt = min(max(u.drainedAt, now), now+2*uplinkAllowance) + congestion.Time(float64(bytes), u.Rate())
 }
 
 // log records a run of pieces, and returns its number.
-func (u *uplink) log(now time.Duration, l *Link, r *Run, first bool) uint64 {
+func (u *uplink) log(now time.Duration, l *Link, r *Run) uint64 {
 	u.active.add(now, l)
 	u.advance(now)
 	u.records.push(record{
 		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held, Inferred: true},
-		arrived: r.wireBytes(), at: now, unsettled: r.Datagrams(), first: first, tunnelled: r.Tunnelled,
+		arrived: r.wireBytes(), reportWait: reportWait(r.Class, r.Held) - reportDelay, at: now, unsettled: r.Datagrams(), first: u.idled, tunnelled: r.Tunnelled,
 	})
-	u.held = false
+	u.held, u.idled = false, false
 	return u.first + uint64(u.records.len()) - 1
 }
 
@@ -170,7 +182,7 @@ func (u *uplink) measure(f flight, report *Report) {
 func (u *uplink) advance(now time.Duration) {
 	for u.records.len() > 0 {
 		r := u.records.front()
-		if r.unsettled > 0 && u.newest-r.at < reportSpread && now-r.at < maxReportWait {
+		if r.unsettled > 0 && u.newest-r.at < reportSpread+r.reportWait && now-r.at < maxReportWait {
 			return
 		}
 		u.followBurst(r)
@@ -181,8 +193,9 @@ func (u *uplink) advance(now time.Duration) {
 		}
 		r.Left = r.at + r.Queue
 		voters := u.active.voters()
-		if voters == 0 && (u.burstEnd-r.at > jitterError || r.at-u.burstStart < ceilingPeriod) {
-			r.Held = false // without votes, only a long flow that meets no delay may probe
+		// Only what meets no delay at all may probe and, without votes, only a long flow.
+		if u.burstEnd-r.at > jitterError || voters == 0 && r.at-u.burstStart < longFlow {
+			r.Held = false
 		}
 		u.Add(r.Sample, voters)
 		u.records.pop()
@@ -212,39 +225,41 @@ func (u *uplink) followBurst(r *record) {
 
 // prove raises the estimate by a burst too short to fill the link. The link is first
 // in, first out, so all that was sent before a run had crossed it when that arrived.
+// The run itself is left out, as its own time may be part of the least delay.
 // Where there are several peers, two must agree.
 func (u *uplink) prove(r *record) {
 	margin := clockError
 	if u.Measured(r.at) {
-		margin = jitterError / 2
+		margin = jitterError / 4
 	}
-	rate := float64(u.burstBytes) / (u.burstEnd - u.burstStart + margin).Seconds()
-	if rate <= u.Rate() {
-		return
-	}
+	rate := float64(u.burstBytes-r.arrived) / (u.burstEnd - u.burstStart + margin).Seconds()
 	p := &u.proof
-	if r.at-p.at > activeFor {
+	if r.at-p.at > ceilingPeriod {
 		*p = proof{}
 	}
-	if u.active.voters() < congestion.Quorum {
-		u.Raise(rate)
-	} else if p.peer != r.Peer {
-		u.Raise(min(rate, p.rate))
+	agreed := rate
+	if u.active.voters() >= congestion.Quorum {
+		agreed = min(rate, p.rate)
+	}
+	if p.peer != r.Peer || u.active.voters() < congestion.Quorum {
+		u.Raise(agreed)
+		u.ceiling.proved[0] = max(u.ceiling.proved[0], agreed)
 	}
 	if rate > p.rate {
 		*p = proof{r.Peer, rate, r.at}
 	}
 }
 
-// disprove lowers the estimate of a node that has too few voters, or sends too little,
-// for a queue to be seen growing: one that has only tunnels, or a very thin uplink.
+// disprove lowers an estimate that no peer's delays bear out, to what has lately been
+// proved. It is for when no queue can be seen growing: the node sends too little, has
+// only tunnels, or has only peers that blame their own downlinks.
 func (u *uplink) disprove(r *record) {
 	c := &u.ceiling
 	if r.at-c.since > ceilingPeriod {
-		if c.rate > 0 && c.rate < u.Rate() && u.active.voters() < congestion.Quorum {
-			u.Lower(c.rate)
+		if c.bytes >= minDisproof {
+			u.Lower(max(c.rate, c.proved[0], c.proved[1], c.proved[2]))
 		}
-		*c = ceiling{since: r.at}
+		*c = ceiling{since: r.at, proved: [3]float64{0, c.proved[0], c.proved[1]}}
 	}
 	if u.burstBytes > 2*c.bytes {
 		c.rate, c.bytes = 0, u.burstBytes
@@ -252,6 +267,6 @@ func (u *uplink) disprove(r *record) {
 	if u.burstBytes < c.bytes {
 		return
 	}
-	took := max(r.at-u.burstStart+r.Queue-jitterError, time.Microsecond)
+	took := max(r.at-u.burstStart+r.delay-jitterError, time.Microsecond)
 	c.rate = max(c.rate, float64(u.burstBytes)/took.Seconds())
 }

@@ -1,0 +1,257 @@
+package datagram
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// exchange sends messages of every class and many sizes, and checks that all come.
+func exchange(w *world, a, b *end, rounds int, each func(round int)) {
+	w.Helper()
+	for i := range rounds {
+		each(i)
+		a.send(Control, uint64(2*i), w.rand.IntN(300))
+		a.send(Control, uint64(2*i+1), w.rand.IntN(1200))
+		b.send(Control, uint64(i), 20)
+		a.send(Tip, uint64(i), w.rand.IntN(9000))
+		a.send(History, uint64(i), w.rand.IntN(1<<w.rand.IntN(17)))
+		w.run(20 * time.Millisecond)
+	}
+	w.run(30 * time.Second)
+	b.hasAll(Control, 2*rounds)
+	a.hasAll(Control, rounds)
+	b.hasAll(Tip, rounds)
+	b.hasAll(History, rounds)
+	if a.Buffered() != 0 || b.Buffered() != 0 || a.node.backlog != 0 || len(w.events) != 0 {
+		w.Errorf("afterwards %d and %d bytes are buffered, %d wait, and %d timers are set", a.Buffered(), b.Buffered(), a.node.backlog, len(w.events))
+	}
+}
+
+func TestEveryMessageComesOnceThroughLossReorderingAndDuplicates(t *testing.T) {
+	w, a, b := pair(t, true)
+	a.fate, b.fate = w.chaos(0.03), w.chaos(0.03)
+	exchange(w, a, b, 700, func(int) {})
+	if !a.Direct() || a.node.Counters().Repeated == 0 {
+		t.Errorf("direct: %v; %+v", a.Direct(), a.node.Counters())
+	}
+}
+
+func TestALinkWithoutUDPUsesOnlyItsTunnel(t *testing.T) {
+	w, a, b := pair(t, false)
+	exchange(w, a, b, 100, func(int) {})
+	if a.datagrams+b.datagrams != 0 {
+		t.Error("datagrams were sent")
+	}
+}
+
+func TestNothingIsLostWhenAPathStopsCarryingDatagrams(t *testing.T) {
+	tooLarge := func(r *Run) []time.Duration {
+		if r.DatagramBytes() > smallDatagram {
+			return nil
+		}
+		return arrives
+	}
+	for name, cut := range map[string]func(a, b *end){
+		"forwards":        func(a, _ *end) { a.fate = lost },
+		"backwards":       func(_, b *end) { b.fate = lost },
+		"only large ones": func(a, _ *end) { a.fate = tooLarge },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b := pair(t, true)
+			exchange(w, a, b, 400, func(round int) {
+				if round == 50 {
+					cut(a, b)
+				}
+			})
+			if a.node.Counters().Fallbacks == 0 {
+				t.Error("it never fell back")
+			}
+		})
+	}
+}
+
+func TestASilentPeerIsStalledUntilItIsHeardAndThenGetsDatagramsAgain(t *testing.T) {
+	w, a, b := pair(t, true)
+	sound := a.fate
+	a.fate = lost
+	a.send(Tip, 0, chunkBytes)
+	w.run(3 * oneWay)
+	if a.peer.Stalled {
+		t.Error("stalled before a report was due")
+	}
+	w.run(20 * oneWay)
+	if !a.peer.Stalled {
+		t.Error("not stalled after ten round trips")
+	}
+	w.run(5 * time.Second)
+	if a.peer.Stalled || a.Direct() {
+		t.Errorf("the tunnel works, but stalled is %v and direct %v", a.peer.Stalled, a.Direct())
+	}
+	a.fate = sound
+	for i := range uint64(10) {
+		a.send(Tip, i+1, chunkBytes)
+		w.run(time.Second)
+	}
+	b.hasAll(Tip, 11)
+	if !a.Direct() {
+		t.Error("it kept to the tunnel")
+	}
+}
+
+func TestNumbersWrapAndKeysChange(t *testing.T) {
+	w, a, b := pair(t, true)
+	const start = 1<<32 - 500 // the end of an epoch as well
+	a.out.seq, b.in.largest, b.in.floor, a.route.skipAt = start, start, start, 0
+	for epoch := range uint64(start>>epochBits + 1) {
+		b.opener.Follow(min(epoch<<epochBits|1<<(epochBits-1), start))
+	}
+	a.out.number, b.in.next = 65_500, 65_500
+	a.out.history = &historySender{next: 65_500, limit: 100}
+	b.in.history = &historyReceiver{next: 65_500}
+	a.fate = w.chaos(0.02)
+	exchange(w, a, b, 200, func(int) {})
+	if a.sealer.key.epoch != 1<<(32-epochBits) || a.tunnels > 0 {
+		t.Errorf("epoch %d, and %d runs were tunnelled", a.sealer.key.epoch, a.tunnels)
+	}
+}
+
+func TestTheLowestPriorityLeavesFirstAmongAllPeersAndHistoryLast(t *testing.T) {
+	w := newWorld(t)
+	hub := w.newNode()
+	var ends []*end
+	var order []uint64
+	for range 3 {
+		a, b := w.connect(hub, w.newNode(), true)
+		b.Allot(1)
+		a.tamper = func(r *Run) {
+			if r.Pieces&1 != 0 {
+				order = append(order, r.Body.Message.(*note).Number)
+			}
+		}
+		ends = append(ends, a)
+	}
+	w.run(time.Second)
+	ends[0].send(History, 31, chunkBytes)
+	for i, number := range w.rand.Perm(30) {
+		m := newNote(Tip, uint64(number+1), chunkBytes)
+		ends[i%3].Push(w.now, m, wire.Size(m), m.Number)
+	}
+	ends[2].send(Control, 0, 10)
+	if backlog := hub.Measured(w.now).UpBacklog; backlog < 70*time.Millisecond || backlog > 90*time.Millisecond {
+		t.Errorf("250 KB at 25 Mbit/s is a backlog of %v", backlog)
+	}
+	w.run(time.Second)
+	if len(order) != 32 || !slices.IsSorted(order) {
+		t.Errorf("they left in the order %v", order)
+	}
+}
+
+func TestAPeerIsHeldToItsShare(t *testing.T) {
+	arrived := func(share float64) int {
+		w, a, b := pair(t, true)
+		b.Allot(share)
+		a.send(Tip, 0, 10) // whose report brings the new grant
+		w.run(time.Second)
+		for i := range uint64(200) {
+			a.send(Tip, i, chunkBytes)
+		}
+		w.run(200 * time.Millisecond)
+		return len(b.got[Tip]) - 1
+	}
+	// The link is taken to carry 245 chunks in that time, with what its queue holds.
+	if none, tenth := arrived(0), arrived(0.1); none < 5 || none > 8 || tenth < 20 || tenth > 27 {
+		t.Errorf("%d chunks came with no share, and %d with a tenth", none, tenth)
+	}
+}
+
+func TestARecalledMessageIsNeitherSentNorRepeated(t *testing.T) {
+	w, a, b := pair(t, true)
+	sound := a.fate
+	a.fate = lost
+	for i := range uint64(40) {
+		a.send(Tip, i, chunkBytes)
+		a.send(History, i, chunkBytes)
+	}
+	w.run(5 * time.Millisecond)
+	a.fate = sound
+	odd := func(m wire.Message) bool { return m.(*note).Number%2 == 1 }
+	a.Recall(wire.Live, odd)
+	a.Recall(wire.Bulk, odd)
+	w.run(5 * time.Second)
+	for _, got := range b.got[Tip:] {
+		if len(got) != 20 || slices.ContainsFunc(got, func(n uint64) bool { return n%2 == 1 }) {
+			t.Errorf("got %v", got)
+		}
+	}
+	if a.Queued(wire.Live)+a.Queued(wire.Bulk)+a.Buffered() != 0 {
+		t.Error("something is still counted")
+	}
+}
+
+func TestParityRepairsALossWithoutARoundTrip(t *testing.T) {
+	w, a, b := pair(t, true)
+	sent := 0
+	a.fate = func(r *Run) []time.Duration {
+		sent++
+		if r.Class == Tip && sent%17 == 0 {
+			return nil
+		}
+		return arrives
+	}
+	var repeated uint64
+	for i := range uint64(200) {
+		if i == 150 {
+			repeated = a.node.Counters().Repeated
+		}
+		a.send(Tip, i, chunkBytes)
+		w.run(200 * time.Millisecond)
+	}
+	b.hasAll(Tip, 200)
+	if now := a.node.Counters().Repeated; repeated == 0 || now != repeated {
+		t.Errorf("%d pieces were repeated at first, and %d once parity was on", repeated, now-repeated)
+	}
+}
+
+func TestOverheadsAreSmall(t *testing.T) {
+	w, a, b := pair(t, true)
+	for i := range uint64(80) {
+		a.send(Tip, i, chunkBytes)
+		if i%8 == 7 {
+			w.run(2 * time.Second)
+		}
+	}
+	if overhead := float64(a.bytes+b.bytes)/(80*chunkBytes) - 1; overhead > 0.05 {
+		t.Errorf("chunks cost %.1f%% more, both ways together", 100*overhead)
+	}
+	a.datagrams, b.datagrams = 0, 0
+	for i := range uint64(20) {
+		a.send(Control, 2*i, 30)
+		a.send(Control, 2*i+1, 30)
+		w.run(250 * time.Millisecond)
+		b.send(Control, i, 30)
+		w.run(250 * time.Millisecond)
+	}
+	if a.datagrams > 20 || b.datagrams > 20 {
+		t.Errorf("20 turns each way took %d and %d datagrams", a.datagrams, b.datagrams)
+	}
+}
+
+func TestANodeThatIsSlowToDecodeHistorySlowsItsSender(t *testing.T) {
+	w, a, b := pair(t, true)
+	a.send(History, 0, 10)
+	w.run(time.Second)
+	b.in.history.unread = maxFragments * fragmentBytes
+	for i := range uint64(2 * maxFragments) {
+		a.send(History, i+1, 10)
+	}
+	w.run(20 * time.Second)
+	if got := len(b.got[History]); got > maxFragments+1 {
+		t.Errorf("%d messages came", got)
+	}
+	b.in.history.unread = 0
+	w.run(20 * time.Second)
+	b.hasAll(History, 2*maxFragments+1)
+}

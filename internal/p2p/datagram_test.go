@@ -1,0 +1,189 @@
+package p2p
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// notice is a control message of the relay's range of kinds.
+type notice struct{ note }
+
+func (*notice) Kind() wire.Kind { return 31 }
+
+func init() {
+	wire.Register(wire.Spec{Name: "notice", Lane: wire.Control, MaxBytes: 1024, New: func() wire.Message { return new(notice) }})
+}
+
+// upgrade connects two hosts that both speak datagrams, and gives a the whole of b's downlink.
+func upgrade(a, b *host) (toB, toA *machine.Peer) {
+	a.t.Helper()
+	toB, toA = connect(a, b)
+	a.Call(func() { a.conns[toB].carrier.offerUpgrade() })
+	b.Call(func() { b.conns[toA].carrier.offerUpgrade() })
+	a.await("the upgrade", func() bool { return a.conns[toB].carrier.upgraded })
+	b.await("the upgrade", func() bool { return b.conns[toA].carrier.upgraded })
+	b.Call(func() { b.Allot(toA, 1) })
+	return toB, toA
+}
+
+// goDirect sends notices until the path has been found to carry datagrams.
+func goDirect(a, b *host, toB *machine.Peer) {
+	a.t.Helper()
+	sent := 0
+	a.await("datagrams", func() bool {
+		a.Link()
+		a.Send(toB, new(notice))
+		sent++
+		return a.conns[toB].carrier.link.Direct()
+	})
+	b.await("the notices", func() bool { return len(b.notes) == sent })
+	b.Call(func() { b.notes = nil })
+}
+
+// sendEverything sends messages of all three lanes, and checks that each comes once and
+// unchanged, those of the bulk lane in order.
+func sendEverything(a, b *host, toB *machine.Peer) {
+	a.t.Helper()
+	const count = 40
+	sizes := [wire.Lanes]int{100, 8000, 100_000}
+	data := func(lane wire.Lane, i uint64) []byte { return bytes.Repeat([]byte{byte(i), 1, 2}, sizes[lane]/3) }
+	for i := range uint64(count) {
+		a.Call(func() {
+			a.Push(toB, &note{wire.Live, i, data(wire.Live, i)}, i)
+			a.Send(toB, &notice{note{wire.Control, i, data(wire.Control, i)}})
+			a.Send(toB, &note{wire.Bulk, i, data(wire.Bulk, i)})
+		})
+	}
+	b.await("every message", func() bool { return len(b.notes) >= 3*count })
+	var got [wire.Lanes][]uint64
+	b.Call(func() {
+		for _, m := range b.notes {
+			got[m.lane] = append(got[m.lane], m.Number)
+			if !bytes.Equal(m.Data, data(m.lane, m.Number)) {
+				a.t.Errorf("message %d of lane %d was changed", m.Number, m.lane)
+			}
+		}
+	})
+	slices.Sort(got[wire.Control])
+	slices.Sort(got[wire.Live])
+	for lane, numbers := range got {
+		if len(slices.Compact(numbers)) != count || !slices.IsSorted(numbers) {
+			a.t.Errorf("lane %d brought %v", lane, numbers)
+		}
+	}
+}
+
+func TestAllLanesGoInDatagramsAndAreCounted(t *testing.T) {
+	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
+	toB, toA := upgrade(a, b)
+	goDirect(a, b, toB)
+	sendEverything(a, b, toB)
+	sent, received := a.Traffic(), b.Traffic()
+	history := received.Received[laneProtocols[wire.Bulk]]
+	if history.Messages != 40 || sent.Sent[laneProtocols[wire.Bulk]] != history || min(sent.WireOut, received.WireIn) < history.Bytes {
+		t.Errorf("sent %+v, received %+v", sent, received)
+	}
+	b.Call(func() {
+		if arrived, direct := b.Arrived(toA, wire.Bulk), b.conns[toA].carrier.received; uint64(arrived) < history.Bytes || direct < history.Bytes {
+			t.Errorf("of %d bytes, %d are said to have arrived, and %d came in datagrams", history.Bytes, arrived, direct)
+		}
+	})
+	for _, h := range []*host{a, b} {
+		h.await("the account to empty", func() bool { return h.memory.used() < 64<<10 })
+	}
+}
+
+func TestAllLanesWorkWithoutDatagrams(t *testing.T) {
+	for name, configs := range map[string][2]Config{
+		"over TCP":                     {{NoUDP: true}, {NoUDP: true}},
+		"switched off at the sender":   {{NoDatagrams: true}, {}},
+		"switched off at the receiver": {{}, {NoDatagrams: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := start(t, configs[0]), start(t, configs[1])
+			toB, toA := upgrade(a, b)
+			sendEverything(a, b, toB)
+			b.Call(func() {
+				if direct := b.conns[toA].carrier.received; direct != 0 {
+					t.Errorf("%d bytes came in datagrams", direct)
+				}
+			})
+		})
+	}
+}
+
+func TestAPeerThatNeverUpgradesGetsPlainStreams(t *testing.T) {
+	a, b := start(t, Config{}), start(t, Config{})
+	toB, toA := connect(a, b)
+	sendEverything(a, b, toB)
+	b.Call(func() {
+		if direct, tunnels := b.conns[toA].carrier.received, b.traffic.received[wire.KindTunnel].messages.Load(); direct+tunnels != 0 {
+			t.Errorf("it got %d bytes of datagrams, and %d tunnels", direct, tunnels)
+		}
+	})
+}
+
+// sieve is a socket that loses one in so many of the transport's datagrams.
+type sieve struct {
+	net.PacketConn
+	seen, oneIn atomic.Int64
+}
+
+func (s *sieve) WriteTo(b []byte, to net.Addr) (int, error) {
+	if n := s.oneIn.Load(); b[0] == datagram.Mark && n > 0 && s.seen.Add(1)%n == 0 {
+		return len(b), nil
+	}
+	return s.PacketConn.WriteTo(b, to)
+}
+
+func TestEverythingArrivesWhateverThePathDoesToDatagrams(t *testing.T) {
+	for name, oneIn := range map[string]int64{"loses some": 29, "loses all": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := new(sieve)
+			a := start(t, Config{NoTCP: true, ListenUDP: func(at netip.AddrPort) (_ net.PacketConn, err error) {
+				s.PacketConn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
+				return s, err
+			}})
+			b := start(t, Config{})
+			toB, _ := upgrade(a, b)
+			goDirect(a, b, toB)
+			s.oneIn.Store(oneIn)
+			sendEverything(a, b, toB)
+		})
+	}
+}
+
+// forge sends a message as a piece of the tip, whatever its lane.
+func forge(from *host, p *machine.Peer, number uint16, m wire.Message) {
+	from.Call(func() {
+		size := wire.Size(m)
+		from.conns[p].carrier.Transmit(&datagram.Run{
+			Seq: 1000 + uint64(number), Class: datagram.Tip, Number: number, Pieces: 1,
+			Shape: datagram.Shape{Bytes: uint16(size), Count: 1}, Body: &datagram.Body{Message: m, Size: size},
+		})
+	})
+}
+
+func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
+	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
+	b.Call(func() { b.wary = true })
+	toB, toA := connect(a, b)
+	forge(a, toB, 0, &note{lane: wire.Bulk})
+	b.await("the datagram", func() bool { return b.conns[toA] == nil || b.conns[toA].carrier.received > 0 })
+	b.Call(func() {
+		if len(b.garbled)+len(b.notes) > 0 || b.Arrived(toA, wire.Live) > 0 {
+			t.Error("a stranger's datagram was read")
+		}
+		toA.Stranger = false
+	})
+	forge(a, toB, 1, &note{lane: wire.Bulk})
+	b.await("the verdict", func() bool { return len(b.garbled) == 1 && len(b.notes) == 0 })
+}
