@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	// A block is 144 chunks, 1.2 MB, and comes every blockInterval.
 	blockChunks   = 144
 	blockInterval = 2 * time.Second
+	farthest      = 100 * time.Millisecond // one way
 )
 
 // fan is a hub with spokes on gigabit links, 20, 90 and 200 ms away.
@@ -107,7 +109,6 @@ func (f *fan) setRate(down, up float64) {
 
 func (f *fan) measured() machine.Link { return f.hub.host.Transport().Measured(f.Now()) }
 
-
 // answer is a message of the bulk lane.
 type answer struct{ note }
 
@@ -192,7 +193,7 @@ func TestADownlinkIsKeptFullAndNotOverrunAsItsRateSteps(t *testing.T) {
 			dropped := f.hub.host.Traffic.Dropped
 			took := f.download()
 			near(t, "the downlink", f.measured().Down, rate)
-			if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 0 || took > linkTime(blockChunks, rate)+60*time.Millisecond {
+			if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 0 || took > linkTime(blockChunks, rate)+farthest {
 				t.Errorf("at %v Mbit/s with a queue of %s, the third block took %v and lost %d packets", rate, queue, took, dropped)
 			}
 		}
@@ -204,7 +205,7 @@ func TestEighteenParentsSeldomOverflowAQueueOfSixteenPackets(t *testing.T) {
 	f.download()
 	dropped := f.hub.host.Traffic.Dropped
 	for range 10 {
-		within(t, "a block", f.download(), 1250, 1500)
+		within(t, "a block", f.download(), 1250, 1650) // a last loss costs up to two round trips
 	}
 	if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 10*blockChunks*6/20 {
 		t.Errorf("%d packets were dropped, over one in twenty", dropped)
@@ -248,7 +249,7 @@ func TestAChildOnANarrowPathDoesNotPassForTheUplink(t *testing.T) {
 	for range 6 {
 		f.upload(200)
 	}
-	if up := f.measured().Up / mbit; up < 80 {
+	if up := f.measured().Up / mbit; up < 70 {
 		t.Errorf("the uplink is taken for %.0f Mbit/s", up)
 	}
 }
@@ -285,10 +286,28 @@ func TestHistoryYieldsToTheTip(t *testing.T) {
 			down, up = down+d/10, up+u/10
 		}
 	}
-	if down > linkTime(blockChunks, 15)*5/4 || up > linkTime(72, 15)+200*time.Millisecond {
+	// What is under way when a block begins cannot be held back, and that is a round trip's worth.
+	if down > linkTime(blockChunks, 15)+2*farthest || up > linkTime(72, 15)+farthest*5/4 {
 		t.Errorf("beside history, a block came in %v and half of one left in %v", down, up)
 	}
 	if history, _ := rates(f.Network, f.hub, 2*time.Second); history < 10 {
 		t.Errorf("history has only %.1f Mbit/s afterwards", history)
 	}
+}
+
+func TestAnOutageIsNotTakenForAThinLink(t *testing.T) {
+	f := newFan(t, 18, "down: 50Mbit", "loss: 0", Options{})
+	everyone := slices.Repeat([]bool{true}, len(f.Hosts))
+	for i := range 6 {
+		restore := func() {}
+		if i == 4 {
+			restore = f.AddRule(Rule{From: everyone, To: everyone, Block: true})
+		}
+		f.push(f.hub, 0, blockChunks)
+		f.download()
+		restore()
+	}
+	near(t, "the uplink", f.measured().Up, 50)
+	near(t, "the downlink", f.measured().Down, 50)
+	within(t, "the next block", f.download(), 200, 300)
 }

@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -21,6 +22,8 @@ const (
 	maxGap   = 150 * time.Millisecond
 	// Quorum is how many peers must see a delay or a loss for it to be the shared link's.
 	Quorum = 3
+	// It takes witnessShare of the voters to lower an estimate.
+	witnessShare = 0.4
 	// A round waits for half of the voters, up to wideQuorum, but only for patientRound.
 	wideQuorum   = 8
 	patientRound = 40 * time.Millisecond
@@ -38,9 +41,11 @@ const (
 	// Losses are judged lossSample packets at a time. With a queue, a share of
 	// overflowLoss is five times what chance takes on a bad path. Without one, as
 	// behind a policer, it takes policedLoss.
-	lossSample   = 48
-	overflowLoss = 0.1
-	policedLoss  = 0.3
+	lossSample = 48
+	// A sample may grow to maxLossSample while too few peers have reported theirs.
+	maxLossSample = 8 * lossSample
+	overflowLoss  = 0.1
+	policedLoss   = 0.3
 
 	// horizon is about how long a change of limit takes to show, on a long path.
 	// The limit aims to fill or drain the queue to its allowance in that time.
@@ -49,6 +54,8 @@ const (
 	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
 	probeRamp = 400 * time.Millisecond
 
+	// maxUnproved is longer than a block takes on any link that keeps up.
+	maxUnproved = 1500 * time.Millisecond
 	// measuredFor spans a few blocks.
 	measuredFor = 10 * time.Second
 
@@ -74,6 +81,7 @@ type Sample struct {
 	Packets int  // that got through
 	Lost    int  // packets
 	Held    bool // the limit had kept it waiting
+	Delayed bool // it met a queue that may be this link's, whatever Queue says
 }
 
 // point is the link at one moment.
@@ -98,6 +106,7 @@ type Bottleneck struct {
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
 	calm      time.Duration // for which the limit has held traffic back from an empty queue
+	unproved  time.Duration // for which it has held traffic back since the link was last full
 	settledAt time.Duration
 
 	// allowance is the queue that a burst may cause, as of overflowedAt.
@@ -108,11 +117,22 @@ type Bottleneck struct {
 	last   point // the latest sample
 	queued point // the latest round's verdict
 	// anchor is where the queue began to grow. The link has been busy ever since.
-	anchor   point
-	anchored bool
+	anchor    point
+	anchored  bool
+	witnesses peerSet // that have voted since
 
 	round  round
 	losses losses
+}
+
+// peerSet counts distinct peers, a little too low once there are dozens.
+type peerSet uint64
+
+func (s *peerSet) add(peer uint32) { *s |= 1 << (peer % 64) }
+
+// isShare reports whether the set has a quorum, and a share of the voters.
+func (s peerSet) isShare(voters int, share float64) bool {
+	return bits.OnesCount64(uint64(s)) >= max(int(float64(min(voters, 64))*share), min(voters, Quorum), 1)
 }
 
 type round struct {
@@ -120,12 +140,13 @@ type round struct {
 	votes    []vote // one for each peer
 	held     bool
 	inferred bool
+	delayed  bool // its last sample
 	idled    bool // the link stood empty at some time
 }
 
 type losses struct {
 	packets, lost int
-	peers         []uint32 // that lost any; at most Quorum
+	peers         peerSet // that lost any
 	queue         time.Duration
 	rate          float64 // of the quickest round
 	bytes         float64 // delivered in all of them
@@ -208,23 +229,38 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	}
 	b.last = now
 	r.held = r.held || s.Held
+	r.delayed = s.Delayed
 	r.inferred = r.inferred || s.Inferred
 	if s.Votes {
 		r.vote(vote{now, s.Peer})
+		b.witnesses.add(s.Peer)
 	}
 	b.losses.add(s)
-	quorum := min(voters, Quorum)
-	wanted := quorum
-	if now.left-r.start.left < patientRound {
-		wanted = max(quorum, min(voters/2, wideQuorum))
-	}
-	if now.left-r.start.left < minRound || len(r.votes) < wanted {
+	if !r.complete(now, voters) {
 		return false
 	}
-	b.endRound(max(quorum, 1))
+	b.endRound(voters)
 	*r = round{start: now, votes: r.votes[:0]}
 	return true
 }
+
+// AddLate takes in the loss of packets that a sample had counted as delivered.
+func (b *Bottleneck) AddLate(peer uint32, lost int) {
+	b.losses.add(Sample{Peer: peer, Lost: lost})
+}
+
+func (r *round) complete(now point, voters int) bool {
+	switch span := now.left - r.start.left; {
+	case span < minRound:
+		return false
+	case span < patientRound:
+		return r.quorate(voters) && len(r.votes) >= min(voters/2, wideQuorum)
+	default:
+		return r.quorate(voters) || now.total-r.start.total >= lossSample*PacketBytes
+	}
+}
+
+func (r *round) quorate(voters int) bool { return len(r.votes) >= min(voters, Quorum) }
 
 func (r *round) vote(v vote) {
 	for i := range r.votes {
@@ -238,7 +274,7 @@ func (r *round) vote(v vote) {
 	r.votes = append(r.votes, v)
 }
 
-func (b *Bottleneck) endRound(quorum int) {
+func (b *Bottleneck) endRound(voters int) {
 	r := &b.round
 	b.queued = point{left: b.last.left, total: b.last.total}
 	if len(r.votes) > 0 {
@@ -253,18 +289,37 @@ func (b *Bottleneck) endRound(quorum int) {
 	if !r.inferred {
 		b.Raise(delivered)
 	}
-	if r.held && b.queued.queue <= queueNoise {
+	b.steerProbe(delivered, span, r.quorate(voters))
+	if !r.quorate(voters) {
+		b.queued.queue = 0 // one peer can show that there is no queue, but not that there is one
+	}
+	b.watchGrowth(voters)
+	b.watchLosses(bytes, span, voters)
+}
+
+// steerProbe tries a higher rate while the limit holds traffic back from an empty queue.
+// Jitter or another program may never let the queue look empty, so it also does after
+// the limit has held for long without the link being found full.
+func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate bool) {
+	r := &b.round
+	if r.held {
+		b.unproved += span
+	}
+	doubted := b.unproved > maxUnproved && quorate
+	switch {
+	case r.held && (doubted || b.queued.queue <= queueNoise && !r.delayed):
 		b.calm = min(b.calm+span, probeRamp)
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp
 		b.probe = max(b.probe, min(min(delivered, b.probe)*step, maxRate))
+	case !doubted && b.queued.queue > 2*queueNoise:
+		b.calm = 0
+		b.probe = max(min(b.probe, delivered), b.rate)
 	}
-	b.watchGrowth()
-	b.watchLosses(bytes, span, quorum)
 }
 
 // watchGrowth measures the link while its queue grows.
-func (b *Bottleneck) watchGrowth() {
+func (b *Bottleneck) watchGrowth(voters int) {
 	p := b.queued
 	span := p.left - b.anchor.left
 	growth := p.queue - b.anchor.queue
@@ -273,9 +328,14 @@ func (b *Bottleneck) watchGrowth() {
 		if growth < minGrowth || p.queue < fullQueue || span < 2*minRound || bytes < minEvidence {
 			return
 		}
+		// The end of a burst may be left to a few peers, whose own paths are narrow.
+		if !b.witnesses.isShare(voters, witnessShare) {
+			return
+		}
 		b.settle(bytes / span.Seconds())
 	}
 	b.anchor, b.anchored = p, p.queue > queueNoise
+	b.witnesses = 0
 }
 
 func (l *losses) add(s Sample) {
@@ -287,13 +347,11 @@ func (l *losses) add(s Sample) {
 	lost := min(s.Lost, lossSample/Quorum)
 	l.packets += lost
 	l.lost += lost
-	if len(l.peers) < Quorum && !slices.Contains(l.peers, s.Peer) {
-		l.peers = append(l.peers, s.Peer)
-	}
+	l.peers.add(s.Peer)
 }
 
 // watchLosses finds out whether the queue has overflowed, and then how much it holds.
-func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, quorum int) {
+func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, voters int) {
 	l := &b.losses
 	l.queue = max(l.queue, b.queued.queue)
 	l.rate = max(l.rate, bytes/span.Seconds())
@@ -302,26 +360,46 @@ func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, quorum int) 
 	if l.packets < lossSample {
 		return
 	}
+	queued := l.queue > queueNoise/2
 	tolerated := policedLoss
-	if l.queue > queueNoise/2 {
+	if queued {
 		tolerated = overflowLoss
 	}
-	if len(l.peers) >= quorum && float64(l.lost) > tolerated*float64(l.packets) {
-		now := b.last.left
-		if !b.Overflowing(now) {
-			b.overflows++
-			b.allowance = min(max(l.queue/2, minAllowance), b.maxAllowance)
+	if float64(l.lost) > tolerated*float64(l.packets) {
+		if l.peers.isShare(voters, witnessShare) {
+			b.overflowed(queued)
+		} else if l.packets < maxLossSample {
+			return
 		}
-		b.overflowedAt = now
-		b.settle(min(l.rate, max(b.rate, l.bytes/l.span.Seconds())))
 	}
-	*l = losses{peers: l.peers[:0]}
+	*l = losses{}
+}
+
+// overflowed lowers the limit. Losses without a queue may be a brief outage, so they
+// only halve it, once in each horizon.
+func (b *Bottleneck) overflowed(queued bool) {
+	l, now := &b.losses, b.last.left
+	rate := min(l.rate, max(b.rate, l.bytes/l.span.Seconds()))
+	allowance := l.queue / 2
+	if !queued && b.Overflowing(now) {
+		return
+	}
+	if !queued {
+		rate, allowance = max(rate, b.rate/2), b.allowanceAt(now)/2
+	}
+	if !b.Overflowing(now) {
+		b.overflows++
+		b.allowance = minAllowance
+	}
+	b.allowance = min(max(allowance, b.allowance), b.maxAllowance)
+	b.overflowedAt = now
+	b.settle(rate)
 }
 
 // settle takes in the rate of the link when it was full.
 func (b *Bottleneck) settle(rate float64) {
 	b.rate = min(max(rate, MinRate), maxRate)
 	b.probe = b.rate
-	b.calm = 0
+	b.calm, b.unproved = 0, 0
 	b.settledAt = b.last.left
 }

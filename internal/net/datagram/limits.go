@@ -123,6 +123,8 @@ const (
 	// baseInterval, up to refreshTicks after a burst.
 	baseInterval = 3 * time.Second
 	refreshTicks = 128
+	// A peer that is silent for outage has not just been slow to repeat what was lost.
+	outage = 500 * time.Millisecond
 	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
 	paceTick = time.Millisecond
 )

@@ -16,6 +16,7 @@ type receiver struct {
 	// Every datagram above floor and up to largest has come, but for those in gaps.
 	floor, largest uint64
 	gaps           []gap
+	heardAt        time.Duration
 	truncatedAt    time.Duration // when the rest of the newest run counts as lost
 	tunnelled      bool          // the way that the newest came
 	direct         bool          // the way that reports go, which is that of the last that needed one
@@ -110,6 +111,12 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	if r.Tunnelled || in.tunnelled {
 		missing = 0
 	}
+	// What was lost in a long silence was not lost to a queue that is full now.
+	recent := int(min(missing, math.MaxInt16))
+	if arrival-in.heardAt > outage {
+		recent = 0
+	}
+	in.heardAt = arrival
 	in.largest = r.Seq + uint64(r.Datagrams()) - 1
 	if in.tunnelled != r.Tunnelled {
 		in.tunnelled = r.Tunnelled
@@ -121,7 +128,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	if r.Held {
 		in.heldAt = now
 	}
-	d.add(l, r, arrival, queue, int(min(missing, math.MaxInt16)))
+	d.add(l, r, arrival, queue, recent)
 	if r.inPieces() {
 		in.queue, in.downlink = queue, min(d.Queue(arrival), queue)
 	}

@@ -1,6 +1,10 @@
 package datagram
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+)
 
 // route is which way a link's datagrams go: directly, or through the tunnel.
 type route struct {
@@ -50,7 +54,7 @@ func (r *route) confirm(a *acks) {
 func (l *Link) fallBack(now time.Duration) {
 	l.node.counted.Fallbacks++
 	l.route = newRoute(now, true)
-	l.out.lostInARow = 0
+	l.out.lostInARow, l.out.path = 0, congestion.Path{}
 	for l.out.flights.len() > 0 {
 		l.land(l.out.flights.pop(), 0)
 	}

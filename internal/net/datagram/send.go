@@ -518,11 +518,16 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	if !in.Tunnelled {
 		l.route.confirm(&a)
 	}
+	// Losses say nothing of the uplink if the receiver's own queue was full, or the path was dead.
+	overflowed := r.Overflowing && 2*r.Downlink > r.Queue
+	wasDead := s.polls > 0 && now-s.silentSince > l.peer.RTT+outage
+	excused := overflowed || wasDead || s.lostInARow > deadRun/4
 	var tallies [Signal]tally
 	for s.flights.len() > 0 && s.flights.front().seq <= a.largest {
 		f := s.takeFlight(a.largest, r.Truncated)
 		arrived := a.arrived(f.seq, f.pieces.Len())
 		lost := l.land(f, arrived)
+		l.watchSize(f, lost, r)
 		t := &tallies[f.message.class]
 		t.delivered += f.pieces.Len() - lost
 		t.lost += lost
@@ -530,7 +535,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 			t.newest = f
 		}
 		if f.message.class != Control {
-			n.up.settle(f, lost, r.Overflowing && 2*r.Downlink > r.Queue)
+			n.up.settle(l, f, lost, excused)
 		}
 	}
 	l.learn(now, r, &tallies[Tip], &tallies[History])
@@ -545,6 +550,19 @@ func (l *Link) reported(now time.Duration, in *Run) {
 		if f.message.class != Control {
 			break
 		}
+	}
+}
+
+// watchSize counts the datagrams of the path's full size that are lost in a row.
+func (l *Link) watchSize(f flight, lost int, r *Report) {
+	s := &l.out
+	small := f.message.datagramBytes()-UDPBytes <= smallDatagram
+	switch {
+	case f.tunnelled || small && l.route.size() > smallDatagram:
+	case lost < f.pieces.Len():
+		s.lostInARow = 0
+	case !r.Overflowing:
+		s.lostInARow += lost
 	}
 }
 
@@ -596,14 +614,12 @@ func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
 	}
 	if newest.message != nil {
 		n.up.measure(newest, r)
-		s.lostInARow = 0
 	}
 	n.up.advance(now)
-	if !r.Overflowing && !n.up.Overflowing(now) {
+	if r.Overflowing || n.up.Overflowing(now) {
+		s.path = congestion.Path{} // it may have been blamed before the access link owned up
+	} else {
 		s.path.Add(now, tip.delivered, tip.lost, s.grant)
-		if newest.message == nil {
-			s.lostInARow += tip.lost + history.lost
-		}
 	}
 	if s.history != nil {
 		s.history.reported(now, r, history, l.peer.RTT)

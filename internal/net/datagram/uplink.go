@@ -20,6 +20,9 @@ const (
 	ceilingPeriod = time.Second
 	// Its longest burst must have been minDisproof bytes, or any hiccup would do.
 	minDisproof = 4 * congestion.PacketBytes
+	// Losses and missing reports make every burst look a little slow, so it must
+	// fall below disproofShare of the estimate.
+	disproofShare = 0.75
 	// A burst of longFlow is a flow: by then a thin link would have shown a delay.
 	longFlow = 300 * time.Millisecond
 )
@@ -70,7 +73,7 @@ type proof struct {
 // ceiling is the highest rate that the delays of a period leave possible. Only
 // its longest bursts count, since a short one leaves any rate possible.
 type ceiling struct {
-	proved [3]float64 // the best proof of this period and of the last two
+	proved [2]float64 // the best proof of this period and of the last
 	bytes  int        // the shortest that counts
 	rate   float64
 	since  time.Duration
@@ -152,10 +155,13 @@ func (u *uplink) find(f flight) *record {
 }
 
 // settle takes in the fate of a flight. What the receiver's downlink dropped did cross the uplink.
-func (u *uplink) settle(f flight, lost int, excused bool) {
+func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 	u.newest = max(u.newest, f.at)
 	r := u.find(f)
 	if r == nil {
+		if !excused {
+			u.AddLate(l.id, lost)
+		}
 		return
 	}
 	r.unsettled -= f.pieces.Len()
@@ -193,9 +199,10 @@ func (u *uplink) advance(now time.Duration) {
 		}
 		r.Left = r.at + r.Queue
 		voters := u.active.voters()
-		// Only what meets no delay at all may probe and, without votes, only a long flow.
-		if u.burstEnd-r.at > jitterError || voters == 0 && r.at-u.burstStart < longFlow {
-			r.Held = false
+		// What a receiver blames on its own downlink may yet be this uplink's.
+		r.Delayed = u.burstEnd-r.at > jitterError
+		if voters == 0 && (r.Delayed || r.at-u.burstStart < longFlow) {
+			r.Held = false // without votes, only a long flow that meets no delay may probe
 		}
 		u.Add(r.Sample, voters)
 		u.records.pop()
@@ -256,10 +263,10 @@ func (u *uplink) prove(r *record) {
 func (u *uplink) disprove(r *record) {
 	c := &u.ceiling
 	if r.at-c.since > ceilingPeriod {
-		if c.bytes >= minDisproof {
-			u.Lower(max(c.rate, c.proved[0], c.proved[1], c.proved[2]))
+		if c.bytes >= minDisproof && c.rate < disproofShare*u.Rate() {
+			u.Lower(max(c.rate, c.proved[0], c.proved[1]))
 		}
-		*c = ceiling{since: r.at, proved: [3]float64{0, c.proved[0], c.proved[1]}}
+		*c = ceiling{since: r.at, proved: [2]float64{0, c.proved[0]}}
 	}
 	if u.burstBytes > 2*c.bytes {
 		c.rate, c.bytes = 0, u.burstBytes
