@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -318,24 +317,21 @@ func TestAnOutageIsNotTakenForAThinLink(t *testing.T) {
 func BenchmarkSharing(b *testing.B) {
 	links := []string{"8Mbit, queue: 10ms", "8Mbit", "8Mbit, queue: 1s", "15Mbit, queue: 30ms", "50Mbit, queue: 10ms", "50Mbit", "1Gbit"}
 	for _, link := range links {
-		for datagram.Design = range datagram.ConnectionsAlone + 1 {
-			b.Run(fmt.Sprint(link, "/", datagram.Design), func(b *testing.B) {
-				const blocks = 60
-				f := newFan(b, 18, "down: "+link, "loss: 0.001", Options{Workers: 1})
-				for range 5 {
-					f.download()
-				}
-				dropped := f.hub.host.Traffic.Dropped
-				var took []time.Duration
-				for range blocks {
-					took = append(took, f.download())
-				}
-				slices.Sort(took)
-				b.ReportMetric(float64(took[blocks/2].Milliseconds()), "p50-ms")
-				b.ReportMetric(float64(took[blocks*9/10].Milliseconds()), "p90-ms")
-				b.ReportMetric(float64(f.hub.host.Traffic.Dropped-dropped)/blocks, "drops/block")
-			})
-		}
+		b.Run(link, func(b *testing.B) {
+			const blocks = 60
+			f := newFan(b, 18, "down: "+link, "loss: 0.001", Options{Workers: 1})
+			for range 5 {
+				f.download()
+			}
+			dropped := f.hub.host.Traffic.Dropped
+			var took []time.Duration
+			for range blocks {
+				took = append(took, f.download())
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(took[blocks/2].Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(took[blocks*9/10].Milliseconds()), "p90-ms")
+			b.ReportMetric(float64(f.hub.host.Traffic.Dropped-dropped)/blocks, "drops/block")
+		})
 	}
-	datagram.Design = datagram.StandingBuckets
 }

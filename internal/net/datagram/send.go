@@ -30,7 +30,6 @@ type sender struct {
 	path     congestion.Path
 	held     bool // the next run of the tip has waited for credit
 	parity   bool
-	answered bool // the present burst
 
 	history *historySender // nil until there is some
 
@@ -294,9 +293,6 @@ func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
 // tipLimit always has room for one datagram, and for a timer that fires a little late.
 func (s *sender) tipLimit() congestion.Limit {
 	limit := s.path.Limit(s.grant)
-	if Design == StandingRates {
-		limit.Burst = 0
-	}
 	limit.Burst = max(limit.Burst, congestion.PacketBytes+limit.Rate*paceTick.Seconds())
 	return limit
 }
@@ -311,10 +307,6 @@ func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
 	// Credit is renewed by time alone, so a peer that has fallen silent needs this bound.
 	mayFly := limit.Burst + maxTipBytes + 2*limit.Rate*(l.peer.RTT+heldDelay).Seconds()
 	if float64(s.flying[Tip]) >= mayFly {
-		return nil, never
-	}
-	if Design == GrantPerBurst && !s.answered && s.flying[Tip] >= maxTipBytes/2 {
-		s.held = true
 		return nil, never
 	}
 	m := s.firstTip()
@@ -518,10 +510,6 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	a := acks{r, s.seq - behind}
 	s.heard, s.parity, s.queue, s.grant = in.Seq, r.Parity, min(r.Queue, time.Second), r.Grant
-	if Design == ConnectionsAlone {
-		s.grant = congestion.Limit{Rate: 4e6, Burst: 64e3}
-		r.Overflowing = false
-	}
 	s.credit.Forgive(s.tipLimit())
 	if l.route.claimsSkipped(&a) {
 		l.fallBack(now)
@@ -550,7 +538,6 @@ func (l *Link) reported(now time.Duration, in *Run) {
 			n.up.settle(l, f, lost, excused)
 		}
 	}
-	s.answered = s.tip.len() > 0
 	l.learn(now, r, &tallies[Tip], &tallies[History])
 
 	if tallies[Tip].delivered > 0 && s.refreshAt == never && now-s.baseAt >= baseInterval {
