@@ -34,6 +34,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [liveness.md](liveness.md) | When a node refuses queries, and why blocks alone do not say how far behind it is |
 | **Disk** | |
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
+| [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
+| [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |

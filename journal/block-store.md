@@ -41,7 +41,7 @@ each time. That also ruled out our first plan, a log with its index in Pebble.
 - **Progress must not outrun its blocks.** A torn batch can keep its end and lose its middle. Its records are true whatever else was lost, so they are kept; its
   finality is kept only if every one of them passes.
 - **A transaction can look like a record.** After damage the reader searches for the next frame, through bytes that strangers chose. Frames are therefore
-  checksummed with a secret and with their own position. The secret is written four times, as nothing can be read without it.
+  checksummed with a secret and with their own position. Nothing can be read without the secret, so every segment begins with it.
 - **Tip blocks pin history.** A node that is catching up saves each new block among old ones, so "delete a segment when its highest block is pruned" would
   delete nothing until the end. A segment is due when its bulk is, and strays are moved.
 - **Sealing takes about seven fsyncs**, once in 64 full blocks, which is enough to set a p99. It runs just after a block, when the next is furthest off.
@@ -49,5 +49,5 @@ each time. That also ruled out our first plan, a log with its index in Pebble.
 ## Limits
 
 - Every node keeps every header from its starting point: 3.3 GB with their index at 9 million blocks.
-- Damage in old history is found when it is read, or by `tessel db check`. Nothing scrubs in the background.
+- Lost and stale files, and the scrub, came later: see [damaged-files.md](damaged-files.md).
 - Losing the manifest of an archive means reading the frames of its whole log once.

@@ -88,3 +88,37 @@ func answerOnce(s *stages.Stages, encoded [][]byte) time.Duration {
 	}
 	return 0
 }
+
+// BenchmarkScrub measures a second of the scrub over full blocks, on a real disk
+// whose files are in the page cache.
+func BenchmarkScrub(b *testing.B) {
+	w := newWorld()
+	w.transactionBytes = chain.MaxPayloadBytes - 1000
+	tip := w.grow(w.genesis, 64)
+	store, err := blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: b.TempDir()})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer store.Close()
+	tree, err := stages.OpenState(state.Options{FS: vfs.Default, Dir: b.TempDir(), Genesis: w.genesis.ref(), Workers: 1})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer tree.Close()
+	e := &env{now: epoch, rng: seeded(1)}
+	s, err := stages.New(e, store, tree, slog.New(slog.DiscardHandler), stages.Config{Genesis: network.Genesis, ScrubBytesPerSecond: stages.ScrubBytesPerSecond})
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, block := range tip.after(0) {
+		_, _ = s.OfferBlock(block.Block)
+		e.pass(0)
+	}
+	s.OfferCertificate(tip.certificate())
+	e.pass(time.Second)
+	before := s.Status().Counters.BytesScrubbed
+	for b.Loop() {
+		e.pass(time.Second)
+	}
+	b.ReportMetric(float64(s.Status().Counters.BytesScrubbed-before)/float64(b.N), "scrubbed-B/op")
+}

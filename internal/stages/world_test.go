@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -55,13 +56,14 @@ func (b *block) certificate() *chain.Certificate {
 
 // world is everything that the sequencer has signed.
 type world struct {
-	genesis *block
-	blocks  map[chain.Ref]*block
-	rng     *rand.Rand
+	genesis          *block
+	blocks           map[chain.Ref]*block
+	rng              *rand.Rand
+	transactionBytes int
 }
 
 func newWorld() *world {
-	w := &world{genesis: &block{Block: network.Genesis.Block(), state: map[string][]byte{}}, rng: rand.New(rand.NewPCG(1, 2))}
+	w := &world{genesis: &block{Block: network.Genesis.Block(), state: map[string][]byte{}}, rng: rand.New(rand.NewPCG(1, 2)), transactionBytes: 600}
 	w.blocks = map[chain.Ref]*block{w.genesis.ref(): w.genesis}
 	return w
 }
@@ -80,7 +82,9 @@ func (w *world) grow(b *block, count int, changes ...func(*chain.Fields)) *block
 			writes = append(writes, write)
 		}
 		diff := chain.NewDiff(writes)
-		body := chain.NewBody([][]byte{fmt.Appendf(nil, "%0600d", w.rng.Uint64())}, diff)
+		number := fmt.Append(nil, w.rng.Uint64())
+		transaction := append(bytes.Repeat([]byte("0"), w.transactionBytes-len(number)), number...)
+		body := chain.NewBody([][]byte{transaction}, diff)
 		fields := chain.Fields{
 			Network: network.Genesis.Network(), Height: b.Header.Height + 1, Parent: b.Header.Hash(),
 			TimeMs: uint64(epoch.UnixMilli()) + 1, Weight: b.Header.Weight + 1,

@@ -1,0 +1,67 @@
+# Damaged files: the block store and the node above it
+
+## The problem
+
+The stores were tested against what a crash or a bad sector does: lost writes at the end, and flipped bytes. A record that passed its checksum was believed. A deleted, truncated,
+restored or swapped file passes every checksum. Given those faults, the first version did these things, each now a test that fails on it:
+
+| Fault | What happened |
+|---|---|
+| A final header is lost, and so is the record that discarded its rival | The rival was answered as the final block. It was taken for final because it was alone at its height |
+| `FORMAT` is lost | The node would not start |
+| The state of a checkpointed archive is damaged | The new base became its oldest block, and the rest were pruned |
+| The state is rebuilt | Subscribers heard the head go back, with no reorg |
+| The newest blocks are lost, and the state cannot be unwound that far | A sound state was emptied |
+| Old blocks are damaged | Nothing found them until a peer asked, and the node went on offering them |
+
+## Why the tests missed them
+
+- **The fault model was the design's own.** The design assumed that damage fails a checksum, and the tests only made damage that does. One flipped byte also never takes two records, and the wrong header needs two.
+- **The checks after damage were weak.** Any damage excused any request and any lost block. Reaching the tip was enough, so a repair that threw away history passed.
+- **Nobody listened.** No test checked that one move of the head follows from the last. The stages' harness now does in every test.
+- **Features were tested apart**: damage on a node that began at genesis, and checkpoints on a sound disk.
+
+## What is trusted now
+
+Every record must stay true whatever else is lost. Headers and payloads already did, by their hashes. "This header is final" did not: it was the *absence* of a rival. The options were compared on paper:
+
+| | Cost of reading one old header | On disk |
+|---|---|---|
+| Walk down from the certificate | up to 9 million reads | nothing |
+| A mark on every 16th height, and walk from there | 8 scattered reads on average; one lost header hides up to 15 | 2 bytes a block |
+| **A mark on every final header**, walking only where marks are lost | 1 read | 37 bytes a block, beside the header's 347 |
+
+The manifest now holds each segment's length and each page's generation, as a parent holds its child's checksum in ZFS. A page's checksum there would have been stricter, but pages are written before the
+manifest, so every crash between the two would look like damage. Nothing that is answered rests on the manifest, since every read is checked against the hash chain. It only makes a loss known early.
+
+## Repair
+
+The old lists of 64 and 1,024 damaged heights became one set of spans, saved with the progress. When it has 256 spans the closest are joined, so it may name sound blocks but never loses a damaged one.
+A height leaves the set only when it has been read back. Damage, `db check --repair` and [a skip](returning-nodes.md) all just add to it, and so does the scrub.
+
+## What it costs
+
+Real, on one core of a machine that was heavily shared, from `BenchmarkCatchUp` and `BenchmarkScrub` in `internal/stages`:
+
+| | Before | After |
+|---|---|---|
+| Linking, saving and replaying an empty block, 300,000 of them, three alternated runs | 23.7, 23.1, 22.2 µs | 24.9, 24.2, 22.5 µs |
+| The scrub over full blocks in the page cache, CPU for each second | | 2.6 ms |
+
+So replay pays about 1 µs a block, or 8 s in 9 million. At the tip a block's commit carries one more record of 37 bytes and no more fsyncs, and the scrub takes about 5 ms of CPU for each block interval, on a
+worker. A step starts only when no block is being saved or applied, and reads at most 1 MiB or one block more. A start now writes the manifest, and looks at the length of every segment.
+
+TIPLAG
+
+## What the seeded tests found in the new code
+
+`TestHarmToFilesCostsOnlyWhatWasInThem` (block store) and `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired` (stages) use a naive model: a block may be lost only if its bytes were in a harmed file.
+The swarm has the same faults, as `harm-files`.
+
+- A page's generation was first the newest segment's number. Recovery writes a page twice under one number, and a lost manifest lowered it, so older copies passed.
+- The root of the tree is noted as whole whatever the disk has, so a base whose payload came in two parts was reported as saved after the first.
+- After a crash that left the state empty, adding `--checkpoint` made the node forget its saved blocks. That one was in the first version too.
+- A snapshot whose lowest header was lost, and that nobody had, could not be given up.
+- With the record of its base lost, a node reported block 0 as its base: 18 seeds of the first 2,500.
+
+SEEDS
