@@ -6,7 +6,8 @@ always knows of one. A running node refused when more than 3 blocks behind, whic
 
 **The rule now** is promise 3's, in `internal/stages/mode.go`.
 
-- A start ends with the first adopted head that was signed after it and is fresh. The node also waits while a certificate above that head is not linked to it.
+- A start ends at a head that was signed after it and is fresh. It must be the head at that moment: when any earlier one would do, 2 of 1,000 swarm seeds went live on an older, heavier rival.
+  The node also waits while a certificate above that head is not linked to it.
 - A heavier chain makes the node refuse if it needs more than 64 blocks applied, or more than 3 with a tip signed over 6 s after the fork.
   Both times are the sequencer's, so the local clock has no part in it.
 - The refusal lapses after 10 s without block data, after a start too. That removed the half-hour wait on a header that leads nowhere, with the proof by finality

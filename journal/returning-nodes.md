@@ -11,8 +11,9 @@ These were the choices. The alternatives were reasoned about, not built.
 
 - **When.** By delivery, not by what peers claim, which is free. The clock starts once the checkpoint's header is held, so a mistyped checkpoint causes no skip. Headers that arrive do not
   stop the clock, or one slow liar could.
-- **When to give up a snapshot.** "No block for 30 s" alone would throw away 300 GB for a short outage. It must be a block that the snapshot cannot be finished without. A running node
-  holds those long before they are final, so in practice this needs an absence longer than finality's lag.
+- **When to give up a snapshot.** "No block for 30 s" alone would throw away 300 GB for a short outage. The first version of the rule asked only that the snapshot need that block, in the belief
+  that a running node holds such blocks long before. It does not: once a snapshot outlasts the download window, blocks are fetched only as chunks call for them. So the wait now starts again
+  after 15 s without a word from any peer, and doubles each time, because a thin link can hold up an answer for minutes.
 - **Where the old state goes.** The import goes to `state/incoming/`, and only one of the two stores is open, so memory does not double. Renaming directories would be shorter,
   but has an instant with no state. Instead the files are hard-linked into place and the directory is deleted last, which can be done again after any crash.
   `TestAPowerCutAnywhereInASkipLosesNothing` cuts at each write.

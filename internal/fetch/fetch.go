@@ -43,6 +43,7 @@ type Ledger interface {
 	Held() (headers wire.Span, blocks []wire.Span)
 	Busy() bool
 	Stuck(why string)
+	Heard()
 
 	MissingHeaders() []stages.Gap
 	MissingPayloads() iter.Seq[stages.Need]
@@ -155,6 +156,7 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 	if kind := m.Kind(); kind < wire.KindStatus || kind > wire.KindSnapshot {
 		return
 	}
+	f.ledger.Heard()
 	s := f.source(p)
 	if s == nil {
 		return
@@ -179,6 +181,7 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 
 // Announced takes a header that p has sent, whose signature has been checked.
 func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
+	f.ledger.Heard()
 	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
 	}

@@ -33,8 +33,7 @@ const (
 
 type liveness struct {
 	start    time.Time
-	started  bool   // the node has adopted a fresh head that was signed after its start
-	answered bool   // it has been live since its start
+	answered bool   // the node has been live since its start
 	stuck    string // as the fetcher says
 	expelled uint64 // the height of a certificate that took the head away
 	// A refusal lasts while the node is behind and lastData is recent.
@@ -197,7 +196,6 @@ func (s *Stages) onlyWithheldIsLeft() bool {
 
 // mode decides whether queries may be answered.
 func (s *Stages) mode() (Mode, string) {
-	s.noteStart()
 	switch {
 	case s.failed != nil:
 		return Halted, s.failed.Error()
@@ -216,9 +214,9 @@ func (s *Stages) mode() (Mode, string) {
 	case s.fetching():
 		return Syncing, s.fetchingReason() + s.replayer.diskAdvice()
 	}
-	switch l := &s.liveness; {
-	case s.config.AllowStaleStart || l.answered:
-	case !l.started:
+	switch {
+	case s.config.AllowStaleStart || s.liveness.answered:
+	case !s.headIsFresh():
 		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
 	case s.unlinkedBlocks() > 0:
 		return Syncing, "linking the head to the latest certificate"
@@ -227,14 +225,11 @@ func (s *Stages) mode() (Mode, string) {
 	return Live, ""
 }
 
-// noteStart notices the first head that ends the wait after a start.
-func (s *Stages) noteStart() {
-	l := &s.liveness
-	if l.started || !s.footing.found || s.head.Height == 0 {
-		return
-	}
+// headIsFresh reports whether the head is recent, and was signed after the start.
+func (s *Stages) headIsFresh() bool {
 	signed := time.UnixMilli(int64(s.head.TimeMs))
-	l.started = !signed.Before(l.start.Truncate(time.Millisecond)) && !isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge)
+	sinceStart := s.head.Height > 0 && !signed.Before(s.liveness.start.Truncate(time.Millisecond))
+	return sinceStart && !isStale(s.head.Header, s.env.Now(), s.config.MaxHeadAge)
 }
 
 func (s *Stages) fetchingReason() string {

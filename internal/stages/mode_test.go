@@ -78,6 +78,17 @@ func TestAStartWaitsUntilItsHeadIsKnownToAgreeWithFinality(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
+func TestANodeNeverBeginsToAnswerAtAHeadFromBeforeItsStart(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{})
+	old := w.grow(w.genesis, 70, signedAt(-time.Second))
+	n.OfferHeaders(old.Header)
+	n.push(w.grow(w.genesis, 1))
+	n.announce(old)
+	n.wantHead(old)
+	n.wantMode(stages.Syncing)
+}
+
 func TestAStaleStartMayBeAllowed(t *testing.T) {
 	start(t, newWorld(), stages.Config{AllowStaleStart: true}).wantMode(stages.Live)
 }

@@ -249,6 +249,7 @@ func (n *node) serve() {
 }
 
 func (n *node) serveSome() bool {
+	n.Heard()
 	gaps := slices.DeleteFunc(slices.Clone(n.MissingHeaders()), func(g stages.Gap) bool { return g.Last < n.firstHeader })
 	if len(gaps) > 0 {
 		gap := gaps[n.rng.IntN(len(gaps))]

@@ -13,15 +13,24 @@ import (
 // its old state until the new one has been checked, so until then a restart takes
 // it back to where it was. The blocks that it skips become a gap; see repair.go.
 
-// skipPatience is how long the next block is waited for. What peers claim to hold
-// does not count, as it costs nothing to claim.
-const skipPatience = 30 * time.Second
+const (
+	// skipPatience is how long the next block is waited for. What peers claim to
+	// hold does not count, as it costs nothing to claim.
+	skipPatience = 30 * time.Second
+	// Giving up a snapshot loses work. So a wait does not count if no peer was heard
+	// for outageTime, which is several polls of a quiet network. And each snapshot
+	// waits twice as long as the last, so that a slow link finishes in the end.
+	outageTime   = 15 * time.Second
+	maxDoublings = 7
+)
 
 // skipper times the wait for the next block.
 type skipper struct {
-	timer machine.Timer // nil unless the node is waiting, and could skip
-	whole uint64        // the height up to which blocks were saved when it was set
-	due   bool
+	timer    machine.Timer // nil unless the node is waiting, and could skip
+	whole    uint64        // the height up to which blocks were saved when it was set
+	due      bool
+	heardAt  time.Time
+	restarts int // snapshots that have been given up
 	// discardAbove is the height whose next block never came. An import that
 	// needs that block is of no use. It is nil unless the node has just skipped.
 	discardAbove *uint64
@@ -33,6 +42,17 @@ func (k *skipper) stop() {
 		k.timer.Stop()
 	}
 	k.timer, k.due = nil, false
+}
+
+// Heard notes that some peer has sent something, whatever it was.
+func (s *Stages) Heard() {
+	k, now := &s.skipper, s.env.Now()
+	outage := now.Sub(k.heardAt) > outageTime
+	k.heardAt = now
+	if outage && s.snapshot != nil {
+		k.stop()
+		s.react()
+	}
 }
 
 // skipTarget is the position of the run in which a snapshot could be taken, or -1
@@ -69,7 +89,8 @@ func (s *Stages) watchNextBlock() {
 	case k.timer == nil || whole != k.whole:
 		k.stop()
 		k.whole = whole
-		k.timer = s.after(skipPatience, func() { k.due = true })
+		k.timer = s.after(skipPatience<<min(k.restarts, maxDoublings), func() { k.due = true })
+	case k.due && s.snapshot != nil && s.env.Now().Sub(k.heardAt) > outageTime:
 	case k.due:
 		k.stop()
 		s.skipTo(target, whole)
@@ -81,6 +102,9 @@ func (s *Stages) skipTo(target int, whole uint64) {
 	s.log.Warn("no peer has sent the next block, so the node will fetch the state at a later one", "height", whole+1)
 	if s.footing.found {
 		s.footing.former = s.formerChain()
+	}
+	if s.snapshot != nil && s.snapshot.begun {
+		s.skipper.restarts++
 	}
 	if s.footing.frozen == nil {
 		s.footing.frozen = s.view.latest.Load()

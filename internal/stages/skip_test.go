@@ -187,6 +187,52 @@ func TestASnapshotThatWasStoppedForTooLongIsBegunAgain(t *testing.T) {
 	}
 }
 
+// halfFetched is a node whose snapshot cannot be finished without blocks that its peer does not send.
+func halfFetched(t *testing.T) (n, from *node, tip *block) {
+	w := newWorld()
+	tip = w.grow(w.genesis, 90, everyTwoSeconds)
+	from = source(t, w, tip)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.firstBlock = 100
+	for _, height := range []uint64{20, 30} {
+		n.certify(tip.at(height))
+		n.serveChunk(from)
+	}
+	return n, from, tip
+}
+
+func TestAnOutageDoesNotCostASnapshot(t *testing.T) {
+	for outage := 20 * time.Second; outage < 100*time.Second; outage += 7 * time.Second {
+		n, _, _ := halfFetched(t)
+		n.pass(outage)
+		for range 6 {
+			n.serve()
+		}
+		if share := n.Status().SnapshotShare; share != 0.5 {
+			t.Fatalf("after an outage of %v it has %v of the state", outage, share)
+		}
+	}
+}
+
+func TestEachSnapshotThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
+	n, from, tip := halfFetched(t)
+	wait := func() time.Duration {
+		began := n.env.Now()
+		for n.Status().SnapshotShare > 0 {
+			n.serve()
+		}
+		return n.env.Now().Sub(began)
+	}
+	first := wait()
+	for _, height := range []uint64{40, 50} {
+		n.certify(tip.at(height))
+		n.serveChunk(from)
+	}
+	if second := wait(); first > 35*time.Second || second < 50*time.Second {
+		t.Fatalf("it waited %v, and then %v", first, second)
+	}
+}
+
 func TestACheckpointThatContradictsWhatWasSkippedFromHalts(t *testing.T) {
 	n, _, tip := returning(t, stages.Config{}, false)
 	other := n.world.grow(tip.at(10), 80, everyTwoSeconds)
