@@ -123,13 +123,6 @@ func WritesOf(raw []byte) iter.Seq[Write] {
 	}
 }
 
-// Excerpt is a run of bytes that are said to be whole writes of a diff. Until the
-// diff is there, nothing but the sequencer's word vouches for that.
-type Excerpt struct {
-	At    int // in the diff's encoding
-	Bytes []byte
-}
-
 func (d *Diff) check() { d.count, d.err = CheckWrites(d.raw) }
 
 // CheckWrites counts encoded writes, and returns ErrInvalid unless they make a diff.

@@ -41,10 +41,6 @@ type Fields struct {
 	// Reserved is zero for now, and is ignored. It lets propagation change again
 	// without a new version of the header.
 	Reserved [22]byte
-	// ChunkRoot commits to the block's coded chunks. It serves propagation
-	// only and never decides validity; zero means that the block has none.
-	// Any other value is encoded in place of the three fields above.
-	ChunkRoot Hash
 }
 
 // Raw returns the fixed encoding whose SHA-256 is the block's hash.
@@ -59,9 +55,6 @@ func (f *Fields) Raw() []byte {
 	b = be.AppendUint32(append(b, f.BodyHash[:]...), f.BodyLen)
 	b = be.AppendUint32(append(b, f.DiffHash[:]...), f.DiffLen)
 	b = append(b, f.StateRoot[:]...)
-	if f.ChunkRoot != (Hash{}) {
-		return append(b, f.ChunkRoot[:]...)
-	}
 	b = be.AppendUint64(b, f.Attempt)
 	b = be.AppendUint16(b, f.Segments)
 	return append(b, f.Reserved[:]...)
@@ -116,12 +109,8 @@ func DecodeHeader(b []byte) (*Header, error) {
 	h.BodyHash, h.BodyLen = Hash(next(32)), be.Uint32(next(4))
 	h.DiffHash, h.DiffLen = Hash(next(32)), be.Uint32(next(4))
 	h.StateRoot = Hash(next(32))
-	if bytes.HasSuffix(rest[:32], h.Reserved[:]) {
-		h.Attempt, h.Segments = be.Uint64(next(8)), be.Uint16(next(2))
-		copy(h.Reserved[:], next(len(h.Reserved)))
-	} else {
-		h.ChunkRoot = Hash(next(32))
-	}
+	h.Attempt, h.Segments = be.Uint64(next(8)), be.Uint16(next(2))
+	copy(h.Reserved[:], next(len(h.Reserved)))
 	copy(h.signature[:], rest)
 	return h, nil
 }

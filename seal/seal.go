@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/segment"
 )
 
@@ -113,8 +112,5 @@ func (d Draft) Fields() chain.Fields {
 	fields.BodyHash, fields.BodyLen = d.Body.Hash(), uint32(len(d.Body.Bytes()))
 	fields.DiffHash, fields.DiffLen = d.Diff.Hash(), uint32(len(d.Diff.Bytes()))
 	fields.StateRoot = d.StateRoot
-	if !d.Uncoded && d.fits() {
-		fields.ChunkRoot = coding.Encode(d.Body, d.Diff).Root()
-	}
 	return fields
 }

@@ -33,7 +33,10 @@ const (
 )
 
 // Needed is how many different chunks rebuild the segment.
-func (m *Manifest) Needed() int { return min(MaxNeeded, (m.Bytes()+usualDataBytes-1)/usualDataBytes) }
+func (m *Manifest) Needed() int { return Needed(m.Bytes()) }
+
+// Needed is how many different chunks rebuild a segment of a length.
+func Needed(bytes int) int { return min(max((bytes+usualDataBytes-1)/usualDataBytes, 1), MaxNeeded) }
 
 func (m *Manifest) dataBytes() int { return (m.Bytes() + m.Needed() - 1) / m.Needed() }
 

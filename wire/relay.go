@@ -3,180 +3,182 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // Kinds of the messages that carry new blocks.
 const (
 	KindAnnounce Kind = 16 + iota
 	KindChunk
-	KindHave
+	KindWantHeader
 	KindPull
 	KindDecline
 	KindOffer
 	KindSubscribe
 	KindGrant
+	KindDone
 )
 
 func init() {
-	Register(Spec{"announce", Live, 512, func() Message { return new(Announce) }})
-	Register(Spec{"chunk", Live, coding.MaxChunkBytes + 512, func() Message { return new(Chunk) }})
-	Register(Spec{"have", Control, 256, func() Message { return new(Have) }})
-	Register(Spec{"pull", Control, 256, func() Message { return new(Pull) }})
-	Register(Spec{"decline", Control, 256, func() Message { return new(Decline) }})
-	Register(Spec{"offer", Control, 1024, func() Message { return new(Offer) }})
+	Register(Spec{"announce", Control, 512, func() Message { return new(Announce) }})
+	Register(Spec{"chunk", Live, segment.MaxChunkBytes + 64, func() Message { return new(Chunk) }})
+	Register(Spec{"want-header", Control, 64, func() Message { return new(WantHeader) }})
+	Register(Spec{"pull", Control, 64, func() Message { return new(Pull) }})
+	Register(Spec{"decline", Control, 64, func() Message { return new(Decline) }})
+	Register(Spec{"offer", Control, 256, func() Message { return new(Offer) }})
 	Register(Spec{"subscribe", Control, 256, func() Message { return new(Subscribe) }})
-	Register(Spec{"grant", Control, 256, func() Message { return new(Grant) }})
+	Register(Spec{"grant", Control, 64, func() Message { return new(Grant) }})
+	Register(Spec{"done", Control, 64, func() Message { return new(Done) }})
 }
 
-// Announce tells of a new block. It precedes the block's chunks in the lane,
-// unless the receiver announced the block first.
+// Announce carries the header of a new block.
 type Announce struct{ Header *chain.Header }
 
 func (*Announce) Kind() Kind        { return KindAnnounce }
 func (m *Announce) Fields(c *Codec) { Required(c, 1, &m.Header, HeaderFormat) }
 
-// Chunk carries one chunk of a block.
-type Chunk struct {
-	Block chain.Hash
-	Chunk *coding.Chunk
-	// Backlog is not sent. It says that many blocks are on their way, so that a
-	// queue could stay full for seconds and needs a congestion window.
-	Backlog bool
-}
+// WantHeader asks for an Announce of the best header that the peer has relayed.
+type WantHeader struct{}
 
-func (*Chunk) Kind() Kind { return KindChunk }
+func (*WantHeader) Kind() Kind    { return KindWantHeader }
+func (*WantHeader) Fields(*Codec) {}
 
-func (m *Chunk) Fields(c *Codec) {
-	var index uint8
-	var proof, data []byte
-	if !c.Decoding() {
-		index, proof, data = uint8(m.Chunk.Index()), m.Chunk.Proof(), m.Chunk.Data()
-	}
-	c.Fixed(1, m.Block[:])
-	Uint(c, 2, &index)
-	c.Bytes(3, &proof, coding.ProofBytes)
-	c.Bytes(4, &data, coding.MaxChunkBytes)
-	if c.Decoding() {
-		var err error
-		m.Chunk, err = coding.NewChunk(int(index), data, proof)
-		c.Fail(err)
-	}
-}
+// Chunk carries one chunk of a segment.
+type Chunk struct{ Chunk *segment.Chunk }
 
-// Need is how a node stands with a block.
-type Need uint8
+var chunkFormat = Format[*segment.Chunk]{(*segment.Chunk).ChunkBytes, (*segment.Chunk).Encode, segment.DecodeChunk}
 
-const (
-	Receiving Need = iota // nothing is asked of the peer
-	Short                 // chunks are overdue: tell me of each that you get
-	Done                  // send no more
-)
+func (*Chunk) Kind() Kind        { return KindChunk }
+func (m *Chunk) Fields(c *Codec) { Required(c, 1, &m.Chunk, chunkFormat) }
 
-// Have lists the chunks that the sender holds, or is about to rebuild.
-type Have struct {
-	Block  chain.Hash
-	Chunks coding.Set
-	Need   Need
-}
-
-func (*Have) Kind() Kind { return KindHave }
-
-func (m *Have) Fields(c *Codec) {
-	c.Fixed(1, m.Block[:])
-	setField(c, 2, &m.Chunks)
-	Uint(c, 3, &m.Need)
-}
-
-// Pull asks once for chunks that the peer said it has.
+// Pull asks for some chunks of a segment, now or as soon as the peer has them.
 type Pull struct {
-	Block  chain.Hash
-	Chunks coding.Set
+	Segment segment.ID
+	Stripes segment.Set // any of these will do
+	Count   uint8       // how many
 }
 
 func (*Pull) Kind() Kind { return KindPull }
 
 func (m *Pull) Fields(c *Codec) {
-	c.Fixed(1, m.Block[:])
-	setField(c, 2, &m.Chunks)
+	segmentFields(c, &m.Segment)
+	Uint(c, 3, &m.Stripes)
+	Uint(c, 4, &m.Count)
 }
 
-// Decline names pulled chunks that will not be sent. It is no offence.
-type Decline Pull
+// Decline says that some of a Pull will not be sent. It is no offence.
+type Decline struct{ Segment segment.ID }
 
 func (*Decline) Kind() Kind        { return KindDecline }
-func (m *Decline) Fields(c *Codec) { (*Pull)(m).Fields(c) }
+func (m *Decline) Fields(c *Codec) { segmentFields(c, &m.Segment) }
 
-// Never is the entry of Offer.Ready for a stripe that is not on offer.
-const Never = 255
+// Done says that the sender needs no more chunks of a segment.
+type Done struct{ Segment segment.ID }
 
-// Offer says how early the sender can supply each stripe, and how the peer's
-// own chunks of a recent block reached it. Its times count from when the
-// sender first saw a block's header, so clocks need not agree.
-type Offer struct {
-	Block      chain.Hash
-	ElapsedMs  uint32 // from seeing Block's header until sending this
-	UnitMs     uint8  // of Ready
-	Ready      []byte // for each stripe, when the sender usually has it
-	UploadKbps uint32 // the sender's estimate of its uplink
-	Load       uint16 // stripes that it has granted, to all peers
-	Spare      uint16 // stripes that it would still grant to this one
-	Receipts   []byte // for each chunk of Block from the peer: index, then arrival in ms in 2 bytes
-	// Appointments, in the same form, say that stripes are not wanted from the peer
-	// until so long after it sees the header of a block with chunks of ChunkBytes.
-	Appointments []byte
-	ChunkBytes   uint16
+func (*Done) Kind() Kind        { return KindDone }
+func (m *Done) Fields(c *Codec) { segmentFields(c, &m.Segment) }
+
+func segmentFields(c *Codec, id *segment.ID) {
+	var attempt [8]byte
+	binary.BigEndian.PutUint64(attempt[:], id.Attempt)
+	c.Fixed(1, attempt[:])
+	if c.Decoding() {
+		id.Attempt = binary.BigEndian.Uint64(attempt[:])
+	}
+	Uint(c, 2, &id.Index)
 }
 
-// ReceiptBytes is the size of one entry of Offer.Receipts.
-const ReceiptBytes = 3
+// Delay is a time since a segment was published, in one byte: d stands for d²/16 ms.
+// That reaches 4 s, and is finer for shorter times.
+type Delay uint8
+
+// Never is the Delay of what is not on offer.
+const Never Delay = 255
+
+// DelayOf rounds a time to a Delay other than Never.
+func DelayOf(d time.Duration) Delay {
+	return Delay(min(math.Round(math.Sqrt(16e3*max(d, 0).Seconds())), float64(Never-1)))
+}
+
+// Duration is the time that d stands for, unless d is Never.
+func (d Delay) Duration() time.Duration {
+	return time.Duration(d) * time.Duration(d) * time.Millisecond / 16
+}
+
+// Offer says how early the sender can supply each stripe, and how busy it is. It
+// is also the heartbeat from which a node learns that it has missed a header.
+type Offer struct {
+	Serial     uint32                // a higher one replaces a lower
+	Weight     uint64                // of the best header that the sender has relayed
+	Ready      [segment.Chunks]Delay // when it expects to have each stripe
+	Whole      Delay                 // when it expects to have rebuilt a segment
+	UploadKbps uint32                // its estimate of its uplink
+	Load       uint16                // the stripes that it pushes ahead of or alongside this peer's
+	Spare      uint8                 // how many more it would grant to this peer
+	Following  bool                  // it wants the chunks of new segments
+}
 
 func (*Offer) Kind() Kind { return KindOffer }
 
 func (m *Offer) Fields(c *Codec) {
-	c.Fixed(1, m.Block[:])
-	Uint(c, 2, &m.ElapsedMs)
-	Uint(c, 3, &m.UnitMs)
-	c.Bytes(4, &m.Ready, coding.Total)
+	var ready [segment.Chunks]byte
+	for i, d := range m.Ready {
+		ready[i] = byte(d)
+	}
+	Uint(c, 1, &m.Serial)
+	Uint(c, 2, &m.Weight)
+	c.Fixed(3, ready[:])
+	Uint(c, 4, &m.Whole)
 	Uint(c, 5, &m.UploadKbps)
 	Uint(c, 6, &m.Load)
 	Uint(c, 7, &m.Spare)
-	c.Bytes(8, &m.Receipts, coding.Total*ReceiptBytes)
-	c.Bytes(9, &m.Appointments, coding.Total*ReceiptBytes)
-	Uint(c, 10, &m.ChunkBytes)
-	if c.Decoding() && (len(m.Ready) != 0 && len(m.Ready) != coding.Total || len(m.Receipts)%ReceiptBytes != 0 || len(m.Appointments)%ReceiptBytes != 0) {
-		c.Fail(errors.New("a list has the wrong length"))
+	c.Bool(8, &m.Following)
+	if c.Decoding() {
+		for i, b := range ready {
+			m.Ready[i] = Delay(b)
+		}
 	}
 }
 
-// Subscribe replaces the stripes that the sender asks to be pushed.
+// Subscribe replaces all that the sender asks the peer to push.
 type Subscribe struct {
-	Serial  uint32
-	Stripes coding.Set
+	Serial  uint32 // a higher one replaces a lower
+	Stripes segment.Set
+	// LeastNeeded has an entry for each of the stripes, in rising order. The stripe is
+	// wanted only of segments that need at least so many chunks.
+	LeastNeeded []byte
+	// NoHeaders asks the peer not to announce new headers.
+	NoHeaders bool
 }
 
 func (*Subscribe) Kind() Kind { return KindSubscribe }
 
 func (m *Subscribe) Fields(c *Codec) {
 	Uint(c, 1, &m.Serial)
-	setField(c, 2, &m.Stripes)
+	Uint(c, 2, &m.Stripes)
+	c.Bytes(3, &m.LeastNeeded, segment.Chunks)
+	c.Bool(4, &m.NoHeaders)
+	if c.Decoding() && len(m.LeastNeeded) != m.Stripes.Len() {
+		c.Fail(errors.New("a subscription does not have one entry for each stripe"))
+	}
 }
 
-// Grant lists the stripes that the sender will push. It answers a Subscribe
-// that adds stripes, and is sent again, with the latest serial, to revoke some.
-type Grant Subscribe
+// Grant lists all the stripes that the sender will push. It answers a Subscribe
+// that adds stripes, and is sent unasked to revoke some.
+type Grant struct {
+	Serial    uint32 // a higher one replaces a lower
+	Subscribe uint32 // the serial of the latest Subscribe that the sender has seen
+	Stripes   segment.Set
+}
 
-func (*Grant) Kind() Kind        { return KindGrant }
-func (m *Grant) Fields(c *Codec) { (*Subscribe)(m).Fields(c) }
+func (*Grant) Kind() Kind { return KindGrant }
 
-// setField holds index i in bit i%8 of byte i/8.
-func setField(c *Codec, n Number, s *coding.Set) {
-	var b [coding.Total / 8]byte
-	binary.LittleEndian.PutUint64(b[:], s.Low)
-	binary.LittleEndian.PutUint64(b[8:], s.High)
-	if c.Fixed(n, b[:]); c.Decoding() {
-		s.Low, s.High = binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
-	}
+func (m *Grant) Fields(c *Codec) {
+	Uint(c, 1, &m.Serial)
+	Uint(c, 2, &m.Subscribe)
+	Uint(c, 3, &m.Stripes)
 }

@@ -28,7 +28,7 @@ type Config struct {
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
 	// Propagation makes the policy that spreads new blocks. All else in the Core
-	// is ready when it is called. Nil is Relay(nil).
+	// is ready when it is called. Nil is Relay.
 	Propagation func(*Core) Propagation
 	// Passed, if set, hears of each step that a block takes, possibly twice.
 	Passed func(Step, *chain.Header)
@@ -39,13 +39,12 @@ type Config struct {
 // Core.Announced and Core.OfferBlock.
 type Propagation interface {
 	machine.Part
+	fetch.Relay
 	// Publish spreads a block that this node's signer has made.
 	Publish(*chain.Block)
 	// PublishSegment spreads a segment that this node's signer has made. Those of a
 	// block come before the block, if they come at all.
 	PublishSegment(*segment.Segment)
-	// Relaying reports whether a block is on its way, and so need not be fetched.
-	Relaying(chain.Hash) bool
 }
 
 // Step is a point on a block's way to the head.
@@ -74,15 +73,13 @@ type Core struct {
 	Fetcher *fetch.Fetcher
 	Server  *serve.Server
 
-	passed      func(Step, *chain.Header)
-	unpublished func(*chain.Header) bool
-	uplink      func() int // in bytes a second, if Propagation measures it
+	passed func(Step, *chain.Header)
+	uplink func() int // in bytes a second, if Propagation measures it
 }
 
 // New recovers what was saved and starts the policies.
 func New(env machine.Env, cfg Config) (*Core, error) {
 	c := &Core{Env: env, Genesis: cfg.Stages.Genesis, Log: cfg.Log, passed: cfg.Passed}
-	c.unpublished = func(*chain.Header) bool { return false }
 	c.uplink = func() int { return 0 }
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
@@ -91,7 +88,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 		c.passed = func(Step, *chain.Header) {}
 	}
 	if cfg.Propagation == nil {
-		cfg.Propagation = Relay(nil)
+		cfg.Propagation = Relay
 	}
 	var err error
 	if c.Stages, err = stages.New(env, cfg.Store, cfg.State, c.Log, cfg.Stages); err != nil {
@@ -103,15 +100,15 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	cfg.Peers.Uplink = func() int { return c.uplink() }
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers
+	c.Propagation = cfg.Propagation(c)
 	archive := cfg.Stages.History == 0
-	c.Fetcher = fetch.New(env, embargoed{c.Stages, c}, c.Peers, c.Log, fetch.Config{
+	c.Fetcher = fetch.New(env, c.Stages, c.Peers, c.Log, fetch.Config{
 		Genesis:     c.Genesis,
 		Archive:     archive,
 		MemoryBytes: cfg.Stages.MemoryBytes,
-		Relaying:    func(block chain.Hash) bool { return c.Propagation.Relaying(block) },
+		Relay:       c.Propagation,
 	})
-	c.Server = serve.New(env, embargoed{c.Stages, c}, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
-	c.Propagation = cfg.Propagation(c)
+	c.Server = serve.New(env, c.Stages, c.Fetcher, serve.Config{UploadBytesPerSec: cfg.UploadBytesPerSecond, Archive: archive})
 
 	c.Stages.Listen(stages.Listener{
 		Head:    c.headChanged,

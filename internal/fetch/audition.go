@@ -11,7 +11,7 @@ import (
 // few blocks to give each of them one, and those that withhold cost no bytes,
 // so while little is arriving they are all asked, each for a copy.
 func (r *round) audition() {
-	if r.strangersFailed < strangersDoubted || r.inflow.rate(r.now)+r.crowded(r.now) > starvingRate || !r.available() {
+	if r.strangersFailed < strangersDoubted || r.inflow.rate(r.now)+r.crowded() > starvingRate || !r.available() {
 		return
 	}
 	room := maxAuditions
@@ -22,7 +22,7 @@ func (r *round) audition() {
 	}
 	var needs []stages.Need
 	for need := range r.ledger.MissingPayloads() {
-		if len(needs) == maxAuditions || r.config.Relaying(need.Header.Hash()) {
+		if len(needs) == maxAuditions || r.config.Relay.Deliver(need.Header) {
 			break
 		}
 		needs = append(needs, need)

@@ -63,7 +63,7 @@ type Peers interface {
 	Address(p *machine.Peer) (wire.Address, bool)
 }
 
-// Config is what a Fetcher is told. Only Genesis is required.
+// Config is what a Fetcher is told. Only Genesis and Relay are required.
 type Config struct {
 	Genesis *chain.Genesis
 	// Archive says that this node keeps all history.
@@ -71,9 +71,8 @@ type Config struct {
 	// MemoryBytes is how much the ledger holds unsaved. No more is asked for at
 	// once, or answers would be dropped. Zero is the ledger's default.
 	MemoryBytes int
-	// Relaying reports that the relay is still making progress on a block,
-	// which is then left alone.
-	Relaying func(chain.Hash) bool
+	// Relay is subscribed when the Fetcher starts.
+	Relay Relay
 }
 
 // Fetcher is a machine.Part.
@@ -103,27 +102,23 @@ type Fetcher struct {
 	stateBytes float64   // the size of the snapshot, judged by its last chunk
 	stateAt    time.Time // when a chunk was last imported, or the first was asked for
 
-	relayed   *chain.Header // the newest that the relay has taken up
-	relayedMs uint64        // when that was signed, or else when this node started
+	following bool      // the relay is subscribed
+	usedAt    time.Time // when the downlink was last in use for a backlog
 
 	telling  telling
 	finality finality
 	search   search
-	crowding crowding
 	counters Counters
 }
 
 // New makes a Fetcher. Its Changed must be called whenever the ledger changes.
 func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
-	if config.Relaying == nil {
-		config.Relaying = func(chain.Hash) bool { return false }
-	}
 	config.MemoryBytes = min(cmp.Or(config.MemoryBytes, maxBudgetBytes), maxBudgetBytes)
-	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes}
+	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes, following: true}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}
-	f.telling.movedAt, f.relayedMs = env.Now(), uint64(max(env.Now().UnixMilli(), 0))
+	f.telling.movedAt = env.Now()
 	env.After(quietPoll, f.pollIfQuiet)
 	f.Changed()
 	return f
@@ -181,11 +176,6 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
 	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
-	}
-	// A header from before this node's start promises nothing: anyone can replay
-	// those of a stopped chain, one after another.
-	if h != f.relayed && h.TimeMs >= f.relayedMs && f.config.Relaying(h.Hash()) {
-		f.relayed, f.relayedMs = h, h.TimeMs
 	}
 	if f.ledger.Header(h.Ref()) == nil {
 		f.ledger.OfferHeaders(h)

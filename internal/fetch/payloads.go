@@ -40,12 +40,6 @@ func (r *round) planPayloads() {
 		hedged  bool
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
-	// A backlog or a new branch is relayed in order, at a pace that links can
-	// follow. News of its end may come first, and must not start a stampede.
-	promised := uint64(math.MaxUint64)
-	if r.relayed != nil && r.config.Relaying(r.relayed.Hash()) {
-		promised = r.relayed.Height
-	}
 	for need := range r.ledger.MissingPayloads() {
 		h := need.Header
 		r.missing = true
@@ -55,7 +49,7 @@ func (r *round) planPayloads() {
 			}
 			continue
 		}
-		if h.Height > promised || r.config.Relaying(h.Hash()) {
+		if r.config.Relay.Deliver(h) {
 			continue
 		}
 		if len(waiting) > 0 && !hedged {

@@ -39,6 +39,7 @@ func (f *Fetcher) plan() {
 	f.review(now)
 
 	r := round{Fetcher: f, now: now, status: f.ledger.Status(), copies: f.fanout() - 1}
+	r.schedule()
 	switch {
 	case r.status.Mode == stages.Halted:
 	case f.ledger.Busy():
@@ -50,7 +51,7 @@ func (f *Fetcher) plan() {
 		r.planState()
 	}
 	r.seek()
-	if r.missing || len(f.requests) > 0 {
+	if r.missing || len(f.requests) > 0 || !f.following {
 		f.planning.within(planTick)
 	}
 }
@@ -62,7 +63,7 @@ func (r *round) available() bool {
 	}
 	r.listed = true
 	floor := r.floor
-	if r.crowded(r.now) > 0 {
+	if r.crowded() > 0 {
 		floor = minBudgetBytes
 	}
 	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), floor), r.config.MemoryBytes)

@@ -175,7 +175,6 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 // review releases the requests that are overdue, withdraws those whose work is
 // done, and forgets those that will never be answered.
 func (f *Fetcher) review(now time.Time) {
-	f.listenToRelay(now)
 	open := 0
 	for _, r := range f.requests {
 		if r == r.source.requests[0] {
@@ -188,12 +187,12 @@ func (f *Fetcher) review(now time.Time) {
 	// While the node's own link is what holds answers up, asking again would only
 	// add to its load.
 	var excuse time.Duration
-	quiet, crowded := maxQuiet, f.crowded(now)
+	quiet, crowded := maxQuiet, f.crowded()
 	if crowded > 0 {
 		quiet = crowdedQuiet
 	}
-	if rate := f.inflow.rate(now) + crowded; rate > flowingRate {
-		f.peak = max(f.peak, rate-crowded)
+	f.peak = max(f.peak, f.inflow.rate(now))
+	if rate := max(f.inflow.rate(now), crowded); rate > flowingRate {
 		excuse = min(seconds(overdueFactor*float64(open)/rate), maxExcuse)
 	}
 	for i := 0; i < len(f.requests); i++ {

@@ -46,7 +46,6 @@ type source struct {
 	repliedAt   time.Time
 	arrived     int64 // bytes of answers, as last seen
 	whole       int64 // of those, the ones before the answer that is arriving
-	arrivedLive int64
 	heardAt     time.Time
 	inflow      meter
 	strikes     int // failures in a row

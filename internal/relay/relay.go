@@ -1,41 +1,30 @@
-// Package relay spreads each new block to every node, in little more than the
-// time that one copy takes on the node's downlink.
+// Package relay spreads new blocks to every node through a scored
+// publish-subscribe mesh.
 //
-// A header is flooded over every connection, so one honest link reveals the
-// tip. The payload travels as coded chunks, any half of which rebuild it.
-// Chunk i of every block forms stripe i. A node subscribes to a few more
-// stripes than it needs, each from one neighbour, who pushes the chunk the
-// moment it has it. Nothing is asked for while a block is on its way unless
-// something is late. The rules, their reasons, and what a liar gains:
+// It carries a stream of signed segments, not blocks. A small block is one short
+// segment, a full one is a few, a reorg is a long run of them, and a streamed block
+// is segments that leave before their header. So there is only one mode. Each
+// segment is coded into 64 chunks, and chunk i of every segment forms stripe i.
 //
-//   - A chunk is relayed only once its proof leads to a signed header. A bad
-//     one bans its sender and spoils nothing (receive.go).
-//   - Between blocks neighbours offer the times at which they usually have each
-//     stripe, and a node moves a few subscriptions to earlier offers (plan.go).
-//     Each stripe so settles on a tree that follows short paths and wide
-//     uplinks, though no node is told a region or a rate.
-//   - An offer is a claim. What counts is how late the neighbour's chunks then
-//     come (learn.go), and a neighbour is given stripes only as fast as it has
-//     delivered them in time (trust.go, punctual.go). A liar wins one extra
-//     stripe for a block.
-//   - When chunks are overdue the node pulls others from whoever has them, and
-//     if nobody is known to, asks neighbours to report each chunk that they get
-//     (repair.go). A betrayal by every parent at once costs a few round trips.
-//   - A node that has rebuilt a block supplies all its chunks, so a broken tree
-//     mends at the first node below the break.
-//   - A node measures its own uplink from its peers' receipts (capacity.go),
-//     grants what that can carry (grant.go), and sends in turn to each peer,
-//     those who give back first (upload.go). A greedy peer gets one share.
-//   - A node with a thin downlink tells its parents when to send what, so that
-//     together they do not overflow it (stagger.go).
-//   - The first stripes are the diff in clear, so the ledger can apply most of it
-//     before the block is whole (foresee.go).
-//   - The source pushes every stripe to a peer that it chose itself
-//     (source.go), and uploads more while those peers starve (boost.go).
-//   - Many blocks at once are served and repaired in order (backlog.go).
+//   - A node subscribes to a few more stripes than it needs, each from one parent,
+//     who pushes the chunk the moment it has it (mesh.go, uplink.go).
+//   - Neighbours offer the times at which they expect each stripe, and a node grafts
+//     the earliest, as in distance-vector routing. The times are worked out from
+//     round trips and link rates, so they need no quiet gap in which to measure
+//     (planner.go, offers.go).
+//   - An offer is a claim. A parent is judged against the node's other parents on the
+//     same segment, and gets more stripes only as it delivers. A liar wins one spare
+//     stripe for one segment (parent.go).
+//   - The node owns its downlink: each parent may fill only its share (machine.Env.Allot).
+//   - When a segment is overdue and the downlink has room, the node pulls what it
+//     lacks from other neighbours, oldest segment first (repair.go).
+//   - A node that has rebuilt a segment supplies all its chunks, so a broken tree
+//     heals at the first node below the break (window.go).
+//   - The publisher deals the stripes among peers that it chose itself, and waits
+//     for nobody (publisher.go).
+//   - Headers go eagerly to a few peers. The rest hear of them in offers (headers.go).
 //
-// The relay never decides validity. Whatever it cannot deliver, such as a block
-// that was encoded inconsistently, is fetched by hash.
+// The relay never decides validity. Whatever it does not deliver is fetched by hash.
 package relay
 
 import (
@@ -44,197 +33,257 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Ledger is where blocks go.
-type Ledger interface {
+// Chain is where headers and blocks go.
+type Chain interface {
+	// OfferHeaders says how many of some verified headers were new.
 	OfferHeaders(...*chain.Header) int
 	OfferBlock(*chain.Block) (int, error)
-	// Foresee is a hint of writes that a block's diff will have.
-	Foresee(*chain.Header, []chain.Excerpt)
+	// Speculate is a hint of the writes in each segment of an attempt, in order.
+	Speculate(parent chain.Ref, attempt uint64, index int, writes []byte)
 	// Needs is false for parts that are held, or of a block that is ruled out.
 	Needs(*chain.Header) (body, diff bool)
 	Finalized() *chain.Header
 	Best() *chain.Header
 }
 
-// Codec does the coding. The simulator looks results up instead.
-type Codec interface {
-	// Encode gives all of a block's chunks to one who holds some, or none.
-	Encode(b *chain.Block, held *coding.Encoding) *coding.Encoding
-	Decode(*chain.Header, *coding.Encoding) (*chain.Block, error)
-}
-
-type reedSolomon struct{}
-
-func (reedSolomon) Encode(b *chain.Block, held *coding.Encoding) *coding.Encoding {
-	return coding.Complete(b.Body, b.Diff, held)
-}
-
-func (reedSolomon) Decode(h *chain.Header, chunks *coding.Encoding) (*chain.Block, error) {
-	return coding.Decode(h, chunks)
-}
-
 // Config joins the relay to the rest of a node.
 type Config struct {
 	Genesis *chain.Genesis
-	// Announced is told that a peer knows a verified header, or has its block.
+	// Announced is told that a peer knows a verified header.
 	Announced func(*machine.Peer, *chain.Header)
-	// Codec may be nil.
-	Codec Codec
 }
 
 // Counters count since the start.
 type Counters struct {
-	Blocks       uint64 // rebuilt from chunks
-	Inconsistent uint64 // whose signed chunks did not encode them
-	Short        uint64 // for which neighbours had to be asked what they hold
-	Useful       uint64 // chunks that came before their block was complete
+	Blocks       uint64 // assembled from segments
+	Segments     uint64 // rebuilt from chunks
+	Repaired     uint64 // segments for which chunks were pulled
+	Abandoned    uint64 // blocks that were left to be fetched by hash
+	Inconsistent uint64 // blocks whose signed segments did not make them
+	Useful       uint64 // chunks that a segment needed
 	Surplus      uint64 // chunks that came twice, or too late
 	Pulled       uint64 // chunks asked for
 	Sent         uint64 // chunks
-	Moves        uint64 // subscriptions asked for
+	Grafts       uint64 // subscriptions asked for
 }
 
 // Status is a snapshot for an operator.
 type Status struct {
 	Counters
-	Granted int // stripes that it pushes, to all neighbours together
+	Subscribed int // stripes that parents push to this node
+	Granted    int // stripes that it pushes, to all children together
 }
 
 // Relay is the policy. It is a machine.Part.
 type Relay struct {
+	*host
+	headers *headers
+	window  *window
+	mesh    *mesh
+	repair  *repair
+	uplink  *uplink
+	offers  *offers
+}
+
+// host is what all parts of the relay share.
+type host struct {
 	env    machine.Env
 	judge  machine.Judge
-	ledger Ledger
+	chain  Chain
 	log    *slog.Logger
 	config Config
 
-	links []*link // by slot; nil where free
-
-	blocks []*block // in flight or recent, oldest first
-	past   history  // every header that was relayed lately
-
-	parents  [coding.Total]*link // who pushes each stripe to this node
-	timing   timing
-	uplink   uplink
-	source   source
+	peers    []*peer // in the order of joining
+	traffic  traffic
 	counters Counters
 }
 
-// link is what the relay knows of one neighbour.
-type link struct {
-	peer *machine.Peer
-	slot int
-	gone bool
+// peer is one neighbour. Each field belongs to the part of the relay that it names.
+type peer struct {
+	*machine.Peer
+	gone       bool
+	signatures signatureBudget
 
-	headerCredit float64 // signature checks that it may still cause
-	creditAt     time.Time
-
-	// earlyHave overtook its block's header, as a source's always does.
-	earlyHave *wire.Have
-	// So did earlyChunks, which travel in datagrams.
-	earlyChunks []*wire.Chunk
-
-	parent parent // it as a supplier
-	child  child  // it as a subscriber
+	headers headerPeer
+	parent  parent // mesh
+	child   child  // uplink
+	offered sentOffer
 }
 
-// New makes a relay. Saved must be called for every block that the ledger saves.
-func New(env machine.Env, judge machine.Judge, ledger Ledger, log *slog.Logger, config Config) *Relay {
-	if config.Codec == nil {
-		config.Codec = reedSolomon{}
-	}
-	r := &Relay{env: env, judge: judge, ledger: ledger, log: log, config: config}
-	r.uplink.rate = assumedUplink
+// New makes a relay, which follows the stream until it is told otherwise.
+func New(env machine.Env, judge machine.Judge, c Chain, log *slog.Logger, config Config) *Relay {
+	h := &host{env: env, judge: judge, chain: c, log: log, config: config}
+	r := &Relay{host: h, headers: newHeaders(h), mesh: &mesh{host: h, following: true}, uplink: newUplink(h)}
+	r.repair = &repair{host: h, mesh: r.mesh, margin: newMargin()}
+	r.window = newWindow(h, r.mesh, r.repair, r.uplink)
+	r.offers = &offers{host: h, mesh: r.mesh, uplink: r.uplink, headers: r.headers}
+	env.Link()
+	env.After(time.Duration(env.Rand().Int64N(int64(tickEvery))), r.tick)
 	return r
 }
 
+func (r *Relay) tick() {
+	r.env.After(tickEvery, r.tick)
+	r.traffic.tick(r.env.Now())
+	r.window.expire()
+	r.uplink.tick()
+	r.mesh.tick(r.uplink.publishing())
+	r.offers.send()
+}
+
 // Joined starts relaying with a peer.
-func (r *Relay) Joined(p *machine.Peer) {
-	l := &link{peer: p, slot: slices.Index(r.links, nil), headerCredit: headerBurst, creditAt: r.env.Now()}
-	if r.judge.Score(p) < 0 {
-		l.parent.strikes = 1 // connecting again clears nothing
-	}
-	if l.slot < 0 {
-		l.slot, r.links = len(r.links), append(r.links, nil)
-	}
-	r.links[l.slot], p.Notes[machine.Relay] = l, l
+func (r *Relay) Joined(mp *machine.Peer) {
+	p := &peer{Peer: mp}
+	r.peers = append(r.peers, p)
+	mp.Notes[machine.Relay] = p
 }
 
 // Left replaces whatever the peer supplied.
-func (r *Relay) Left(p *machine.Peer) {
-	l := machine.Note[link](p, machine.Relay)
-	if l == nil {
+func (r *Relay) Left(mp *machine.Peer) {
+	p := machine.Note[peer](mp, machine.Relay)
+	if p == nil {
 		return
 	}
-	p.Notes[machine.Relay] = nil
-	r.links[l.slot], l.gone = nil, true
-	r.lose(l, l.parent.stripes)
+	mp.Notes[machine.Relay] = nil
+	p.gone = true
+	r.peers = slices.DeleteFunc(r.peers, func(other *peer) bool { return other == p })
+	r.uplink.left(p)
+	r.mesh.left(p)
 }
 
 // Received handles the relay's kinds of message.
-func (r *Relay) Received(p *machine.Peer, m wire.Message) {
-	if m.Kind() < wire.KindAnnounce || m.Kind() > wire.KindGrant {
-		return
-	}
-	l := machine.Note[link](p, machine.Relay)
-	if l == nil {
+func (r *Relay) Received(mp *machine.Peer, m wire.Message) {
+	p := machine.Note[peer](mp, machine.Relay)
+	if p == nil {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Announce:
-		r.onAnnounce(l, m)
 	case *wire.Chunk:
-		r.onChunk(l, m)
-	case *wire.Have:
-		r.onHave(l, m)
-	case *wire.Pull:
-		r.onPull(l, m)
-	case *wire.Decline:
-		r.onDecline(l, m)
+		r.window.takeChunk(p, m)
+	case *wire.Announce:
+		if r.headers.take(p, m.Header) {
+			r.window.expect(m.Header)
+		}
+	case *wire.WantHeader:
+		r.headers.sendBest(p)
 	case *wire.Offer:
-		r.onOffer(l, m)
+		r.mesh.takeOffer(p, m)
+		r.headers.takeWeight(p, m.Weight)
 	case *wire.Subscribe:
-		r.onSubscribe(l, m)
+		if r.uplink.takeSubscribe(p, m) {
+			r.headers.setEager(p, !m.NoHeaders)
+		}
 	case *wire.Grant:
-		r.onGrant(l, m)
-	}
-}
-
-// Status describes the relay.
-func (r *Relay) Status() Status {
-	s := Status{Counters: r.counters}
-	for l := range r.neighbours {
-		s.Granted += l.child.stripes.Len()
-	}
-	return s
-}
-
-// Uplink is the measured rate, in bytes a second, at which the node can relay for
-// further neighbours. A source has none to spare, however wide its link.
-func (r *Relay) Uplink() int {
-	if r.source.active {
-		return 0
-	}
-	return int(r.uplink.rate * 1000)
-}
-
-// neighbours yields the links in a fixed order.
-func (r *Relay) neighbours(yield func(*link) bool) {
-	for _, l := range r.links {
-		if l != nil && !yield(l) {
-			return
+		r.mesh.takeGrant(p, m)
+	case *wire.Pull:
+		r.window.takePull(p, m)
+	case *wire.Done:
+		r.uplink.takeDone(p, m.Segment)
+	case *wire.Decline:
+		if part := r.window.find(m.Segment); part != nil {
+			r.repair.declined(p, part)
 		}
 	}
 }
 
-// millis is a length of time, or a time since a block's header was first seen.
-type millis float32
+// PublishSegment sends a verified segment of this node's own sequencer on its way.
+func (r *Relay) PublishSegment(s *segment.Segment) { r.window.publish(s) }
 
-func millisOf(d time.Duration) millis { return millis(d) / millis(time.Millisecond) }
+// Publish announces a verified block of this node's own sequencer, whose segments
+// have been published before it. The caller gives the block to the chain.
+func (r *Relay) Publish(b *chain.Block) {
+	r.headers.publish(b.Header)
+	r.window.Saved(b.Header)
+}
 
-func (m millis) duration() time.Duration { return time.Duration(m * millis(time.Millisecond)) }
+// Follow says whether the node wants new segments. One that does not prunes all
+// its parents, and leaves every block to be fetched.
+func (r *Relay) Follow(on bool) {
+	if on != r.mesh.following {
+		r.mesh.follow(on)
+		r.window.follow(on)
+	}
+}
+
+// Deliver reports whether the relay will deliver a block, so that fetching it
+// would be a waste. It says so only while the block's segments keep coming.
+func (r *Relay) Deliver(h *chain.Header) bool { return r.window.deliver(h) }
+
+// Saved tells the relay that the chain has a block, by whatever way.
+func (r *Relay) Saved(h *chain.Header) { r.window.Saved(h) }
+
+// Status describes the relay.
+func (r *Relay) Status() Status {
+	return Status{Counters: r.counters, Subscribed: r.mesh.subscribed(), Granted: r.uplink.granted()}
+}
+
+// Uplink is the rate, in bytes a second, at which the node can relay for further
+// neighbours. A publisher has none to spare, however wide its link.
+func (r *Relay) Uplink() int {
+	if r.uplink.publishing() {
+		return 0
+	}
+	return int(r.env.Link().Up)
+}
+
+// isRecent reports whether something that the sequencer signed is worth relaying:
+// anyone can replay nine million old blocks. Age is reckoned from the best header or
+// the local clock, whichever is earlier, so that neither alone can make news look old.
+func (h *host) isRecent(parent chain.Ref, timeMs uint64) bool {
+	if parent.Height < h.chain.Finalized().Height {
+		return false
+	}
+	best := h.chain.Best()
+	reference := min(best.TimeMs, uint64(max(h.env.Now().UnixMilli(), 0)))
+	// A child of the best header that looks old means that the sequencer's clock stepped back.
+	return timeMs >= reference || reference-timeMs <= recentMs || parent.Hash == best.Hash()
+}
+
+// signatureBudget is a token bucket for the signatures that a peer makes the node check.
+type signatureBudget struct{ fullAt time.Time }
+
+func (b *signatureBudget) take(now time.Time) bool {
+	if b.fullAt.Sub(now) > signatureBurst*signatureGap {
+		return false
+	}
+	b.fullAt = later(b.fullAt, now).Add(signatureGap)
+	return true
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// recentSet remembers the last so many keys that were added.
+type recentSet[K comparable, V any] struct {
+	limit  int
+	values map[K]V
+	order  []K
+}
+
+// add returns the value that had to be forgotten, if any.
+func (s *recentSet[K, V]) add(key K, value V) (forgotten V) {
+	if s.values == nil {
+		s.values = make(map[K]V)
+	}
+	if len(s.order) == s.limit {
+		forgotten = s.values[s.order[0]]
+		delete(s.values, s.order[0])
+		s.order = s.order[1:]
+	}
+	s.values[key] = value
+	s.order = append(s.order, key)
+	return forgotten
+}

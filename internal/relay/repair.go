@@ -3,407 +3,363 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"time"
 
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// repair is a block's state for noticing late chunks and replacing them.
+// repair pulls the chunks that subscriptions have failed to bring.
+//
+// It works on the oldest few segments only, and only while the downlink has room, so
+// it can never feed on the load that it adds.
 type repair struct {
-	reviewTimer machine.Timer
-	newsTimer   machine.Timer
-	watchers    int // neighbours that said Short
+	*host
+	mesh   *mesh
+	giveUp func(*attempt)
 
-	jilts      int // neighbours that claimed chunks, and have sent nothing in time
-	short      bool
-	shortSince millis
-	recent     [8]arrival // the last chunks that came as expected
-	inflow     []millis   // when each chunk came, duplicates too
+	watched    []*part // incomplete and wanted, oldest first
+	margin     margin
+	progressAt time.Time // when a useful chunk last came
+
+	timer   machine.Timer
+	timerAt time.Time
 }
 
-type arrival struct{ at, lateness millis }
-
-// pulls is an exchange's state for repair.
-type pulls struct {
-	pulled    coding.Set // asked of it
-	pullDue   millis     // when the next of those should be at this node's door
-	restUntil millis     // it declined, and is not asked before this
-	overdue   bool       // it has let a chunk run late
-	watching  bool       // it was told that this node is Short
-	wanted    coding.Set // what it has pulled, and will get
+// repairState is the repair of one segment.
+type repairState struct {
+	watched   bool
+	startedAt time.Time // zero until it is overdue
+	usefulAt  time.Time
+	rounds    int // times that pulls have gone unanswered
+	requests  []*request
 }
 
-// supply is one subscription's part in a block.
-type supply struct {
-	from      *exchange
-	stripe    int
-	expected  millis // at this node's door, by the parent's offer
-	appointed millis // and at the earliest, by this node's own wish
-	came      bool
-	cameAt    millis
+// request is all that one peer has been asked for of one segment.
+type request struct {
+	peer     *peer
+	stripes  segment.Set
+	open     int // chunks that have not come
+	answered int
+	dueAt    time.Time
+	overdue  bool // or declined
 }
 
-func byExpected(a, b supply) int { return cmp.Compare(a.expected, b.expected) }
+// margin is how long past its time a segment may be. Like TCP's retransmission
+// timeout, it follows the mean and the deviation of what has been seen.
+type margin struct{ mean, deviation time.Duration }
 
-// expect notes what the subscriptions should bring of a block.
-func (r *Relay) expect(b *block) {
-	b.supplies = r.timetable(b.chunkBytes)
-	for i, s := range b.supplies {
-		b.supplies[i].from = b.with(r.parents[s.stripe])
+func newMargin() margin { return margin{deviation: leastMargin} }
+
+func (m *margin) add(late time.Duration) {
+	miss := late - m.mean
+	m.mean += miss / 8
+	m.deviation += (miss.Abs() - m.deviation) / 8
+}
+
+func (m *margin) value() time.Duration {
+	return min(max(m.mean+scale(m.deviation, marginDeviations), 0)+leastMargin, maxMargin)
+}
+
+// learn notes when a segment's subscriptions alone completed it, if they did.
+func (r *repair) learn(pt *part) {
+	var times []time.Duration
+	for stripe := range pt.arrivals.came.Stripes() {
+		times = append(times, pt.arrivals.after[stripe])
+	}
+	if len(times) >= pt.needed() && !pt.arrivals.cancelled {
+		slices.Sort(times)
+		r.margin.add(times[pt.needed()-1] - r.mesh.due(pt) - r.transfer(pt, pt.needed()))
 	}
 }
 
-// timetable predicts when each subscribed chunk reaches the downlink, earliest first.
-func (r *Relay) timetable(chunkBytes int) []supply {
-	supplies, schedule := make([]supply, 0, wantedStripes+trialsPerRound), &r.timing.schedule
-	for stripe, l := range r.parents {
-		if l != nil {
-			appointed := l.parent.offset.median() + scaled(schedule.wait[stripe], chunkBytes, schedule.chunkBytes)
-			supplies = append(supplies, supply{stripe: stripe, appointed: appointed, expected: max(l.ready(stripe), appointed)})
-		}
+// transfer is the time that some chunks of a segment take on the downlink.
+func (r *repair) transfer(pt *part, chunks int) time.Duration {
+	bytes := r.traffic.burstBytes
+	if pt.manifest != nil {
+		bytes = wireBytes(pt.manifest)
 	}
-	slices.SortStableFunc(supplies, byExpected)
-	busyUntil := make([]millis, len(r.links))
-	for i := range supplies {
-		s := &supplies[i]
-		l := r.parents[s.stripe]
-		each := l.perChunk(chunkBytes)
-		start := max(s.expected, busyUntil[l.slot])
-		busyUntil[l.slot] = start + each
-		s.expected = min(start+each*firstChunkShare+l.parent.queueing(chunkBytes)*expectedQueueShare, r.timing.latest())
-	}
-	slices.SortStableFunc(supplies, byExpected)
-	return supplies
+	return seconds(float64(chunks) * bytes / r.env.Link().Down)
 }
 
-// asked reports whether a neighbour was pulled from or subscribed to for a chunk.
-func (b *block) asked(x *exchange, i int) bool {
-	p := &x.link.parent
-	return x.pulled.Has(i) || p.stripes.Has(i) || p.asked.Has(i) ||
-		slices.ContainsFunc(b.supplies, func(s supply) bool { return s.stripe == i && s.from == x })
-}
-
-func (b *block) noteArrival(x *exchange, stripe int, now millis) {
-	lateness := millis(0)
-	if x.pulled.Has(stripe) {
-		if i := slices.IndexFunc(x.errands, func(e errand) bool { return e.stripe == stripe }); i >= 0 {
-			x.errands[i].cameAt = now
-		}
-		lateness = now - x.pullDue
-		x.pullDue = max(x.pullDue, now+x.link.perChunk(b.chunkBytes))
-	} else if i := slices.IndexFunc(b.supplies, func(s supply) bool { return s.stripe == stripe && s.from == x }); i >= 0 {
-		s := &b.supplies[i]
-		s.came, s.cameAt, lateness = true, now, now-s.expected
-		x.errands = append(x.errands, errand{stripe: stripe, due: s.expected, cameAt: now})
-	}
-	b.recent[len(b.inflow)%len(b.recent)] = arrival{now, lateness}
-	b.inflow = append(b.inflow, now)
-}
-
-// doorTime is the time up to which chunks that reached this node's downlink
-// have also come through it. While the downlink is the bottleneck every chunk
-// is late, and asking for more would only lengthen the queue.
-func (r *Relay) doorTime(b *block, now millis) millis {
-	window := flowingWithin + 4*r.timing.perByte*millis(b.chunkBytes)
-	queued, flowing := now, 0
-	for _, a := range b.recent[:min(len(b.inflow), len(b.recent))] {
-		if a.at >= now-window {
-			queued = min(queued, max(0, a.lateness))
-			flowing++
-		}
-	}
-	if flowing < 3 {
-		return now
-	}
-	return now - queued
-}
-
-// coming lists the missing chunks that are still on time, and notes who is not.
-func (r *Relay) coming(b *block, now millis) (coming, overdue coding.Set) {
-	door := r.doorTime(b, now) - r.grace(b)
-	for _, s := range b.supplies {
-		x := s.from
-		if b.have.Has(s.stripe) || x.link.gone {
-			continue
-		}
-		due := s.expected + min(x.link.parent.lateness, maxExcuse)
-		if x.need == wire.Done {
-			due = min(due, max(x.doneAt, s.appointed)+millis(x.link.parent.stripes.Len())*x.link.perChunk(b.chunkBytes))
-		}
-		if door > due+slack {
-			if overdue.Add(s.stripe); x.has.Has(s.stripe) {
-				x.runLate()
-			}
-		} else if !x.doubtful() {
-			coming.Add(s.stripe)
-		}
-	}
-	for x := range b.others {
-		switch waiting := x.waiting(); {
-		case waiting.Empty():
-		case door > x.pullDue+slack+millisOf(x.link.peer.RTT)/4:
-			overdue = overdue.Or(waiting)
-			x.runLate()
-		case !x.doubtful():
-			coming = coming.Or(waiting)
-		}
-	}
-	return coming.Without(b.have), overdue
-}
-
-// grace is for chunks that are merely late. Where neighbours are breaking their
-// word, what is overdue is more likely never to come.
-func (r *Relay) grace(b *block) millis {
-	if b.jilts >= impatientJilts && !b.congested() {
-		return min(r.timing.grace, jiltedGrace)
-	}
-	return r.timing.grace
-}
-
-// adaptGrace waits longer before calling chunks overdue if the last pulls only
-// brought duplicates. Where delays vary, hasty pulls would add to the load that
-// makes them vary.
-func (r *Relay) adaptGrace(b *block) {
-	received, pulled := 0, 0
-	for x := range b.others {
-		received += x.came.Len()
-		pulled += x.pulled.Len()
-	}
-	t := &r.timing
-	if wasted := min(pulled, received-tolerableChunks); wasted > 0 && len(b.supplies) >= coding.Needed {
-		t.grace = min(t.grace+millis(wasted)*gracePerWaste, t.grace+maxGrace/4, max(maxGrace, (t.done.median()-maxGrace)/2))
-	} else {
-		t.grace *= graceMemory
-	}
-}
-
-// doubtful reports a neighbour that may be asked, but is not counted on. Liars
-// are the first to claim a block, and if they were waited for one after another,
-// a crowd of them could use up seconds.
-func (x *exchange) doubtful() bool {
-	jilts := x.block.jilts
-	return x.got.Empty() && (x.overdue || x.link.struck() || jilts >= manyJilts || jilts > 0 && x.link.parent.proven == 0)
-}
-
-func (x *exchange) runLate() {
-	if !x.overdue && x.got.Empty() {
-		x.block.jilts++
-	}
-	x.overdue = true
-}
-
-func (x *exchange) waiting() coding.Set { return x.pulled.Without(x.came) }
-
-// review makes sure that enough chunks are on their way.
-func (r *Relay) review(b *block) {
-	if b.done {
+func (r *repair) watch(pt *part) {
+	if pt.complete() || pt.repair.watched {
 		return
 	}
-	if body, diff := r.ledger.Needs(b.header); !body && !diff {
-		r.finish(b, b.have)
+	pt.repair = repairState{watched: true}
+	i, _ := slices.BinarySearchFunc(r.watched, pt, func(a, b *part) int { return cmp.Compare(a.order(), b.order()) })
+	r.watched = slices.Insert(r.watched, i, pt)
+	r.reviewBy(r.env.Now().Add(r.margin.value()))
+}
+
+// stop ends a segment's repair, and withdraws its pulls.
+func (r *repair) stop(pt *part) {
+	if !pt.repair.watched {
 		return
 	}
-	if !b.coded() {
+	pt.repair.watched = false
+	for _, q := range pt.repair.requests {
+		if q.open > 0 {
+			r.env.Send(q.peer.Peer, &wire.Done{Segment: pt.id})
+			r.settle(q, q.open)
+		}
+	}
+	r.watched = slices.DeleteFunc(r.watched, func(other *part) bool { return other == pt })
+	if len(r.watched) >= repairWindow {
+		r.reviewBy(r.env.Now())
+	}
+}
+
+func (r *repair) suspend(a *attempt) {
+	for _, pt := range a.parts {
+		r.stop(pt)
+	}
+}
+
+func (r *repair) settle(q *request, chunks int) {
+	q.open -= chunks
+	q.peer.parent.pulled -= chunks
+	r.mesh.allot(q.peer)
+}
+
+func (s *repairState) requestOf(p *peer) *request {
+	for _, q := range s.requests {
+		if q.peer == p {
+			return q
+		}
+	}
+	return nil
+}
+
+func (r *repair) arrived(p *peer, pt *part, useful bool) {
+	now := r.env.Now()
+	if useful {
+		r.progressAt, pt.repair.usefulAt = now, now
+	}
+	q := pt.repair.requestOf(p)
+	if q == nil || q.open == 0 {
 		return
 	}
-	now := r.age(b)
-	coming, overdue := r.coming(b, now)
-	if deficit := coding.Needed - b.have.Len() - coming.Len(); deficit > 0 && !r.merelySlow(b) {
-		unfilled := r.pull(b, now, deficit+pullMargin, coming, overdue)
-		if unfilled > pullMargin || deficit > largeDeficit || b.jilts >= manyJilts {
-			r.askForNews(b, now)
-		}
+	if useful {
+		q.answered++
+		p.parent.grow()
 	}
-	if !b.offered && now.duration() > lateOffer {
-		r.makeOffers(b)
-	}
-	if b.reviewTimer == nil {
-		wait := max(reviewEvery, (now-b.progress)/8)
-		b.reviewTimer = r.env.After(wait.duration(), func() {
-			b.reviewTimer = nil
-			r.review(b)
-		})
+	r.settle(q, 1)
+	if q.open == 0 {
+		q.overdue = false
+		r.reviewBy(now)
 	}
 }
 
-// pull asks for chunks from those who can deliver soonest, and returns how many
-// it found nobody to ask for.
-func (r *Relay) pull(b *block, now millis, count int, coming, overdue coding.Set) int {
-	wanted := coding.Everything().Without(b.have).Without(coming)
-	var asks []*wire.Pull
-	var asked []*exchange
-	for ; count > 0; count-- {
-		x := r.bestToPull(b, now, wanted)
-		if x == nil {
-			break
-		}
-		// An overdue chunk may yet come, and then a different one is worth more.
-		choice := x.has.And(wanted).Without(x.pulled)
-		if fresh := choice.Without(overdue); !fresh.Empty() {
-			choice = fresh
-		}
-		i := r.pick(choice)
-		wanted.Remove(i)
-		x.ask(i, now)
-		r.counters.Pulled++
-		n := slices.Index(asked, x)
-		if n < 0 {
-			n, asked, asks = len(asked), append(asked, x), append(asks, &wire.Pull{Block: b.header.Hash()})
-		}
-		asks[n].Chunks.Add(i)
-	}
-	for n, x := range asked {
-		r.env.Send(x.link.peer, asks[n])
-	}
-	return count
-}
-
-// ask notes that a chunk is being pulled, and when it should come.
-func (x *exchange) ask(stripe int, now millis) {
-	l, size, ahead := x.link, x.block.chunkBytes, x.waiting().Len()
-	due := now + millisOf(l.peer.RTT) + l.parent.queueing(size)*expectedQueueShare + millis(ahead+1)*l.perChunk(size)
-	if ahead == 0 {
-		x.pullDue = due
-	}
-	x.pulled.Add(stripe)
-	x.errands = append(x.errands, errand{stripe: stripe, pulled: true, due: due, cameAt: never})
-}
-
-func (r *Relay) bestToPull(b *block, now millis, wanted coding.Set) (best *exchange) {
-	var least millis
-	for x := range b.others {
-		if x.has.And(wanted).Without(x.pulled).Empty() || now < x.restUntil {
-			continue
-		}
-		// The window opens as a neighbour delivers, so one that only promises
-		// holds up few chunks, and one that is all there is fills its path.
-		l, waiting := x.link, x.waiting().Len()
-		window := min(pullWindow*coding.MaxChunkBytes/b.chunkBytes+x.got.Len(), b.pullLimit())
-		if x.doubtful() {
-			window = 1
-		} else if l.parent.proven == 0 && x.got.Empty() {
-			window = strangerPullWindow
-		}
-		if waiting >= window || waiting > 0 && x.overdue && now > x.pullDue+slack+r.timing.grace {
-			continue
-		}
-		ahead := waiting + x.has.And(l.parent.stripes).Without(x.got).Len()
-		cost := millisOf(l.peer.RTT) + millis(ahead+1)*l.perChunk(b.chunkBytes) + l.parent.queueing(b.chunkBytes)*expectedQueueShare + l.penalty()
-		if x.doubtful() {
-			cost += patience
-		} else if x.overdue {
-			cost += overduePenalty
-		}
-		if best == nil || cost < least {
-			best, least = x, cost
-		}
-	}
-	return best
-}
-
-// pick draws from a set, so that neighbours pull different chunks and can swap.
-func (r *Relay) pick(s coding.Set) int {
-	n := r.env.Rand().IntN(s.Len())
-	for i := range s.All() {
-		if n--; n < 0 {
-			return i
-		}
-	}
-	panic("unreachable")
-}
-
-// askForNews asks neighbours to report the chunks that they get: the near ones
-// at first, and the further ones as the wait grows longer than their answers.
-func (r *Relay) askForNews(b *block, now millis) {
-	if !b.short {
-		b.short, b.shortSince = true, now
-		r.counters.Short++
-	}
-	for x := range b.others {
-		if !x.watching && x.need != wire.Done && millisOf(x.link.peer.RTT) <= nearRTT+2*(now-b.shortSince) {
-			x.watching = true
-			r.tell(x, b.have, wire.Short)
-		}
+func (r *repair) declined(p *peer, pt *part) {
+	q := pt.repair.requestOf(p)
+	if q != nil && q.open > 0 {
+		q.overdue = true
+		r.settle(q, q.open)
+		r.reviewBy(r.env.Now())
 	}
 }
 
-func (r *Relay) tell(x *exchange, holds coding.Set, need wire.Need) {
-	x.told = holds
-	r.introduce(x)
-	r.env.Send(x.link.peer, &wire.Have{Block: x.block.header.Hash(), Chunks: holds, Need: need})
-}
-
-func (r *Relay) introduce(x *exchange) {
-	if !x.introduced {
-		x.introduced = true
-		r.env.Send(x.link.peer, &wire.Announce{Header: x.block.header})
-	}
-}
-
-// scheduleNews reports new chunks to those who are short, a few at a time.
-func (r *Relay) scheduleNews(b *block) {
-	if b.watchers == 0 || b.done || b.newsTimer != nil {
-		return
-	}
-	b.newsTimer = r.env.After(newsEvery, func() {
-		b.newsTimer = nil
-		for x := range b.others {
-			r.sendNews(x)
-		}
-	})
-}
-
-func (r *Relay) sendNews(x *exchange) {
-	b := x.block
-	if x.need != wire.Short || b.done || b.have.Without(x.told).Without(x.has).Without(x.queued).Empty() {
-		return
-	}
-	need := wire.Receiving
-	if x.watching {
-		need = wire.Short
-	}
-	r.tell(x, b.have, need)
-}
-
-func (r *Relay) onHave(l *link, m *wire.Have) {
-	b := r.find(m.Block)
-	if b == nil {
-		l.earlyHave = m
-		return
-	}
-	x := b.with(l)
-	if x.need == wire.Done && m.Need != wire.Done {
-		return // it has been overtaken
-	}
-	x.has = m.Chunks.Or(x.came)
-	switch {
-	case x.need == wire.Done || x.need == m.Need:
-	case m.Need == wire.Done:
-		x.need, x.doneAt = wire.Done, r.age(b)
-		r.withdraw(x)
-		r.config.Announced(l.peer, b.header)
-	case m.Need == wire.Short:
-		x.need = wire.Short
-		b.watchers++
-		if r.sendNews(x); b.done && x.told.Empty() {
-			r.tell(x, b.have, wire.Done)
-		}
-	}
-	if b.short {
-		r.review(b)
-	}
-}
-
-func (r *Relay) onDecline(l *link, m *wire.Decline) {
-	if b := r.find(m.Block); b != nil {
-		x := b.with(l)
-		if x.waiting().And(m.Chunks).Empty() {
+func (r *repair) reviewBy(at time.Time) {
+	if r.timer != nil {
+		if !at.Before(r.timerAt) {
 			return
 		}
-		x.pulled = x.pulled.Without(m.Chunks)
-		x.errands = slices.DeleteFunc(x.errands, func(e errand) bool { return e.cameAt == never && m.Chunks.Has(e.stripe) })
-		x.restUntil = r.age(b) + restAfterDecline
-		r.review(b)
+		r.timer.Stop()
 	}
+	r.timerAt = at
+	r.timer = r.env.After(at.Sub(r.env.Now()), r.review)
+}
+
+func (r *repair) review() {
+	r.timer = nil
+	now := r.env.Now()
+	busy := r.env.Link().DownBusy && now.Sub(r.progressAt) < patience
+	for _, pt := range slices.Clone(r.watched[:min(len(r.watched), repairWindow)]) {
+		if !pt.repair.watched {
+			continue
+		}
+		next := now.Add(leastMargin)
+		dueAt := pt.noticedAt.Add(r.mesh.due(pt) + r.transfer(pt, pt.needed()) + r.margin.value())
+		if pt.repair.startedAt.IsZero() {
+			dueAt = earlier(dueAt, pt.noticedAt.Add(longestWait))
+		}
+		switch {
+		case pt.repair.startedAt.IsZero() && dueAt.After(now):
+			next = dueAt
+		case busy && now.Sub(pt.noticedAt) < keepFor:
+		case pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height:
+			// Without its header there is no telling whether the chain has this block already.
+			r.giveUp(pt.attempt)
+		case r.hopeless(pt, now):
+			r.giveUp(pt.attempt)
+		default:
+			next = r.pull(pt, now)
+		}
+		r.reviewBy(later(next, now.Add(time.Millisecond)))
+	}
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// hopeless reports that repair has stalled, or is being dripped along.
+func (r *repair) hopeless(pt *part, now time.Time) bool {
+	s := &pt.repair
+	if s.startedAt.IsZero() {
+		return false
+	}
+	return now.Sub(later(s.startedAt, s.usefulAt)) > patience || now.Sub(s.startedAt) > keepFor
+}
+
+// pull asks for what a segment lacks beyond its open requests, and returns when to
+// look again. The first round goes to the likeliest few peers. After that nobody is
+// known to have the segment, so ever more peers are asked for one chunk each, and
+// those that answer are asked for the rest.
+func (r *repair) pull(pt *part, now time.Time) (next time.Time) {
+	s := &pt.repair
+	if s.startedAt.IsZero() {
+		s.startedAt = now
+		r.counters.Repaired++
+	}
+	lacking := pt.needed() - pt.held.Len()
+	free := segment.All &^ pt.held
+	expired := false
+	for _, q := range s.requests {
+		if q.open > 0 && !q.overdue && !now.Before(q.dueAt) {
+			q.overdue, expired = true, true
+		}
+		if q.open > 0 && !q.overdue && (s.rounds == 0 || q.answered > 0) {
+			lacking -= q.open
+			free &^= q.stripes
+		}
+	}
+	if expired {
+		s.rounds++
+	}
+	if lacking > 0 {
+		r.ask(pt, lacking+1, free, now)
+	}
+	next = now.Add(tickEvery)
+	for _, q := range s.requests {
+		if q.open > 0 && !q.overdue {
+			next = earlier(next, q.dueAt)
+		}
+	}
+	return next
+}
+
+type supplier struct {
+	peer  *peer
+	cost  time.Duration
+	limit int
+	count int
+}
+
+// suppliers lists the peers that may be asked, the likeliest first.
+func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
+	var silent, delivering []*peer
+	r.mesh.owing(pt, func(route route) {
+		if pt.arrivals.came.Has(route.stripe) {
+			delivering = append(delivering, route.parent)
+		} else {
+			silent = append(silent, route.parent)
+		}
+	})
+	own := r.mesh.wholeTime()
+	for _, p := range r.peers {
+		q := pt.repair.requestOf(p)
+		if q != nil && q.open > 0 && !q.overdue && q.answered == 0 {
+			probing++
+		}
+		if p.parent.offer == nil || q != nil && (q.overdue || q.open > 0) {
+			continue
+		}
+		s := supplier{peer: p, limit: 1, cost: p.RTT + r.queue(p, 0)/2 + max(p.parent.lateness, 0) + r.distrust(p)}
+		switch {
+		case q != nil && q.answered > 0:
+			s.limit, s.cost = pullGrowth*q.answered, p.RTT/2
+		case pt.repair.rounds == 0:
+			s.limit = firstPull
+			s.cost += max(p.parent.offer.Whole.Duration()-own, 0)
+		}
+		if !p.parent.proven() {
+			s.cost += unprovenToll
+		}
+		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
+			s.cost += unprovenToll
+			if !slices.Contains(delivering, p) {
+				s.cost += unprovenToll
+			}
+		}
+		list = append(list, s)
+	}
+	slices.SortStableFunc(list, func(a, b supplier) int { return cmp.Compare(a.cost, b.cost) })
+	return list, probing
+}
+
+func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
+	s := &pt.repair
+	list, probing := r.suppliers(pt)
+	probes := firstProbes<<min(max(s.rounds-1, 0), 4) - probing
+	var sure []supplier
+	for _, candidate := range list {
+		q := s.requestOf(candidate.peer)
+		switch {
+		case lacking <= 0:
+		case s.rounds == 0 || q != nil && q.answered > 0:
+			candidate.count = min(candidate.limit, lacking)
+			if len(list) < firstProbes {
+				candidate.count = min(max(candidate.limit, (lacking+len(list)-1)/len(list)), lacking)
+			}
+			lacking -= candidate.count
+			sure = append(sure, candidate)
+		case probes > 0:
+			probes--
+			r.request(pt, candidate.peer, segment.All&^pt.held, 1, now)
+		}
+	}
+	// The stripes are shared out so that no chunk comes twice. Those that parents still
+	// owe come last, as they may yet arrive.
+	var owed segment.Set
+	r.mesh.owing(pt, func(route route) { owed |= segment.Only(route.stripe) })
+	total := 0
+	for _, candidate := range sure {
+		total += candidate.count
+	}
+	if (free &^ owed).Len() >= total {
+		free &^= owed
+	}
+	if free.Len() < total {
+		free = segment.All &^ pt.held
+	}
+	stripes := slices.Collect(free.Stripes())
+	r.env.Rand().Shuffle(len(stripes), func(i, j int) { stripes[i], stripes[j] = stripes[j], stripes[i] })
+	for _, candidate := range sure {
+		share := len(stripes) * candidate.count / total
+		var set segment.Set
+		for _, stripe := range stripes[:share] {
+			set |= segment.Only(stripe)
+		}
+		stripes, total = stripes[share:], total-candidate.count
+		r.request(pt, candidate.peer, set, candidate.count, now)
+	}
+}
+
+func (r *repair) request(pt *part, p *peer, stripes segment.Set, count int, now time.Time) {
+	q := pt.repair.requestOf(p)
+	if q == nil {
+		q = &request{peer: p}
+		pt.repair.requests = append(pt.repair.requests, q)
+	}
+	q.stripes = stripes
+	q.dueAt = now.Add(p.RTT + r.transfer(pt, pt.needed()) + r.margin.value())
+	r.counters.Pulled += uint64(count)
+	r.settle(q, -count)
+	r.env.Send(p.Peer, &wire.Pull{Segment: pt.id, Stripes: stripes, Count: uint8(count)})
 }

@@ -41,7 +41,7 @@ func (o *outgoing) begun() bool { return o.Serial != 0 }
 
 // Carries reports whether a kind of message may be sprayed.
 func Carries(kind wire.Kind) bool {
-	return kind == wire.KindChunk || kind == wire.KindAnnounce || kind == wire.KindHave || kind == wire.KindOffer
+	return kind == wire.KindChunk || kind == wire.KindAnnounce || kind == wire.KindDone || kind == wire.KindOffer
 }
 
 // Send takes a message of a size, or reports that it must go by the stream.
@@ -59,7 +59,7 @@ func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 	o := outgoing{message: m, since: now, Batch: Batch{Shape: Shape{uint16(bytes), uint8(count)}}}
 	if o.Pieces = o.data(); m.Kind() != wire.KindChunk {
 		return l.sendNotice(now, o)
-	} else if c, ok := m.(*wire.Chunk); bytes < leastBytes || ok && c.Backlog {
+	} else if bytes < leastBytes {
 		return false
 	}
 	if s.parity && count >= leastForParity {
@@ -75,9 +75,6 @@ func (l *Link) Send(now time.Duration, m wire.Message, bytes int) bool {
 // up for one that is late, so its report can wait and cover several.
 func (l *Link) sendNotice(now time.Duration, o outgoing) bool {
 	s := &l.out
-	if have, ok := o.message.(*wire.Have); ok && have.Need != wire.Done {
-		return false // a node in trouble cannot wait
-	}
 	if o.Lazy = true; s.pace.wary(now) || s.windowFull() || !l.launch(now, &o, o.Pieces) {
 		return false
 	}

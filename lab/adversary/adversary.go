@@ -58,6 +58,7 @@ type contact struct {
 	greeted time.Time
 	early   []wire.Message
 	freeAt  time.Time // when the next drip may leave
+	serial  uint32    // of the last Subscribe or Grant that was made up for it
 }
 
 // contactOf is nil unless p is connected. The adversary takes the peer set's place.
@@ -172,8 +173,22 @@ func (f filter) Dial(_ wire.Address, done func(*machine.Peer, error)) {
 
 func (f filter) Send(p *machine.Peer, m wire.Message) {
 	if c := contactOf(p); c != nil && c.victim {
-		f.a.betray(c, m)
+		f.a.betray(c, m, func(m wire.Message) { f.Env.Send(p, m) })
 	} else {
 		f.Env.Send(p, m)
 	}
+}
+
+func (f filter) Push(p *machine.Peer, m wire.Message, priority uint64) {
+	if c := contactOf(p); c != nil && c.victim {
+		f.a.betray(c, m, func(m wire.Message) { f.Env.Push(p, m, priority) })
+	} else {
+		f.Env.Push(p, m, priority)
+	}
+}
+
+// nextSerial is above any that the honest core has used.
+func (c *contact) nextSerial() uint32 {
+	c.serial = max(c.serial, 1<<20) + 1
+	return c.serial
 }

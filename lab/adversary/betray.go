@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim/gossipsub"
 	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -22,12 +22,10 @@ const (
 	skimped = 0.4
 	// maxDripWait bounds the queue of a drip.
 	maxDripWait = 30 * time.Second
-	// afterAnnounce keeps a claim from overtaking the header that it is about.
-	afterAnnounce = 2 * time.Millisecond
 )
 
 // betray is the way of every message from the honest core to a victim.
-func (a *Adversary) betray(c *contact, m wire.Message) {
+func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) {
 	if announce, ok := m.(*wire.Announce); ok {
 		a.announcing(c, announce.Header)
 	}
@@ -48,9 +46,9 @@ func (a *Adversary) betray(c *contact, m wire.Message) {
 		c.freeAt = now.Add(wait)
 	}
 	if wait == 0 {
-		a.env.Send(c.Peer, m)
+		send(m)
 	} else {
-		a.env.After(wait, func() { a.env.Send(c.Peer, m) })
+		a.env.After(wait, func() { send(m) })
 	}
 }
 
@@ -65,7 +63,7 @@ func (a *Adversary) withholds(m wire.Message) bool {
 		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
 	case gossipsub.KindBlock, wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
-	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:
+	case wire.KindAnnounce, wire.KindFinality:
 		return a.does(scenario.Withhold) || a.servesOrphan()
 	case wire.KindHeaders, wire.KindOffer:
 		return a.does(scenario.Withhold)
@@ -77,10 +75,6 @@ func (a *Adversary) withholds(m wire.Message) bool {
 
 // announcing adds to the news of a block, whether or not that is then sent.
 func (a *Adversary) announcing(c *contact, h *chain.Header) {
-	if a.does(scenario.AnnounceWithhold) {
-		claim := a.falsify(&wire.Have{Block: h.Hash(), Need: wire.Done})
-		a.env.After(afterAnnounce, func() { a.env.Send(c.Peer, claim) })
-	}
 	if a.servesOrphan() {
 		a.env.Send(c.Peer, &wire.Announce{Header: a.memory.orphan})
 	}
@@ -92,18 +86,9 @@ func (a *Adversary) announcing(c *contact, h *chain.Header) {
 // falsify returns a changed copy of m, or m itself.
 func (a *Adversary) falsify(m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Have:
-		lie := *m
-		if a.does(scenario.AnnounceWithhold) {
-			lie.Chunks = coding.Everything()
-		}
-		if a.does(scenario.Leech) {
-			lie.Need = wire.Short
-		}
-		return &lie
 	case *wire.Subscribe:
 		if a.does(scenario.Leech) {
-			return &wire.Subscribe{Serial: m.Serial, Stripes: coding.Everything()}
+			return everything(m.Serial)
 		}
 	case *wire.Offer:
 		if a.does(scenario.FalseCapacity) {
@@ -145,19 +130,14 @@ func (a *Adversary) omitKey(m *wire.Snapshot) *wire.Snapshot {
 	return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: chunk.Encode()}
 }
 
-var atOnce = make([]byte, coding.Total)
+// everything subscribes to every stripe of every segment.
+func everything(serial uint32) *wire.Subscribe {
+	return &wire.Subscribe{Serial: serial, Stripes: segment.All, LeastNeeded: make([]byte, segment.Chunks)}
+}
 
-// boast offers every stripe at once over an idle, huge uplink, and says that
-// the victim's own chunks came a second late, so that it doubts its uplink.
+// boast offers every stripe at once over an idle, huge uplink.
 func boast(m *wire.Offer) *wire.Offer {
-	lie := &wire.Offer{
-		Block: m.Block, ElapsedMs: m.ElapsedMs + 100, UnitMs: 1, Ready: atOnce,
-		UploadKbps: 2_000_000, Spare: coding.Total, Receipts: slices.Clone(m.Receipts),
-	}
-	for receipt := range slices.Chunk(lie.Receipts, wire.ReceiptBytes) {
-		receipt[1] += 4
-	}
-	return lie
+	return &wire.Offer{Serial: m.Serial, Weight: m.Weight, UploadKbps: 2_000_000, Spare: segment.Chunks, Following: true}
 }
 
 func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
@@ -179,8 +159,8 @@ func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
 func corrupt(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Chunk:
-		if bad, err := coding.NewChunk(m.Chunk.Index(), flipped(m.Chunk.Data()), m.Chunk.Proof()); err == nil {
-			return &wire.Chunk{Block: m.Block, Chunk: bad}
+		if bad, err := segment.DecodeChunk(flipped(m.Chunk.Encode())); err == nil {
+			return &wire.Chunk{Chunk: bad}
 		}
 	case *wire.Headers:
 		lie := &wire.Headers{ID: m.ID, Headers: slices.Clone(m.Headers)}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -17,10 +17,11 @@ const (
 
 // memory holds true things that can be said again at the wrong time.
 type memory struct {
-	headers []*chain.Header // of the chain as it was announced, oldest first
-	orphan  *chain.Header   // the tip that the latest reorg abandoned
-	chunk   *wire.Chunk
-	flooded uint64 // messages
+	headers  []*chain.Header // of the chain as it was announced, oldest first
+	orphan   *chain.Header   // the tip that the latest reorg abandoned
+	chunk    *wire.Chunk
+	segments []segment.ID // the latest that were pulled
+	flooded  uint64       // messages
 }
 
 func (a *Adversary) servesOrphan() bool {
@@ -36,18 +37,28 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 	case *wire.Announce:
 		a.memory.note(m.Header)
 	case *wire.Chunk:
+		if a.does(scenario.Leech) && !slices.Contains(a.memory.segments, m.Chunk.ID) {
+			a.pullFromAll(m.Chunk.ID)
+		}
 		a.memory.chunk = m
 	case *wire.Subscribe:
 		if c.victim && a.does(scenario.FalseCapacity) {
-			a.env.Send(c.Peer, (*wire.Grant)(m))
+			a.env.Send(c.Peer, &wire.Grant{Serial: c.nextSerial(), Subscribe: m.Serial, Stripes: m.Stripes})
 		}
 	case *wire.Offer:
 		if c.victim && a.does(scenario.Leech) && m.Spare > 0 {
-			a.env.Send(c.Peer, &wire.Subscribe{Stripes: coding.Everything()})
+			a.env.Send(c.Peer, everything(c.nextSerial()))
 		}
-	case *wire.Have:
-		if c.victim && a.does(scenario.Leech) && m.Need == wire.Done {
-			a.env.Send(c.Peer, &wire.Pull{Block: m.Block, Chunks: m.Chunks})
+	}
+}
+
+// pullFromAll pretends to starve, and asks every victim for all of a segment.
+func (a *Adversary) pullFromAll(id segment.ID) {
+	m := &a.memory
+	m.segments = append(m.segments[max(len(m.segments)-rememberedHeaders, 0):], id)
+	for _, c := range a.joined {
+		if c.victim {
+			a.env.Send(c.Peer, &wire.Pull{Segment: id, Stripes: segment.All, Count: segment.Chunks})
 		}
 	}
 }
@@ -127,16 +138,16 @@ func (a *Adversary) junk(head *chain.Header) wire.Message {
 	switch kinds := uint64(6 + a.cfg.Index%2*2); id % kinds {
 	case 0:
 		if m := a.memory.chunk; m != nil {
-			return &wire.Chunk{Block: chain.Hash{1}, Chunk: m.Chunk}
+			return m
 		}
 	case 1:
 		return &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: head.Ref(), Body: true, Diff: true}}, Insist: true}
 	case 2:
 		return &wire.GetHeaders{ID: id, Tip: head.Ref(), First: 1, Count: wire.MaxHeaders}
 	case 3:
-		return &wire.Pull{Block: head.Hash(), Chunks: coding.Everything()}
+		return &wire.Pull{Segment: segment.ID{Attempt: head.Attempt}, Stripes: segment.All, Count: segment.Chunks}
 	case 4:
-		return &wire.Snapshot{ID: id, Chunk: atOnce}
+		return &wire.Snapshot{ID: id, Chunk: make([]byte, 128)}
 	case 6:
 		return &wire.Ping{Nonce: id}
 	case 7:

@@ -83,19 +83,20 @@ func commonAncestor(a, b *block) *block {
 
 // blockTree is everything that was ever signed.
 type blockTree struct {
-	genesis  *chain.Genesis
-	byHash   map[chain.Hash]*block
-	lines    []*line
-	final    *block
-	conflict bool // certificates contradict each other, or name an invalid block
-	state    *stateTree
+	genesis   *chain.Genesis
+	byHash    map[chain.Hash]*block
+	byAttempt map[uint64]*block
+	lines     []*line
+	final     *block
+	conflict  bool // certificates contradict each other, or name an invalid block
+	state     *stateTree
 }
 
 func newBlockTree(cfg Config) *blockTree {
 	h := cfg.Genesis.Block().Header
 	zero := &block{Ref: h.Ref(), line: new(line), timeMs: h.TimeMs, signedAt: longAgo, firstHeld: longAgo}
 	zero.line.blocks = []*block{zero}
-	t := &blockTree{genesis: cfg.Genesis, byHash: map[chain.Hash]*block{zero.Hash: zero}, lines: []*line{zero.line}, final: zero}
+	t := &blockTree{genesis: cfg.Genesis, byHash: map[chain.Hash]*block{zero.Hash: zero}, byAttempt: make(map[uint64]*block), lines: []*line{zero.line}, final: zero}
 	if !cfg.NoReplay {
 		t.state = &stateTree{hashedAt: zero}
 	}
@@ -122,6 +123,9 @@ func (t *blockTree) add(b *chain.Block, at time.Duration) *block {
 	}
 	added.line.blocks = append(added.line.blocks, added)
 	t.byHash[added.Hash] = added
+	if h.Segments > 0 {
+		t.byAttempt[h.Attempt] = added
+	}
 	if t.state != nil {
 		t.state.write(added, b.Diff)
 		if at != longAgo {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -129,7 +129,7 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 		delete(n.asked, m.ID)
 	case *wire.Pull:
 		n.c.checked["pulls"]++
-		n.pulled(at, n.c.chain.byHash[m.Block], m.Chunks.Len())
+		n.pulled(at, n.c.chain.byAttempt[m.Segment.Attempt], int(m.Count))
 	case *wire.GetHeaders:
 		n.c.checked["requests"]++
 		tip := n.c.chain.byHash[m.Tip.Hash]
@@ -171,7 +171,7 @@ func (n *Node) requested(at time.Duration, b *block, stage stages, bytes int) {
 // that lacks either has a use for it.
 func (n *Node) pulled(at time.Duration, b *block, chunks int) {
 	if b != nil && !n.mayLack(at, b) && n.saved(b, bodies, at) && n.saved(b, diffs, at) {
-		n.c.again += int64(chunks * coding.ChunkBytes(int(b.bodyLen)+int(b.diffLen)))
+		n.c.again += int64(chunks * min(int(b.bodyLen)+int(b.diffLen), segment.CutBytes) / segment.MaxNeeded)
 		n.broke(2, at, "it pulled %d chunks of %s, which it had saved", chunks, b.Ref)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/seal"
@@ -119,9 +118,8 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 		binary.BigEndian.PutUint32(raw[len(chain.Hash{}):], uint32(l.Diff.Len()+1))
 		l.Body = chain.BodyOf(raw)
 	}
-	chunks := coding.Encode(l.Body, l.Diff)
 	f, key := s.fields(l, at), s.SequencerKey
-	f.ChunkRoot, f.Weight = chunks.Root(), max(f.Weight, weight)
+	f.Weight = max(f.Weight, weight)
 	switch defect {
 	case scenario.WrongRoot:
 		f.StateRoot[0] ^= 1
@@ -129,9 +127,6 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 		f.Weight = parent.Header.Weight
 	case scenario.BadSignature:
 		key = s.FinalityKey
-	case scenario.WrongChunks:
-		chunks = garble(chunks)
-		f.ChunkRoot = chunks.Root()
 	}
 	contents := segment.Cut(segment.ContentOf(l.Body, l.Diff))
 	if defect == scenario.WrongChunks {
@@ -142,7 +137,7 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 	segments := s.signSegments(key, parent, segment.ID{Attempt: f.Attempt}, at, contents)
 	l.Header = f.Sign(key)
 	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation
-	return l, Signed{Block: l.Block, Segments: segments, Chunks: chunks, Garbled: defect == scenario.WrongChunks, Defective: !harmless}
+	return l, Signed{Block: l.Block, Segments: segments, Defective: !harmless}
 }
 
 // newAttempt returns a number that no other attempt of the run has.
@@ -158,16 +153,4 @@ func (s *Signer) signSegments(key ed25519.PrivateKey, parent *link, first segmen
 		panic(err) // the key is in memory, and the contents were cut to fit
 	}
 	return segments
-}
-
-// garble commits to chunks of which one in eight is wrong, so that some sets of
-// them give the block and others do not.
-func garble(chunks *coding.Encoding) *coding.Encoding {
-	var shards [coding.Total][]byte
-	for i, c := range chunks {
-		if shards[i] = bytes.Clone(c.Data()); i%8 == 7 {
-			shards[i][0] ^= 1
-		}
-	}
-	return coding.Commit(&shards)
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/segment"
@@ -50,9 +49,7 @@ type Signed struct {
 	*chain.Block
 	// Segments are to be handed over right before the block.
 	Segments  []*segment.Segment
-	Chunks    *coding.Encoding
 	Bulk      bool // part of a branch that was signed at once
-	Garbled   bool // its chunks are not its payload's
 	Defective bool // breaks a rule by itself
 	Streamed  bool // Segments are only its last
 }

@@ -109,7 +109,7 @@ func (n *node) policies() core.Config {
 	self := n.host.Address()
 	cfg := core.Config{
 		Peers:  peerset.Config{Self: self.ID, ListenPort: self.At.Port()},
-		Stages: n.settings, Log: n.log, Propagation: core.Relay(n.sim.codec),
+		Stages: n.settings, Log: n.log,
 		UploadBytesPerSecond: int(n.Group.UploadLimit / 8),
 	}
 	if n.sim.plan.Relay == scenario.GossipSub {

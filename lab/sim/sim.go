@@ -2,7 +2,7 @@
 // the production policies on a simulated network.
 //
 // Hosts run in parallel between the moments at which the scenario acts. What
-// they share (the chain, the codec's tables, the rules of the network) changes
+// they share (the chain, the rules of the network) changes
 // only at those moments, so a seed always gives the same record.
 package sim
 
@@ -61,7 +61,6 @@ type simulation struct {
 	keys     refchain.Workload // at the tip, for queries
 	history  []*chain.Block
 	blocks   *model.Chain
-	codec    *codec
 	handOver *handOver
 
 	blocked []*simnet.Rule
@@ -76,7 +75,7 @@ type action struct {
 
 // Run carries out a plan. A node that panics ends the run with an error.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record.Run, err error) {
-	s := &simulation{plan: plan, options: options, net: simnet.New(plan, options.Network), codec: newCodec()}
+	s := &simulation{plan: plan, options: options, net: simnet.New(plan, options.Network)}
 	defer func() {
 		if cause := recover(); cause != nil {
 			run, err = nil, fmt.Errorf("panic after %v: %v\n%s", s.net.Now(), cause, debug.Stack())
@@ -228,7 +227,6 @@ func (s *simulation) addTraffic(sign int64) {
 func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 	for _, b := range out.Blocks {
 		s.blocks.Add(b.Block)
-		s.codec.add(b)
 		signed := record.BlockOf(b.Header, s.now())
 		signed.Bulk = b.Bulk
 		s.run.Blocks = append(s.run.Blocks, signed)

@@ -157,8 +157,11 @@ func (m *Mesh) copyScores() {
 	m.core.Env.After(scorePeriod, m.copyScores)
 }
 
-// Relaying is always false: nothing is known of a block until all of it is here.
-func (m *Mesh) Relaying(chain.Hash) bool { return false }
+// Follow does nothing: the router stays subscribed.
+func (m *Mesh) Follow(bool) {}
+
+// Deliver is always false: nothing is known of a block until all of it is here.
+func (m *Mesh) Deliver(*chain.Header) bool { return false }
 
 func (m *Mesh) Joined(p *machine.Peer)               { m.host.add(p) }
 func (m *Mesh) Left(p *machine.Peer)                 { m.host.remove(p) }

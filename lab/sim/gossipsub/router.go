@@ -91,8 +91,11 @@ func (r *Router) Left(p *machine.Peer) {
 	r.peers = slices.DeleteFunc(r.peers, func(n *neighbour) bool { return n.Peer == p })
 }
 
-// Relaying is always false: nothing is known of a block until all of it is here.
-func (r *Router) Relaying(chain.Hash) bool { return false }
+// Follow does nothing: the router stays subscribed.
+func (r *Router) Follow(bool) {}
+
+// Deliver is always false: nothing is known of a block until all of it is here.
+func (r *Router) Deliver(*chain.Header) bool { return false }
 
 // Publish sends a block to the mesh.
 func (r *Router) Publish(b *chain.Block) {

@@ -1,0 +1,115 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// headers spreads new headers as Plumtree does. A peer gets each one at once unless
+// it has asked not to, and otherwise sees the best weight in every offer and asks
+// for what it has missed. So one honest peer still reveals the tip.
+type headers struct {
+	*host
+	relayed recentSet[chain.Hash, *chain.Header]
+	best    *chain.Header // of those that were relayed
+	// forgottenWeight is the greatest among the headers that have left relayed.
+	forgottenWeight uint64
+}
+
+type headerPeer struct {
+	lazy  bool          // it has asked not to be sent headers
+	knows *chain.Header // the last one that passed between it and this node
+}
+
+func newHeaders(h *host) *headers {
+	return &headers{host: h, relayed: recentSet[chain.Hash, *chain.Header]{limit: rememberedHeaders}}
+}
+
+// take handles an announcement, and reports whether it was news.
+func (hs *headers) take(p *peer, h *chain.Header) bool {
+	if known := hs.relayed.values[h.Hash()]; known != nil {
+		hs.shown(p, known)
+		return false
+	}
+	if !p.signatures.take(hs.env.Now()) {
+		return false
+	}
+	if hs.config.Genesis.VerifyHeader(h) != nil {
+		hs.judge.Lied(p.Peer, "announced a header with a bad signature")
+		return false
+	}
+	// Only the chain can tell whether a header was relayed and then forgotten here.
+	news := hs.isRecent(parentOf(h), h.TimeMs) && (hs.chain.OfferHeaders(h) > 0 || h.Weight > hs.forgottenWeight)
+	hs.shown(p, h)
+	if news {
+		hs.relay(h, false)
+	}
+	return news
+}
+
+func parentOf(h *chain.Header) chain.Ref { return chain.Ref{Height: h.Height - 1, Hash: h.Parent} }
+
+func (hs *headers) shown(p *peer, h *chain.Header) {
+	p.headers.knows = h
+	hs.config.Announced(p.Peer, h)
+}
+
+// publish announces a header to every peer, since nobody else can.
+func (hs *headers) publish(h *chain.Header) {
+	if hs.relayed.values[h.Hash()] == nil {
+		hs.relay(h, true)
+	}
+}
+
+func (hs *headers) relay(h *chain.Header, toAll bool) {
+	if forgotten := hs.relayed.add(h.Hash(), h); forgotten != nil {
+		hs.forgottenWeight = max(hs.forgottenWeight, forgotten.Weight)
+	}
+	if hs.best == nil || h.Beats(hs.best) {
+		hs.best = h
+	}
+	announce := &wire.Announce{Header: h}
+	for _, p := range hs.peers {
+		if toAll || !p.headers.lazy {
+			hs.send(p, announce)
+		}
+	}
+}
+
+func (hs *headers) send(p *peer, m *wire.Announce) {
+	if p.headers.knows != m.Header {
+		p.headers.knows = m.Header
+		hs.env.Send(p.Peer, m)
+	}
+}
+
+func (hs *headers) sendBest(p *peer) {
+	if hs.best != nil {
+		hs.send(p, &wire.Announce{Header: hs.best})
+	}
+}
+
+func (hs *headers) setEager(p *peer, eager bool) { p.headers.lazy = !eager }
+
+func (hs *headers) weight() uint64 {
+	if hs.best == nil {
+		return 0
+	}
+	return hs.best.Weight
+}
+
+// takeWeight handles a peer's claim of its best header. A false one costs one request.
+func (hs *headers) takeWeight(p *peer, weight uint64) {
+	if weight > hs.weight() {
+		hs.env.Send(p.Peer, &wire.WantHeader{})
+		return
+	}
+	for _, hash := range slices.Backward(hs.relayed.order) {
+		if h := hs.relayed.values[hash]; h.Weight <= weight {
+			hs.config.Announced(p.Peer, h)
+			return
+		}
+	}
+}

@@ -1,0 +1,411 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// window holds the segments that are passing through this node. It takes chunks
+// in, rebuilds segments from them, and assembles blocks for the chain.
+//
+// Every chunk in it has a verified signature. It holds at most maxAttempts attempts
+// and about maxWindowBytes of segments, and drops the oldest first.
+type window struct {
+	*host
+	mesh   *mesh
+	repair *repair
+	uplink *uplink
+
+	attempts []*attempt // in the order in which they were first heard of
+	byID     map[uint64]*attempt
+	dropped  recentSet[uint64, bool]
+	bytes    int
+	sequence uint64
+}
+
+// attempt is the segments of one block, which may not be sealed yet, or ever.
+type attempt struct {
+	id       uint64
+	parent   chain.Ref
+	sequence uint64
+	timeMs   uint64
+	header   *chain.Header // nil until it is known
+	parts    []*part       // by index, with no gaps
+	bytes    int
+	activeAt time.Time
+	state    attemptState
+	hinted   int // parts whose writes the chain has been given
+}
+
+type attemptState uint8
+
+const (
+	collecting attemptState = iota
+	assembling
+	// A closed attempt is still relayed, but this node wants no more of it: it has the
+	// block, or has left it to be fetched, or the sequencer has begun again.
+	closed
+)
+
+// part is one segment on its way.
+type part struct {
+	attempt   *attempt
+	id        segment.ID
+	noticedAt time.Time
+	manifest  *segment.Manifest // nil until a chunk has come
+
+	held       segment.Set
+	chunks     *[segment.Chunks]*segment.Chunk
+	completeAt time.Time        // when it had enough chunks
+	whole      *segment.Segment // nil until it is rebuilt
+
+	arrivals arrivals // mesh
+	repair   repairState
+	served   served // uplink
+}
+
+func (pt *part) complete() bool { return !pt.completeAt.IsZero() }
+
+// needed guesses from the block's length while no chunk has come.
+func (pt *part) needed() int {
+	if pt.manifest != nil {
+		return pt.manifest.Needed()
+	}
+	if h := pt.attempt.header; h != nil {
+		return segment.Needed(h.PayloadBytes() / int(h.Segments))
+	}
+	return segment.MaxNeeded
+}
+
+// order puts older segments first.
+func (pt *part) order() uint64 {
+	return pt.attempt.sequence*segment.MaxPerAttempt + uint64(pt.id.Index)
+}
+
+func newWindow(h *host, m *mesh, r *repair, u *uplink) *window {
+	w := &window{host: h, mesh: m, repair: r, uplink: u, byID: make(map[uint64]*attempt)}
+	w.dropped.limit = rememberedAttempts
+	r.giveUp = w.abandon
+	return w
+}
+
+func (w *window) find(id segment.ID) *part {
+	a := w.byID[id.Attempt]
+	if a == nil || int(id.Index) >= len(a.parts) {
+		return nil
+	}
+	return a.parts[id.Index]
+}
+
+func (w *window) takeChunk(p *peer, m *wire.Chunk) {
+	c := m.Chunk
+	pt := w.find(c.ID)
+	if pt == nil || pt.manifest == nil || !pt.manifest.Equal(c.Manifest) {
+		pt = w.admit(p, c.Manifest)
+		if pt == nil {
+			return
+		}
+	}
+	fresh := !pt.held.Has(c.Stripe())
+	useful := fresh && !pt.complete()
+	w.mesh.arrived(p, pt, c.Stripe())
+	if useful {
+		w.counters.Useful++
+		w.judge.Served(p.Peer, c.ChunkBytes())
+	} else {
+		w.counters.Surplus++
+	}
+	if fresh {
+		pt.held |= segment.Only(c.Stripe())
+		pt.chunks[c.Stripe()] = c
+		w.uplink.forward(pt, m, p)
+	}
+	w.repair.arrived(p, pt, useful)
+	if useful && pt.held.Len() >= pt.needed() {
+		w.rebuild(pt)
+	}
+}
+
+// admit checks a manifest that is not the known one, and returns its part unless
+// the segment is of no interest.
+func (w *window) admit(p *peer, m *segment.Manifest) *part {
+	stale := w.byID[m.Attempt] == nil && !w.isRecent(m.Parent, m.TimeMs)
+	if stale || w.dropped.values[m.Attempt] || !p.signatures.take(w.env.Now()) {
+		return nil
+	}
+	if m.Verify(w.config.Genesis) != nil {
+		w.judge.Lied(p.Peer, "sent a chunk with a bad proof or signature")
+		return nil
+	}
+	pt := w.open(m)
+	if pt != nil {
+		w.uplink.resign(m)
+	}
+	return pt
+}
+
+// open returns the part for a verified manifest. If the sequencer has signed two
+// segments under one name, the first stands.
+func (w *window) open(m *segment.Manifest) *part {
+	a := w.attempt(m.Attempt, m.Parent, m.TimeMs)
+	if a == nil || a.bytes+m.Bytes() > maxAttemptBytes {
+		return nil
+	}
+	w.extend(a, int(m.Index)+1)
+	pt := a.parts[m.Index]
+	if pt.manifest != nil {
+		return nil
+	}
+	pt.manifest = m
+	pt.chunks = new([segment.Chunks]*segment.Chunk)
+	a.bytes += m.Bytes()
+	w.bytes += m.Bytes()
+	w.traffic.add(m)
+	for w.bytes > maxWindowBytes && w.attempts[0] != a {
+		w.drop(w.attempts[0])
+	}
+	return pt
+}
+
+// attempt finds or begins an attempt. It is nil if the number is used up.
+func (w *window) attempt(id uint64, parent chain.Ref, timeMs uint64) *attempt {
+	if a := w.byID[id]; a != nil {
+		if a.parent != parent {
+			return nil
+		}
+		a.activeAt = w.env.Now()
+		return a
+	}
+	if w.dropped.values[id] {
+		return nil
+	}
+	if len(w.attempts) == maxAttempts {
+		w.drop(w.attempts[0])
+	}
+	for _, old := range w.attempts {
+		if old.header == nil && old.parent.Height >= parent.Height && old.timeMs < timeMs {
+			w.repair.suspend(old) // the sequencer has probably given it up
+		}
+	}
+	w.sequence++
+	a := &attempt{id: id, parent: parent, sequence: w.sequence, timeMs: timeMs, activeAt: w.env.Now()}
+	if !w.mesh.following {
+		a.state = closed
+	}
+	w.attempts = append(w.attempts, a)
+	w.byID[id] = a
+	return a
+}
+
+// extend notes that an attempt has at least so many segments.
+func (w *window) extend(a *attempt, count int) {
+	for len(a.parts) < count {
+		pt := &part{attempt: a, id: segment.ID{Attempt: a.id, Index: uint16(len(a.parts))}, noticedAt: w.env.Now()}
+		a.parts = append(a.parts, pt)
+		if a.state == collecting {
+			w.repair.watch(pt)
+		}
+	}
+}
+
+// expect takes a new, verified header, whose segments should be on their way.
+func (w *window) expect(h *chain.Header) {
+	if h.Segments == 0 || h.Segments > segment.MaxPerAttempt {
+		return
+	}
+	a := w.attempt(h.Attempt, parentOf(h), h.TimeMs)
+	if a == nil || a.header != nil {
+		return
+	}
+	a.header = h
+	if body, diff := w.chain.Needs(h); !body && !diff {
+		w.close(a)
+	}
+	w.extend(a, int(h.Segments))
+	if a.state == collecting {
+		for _, pt := range a.parts {
+			w.repair.watch(pt)
+		}
+	}
+	w.advance(a)
+}
+
+func (w *window) deliver(h *chain.Header) bool {
+	a := w.byID[h.Attempt]
+	if a == nil {
+		return false
+	}
+	if a.header == nil && a.state == collecting {
+		// The header was fetched. The caller may be in the middle of reading the chain.
+		w.env.After(0, func() { w.expect(h) })
+		return h.Segments > 0 && h.Segments <= segment.MaxPerAttempt && a.parent == parentOf(h)
+	}
+	return a.state != closed && a.header.Hash() == h.Hash()
+}
+
+// rebuild decodes a segment, and then supplies the chunks that never came.
+func (w *window) rebuild(pt *part) {
+	pt.completeAt = w.env.Now()
+	w.repair.stop(pt)
+	w.mesh.completed(pt, w.repair.learn)
+	chunks := *pt.chunks
+	var whole *segment.Segment
+	var err error
+	job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: pt.manifest.Bytes()}}
+	job.Run = func() { whole, err = segment.Rebuild(pt.manifest, &chunks) }
+	w.env.Do(job, func() {
+		if err != nil {
+			w.inconsistent(pt.attempt, err)
+			return
+		}
+		w.counters.Segments++
+		w.holdWhole(pt, whole)
+	})
+}
+
+func (w *window) holdWhole(pt *part, whole *segment.Segment) {
+	missing := segment.All &^ pt.held
+	pt.whole, pt.held = whole, segment.All
+	for stripe := range pt.chunks {
+		pt.chunks[stripe] = whole.Chunk(stripe)
+	}
+	for stripe := range missing.Stripes() {
+		w.uplink.forward(pt, &wire.Chunk{Chunk: whole.Chunk(stripe)}, nil)
+	}
+	w.advance(pt.attempt)
+}
+
+func (w *window) publish(s *segment.Segment) {
+	pt := w.open(s.Manifest)
+	if pt == nil {
+		return
+	}
+	pt.completeAt = w.env.Now()
+	w.repair.stop(pt)
+	w.uplink.publish(s.Manifest)
+	w.holdWhole(pt, s)
+}
+
+// advance gives the chain the writes that are now in order, and the block once it is whole.
+func (w *window) advance(a *attempt) {
+	if a.state != collecting {
+		return
+	}
+	for a.hinted < len(a.parts) && a.parts[a.hinted].whole != nil {
+		a.hinted++
+		w.chain.Speculate(a.parent, a.id, a.hinted-1, a.parts[a.hinted-1].whole.Writes)
+	}
+	if a.state == collecting && a.header != nil && a.hinted >= int(a.header.Segments) {
+		w.assemble(a)
+	}
+}
+
+func (w *window) assemble(a *attempt) {
+	a.state = assembling
+	segments := make([]*segment.Segment, a.header.Segments)
+	for i := range segments {
+		segments[i] = a.parts[i].whole
+	}
+	var block *chain.Block
+	var err error
+	// Joining and hashing takes about a third as long as decoding.
+	job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: a.header.PayloadBytes() / 3}}
+	job.Run = func() { block, err = segment.Assemble(a.header, segments) }
+	w.env.Do(job, func() {
+		if err == nil {
+			_, err = w.chain.OfferBlock(block)
+		}
+		if err != nil {
+			w.inconsistent(a, err)
+			return
+		}
+		w.counters.Blocks++
+		w.close(a)
+	})
+}
+
+func (w *window) inconsistent(a *attempt, err error) {
+	if a.state != closed {
+		w.counters.Inconsistent++
+		w.log.Warn("a block will be fetched by hash, because its segments are unusable", "height", a.parent.Height+1, "err", err)
+	}
+	w.close(a)
+}
+
+// abandon leaves a block to be fetched by hash. Without a header there is nothing to
+// fetch yet, so repair gets another try when that comes.
+func (w *window) abandon(a *attempt) {
+	if a.header == nil {
+		w.repair.suspend(a)
+		return
+	}
+	w.counters.Abandoned++
+	w.close(a)
+}
+
+func (w *window) close(a *attempt) {
+	a.state = closed
+	w.repair.suspend(a)
+}
+
+// Saved stops the work on a block that the chain has.
+func (w *window) Saved(h *chain.Header) {
+	a := w.byID[h.Attempt]
+	if a != nil && h.Segments > 0 && a.parent == parentOf(h) && (a.header == nil || a.header.Hash() == h.Hash()) {
+		a.header = h
+		w.close(a)
+	}
+}
+
+// follow gives up the blocks that are on their way, if the node is to fetch instead.
+// The oldest is kept, as most of it has probably come.
+func (w *window) follow(on bool) {
+	oldest := true
+	for _, a := range w.attempts {
+		if on || a.state != collecting {
+			continue
+		}
+		if oldest && a.header != nil {
+			oldest = false
+			continue
+		}
+		w.close(a)
+		for _, pt := range a.parts {
+			w.mesh.cancel(pt)
+		}
+	}
+}
+
+func (w *window) takePull(p *peer, m *wire.Pull) {
+	if w.dropped.values[m.Segment.Attempt] {
+		w.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
+		return
+	}
+	w.uplink.takePull(p, m, w.find(m.Segment))
+}
+
+// expire drops the attempts that neighbours have had time to pull. One that is not
+// sealed stays for as long as its header would be news.
+func (w *window) expire() {
+	now := w.env.Now()
+	for i := len(w.attempts) - 1; i >= 0; i-- {
+		a := w.attempts[i]
+		idle := now.Sub(a.activeAt)
+		if idle > keepFor && a.state == closed || idle > recentMs*time.Millisecond {
+			w.drop(a)
+		}
+	}
+}
+
+func (w *window) drop(a *attempt) {
+	w.close(a)
+	w.attempts = slices.DeleteFunc(w.attempts, func(other *attempt) bool { return other == a })
+	delete(w.byID, a.id)
+	w.dropped.add(a.id, true)
+	w.bytes -= a.bytes
+}
