@@ -1,9 +1,9 @@
 package main
 
-import "encoding/binary"
+import "crypto/ed25519"
 
-// Any needed of a block's total chunks rebuild it, as docs/protocol/relay.md says.
-const needed, total = 64, 128
+// Any needed of a segment's total chunks rebuild it, as docs/protocol/relay.md says.
+const needed, total = 32, 64
 
 // quotients[d][n] is n / d in GF(2^8) with the polynomial 0x11d.
 var quotients = func() (table [total][256]byte) {
@@ -20,53 +20,54 @@ var quotients = func() (table [total][256]byte) {
 	return table
 }()
 
-// A coding is a payload in chunks, each with the place where it says that its writes start.
-type coding struct {
-	size   int
-	data   [total]blob
-	starts [total]int // one more than the offset, or zero
-	tree   [2 * total]blob
+// A segment is a part of a block in chunks.
+type segment struct {
+	length   int
+	data     [total]blob
+	tree     [2 * total]blob
+	manifest blob // with its signature
 }
 
-// cut codes a payload truly. It has no root until it is sealed.
-func cut(diff, body blob) *coding {
-	c := &coding{size: max(1, (len(diff)+len(body)+needed-1)/needed)}
-	payload := make([]byte, needed*c.size)
-	copy(payload, diff+body)
+// cut codes some writes and transactions truly, and does not compress them. The
+// segment has no root until it is sealed.
+func cut(writes, transactions blob) *segment {
+	packed := "\x00" + be(int64(len(writes)), 4) + writes + transactions
+	s := &segment{length: len(packed)}
+	size := (s.length + needed - 1) / needed
+	padded := make([]byte, needed*size)
+	copy(padded, packed)
 	for i := range needed {
-		c.data[i] = blob(payload[i*c.size:][:c.size])
+		s.data[i] = blob(padded[i*size:][:size])
 	}
 	for row := needed; row < total; row++ {
-		parity := make([]byte, c.size)
+		parity := make([]byte, size)
 		for column := range needed {
-			for at, b := range payload[column*c.size:][:c.size] {
+			for at, b := range padded[column*size:][:size] {
 				parity[at] ^= quotients[row^column][b]
 			}
 		}
-		c.data[row] = blob(parity)
+		s.data[row] = blob(parity)
 	}
-	for at := 0; at < len(diff); at += 6 + int(binary.BigEndian.Uint16(payload[at:])) + int(binary.BigEndian.Uint32(payload[at+2:])) {
-		if c.starts[at/c.size] == 0 {
-			c.starts[at/c.size] = at%c.size + 1
-		}
-	}
-	return c
+	return s
 }
 
-func (c *coding) seal() (root blob) {
-	for i, data := range c.data {
-		c.tree[total+i] = hash("\x00" + be(int64(i), 1) + be(int64(c.starts[i]), 2) + data)
+// seal signs the chunks as they are. The name is the attempt, the index, the parent's
+// height and hash, and the time.
+func (s *segment) seal(key ed25519.PrivateKey, network, name blob) {
+	for i, data := range s.data {
+		s.tree[total+i] = hash("\x00" + be(int64(i), 1) + data)
 	}
 	for i := total - 1; i > 0; i-- {
-		c.tree[i] = hash("\x01" + c.tree[2*i][:20] + c.tree[2*i+1][:20])
+		s.tree[i] = hash("\x01" + s.tree[2*i][:20] + s.tree[2*i+1][:20])
 	}
-	return c.tree[1]
+	fields := name + be(int64(s.length), 4)
+	s.manifest = fields + blob(ed25519.Sign(key, []byte(hash("tessel/segment\x01"+network+fields+s.tree[1]))))
 }
 
-func (c *coding) proof(index int) blob {
-	proof := be(int64(c.starts[index]), 2)
-	for node := total + index; node > 1; node /= 2 {
-		proof += c.tree[node^1][:20]
+func (s *segment) chunk(stripe int) blob {
+	chunk := s.manifest + be(int64(stripe), 1)
+	for node := total + stripe; node > 1; node /= 2 {
+		chunk += s.tree[node^1][:20]
 	}
-	return proof
+	return chunk + s.data[stripe]
 }

@@ -74,7 +74,7 @@ func (p *peer) greet(network blob) (err error) {
 		if *lane, err = p.conn.OpenStream(); err != nil {
 			return err
 		}
-		p.write(*lane, []byte("/multistream/1.0.0\n"), []byte("/tessel/"+name+"/1\n"))
+		p.write(*lane, []byte("/multistream/1.0.0\n"), []byte("/tessel/"+name+"/2\n"))
 	}
 	p.send(p.control, kindHello, network, uint64(1), uint64(0), uint64(1))
 	p.readers.Go(func() {
@@ -154,11 +154,7 @@ func (p *peer) write(lane *quic.Stream, frames ...[]byte) {
 	}
 }
 
-func (p *peer) announce(d *draft) { p.send(p.live, kindAnnounce, d.Raw+d.Signature) }
-
-func (p *peer) chunk(d *draft, index int) {
-	p.send(p.live, kindChunk, d.Hash, uint64(index), d.chunks.proof(index), d.chunks.data[index])
-}
+func (p *peer) announce(d *draft) { p.send(p.control, kindAnnounce, d.Raw+d.Signature) }
 
 func (p *peer) leave() {
 	_, _ = p.conn.CloseWithError(0, ""), p.socket.Close()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,8 +19,8 @@ type signer struct {
 	finality ed25519.PrivateKey
 	genesis  genesis
 	busy     int    // further writes in each block
-	padding  int    // further bytes in each of their values; such blocks have true chunk roots
-	lie      string // that the next block's chunks tell
+	padding  int    // further bytes in each of their values; such blocks have segments
+	lie      string // that the next block's segments tell
 	withheld bool   // the next block will never be whole, so no node may show it
 }
 
@@ -42,16 +43,26 @@ func (s *signer) genesisFile() []byte {
 // A draft is a signed block, valid or not.
 type draft struct {
 	*link
-	joined blob // as tessel_submitBlock takes it
-	valid  bool
-	chunks *coding // if its chunk root is theirs
+	joined   blob // as tessel_submitBlock takes it
+	valid    bool
+	segments []*segment // if its header names them
 }
 
 var defects = []string{"wrong root", "wrong count", "key twice", "no weight", "other key"}
 
-// Chunks can lie about where their writes start, point to a write that is hidden
-// in a value, or hold another diff. The state root may then be that of the lie.
-const wildStarts, hiddenWrite, otherDiff, rootOfLie = "wild starts", "hidden write", "other diff", "root of the lie"
+// Segments can be cut in the middle of writes, begin with a write that is hidden in a
+// value, hold another diff or one more write, or have parity that is not theirs. They
+// can also, lawfully, hold a write that a later one replaces. The state root may then
+// be that of the lie.
+const (
+	wildCuts    = "wild cuts"
+	hiddenWrite = "hidden write"
+	otherDiff   = "other diff"
+	extraWrite  = "extra write"
+	badParity   = "bad parity"
+	superseded  = "superseded write"
+	rootOfLie   = "root of the lie"
+)
 
 // hiddenKey is one that only a lie writes, and carrierKey has the value that lies are told in.
 const hiddenKey, carrierKey blob = "hidden", "carrier"
@@ -89,7 +100,7 @@ func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 		l.StateRoot = hash(l.StateRoot)
 	case rootOfLie:
 		l.StateRoot = l.state.with(hash(hiddenKey), "x", 0).root()
-		if s.lie == otherDiff {
+		if s.lie == otherDiff || s.lie == superseded {
 			l.StateRoot = l.state.with(hash(carrierKey), encodeWrite(hiddenKey, "y"), 0).root()
 		}
 	case "wrong count":
@@ -104,37 +115,54 @@ func (s *signer) sign(parent *draft, weight int64, defect string) *draft {
 		l.Time = pick(s.rng, 1, l.Time+1e9)
 	}
 	body := hash(diff) + be(count, 4) + be(8, 4) + be(s.rng.Int64(), 8)
-	// A chunk root of zeros means not coded, and a wrong one decides nothing.
-	chunkRoot, chunks := pick(s.rng, zero, hash(body)), s.code(diff, body)
-	if chunks != nil {
-		chunkRoot = chunks.seal()
+	// A count of zero means no segments, and a false attempt or count decides nothing.
+	delivery := pick(s.rng, zero, hash(body), hash(body)[:8]+be(1+s.rng.Int64N(4), 2)+zero[:22])
+	attempt, segments := be(s.rng.Int64(), 8), s.code(diff, body[len(zero)+4:])
+	for i, segment := range segments {
+		segment.seal(s.keys[min(l.Height/rotation, 1)], s.genesis.network(), attempt+be(int64(i), 2)+be(parent.Height, 8)+parent.Hash+be(now(), 8))
+		delivery = attempt + be(int64(len(segments)), 2) + zero[:22]
 	}
 	l.Raw = "tessel/header\x02" + s.genesis.network() + be(l.Height, 8) + l.Parent + be(l.Time, 8) + be(l.Weight, 8) +
-		hash(body) + be(int64(len(body)), 4) + hash(diff) + be(int64(len(diff)), 4) + l.StateRoot + chunkRoot
+		hash(body) + be(int64(len(body)), 4) + hash(diff) + be(int64(len(diff)), 4) + l.StateRoot + delivery
 	l.Hash = hash(l.Raw)
 	l.Signature = blob(ed25519.Sign(s.keys[key], []byte(l.Hash)))
-	return &draft{l, l.Raw + l.Signature + body + diff, parent.valid && !s.withheld && defect != rootOfLie && !slices.Contains(defects, defect), chunks}
+	return &draft{l, l.Raw + l.Signature + body + diff, parent.valid && !s.withheld && defect != rootOfLie && !slices.Contains(defects, defect), segments}
 }
 
-// code cuts a padded block into chunks, which tell the signer's lie.
-func (s *signer) code(diff, body blob) *coding {
+// code cuts a padded block into segments, which tell the signer's lie.
+func (s *signer) code(diff, transactions blob) (segments []*segment) {
 	if s.padding == 0 {
 		return nil
 	}
-	if s.lie == otherDiff {
-		diff = blob(strings.Replace(string(diff), string(hiddenKey+"x"), string(hiddenKey+"y"), 1))
-	}
-	c := cut(diff, body)
+	other := encodeWrite(carrierKey, encodeWrite(hiddenKey, "y"))
 	switch s.lie {
+	case otherDiff:
+		diff = other + diff[len(other):]
+	case extraWrite:
+		diff = encodeWrite(hiddenKey, "x") + diff
+	case superseded:
+		segments = append(segments, cut(other, ""))
 	case hiddenWrite:
-		c.starts[0] = len(encodeWrite(carrierKey, "")) + 1
-	case wildStarts:
-		for range pick(s.rng, 1, 8, total) {
-			i := s.rng.IntN(total)
-			c.starts[i] = pick(s.rng, 0, 1, c.starts[i]+1, c.size, c.size+1, s.rng.IntN(c.size), 0xffff)
-		}
+		opening := len(encodeWrite(carrierKey, ""))
+		segments, diff = append(segments, cut(diff[:opening], "")), diff[opening:]
 	}
-	return c
+	aim := min(len(diff)/(2+s.rng.IntN(8)), 256<<10)
+	for len(diff) > aim {
+		end := 0
+		for end <= aim {
+			end += 6 + int(binary.BigEndian.Uint16([]byte(diff[end:][:2]))) + int(binary.BigEndian.Uint32([]byte(diff[end+2:][:4])))
+			if s.lie == wildCuts {
+				end = aim + 1
+			}
+		}
+		segments, diff = append(segments, cut(diff[:end], "")), diff[end:]
+	}
+	segments = append(segments, cut(diff, transactions))
+	if s.lie == badParity {
+		data := &pick(s.rng, segments...).data[total-1]
+		*data = be(int64((*data)[0]^1), 1) + (*data)[1:]
+	}
+	return segments
 }
 
 func (s *signer) certificate(r ref) blob {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -50,9 +51,9 @@ func (s *story) stepAmid(ctx context.Context) (string, error) {
 // inParts trickles most of a large block's chunks, and then does something else before the rest.
 func (s *story) inParts(ctx context.Context, peers []*peer) (string, error) {
 	rng, head := s.signer.rng, s.head.link
-	s.busy, s.padding, s.lie = pick(rng, 600, 3000), pick(rng, 200, 400), pick(rng, "", "", wildStarts, hiddenWrite, hiddenWrite, otherDiff)
+	s.busy, s.padding, s.lie = pick(rng, 600, 3000), pick(rng, 200, 400), pick(rng, "", "", wildCuts, hiddenWrite, hiddenWrite, otherDiff, extraWrite, badParity, superseded)
 	lie, defect := s.lie, pick(rng, "", "", "", "", "wrong root", "key twice", "wrong count")
-	if (lie == hiddenWrite || lie == otherDiff) && rng.IntN(2) == 0 {
+	if slices.Contains([]string{hiddenWrite, otherDiff, extraWrite, superseded}, lie) && rng.IntN(2) == 0 {
 		defect = rootOfLie
 	}
 	then := pick(rng, "the rest", "the rest", "the rest", "by hand", "nothing", "a sibling", "a reorg", "finality", "a crash")
@@ -61,24 +62,25 @@ func (s *story) inParts(ctx context.Context, peers []*peer) (string, error) {
 	d := s.grow(head, 2, defect)[0]
 	s.withheld, s.lie = false, ""
 
-	// The chunk that lies goes first, and in half of the blocks parity goes last.
-	order := rng.Perm(total)
-	if rng.IntN(2) == 0 {
-		slices.SortStableFunc(order, func(a, b int) int { return a/needed - b/needed })
-	}
-	order[slices.Index(order, 0)], order[0] = order[0], 0
-	told, first, gap := peers[rng.IntN(len(peers)):], 44+rng.IntN(needed-44), pick(rng, 0, time.Millisecond)
-	trickle := func(indexes []int) {
-		for _, index := range indexes {
+	order := chunksOf(rng, d)
+	told, first, gap := peers[rng.IntN(len(peers)):], len(order)-1-rng.IntN(1+len(order)/3), pick(rng, 0, time.Millisecond)
+	trickle := func(chunks []blob) {
+		for _, chunk := range chunks {
 			for _, p := range told {
-				p.chunk(d, index)
+				p.send(p.live, kindChunk, chunk)
 			}
 			sleep(ctx, gap)
 		}
 	}
+	announce := func() {
+		for _, p := range told {
+			p.announce(d)
+		}
+	}
 	sleep(ctx, 300*time.Millisecond) // a node does not begin early on a block that crowds the last
-	for _, p := range told {
-		p.announce(d)
+	// The header of a streamed block comes last.
+	if rng.IntN(2) == 0 {
+		announce()
 	}
 	trickle(order[:first])
 	sleep(ctx, pick(rng, 0, between(rng, 0, 0.03), between(rng, 0, 0.3)))
@@ -86,14 +88,34 @@ func (s *story) inParts(ctx context.Context, peers []*peer) (string, error) {
 		return what, err
 	}
 	if then != "by hand" {
-		trickle(order[first:needed])
+		trickle(order[first:])
+		announce()
 	}
-	// Otherwise the chunks alone must do.
-	if then != "the rest" || lie == otherDiff {
+	// The chunks alone must do, if they make the block. No segments make one that writes a key twice.
+	if then != "the rest" || defect == "key twice" || slices.Contains([]string{otherDiff, extraWrite, badParity}, lie) {
 		sleep(ctx, between(rng, 0, 0.05))
 		return what, s.submit([]*draft{d})
 	}
 	return what, nil
+}
+
+// chunksOf picks just enough chunks to rebuild each of a block's segments. They are
+// all data or a mixture with parity, and come segment by segment or in no order.
+func chunksOf(rng *rand.Rand, d *draft) (chunks []blob) {
+	dataOnly := rng.IntN(2) == 0
+	for _, s := range d.segments {
+		stripes := rng.Perm(total)
+		if dataOnly {
+			stripes = rng.Perm(needed)
+		}
+		for _, stripe := range stripes[:needed] {
+			chunks = append(chunks, s.chunk(stripe))
+		}
+	}
+	if rng.IntN(4) == 0 {
+		rng.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
+	}
+	return chunks
 }
 
 // interrupt is what happens while a child of the head, heavier by 2, is incomplete.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
@@ -30,8 +29,8 @@ func TestASealedBlockExtendsItsParent(t *testing.T) {
 	if err := network.Genesis.VerifyHeader(block.Header); err != nil {
 		t.Error(err)
 	}
-	if block.Header.ChunkRoot != coding.Encode(d.Body, d.Diff).Root() {
-		t.Error("the header does not commit to the block's chunks")
+	if h := block.Header; int(h.Segments) != len(block.Segments) || h.Attempt != block.Segments[0].Attempt {
+		t.Error("the header does not name the block's segments")
 	}
 	if h := block.Header; h.Height != 1 || h.Weight != 3 || h.TimeMs != 42 || h.Parent != d.Parent.Hash() {
 		t.Errorf("sealed %+v", h.Fields)

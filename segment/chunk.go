@@ -15,15 +15,12 @@ const (
 	// Chunks is how many chunks every segment has. Chunk i of successive segments
 	// forms stripe i, so a route that suited one segment serves the next.
 	Chunks = 1 << depth
-	// MaxNeeded is how many different chunks rebuild a large segment.
-	MaxNeeded = Chunks / 2
+	// Needed is how many different chunks rebuild a segment.
+	Needed = Chunks / 2
 	// MaxChunkBytes bounds what Chunk.Encode returns.
-	MaxChunkBytes = chunkOverheadBytes + (maxPackedBytes+MaxNeeded-1)/MaxNeeded
+	MaxChunkBytes = chunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
 
 	depth = 6
-	// A small segment needs fewer chunks, so that each still has about usualDataBytes.
-	// With its manifest and proof, that fills two packets.
-	usualDataBytes = 2500
 	// nodeBytes is how much of each hash below the root is kept. Forging a chunk
 	// takes a second preimage. A collision could only help the sequencer to sign an
 	// inconsistent segment, which it can do anyway.
@@ -32,10 +29,7 @@ const (
 	chunkOverheadBytes = manifestBytes + 1 + proofBytes
 )
 
-// Needed is how many different chunks rebuild the segment.
-func (m *Manifest) Needed() int { return min(MaxNeeded, (m.Bytes()+usualDataBytes-1)/usualDataBytes) }
-
-func (m *Manifest) dataBytes() int { return (m.Bytes() + m.Needed() - 1) / m.Needed() }
+func (m *Manifest) dataBytes() int { return (m.Bytes() + Needed - 1) / Needed }
 
 // ChunkBytes is the length of each chunk's encoding.
 func (m *Manifest) ChunkBytes() int { return chunkOverheadBytes + m.dataBytes() }
@@ -87,16 +81,11 @@ func DecodeChunk(b []byte) (*Chunk, error) {
 	return c, nil
 }
 
-// codes holds a systematic Cauchy Reed-Solomon code for each number of needed chunks.
-var codes = func() (codes [MaxNeeded + 1]func() reedsolomon.Encoder) {
-	for needed := range codes {
-		codes[needed] = sync.OnceValue(func() reedsolomon.Encoder {
-			return must(reedsolomon.New(needed, Chunks-needed,
-				reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1)))
-		})
-	}
-	return codes
-}()
+// code is a systematic Cauchy Reed-Solomon code over GF(2^8).
+var code = sync.OnceValue(func() reedsolomon.Encoder {
+	return must(reedsolomon.New(Needed, Chunks-Needed,
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1)))
+})
 
 // newShards returns one buffer, and the place in it of each chunk's data.
 func newShards(m *Manifest) (buffer []byte, shards [][]byte) {
@@ -113,7 +102,7 @@ func newShards(m *Manifest) (buffer []byte, shards [][]byte) {
 func encode(m *Manifest, packed []byte) *Segment {
 	buffer, shards := newShards(m)
 	copy(buffer, packed)
-	if err := codes[m.Needed()]().Encode(shards); err != nil {
+	if err := code().Encode(shards); err != nil {
 		panic(err) // only for shards of unequal size
 	}
 	s := &Segment{Manifest: m, packed: buffer[:len(packed)]}
@@ -132,8 +121,8 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 			whole = c.whole
 		}
 	}
-	if count < m.Needed() {
-		return nil, fmt.Errorf("%d chunks are too few to rebuild a segment that needs %d", count, m.Needed())
+	if count < Needed {
+		return nil, fmt.Errorf("%d chunks are too few to rebuild a segment that needs %d", count, Needed)
 	}
 	if whole != nil {
 		return whole, nil // the chunks never left this process, as in a simulation
@@ -146,7 +135,7 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 			copy(shards[i], c.data)
 		}
 	}
-	if err := codes[m.Needed()]().Reconstruct(shards); err != nil {
+	if err := code().Reconstruct(shards); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
 	s := &Segment{Manifest: m, packed: buffer[:m.Bytes()]}

@@ -42,10 +42,10 @@ func received(s *Segment, stripes []int) (*Manifest, *[Chunks]*Chunk) {
 }
 
 func TestAnyNeededChunksRebuildEveryChunk(t *testing.T) {
-	for _, size := range []int{0, 1, 2495, 2496, 30_000, 80_001, MaxContentBytes} {
+	for _, size := range []int{0, 1, 27, 28, 30_000, 80_001, MaxContentBytes} {
 		content := Content{noise(size / 3), noise(size - size/3)}
 		s := sign(0, content)
-		stripes := rand.New(rand.NewPCG(uint64(size), 0)).Perm(Chunks)[:s.Needed()]
+		stripes := rand.New(rand.NewPCG(uint64(size), 0)).Perm(Chunks)[:Needed]
 		m, held := received(s, stripes)
 		if err := m.Verify(genesis); err != nil {
 			t.Fatal(err)
@@ -93,7 +93,7 @@ func TestChunksThatAreNoCodewordAreInconsistent(t *testing.T) {
 	}
 	shards[Chunks-1][0] ^= 1
 	s.root = s.commit(shards, new([Chunks]*Chunk))
-	if _, err := Rebuild(received(s, []int{0, 1, 2, 3, 4})); !errors.Is(err, ErrInconsistent) {
+	if _, err := Rebuild(received(s, rand.Perm(Chunks - 1)[:Needed])); !errors.Is(err, ErrInconsistent) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -180,7 +180,7 @@ func BenchmarkFullBlock(b *testing.B) {
 	b.Run("rebuild", func(b *testing.B) {
 		var held []*[Chunks]*Chunk
 		for _, s := range segments {
-			_, chunks := received(s, rand.Perm(Chunks)[:s.Needed()])
+			_, chunks := received(s, rand.Perm(Chunks)[:Needed])
 			held = append(held, chunks)
 		}
 		for b.Loop() {

@@ -13,8 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
-
-	"github.com/tessel-network/tessel/coding"
 )
 
 const schemaPath = "../docs/protocol/tessel.proto"
@@ -73,6 +71,8 @@ func valueFor(f protoreflect.FieldDescriptor) protoreflect.Value {
 		return protoreflect.ValueOfUint32(uint32(f.Number()))
 	case protoreflect.Uint64Kind:
 		return protoreflect.ValueOfUint64(1<<63 + uint64(f.Number()))
+	case protoreflect.Sint64Kind:
+		return protoreflect.ValueOfInt64(-int64(f.Number()))
 	case protoreflect.MessageKind:
 		return protoreflect.ValueOfMessage(filled(f.Message()))
 	}
@@ -86,10 +86,12 @@ func bytesLike(comment string) []byte {
 	switch {
 	case strings.HasPrefix(comment, "signed header"):
 		return v.block.Header.Encode()
+	case strings.HasPrefix(comment, "encoded chunk"):
+		return v.segments[0].Chunk(5).Encode()
 	case strings.HasPrefix(comment, "certificate"):
 		return v.certificate.Encode()
 	}
-	for prefix, n := range map[string]int{"hash": 32, "endpoint": 6, "address": 38, "set": 16, "chunk proof": coding.ProofBytes} {
+	for prefix, n := range map[string]int{"hash": 32, "endpoint": 6, "address": 38} {
 		if strings.HasPrefix(comment, prefix) {
 			size = n
 		}

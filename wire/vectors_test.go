@@ -10,19 +10,20 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/segment"
 )
 
 const vectorsPath = "../docs/protocol/vectors.json"
 
 var update = flag.Bool("update", false, "rewrite "+vectorsPath)
 
-// vectorChain is a genesis, one block and its certificate.
+// vectorChain is a genesis, one block with its segments, and its certificate.
 type vectorChain struct {
 	sequencer, finality ed25519.PrivateKey
 	genesis             *chain.Genesis
 	block               *chain.Block
+	segments            []*segment.Segment
 	certificate         *chain.Certificate
 }
 
@@ -45,18 +46,43 @@ func newVectorChain() (v vectorChain) {
 		Network: v.genesis.Network(), Height: 1, Parent: v.genesis.Block().Header.Hash(), TimeMs: 1_700_000_002_000, Weight: 1,
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
 		StateRoot: proof.Root(map[string][]byte{"key0": []byte("value0"), "key1": []byte("value1")}),
-		ChunkRoot: coding.Encode(body, diff).Root(),
+		Attempt:   9, Segments: 2,
 	}
 	v.block = &chain.Block{Header: fields.Sign(v.sequencer), Body: body, Diff: diff}
 	v.certificate = chain.SignCertificate(v.genesis.Network(), v.block.Header.Ref(), v.finality)
+	whole := segment.ContentOf(body, diff)
+	replaced := chain.Write{Key: []byte("key1"), Value: []byte("old")}.Append(nil)
+	v.addSegment(segment.ID{Attempt: 9}, segment.Content{Writes: replaced, Transactions: whole.Transactions[:6]})
+	v.addSegment(segment.ID{Attempt: 9, Index: 1}, segment.Content{Writes: whole.Writes, Transactions: whole.Transactions[6:]})
 	return v
+}
+
+func (v *vectorChain) addSegment(id segment.ID, content segment.Content) {
+	fields := segment.Fields{ID: id, Parent: v.genesis.Block().Header.Ref(), TimeMs: 1_700_000_001_000}
+	s, err := segment.Sign(v.genesis.Network(), v.sequencer, fields, content)
+	if err != nil {
+		panic(err)
+	}
+	v.segments = append(v.segments, s)
+}
+
+// describeSegments gives a data chunk and a parity chunk of each segment, whose proofs pin all the rest.
+func describeSegments(segments []*segment.Segment) (described []map[string]any) {
+	for _, s := range segments {
+		described = append(described, map[string]any{
+			"attempt": s.Attempt, "index": s.Index, "time": s.TimeMs,
+			"writes": chain.Bytes(s.Writes), "transactions": chain.Bytes(s.Transactions),
+			"chunks": map[int]chain.Bytes{1: s.Chunk(1).Encode(), 45: s.Chunk(45).Encode()},
+		})
+	}
+	return described
 }
 
 func describe(b *chain.Block) map[string]any {
 	h := b.Header
 	return map[string]any{
 		"raw": chain.Bytes(h.Raw()), "hash": h.Hash(), "signature": chain.Bytes(h.Signature()), "stateRoot": h.StateRoot,
-		"chunkRoot": h.ChunkRoot, "body": chain.Bytes(b.Body.Bytes()), "diff": chain.Bytes(b.Diff.Bytes()),
+		"attempt": h.Attempt, "segments": h.Segments, "body": chain.Bytes(b.Body.Bytes()), "diff": chain.Bytes(b.Diff.Bytes()),
 	}
 }
 
@@ -72,10 +98,13 @@ func TestThePublishedVectorsHold(t *testing.T) {
 		"genesis":       v.genesis,
 		"block0":        describe(v.genesis.Block()),
 		"block1":        describe(b),
+		"segments":      describeSegments(v.segments),
 		"certificate":   chain.Bytes(v.certificate.Encode()),
 		"frames": map[string]chain.Bytes{
 			"hello":       frame(&Hello{Network: network, Nonce: 300}),
 			"announce":    frame(&Announce{Header: b.Header}),
+			"chunk":       frame(&Chunk{Chunk: v.segments[0].Chunk(1)}),
+			"pull":        frame(&Pull{Segment: v.segments[1].ID, Stripes: segment.Only(1) | segment.Only(45), Count: 1}),
 			"getPayloads": frame(&GetPayloads{ID: 1, Wants: []Want{{Block: b.Header.Ref(), Body: true, Diff: true}}}),
 			"payloads":    frame(&Payloads{ID: 1, Bodies: []*chain.Body{b.Body}, Diffs: []*chain.Diff{b.Diff}}),
 		},

@@ -10,11 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // codingCommand times the steps of a block's way that a node does not report.
@@ -46,18 +47,54 @@ func (c *codingCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		var chunks *coding.Encoding
-		var decodeErr error
+		var encodeErr, decodeErr error
 		timed(&handing, func() { err = b.SubmitTo(context.Background(), rpc) })
-		timed(&encoding, func() { chunks = coding.Encode(b.Body, b.Diff) })
-		for _, i := range rand.Perm(coding.Total)[coding.Needed:] {
-			chunks[i] = nil
-		}
-		timed(&decoding, func() { _, decodeErr = coding.Decode(b.Header, chunks) })
-		if err := errors.Join(err, decodeErr); err != nil {
+		timed(&encoding, func() {
+			for _, s := range b.Segments {
+				_, err := segment.Decode(s.Encode()) // which works out its chunks, as the sequencer's node does
+				encodeErr = errors.Join(encodeErr, err)
+			}
+		})
+		received := receive(b.Segments)
+		timed(&decoding, func() { decodeErr = rebuild(b.Header, received) })
+		if err := errors.Join(err, encodeErr, decodeErr); err != nil {
 			return err
 		}
 	}
 	fmt.Printf("coding hand_over=%s encode=%s decode=%s\n", quantiles(handing), quantiles(encoding), quantiles(decoding))
 	return nil
+}
+
+// receive picks at random just enough encoded chunks of each segment.
+func receive(segments []*segment.Segment) [][][]byte {
+	received := make([][][]byte, len(segments))
+	for i, s := range segments {
+		for _, stripe := range rand.Perm(segment.Chunks)[:segment.Needed] {
+			received[i] = append(received[i], s.Chunk(stripe).Encode())
+		}
+	}
+	return received
+}
+
+// rebuild checks the chunks' proofs, and makes the block of them.
+func rebuild(h *chain.Header, received [][][]byte) error {
+	var segments []*segment.Segment
+	for _, chunks := range received {
+		var held [segment.Chunks]*segment.Chunk
+		var manifest *segment.Manifest
+		for _, encoded := range chunks {
+			c, err := segment.DecodeChunk(encoded)
+			if err != nil {
+				return err
+			}
+			held[c.Stripe()], manifest = c, c.Manifest
+		}
+		s, err := segment.Rebuild(manifest, &held)
+		if err != nil {
+			return err
+		}
+		segments = append(segments, s)
+	}
+	_, err := segment.Assemble(h, segments)
+	return err
 }

@@ -10,13 +10,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/p2p"
@@ -31,20 +29,14 @@ const interval = 2 * time.Second
 var loopback = netip.MustParsePrefix("127.0.0.0/8")
 
 // neighbours are the rest of the network, in this process. They run the node's
-// policies and transport, but share a model of the disk and do no coding, so
-// that dozens of them fit on a machine.
+// policies and transport, but share a model of the disk, so that dozens of them fit
+// on a machine.
 type neighbours struct {
 	plan
 	links   *links
 	shared  *model.Chain
 	headers []*chain.Header
 	nodes   []*node.Node // the first is the sequencer's
-	signed  sync.Map     // of *signedBlock, by hash
-}
-
-type signedBlock struct {
-	block  *chain.Block
-	chunks *coding.Encoding
 }
 
 // startNeighbours carries on the chain in a data directory that is not in use.
@@ -78,7 +70,6 @@ func startNeighbours(dir string, count int) (*neighbours, error) {
 				},
 				Policies: func(cfg *core.Config, _ *p2p.Network) {
 					cfg.Store, cfg.State = n.shared.NewDisk(start)
-					cfg.Propagation = core.Relay(n)
 				},
 			},
 		})
@@ -129,21 +120,6 @@ func (e inTurn) Do(job machine.Job, done func()) {
 	})
 }
 
-// Encode implements relay.Codec.
-func (n *neighbours) Encode(b *chain.Block, _ *coding.Encoding) *coding.Encoding {
-	return n.find(b.Header).chunks
-}
-
-// Decode implements relay.Codec.
-func (n *neighbours) Decode(h *chain.Header, _ *coding.Encoding) (*chain.Block, error) {
-	return n.find(h).block, nil
-}
-
-func (n *neighbours) find(h *chain.Header) *signedBlock {
-	b, _ := n.signed.Load(h.Hash())
-	return b.(*signedBlock)
-}
-
 // publish signs the next block at a time, and returns once the network has
 // finished with it.
 func (n *neighbours) publish(at time.Time) error {
@@ -157,7 +133,6 @@ func (n *neighbours) publish(at time.Time) error {
 		return err
 	}
 	n.shared.Add(b.Block)
-	n.signed.Store(b.Header.Hash(), &signedBlock{b.Block, coding.Encode(b.Body, b.Diff)})
 	n.Roots, n.headers = n.Roots[1:], append(n.headers, b.Header)
 	time.Sleep(time.Until(at))
 	ctx := context.Background()

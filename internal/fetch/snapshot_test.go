@@ -44,7 +44,7 @@ func (w *world) importer() (*node, *importer) {
 	n := w.holder(nil)
 	l := &importer{n.stages, []proof.Prefix{{}}}
 	n.host.Call(func() {
-		n.fetcher = fetch.New(n, l, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis})
+		n.fetcher = fetch.New(n, l, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis, Relay: n})
 	})
 	return n, l
 }

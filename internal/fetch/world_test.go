@@ -102,6 +102,7 @@ type node struct {
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper   func(m wire.Message, send func(wire.Message))
 	relaying bool
+	pruned   bool       // the fetcher has told the relay not to follow the tip
 	replayed chain.Hash // a block that the relay is receiving in any case
 
 	checked       int // signatures
@@ -124,7 +125,7 @@ func (w *world) add(start model.Start) *node {
 func (w *world) holder(head *chain.Header) *node { return w.add(model.Start{Head: head, History: 1e6}) }
 
 func (n *node) boot() {
-	n.peers = nil
+	n.peers, n.pruned = nil, false
 	n.state.PowerCut()
 	n.host.Start(func(env machine.Env) machine.Machine {
 		var err error
@@ -134,13 +135,18 @@ func (n *node) boot() {
 		if err != nil {
 			panic(err)
 		}
-		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relaying: func(h chain.Hash) bool { return n.relaying || h == n.replayed }})
+		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n})
 		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n
 	})
 	n.w.run(time.Millisecond)
 }
+
+// Follow and Deliver make the node its own fetch.Relay.
+func (n *node) Follow(on bool) { n.pruned = !on }
+
+func (n *node) Deliver(h *chain.Header) bool { return n.relaying || h.Hash() == n.replayed }
 
 func (n *node) dial(others ...*node) {
 	for _, other := range others {

@@ -10,8 +10,8 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -48,7 +48,7 @@ type host struct {
 	t        testing.TB
 	peers    map[wire.PeerID]*machine.Peer
 	notes    []*note
-	chunks   []*coding.Chunk
+	chunks   []*segment.Chunk
 	garbled  []error
 	left     int
 	dropped  string                     // why the last to leave was

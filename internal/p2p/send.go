@@ -16,9 +16,9 @@ import (
 )
 
 var laneProtocols = [wire.Lanes]string{
-	wire.Control: "/tessel/control/1",
-	wire.Live:    "/tessel/live/1",
-	wire.Bulk:    "/tessel/bulk/1",
+	wire.Control: "/tessel/control/2",
+	wire.Live:    "/tessel/live/2",
+	wire.Bulk:    "/tessel/bulk/2",
 }
 
 // batchBytes is how much a writer takes before it stops adding messages. Small

@@ -1,257 +1,247 @@
-package relay
+package relay_test
 
 import (
-	"bytes"
-	"fmt"
-	"log/slog"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
-	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/refchain"
-	"github.com/tessel-network/tessel/lab/scenario"
-	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// mesh is a fully connected network of bare relays in virtual time. Nothing
-// fetches by hash, so what arrives was relayed. Node 0 is the source.
-type mesh struct {
-	*testing.T
-	net     *simnet.Network
-	keys    refchain.Network
-	nodes   []*node
-	height  uint64
-	diff    *chain.Diff  // of every block
-	last    *chain.Block // published
-	encoded map[chain.Hash]*coding.Encoding
-	blocks  map[chain.Hash]*chain.Block
+// inTime is how long a block takes that needs no repair, from parents that are ready then.
+func inTime(ready time.Duration) time.Duration { return ready + 2*flight }
+
+func TestANodeTakesEachStripeFromOneParentAndPrefersTheEarly(t *testing.T) {
+	n := newWorld(t).newNode()
+	early, late := n.suppliers(8, 20*ms), n.suppliers(8, 300*ms)
+	all := slices.Concat(early, late)
+	n.settle(all...)
+	var stripes segment.Set
+	var shares float64
+	for _, p := range all {
+		stripes |= p.granted
+		shares += p.share
+	}
+	if stripes.Len() != stripesOf(all...) || stripes.Len() <= segment.Needed || stripesOf(late...) > 2 {
+		t.Errorf("it takes %d stripes, %d of them different and %d from late parents", stripesOf(all...), stripes.Len(), stripesOf(late...))
+	}
+	if shares < 0.9 || shares > 1.2 {
+		t.Errorf("its parents are allotted %.2f of the downlink", shares)
+	}
 }
 
-// node is a relay with the least that it needs around it.
-type node struct {
-	machine.Env
-	mesh  *mesh
-	host  *simnet.Host
-	relay *Relay
-
-	got      map[chain.Hash]time.Time
-	foreseen []chain.Excerpt // of blocks that it did not have yet
-	sated    bool            // its ledger wants nothing
-	score    float64         // of every peer
-	banned   map[wire.PeerID]bool
-	failures map[wire.PeerID]int
-	// tamper rewrites what the node sends; nil drops it.
-	tamper func(to *machine.Peer, m wire.Message) wire.Message
-	// intercept sees what the node receives, and reports whether to keep it from the relay.
-	intercept func(from *machine.Peer, m wire.Message) bool
-	headers   map[chain.Hash]bool // in its ledger
-	best      *chain.Header
+func TestOneNeighbourIsEnoughToSubscribeTo(t *testing.T) {
+	n := newWorld(t).newNode()
+	only := n.suppliers(1, 20*ms)
+	n.settle(only...)
+	if took := n.serve(large, only...); took > inTime(20*ms) {
+		t.Errorf("a block took %v", took)
+	}
 }
 
-func newMesh(t *testing.T, groups string) *mesh {
-	s, err := scenario.Parse(fmt.Appendf(nil, "nodes: [%s]", groups))
-	if err != nil {
-		t.Fatal(err)
+func TestTheStripesOfAParentThatLeavesAreReplacedBeforeTheNextBlock(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(8, 20*ms)
+	n.settle(all...)
+	for _, p := range all[:4] {
+		n.drop(p.end)
 	}
-	m := &mesh{
-		T: t, net: simnet.New(s.Plan(1), simnet.Options{Workers: 1}), keys: refchain.NewNetwork(1), diff: chain.DiffOf(nil),
-		encoded: map[chain.Hash]*coding.Encoding{}, blocks: map[chain.Hash]*chain.Block{},
+	n.w.run(interval / 2)
+	if took := n.serve(large, all[4:]...); took > inTime(20*ms) {
+		t.Errorf("the next block took %v", took)
 	}
-	for i, host := range m.net.Hosts {
-		n := &node{mesh: m, host: host, got: map[chain.Hash]time.Time{}, banned: map[wire.PeerID]bool{}, failures: map[wire.PeerID]int{}}
-		n.headers, n.best = map[chain.Hash]bool{}, new(chain.Header)
-		m.nodes = append(m.nodes, n)
-		host.Start(func(env machine.Env) machine.Machine {
-			n.Env = env
-			config := Config{Genesis: m.keys.Genesis, Announced: func(*machine.Peer, *chain.Header) {}, Codec: m}
-			n.relay = New(n, n, n, slog.New(slog.DiscardHandler), config)
-			return n
-		})
-		host.Call(func() {
-			for j, other := range m.net.Hosts {
-				if i != j && (i < j) == ((i+j)%2 == 0) {
-					n.Dial(other.Address(), func(*machine.Peer, error) {})
+}
+
+func TestFalseOffersWinTooFewStripesToDelayABlock(t *testing.T) {
+	n := newWorld(t).newNode()
+	honest := n.suppliers(8, 100*ms)
+	n.settle(honest...)
+	liars := n.suppliers(30, 0)
+	for _, p := range liars {
+		p.passes = nothing
+	}
+	for i := range 15 {
+		if took := n.serve(large, slices.Concat(liars, honest)...); took > inTime(100*ms) {
+			t.Fatalf("block %d took %v, and the liars hold %d stripes", i, took, stripesOf(liars...))
+		}
+	}
+	if !slices.ContainsFunc(liars, func(p *puppet) bool { return p.record.Streak() > 0 }) {
+		t.Error("no liar has lost any score")
+	}
+}
+
+// betrayal has a node rely on eight early parents, which then do their worst before
+// each of 30 blocks. It returns how long the slowest block took, and for how many of the
+// last 15 the node still depended on chunks that the traitors withheld.
+func betrayal(t *testing.T, worst func(traitor *puppet)) (slowest time.Duration, exposed int) {
+	const spareStripes = 4
+	n := newWorld(t).newNode()
+	traitors := n.suppliers(8, 10*ms)
+	all := slices.Concat(traitors, n.suppliers(8, 60*ms))
+	n.settle(all...)
+	if stripesOf(traitors...) < segment.Needed {
+		t.Fatalf("the early parents have only %d stripes", stripesOf(traitors...))
+	}
+	for i := range 30 {
+		held, passed := stripesOf(traitors...), 0
+		for _, p := range traitors {
+			worst(p)
+			passes := p.passes
+			p.passes = func(c *segment.Chunk) bool {
+				if passes != nil && !passes(c) {
+					return false
 				}
+				passed++
+				return true
+			}
+		}
+		slowest = max(slowest, n.serve(large, all...))
+		if i >= 15 && held-passed > spareStripes {
+			exposed++
+		}
+	}
+	return slowest, exposed
+}
+
+func TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks(t *testing.T) {
+	for name, worst := range map[string]func(*puppet){
+		"by silence": func(p *puppet) { p.passes = nothing },
+		"by sending one chunk of many": func(p *puppet) {
+			sent := 0
+			p.passes = func(*segment.Chunk) bool { sent++; return sent == 1 }
+		},
+		"by withholding the same stripes": func(p *puppet) {
+			p.passes = func(c *segment.Chunk) bool { return c.Stripe() >= 48 }
+		},
+		"by revoking as each block begins": func(p *puppet) { p.grant(0) },
+		"by offering to be late as each block begins": func(p *puppet) {
+			p.offerAll(4 * time.Second)
+			p.n.w.after(interval*3/4, func() { p.offerAll(10 * ms) })
+			p.passes = nothing
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if slowest, exposed := betrayal(t, worst); slowest > time.Second || exposed > 3 {
+				t.Errorf("the slowest block took %v, and %d of the last 15 still depended on the traitors", slowest, exposed)
 			}
 		})
 	}
-	m.run(2 * time.Second)
-	return m
 }
 
-func (m *mesh) run(d time.Duration) { m.net.RunUntil(m.net.Now() + d) }
-
-// sign makes the next block. Change may alter its chunks and its header.
-func (m *mesh) sign(size int, change func(*chain.Fields, *[coding.Total][]byte)) *chain.Block {
-	m.height++
-	size -= len(m.diff.Bytes())
-	b := &chain.Block{Body: chain.BodyOf(bytes.Repeat([]byte{byte(1 + len(m.encoded))}, size)), Diff: m.diff}
-	honest := coding.Encode(b.Body, b.Diff)
-	fields := chain.Fields{
-		Network: m.keys.Genesis.Network(), Height: m.height, Weight: m.height, TimeMs: uint64(simnet.Epoch.Add(m.net.Now()).UnixMilli()),
-		BodyHash: b.Body.Hash(), BodyLen: uint32(size), DiffHash: b.Diff.Hash(), DiffLen: uint32(len(b.Diff.Bytes())),
-		ChunkRoot: honest.Root(),
-	}
-	signed := honest
-	if change != nil {
-		var shards [coding.Total][]byte
-		for i, c := range honest {
-			shards[i] = c.Data()
+func TestParentsAreJudgedOnABlockThatHadToBeFetched(t *testing.T) {
+	n := newWorld(t).newNode()
+	traitors := n.suppliers(8, 10*ms)
+	// The others push what they have granted, but have no room for pulls.
+	all := slices.Concat(traitors, n.suppliers(8, 60*ms))
+	n.settle(all...)
+	for range 10 {
+		b := n.w.sign(large)
+		traitors[0].announce(b)
+		for _, p := range all[len(traitors):] {
+			p.ignoresPulls = true
+			p.relay(b)
 		}
-		change(&fields, &shards)
-		signed = coding.Commit(&shards)
-		fields.ChunkRoot = signed.Root()
+		n.w.run(2 * interval)
+		n.save(b.Header)
 	}
-	b.Header = fields.Sign(m.keys.SequencerKey)
-	m.encoded[b.Header.Hash()] = signed
-	if signed.Root() == honest.Root() {
-		m.blocks[b.Header.Hash()] = b
+	if held := stripesOf(traitors...); held > 4 {
+		t.Errorf("parents that sent nothing of ten blocks still have %d stripes", held)
 	}
-	return b
 }
 
-// Encode gives the signed chunks only to the source, which has the very block
-// that was signed, unless they are the true ones anyway.
-func (m *mesh) Encode(b *chain.Block, _ *coding.Encoding) *coding.Encoding {
-	if _, consistent := m.blocks[b.Header.Hash()]; consistent || b == m.last {
-		return m.encoded[b.Header.Hash()]
+func TestAParentThatOffersTheWorstOfEverythingBreaksNothing(t *testing.T) {
+	n := newWorld(t).newNode()
+	p := n.suppliers(1, 20*ms)[0]
+	n.settle(p)
+	p.offerAll(math.MaxInt64)
+	p.offer.Load, p.offer.UploadKbps = math.MaxUint16, 0
+	n.w.run(2 * interval)
+	if took := n.serve(large, p); took >= interval {
+		t.Error("the next block did not come")
 	}
-	return coding.Encode(b.Body, b.Diff)
 }
 
-// Decode skips the arithmetic for honest blocks.
-func (m *mesh) Decode(h *chain.Header, chunks *coding.Encoding) (*chain.Block, error) {
-	if b := m.blocks[h.Hash()]; b != nil {
-		return b, nil
+func TestANodeDoesNotRepeatAnOfferThatIsTooGoodToBeTrue(t *testing.T) {
+	n := newWorld(t).newNode()
+	all, child := n.suppliers(8, 20*ms), n.stranger()
+	n.settle(all...)
+	all[0].offerAll(-time.Hour)
+	for range 10 {
+		n.serve(large, all...)
 	}
-	return coding.Decode(h, chunks)
-}
-
-// publish hands blocks to the source, lets one interval pass, and returns the
-// longest that any of the watched nodes took, or an hour if one missed a block.
-func (m *mesh) publish(watched []*node, blocks ...*chain.Block) (slowest time.Duration) {
-	start, source := simnet.Epoch.Add(m.net.Now()), m.nodes[0]
-	for _, b := range blocks {
-		m.last = b
-		source.host.Call(func() { source.relay.Publish(b) })
-	}
-	m.run(2*time.Second + time.Duration(len(blocks)-1)*400*time.Millisecond)
-	for _, n := range watched {
-		for _, b := range blocks {
-			at, ok := n.got[b.Header.Hash()]
-			if !ok {
-				return time.Hour
-			}
-			slowest = max(slowest, at.Sub(start))
+	for _, offer := range heardOf[*wire.Offer](child) {
+		if offer.BaseMs < -1000 {
+			t.Fatalf("it offers chunks %d ms before they are published", -offer.BaseMs)
 		}
 	}
-	return slowest
 }
 
-// follow publishes full blocks that must all reach the watched nodes.
-func (m *mesh) follow(watched []*node, count int) (last time.Duration) {
-	m.Helper()
-	for range count {
-		if last = m.publish(watched, m.sign(chain.MaxPayloadBytes, nil)); last > 2*time.Second {
-			m.Fatalf("block %d did not reach every node", m.height)
+func TestAParentWhoseClockIsWrongIsJudgedLikeAnyOther(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		n := newWorld(t).newNode()
+		early, late := n.suppliers(8, 20*ms), n.suppliers(8, 300*ms)
+		for _, p := range slices.Concat(early[:4], late[:4]) {
+			p.skew = skew
+		}
+		n.settle(slices.Concat(early, late)...)
+		if stripesOf(early[:4]...) < 8 || stripesOf(late...) > 2 {
+			t.Errorf("with clocks off by %v, early parents have %d stripes and late ones %d", skew, stripesOf(early[:4]...), stripesOf(late...))
 		}
 	}
-	return last
 }
 
-func (m *mesh) bans(among []*node) (banned map[wire.PeerID]bool) {
-	banned = map[wire.PeerID]bool{}
-	for _, n := range among {
-		for id := range n.banned {
-			banned[id] = true
-		}
-	}
-	return banned
-}
-
-func total(nodes []*node, count func(*node) int) (sum int) {
-	for _, n := range nodes {
-		sum += count(n)
-	}
-	return sum
-}
-
-// stripesFrom counts the subscriptions that some nodes have with others.
-func stripesFrom(parents, children []*node) int {
-	return total(children, func(child *node) int {
-		return total(parents, func(parent *node) (stripes int) {
-			for l := range child.relay.neighbours {
-				if l.peer.ID == parent.host.Address().ID {
-					stripes += l.parent.stripes.Len()
-				}
-			}
-			return stripes
-		})
-	})
-}
-
-func (n *node) Send(p *machine.Peer, m wire.Message) {
-	if n.tamper != nil {
-		m = n.tamper(p, m)
-	}
-	if m != nil {
-		n.Env.Send(p, m)
+func TestAGrantThatWasOvertakenIsIgnored(t *testing.T) {
+	n := newWorld(t).newNode()
+	p := n.suppliers(1, 20*ms)[0]
+	n.settle(p)
+	before := n.Status().Subscribed
+	p.say(&wire.Grant{Serial: 1, Subscribe: 1})
+	n.w.run(flight)
+	if now := n.Status().Subscribed; now != before {
+		t.Errorf("of %d stripes, %d are left", before, now)
 	}
 }
 
-func (n *node) Connected(p *machine.Peer) {
-	for _, other := range n.mesh.net.Hosts {
-		if other.Address().ID == p.ID {
-			p.RTT = scenario.Reference().Network.RTT(n.host.Node.Region, other.Node.Region)
-		}
-	}
-	n.relay.Joined(p)
-}
-
-func (n *node) Received(p *machine.Peer, m wire.Message) {
-	if n.intercept == nil || !n.intercept(p, m) {
-		n.relay.Received(p, m)
+func TestAnOfferThatWasOvertakenIsIgnored(t *testing.T) {
+	n := newWorld(t).newNode()
+	p := n.chosen()
+	p.serial = 5
+	p.offerAll(20 * ms)
+	p.say(&wire.Offer{Serial: 1})
+	n.w.run(time.Second / 2)
+	if p.granted == 0 {
+		t.Error("the node goes by an older offer, which had nothing to spare")
 	}
 }
 
-func (n *node) Garbled(*machine.Peer, error) {}
-func (n *node) Disconnected(p *machine.Peer) { n.relay.Left(p) }
+func TestANodeThatStopsFollowingPrunesItsParentsAndOffersNothingUntilItResumes(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(8, 20*ms)
+	n.settle(all...)
 
-func (n *node) Served(*machine.Peer, int)        {}
-func (n *node) Score(*machine.Peer) float64      { return n.score }
-func (n *node) Failed(p *machine.Peer, _ string) { n.failures[p.ID]++ }
-
-func (n *node) Lied(p *machine.Peer, _ string) {
-	n.banned[p.ID] = true
-	n.Close(p)
-}
-
-func (n *node) OfferHeaders(headers ...*chain.Header) int {
-	before := len(n.headers)
-	for _, h := range headers {
-		n.headers[h.Hash()] = true
+	n.Follow(false)
+	n.w.run(time.Second)
+	forget(all[1:]...)
+	offers := heardOf[*wire.Offer](all[0])
+	if last := offers[len(offers)-1]; stripesOf(all...) > 0 || last.Following || slices.Min(last.Ready[:]) != wire.Never {
+		t.Errorf("it has %d stripes, and offers %+v", stripesOf(all...), last)
 	}
-	return len(n.headers) - before
-}
-
-func (n *node) Best() *chain.Header      { return n.best }
-func (n *node) Finalized() *chain.Header { return new(chain.Header) }
-
-func (n *node) OfferBlock(b *chain.Block) (int, error) {
-	n.got[b.Header.Hash()] = n.Now()
-	return 0, nil
-}
-
-func (n *node) Foresee(h *chain.Header, parts []chain.Excerpt) {
-	if _, has := n.got[h.Hash()]; !has {
-		n.foreseen = append(n.foreseen, parts...)
+	b := n.w.sign(large)
+	all[0].relay(b)
+	n.w.run(5 * flight)
+	if n.Deliver(b.Header) || n.best != b.Header {
+		t.Errorf("it claims a new block (%v), or has not taken its header", n.Deliver(b.Header))
 	}
-}
+	n.w.run(interval)
+	if pulls := heardOf[*wire.Pull](all...); len(pulls) > 0 {
+		t.Errorf("it has sent %d pulls", len(pulls))
+	}
 
-func (n *node) Needs(h *chain.Header) (body, diff bool) {
-	_, has := n.got[h.Hash()]
-	return !has && !n.sated, false
+	n.Follow(true)
+	n.w.run(time.Second)
+	if took := n.serve(large, all...); took > inTime(20*ms) {
+		t.Errorf("the first block after resuming took %v", took)
+	}
 }

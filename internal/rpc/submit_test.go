@@ -41,7 +41,7 @@ func TestABlockThatIsAlreadyHeldIsNotPublishedAgain(t *testing.T) {
 	var published atomic.Int64
 	r := start(t, func(c *node.Config) {
 		c.Seams.Policies = func(cfg *core.Config, _ *p2p.Network) {
-			cfg.Propagation = func(c *core.Core) core.Propagation { return countedPropagation{core.Relay(nil)(c), &published} }
+			cfg.Propagation = func(c *core.Core) core.Propagation { return countedPropagation{core.Relay(c), &published} }
 		}
 	})
 	r.step(blocks)

@@ -58,6 +58,7 @@ type contact struct {
 	greeted time.Time
 	early   []wire.Message
 	freeAt  time.Time // when the next drip may leave
+	dealings
 }
 
 // contactOf is nil unless p is connected. The adversary takes the peer set's place.
@@ -126,8 +127,12 @@ func (a *Adversary) Received(p *machine.Peer, m wire.Message) {
 	case !c.joined:
 		c.early = append(c.early, m)
 	default:
+		heard := c.restore(m)
 		a.overhear(c, m)
-		a.core.Parts.Received(p, m)
+		a.core.Parts.Received(p, heard)
+		if m.Kind() == wire.KindSubscribe {
+			a.regrant(c)
+		}
 	}
 }
 
@@ -154,6 +159,9 @@ func (a *Adversary) join(c *contact) {
 	c.joined, c.RTT, c.Random = true, a.env.Now().Sub(c.greeted), c.Outbound
 	a.joined = append(a.joined, c)
 	a.core.Parts.Joined(c.Peer)
+	if c.victim && a.does(scenario.HoldBack) {
+		a.holdBack(c)
+	}
 	for _, m := range c.early {
 		a.Received(c.Peer, m)
 	}
@@ -171,9 +179,21 @@ func (f filter) Dial(_ wire.Address, done func(*machine.Peer, error)) {
 }
 
 func (f filter) Send(p *machine.Peer, m wire.Message) {
-	if c := contactOf(p); c != nil && c.victim {
-		f.a.betray(c, m)
+	c := contactOf(p)
+	if c != nil {
+		m = c.renumber(m)
+	}
+	if c != nil && c.victim {
+		f.a.betray(c, m, func(m wire.Message) { f.Env.Send(p, m) })
 	} else {
 		f.Env.Send(p, m)
+	}
+}
+
+func (f filter) Push(p *machine.Peer, m wire.Message, priority uint64) {
+	if c := contactOf(p); c != nil && c.victim {
+		f.a.betray(c, m, func(m wire.Message) { f.Env.Push(p, m, priority) })
+	} else {
+		f.Env.Push(p, m, priority)
 	}
 }

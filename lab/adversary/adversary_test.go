@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -55,11 +56,11 @@ func (w *witness) Received(p *machine.Peer, m wire.Message) {
 	case *wire.Status:
 		w.falseTip = w.falseTip || m.Headers.Last > 1<<40
 	case *wire.Offer:
-		if m.Spare == 128 && m.Load == 0 && m.UploadKbps == 2_000_000 {
+		if m.Spare == segment.Chunks && m.Load == 0 && m.UploadKbps == 2_000_000 {
 			w.boasts++
 		}
 	case *wire.Subscribe:
-		if m.Stripes.Len() == 128 {
+		if m.Stripes == segment.All {
 			w.greed++
 		}
 	}
@@ -85,9 +86,8 @@ events: [{do: reorg, at: 5s, depth: 2}]`, behaviours))
 	run, err := sim.Run(t.Context(), plan, sim.Options{
 		Network: simnet.Options{Workers: 1, Reencode: true},
 		Adjust: func(_ int, cfg *core.Config) {
-			relay := cfg.Propagation
 			cfg.Propagation = func(c *core.Core) core.Propagation {
-				return &witness{Propagation: relay(c), env: c.Env, honest: honest, evidence: seen}
+				return &witness{Propagation: core.Relay(c), env: c.Env, honest: honest, evidence: seen}
 			}
 		},
 		Watch: func(_ time.Duration, cores []*core.Core) {
@@ -110,7 +110,7 @@ func TestEachBehaviourShowsOnTheWireAndBreaksNoPromise(t *testing.T) {
 	calm := attack(t, "relay")
 	for behaviours, shows := range map[string]func(e *evidence) bool{
 		"withhold":                func(e *evidence) bool { return e.kinds[wire.KindAnnounce]+e.kinds[wire.KindChunk] == 0 },
-		"announce-withhold":       func(e *evidence) bool { return e.kinds[wire.KindHave] > 0 && e.kinds[wire.KindChunk] == 0 },
+		"announce-withhold":       func(e *evidence) bool { return e.kinds[wire.KindOffer] > 0 && e.kinds[wire.KindChunk] == 0 },
 		"skimp":                   func(e *evidence) bool { return e.kinds[wire.KindChunk] < calm.kinds[wire.KindChunk]*3/4 },
 		"delay":                   func(e *evidence) bool { return e.latest > calm.latest+500*time.Millisecond },
 		"drip":                    func(e *evidence) bool { return e.kinds[wire.KindChunk] < calm.kinds[wire.KindChunk]*3/4 },

@@ -7,31 +7,30 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim/gossipsub"
 	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
 const (
 	defaultDelay = 300 * time.Millisecond
-	defaultDrip  = 400_000 // bits a second: a chunk in a third of a second
+	defaultDrip  = 400_000 // bits a second: a full chunk in a sixth of a second
 	// skimped is a share of chunks that a peer can usually drop and still
 	// deliver more than it withholds.
-	skimped = 0.4
+	skimped     = 0.4
+	boastedKbps = 2_000_000
 	// maxDripWait bounds the queue of a drip.
 	maxDripWait = 30 * time.Second
-	// afterAnnounce keeps a claim from overtaking the header that it is about.
-	afterAnnounce = 2 * time.Millisecond
 )
 
 // betray is the way of every message from the honest core to a victim.
-func (a *Adversary) betray(c *contact, m wire.Message) {
+func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) {
 	if announce, ok := m.(*wire.Announce); ok {
 		a.announcing(c, announce.Header)
 	}
-	if a.withholds(m) {
+	if a.withholds(c, m) {
 		return
 	}
 	m = a.falsify(m)
@@ -48,9 +47,9 @@ func (a *Adversary) betray(c *contact, m wire.Message) {
 		c.freeAt = now.Add(wait)
 	}
 	if wait == 0 {
-		a.env.Send(c.Peer, m)
+		send(m)
 	} else {
-		a.env.After(wait, func() { a.env.Send(c.Peer, m) })
+		a.env.After(wait, func() { send(m) })
 	}
 }
 
@@ -58,14 +57,17 @@ func carriesData(m wire.Message) bool {
 	return m.Kind() == wire.KindChunk || m.Kind().Lane() == wire.Bulk
 }
 
-func (a *Adversary) withholds(m wire.Message) bool {
+func (a *Adversary) withholds(c *contact, m wire.Message) bool {
 	switch m.Kind() {
 	case wire.KindChunk:
 		skimps := a.does(scenario.Skimp) && a.env.Rand().Float64() < skimped
-		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan()
-	case gossipsub.KindBlock, wire.KindPayloads, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
+		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan() || a.picksOn(c, m.(*wire.Chunk).Chunk)
+	case wire.KindPayloads:
+		large := a.does(scenario.WithholdLarge) && wire.Size(m) >= largeBytes
+		return large || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
+	case gossipsub.KindBlock, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
 		return a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
-	case wire.KindAnnounce, wire.KindHave, wire.KindFinality:
+	case wire.KindAnnounce, wire.KindFinality:
 		return a.does(scenario.Withhold) || a.servesOrphan()
 	case wire.KindHeaders, wire.KindOffer:
 		return a.does(scenario.Withhold)
@@ -77,10 +79,6 @@ func (a *Adversary) withholds(m wire.Message) bool {
 
 // announcing adds to the news of a block, whether or not that is then sent.
 func (a *Adversary) announcing(c *contact, h *chain.Header) {
-	if a.does(scenario.AnnounceWithhold) {
-		claim := a.falsify(&wire.Have{Block: h.Hash(), Need: wire.Done})
-		a.env.After(afterAnnounce, func() { a.env.Send(c.Peer, claim) })
-	}
 	if a.servesOrphan() {
 		a.env.Send(c.Peer, &wire.Announce{Header: a.memory.orphan})
 	}
@@ -92,23 +90,12 @@ func (a *Adversary) announcing(c *contact, h *chain.Header) {
 // falsify returns a changed copy of m, or m itself.
 func (a *Adversary) falsify(m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Have:
-		lie := *m
-		if a.does(scenario.AnnounceWithhold) {
-			lie.Chunks = coding.Everything()
-		}
-		if a.does(scenario.Leech) {
-			lie.Need = wire.Short
-		}
-		return &lie
 	case *wire.Subscribe:
-		if a.does(scenario.Leech) {
-			return &wire.Subscribe{Serial: m.Serial, Stripes: coding.Everything()}
+		if a.subscribesToAll() {
+			return everything(m.Serial)
 		}
 	case *wire.Offer:
-		if a.does(scenario.FalseCapacity) {
-			return boast(m)
-		}
+		return a.falseOffer(m)
 	case *wire.Status:
 		return a.falseStatus(m)
 	case *wire.Snapshot:
@@ -145,19 +132,25 @@ func (a *Adversary) omitKey(m *wire.Snapshot) *wire.Snapshot {
 	return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: chunk.Encode()}
 }
 
-var atOnce = make([]byte, coding.Total)
+// everything subscribes to every stripe of every segment.
+func everything(serial uint32) *wire.Subscribe {
+	return &wire.Subscribe{Serial: serial, Stripes: segment.All}
+}
 
-// boast offers every stripe at once over an idle, huge uplink, and says that
-// the victim's own chunks came a second late, so that it doubts its uplink.
-func boast(m *wire.Offer) *wire.Offer {
-	lie := &wire.Offer{
-		Block: m.Block, ElapsedMs: m.ElapsedMs + 100, UnitMs: 1, Ready: atOnce,
-		UploadKbps: 2_000_000, Spare: coding.Total, Receipts: slices.Clone(m.Receipts),
+func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {
+	lie := *m
+	if a.does(scenario.FalseCapacity) {
+		// It has every stripe a little before its true first, over an idle, huge uplink.
+		lie.Ready, lie.Whole, lie.BaseMs = [segment.Chunks]wire.Delay{}, 0, m.BaseMs-100
+		lie.UploadKbps, lie.Load, lie.Spare, lie.Following = boastedKbps, 0, segment.Chunks, true
 	}
-	for receipt := range slices.Chunk(lie.Receipts, wire.ReceiptBytes) {
-		receipt[1] += 4
+	if a.does(scenario.Hoard) {
+		lie.UploadKbps = boastedKbps
 	}
-	return lie
+	if a.does(scenario.Backdate) {
+		lie.BaseMs -= backdateBy.Milliseconds()
+	}
+	return &lie
 }
 
 func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
@@ -179,8 +172,8 @@ func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
 func corrupt(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Chunk:
-		if bad, err := coding.NewChunk(m.Chunk.Index(), flipped(m.Chunk.Data()), m.Chunk.Proof()); err == nil {
-			return &wire.Chunk{Block: m.Block, Chunk: bad}
+		if bad, err := segment.DecodeChunk(flipped(m.Chunk.Encode())); err == nil {
+			return &wire.Chunk{Chunk: bad}
 		}
 	case *wire.Headers:
 		lie := &wire.Headers{ID: m.ID, Headers: slices.Clone(m.Headers)}

@@ -3,24 +3,31 @@ package adversary
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
 const (
-	rememberedHeaders = 256
-	defaultFlood      = 20_000_000 // bits a second
+	rememberedHeaders  = 256
+	rememberedSegments = 128
+	// madeUpRequest is an id that the core's requests never reach.
+	madeUpRequest = 1 << 60
+	// starveAfter gives the victims time to save a block, and so to serve it.
+	starveAfter  = 300 * time.Millisecond
+	defaultFlood = 20_000_000 // bits a second
 )
 
 // memory holds true things that can be said again at the wrong time.
 type memory struct {
-	headers []*chain.Header // of the chain as it was announced, oldest first
-	orphan  *chain.Header   // the tip that the latest reorg abandoned
-	chunk   *wire.Chunk
-	flooded uint64 // messages
+	headers  []*chain.Header // of the chain as it was announced, oldest first
+	orphan   *chain.Header   // the tip that the latest reorg abandoned
+	chunk    *wire.Chunk
+	segments []segment.ID // the latest that it has seen
+	flooded  uint64       // messages
 }
 
 func (a *Adversary) servesOrphan() bool {
@@ -34,38 +41,64 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Announce:
-		a.memory.note(m.Header)
+		if a.memory.note(m.Header) && a.does(scenario.Starve) {
+			a.env.After(starveAfter, func() { a.starve(m.Header) })
+		}
 	case *wire.Chunk:
 		a.memory.chunk = m
+		if !remember(&a.memory.segments, m.Chunk.ID) {
+			return
+		}
+		a.ambush(m.Chunk)
+		if a.does(scenario.Leech) || a.does(scenario.Starve) {
+			a.pullFromAll(m.Chunk.ID)
+		}
 	case *wire.Subscribe:
 		if c.victim && a.does(scenario.FalseCapacity) {
-			a.env.Send(c.Peer, (*wire.Grant)(m))
+			a.grant(c, m.Stripes)
 		}
 	case *wire.Offer:
-		if c.victim && a.does(scenario.Leech) && m.Spare > 0 {
-			a.env.Send(c.Peer, &wire.Subscribe{Stripes: coding.Everything()})
+		if c.victim && a.subscribesToAll() && m.Spare > 0 {
+			a.env.Send(c.Peer, everything(c.subscribes.makeUp()))
 		}
-	case *wire.Have:
-		if c.victim && a.does(scenario.Leech) && m.Need == wire.Done {
-			a.env.Send(c.Peer, &wire.Pull{Block: m.Block, Chunks: m.Chunks})
+	}
+}
+
+func (a *Adversary) subscribesToAll() bool { return a.does(scenario.Leech) || a.does(scenario.Hoard) }
+
+// remember adds a segment to the latest few, and reports whether it is new to them.
+func remember(latest *[]segment.ID, id segment.ID) bool {
+	for _, known := range slices.Backward(*latest) {
+		if known == id {
+			return false
+		}
+	}
+	*latest = append((*latest)[max(len(*latest)-rememberedSegments, 0):], id)
+	return true
+}
+
+// pullFromAll asks every victim for all of a segment.
+func (a *Adversary) pullFromAll(id segment.ID) {
+	for _, c := range a.joined {
+		if c.victim {
+			a.env.Send(c.Peer, &wire.Pull{Segment: id, Stripes: segment.All, Count: segment.Chunks})
 		}
 	}
 }
 
 // foretell asks the sequencer's node what follows each block, and tells the victims.
 func (a *Adversary) foretell(source *contact, m wire.Message) {
-	const id = 1 << 60 // which the core's requests never reach
 	var ahead []*chain.Header
 	switch m := m.(type) {
 	case *wire.Announce:
-		a.env.Send(source.Peer, &wire.GetHeaders{ID: id, First: m.Header.Height + 1, Count: 64})
+		a.env.Send(source.Peer, &wire.GetHeaders{ID: madeUpRequest, First: m.Header.Height + 1, Count: 64})
 		a.env.Send(source.Peer, &wire.Status{Poll: true})
 	case *wire.Status:
 		if m.Best != nil {
 			ahead = []*chain.Header{m.Best}
 		}
 	case *wire.Headers:
-		if m.ID == id {
+		if m.ID == madeUpRequest {
 			ahead = m.Headers
 		}
 	}
@@ -78,17 +111,19 @@ func (a *Adversary) foretell(source *contact, m wire.Message) {
 	}
 }
 
-func (m *memory) note(h *chain.Header) {
+// note reports whether a header is a new tip.
+func (m *memory) note(h *chain.Header) bool {
 	if n := len(m.headers); n > 0 {
 		tip := m.headers[n-1]
 		if h.Weight <= tip.Weight {
-			return
+			return false
 		}
 		if h.Height <= tip.Height+1 && h.Parent != tip.Hash() {
 			m.orphan = tip
 		}
 	}
 	m.headers = append(m.headers[max(len(m.headers)-rememberedHeaders, 0):], h)
+	return true
 }
 
 // replay repeats some old headers, and the latest chunk.
@@ -127,16 +162,16 @@ func (a *Adversary) junk(head *chain.Header) wire.Message {
 	switch kinds := uint64(6 + a.cfg.Index%2*2); id % kinds {
 	case 0:
 		if m := a.memory.chunk; m != nil {
-			return &wire.Chunk{Block: chain.Hash{1}, Chunk: m.Chunk}
+			return m
 		}
 	case 1:
 		return &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: head.Ref(), Body: true, Diff: true}}, Insist: true}
 	case 2:
 		return &wire.GetHeaders{ID: id, Tip: head.Ref(), First: 1, Count: wire.MaxHeaders}
 	case 3:
-		return &wire.Pull{Block: head.Hash(), Chunks: coding.Everything()}
+		return &wire.Pull{Segment: segment.ID{Attempt: head.Attempt}, Stripes: segment.All, Count: segment.Chunks}
 	case 4:
-		return &wire.Snapshot{ID: id, Chunk: atOnce}
+		return &wire.Snapshot{ID: id, Chunk: make([]byte, 128)}
 	case 6:
 		return &wire.Ping{Nonce: id}
 	case 7:

@@ -2,14 +2,15 @@ package check
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/coding"
 	"github.com/tessel-network/tessel/internal/refchain"
 	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -62,6 +63,7 @@ func (s *story) sign(parent *chain.Header, writes ...chain.Write) *chain.Header 
 	h := (&chain.Fields{
 		Network: parent.Child().Network, Height: parent.Height + 1, Parent: parent.Hash(), Weight: parent.Weight + 1, TimeMs: parent.TimeMs + s.intervalMs,
 		BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes())),
+		Attempt: rand.Uint64(), Segments: 1,
 	}).Sign(s.SequencerKey)
 	_ = s.c.Signed(s.now, &chain.Block{Header: h, Body: body, Diff: diff})
 	return h
@@ -99,7 +101,7 @@ func (s *story) asksFor(h *chain.Header) {
 
 func (s *story) pulls(h *chain.Header) {
 	s.now += time.Millisecond
-	s.Sent(s.now, &wire.Pull{Block: h.Hash(), Chunks: coding.Set{Low: 1}})
+	s.Sent(s.now, &wire.Pull{Segment: segment.ID{Attempt: h.Attempt}, Stripes: segment.All, Count: 1})
 }
 
 func saved(height uint64) func(*Status) {

@@ -25,9 +25,9 @@ import (
 )
 
 var laneProtocols = [wire.Lanes]string{
-	wire.Control: "/tessel/control/1",
-	wire.Live:    "/tessel/live/1",
-	wire.Bulk:    "/tessel/bulk/1",
+	wire.Control: "/tessel/control/2",
+	wire.Live:    "/tessel/live/2",
+	wire.Bulk:    "/tessel/bulk/2",
 }
 
 var errNotLoopback = errors.New("an intruder uses only loopback addresses")

@@ -116,7 +116,7 @@ const (
 	NoWeight     Defect = "no-weight"
 	BadSignature Defect = "bad-signature"
 	// The last two leave the block valid, and the sequencer builds on it.
-	WrongChunks  Defect = "wrong-chunks" // the chunk root is not the payload's
+	WrongChunks  Defect = "wrong-chunks" // the segments do not make the block
 	Equivocation Defect = "equivocation" // a second block at the same height and weight
 )
 

@@ -171,12 +171,22 @@ const (
 	Leech            Behaviour = "leech"
 	Flood            Behaviour = "flood"
 	RotateIdentity   Behaviour = "rotate-identity"
+	WithholdLarge    Behaviour = "withhold-large"
+	SameStripes      Behaviour = "same-stripes"
+	Token            Behaviour = "token"
+	Revoke           Behaviour = "revoke"
+	Stall            Behaviour = "stall"
+	Backdate         Behaviour = "backdate"
+	Hoard            Behaviour = "hoard"
+	Starve           Behaviour = "starve"
+	HoldBack         Behaviour = "hold-back"
 )
 
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
+	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Starve, HoldBack,
 }
 
 // Network is the map and what happens to packets on it.

@@ -3,6 +3,7 @@ import { Reader, ZERO_HASH, check, fromHex, sha256, signedBy, toHex, uint } from
 
 const HEADER_TAG = Buffer.from('tessel/header\x02')
 const CERTIFICATE_TAG = Buffer.from('tessel/finality\x02')
+const SEGMENT_TAG = Buffer.from('tessel/segment\x01')
 const MAX_PAYLOAD_BYTES = 1 << 20
 
 function parseHeader (raw) {
@@ -22,7 +23,9 @@ function parseHeader (raw) {
     diffHash: r.bytes(32),
     diffLength: r.uint(4),
     stateRoot: r.bytes(32),
-    chunkRoot: r.bytes(32)
+    attempt: r.bytes(8),
+    segments: r.uint(2),
+    reserved: r.bytes(22)
   }
 }
 
@@ -49,6 +52,12 @@ export class Genesis {
     check(header.genesisHash.equals(this.block0.hash), 'the header is of another launch')
     check(signer && signedBy(signer.key, header.hash, header.signature), 'the header has a bad signature')
     return header
+  }
+
+  verifyManifest ({ fields, height, root, signature }) {
+    const signer = this.sequencers.findLast(s => s.fromHeight <= height)
+    const digest = sha256(SEGMENT_TAG, uint(8, this.chainId), this.block0.hash, fields, root)
+    check(signer && signedBy(signer.key, digest, signature), 'the chunk has a bad proof or signature')
   }
 
   verifyCertificate (bytes) {

@@ -5,7 +5,7 @@ import protobuf from 'protobufjs'
 import { check } from './bytes.js'
 
 export const LANES = ['control', 'live', 'bulk']
-export const protocolOf = lane => `/tessel/${lane}/1`
+export const protocolOf = lane => `/tessel/${lane}/2`
 
 const MAX_MESSAGE_BYTES = 4 << 20
 

@@ -5,8 +5,8 @@ import { test } from 'node:test'
 import { parseAddress } from '../src/address.js'
 import { toHex } from '../src/bytes.js'
 import { Genesis, verifyPayload } from '../src/chain.js'
-import { chunkSet, encodeChunks, verifyChunk } from '../src/chunks.js'
 import { Client } from '../src/client.js'
+import { NEEDED, rebuild, rootOf, verifyChunk } from '../src/segments.js'
 import { State, verifySnapshotChunk } from '../src/state.js'
 import { call, startDevnet, until } from './devnet.js'
 import { paddedFrame, publishedLimits } from './limits.js'
@@ -82,19 +82,22 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     assertEveryByteCounts(diff, bytes => verifyPayload(header, body, bytes))
   })
 
-  await t.test('pulls a data chunk and a parity chunk, and checks their proofs', async () => {
-    for (const index of [5, 100]) {
-      const chunk = await until('a pull is granted', async () => {
-        const { block } = await learnt.next('Have', have => have.need === 2 && have.chunks.every(byte => byte === 0xff))
-        learnt.send('Pull', { block, chunks: chunkSet([index]) })
-        return learnt.next('Chunk', chunk => chunk.block.equals(block) && chunk.index === index)
-      })
-      const header = await until('its header is linked', () => follower.header(chunk.block))
-      assertEveryByteCounts(chunk.proof, proof => verifyChunk(header, { ...chunk, proof }))
-      assertEveryByteCounts(chunk.data, data => verifyChunk(header, { ...chunk, data }))
-      assert.throws(() => verifyChunk(header, { ...chunk, index: index ^ 1 }), /chunk root/)
-      assert.deepEqual(chunk.data, encodeChunks(await learnt.block(header))[index])
-    }
+  let pulled
+  await t.test('pulls parity chunks, and rebuilds a segment from them', async () => {
+    const { header, raw } = await until('a pull is granted', async () => {
+      const header = client.genesis.verifyHeader((await learnt.next('Announce')).header)
+      const raw = []
+      const take = ({ chunk }) => raw.push(chunk)
+      learnt.on('Chunk', take)
+      learnt.send('Pull', { attempt: header.attempt, index: 0, stripes: 0xffffffffn << 32n, count: NEEDED })
+      await learnt.next('Chunk', () => raw.length >= NEEDED).finally(() => learnt.off('Chunk', take))
+      return { header, raw }
+    })
+    pulled = raw[0]
+    assertEveryByteCounts(pulled, bytes => verifyChunk(client.genesis, bytes))
+    const chunks = raw.map(bytes => verifyChunk(client.genesis, bytes))
+    assert.ok(chunks.every(chunk => chunk.stripe >= NEEDED && chunk.attempt.equals(header.attempt) && chunk.parent.equals(header.parent)))
+    assert.deepEqual(rootOf(rebuild(chunks)), chunks[0].root)
   })
 
   await t.test('verifies certificates', async () => {
@@ -139,7 +142,7 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     const fields = {
       Announce: { header: Buffer.concat([raw, signature]) },
       Finality: { certificate },
-      Chunk: { proof: Buffer.alloc(142, 1), data: raw }
+      Chunk: { chunk: pulled }
     }
     const limits = publishedLimits()
     assert.ok(limits.length >= 26)

@@ -7,8 +7,8 @@ import { test } from 'node:test'
 import { setImmediate as settled } from 'node:timers/promises'
 import { ZERO_HASH, fromHex, sha256, toHex, uint } from '../src/bytes.js'
 import { Genesis, verifyPayload } from '../src/chain.js'
-import { chunkRoot } from '../src/chunks.js'
 import { Follower } from '../src/follower.js'
+import { join, pack, rootOf, verifyChunk } from '../src/segments.js'
 import { State } from '../src/state.js'
 import { decodeFrames, encodeFrame } from '../src/wire.js'
 import { assertEveryByteCounts, flipped } from './tamper.js'
@@ -29,7 +29,7 @@ function resigned (changes, seed = vectors.sequencerSeed) {
   const h = { ...header, ...changes }
   return signHash(seed, Buffer.concat([
     raw.subarray(0, 14), uint(8, h.chainId), h.genesisHash, uint(8, h.height), h.parent, uint(8, h.time), uint(8, h.weight),
-    h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.chunkRoot
+    h.bodyHash, uint(4, h.bodyLength), h.diffHash, uint(4, h.diffLength), h.stateRoot, h.attempt, uint(2, h.segments), h.reserved
   ]))
 }
 
@@ -45,7 +45,20 @@ test('block 1 has the published hash, contents and roots', () => {
   assert.deepEqual(block.transactions.map(String), ['hello', 'world'])
   assert.deepEqual(block.writes.map(w => `${w.key}=${w.value}`), ['key0=value0', 'key1=value1', 'key2=null'])
   assert.equal(toHex(new State().apply(block).root), vectors.block1.stateRoot)
-  assert.equal(toHex(chunkRoot(block)), vectors.block1.chunkRoot)
+})
+
+test('the published chunks are those of their segments, which make block 1', () => {
+  const contents = vectors.segments.map(published => {
+    const content = { writes: fromHex(published.writes), transactions: fromHex(published.transactions) }
+    for (const [stripe, encoded] of Object.entries(published.chunks)) {
+      const chunk = verifyChunk(genesis, fromHex(encoded))
+      assert.deepEqual([chunk.attempt, chunk.index, chunk.stripe], [header.attempt, published.index, Number(stripe)])
+      assert.deepEqual(chunk.root, rootOf(pack(content)))
+    }
+    return content
+  })
+  assert.deepEqual(join(contents), { body, diff })
+  assertEveryByteCounts(fromHex(vectors.segments[0].chunks[45]), bytes => verifyChunk(genesis, bytes))
 })
 
 test('1,000 keys have the root in state.md', () => {
@@ -61,6 +74,8 @@ test('frames encode to the published bytes, and decode from them', async () => {
   for (const [vector, name, fields] of [
     ['hello', 'Hello', { network: genesis.block0.hash, nonce: 300n }],
     ['announce', 'Announce', { header: signed }],
+    ['chunk', 'Chunk', { chunk: fromHex(vectors.segments[0].chunks[1]) }],
+    ['pull', 'Pull', { attempt: header.attempt, index: 1, stripes: 1n << 1n | 1n << 45n, count: 1 }],
     ['getPayloads', 'GetPayloads', { id: 1n, wants: [{ height: 1n, hash: header.hash, body: true, diff: true }] }],
     ['payloads', 'Payloads', { id: 1n, bodies: [body], diffs: [diff] }]
   ]) {

@@ -1,0 +1,120 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Relay is the other way in which blocks come: pushed, as they are published.
+type Relay interface {
+	// Follow subscribes to new blocks, or stops that.
+	Follow(on bool)
+	// Deliver reports whether the relay will deliver a block. If not, it is fetched.
+	Deliver(h *chain.Header) bool
+}
+
+// scheduler decides between subscribing and fetching. The downlink goes to the oldest
+// data that the node needs: while the node is seconds behind and the link is in use,
+// new blocks would only be in the way. A backlog that nobody supplies leaves the link
+// idle, and so never keeps the node from following the tip.
+type scheduler struct {
+	following bool
+	changedAt time.Time
+	usedAt    time.Time // when the downlink was last in use for a backlog
+	failures  int       // times that the node has lately had to stop following
+}
+
+// pause is how long the node waits before it subscribes again. Falling behind once is
+// an outage. Falling behind again means a link with room for the blocks but not for
+// their coding.
+func (s *scheduler) pause() time.Duration {
+	if s.failures < 2 {
+		return 0
+	}
+	return min(firstPause<<min(s.failures-2, 8), maxPause)
+}
+
+// decide reports whether following has changed.
+func (s *scheduler) decide(now time.Time, behind, linkInUse bool) bool {
+	if linkInUse {
+		s.usedAt = now
+	}
+	starved := behind && now.Sub(s.usedAt) <= backlogTime
+	since := now.Sub(s.changedAt)
+	switch {
+	case s.following && starved:
+		s.failures++
+	case s.following && since > maxPause:
+		s.failures = 0
+		return false
+	case s.following || starved || since < s.pause():
+		return false
+	}
+	s.following, s.changedAt = !s.following, now
+	return true
+}
+
+func (r *round) schedule() {
+	link := r.env.Link()
+	inUse := link.DownBusy || r.ledger.Busy() || r.inflow.rate(r.now) > link.Down/idleShare
+	if r.scheduler.decide(r.now, r.behind(link.Down), inUse) {
+		r.config.Relay.Follow(r.scheduler.following)
+	}
+}
+
+// behind reports whether the blocks that the node lacks are seconds old, or would take
+// its downlink seconds. Gaps in old history do not count.
+func (r *round) behind(downlink float64) bool {
+	_, state := r.ledger.MissingState()
+	if len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload {
+		return true
+	}
+	maxAge, maxBytes := backlogTime, max(downlink*backlogTime.Seconds(), leastBacklogBytes)
+	if !r.scheduler.following || r.scheduler.pause() > 0 {
+		maxAge, maxBytes = maxAge/2, maxBytes/2
+	}
+	bytes, newestMs := 0, r.ledger.Best().TimeMs
+	for need := range r.ledger.MissingPayloads() {
+		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) {
+			break
+		}
+		bytes += needBytes(need)
+		if float64(bytes) > maxBytes || need.Header.TimeMs+uint64(maxAge.Milliseconds()) < newestMs {
+			return true
+		}
+	}
+	return false
+}
+
+// crowded is the rate of the downlink if that is full, and otherwise zero. Answers
+// then hardly move, and their peers look as if they were withholding. Asking others
+// would only add to the load, since an answer that has begun cannot be recalled.
+func (f *Fetcher) crowded() float64 {
+	link := f.env.Link()
+	if !link.DownBusy {
+		return 0
+	}
+	return link.Down
+}
+
+// trickling reports that an overdue answer is still taking its share of a link
+// that is in use, and so must still count against the budget.
+func (r *round) trickling(q *request) bool {
+	s := q.source
+	inUse := r.inflow.rate(r.now) > starvingRate || r.crowded() > 0
+	return inUse && s.heardAt.After(q.sentAt) && r.now.Sub(s.heardAt) < crowdedQuiet
+}
+
+// Subscribing or fetching.
+const (
+	// A node stops following the tip when it is backlogTime behind, and follows again at half of that.
+	backlogTime = 5 * time.Second
+	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
+	leastBacklogBytes = 5 * chain.MaxPayloadBytes
+	// A download that fills less than one part in idleShare of the link leaves room for the tip.
+	idleShare = 8
+	// Failures are forgotten once subscribing has lasted for maxPause.
+	firstPause = 30 * time.Second
+	maxPause   = 5 * time.Minute
+)

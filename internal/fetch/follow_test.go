@@ -1,0 +1,69 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// behind has a node on 10 Mbit/s join one that is some blocks of 512 KB ahead. Each
+// takes its link 0.4 s.
+func behind(t *testing.T, count int) (w *world, n, source *node) {
+	w = newWorld(t, 2)
+	blocks := w.grow(nil, 1+count, 512*kb)
+	n, source = w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n.host.SetLink(scenario.Link{Down: 10e6, Up: 10e6})
+	n.dial(source)
+	return w, n, source
+}
+
+// watchFollowing runs until the node has its source's head, or for a limit. It returns
+// how often the node stopped following the tip, and for how long in all.
+func watchFollowing(w *world, n, source *node, limit time.Duration) (stops int, stopped time.Duration) {
+	const step = 50 * time.Millisecond
+	for was := false; limit > 0 && n.stages.Head().Hash() != source.stages.Head().Hash(); limit -= step {
+		w.run(step)
+		if n.pruned {
+			stopped += step
+		}
+		if n.pruned && !was {
+			stops++
+		}
+		was = n.pruned
+	}
+	return stops, stopped
+}
+
+func TestALongBacklogHasTheDownlinkToItselfUntilItIsNearlyFetched(t *testing.T) {
+	w, n, source := behind(t, 75)
+	stops, stopped := watchFollowing(w, n, source, time.Minute)
+	if stops != 1 || stopped < 15*time.Second || n.pruned {
+		t.Errorf("in a backlog of 30 s it left the tip %d times, for %v in all, and is back: %v", stops, stopped, !n.pruned)
+	}
+}
+
+func TestAShortBacklogIsFetchedWhileFollowingTheTip(t *testing.T) {
+	w, n, source := behind(t, 6)
+	if stops, _ := watchFollowing(w, n, source, time.Minute); stops > 0 {
+		t.Error("it left the tip for a backlog of under 3 s")
+	}
+}
+
+func TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip(t *testing.T) {
+	w, n, source := behind(t, 75)
+	w.run(5 * time.Second)
+	if !n.pruned {
+		t.Fatal("it follows the tip while it fetches a long backlog")
+	}
+	source.tamper = func(m wire.Message, send sender) {
+		if m.Kind() != wire.KindPayloads {
+			send(m)
+		}
+	}
+	w.run(20 * time.Second)
+	if _, stopped := watchFollowing(w, n, source, 30*time.Second); stopped > 0 {
+		t.Errorf("with an idle link it stayed away from the tip for another %v", stopped)
+	}
+}

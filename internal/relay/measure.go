@@ -1,0 +1,240 @@
+package relay
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// This file is what the mesh learns from each segment: when its routes deliver, and
+// which parents withhold.
+
+// arrivals is when the chunks of a segment came from the parents of their stripes.
+type arrivals struct {
+	came      segment.Set
+	age       [segment.Chunks]time.Duration
+	cancelled segment.Set // its parent has been told not to send it
+}
+
+// weights gives each segment its part in a mean over the last few seconds' bytes.
+// Every node sees the same segments, so their means can be compared, whatever the
+// sizes and the pace of the blocks.
+type weights struct {
+	bytes float64
+	at    time.Time
+}
+
+// add returns a segment's weight. At most limit bytes are remembered, so that the long
+// waits of a backlog are forgotten as quickly as any others.
+func (w *weights) add(bytes, limit float64, now time.Time) float64 {
+	w.bytes = min(w.bytes*math.Exp(-now.Sub(w.at).Seconds()/meanOver.Seconds()), limit) + bytes
+	w.at = now
+	return bytes / w.bytes
+}
+
+func (m *mesh) arrived(p *peer, pt *part, stripe int) {
+	p.parent.heardAt = m.env.Now()
+	if m.parents[stripe] == p && !pt.arrivals.came.Has(stripe) {
+		pt.arrivals.came |= segment.Only(stripe)
+		pt.arrivals.age[stripe] = age(pt.manifest, m.env.Now())
+	}
+}
+
+// forecast is the age at which a stripe would come by a new route. Until that is
+// measured, it is believed to be no earlier than the node's other routes.
+func (m *mesh) forecast(r route) time.Duration {
+	earliest := m.whole
+	for _, s := range m.slots {
+		if s.parent != nil {
+			earliest = min(earliest, s.arrival)
+		}
+	}
+	if m.whole == never {
+		earliest = -never
+	}
+	return max(m.claimed(r)+m.correction(r.parent), earliest)
+}
+
+// correction is what experience adds to a parent's offers. It may cancel the guess at
+// its queue, but no more: a chunk cannot come before its parent has it.
+func (m *mesh) correction(p *peer) time.Duration {
+	return max(m.shared+p.parent.lateness, -scale(m.queue(p, 0), queueWait))
+}
+
+// expected is the age at which a slot's next chunk will come. A parent's bad news is
+// believed before it has been measured.
+func (m *mesh) expected(s *slot) time.Duration {
+	return max(s.arrival, m.claimed(s.route)-scale(m.queue(s.parent, 0), queueWait))
+}
+
+// owing yields the slots by which a segment should come: those that were granted
+// before it passed their parents.
+func (m *mesh) owing(pt *part) func(func(*slot) bool) {
+	return func(yield func(*slot) bool) {
+		for i := range m.slots {
+			s := &m.slots[i]
+			if s.parent != nil && s.since.Before(pt.noticedAt) && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// due is how long after it was noticed a segment should have come by its subscriptions.
+// A delay that most of its chunks have met is nobody's fault, and is added.
+func (m *mesh) due(pt *part) time.Duration {
+	var ages, delays []time.Duration
+	for s := range m.owing(pt) {
+		ages = append(ages, s.arrival)
+		if pt.arrivals.came.Has(s.stripe) {
+			delays = append(delays, pt.arrivals.age[s.stripe]-s.arrival)
+		}
+	}
+	if len(ages) == 0 {
+		return 0
+	}
+	slices.Sort(ages)
+	last := min(ages[min(len(ages), segment.Needed)-1], m.whole)
+	if len(delays) == 0 {
+		return max(last-ages[0], 0)
+	}
+	return last + median(delays) - age(pt.manifest, pt.noticedAt)
+}
+
+// overdueBy is how long ago the segments of a time should have come. Until one has
+// been measured, only the local clock can say.
+func (m *mesh) overdueBy(timeMs uint64) time.Duration {
+	late := milliseconds(m.env.Now().UnixMilli() - int64(timeMs))
+	if m.whole != never {
+		late -= m.whole
+	}
+	return late
+}
+
+// median sorts its argument.
+func median(list []time.Duration) time.Duration {
+	slices.Sort(list)
+	return list[len(list)/2]
+}
+
+// completed learns from a segment once its stragglers have had time to come. It calls
+// first before the routes' times are changed.
+func (m *mesh) completed(pt *part, first func(*part)) {
+	// A parent that is still sending is working through a queue, of which this segment is
+	// now a waste. A silent one is left to show whether it withholds.
+	now, link := m.env.Now(), m.env.Link()
+	if link.DownBusy || !pt.repair.startedAt.IsZero() {
+		quiet := 2*leastMargin + seconds(slotCount*wireBytes(pt.manifest)/link.Down)
+		m.cancel(pt, func(p *peer) bool { return now.Sub(p.parent.heardAt) < quiet })
+	}
+	m.env.After(judgeAfter, func() {
+		first(pt)
+		m.measure(pt)
+		m.judgeParents(pt)
+		m.cancel(pt, everyPeer)
+	})
+}
+
+func everyPeer(*peer) bool { return true }
+
+// cancel tells some of the parents that still owe chunks of a segment not to send them.
+func (m *mesh) cancel(pt *part, which func(*peer) bool) {
+	a := &pt.arrivals
+	for s := range m.owing(pt) {
+		if !(a.came | a.cancelled).Has(s.stripe) && which(s.parent) {
+			a.cancelled |= s.parent.parent.stripes &^ a.came
+			m.env.Send(s.parent.Peer, &wire.Done{Segment: pt.id})
+		}
+	}
+}
+
+func (m *mesh) measure(pt *part) {
+	weight := m.weights.add(wireBytes(pt.manifest), m.traffic.burstBytes+m.traffic.rate()*meanOver.Seconds(), m.env.Now())
+	complete := age(pt.manifest, pt.completeAt)
+	m.whole = follow(m.whole, complete, weight)
+	for s := range m.owing(pt) {
+		sample, gain := pt.arrivals.age[s.stripe], weight
+		switch {
+		case pt.arrivals.came.Has(s.stripe):
+		case pt.arrivals.cancelled.Has(s.stripe):
+			sample = complete + s.parent.RTT + leastGain
+		default:
+			sample, gain = complete+judgeAfter, max(weight, leastMissGain)
+		}
+		s.arrival = follow(s.arrival, sample, gain)
+	}
+}
+
+// follow moves a mean towards a sample. An early sample shows what a route can do, and
+// a late one may be a lost packet, so early ones count for more.
+func follow(mean, sample time.Duration, weight float64) time.Duration {
+	if (sample - mean).Abs() > clockStep {
+		return sample // it is the first, or one of the two clocks has been set
+	}
+	if sample < mean {
+		weight = min(weight*earlyWeight, 1)
+	}
+	return sample + scale(mean-sample, 1-weight)
+}
+
+// judgeParents narrows the window of each parent that has pushed no more than half of
+// its chunks of a segment.
+func (m *mesh) judgeParents(pt *part) {
+	var owed segment.Set
+	for s := range m.owing(pt) {
+		owed |= segment.Only(s.stripe)
+	}
+	for stripe := range owed.Stripes() {
+		p := m.parents[stripe]
+		own := owed & p.parent.stripes
+		if own&(segment.Only(stripe)-1) != 0 {
+			continue // it has been judged at its first stripe
+		}
+		came := (own & pt.arrivals.came).Len()
+		switch {
+		case 2*came > own.Len():
+			p.parent.window = max(p.parent.window, 1)
+		case own&pt.arrivals.cancelled == 0:
+			m.urgent = true
+			p.parent.shrink(came, own.Len())
+			// A segment of which nothing has come from anyone may never have been published.
+			if pt.manifest != nil {
+				m.judge.Failed(p.Peer, "did not push the chunks that it had granted")
+			}
+		}
+	}
+}
+
+// compareParents works out how late each parent is against its offers. That is judged
+// against the other parents on the same segments, so it holds in a backlog too. But
+// only so much is excused, or parents that were all late together would look punctual.
+func (m *mesh) compareParents() {
+	var misses []time.Duration
+	byParent := make(map[*peer][]time.Duration)
+	for i := range m.slots {
+		s := &m.slots[i]
+		if s.parent == nil || m.claimed(s.route) == never || !s.since.Before(m.weights.at) {
+			continue
+		}
+		miss := m.expected(s) - m.claimed(s.route)
+		misses = append(misses, miss)
+		byParent[s.parent] = append(byParent[s.parent], miss)
+	}
+	if len(misses) == 0 {
+		return
+	}
+	m.shared = min(median(misses), m.traffic.burstTime(slotCount, m.env.Link().Down)+maxExcuse)
+	for p, own := range byParent {
+		var sum time.Duration
+		for _, miss := range own {
+			sum += min(max(miss-m.shared, -clockStep), clockStep)
+		}
+		// A parent is forgiven slowly, or it would be given its late stripes back as soon
+		// as they had been taken away.
+		lateness := sum / time.Duration(len(own))
+		p.parent.lateness = max(lateness, lateness+scale(p.parent.lateness-lateness, latenessKept))
+	}
+}

@@ -1,0 +1,243 @@
+package relay
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// mesh holds this node's subscriptions, and judges the parents that serve them.
+//
+// No two slots have the same stripe. A slot keeps its route until the next one has
+// been granted.
+type mesh struct {
+	*host
+	firstLacking func(segment.Set) segment.ID // see repair.firstLacking
+
+	following bool
+	slots     [slotCount]slot
+	parents   [segment.Chunks]*peer // of the slots' routes, by stripe
+
+	// whole is the mean age at which a segment has been complete, or never.
+	whole time.Duration
+	// shared is by how much all parents miss their offers, as they do behind a full downlink.
+	shared  time.Duration
+	weights weights
+
+	plannedAt time.Time
+	fadedAt   time.Time
+	urgent    bool // a route has been lost, or has failed
+}
+
+// route is a stripe from a parent. The zero route is none.
+type route struct {
+	parent *peer
+	stripe int
+}
+
+type slot struct {
+	route
+	since time.Time
+	// arrival is the mean age at which its chunks have come. It starts as the forecast.
+	arrival time.Duration
+
+	next        route // grafted, and not granted yet
+	askedAt     time.Time
+	askedSerial uint32
+}
+
+func (m *mesh) subscribed() (count int) {
+	for _, s := range m.slots {
+		if s.parent != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// supplied counts the stripes that a peer pushes to this node, as far as it has shown that.
+func (m *mesh) supplied(p *peer) int { return min(p.parent.stripes.Len(), p.parent.window) }
+
+// goingQueue is how long the uplinks of this node's own parents take for a burst, at
+// the median. It shows how scarce uplinks are nearby.
+func (m *mesh) goingQueue() time.Duration {
+	queues := []time.Duration{m.traffic.burstTime(slotCount, m.env.Link().Up)}
+	for _, s := range m.slots {
+		if s.parent != nil && s.parent.parent.proven() {
+			queues = append(queues, m.queue(s.parent, 0))
+		}
+	}
+	return median(queues)
+}
+
+func (m *mesh) takeOffer(p *peer, offer *wire.Offer) { p.parent.takeOffer(offer, m.env.Now()) }
+
+func (m *mesh) follow(on bool) {
+	m.following, m.urgent = on, true
+	m.tick(false)
+}
+
+func (m *mesh) tick(publishing bool) {
+	now := m.env.Now()
+	if since := now.Sub(m.fadedAt); since >= ratePeriod {
+		m.fadedAt = now
+		for _, p := range m.peers {
+			p.parent.lateness = scale(p.parent.lateness, math.Exp2(-since.Seconds()/latenessHalfLife.Seconds()))
+		}
+	}
+	for i := range m.slots {
+		s := &m.slots[i]
+		unwanted := publishing || !m.following
+		if p := s.next.parent; p != nil && (unwanted || now.Sub(s.askedAt) > grantTimeout+4*p.RTT) {
+			m.refused(s)
+		}
+		if s.parent != nil && unwanted {
+			m.prune(s)
+		}
+	}
+	due := m.urgent || m.subscribed() < slotCount || now.Sub(m.plannedAt) >= planEvery
+	if due && m.following && !publishing {
+		m.plannedAt, m.urgent = now, false
+		m.plan()
+	}
+	m.flush()
+}
+
+func (m *mesh) graft(s *slot, r route) {
+	m.counters.Grafts++
+	s.next, s.askedAt, s.askedSerial = r, m.env.Now(), r.parent.parent.serial+1
+	r.parent.parent.stale = true
+	r.parent.parent.load++
+	r.parent.parent.spare--
+}
+
+// prune empties a slot. Its parent hears of that at the next flush.
+func (m *mesh) prune(s *slot) {
+	s.parent.parent.stale = true
+	s.parent.parent.load = max(s.parent.parent.load-1, 0)
+	m.parents[s.stripe] = nil
+	s.route = route{}
+}
+
+func (m *mesh) refused(s *slot) {
+	s.next.parent.parent.stale = true
+	s.next.parent.parent.spare = 0
+	s.next = route{}
+}
+
+func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
+	if grant.Serial <= p.parent.grantSerial {
+		return
+	}
+	p.parent.grantSerial = grant.Serial
+	for i := range m.slots {
+		s := &m.slots[i]
+		if s.parent == p && !grant.Stripes.Has(s.stripe) {
+			m.prune(s)
+			p.parent.spare = 0
+			p.parent.lateness = max(p.parent.lateness, 0) + revocationToll
+		}
+		switch {
+		case s.next.parent != p || grant.Subscribe < s.askedSerial:
+		case grant.Stripes.Has(s.next.stripe):
+			old := s.parent
+			if old != nil {
+				m.prune(s)
+			}
+			s.arrival = m.forecast(s.next)
+			s.route, s.next, s.since = s.next, route{}, m.env.Now()
+			if old != nil {
+				m.subscribe(old, old.parent.noHeaders)
+			}
+			m.parents[s.stripe] = p
+		default:
+			m.refused(s)
+		}
+	}
+}
+
+func (m *mesh) left(p *peer) {
+	for i := range m.slots {
+		s := &m.slots[i]
+		if s.parent == p {
+			m.prune(s)
+		}
+		if s.next.parent == p {
+			m.refused(s)
+		}
+	}
+}
+
+// flush tells the peers whose subscriptions have changed.
+func (m *mesh) flush() {
+	eager := m.headerSuppliers()
+	for _, p := range m.peers {
+		noHeaders := !slices.Contains(eager, p)
+		if p.parent.stale || noHeaders != p.parent.noHeaders {
+			m.subscribe(p, noHeaders)
+		}
+	}
+}
+
+// headerSuppliers lists the peers that are to announce every header: the earliest
+// parents for speed, and a few that no attacker can arrange to be.
+func (m *mesh) headerSuppliers() []*peer {
+	var list []*peer
+	add := func(p *peer, limit int) {
+		if p != nil && !p.Stalled && len(list) < limit && !slices.Contains(list, p) {
+			list = append(list, p)
+		}
+	}
+	for _, p := range m.peers {
+		if p.Random && m.judge.Score(p.Peer) >= 0 {
+			add(p, randomHeaderSuppliers)
+		}
+	}
+	// Those that announce already are kept while they are among the early parents.
+	early := slices.Clone(m.slots[:])
+	early = slices.DeleteFunc(early, func(s slot) bool { return s.parent == nil || !s.parent.parent.proven() })
+	slices.SortFunc(early, func(a, b slot) int { return cmp.Compare(a.arrival, b.arrival) })
+	for _, s := range early[:len(early)/2] {
+		if !s.parent.parent.noHeaders {
+			add(s.parent, headerSuppliers)
+		}
+	}
+	for _, s := range early {
+		add(s.parent, headerSuppliers)
+	}
+	for _, p := range m.peers {
+		add(p, headerSuppliers)
+	}
+	return list
+}
+
+func (m *mesh) subscribe(p *peer, noHeaders bool) {
+	p.parent.serial++
+	p.parent.stale, p.parent.noHeaders = false, noHeaders
+	msg := &wire.Subscribe{Serial: p.parent.serial, NoHeaders: noHeaders}
+	for _, s := range m.slots {
+		for _, r := range [...]route{s.route, s.next} {
+			if r.parent == p {
+				msg.Stripes |= segment.Only(r.stripe)
+			}
+		}
+	}
+	msg.Since = m.firstLacking(msg.Stripes &^ p.parent.stripes)
+	p.parent.stripes = msg.Stripes
+	m.allot(p)
+	m.env.Send(p.Peer, msg)
+}
+
+// allot gives a peer the share of the downlink that its stripes and pulls need.
+func (m *mesh) allot(p *peer) {
+	chunks := p.parent.stripes.Len() + p.parent.pulled
+	share := min(float64(chunks)/slotCount, 1)
+	if share != p.parent.share && !p.gone {
+		p.parent.share = share
+		m.env.Allot(p.Peer, share)
+	}
+}

@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// offers tells the neighbours when this node expects each stripe: as a heartbeat,
+// and sooner when that has changed enough to matter to them.
+type offers struct {
+	*host
+	mesh    *mesh
+	uplink  *uplink
+	headers *headers
+}
+
+// sentOffer is the last offer that a peer was sent.
+type sentOffer struct {
+	offer *wire.Offer
+	dueAt time.Time
+	stale bool // the peer has used up what was spare
+}
+
+func (o *offers) send() {
+	now, link := o.env.Now(), o.env.Link()
+	common := wire.Offer{Weight: o.headers.weight(), UploadKbps: uint32(link.Up * 8 / 1000), Following: o.mesh.following}
+	common.ClockMs = now.UnixMilli()
+	o.fillTimes(&common)
+	quota := o.uplink.quota()
+	for _, p := range o.peers {
+		offer := common
+		o.uplink.fillOffer(&offer, p, &quota)
+		last := p.offered.offer
+		if last != nil && now.Before(p.offered.dueAt) && !p.offered.stale && !o.differs(last, &offer, p.child.stripes) {
+			continue
+		}
+		sent := offer
+		sent.Serial = 1
+		if last != nil {
+			sent.Serial += last.Serial
+		}
+		// Heartbeats drift apart, so that a node hears from some neighbour at every moment.
+		p.offered = sentOffer{offer: &sent, dueAt: now.Add(scale(heartbeatEvery, 0.75+o.env.Rand().Float64()/2))}
+		o.env.Send(p.Peer, &sent)
+	}
+}
+
+// fillTimes says when each stripe is here: by its own route, or else when the segment
+// has been rebuilt.
+func (o *offers) fillTimes(offer *wire.Offer) {
+	whole := o.mesh.whole
+	if whole != never {
+		whole += rebuildTime
+	}
+	if !o.mesh.following {
+		whole = never
+	}
+	var ages [segment.Chunks]time.Duration
+	for stripe := range ages {
+		ages[stripe] = whole
+	}
+	for i := range o.mesh.slots {
+		if s := &o.mesh.slots[i]; s.parent != nil && s.parent.parent.proven() {
+			ages[s.stripe] = min(o.mesh.expected(s), whole)
+		}
+	}
+	base := slices.Min(ages[:]).Truncate(time.Millisecond)
+	delay := func(age time.Duration) wire.Delay {
+		if age >= never/2 {
+			return wire.Never
+		}
+		return wire.DelayOf(age - base)
+	}
+	offer.Whole = delay(whole)
+	for stripe, age := range ages {
+		offer.Ready[stripe] = delay(age)
+	}
+	if base < never/2 {
+		offer.BaseMs = base.Milliseconds()
+	}
+}
+
+// differs reports whether a peer that takes some stripes would act on a new offer.
+func (o *offers) differs(last, next *wire.Offer, taken segment.Set) bool {
+	if last.Following != next.Following || last.Spare == 0 && next.Spare > 1 {
+		return true
+	}
+	queue := func(m *wire.Offer) time.Duration {
+		return o.traffic.burstTime(int(m.Load), max(float64(m.UploadKbps), 1)*1000/8)
+	}
+	enough := offerChange + scale(min(last.Whole, next.Whole).Duration(), offerChangeShare)
+	shift := milliseconds(next.BaseMs - last.BaseMs)
+	total := segment.Chunks * scale(queue(next)-queue(last), queueWait+queueToll).Abs()
+	for stripe, was := range last.Ready {
+		is := next.Ready[stripe]
+		if (is == wire.Never) != (was == wire.Never) {
+			return true
+		}
+		if is == wire.Never {
+			continue
+		}
+		change := is.Duration() - was.Duration() + shift
+		if taken.Has(stripe) && change > 2*enough {
+			return true
+		}
+		total += change.Abs()
+	}
+	return total/segment.Chunks > enough
+}

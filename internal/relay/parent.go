@@ -1,0 +1,111 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// The mesh measures times as ages: this node's clock less the time in a segment's
+// manifest. An age includes the difference between the two clocks, which may be
+// large, so only differences between ages have a meaning.
+
+// never is above any age. Sums of a few ages do not overflow.
+const never = time.Duration(1 << 60)
+
+func milliseconds(n int64) time.Duration {
+	const limit = int64(never / 8 / time.Millisecond)
+	return time.Duration(min(max(n, -limit), limit)) * time.Millisecond
+}
+
+// age is how old a segment is at some time.
+func age(m *segment.Manifest, at time.Time) time.Duration {
+	return milliseconds(at.UnixMilli()-int64(m.TimeMs)) + time.Duration(at.Nanosecond())%time.Millisecond
+}
+
+// parent is a neighbour as a supplier: what it claims, and what it has done.
+type parent struct {
+	offer *wire.Offer // nil until it has made one
+	load  int         // its offer's, with what this node has grafted and pruned since
+	spare int         // likewise
+	// base is the age at which a chunk would be here, if its offer were zero.
+	base time.Duration
+
+	// skews are the last few samples of this node's clock less the parent's, on the
+	// arrival of an offer. The least is their difference plus the flight from it.
+	skews [4]time.Duration
+	// lateness is by how much its chunks miss its offers, compared with other parents.
+	lateness time.Duration
+	// window is how many stripes it is trusted with. As in slow start, it grows with
+	// each chunk that comes in time, and halves when chunks are withheld.
+	window  int
+	heardAt time.Time // when its last chunk came
+
+	serial      uint32      // of the last Subscribe
+	stripes     segment.Set // in the last Subscribe
+	grantSerial uint32
+	stale       bool // the last Subscribe is out of date
+	noHeaders   bool // as the last Subscribe said
+	pulled      int  // chunks that it has been asked for and has not sent
+	share       float64
+}
+
+func (p *parent) takeOffer(m *wire.Offer, now time.Time) {
+	if p.offer != nil && m.Serial <= p.offer.Serial {
+		return
+	}
+	skew := milliseconds(now.UnixMilli() - m.ClockMs)
+	if p.offer == nil {
+		p.skews = [4]time.Duration{skew, skew, skew, skew}
+	}
+	p.skews = [4]time.Duration{p.skews[1], p.skews[2], p.skews[3], skew}
+	p.offer, p.load, p.spare = m, int(m.Load), int(m.Spare)
+	p.base = slices.Min(p.skews[:]) + milliseconds(m.BaseMs)
+}
+
+// uplink is the rate that it claims, in bytes a second.
+func (p *parent) uplink() float64 {
+	if p.offer == nil {
+		return assumedUplink
+	}
+	return max(float64(p.offer.UploadKbps), 1) * 1000 / 8
+}
+
+func (p *parent) proven() bool { return p.window > 0 }
+
+func (p *parent) grow() { p.window = min(p.window+1, slotCount) }
+
+// shrink follows a segment of which only some of the owed chunks came.
+func (p *parent) shrink(came, owed int) {
+	p.window = max(min(p.window, 2*owed)/2, min(came, 1))
+	p.lateness = max(p.lateness, scale(judgeAfter, float64(owed-came)/float64(2*owed)))
+}
+
+// queue is how long a parent's uplink takes for a burst, with some more stripes.
+func (h *host) queue(p *peer, more int) time.Duration {
+	return min(h.traffic.burstTime(p.parent.load+more, p.parent.uplink()), clockStep)
+}
+
+// earliest is the age at which a chunk would come from a parent, if its offer were zero.
+func (h *host) earliest(p *peer) time.Duration {
+	return p.parent.base + hopTime + scale(h.queue(p, 0), queueWait)
+}
+
+// claimed is the age at which a stripe would come from a parent, by its offer alone.
+func (h *host) claimed(r route) time.Duration {
+	ready := r.parent.parent.offer.Ready[r.stripe]
+	if ready == wire.Never {
+		return never
+	}
+	return h.earliest(r.parent) + ready.Duration()
+}
+
+// distrust is what a peer's score adds to any time that it offers.
+func (h *host) distrust(p *peer) time.Duration {
+	if p.Stalled {
+		return 2 * worstScoreToll
+	}
+	return scale(worstScoreToll, max(-h.judge.Score(p.Peer), 0))
+}

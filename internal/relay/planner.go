@@ -1,0 +1,219 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// planner makes one round of changes to the subscriptions. It weighs a route by its
+// cost: when the stripe would come, plus tolls for the delay that it causes to the
+// parent's other children, and for the risk.
+type planner struct {
+	*mesh
+	held     map[*peer]int // stripes, as they will be if every graft is granted
+	taken    segment.Set   // stripes that have a slot, or have just lost one
+	children segment.Set   // stripes that this node pushes on
+
+	// trials is how many more slots may go to parents that have yet to deliver.
+	trials int
+	// trialCost is the least that such a parent is believed to cost. So a wild claim is
+	// tried no sooner than any good one.
+	trialCost time.Duration
+	best      [segment.Chunks]candidate
+}
+
+type candidate struct {
+	parent *peer
+	cost   time.Duration
+}
+
+func (m *mesh) plan() {
+	m.compareParents()
+	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
+	for _, s := range m.slots {
+		if s.parent != nil {
+			p.taken |= segment.Only(s.stripe)
+		}
+		if s.next.parent != nil {
+			p.count(s.next, 1)
+		} else {
+			p.count(s.route, 1)
+		}
+	}
+	var costs []time.Duration
+	for i := range m.slots {
+		if s := &m.slots[i]; s.parent != nil && s.parent.parent.proven() {
+			costs = append(costs, p.cost(s))
+		}
+	}
+	if len(costs) > 0 {
+		p.trialCost = median(costs) - 2*p.threshold() - leastGain
+	}
+	// Only the spare slots are risked on trials, unless there is no better use for the others.
+	p.trials += max(segment.Needed-len(costs), 0)
+	for _, peer := range m.peers {
+		p.children |= peer.child.stripes
+	}
+	p.survey(segment.All)
+	p.replaceFailed()
+	// Each further move must gain twice as much. Many small moves at once would swamp
+	// whoever made the best offer, but a broken route cannot wait.
+	for moves := 0; moves < movesPerPlan && p.improve(p.threshold()<<min(moves, 4)); moves++ {
+	}
+}
+
+// threshold is the least gain that is worth a move.
+func (p *planner) threshold() time.Duration {
+	return leastGain + scale(p.traffic.burstTime(slotCount, p.env.Link().Down), leastGainShare)
+}
+
+func (p *planner) count(r route, by int) {
+	if r.parent == nil {
+		return
+	}
+	p.held[r.parent] += by
+	p.taken |= segment.Only(r.stripe)
+	if !r.parent.parent.proven() {
+		p.trials -= by
+	}
+}
+
+// limit is how many stripes a parent may have. One with no record gets an equal share.
+func (p *planner) limit(peer *peer) int {
+	if peer.parent.proven() {
+		return peer.parent.window
+	}
+	return (slotCount + len(p.peers) - 1) / len(p.peers)
+}
+
+// toll is for the n-th stripe from a parent, which would then have some more.
+func (p *planner) toll(peer *peer, n, more int) time.Duration {
+	crowding := crowdingToll
+	if peer.TCP {
+		// A stream must open its congestion window anew for every burst.
+		crowding += scale(peer.RTT, p.traffic.burstBytes/streamWindowBytes)
+	}
+	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*crowding
+}
+
+func (p *planner) cost(s *slot) time.Duration {
+	return p.expected(s) + p.toll(s.parent, p.held[s.parent], 0) + p.distrust(s.parent)
+}
+
+// survey finds the best new parent for some stripes.
+func (p *planner) survey(stripes segment.Set) {
+	for stripe := range stripes.Stripes() {
+		p.best[stripe] = candidate{cost: never}
+	}
+	for _, peer := range p.peers {
+		parent, held := &peer.parent, p.held[peer]
+		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || !parent.proven() && p.trials <= 0 {
+			continue
+		}
+		base := p.earliest(peer) + p.correction(peer) + p.toll(peer, held+1, 1)
+		least, spread := -never, hopTime
+		if !parent.proven() {
+			least, spread = p.trialCost, leastGain
+		}
+		// Chance keeps neighbours who see the same offers from all making the same move.
+		extra := p.distrust(peer) + time.Duration(p.env.Rand().Int64N(int64(spread)))
+		// A stripe that the peer takes from this node would go round in a loop.
+		for stripe := range (stripes &^ peer.child.stripes).Stripes() {
+			ready := parent.offer.Ready[stripe]
+			if ready == wire.Never || p.parents[stripe] == peer {
+				continue
+			}
+			cost := max(base+ready.Duration(), least) + extra
+			if cost < p.best[stripe].cost {
+				p.best[stripe] = candidate{peer, cost}
+			}
+		}
+	}
+}
+
+// bestFree is the cheapest stripe that has no slot, or -1.
+func (p *planner) bestFree() int {
+	best, cost, start := -1, never, p.env.Rand().IntN(segment.Chunks)
+	for i := range segment.Chunks {
+		stripe := (start + i) % segment.Chunks
+		if !p.taken.Has(stripe) && p.best[stripe].cost < cost {
+			best, cost = stripe, p.best[stripe].cost
+		}
+	}
+	return best
+}
+
+// bestFor is the stripe that a slot should have in place of its route, and the cost
+// of that: its own from another parent, or one that has no slot. It is -1 if there is none.
+func (p *planner) bestFor(s *slot, free int) (stripe int, cost time.Duration) {
+	stripe, cost = -1, never
+	if s.parent != nil && p.best[s.stripe].parent != nil {
+		stripe, cost = s.stripe, p.best[s.stripe].cost
+	}
+	if free < 0 {
+		return stripe, cost
+	}
+	swap := p.best[free].cost
+	if s.parent != nil && p.children.Has(s.stripe) {
+		swap += childLoyalty // they would have to wait for the segment to be rebuilt
+	}
+	if swap < cost {
+		return free, swap
+	}
+	return stripe, cost
+}
+
+func (p *planner) move(s *slot, stripe int) {
+	r := route{p.best[stripe].parent, stripe}
+	p.count(s.route, -1)
+	p.count(r, 1)
+	p.graft(s, r)
+	var stale segment.Set
+	for stripe, c := range p.best {
+		if c.parent == r.parent || c.parent != nil && !c.parent.parent.proven() && p.trials <= 0 {
+			stale |= segment.Only(stripe)
+		}
+	}
+	p.survey(stale)
+}
+
+// replaceFailed fills the empty slots, and those of parents that have lost their trust.
+func (p *planner) replaceFailed() {
+	for i := range p.slots {
+		s := &p.slots[i]
+		if s.next.parent != nil || s.parent != nil && !p.failed(s) {
+			continue
+		}
+		if stripe, _ := p.bestFor(s, p.bestFree()); stripe >= 0 {
+			p.move(s, stripe)
+		}
+	}
+}
+
+func (p *planner) failed(s *slot) bool {
+	distrusted := !s.parent.parent.proven() && p.distrust(s.parent) > 0
+	return distrusted || p.held[s.parent] > p.limit(s.parent) || p.claimed(s.route) == never
+}
+
+// improve makes the move that gains the most, if that is more than a threshold.
+func (p *planner) improve(threshold time.Duration) bool {
+	var from *slot
+	var to int
+	free := p.bestFree()
+	for i := range p.slots {
+		s := &p.slots[i]
+		if s.parent == nil || s.next.parent != nil {
+			continue
+		}
+		stripe, cost := p.bestFor(s, free)
+		if gain := p.cost(s) - cost; stripe >= 0 && gain > threshold {
+			from, to, threshold = s, stripe, gain
+		}
+	}
+	if from != nil {
+		p.move(from, to)
+	}
+	return from != nil
+}

@@ -1,0 +1,164 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func TestOnlyWhatASegmentLacksIsPulled(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(10, 20*ms)
+	n.settle(all...)
+	b, pushes := n.w.sign(large), 0
+	for _, p := range all {
+		p.passes = func(*segment.Chunk) bool { pushes++; return pushes <= segment.Needed-5 }
+		p.relay(b)
+	}
+	n.w.run(20 * ms)
+	for _, p := range all {
+		p.passes = nil
+	}
+	n.w.await("the block has come", time.Second/2, func() bool { return n.has(b) })
+	asked := 0
+	for _, pull := range heardOf[*wire.Pull](all...) {
+		asked += int(pull.Count)
+	}
+	if asked < 5 || asked > 10 {
+		t.Errorf("it lacked 5 chunks, and asked for %d", asked)
+	}
+}
+
+func TestRepairFindsTheOneHonestNeighbourAmongMany(t *testing.T) {
+	n := newWorld(t).newNode()
+	liars := n.suppliers(60, 0)
+	for _, p := range liars {
+		p.passes = nothing
+	}
+	all := append(liars, n.suppliers(1, 200*ms)...)
+	n.w.run(interval)
+	if took := n.serve(large, all...); took >= interval {
+		t.Error("the block did not come")
+	}
+}
+
+func TestNothingIsPulledWhileTheDownlinkIsFullOfUsefulChunks(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(8, 20*ms)
+	n.settle(all...)
+	n.link.DownBusy = true
+	b := n.w.sign(large)
+	all[0].announce(b)
+	for stripe := range segment.Needed {
+		all[stripe%len(all)].supply(b.segments[0], stripe, stripe+1)
+		n.w.run(100 * ms)
+	}
+	if pulls := heardOf[*wire.Pull](all...); len(pulls) > 0 || !n.has(b) {
+		t.Errorf("it sent %d pulls; it has the block: %v", len(pulls), n.has(b))
+	}
+	if slices.ContainsFunc(all, func(p *puppet) bool { return p.record.Streak() > 0 }) {
+		t.Error("a parent was blamed for the node's own queue")
+	}
+}
+
+func TestABlockThatNobodySuppliesIsSoonLeftToBeFetched(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(8, 20*ms)
+	n.settle(all...)
+	b := n.w.sign(large)
+	all[0].announce(b)
+	n.w.run(flight)
+	if !n.Deliver(b.Header) {
+		t.Fatal("the relay does not wait at all for the chunks of a new block")
+	}
+	n.w.await("the block is left to be fetched", 4*time.Second, func() bool { return !n.Deliver(b.Header) })
+}
+
+func TestABlockWithoutSegmentsIsLeftToBeFetchedAtOnce(t *testing.T) {
+	n := newWorld(t).newNode()
+	b := n.w.sign()
+	n.stranger().hand(b)
+	if n.best != b.Header || n.Deliver(b.Header) {
+		t.Errorf("the best header is %s, and the relay claims the block: %v", n.best.Ref(), n.Deliver(b.Header))
+	}
+}
+
+func TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost(t *testing.T) {
+	n := newWorld(t).newNode()
+	p, b := n.stranger(), n.w.sign(large)
+	p.announce(b)
+	for stripe := range 11 {
+		p.supply(b.segments[0], stripe, stripe+1)
+		n.w.run(time.Second)
+	}
+	if n.Deliver(b.Header) {
+		t.Error("after 11 s and 11 chunks it is still left to the relay")
+	}
+}
+
+func TestAnnouncingManyMissedBlocksKeepsThemFromBeingFetchedNoLongerThanOne(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	all := n.suppliers(8, 20*ms)
+	var missed []*block
+	for range 25 {
+		missed = append(missed, w.sign(tiny, tiny, tiny, tiny))
+		w.run(interval)
+	}
+	for _, b := range missed {
+		all[0].announce(b)
+	}
+	w.run(flight)
+	w.await("all are left to be fetched", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(missed, func(b *block) bool { return n.Deliver(b.Header) })
+	})
+}
+
+func TestNoChunkOfASavedBlockIsPulled(t *testing.T) {
+	for name, story := range map[string]func(n *node, p *puppet, b *block){
+		"it is fetched while its chunks come": func(n *node, p *puppet, b *block) {
+			p.announce(b)
+			p.supply(b.segments[0], 0, 1)
+			n.w.run(flight)
+			n.save(b.Header)
+		},
+		"its header comes afterwards": func(n *node, p *puppet, b *block) {
+			n.save(b.Header)
+			n.w.run(flight)
+			p.announce(b)
+		},
+		"a chunk comes afterwards": func(n *node, p *puppet, b *block) {
+			n.save(b.Header)
+			n.w.run(flight)
+			p.supply(b.segments[1], 0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newWorld(t).newNode()
+			all := n.suppliers(4, 20*ms)
+			n.w.run(time.Second)
+			story(n, all[0], n.w.sign(large, large))
+			n.w.run(2 * interval)
+			if pulls := heardOf[*wire.Pull](all...); len(pulls) > 0 {
+				t.Errorf("it sent %d pulls", len(pulls))
+			}
+		})
+	}
+}
+
+func TestSegmentsMayComeInAnyOrderAndTheHeaderByFetching(t *testing.T) {
+	n := newWorld(t).newNode()
+	p, b := n.stranger(), n.w.sign(large, tiny, large)
+	for _, s := range slices.Backward(b.segments) {
+		p.supply(s, segment.Chunks-segment.Needed, segment.Chunks)
+		n.w.run(2 * flight)
+	}
+	n.OfferHeaders(b.Header)
+	if !n.Deliver(b.Header) {
+		t.Error("a block is to be fetched whose segments are all here")
+	}
+	n.w.await("the block has come", 5*flight, func() bool { return n.has(b) })
+}

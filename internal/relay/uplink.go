@@ -1,0 +1,392 @@
+package relay
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// uplink decides what this node sends to whom, and in what order. It grants
+// subscriptions, pushes chunks to the children that hold them, and answers pulls.
+//
+// Children share the uplink by weighted fair queueing, in tiers. The first tier has
+// the stripes that a child has earned by supplying this node, and each later tier has
+// a few more of every child's. So a peer that only takes, however much, delays
+// nobody's earned stripes, and gets one share of the rest.
+type uplink struct {
+	*host
+	mesh       *mesh
+	publisher  publisher
+	goingQueue time.Duration // see mesh.goingQueue
+	// children lists the subscribers of each stripe, in the order of sending.
+	children [segment.Chunks][]*peer
+	pulls    map[segment.ID][]*pull // that wait for chunks
+}
+
+// child is a neighbour as a subscriber.
+type child struct {
+	stripes segment.Set // granted
+	earned  int         // how many of those are in the first tier; negative if it has failed this node
+
+	subscribeSerial uint32
+	grantSerial     uint32
+	pulls           int     // that wait
+	pullDebt        float64 // chunks that it has pulled, less what it has earned back
+}
+
+type pull struct {
+	peer    *peer
+	stripes segment.Set
+	count   int
+	until   time.Time
+}
+
+// served is what has been sent of one segment on request.
+type served struct {
+	// byTier counts the chunks for peers that have earned a first tier, and for the others.
+	byTier [2]int
+	byPeer map[*peer]segment.Set
+}
+
+func (s *served) add(p *peer, stripe int) {
+	if s.byPeer == nil {
+		s.byPeer = make(map[*peer]segment.Set)
+	}
+	s.byPeer[p] |= segment.Only(stripe)
+}
+
+// tier is that of a child's n-th chunk of a segment, counting from 0.
+func (c *child) tier(n int) int {
+	if n < c.earned {
+		return 0
+	}
+	return 1 + (n-c.earned)/stripesPerTier
+}
+
+func (c *child) tierOf(stripe int) int { return c.tier((c.stripes & (segment.Only(stripe) - 1)).Len()) }
+
+// through counts a child's stripes in the tiers up to one.
+func (c *child) through(tier int) int {
+	return min(c.stripes.Len(), max(c.earned+tier*stripesPerTier, 0))
+}
+
+func (c *child) pullCredit() float64 { return float64(pullCreditPerShare * (1 + max(c.earned, 0))) }
+
+// segmentPassed gives every child some credit for pulls.
+func (u *uplink) segmentPassed() {
+	for _, p := range u.peers {
+		p.child.pullDebt = max(p.child.pullDebt-p.child.pullCredit()/float64(pullCreditSegments), 0)
+	}
+}
+
+// priority orders chunks by tier, then oldest segment first, and then so that one
+// copy of every stripe leaves before a second copy of any.
+func priority(tier int, pt *part, copyNumber int) uint64 {
+	return uint64(tier)<<56 | pt.order()<<8 | uint64(min(copyNumber, 255))
+}
+
+func newUplink(h *host, m *mesh) *uplink {
+	return &uplink{host: h, mesh: m, publisher: publisher{host: h}, pulls: make(map[segment.ID][]*pull)}
+}
+
+func (u *uplink) publishing() bool { return u.publisher.active }
+
+// publish prepares for a segment of this node's own sequencer.
+func (u *uplink) publish(m *segment.Manifest) {
+	u.publisher.publish(m)
+	u.revokeUndealt()
+}
+
+// resign ends this node's time as the publisher, if a newer segment has come from another.
+func (u *uplink) resign(m *segment.Manifest) { u.publisher.resign(m) }
+
+func (u *uplink) revokeUndealt() {
+	for _, p := range u.peers {
+		if undealt := p.child.stripes &^ u.publisher.dealt(p); undealt != 0 {
+			u.setStripes(p, p.child.stripes&^undealt)
+			u.sendGrant(p)
+		}
+	}
+}
+
+func (u *uplink) tick() {
+	u.goingQueue = u.mesh.goingQueue()
+	for _, p := range u.peers {
+		p.child.earned = earnedPerSupplied * u.mesh.supplied(p)
+		switch {
+		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
+			p.child.earned = -failedTiers * stripesPerTier
+		case p.Outbound:
+			p.child.earned += earnedByOutbound
+		}
+	}
+	for q := u.quota(); q.granted > q.capacity+q.capacity/8+1 && !u.publishing(); q = u.quota() {
+		u.evict(q.greediest)
+	}
+	if u.publishing() {
+		u.publisher.deal()
+		u.revokeUndealt()
+	}
+	// A child with a wide uplink has the most children of its own waiting.
+	for _, list := range u.children {
+		slices.SortStableFunc(list, func(a, b *peer) int { return cmp.Compare(b.parent.uplink(), a.parent.uplink()) })
+	}
+	now := u.env.Now()
+	for id := range u.pulls {
+		u.forgetPulls(id, func(q *pull) bool { return now.After(q.until) })
+	}
+}
+
+func (u *uplink) left(p *peer) { u.setStripes(p, 0) }
+
+func (u *uplink) granted() (count int) {
+	for _, p := range u.peers {
+		count += p.child.stripes.Len()
+	}
+	return count
+}
+
+// quota is how much of the uplink is in use, in stripes.
+type quota struct {
+	capacity, granted int
+	greediest         *peer // the child whose last stripe is in the highest tier
+	load              []int // by tier, with the tiers before it
+}
+
+func (u *uplink) quota() quota {
+	// An honest child leaves a parent whose queue is far longer than the going one. A
+	// leech does not, so the parent must stop granting.
+	longestQueue := scale(u.goingQueue, goingQueueFactor) + leastLongestQueue
+	up := u.env.Link().Up
+	byQueue := up * longestQueue.Seconds() / max(u.traffic.burstBytes, 1)
+	byRate := up * maxUtilisation / max(u.traffic.rate(), 1)
+	q := quota{capacity: int(min(byQueue, byRate, maxGranted))}
+	for _, p := range u.peers {
+		held := p.child.stripes.Len()
+		q.granted += held
+		if held > 0 && (q.greediest == nil || p.child.lastTier() > q.greediest.child.lastTier()) {
+			q.greediest = p
+		}
+	}
+	return q
+}
+
+func (c *child) lastTier() int { return c.tier(c.stripes.Len() - 1) }
+
+// loadThrough counts the stripes in the tiers up to one.
+func (u *uplink) loadThrough(q *quota, tier int) int {
+	for len(q.load) <= tier {
+		load := 0
+		for _, p := range u.peers {
+			load += p.child.through(len(q.load))
+		}
+		q.load = append(q.load, load)
+	}
+	return q.load[tier]
+}
+
+// spare is how many more stripes a peer may have. When the uplink is full, it may
+// still have those that push out stripes of higher tiers.
+func (u *uplink) spare(p *peer, q *quota) int {
+	held := p.child.stripes.Len()
+	spare := max(q.capacity-q.granted, 0)
+	for held+spare < slotCount && spare < stripesPerTier+max(p.child.earned, 0) {
+		ahead := u.loadThrough(q, p.child.tier(held+spare)) + spare
+		if ahead >= q.capacity {
+			break
+		}
+		spare++
+	}
+	return max(min(spare, slotCount-held), 0)
+}
+
+func (u *uplink) evict(p *peer) {
+	u.setStripes(p, p.child.stripes&(p.child.stripes-1))
+	u.sendGrant(p)
+}
+
+func (u *uplink) fillOffer(offer *wire.Offer, p *peer, q *quota) {
+	if u.publishing() {
+		u.publisher.fillOffer(offer, p)
+		return
+	}
+	offer.Load = uint16(u.loadThrough(q, p.child.tier(p.child.stripes.Len())))
+	offer.Spare = uint8(u.spare(p, q))
+}
+
+// takeSubscribe takes a message and the segments since the one that it names. It
+// reports false if a later message has overtaken it.
+func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]) bool {
+	if m.Serial <= p.child.subscribeSerial {
+		return false
+	}
+	p.child.subscribeSerial = m.Serial
+	asked := m.Stripes &^ p.child.stripes
+	if pruned := p.child.stripes &^ m.Stripes; pruned != 0 {
+		u.setStripes(p, p.child.stripes&^pruned)
+		u.recall(p, func(c *segment.Chunk) bool { return pruned.Has(c.Stripe()) })
+	}
+	if asked == 0 {
+		return true
+	}
+	u.setStripes(p, p.child.stripes|u.admit(p, asked))
+	u.sendGrant(p)
+	if asked&p.child.stripes != 0 {
+		for pt := range since {
+			u.backfill(p, pt, asked&p.child.stripes)
+		}
+	}
+	if p.child.stripes != m.Stripes || p.offered.offer != nil && asked.Len() >= int(p.offered.offer.Spare) {
+		p.offered.stale = true
+	}
+	return true
+}
+
+// backfill pushes the chunks of new stripes that passed before they were granted, so
+// that a move leaves no gap. However often a child moves, it gets no more of a segment
+// in this way than it has stripes.
+func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
+	for stripe := range (stripes & pt.held &^ pt.served.byPeer[p]).Stripes() {
+		if pt.served.byPeer[p].Len() >= p.child.stripes.Len() {
+			return
+		}
+		pt.served.add(p, stripe)
+		u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(p.child.tierOf(stripe), pt, 0))
+	}
+}
+
+// admit chooses which of some stripes to grant. The next tick makes room for them.
+func (u *uplink) admit(p *peer, asked segment.Set) (granted segment.Set) {
+	if u.publishing() {
+		return asked & u.publisher.dealt(p)
+	}
+	q := u.quota()
+	spare := u.spare(p, &q)
+	for stripe := range asked.Stripes() {
+		if granted.Len() < spare {
+			granted |= segment.Only(stripe)
+		}
+	}
+	return granted
+}
+
+func (u *uplink) setStripes(p *peer, stripes segment.Set) {
+	for stripe := range (p.child.stripes &^ stripes).Stripes() {
+		u.children[stripe] = slices.DeleteFunc(u.children[stripe], func(other *peer) bool { return other == p })
+	}
+	for stripe := range (stripes &^ p.child.stripes).Stripes() {
+		u.children[stripe] = append(u.children[stripe], p)
+	}
+	p.child.stripes = stripes
+}
+
+func (u *uplink) sendGrant(p *peer) {
+	p.child.grantSerial++
+	u.env.Send(p.Peer, &wire.Grant{Serial: p.child.grantSerial, Subscribe: p.child.subscribeSerial, Stripes: p.child.stripes})
+}
+
+// forward pushes a chunk that is new here. From is nil if it did not come from a peer.
+func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
+	stripe := m.Chunk.Stripe()
+	if u.publishing() {
+		u.publisher.push(pt, m)
+	} else {
+		for i, p := range u.children[stripe] {
+			if p != from && !p.Stalled {
+				u.push(p, m, priority(p.child.tierOf(stripe), pt, i))
+			}
+		}
+	}
+	if len(u.pulls) == 0 {
+		return
+	}
+	for _, q := range u.pulls[pt.id] {
+		if q.peer != from {
+			u.serve(q, pt, stripe)
+		}
+	}
+	u.forgetPulls(pt.id, func(q *pull) bool { return q.count == 0 })
+}
+
+func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
+	h.counters.Sent++
+	h.env.Push(p.Peer, m, priority)
+}
+
+// takePull sends what is here of a segment, which may be nil, and keeps the rest of
+// the request for when more comes.
+func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
+	if p.child.pulls >= maxWaitingPulls {
+		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
+		return
+	}
+	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: u.env.Now().Add(keepPull)}
+	if pt != nil {
+		// A random start keeps several peers from all sending the same chunks.
+		start := u.env.Rand().IntN(segment.Chunks)
+		for i := range segment.Chunks {
+			if stripe := (start + i) % segment.Chunks; pt.held.Has(stripe) {
+				u.serve(q, pt, stripe)
+			}
+		}
+		if pt.whole != nil {
+			return
+		}
+	}
+	if q.count > 0 {
+		p.child.pulls++
+		u.pulls[m.Segment] = append(u.pulls[m.Segment], q)
+	}
+}
+
+// serve sends one chunk if a pull wants it. An honest peer pulls seldom, so each peer
+// saves up credit as segments pass, and one that always pretends to starve gets a trickle.
+func (u *uplink) serve(q *pull, pt *part, stripe int) {
+	p, s := q.peer, &pt.served
+	sent := s.byPeer[p]
+	if q.count == 0 || !q.stripes.Has(stripe) || sent.Has(stripe) || p.gone {
+		return
+	}
+	sentToTier := &s.byTier[min(p.child.tier(0), 1)]
+	if p.child.pullDebt >= p.child.pullCredit() || *sentToTier >= maxPulledChunks {
+		q.count = 0
+		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
+		return
+	}
+	p.child.pullDebt++
+	*sentToTier++
+	s.add(p, stripe)
+	q.count--
+	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(p.child.tier(sent.Len()), pt, sent.Len()))
+}
+
+func (u *uplink) takeDone(p *peer, id segment.ID) {
+	u.forgetPulls(id, func(q *pull) bool { return q.peer == p })
+	u.recall(p, func(c *segment.Chunk) bool { return c.ID == id })
+}
+
+func (u *uplink) recall(p *peer, match func(*segment.Chunk) bool) {
+	u.env.Recall(p.Peer, wire.Live, func(m wire.Message) bool {
+		c, ok := m.(*wire.Chunk)
+		return ok && match(c.Chunk)
+	})
+}
+
+func (u *uplink) forgetPulls(id segment.ID, match func(*pull) bool) {
+	rest := slices.DeleteFunc(u.pulls[id], func(q *pull) bool {
+		if !match(q) {
+			return false
+		}
+		q.peer.child.pulls--
+		return true
+	})
+	if len(rest) == 0 {
+		delete(u.pulls, id)
+	} else {
+		u.pulls[id] = rest
+	}
+}

@@ -1,0 +1,200 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func stripesIn(chunks []*wire.Chunk) (stripes segment.Set) {
+	for _, m := range chunks {
+		stripes |= segment.Only(m.Chunk.Stripe())
+	}
+	return stripes
+}
+
+func TestAChunkIsPassedOnAtOnceAndOneThatNeverCameIsRebuilt(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, child := n.stranger(), n.stranger()
+	granted := child.subscribe(segment.Only(3) | segment.Only(50))
+	s := n.w.sign(large).segments[0]
+	parent.supply(s, 0, 5)
+	n.w.run(2 * flight)
+	if got := stripesIn(heardOf[*wire.Chunk](child)); got != segment.Only(3) {
+		t.Errorf("after five chunks the child has the stripes %b", got)
+	}
+	parent.supply(s, 0, segment.Needed)
+	n.w.run(5 * flight)
+	if got := heardOf[*wire.Chunk](child); len(got) != 2 || stripesIn(got) != granted {
+		t.Errorf("in the end the child has %d chunks, on the stripes %b", len(got), stripesIn(got))
+	}
+}
+
+func TestASubscriptionThatWasOvertakenIsIgnored(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, child := n.stranger(), n.stranger()
+	child.serial = 5
+	granted := child.subscribe(segment.Only(1))
+	child.serial = 1
+	child.subscribe(segment.Only(2))
+	parent.hand(n.w.sign(large))
+	if got := stripesIn(heardOf[*wire.Chunk](child)); got != granted || got == 0 {
+		t.Errorf("the child got the stripes %b", got)
+	}
+}
+
+func TestAPullThatIsAheadOfItsSegmentWaitsUnlessItIsWithdrawn(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, patient, done := n.stranger(), n.chosen(), n.chosen()
+	b := n.w.sign(large)
+	s := b.segments[0]
+	patient.pull(s.ID, 3)
+	done.pull(s.ID, 3)
+	done.say(&wire.Done{Segment: s.ID})
+	n.w.run(200 * ms)
+	parent.hand(b)
+	if got, unwanted := heardOf[*wire.Chunk](patient), heardOf[*wire.Chunk](done); stripesIn(got).Len() != 3 || len(unwanted) > 0 {
+		t.Errorf("the pull got %d chunks of 3, and the withdrawn one %d", len(got), len(unwanted))
+	}
+	other := n.w.sign(tiny).segments[0]
+	if !done.recalled(&wire.Chunk{Chunk: s.Chunk(0)}) || done.recalled(&wire.Chunk{Chunk: other.Chunk(0)}) {
+		t.Error("Done does not recall exactly the chunks of its segment")
+	}
+}
+
+func TestFewPullsWaitForOneNeighbour(t *testing.T) {
+	n := newWorld(t).newNode()
+	p := n.stranger()
+	for attempt := range uint64(1000) {
+		p.pull(segment.ID{Attempt: attempt}, 1)
+	}
+	n.w.run(3 * flight)
+	if waiting := 1000 - len(heardOf[*wire.Decline](p)); waiting > 64 {
+		t.Errorf("%d pulls of segments that do not exist are kept", waiting)
+	}
+}
+
+func TestPullingAgainGetsNoChunkTwice(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, p, b := n.stranger(), n.chosen(), n.w.sign(large)
+	parent.hand(b)
+	for range 100 {
+		p.say(&wire.Pull{Segment: b.segments[0].ID, Stripes: segment.Only(40), Count: 1})
+	}
+	n.w.run(3 * flight)
+	if got := len(heardOf[*wire.Chunk](p)); got != 1 {
+		t.Errorf("it was sent %d times", got)
+	}
+}
+
+func TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, friend, b := n.stranger(), n.chosen(), n.w.sign(large)
+	var crowd []*puppet
+	for range 60 {
+		crowd = append(crowd, n.stranger())
+	}
+	n.w.run(time.Second)
+	parent.hand(b)
+	for _, p := range crowd {
+		p.pull(b.segments[0].ID, segment.Chunks)
+	}
+	friend.pull(b.segments[0].ID, segment.Needed)
+	n.w.run(3 * flight)
+	if taken, left := len(heardOf[*wire.Chunk](crowd...)), len(heardOf[*wire.Chunk](friend)); taken > 5*segment.Needed || left < segment.Needed/2 {
+		t.Errorf("the crowd got %d chunks, and the chosen peer %d", taken, left)
+	}
+}
+
+// relayOn is a node that has seen the chain's rate, on an uplink of some bytes a second.
+func relayOn(t *testing.T, uplink float64) (n *node, parents []*puppet) {
+	n = newWorld(t).newNode()
+	n.link.Up = uplink
+	parents = n.suppliers(4, 20*ms)
+	n.settle(parents...)
+	return n, parents
+}
+
+func TestLeechesCannotBookMoreThanTheUplinkCarries(t *testing.T) {
+	const thinStripes = 100
+	n, parents := relayOn(t, thinStripes*large/segment.Needed/interval.Seconds())
+	var leeches []*puppet
+	for range 60 {
+		p := n.stranger()
+		p.subscribe(segment.All)
+		leeches = append(leeches, p)
+	}
+	n.serve(large, parents...)
+	if got := len(heardOf[*wire.Chunk](leeches...)); got == 0 || got > thinStripes {
+		t.Errorf("they were pushed %d chunks of a segment", got)
+	}
+}
+
+// insist asks for some stripes again and again, and counts those that it ends up with.
+func (p *puppet) insist(count int) (granted int) {
+	for range count {
+		granted = p.subscribe(1<<count - 1).Len()
+	}
+	return granted
+}
+
+func TestANewcomerGetsItsShareOfAnUplinkThatLeechesHaveFilled(t *testing.T) {
+	n, _ := relayOn(t, 50e6/8)
+	for range 19 {
+		n.stranger().insist(segment.Needed)
+	}
+	got, all := n.stranger().insist(segment.Needed), n.Status().Granted
+	if got < all/40 || got > all/10 || got == 0 {
+		t.Errorf("the twentieth child has %d stripes of %d", got, all)
+	}
+}
+
+func TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore(t *testing.T) {
+	n, parents := relayOn(t, 50e6/8)
+	var leeches []*puppet
+	for range 60 {
+		p := n.stranger()
+		p.insist(4)
+		leeches = append(leeches, p)
+	}
+	friend := slices.MaxFunc(parents, func(a, b *puppet) int { return a.granted.Len() - b.granted.Len() })
+	if got := friend.insist(10); got != 10 {
+		t.Errorf("a parent of %d stripes gets %d of 10", friend.granted.Len(), got)
+	}
+	n.serve(large, parents...)
+	for _, p := range leeches {
+		if len(p.priorities) > 0 && slices.Min(p.priorities) < slices.Max(friend.priorities) {
+			t.Fatal("a leech's chunk leaves before a parent's")
+		}
+	}
+}
+
+func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *testing.T) {
+	n := newWorld(t).newNode()
+	chosen := n.suppliers(12, 20*ms)
+	var crowd []*puppet
+	for range 60 {
+		p := n.stranger()
+		p.offerAll(0)
+		p.offer.UploadKbps = 10_000_000
+		p.sendOffer()
+		crowd = append(crowd, p)
+	}
+	n.w.run(time.Second)
+	for range 3 {
+		for _, p := range crowd {
+			p.subscribe(segment.All)
+		}
+		forget(chosen...)
+		forget(crowd...)
+		n.publish(n.w.sign(large))
+		n.w.run(interval)
+		dealt, taken := heardOf[*wire.Chunk](chosen...), heardOf[*wire.Chunk](crowd...)
+		if stripesIn(dealt) != segment.All || len(taken) > len(dealt)/2 || len(dealt)+len(taken) > 8*segment.Needed {
+			t.Fatalf("chosen peers got %d chunks on %d stripes, and the others %d", len(dealt), stripesIn(dealt).Len(), len(taken))
+		}
+	}
+}

@@ -1,0 +1,12 @@
+about: The Sybils all withhold the same 40 stripes, and serve the other 24 well.
+nodes:
+  - {name: honest, count: 2799, nat: 0.5}
+  - name: sybils
+    role: hostile
+    count: 1200
+    links: [{down: 1Gbit}]
+    attack:
+      behaviours: [fill-slots, poison-addresses, same-stripes]
+limits:
+  - {metric: tip_lag_ms.p99, max: 800}
+  - {metric: longest_eclipse_s, max: 10}
