@@ -55,7 +55,7 @@ func (c *askCommand) Run() error {
 		})
 	}
 	for sent := 0; time.Since(start) < c.For; time.Sleep(100 * time.Microsecond) {
-		for ; float64(sent) < time.Since(start).Seconds()*float64(c.Rate); sent++ {
+		for ; float64(sent) < time.Since(start).Seconds()*float64(c.Rate) && time.Since(start) < c.For; sent++ {
 			due <- start.Add(time.Duration(sent) * time.Second / time.Duration(c.Rate))
 		}
 	}

@@ -60,31 +60,31 @@ func (c *callersCommand) under(names string) error {
 	cores, peak := float64(c.cpu()-cpuBefore)/float64(time.Since(start)), c.peakResidentBytes()
 	stop()
 	probing.Wait()
-	var lag []time.Duration
-	for i, at := range p.answeredAt {
-		lag = append(lag, at.Sub(time.UnixMilli(int64(c.others.headers[first+uint64(i)].TimeMs))))
-	}
-	fmt.Printf("%-16s blocks=%d/%d lag=%s query=%s failed=%d cores=%.2f peak_rss_mb=%d\n",
-		names, len(lag), c.Blocks, quantiles(lag), quantiles(p.queries), p.failed, cores, peak/1e6)
 	err = errors.Join(err, c.publish(1))
 	for _, load := range loads {
 		err = errors.Join(err, load.Wait())
 	}
-	return err
+	complete, stepErr := stepTimes(context.Background(), c.node, "complete")
+	var lag, afterLastByte []time.Duration
+	for i, at := range p.answeredAt {
+		height := first + uint64(i)
+		lag = append(lag, at.Sub(time.UnixMilli(int64(c.others.headers[height].TimeMs))))
+		if !complete[height].IsZero() {
+			afterLastByte = append(afterLastByte, at.Sub(complete[height]))
+		}
+	}
+	fmt.Printf("%-16s blocks=%d/%d lag=%s after_last_byte=%s query=%s failed=%d cores=%.2f peak_rss_mb=%d\n",
+		names, len(lag), c.Blocks, quantiles(lag), quantiles(afterLastByte), quantiles(p.queries), p.failed, cores, peak/1e6)
+	return errors.Join(err, stepErr)
 }
 
-// startLoads runs each in a process of its own, or it would hold up the neighbours.
 func (c *callersCommand) startLoads(names string, duration time.Duration) (started []*exec.Cmd, _ error) {
 	if names == "none" {
 		return nil, nil
 	}
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
 	for name := range strings.SplitSeq(names, "+") {
-		load := child(self, "abuse", c.rpc, name, "--hosts", fmt.Sprint(c.Hosts), "--for", duration.String())
-		if err := load.Start(); err != nil {
+		load, err := c.startLoad("abuse", c.rpc, name, "--hosts", fmt.Sprint(c.Hosts), "--for", duration.String())
+		if err != nil {
 			return nil, err
 		}
 		started = append(started, load)

@@ -109,15 +109,20 @@ func (l *link) next(sleep func(time.Duration)) (p packet, ok bool) {
 
 // feedWatched hands the watched node its packets one by one, as a wire would and
 // loopback does not, until the process ends. It spins, since a timer is late by
-// many packets.
-func (l *links) feedWatched() {
-	spin := func(d time.Duration) {
+// many packets, unless bursts will do.
+func (l *links) feedWatched(bursts bool) {
+	wait := func(d time.Duration) {
 		for end := time.Now().Add(d); time.Now().Before(end); {
 		}
 	}
+	if bursts {
+		wait = time.Sleep
+	}
 	for {
-		if p, ok := l.of[l.watched].next(spin); ok {
+		if p, ok := l.of[l.watched].next(wait); ok {
 			_, _ = p.sender.WriteTo(p.data, p.to) // as good as lost
+		} else if bursts && p.data == nil {
+			time.Sleep(time.Millisecond)
 		}
 	}
 }

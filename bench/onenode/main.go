@@ -12,13 +12,15 @@ import (
 
 func main() {
 	var cli struct {
-		Prepare prepareCommand `cmd:"" help:"Make the data directory of a node that has long been at the tip."`
-		Run     runCommand     `cmd:"" help:"Watch a node on a copy of that directory, first left alone and then under queries."`
-		Callers callersCommand `cmd:"" help:"Watch such a node from outside, under each hostile load on its RPC port."`
-		Abuse   abuseCommand   `cmd:"" hidden:""`
-		Parts   partsCommand   `cmd:"" help:"Time the state alone on blocks that it has applied speculatively in part."`
-		Coding  codingCommand  `cmd:"" help:"Time handing a full block to a node, encoding it and decoding it."`
-		Ask     askCommand     `cmd:"" hidden:""`
+		Prepare     prepareCommand     `cmd:"" help:"Make the data directory of a node that has long been at the tip."`
+		Run         runCommand         `cmd:"" help:"Watch a node on a copy of that directory, first left alone and then under queries."`
+		Callers     callersCommand     `cmd:"" help:"Watch such a node from outside, under each hostile load on its RPC port."`
+		Subscribers subscribersCommand `cmd:"" help:"Time how soon such a node tells its subscribers of each block."`
+		Subscribe   subscribeCommand   `cmd:"" hidden:""`
+		Abuse       abuseCommand       `cmd:"" hidden:""`
+		Parts       partsCommand       `cmd:"" help:"Time the state alone on blocks that it has applied speculatively in part."`
+		Coding      codingCommand      `cmd:"" help:"Time handing a full block to a node, encoding it and decoding it."`
+		Ask         askCommand         `cmd:"" hidden:""`
 	}
 	ctx := kong.Parse(&cli)
 	ctx.FatalIfErrorf(ctx.Run())

@@ -41,7 +41,7 @@ type neighbours struct {
 
 // startNeighbours carries on the chain in a data directory that is not in use.
 // They run until the process ends.
-func startNeighbours(dir string, count int) (*neighbours, error) {
+func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 	// Each node has a /16 of its own, and this run its own place in them.
 	place := byte(1 + rand.IntN(250))
 	address := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, byte(1 + i), place, 1}) }
@@ -52,7 +52,7 @@ func startNeighbours(dir string, count int) (*neighbours, error) {
 	if err := n.load(dir); err != nil {
 		return nil, err
 	}
-	go n.links.feedWatched()
+	go n.links.feedWatched(bursts)
 	n.shared = model.NewChain(network.Genesis)
 	for _, h := range n.headers[1:] {
 		n.shared.Add(&chain.Block{Header: h})

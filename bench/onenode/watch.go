@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,9 +28,11 @@ type runCommand struct {
 	Warmup     int      `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
 	Idle       int      `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
 	Loaded     int      `default:"30" help:"Blocks with queries."`
-	Rate       int      `default:"20000" help:"Queries a second."`
+	Rate       int      `default:"30000" help:"Queries a second."`
 
-	Offset time.Duration `help:"Of the blocks from even seconds, so that two runs can share a machine."`
+	Bursts     bool          `help:"Let packets reach the node in bursts, which spares a core."`
+	LoadPrefix string        `help:"What starts a load's process, such as: taskset -c 8-15"`
+	Offset     time.Duration `help:"Of the blocks from even seconds, so that two runs can share a machine."`
 
 	others *neighbours
 	node   *client.Client
@@ -53,7 +56,7 @@ func (c *runCommand) withNode(measure func() error) error {
 		return err
 	}
 	unix.Sync() // or the copy would hold up the node's first fsyncs
-	if c.others, err = startNeighbours(dir, c.Neighbours); err != nil {
+	if c.others, err = startNeighbours(dir, c.Neighbours, c.Bursts); err != nil {
 		return err
 	}
 	stop, err := c.startNode(dir)
@@ -72,17 +75,24 @@ func (c *runCommand) idleThenLoaded() error {
 	if err := c.phase("idle", c.Idle); err != nil || c.Loaded == 0 {
 		return err
 	}
-	self, err := os.Executable()
+	load, err := c.startLoad("ask", c.rpc, "--rate", fmt.Sprint(c.Rate), "--keys", fmt.Sprint(c.others.Workload.Keys),
+		"--for", (time.Duration(c.Loaded) * interval).String())
 	if err != nil {
 		return err
 	}
-	// In this process the queries would wait behind the neighbours.
-	load := child(self, "ask", c.rpc, "--rate", fmt.Sprint(c.Rate), "--keys", fmt.Sprint(c.others.Workload.Keys),
-		"--for", (time.Duration(c.Loaded) * interval).String())
-	if err := load.Start(); err != nil {
-		return err
-	}
 	return errors.Join(c.phase("loaded", c.Loaded), load.Wait())
+}
+
+// startLoad runs one of this program's hidden commands. In this process a load would
+// wait behind the neighbours, and hold them up.
+func (c *runCommand) startLoad(args ...string) (*exec.Cmd, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	command := slices.Concat(strings.Fields(c.LoadPrefix), []string{self}, args)
+	load := child(command[0], command[1:]...)
+	return load, load.Start()
 }
 
 // child is a process that does not outlive this one.

@@ -1,0 +1,78 @@
+// Command mirror keeps a copy of a chain's state in SQLite, through reorgs, failures of
+// nodes, and its own restarts. It starts from block 0, so the nodes must retain every
+// block that it has yet to apply. With a devnet running, and in this directory:
+//
+//	go run . -db mirror.db 127.0.0.1:7401
+//	sqlite3 mirror.db 'select hex(key), hex(value) from state limit 3'
+//
+// It is a module of its own, so that the node does not depend on SQLite.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+)
+
+func main() {
+	path := flag.String("db", "mirror.db", "the database, which is made if it is missing")
+	flag.Parse()
+	if flag.NArg() == 0 {
+		log.Fatal("usage: mirror [-db FILE] NODE...")
+	}
+	follower := &client.Follower{Retrying: func(err error) { log.Print("trying again: ", err) }}
+	for _, address := range flag.Args() {
+		follower.Nodes = append(follower.Nodes, client.New(address))
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	err := mirror(ctx, *path, follower, func(e api.ChangeEvent) { log.Printf("%s %d: %d keys", e.Type, e.Height, len(e.Changes)) })
+	if ctx.Err() == nil {
+		log.Fatal(err)
+	}
+}
+
+// mirror runs until ctx ends or it fails, and reports each event once it is committed.
+func mirror(ctx context.Context, path string, follower *client.Follower, committed func(api.ChangeEvent)) (err error) {
+	db, err := open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	follower.Applied, err = appliedOrGenesis(ctx, db, follower.Nodes[0])
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	for {
+		event, err := follower.Next(ctx)
+		if err != nil {
+			return err
+		}
+		err = db.commit(event)
+		if err != nil {
+			return err
+		}
+		committed(event)
+	}
+}
+
+func appliedOrGenesis(ctx context.Context, db database, node *client.Client) ([]chain.Ref, error) {
+	applied, err := db.applied()
+	if err != nil || len(applied) > 0 {
+		return applied, err
+	}
+	genesis, err := node.Header(ctx, api.AtHeight(0))
+	if err != nil {
+		return nil, err
+	}
+	return []chain.Ref{genesis.Ref()}, db.start(genesis.Hash())
+}
