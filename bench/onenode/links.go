@@ -121,8 +121,6 @@ func (l *links) feedWatched(bursts bool) {
 	for {
 		if p, ok := l.of[l.watched].next(wait); ok {
 			_, _ = p.sender.WriteTo(p.data, p.to) // as good as lost
-		} else if bursts && p.data == nil {
-			time.Sleep(time.Millisecond)
 		}
 	}
 }

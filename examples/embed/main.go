@@ -1,5 +1,5 @@
 // Command embed runs a node inside a program of its own: it adds a validity
-// rule, and reads the state with no RPC in between. With a devnet running:
+// rule, and follows a key with no RPC in between. With a devnet running:
 //
 //	go run ./examples/embed devnet/genesis.json "$(jq -r '.bootstrap[0]' devnet/devnet.json)" hello
 package main
@@ -70,21 +70,36 @@ func run(ctx context.Context, genesisFile, bootstrap, key string) error {
 	if err != nil {
 		return err
 	}
-	for tick := time.Tick(2 * time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return n.Close()
-		case <-n.Done():
-			return n.Close()
-		case <-tick:
-		}
-		switch head, values, err := n.Get(api.Latest, []byte(key)); {
-		case errors.Is(err, api.ErrNotLive):
-			fmt.Println(err)
-		case err != nil:
-			return errors.Join(err, n.Close())
-		default:
-			fmt.Printf("at block %s, %s = %q\n", head.Ref(), key, values[0])
+	err = follow(ctx, n, []byte(key))
+	if ctx.Err() != nil || errors.Is(err, node.ErrStopped) {
+		err = nil // Close says why, if it was a failure
+	}
+	return errors.Join(err, n.Close())
+}
+
+// follow prints a key's value once the node is live, and then each change of it.
+func follow(ctx context.Context, n *node.Node, key []byte) error {
+	head, values, err := n.Get(api.Latest, key)
+	for errors.Is(err, api.ErrNotLive) && ctx.Err() == nil {
+		fmt.Println(err)
+		time.Sleep(time.Second)
+		head, values, err = n.Get(api.Latest, key)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("at block %s, %s = %q\n", head.Ref(), key, values[0])
+	changes, err := n.Changes(api.Filter{Keys: []chain.Bytes{key}}, head.Hash())
+	for err == nil {
+		var event api.ChangeEvent
+		event, err = changes.Next(ctx)
+		for _, w := range event.Changes {
+			var value []byte // nil if it was deleted
+			if w.Value != nil {
+				value = *w.Value
+			}
+			fmt.Printf("%s block %d: %s = %q\n", event.Type, event.Height, key, value)
 		}
 	}
+	return err
 }

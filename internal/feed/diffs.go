@@ -2,6 +2,8 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -14,30 +16,51 @@ const (
 	cacheBytes = 16 << 20
 	// indexedWriteBytes is what an indexedDiff adds to each write, and cachedDiffBytes
 	// what the cache adds to each diff.
-	indexedWriteBytes = 64
+	indexedWriteBytes = 72
 	cachedDiffBytes   = 256
 )
 
 // indexedDiff is a diff that many filters can search. It never changes.
 type indexedDiff struct {
 	writes []api.Write
-	byKey  []int32 // places in writes
+	byKey  []indexEntry
+}
+
+// indexEntry has the first bytes of a key beside its place, so that a search
+// seldom has to follow a pointer.
+type indexEntry struct {
+	start uint64
+	place int // in writes
+}
+
+func startOf(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 func index(diff *chain.Diff) *indexedDiff {
-	d := &indexedDiff{make([]api.Write, 0, diff.Len()), make([]int32, 0, diff.Len())}
+	d := &indexedDiff{make([]api.Write, 0, diff.Len()), make([]indexEntry, 0, diff.Len())}
 	for w := range diff.Writes() {
-		d.byKey = append(d.byKey, int32(len(d.writes)))
+		d.byKey = append(d.byKey, indexEntry{startOf(w.Key), len(d.writes)})
 		d.writes = append(d.writes, api.Write{Key: w.Key, Value: api.OrNull(w.Value)})
 	}
-	slices.SortFunc(d.byKey, func(a, b int32) int { return bytes.Compare(d.writes[a].Key, d.writes[b].Key) })
+	slices.SortFunc(d.byKey, func(a, b indexEntry) int { return d.compare(a, b.start, d.writes[b.place].Key) })
 	return d
 }
 
-// from returns the places of the writes whose keys are at least key, in key order.
-func (d *indexedDiff) from(key []byte) []int32 {
-	i, _ := slices.BinarySearchFunc(d.byKey, key, func(place int32, key []byte) int { return bytes.Compare(d.writes[place].Key, key) })
-	return d.byKey[i:]
+func (d *indexedDiff) compare(e indexEntry, start uint64, key []byte) int {
+	if e.start != start {
+		return cmp.Compare(e.start, start)
+	}
+	return bytes.Compare(d.writes[e.place].Key, key)
+}
+
+// from returns the entries whose keys are at least key, and whether the first is that key's.
+func (d *indexedDiff) from(key []byte) ([]indexEntry, bool) {
+	start := startOf(key)
+	i, found := slices.BinarySearchFunc(d.byKey, key, func(e indexEntry, key []byte) int { return d.compare(e, start, key) })
+	return d.byKey[i:], found
 }
 
 // diffCache lets all subscribers share one read and one index of each new block.

@@ -75,19 +75,19 @@ func (f filter) match(diff *indexedDiff) []api.Write {
 	if len(f.keys)+len(f.prefixes) == 0 {
 		return diff.writes
 	}
-	var places []int32
+	var places []int
 	for _, key := range f.keys {
-		from := diff.from(key)
-		if len(from) > 0 && bytes.Equal(diff.writes[from[0]].Key, key) {
-			places = append(places, from[0])
+		if from, found := diff.from(key); found {
+			places = append(places, from[0].place)
 		}
 	}
 	for _, prefix := range f.prefixes {
-		for _, place := range diff.from(prefix) {
-			if !bytes.HasPrefix(diff.writes[place].Key, prefix) {
+		from, _ := diff.from(prefix)
+		for _, e := range from {
+			if !bytes.HasPrefix(diff.writes[e.place].Key, prefix) {
 				break
 			}
-			places = append(places, place)
+			places = append(places, e.place)
 		}
 	}
 	slices.Sort(places)
