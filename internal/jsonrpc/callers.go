@@ -14,8 +14,7 @@ type caller struct {
 	connections int // guarded by the table's lock, as is bytes
 	bytes       int
 
-	// A caller's time is shared equally between its three kinds of work.
-	all, light, heavy, notifications account
+	light, heavy, notifications account // its part of each of the scheduler's classes
 }
 
 // callerTable shares connections and memory between callers.
@@ -26,7 +25,7 @@ type caller struct {
 //
 // Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
 type callerTable struct {
-	root           *account
+	scheduler      *scheduler
 	maxConnections int
 
 	mu          sync.Mutex
@@ -44,8 +43,8 @@ type entry struct {
 	counted int // bytes
 }
 
-func newCallerTable(root *account, maxConnections int) *callerTable {
-	return &callerTable{root: root, maxConnections: maxConnections, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
+func newCallerTable(s *scheduler, maxConnections int) *callerTable {
+	return &callerTable{scheduler: s, maxConnections: maxConnections, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
 }
 
 func prefixOf(from net.Addr) netip.Prefix {
@@ -69,8 +68,9 @@ func (t *callerTable) add(c *conn) {
 	who := t.callers[prefix]
 	if who == nil {
 		who = &caller{prefix: prefix}
-		who.all.parent = t.root
-		who.light.parent, who.heavy.parent, who.notifications.parent = &who.all, &who.all, &who.all
+		who.light.parent = &t.scheduler.light
+		who.heavy.parent = &t.scheduler.heavy
+		who.notifications.parent = &t.scheduler.notifications
 		t.callers[prefix] = who
 	}
 	who.connections++

@@ -72,6 +72,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if c.task.account == c.task.light {
+		b = b[:min(len(b), lightReadBytes)]
+	}
 	n, err := c.socketConn.Read(b)
 	if err != nil {
 		return n, err // all that follows is to let go of the connection's memory

@@ -31,6 +31,11 @@ const (
 	// quantum is how long a task keeps a worker while others wait. It is some tens
 	// of ordinary queries, so that changing tasks costs little.
 	quantum = time.Millisecond
+	// lightTurn is about what an ordinary query takes.
+	lightTurn = 50 * time.Microsecond
+	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all
+	// that it reads is WebSocket pings.
+	lightReadBytes = 1 << 10
 	// maxWork is the most that one message may use. The largest query at the head
 	// needs under half of it when every key is read from the disk.
 	maxWork = 2 * time.Second

@@ -11,12 +11,25 @@ import (
 // by hierarchical start-time fair queueing, charging the time that each turn really
 // took, so nothing has to predict what a request will cost.
 //
-// Invariant: a task waits only while running >= workers.
+// Time is shared first between three classes of work, then between callers, and then
+// between a caller's tasks. Heavy work never has the last worker, so that an ordinary
+// query need not wait for a long step or a slow disk.
+//
+// Invariant: a task waits only while its class is not admitted.
 type scheduler struct {
-	mu      sync.Mutex
-	workers int
-	running int
-	root    account
+	mu           sync.Mutex
+	workers      int
+	running      int
+	runningHeavy int
+
+	root                        account
+	light, heavy, notifications account
+}
+
+func newScheduler(workers int) *scheduler {
+	s := &scheduler{workers: workers}
+	s.light.parent, s.heavy.parent, s.notifications.parent = &s.root, &s.root, &s.root
+	return s
 }
 
 // account is a node of the tree by which time is shared: siblings get equal parts
@@ -36,11 +49,34 @@ type account struct {
 
 func (a *account) newLeaf() *account { return &account{parent: a, wake: make(chan struct{}, 1)} }
 
+// class is the account just below the root that a leaf belongs to.
+func (a *account) class() *account {
+	for a.parent.parent != nil {
+		a = a.parent
+	}
+	return a
+}
+
+func (s *scheduler) admits(class *account) bool {
+	if class == &s.heavy && s.runningHeavy >= max(1, s.workers-1) {
+		return false
+	}
+	return s.running < s.workers
+}
+
+// count adds to the tasks that are running.
+func (s *scheduler) count(class *account, tasks int) {
+	s.running += tasks
+	if class == &s.heavy {
+		s.runningHeavy += tasks
+	}
+}
+
 // acquire takes a worker, and reports whether it had to wait for one.
 func (s *scheduler) acquire(leaf *account) (waited bool) {
 	s.mu.Lock()
-	if s.running < s.workers {
-		s.running++
+	if s.admits(leaf.class()) {
+		s.count(leaf.class(), 1)
 		// Time that nobody else wanted is not held against an account.
 		for a := leaf; a.parent != nil; a = a.parent {
 			a.used = a.parent.clock
@@ -61,7 +97,14 @@ func (s *scheduler) acquire(leaf *account) (waited bool) {
 func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	class := leaf.class()
 	for a := leaf; a.parent != nil; a = a.parent {
+		// Light turns are all short, unless the collector or the kernel has paused one. Its
+		// caller would then wait until every other had used as much, so they count alike.
+		held := held
+		if class == &s.light && a != class {
+			held = lightTurn
+		}
 		a.used += held
 		// Newcomers all start at the clock, so a stream of them would starve every account
 		// that is ahead of it. It therefore also creeps on, at half the pace of a fair share.
@@ -70,7 +113,7 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 			heap.Fix(&a.parent.queue, a.index)
 		}
 	}
-	s.running--
+	s.count(class, -1)
 	s.dispatch()
 }
 
@@ -83,8 +126,9 @@ func (s *scheduler) setWorkers(workers int) {
 }
 
 func (s *scheduler) dispatch() {
-	for s.running < s.workers && len(s.root.queue) > 0 {
-		leaf := &s.root
+	for class := s.nextClass(); class != nil; class = s.nextClass() {
+		s.root.clock = max(s.root.clock, class.used)
+		leaf := class
 		for len(leaf.queue) > 0 {
 			next := leaf.queue[0]
 			leaf.clock = max(leaf.clock, next.used)
@@ -93,9 +137,22 @@ func (s *scheduler) dispatch() {
 		for a := leaf; a.parent != nil && len(a.queue) == 0; a = a.parent {
 			heap.Remove(&a.parent.queue, a.index)
 		}
-		s.running++
+		s.count(class, 1)
 		leaf.wake <- struct{}{}
 	}
+}
+
+// nextClass is the least used of those that wait and can have a worker, or nil.
+func (s *scheduler) nextClass() (next *account) {
+	for _, class := range s.root.queue {
+		if !s.admits(class) {
+			continue
+		}
+		if next == nil || class.used < next.used {
+			next = class
+		}
+	}
+	return next
 }
 
 // accountQueue is a heap with the least used account on top.

@@ -34,11 +34,10 @@ func sum(had chan time.Duration) (total time.Duration) {
 
 func TestCallersGetEqualTimeWhateverTheirConnectionsAndTheLengthOfTheirTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s scheduler
-		s.setWorkers(2)
+		s := newScheduler(2)
 		until := time.Now().Add(10 * time.Second)
-		greedy := busy(&s, &account{parent: &s.root}, 200, 12*time.Millisecond, until)
-		modest := busy(&s, &account{parent: &s.root}, 4, time.Millisecond, until)
+		greedy := busy(s, &account{parent: &s.notifications}, 200, 12*time.Millisecond, until)
+		modest := busy(s, &account{parent: &s.notifications}, 4, time.Millisecond, until)
 		for _, had := range []time.Duration{sum(greedy), sum(modest)} {
 			if had < 9500*time.Millisecond || had > 10500*time.Millisecond {
 				t.Errorf("a caller had %v of two workers' 10 s", had)
@@ -49,21 +48,20 @@ func TestCallersGetEqualTimeWhateverTheirConnectionsAndTheLengthOfTheirTurns(t *
 
 func TestAStreamOfNewcomersDoesNotStarveATaskThatHasHadATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s scheduler
-		s.setWorkers(1)
+		s := newScheduler(1)
 		until := time.Now().Add(10 * time.Second)
 		var newcomers sync.WaitGroup
 		for range 4 {
 			newcomers.Go(func() {
 				for time.Now().Before(until) {
-					leaf := s.root.newLeaf()
+					leaf := s.heavy.newLeaf()
 					s.acquire(leaf)
 					time.Sleep(time.Millisecond)
 					s.release(leaf, time.Millisecond)
 				}
 			})
 		}
-		if had := sum(busy(&s, &s.root, 1, 10*time.Millisecond, until)); had < 500*time.Millisecond {
+		if had := sum(busy(s, &s.heavy, 1, 10*time.Millisecond, until)); had < 500*time.Millisecond {
 			t.Errorf("beside four newcomers at a time it had %v of 10 s", had)
 		}
 		newcomers.Wait()
@@ -73,11 +71,9 @@ func TestAStreamOfNewcomersDoesNotStarveATaskThatHasHadATurn(t *testing.T) {
 func TestAnOccasionalTaskWaitsOnlyForTheTurnInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const turn = 12 * time.Millisecond
-		var s scheduler
-		s.setWorkers(1)
-		all := &account{parent: &s.root}
-		heavy := busy(&s, &account{parent: all}, 200, turn, time.Now().Add(time.Second))
-		leaf := (&account{parent: all}).newLeaf()
+		s := newScheduler(1)
+		heavy := busy(s, &s.heavy, 200, turn, time.Now().Add(time.Second))
+		leaf := s.light.newLeaf()
 		for range 10 {
 			time.Sleep(50 * time.Millisecond)
 			start := time.Now()
@@ -88,5 +84,42 @@ func TestAnOccasionalTaskWaitsOnlyForTheTurnInProgress(t *testing.T) {
 			}
 		}
 		sum(heavy)
+	})
+}
+
+func TestHeavyWorkThatIsStuckOnTheDiskNeverHoldsUpAnOrdinaryQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(3)
+		start := time.Now()
+		stuck := busy(s, &s.heavy, 10, time.Second, start.Add(time.Second))
+		synctest.Wait()
+		leaf := s.light.newLeaf()
+		s.acquire(leaf)
+		s.release(leaf, 0)
+		if waited := time.Since(start); waited > 0 {
+			t.Errorf("it waited %v", waited)
+		}
+		if had := sum(stuck); had != 2*time.Second {
+			t.Errorf("heavy work had %v of three workers' second", had)
+		}
+	})
+}
+
+func TestAQueryThatWasPausedDoesNotHoldBackItsCallersNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const others = 100
+		s := newScheduler(1)
+		flood := busy(s, &s.light, others, lightTurn, time.Now().Add(time.Second))
+		leaf := s.light.newLeaf()
+		synctest.Wait()
+		s.acquire(leaf)
+		s.release(leaf, 10*time.Millisecond)
+		start := time.Now()
+		s.acquire(leaf)
+		s.release(leaf, 0)
+		if waited := time.Since(start); waited > 2*others*lightTurn {
+			t.Errorf("it waited %v", waited)
+		}
+		sum(flood)
 	})
 }

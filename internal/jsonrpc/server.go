@@ -45,7 +45,7 @@ type Server struct {
 	limited      bool // in workers
 	log          *slog.Logger
 
-	scheduler scheduler
+	scheduler *scheduler
 	callers   *callerTable
 
 	accepting     context.Context
@@ -69,8 +69,8 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		s.routes.Handle(pattern, handler)
 	}
 	workers := cmp.Or(cfg.Workers, MaxConnections)
-	s.scheduler.setWorkers(workers)
-	s.callers = newCallerTable(&s.scheduler.root, connectionLimit())
+	s.scheduler = newScheduler(workers)
+	s.callers = newCallerTable(s.scheduler, connectionLimit())
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(rate.NewLimiter(rate.Limit(workers*acceptsPerWorker), acceptBurst)) })
 	return s

@@ -158,8 +158,8 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 		f.Add([]byte(e.request))
 	}
 	server := &Server{methods: testMethods(nil)}
-	server.scheduler.setWorkers(1)
-	server.callers = newCallerTable(&server.scheduler.root, 1)
+	server.scheduler = newScheduler(1)
+	server.callers = newCallerTable(server.scheduler, 1)
 	near, _ := socketPair(f)
 	c, err := server.newConn(near)
 	if err != nil {
