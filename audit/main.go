@@ -71,7 +71,7 @@ func main() {
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
 	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
 	flag.BoolVar(&o.amid, "amid", false, "with --bad-signer, also trickle and falsify chunks, and strike amid blocks and backlogs")
-	flag.BoolVar(&o.stream, "stream", false, "have the sequencer stream its blocks; they are applied early only from about --block-bytes 100000")
+	flag.BoolVar(&o.stream, "stream", false, "have the sequencer stream its blocks, and with --bad-signer misbehave in doing so; a devnet's are applied early only from about --block-bytes 100000")
 	flag.StringVar(&o.saved, "check", "", "check this record instead of making one")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs of a clean run too")
 	flag.Parse()

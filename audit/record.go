@@ -98,6 +98,7 @@ type params struct {
 	Key         blob            `json:"key,omitempty"`
 	Value       json.RawMessage `json:"value,omitempty"`
 	Depth       int64           `json:"depth,omitempty"`
+	Segment     blob            `json:"segment,omitempty"`
 	Certificate blob            `json:"certificate,omitempty"`
 }
 

@@ -162,6 +162,9 @@ func (s *story) certify(r ref) error {
 
 func (s *story) step(ctx context.Context) (string, error) {
 	rng, head := s.signer.rng, s.head.link
+	if s.stream && rng.IntN(4) > 0 {
+		return s.stepStreamed(ctx)
+	}
 	if s.amid && rng.IntN(4) > 0 {
 		return s.stepAmid(ctx)
 	}
