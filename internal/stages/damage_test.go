@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/proof"
@@ -86,6 +87,23 @@ func TestListenersNeverHearTheHeadGoBackDuringARebuild(t *testing.T) {
 			t.Fatal(n.changes)
 		}
 	}
+}
+
+func TestARebuildFetchesAppliedBlocksThatWereLostBeforeIt(t *testing.T) {
+	w, n, tip := following(t, 8)
+	height := uint64(4)
+	n.spoil("blocks", tip.at(height).Body.Bytes())
+	if _, err := n.View().Block(stages.Selector{Height: &height}); err == nil {
+		t.Fatal("the damage was not noticed")
+	}
+	n.stuck[machine.Chore] = true // so that the repair has not begun
+	n.push(w.grow(tip.at(2), 1))
+	n.spoilState(tip)
+	next := w.grow(tip, 1)
+	n.push(next)
+	n.stuck[machine.Chore] = false
+	n.sync(n, next, time.Minute)
+	n.wantHead(next)
 }
 
 func TestARivalThatIsAloneOnDiskIsNotTakenForTheFinalBlock(t *testing.T) {

@@ -123,7 +123,6 @@ func (s *Stages) losePayload(lost lostPayload) {
 		if s.tree.Ancestor(s.at, n.Height) != n {
 			s.damaged(&lost)
 			s.tree.SetWhole(n, false)
-			s.saver.savedUpTo.bodies, s.saver.savedUpTo.diffs = nil, nil
 			return
 		}
 	}
@@ -142,6 +141,8 @@ func (s *Stages) noteLoss(lost lostPayload) bool {
 	parts := lost.parts & n.Notes.saved
 	n.Notes.held &^= parts
 	n.Notes.saved &^= parts
+	// Even an applied block is needed again after a reorg or a rebuild.
+	s.saver.savedUpTo.bodies, s.saver.savedUpTo.diffs = nil, nil
 	return parts != 0
 }
 
