@@ -96,12 +96,11 @@ func TestARebuildFetchesAppliedBlocksThatWereLostBeforeIt(t *testing.T) {
 	if _, err := n.View().Block(stages.Selector{Height: &height}); err == nil {
 		t.Fatal("the damage was not noticed")
 	}
-	n.stuck[machine.Chore] = true // so that the repair has not begun
+	n.stuck[machine.Chore] = true // so that the repair does not come first
 	n.push(w.grow(tip.at(2), 1))
 	n.spoilState(tip)
 	next := w.grow(tip, 1)
 	n.push(next)
-	n.stuck[machine.Chore] = false
 	n.sync(n, next, time.Minute)
 	n.wantHead(next)
 }

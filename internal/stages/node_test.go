@@ -156,13 +156,16 @@ func (n *node) checkKept(p promises) {
 	}
 }
 
+// ruledOut reports whether a certificate or the checkpoint excludes a block.
 func (n *node) ruledOut(ref chain.Ref) bool {
-	c := n.Certificate()
-	if c == nil {
-		return false
+	finals := []chain.Ref{n.config.Checkpoint}
+	if c := n.Certificate(); c != nil {
+		finals = append(finals, c.Block)
 	}
-	height := min(ref.Height, c.Block.Height)
-	return n.world.blocks[ref].at(height) != n.world.blocks[c.Block].at(height)
+	return slices.ContainsFunc(finals, func(final chain.Ref) bool {
+		height := min(ref.Height, final.Height)
+		return n.world.blocks[final] != nil && n.world.blocks[ref].at(height) != n.world.blocks[final].at(height)
+	})
 }
 
 // checkChange holds each move of the head to follow from the last.

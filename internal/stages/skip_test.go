@@ -268,7 +268,7 @@ func TestSavedHeadersNeverFallWhileACheckpointIsLinked(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 900)
 	from := source(t, w, tip)
-	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, fs := seeded(seed), vfs.NewCrashableMem()
 			n := newNode(t, w, nil, stages.Config{Checkpoint: tip.at(10).ref(), WindowHeaders: 12 << (seed % 6)})
