@@ -51,7 +51,7 @@ Real, on one core of a machine that was heavily shared, from `BenchmarkCatchUp` 
 So replay pays about 1 µs a block, or 8 s in 9 million. At the tip a block's commit carries one more record of 37 bytes and no more fsyncs, and the scrub takes about 5 ms of CPU for each block interval, on a
 worker. A step starts only when no block is being saved or applied, and reads at most 1 MiB or one block more. A start now writes the manifest, and looks at the length of every segment.
 
-TIPLAG
+Tip lag with and without the scrub was not compared: the machine was too busy to resolve a millisecond.
 
 ## What the seeded tests found in the new code
 
@@ -63,5 +63,6 @@ The swarm has the same faults, as `harm-files`.
 - After a crash that left the state empty, adding `--checkpoint` made the node forget its saved blocks. That one was in the first version too.
 - A snapshot whose lowest header was lost, and that nobody had, could not be given up.
 - With the record of its base lost, a node reported block 0 as its base: 18 seeds of the first 2,500.
+- An applied block was found lost, and then the state too. The loss had not lowered the saved heights, so the rebuild never asked for the block: 1 swarm seed in 5,500. The first version had the same flaw.
 
-SEEDS
+On the code before this work, 70 of 100 seeds of the stages' test fail, 56 of them because of `FORMAT`.

@@ -6,7 +6,7 @@ A node that had been away for longer than its peers keep blocks waited for its n
 mid-snapshot, since the blocks that would roll its first chunks forward were gone. The code assumed that the starting point is chosen once, on an empty disk. Every test and
 every seed of the swarm had an archive, so none could show it.
 
-Now the node skips ahead once its next block has not come for 30 s (`internal/stages/skip.go`). In `scenarios/returning.yaml` it is at the tip after 30.7 s (simulated, one seed).
+Now the node skips ahead once its next block has not come for 30 s (`internal/stages/skip.go`). In `scenarios/returning.yaml` it is at the tip after 30.7 s simulated, and 30.9 s with real processes on a shared machine (one seed each).
 These were the choices. The alternatives were reasoned about, not built.
 
 - **When.** By delivery, not by what peers claim, which is free. The clock starts once the checkpoint's header is held, so a mistyped checkpoint causes no skip. Headers that arrive do not
@@ -31,7 +31,10 @@ With every link at 6 to 10 Mbit/s, the lab's checker saw blocks requested again 
 no request is ever given up, but a request was forgotten after a minute if its peer had more than two open. On such links the relay's traffic holds answers up for longer than that, so they
 came, matched no request and were thrown away. The tests had slow peers, but none that was slow for a minute with a full pipeline. A request is now remembered until it is of no use, up to 96 for a peer.
 
-CASE8
+| 60 nodes at 6 Mbit/s, 60 full blocks, on the first version's relay; simulated | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Saved bytes requested again, before | 6.3 MB | 6.3 MB | 3.1 MB |
+| After | 0 | 0 | 0 |
 
 ## A `saved.headers` that fell
 
