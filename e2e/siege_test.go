@@ -27,8 +27,7 @@ var (
 	siegeMemory   = flag.Int("siege-memory", 1<<30, "the besieged node's --memory")
 	siegeCores    = flag.String("siege-cores", "", "run the besieged node on these cores, as taskset names them")
 	attackerCores = flag.String("siege-attacker-cores", "", "and the attackers on these")
-	siegePhases   = flag.String("siege-phases", "callers,peers,both", "what follows the calm phase")
-	siegeOnly     = flag.String("siege-only", "", "use only these attacks of peers and loads of callers, with commas between")
+	siegePhases   = flag.String("siege-phases", "callers,peers,both", "what follows the calm phase; also the name of any one attack or load")
 )
 
 // mostAddedLag is how much later any load on the public port may make a block.
@@ -73,18 +72,14 @@ func peerAttacks(blocks []chain.Ref) []peerAttack {
 	}
 }
 
-func chosen(name string) bool {
-	return *siegeOnly == "" || slices.Contains(strings.Split(*siegeOnly, ","), name)
-}
-
 // orders tell a process whom to attack. The attackers have one of their own, so that
 // they do not hold up the probes.
 type orders struct {
-	Address        wire.Address
-	Network        chain.Network
-	RPC            string
-	Blocks         []chain.Ref
-	Peers, Callers bool
+	Address wire.Address
+	Network chain.Network
+	RPC     string
+	Blocks  []chain.Ref
+	Phase   string
 }
 
 const ordersVariable = "SIEGE_ORDERS"
@@ -100,12 +95,14 @@ func TestTheBesiegers(t *testing.T) {
 	v := &victim{place: place{rpc: o.RPC}, address: o.Address, network: o.Network}
 	ctx, cancel := context.WithTimeout(t.Context(), *siegeFor)
 	defer cancel()
-	if o.Peers {
-		go v.attackAsPeers(ctx, peerAttacks(o.Blocks))
+	leftOut := func(side, name string) bool { return o.Phase != "both" && o.Phase != side && o.Phase != name }
+	attacks := slices.DeleteFunc(peerAttacks(o.Blocks), func(a peerAttack) bool { return leftOut("peers", a.name) })
+	loads := slices.DeleteFunc(callers.Loads(), func(l callers.Load) bool { return leftOut("callers", l.Name) })
+	if len(attacks)+len(loads) == 0 && o.Phase != "calm" {
+		t.Fatalf("there is no attack or load named %q", o.Phase)
 	}
-	if o.Callers {
-		go v.attackAsCallers(ctx)
-	}
+	go v.attackAsPeers(ctx, attacks)
+	go v.attackAsCallers(ctx, loads)
 	<-ctx.Done()
 }
 
@@ -122,7 +119,7 @@ func (o orders) launch(t *testing.T) *process {
 	path := filepath.Join(t.TempDir(), "orders.json")
 	check(t, os.WriteFile(path, text, 0o600))
 	return launchOn(t, *attackerCores, "env", ordersVariable+"="+path, "GOMAXPROCS=8", "nice", "-n", "19",
-		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", siegeFor.String(), "-siege-only", *siegeOnly)
+		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", siegeFor.String())
 }
 
 // attackAsPeers returns when ctx has ended. Every connection has a subnet of its own.
@@ -131,7 +128,7 @@ func (v *victim) attackAsPeers(ctx context.Context, attacks []peerAttack) {
 	var running sync.WaitGroup
 	subnet := 0
 	for _, attack := range attacks {
-		for i := 0; i < attack.count && chosen(attack.name); i++ {
+		for range attack.count {
 			subnet++
 			first := subnet
 			running.Go(func() {
@@ -149,17 +146,16 @@ func (v *victim) attackAsPeers(ctx context.Context, attacks []peerAttack) {
 	running.Wait()
 }
 
-// attackAsCallers returns when ctx has ended. The loads share the connections that one would have.
-func (v *victim) attackAsCallers(ctx context.Context) {
+// attackAsCallers returns when ctx has ended. Each load has a quarter of its usual connections, so
+// that together they fit the usual limit on descriptors.
+func (v *victim) attackAsCallers(ctx context.Context, loads []callers.Load) {
 	const hosts, share = 16, 4
 	var running sync.WaitGroup
-	for _, load := range callers.Loads() {
+	for _, load := range loads {
 		load.Connections /= share
-		if chosen(load.Name) {
-			running.Go(func() {
-				load.Run(ctx, callers.Target{Address: netip.MustParseAddrPort(v.rpc), Hosts: hosts}, *siegeFor)
-			})
-		}
+		running.Go(func() {
+			load.Run(ctx, callers.Target{Address: netip.MustParseAddrPort(v.rpc), Hosts: hosts}, *siegeFor)
+		})
 	}
 	running.Wait()
 }
@@ -244,42 +240,36 @@ func TestASiege(t *testing.T) {
 	besieged, spared := probeLags(t, v.Client), probeLags(t, n.nodes[1])
 
 	var calm lagSummary
-	for _, phase := range []struct {
-		name           string
-		peers, callers bool
-	}{{"calm", false, false}, {"callers", false, true}, {"peers", true, false}, {"both", true, true}} {
-		if phase.name != "calm" && !strings.Contains(*siegePhases, phase.name) {
-			continue
-		}
+	for phase := range strings.SplitSeq("calm,"+*siegePhases, ",") {
 		awaitStatus(t, v.Client, "a pause", liveAt(n.tip(t)+4))
 		besieged.take()
 		spared.take()
 		cpu, received := read("process_cpu_seconds_total"), read(`tessel_network_bytes_total{direction="in"}`)
-		attackers := orders{v.address, v.network, v.rpc, blocks, phase.peers, phase.callers}.launch(t)
+		attackers := orders{v.address, v.network, v.rpc, blocks, phase}.launch(t)
 		resident, charged := 0.0, 0.0
 		for end := time.Now().Add(*siegeFor); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 			resident, charged = max(resident, read("process_resident_memory_bytes")), max(charged, read("tessel_peer_memory_bytes"))
 		}
 		lag, seconds := besieged.take(), siegeFor.Seconds()
-		t.Logf("%-7s lag %v (left alone: %v); %.2f cores; %.0f MiB resident, %.0f charged to peers; %.0f Mbit/s from peers; %.0f dropped so far",
-			phase.name, lag, spared.take(), (read("process_cpu_seconds_total")-cpu)/seconds, resident/(1<<20), charged/(1<<20),
+		t.Logf("%-13s lag %v (left alone: %v); %.2f cores; %.0f MiB resident, %.0f charged to peers; %.0f Mbit/s from peers; %.0f dropped so far",
+			phase, lag, spared.take(), (read("process_cpu_seconds_total")-cpu)/seconds, resident/(1<<20), charged/(1<<20),
 			(read(`tessel_network_bytes_total{direction="in"}`)-received)*8/1e6/seconds, read(`tessel_peer_events_total{event="dropped"}`))
 		<-attackers.exited
 		if !attackers.ProcessState.Success() {
 			t.Fatal("the attackers failed")
 		}
 
-		if phase.name == "calm" {
+		if phase == "calm" {
 			calm = lag
 		}
 		if lag.blocks < int(*siegeFor/interval)-1 {
-			t.Errorf("%s: only %d blocks were answered", phase.name, lag.blocks)
+			t.Errorf("%s: only %d blocks were answered", phase, lag.blocks)
 		}
 		if resident > float64(*siegeMemory+marginBytes) {
-			t.Errorf("%s: the node passed its budget by more than 256 MiB", phase.name)
+			t.Errorf("%s: the node passed its budget by more than 256 MiB", phase)
 		}
-		if !phase.peers && (lag.median > calm.median+mostAddedLag || lag.worst > calm.worst+mostAddedLag) {
-			t.Errorf("%s: lag rose by more than %v", phase.name, mostAddedLag)
+		if phase == "callers" && (lag.median > calm.median+mostAddedLag || lag.worst > calm.worst+mostAddedLag) {
+			t.Errorf("%s: lag rose by more than %v", phase, mostAddedLag)
 		}
 	}
 }
