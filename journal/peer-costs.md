@@ -36,6 +36,7 @@ So it is bytes times their mean age. That alone would drop the one honest peer o
 
 **Wrong guesses.**
 - That memory is free again once a frame is read. Go's maps never shrink, so a peer could fill a table, close the gap, and go on to the next stream. The most small frames that a stream has ever held now stay charged.
+- That honest peers send few small frames. A sender splits frames that it repeats, and a lossy download left up to 1,456 places charged. Two small frames for each full one are now free.
 - That only receiving holds memory. A peer that stops acknowledging leaves a congestion window, up to 14 MB, in quic-go; one that stops reading left each answer twice, once rounded up to 2 MB by a pool.
 - That the heap's limit was fine. It was a third above the budget, and garbage alone took a besieged node to 1,346 MiB on a budget of 1,024. It is now 208 MiB above, and the same siege reached 1,180.
   The connections' share went from a quarter to an eighth in the same step.

@@ -160,7 +160,8 @@ const (
 	streamRecordBytes = 256
 	// The tables that frames wait in never shrink, so each place in them stays
 	// charged. Places for frames of fullFrameBytes or more do not: the windows bound
-	// those, and a long download would come to look like an attack.
+	// those, and a long download would come to look like an attack. Nor do two small
+	// frames for each of those, since a sender often splits a frame that it repeats.
 	tablePlaceBytes = 100
 	fullFrameBytes  = 1000
 )
@@ -181,7 +182,9 @@ type unread struct {
 type unreadStream struct {
 	read, received int64         // offsets
 	frames         []unreadFrame // in order of arrival
-	small, places  int           // how many of them are not full, and the most that ever were
+	small          int           // how many of them are not full
+	mostFull       int           // the most that ever were
+	places         int           // that stay charged
 }
 
 type unreadFrame struct {
@@ -238,7 +241,8 @@ func (s *unreadStream) push(f unreadFrame) (cost int) {
 	if f.small {
 		s.small++
 	}
-	if s.small > s.places {
+	s.mostFull = max(s.mostFull, len(s.frames)-s.small)
+	if s.small > s.places+2*s.mostFull {
 		s.places++
 		return int(f.cost) + tablePlaceBytes
 	}

@@ -488,7 +488,7 @@
   new: 'a.reserve = 0'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
 - name: Tables that never shrink stay charged
-  never: 's.small > s.places'
+  never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood
 - name: Sent data is charged until it is acknowledged
   file: internal/p2p/memory_quic.go
