@@ -48,5 +48,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
+| [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |

@@ -13,3 +13,14 @@
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The effect of the scrub on real tip lag has not been measured.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).
+
+## The lab
+
+- The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
+- The simulator gives `fast` a p99 of 188 ms with the first relay, where real processes gave a second or more. Nobody has looked for the cause.
+- Hole punching is not modelled, so `sybil-nat` and the worlds are harder than for a node that could punch.
+- Real runs have no shared bottlenecks, and ignore the key. On chains of over 10,000 writes a second they check values only against proofs.
+- A burst of loss takes so many packets of one connection, however far apart in time they are. That is harsh on quiet connections.
+- Par leaves out the time to save and apply a block. On two cores a full block takes 56 ms to apply, and an fsync up to 15, at the median; so a world with both may be unable to come within 75 ms of par.
+- In a world with long runs of large blocks, a thin node could be over 6 s behind at the very end, be right to refuse queries, and still fail the world.
+- The policies cost the same 5 µs for every call, which was measured on the first relay.
