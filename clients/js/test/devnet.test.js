@@ -83,21 +83,28 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
   })
 
   let pulled
-  await t.test('pulls parity chunks, and rebuilds a segment from them', async () => {
-    const { header, raw } = await until('a pull is granted', async () => {
-      const header = client.genesis.verifyHeader((await learnt.next('Announce')).header)
-      const raw = []
-      const take = ({ chunk }) => raw.push(chunk)
-      learnt.on('Chunk', take)
-      learnt.send('Pull', { attempt: header.attempt, index: 0, stripes: 0xffffffffn << 32n, count: NEEDED })
-      await learnt.next('Chunk', () => raw.length >= NEEDED).finally(() => learnt.off('Chunk', take))
-      return { header, raw }
-    })
-    pulled = raw[0]
+  await t.test('pulls a chunk, and checks its proof', async () => {
+    const header = client.genesis.verifyHeader((await learnt.next('Announce')).header)
+    learnt.send('Pull', { attempt: header.attempt, index: 0, stripes: 1n << 5n, count: 1 })
+    pulled = (await learnt.next('Chunk')).chunk
+    const chunk = verifyChunk(client.genesis, pulled)
+    assert.deepEqual([chunk.attempt, chunk.parent, chunk.index, chunk.stripe], [header.attempt, header.parent, 0, 5])
     assertEveryByteCounts(pulled, bytes => verifyChunk(client.genesis, bytes))
-    const chunks = raw.map(bytes => verifyChunk(client.genesis, bytes))
-    assert.ok(chunks.every(chunk => chunk.stripe >= NEEDED && chunk.attempt.equals(header.attempt) && chunk.parent.equals(header.parent)))
-    assert.deepEqual(rootOf(rebuild(chunks)), chunks[0].root)
+  })
+
+  await t.test('subscribes to the parity stripes, and rebuilds a segment from them', async () => {
+    // Either peer may be the publisher, which grants no stripes on request.
+    const peers = [first, learnt]
+    const segments = new Map()
+    const take = message => {
+      const chunk = verifyChunk(client.genesis, message.chunk)
+      const name = toHex(chunk.fields)
+      segments.set(name, (segments.get(name) ?? new Map()).set(chunk.stripe, chunk))
+    }
+    for (const peer of peers) peer.on('Chunk', take).send('Subscribe', { serial: 1, stripes: 0xffffffffn << 32n })
+    const chunks = await until('a segment has come', () => [...segments.values()].find(chunks => chunks.size === NEEDED))
+    for (const peer of peers) peer.off('Chunk', take).send('Subscribe', { serial: 2 })
+    assert.deepEqual(rootOf(rebuild([...chunks.values()])), chunks.get(NEEDED).root)
   })
 
   await t.test('verifies certificates', async () => {
@@ -146,7 +153,8 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     }
     const limits = publishedLimits()
     assert.ok(limits.length >= 26)
-    for (const [name, length] of limits.filter(([name]) => name !== 'Goodbye')) {
+    // A goodbye would end the connection, and payloads that nobody asked for are an offence.
+    for (const [name, length] of limits.filter(([name]) => !['Goodbye', 'Payloads'].includes(name))) {
       learnt.sendFrame(paddedFrame(name, fields[name] ?? {}, length))
     }
     // Lanes have no receipts, so two more blocks stand for the node having read them all.
