@@ -12,7 +12,7 @@ import (
 // peers: the time to decode and handle one, and the bytes that are sent in return.
 // What the transport does with those is not included.
 func BenchmarkMessage(b *testing.B) {
-	type signed struct{ old, known *block }
+	type signed struct{ old, oldestHeld, known *block }
 	for _, c := range []struct {
 		name    string
 		message func(s signed, i uint32) wire.Message
@@ -24,6 +24,9 @@ func BenchmarkMessage(b *testing.B) {
 		{"heavy offer", func(_ signed, i uint32) wire.Message { return &wire.Offer{Serial: i, Weight: 1 << 40} }},
 		{"subscribe", func(_ signed, i uint32) wire.Message {
 			return &wire.Subscribe{Serial: i, Stripes: segment.All >> 32 << (i % 2 * 32)}
+		}},
+		{"subscribe since", func(s signed, i uint32) wire.Message {
+			return &wire.Subscribe{Serial: i, Stripes: segment.All >> 32 << (i % 2 * 32), Since: s.oldestHeld.segments[0].ID}
 		}},
 		{"grant", func(_ signed, i uint32) wire.Message { return &wire.Grant{Serial: i} }},
 		{"pull", func(s signed, _ uint32) wire.Message {
@@ -43,6 +46,11 @@ func BenchmarkMessage(b *testing.B) {
 			n.settle(peers...)
 			for i, p := range peers {
 				p.subscribe(segment.Only(i % segment.Chunks))
+			}
+			s.oldestHeld = w.sign(tiny)
+			peers[0].hand(s.oldestHeld)
+			for range 25 { // as after a reorg
+				peers[0].hand(w.sign(large, large, large, large))
 			}
 			s.known = w.sign(large)
 			peers[0].hand(s.known)

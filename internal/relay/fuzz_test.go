@@ -144,7 +144,7 @@ func (tr *trial) step(s *script) {
 		}
 		say(m)
 	case 6:
-		say(&wire.Subscribe{Serial: p.nextSerial(s), Stripes: s.set(), NoHeaders: s.next() < 100})
+		say(&wire.Subscribe{Serial: p.nextSerial(s), Stripes: s.set(), NoHeaders: s.next() < 100, Since: tr.segmentID(s)})
 	case 7:
 		say(&wire.Grant{Serial: p.nextSerial(s), Subscribe: p.subscribe, Stripes: p.asked})
 	case 8:
@@ -228,7 +228,7 @@ func (tr *trial) checkAccount(p *neighbour) {
 		tr.w.Error("a peer was banned that sent only what the sequencer signed")
 	}
 	for c, times := range p.chunks {
-		if c.Verify(keys.Genesis) != nil || times > 2 { // once pushed, and once pulled
+		if c.Verify(keys.Genesis) != nil || times > 2 { // once pushed, and once on request
 			tr.w.Errorf("a chunk was sent to a peer %d times; its signature: %v", times, c.Verify(keys.Genesis))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -101,7 +102,9 @@ func TestBlocksAreRelayedWhateverOneClockSays(t *testing.T) {
 				n.w.now = now.Add(skew)
 				b := n.w.sign(tiny)
 				n.w.now = now
-				p.hand(b)
+				p.supply(b.segments[0], 0, segment.Needed) // ahead of the header, as when it is streamed
+				p.announce(b)
+				n.w.run(5 * flight)
 				if !n.has(b) {
 					t.Fatalf("block %d, signed %v from now, was dropped", b.Header.Height, skew)
 				}
@@ -158,5 +161,19 @@ func TestReplayedHeadersCostFewSignatureChecksAndHideNoNewOne(t *testing.T) {
 				t.Errorf("%d signatures were checked in a second; the new header came through: %v", n.lies(), n.best == b.Header)
 			}
 		})
+	}
+}
+
+func TestOnePeerCausesFewSignatureChecks(t *testing.T) {
+	n := newWorld(t).newNode()
+	p, b := n.stranger(), n.w.sign(tiny)
+	for range 1000 {
+		p.say(&wire.Announce{Header: forged(b.Header)})
+		p.say(altered(b.segments[0].Chunk(0), 250))
+		n.w.run(ms)
+	}
+	n.stranger().hand(b)
+	if p.lies > 600 || !n.has(b) {
+		t.Errorf("%d signatures were checked in a second; another peer's block came through: %v", p.lies, n.has(b))
 	}
 }

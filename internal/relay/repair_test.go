@@ -135,6 +135,12 @@ func TestNoChunkOfASavedBlockIsPulled(t *testing.T) {
 			n.w.run(flight)
 			p.supply(b.segments[1], 0, 1)
 		},
+		"a chunk comes after its child": func(n *node, p *puppet, b *block) {
+			n.save(b.Header)
+			n.save(n.w.sign().Header)
+			n.w.run(flight)
+			p.supply(b.segments[1], 0, 1)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newWorld(t).newNode()

@@ -46,6 +46,20 @@ func TestASubscriptionThatWasOvertakenIsIgnored(t *testing.T) {
 	}
 }
 
+func TestNewStripesBeginWithTheSegmentThatIsNamedButMovingGainsNoMore(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, child, b := n.stranger(), n.stranger(), n.w.sign(large, large, large)
+	parent.hand(b)
+	for stripe := range segment.Chunks {
+		child.say(&wire.Subscribe{Serial: child.nextSerial(), Stripes: segment.Only(stripe), Since: b.segments[1].ID})
+	}
+	n.w.run(3 * flight)
+	got := heardOf[*wire.Chunk](child)
+	if len(got) != 2 || got[0].Chunk != b.segments[1].Chunk(0) || got[1].Chunk != b.segments[2].Chunk(0) {
+		t.Errorf("a child with one stripe got %d chunks of two segments", len(got))
+	}
+}
+
 func TestAPullThatIsAheadOfItsSegmentWaitsUnlessItIsWithdrawn(t *testing.T) {
 	n := newWorld(t).newNode()
 	parent, patient, done := n.stranger(), n.chosen(), n.chosen()
@@ -87,6 +101,20 @@ func TestPullingAgainGetsNoChunkTwice(t *testing.T) {
 	n.w.run(3 * flight)
 	if got := len(heardOf[*wire.Chunk](p)); got != 1 {
 		t.Errorf("it was sent %d times", got)
+	}
+}
+
+func TestAStrangerThatPullsEverySegmentGetsATrickle(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, p := n.stranger(), n.stranger()
+	const segments = 50
+	for range segments {
+		b := n.w.sign(tiny)
+		p.pull(b.segments[0].ID, segment.Chunks)
+		parent.hand(b)
+	}
+	if got := len(heardOf[*wire.Chunk](p)); got == 0 || got > 4*segments {
+		t.Errorf("it got %d chunks of %d segments", got, segments)
 	}
 }
 

@@ -624,3 +624,117 @@
 - name: History waits for a new block
   never: 'yielding && class != ofTip'
   test: TestHistoryWaitsForANewBlockButNotForLong
+
+# The relay.
+- name: An announced header's signature is checked
+  file: internal/relay/headers.go
+  never: 'hs.config.Genesis.VerifyHeader(h) != nil'
+  test: TestAForgedHeaderBansItsSenderAndDoesNotHideTheTrueOne
+- name: Old headers are neither checked nor relayed
+  never: '!recent'
+  test: TestReplayedHeadersCostFewSignatureChecksAndHideNoNewOne
+- name: A peer causes few signature checks
+  never: '!p.signatures.take(hs.env.Now())'
+  test: TestOnePeerCausesFewSignatureChecks
+- name: Replaying a burst of headers floods nothing
+  always: 'h.Weight > hs.forgottenWeight'
+  test: TestReplayingMoreHeadersThanAreRememberedFloodsNothing
+- name: Asking for a header again brings nothing
+  always: 'p.headers.knows != m.Header'
+  test: TestAHeaderGoesOnceToEachPeerThatHasNotDeclinedHeaders
+- name: Any peer's offer reveals a header that others withhold
+  never: 'weight > hs.weight()'
+  test: TestOneHonestPeerRevealsTheTipThoughOthersWereAskedForHeaders
+- name: Blocks are relayed after the signer's clock steps back
+  file: internal/relay/relay.go
+  never: 'parent.Hash == best.Hash()'
+  test: TestBlocksAreRelayedWhateverOneClockSays
+- name: A bad chunk bans its sender, and spoils nothing (CVE-2024-52921)
+  file: internal/relay/window.go
+  never: 'm.Verify(w.config.Genesis) != nil'
+  test: TestABadChunkBansItsSenderAndSpoilsNothing
+- name: and a known segment's name vouches for nothing
+  never: '!pt.manifest.Equal(c.Manifest)'
+  test: TestABadChunkBansItsSenderAndSpoilsNothing
+- name: Old chunks are not relayed
+  never: '!w.isRecent(m.Parent, m.TimeMs)'
+  test: TestOldBlocksAreNotRelayed
+- name: Replayed chunks are passed on once, and earn nothing
+  always: '!pt.held.Has(c.Stripe())'
+  test: TestAChunkIsPassedOnAndCreditedOnceHoweverOftenItIsReplayed
+- name: Segments in flight take bounded memory
+  never: 'w.bytes > maxWindowBytes'
+  test: TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten
+- name: Parents are judged on a block that had to be fetched
+  old: 'w.mesh.judgeParents(a.parts[i])'
+  test: TestParentsAreJudgedOnABlockThatHadToBeFetched
+- name: Chunks that are no codeword are not coded again and passed on
+  file: segment/chunk.go
+  never: 's.commit(shards, held) != m.root'
+  test: TestChunksThatAreNoCodewordAreInconsistent
+- name: Announcing missed blocks does not keep them from being fetched
+  file: internal/relay/repair.go
+  old: '	r.giveUpStalled(now)'
+  test: TestAnnouncingManyMissedBlocksKeepsThemFromBeingFetchedNoLongerThanOne
+- name: Nor does dripping chunks, for more than seconds
+  never: 'now.Sub(pt.repair.startedAt) > keepFor'
+  test: TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost
+- name: Repair does not add to a full downlink
+  never: 'r.env.Link().DownBusy'
+  test: TestNothingIsPulledWhileTheDownlinkIsFullOfUsefulChunks
+- name: A late chunk of a saved block causes no pulls
+  never: 'pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height'
+  test: TestNoChunkOfASavedBlockIsPulled
+- name: Parents that have yet to deliver get only the spare stripes
+  file: internal/relay/planner.go
+  old: 'trials: maxTrials,'
+  new: 'trials: slotCount,'
+  test: TestFalseOffersWinTooFewStripesToDelayABlock
+- name: Withholding costs stripes
+  file: internal/relay/measure.go
+  old: 'p.parent.shrink(came, own.Len())'
+  test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
+- name: and lowers the one score that a peer has
+  old: 'm.judge.Failed(p.Peer, "did not push the chunks that it had granted")'
+  test: TestFalseOffersWinTooFewStripesToDelayABlock
+- name: A wild offer is not repeated to others
+  old: 'return max(m.claimed(r)+m.correction(r.parent), earliest)'
+  new: 'return m.claimed(r) + m.correction(r.parent)'
+  test: TestANodeDoesNotRepeatAnOfferThatIsTooGoodToBeTrue
+- name: Revoking costs stripes
+  file: internal/relay/mesh.go
+  old: 'max(p.parent.lateness, 0) + revocationToll'
+  new: 'p.parent.lateness + 0'
+  test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
+- name: Grants are kept within the uplink
+  file: internal/relay/uplink.go
+  old: 'int(min(byQueue, byRate, maxGranted))'
+  new: 'int(max(byQueue, byRate, maxGranted))'
+  test: TestLeechesCannotBookMoreThanTheUplinkCarries
+- name: Peers that supply are served before those that only take
+  old: 'earnedPerSupplied * u.mesh.supplied(p)'
+  new: '0'
+  test: TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore
+- name: Moving between stripes gains no more of a past segment
+  never: 'pt.served.byPeer[p].Len() >= p.child.stripes.Len()'
+  test: TestNewStripesBeginWithTheSegmentThatIsNamedButMovingGainsNoMore
+- name: Few pulls wait for one neighbour
+  never: 'p.child.pulls >= maxWaitingPulls'
+  test: TestFewPullsWaitForOneNeighbour
+- name: Pulling again gets no chunk twice
+  never: 'sent.Has(stripe)'
+  test: TestPullingAgainGetsNoChunkTwice
+- name: A peer that always pulls gets a trickle
+  never: 'p.child.pullDebt >= p.child.pullCredit()'
+  test: TestAStrangerThatPullsEverySegmentGetsATrickle
+- name: A crowd's pulls share one allowance
+  never: '*sentToTier >= maxPulledChunks'
+  test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer
+- name: A publisher's roots are peers of its own choosing
+  file: internal/relay/publisher.go
+  always: 'chosen < leastChosenRoots'
+  test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
+- name: A backlog that nobody supplies does not keep a node from the tip
+  file: internal/fetch/follow.go
+  always: 'now.Sub(s.usedAt) <= backlogTime'
+  test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip
