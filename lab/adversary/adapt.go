@@ -23,8 +23,8 @@ const (
 	ambushEvery = 3
 	// Stall offers to be late by stallBy, and lets that stand for stallFor.
 	stallBy, stallFor = 4 * time.Second, 1500 * time.Millisecond
-	// backdateBy is how much earlier than the truth backdate offers its stripes.
-	backdateBy = time.Hour
+	// defaultBackdate is how much earlier than the truth backdate offers its stripes.
+	defaultBackdate = time.Hour
 )
 
 // dealings are what has passed between the relays at the two ends of a connection.

@@ -148,7 +148,7 @@ func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {
 		lie.UploadKbps = boastedKbps
 	}
 	if a.does(scenario.Backdate) {
-		lie.BaseMs -= backdateBy.Milliseconds()
+		lie.BaseMs -= cmp.Or(a.attack.Delay, defaultBackdate).Milliseconds()
 	}
 	return &lie
 }

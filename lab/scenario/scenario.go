@@ -144,7 +144,7 @@ type Attack struct {
 	Behaviours []Behaviour `yaml:"behaviours"`
 	// Victims are the nodes that the behaviours aim at; by default, everyone.
 	Victims Target        `yaml:"victims"`
-	Delay   time.Duration `yaml:"delay"` // for delay
+	Delay   time.Duration `yaml:"delay"` // for delay and backdate
 	Rate    Rate          `yaml:"rate"`  // for drip and flood
 }
 
