@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
+| [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | **Catching up** | |

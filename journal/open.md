@@ -24,3 +24,14 @@
 - Par leaves out the time to save and apply a block. On two cores a full block takes 56 ms to apply, and an fsync up to 15, at the median; so a world with both may be unable to come within 75 ms of par.
 - In a world with long runs of large blocks, a thin node could be over 6 s behind at the very end, be right to refuse queries, and still fail the world.
 - The policies cost the same 5 µs for every call, which was measured on the first relay.
+
+## What peers cost
+
+- Under all the callers' loads at once, a node on two cores misses the 50 ms of added lag, and by more on the relay of segments than on the first. `TestASiege` has never run on four cores of a quiet machine, nor on a state that fills its share of memory.
+- With `--memory 256MiB`, peers and callers together pass the budget by 302 MiB, and the collector then takes the tip's time. What callers may hold does not shrink with the budget.
+- `lab/intruder` never upgrades to datagrams, so the siege attacks neither the datagram transport nor the relay's messages.
+- No attack on a real node leaves data unacknowledged. Only a unit test holds that charge.
+- A chunk of state is dear because it is cut at the finalized block. Chunks now get half of the cores, and what that costs a node that starts from a checkpoint has not been measured.
+- Checks of signatures, and answers with addresses, are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either.
+- Tables that quic-go has grown for full frames are not charged: about 400 KB a stream at the first window.
+- The minute for which a starved node did not dial its only honest peer was not reproduced; four ways to it were closed. A peer that has never delivered, and is not asked during its trial, still waits for the rest of the book.

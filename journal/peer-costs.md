@@ -65,6 +65,9 @@ Sixteen simulated runs of `one-honest-peer` did not show the reported minute: th
 A peer that was ahead was closed if it had been dialled for a slot that was full, and then waited for the whole book to have a turn. A scout that delivered lost to near peers whose credit had not faded yet.
 If it did win a slot, the same credit kept it from counting as a mainstay, which the test of the rule before showed by accident. And a supplier that had left was an address like any other.
 
+In the simulator, with one seed each and the first relay, the new rules for peers and serving changed little. Without and with them: `sybil-30` on 300 nodes had p99 353 and 352 ms, the block
+of the betrayal in `sybil-sleeper` on 150 had 675 and 702 ms, the herd of `herd-outage` on 200 took 6.4 and 7.2 s, and `one-honest-peer` took 250 and 252 s.
+
 ## Signatures and the launch
 
 Block 0's hash could have been mixed into what is signed without being sent. Then a header's hash could not be computed from its bytes alone, or its signature would no longer be over that hash.
