@@ -12,6 +12,8 @@ type Relay interface {
 	Follow(on bool)
 	// Deliver reports whether the relay will deliver a block. If not, it is fetched.
 	Deliver(h *chain.Header) bool
+	// Rate is the bytes a second that following took when it was last on, or zero if unknown.
+	Rate() float64
 }
 
 // scheduler decides between subscribing and fetching. The downlink goes to the oldest
@@ -22,43 +24,29 @@ type scheduler struct {
 	following bool
 	changedAt time.Time
 	usedAt    time.Time // when the downlink was last in use for a backlog
-	failures  int       // times that the node has lately had to stop following
 }
 
-// pause is how long the node waits before it subscribes again. Falling behind once is
-// an outage. Falling behind again means a link with room for the blocks but not for
-// their coding.
-func (s *scheduler) pause() time.Duration {
-	if s.failures < 2 {
-		return 0
-	}
-	return min(firstPause<<min(s.failures-2, 8), maxPause)
-}
-
-// decide reports whether following has changed.
-func (s *scheduler) decide(now time.Time, behind, linkInUse bool) bool {
+// decide reports whether following has changed. Fits says that the downlink can carry
+// the relay's stream, which for tiny blocks is many times the chain's own rate.
+func (s *scheduler) decide(now time.Time, behind, linkInUse, fits bool) bool {
 	if linkInUse {
 		s.usedAt = now
 	}
-	starved := behind && now.Sub(s.usedAt) <= backlogTime
-	since := now.Sub(s.changedAt)
-	switch {
-	case s.following && starved:
-		s.failures++
-	case s.following && since > maxPause:
-		s.failures = 0
-		return false
-	case s.following || starved || since < s.pause():
+	following := !behind || now.Sub(s.usedAt) > backlogTime
+	if !s.following && !fits && now.Sub(s.changedAt) < retryAfter {
+		following = false
+	}
+	if following == s.following {
 		return false
 	}
-	s.following, s.changedAt = !s.following, now
+	s.following, s.changedAt = following, now
 	return true
 }
 
 func (r *round) schedule() {
 	link := r.env.Link()
 	inUse := link.DownBusy || r.ledger.Busy() || r.inflow.rate(r.now) > link.Down/idleShare
-	if r.scheduler.decide(r.now, r.behind(link.Down), inUse) {
+	if r.scheduler.decide(r.now, r.behind(link.Down), inUse, r.config.Relay.Rate() < link.Down) {
 		r.config.Relay.Follow(r.scheduler.following)
 	}
 }
@@ -71,7 +59,7 @@ func (r *round) behind(downlink float64) bool {
 		return true
 	}
 	maxAge, maxBytes := backlogTime, max(downlink*backlogTime.Seconds(), leastBacklogBytes)
-	if !r.scheduler.following || r.scheduler.pause() > 0 {
+	if !r.scheduler.following {
 		maxAge, maxBytes = maxAge/2, maxBytes/2
 	}
 	bytes, newestMs := 0, r.ledger.Best().TimeMs
@@ -114,7 +102,6 @@ const (
 	leastBacklogBytes = 5 * chain.MaxPayloadBytes
 	// A download that fills less than one part in idleShare of the link leaves room for the tip.
 	idleShare = 8
-	// Failures are forgotten once subscribing has lasted for maxPause.
-	firstPause = 30 * time.Second
-	maxPause   = 5 * time.Minute
+	// A stream that did not fit the downlink is tried again after retryAfter.
+	retryAfter = 2 * time.Minute
 )

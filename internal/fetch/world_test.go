@@ -144,6 +144,8 @@ func (n *node) boot() {
 }
 
 // Follow and Deliver make the node its own fetch.Relay.
+func (n *node) Rate() float64 { return 0 }
+
 func (n *node) Follow(on bool) { n.pruned = !on }
 
 func (n *node) Deliver(h *chain.Header) bool { return n.relaying || h.Hash() == n.replayed }

@@ -78,7 +78,9 @@ func (s *Set) HeadChanged(h *chain.Header) {
 
 func (s *Set) scout(now time.Time) {
 	t := &s.tip
-	if s.cfg.Replaying != nil && s.cfg.Replaying() {
+	// Other peers cannot help a node that its own cores or its own downlink hold back.
+	linkFull := s.env.Link().DownBusy && s.suppliers(now) >= enoughSuppliers
+	if linkFull || s.cfg.Replaying != nil && s.cfg.Replaying() {
 		t.freshAt = now
 	}
 	s.judgeScouts(now)

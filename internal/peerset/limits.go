@@ -72,6 +72,11 @@ const (
 	dialsPerSecond = 24
 	dialBurst      = 64
 	maxDials       = 96
+	// A handshake takes about handshakeBytes each way, and dials may take dialShare of
+	// the link. That slows only links under 24 Mbit/s.
+	handshakeBytes      = 10_000
+	dialShare           = 0.08
+	leastDialsPerSecond = 1
 	// After deadStreak dials in a row have failed, the book is dead or the link is
 	// down, and haste would only keep up a storm. One answer lifts this.
 	deadStreak       = 64

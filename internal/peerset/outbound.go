@@ -58,7 +58,8 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	if s.unanswered >= deadStreak {
 		most = maxHopelessDials
 	}
-	if !d.bootstrap && (len(s.dials) >= most || !s.dialling.take(now, dialsPerSecond, dialBurst)) {
+	perSecond := s.dialRate()
+	if !d.bootstrap && (len(s.dials) >= most || !s.dialling.take(now, perSecond, dialBurst*perSecond/dialsPerSecond)) {
 		return false
 	}
 	d.began = now
@@ -67,6 +68,13 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	s.book.Dialling(d.to, now)
 	s.env.Dial(d.to, func(p *machine.Peer, err error) { s.dialled(d, connOf(p), err) })
 	return true
+}
+
+// dialRate is how many dials a second the link can spare. On thin links a search for
+// peers would otherwise delay the blocks, which would make every node search harder.
+func (s *Set) dialRate() float64 {
+	link := s.env.Link()
+	return min(max(min(link.Up, link.Down)*dialShare/handshakeBytes, leastDialsPerSecond), dialsPerSecond)
 }
 
 func (s *Set) dialled(d *dial, c *conn, err error) {

@@ -46,7 +46,7 @@ func (hs *headers) take(p *peer, h *chain.Header) bool {
 	news := hs.chain.OfferHeaders(h) > 0 || h.Weight > hs.forgottenWeight
 	hs.shown(p, h)
 	if news {
-		hs.relay(h, false)
+		hs.relay(h)
 	}
 	return news
 }
@@ -58,26 +58,42 @@ func (hs *headers) shown(p *peer, h *chain.Header) {
 	hs.config.Announced(p.Peer, h)
 }
 
-// publish announces a header to every peer, since nobody else can.
+// publish announces a header of this node's own sequencer, to all peers if the uplink
+// does that in a moment. On a thin one that would hold up the block's chunks, so it
+// goes to a few, and first to those that this node chose.
 func (hs *headers) publish(h *chain.Header) {
-	if hs.relayed.values[h.Hash()] == nil {
-		hs.relay(h, true)
+	if hs.relayed.values[h.Hash()] != nil {
+		return
+	}
+	announce := hs.remember(h)
+	left := max(int(hs.env.Link().Up*announceTime.Seconds()/float64(chain.HeaderBytes)), headerSuppliers)
+	for _, outbound := range [...]bool{true, false} {
+		for _, i := range hs.env.Rand().Perm(len(hs.peers)) {
+			if p := hs.peers[i]; p.Outbound == outbound && !p.Stalled && left > 0 {
+				left--
+				hs.send(p, announce)
+			}
+		}
 	}
 }
 
-func (hs *headers) relay(h *chain.Header, toAll bool) {
+func (hs *headers) relay(h *chain.Header) {
+	announce := hs.remember(h)
+	for _, p := range hs.peers {
+		if !p.headers.lazy {
+			hs.send(p, announce)
+		}
+	}
+}
+
+func (hs *headers) remember(h *chain.Header) *wire.Announce {
 	if forgotten := hs.relayed.add(h.Hash(), h); forgotten != nil {
 		hs.forgottenWeight = max(hs.forgottenWeight, forgotten.Weight)
 	}
 	if hs.best == nil || h.Beats(hs.best) {
 		hs.best = h
 	}
-	announce := &wire.Announce{Header: h}
-	for _, p := range hs.peers {
-		if toAll || !p.headers.lazy {
-			hs.send(p, announce)
-		}
-	}
+	return &wire.Announce{Header: h}
 }
 
 func (hs *headers) send(p *peer, m *wire.Announce) {

@@ -41,6 +41,9 @@ const (
 	// queueWait. A child also pays queueToll, for making the other children wait.
 	queueWait = 0.15
 	queueToll = 0.25
+	// distanceToll of the round trip, for bursts of a full block, keeps copies off long
+	// paths, whose bottleneck nearby nodes are likely to share.
+	distanceToll = 0.3
 	// crowdingToll for each stripe from one parent spreads the risk over many.
 	crowdingToll = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
@@ -101,8 +104,8 @@ const (
 	// own parents', plus leastLongestQueue.
 	goingQueueFactor  = 2.0
 	leastLongestQueue = 120 * time.Millisecond
-	// maxGranted bounds the processor time that relaying takes: it is 16 copies.
-	maxGranted = 512
+	// maxBurstBytes bounds the processor time that relaying takes: it is 16 copies of a full block.
+	maxBurstBytes = 18 << 20
 	// A child has earnedPerSupplied stripes in the first tier for each that it supplies,
 	// and earnedByOutbound if this node chose it. Each later tier has stripesPerTier. One
 	// that has failed this node, and supplies nothing, starts failedTiers further back.
@@ -125,12 +128,14 @@ const (
 
 // The publisher.
 const (
-	// It sends a burst at once to as many roots as its uplink serves in publishTime, but to
-	// at least leastRoots. With the roots that must ask, there are at most maxRoots, which
-	// is under 7 copies.
+	// It sends a burst to as many roots as its uplink serves in publishTime, within these bounds.
 	publishTime = 60 * time.Millisecond
 	leastRoots  = 40
-	maxRoots    = 208
+	maxRoots    = 160
+	// With its subscribers, it sends at most maxPublishedBytes of a burst: 7 copies of a full block.
+	maxPublishedBytes = 7 << 20
+	// It announces a header to as many peers as its uplink serves in announceTime.
+	announceTime = 2 * time.Millisecond
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is

@@ -36,8 +36,8 @@ func (w *weights) add(bytes, limit float64, now time.Time) float64 {
 }
 
 func (m *mesh) arrived(p *peer, pt *part, stripe int) {
-	p.parent.heardAt = m.env.Now()
 	if m.parents[stripe] == p && !pt.arrivals.came.Has(stripe) {
+		p.parent.heardAt = m.env.Now()
 		pt.arrivals.came |= segment.Only(stripe)
 		pt.arrivals.age[stripe] = age(pt.manifest, m.env.Now())
 	}
@@ -46,16 +46,21 @@ func (m *mesh) arrived(p *peer, pt *part, stripe int) {
 // forecast is the age at which a stripe would come by a new route. Until that is
 // measured, it is believed to be no earlier than the node's other routes.
 func (m *mesh) forecast(r route) time.Duration {
-	earliest := m.whole
+	return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival()), m.whole+longestWait)
+}
+
+// firstArrival is that of the earliest route, or very low if none has been measured.
+func (m *mesh) firstArrival() time.Duration {
+	if m.whole == never {
+		return -never
+	}
+	first := m.whole
 	for _, s := range m.slots {
 		if s.parent != nil {
-			earliest = min(earliest, s.arrival)
+			first = min(first, s.arrival)
 		}
 	}
-	if m.whole == never {
-		earliest = -never
-	}
-	return max(m.claimed(r)+m.correction(r.parent), earliest)
+	return first
 }
 
 // correction is what experience adds to a parent's offers. It may cancel the guess at
@@ -216,7 +221,7 @@ func (m *mesh) compareParents() {
 	byParent := make(map[*peer][]time.Duration)
 	for i := range m.slots {
 		s := &m.slots[i]
-		if s.parent == nil || m.claimed(s.route) == never || !s.since.Before(m.weights.at) {
+		if s.parent == nil || m.expected(s) >= never/2 || !s.since.Before(m.weights.at) {
 			continue
 		}
 		miss := m.expected(s) - m.claimed(s.route)
@@ -228,13 +233,12 @@ func (m *mesh) compareParents() {
 	}
 	m.shared = min(median(misses), m.traffic.burstTime(slotCount, m.env.Link().Down)+maxExcuse)
 	for p, own := range byParent {
-		var sum time.Duration
+		var lateness time.Duration
 		for _, miss := range own {
-			sum += min(max(miss-m.shared, -clockStep), clockStep)
+			lateness += (miss - m.shared) / time.Duration(len(own))
 		}
 		// A parent is forgiven slowly, or it would be given its late stripes back as soon
 		// as they had been taken away.
-		lateness := sum / time.Duration(len(own))
-		p.parent.lateness = max(lateness, lateness+scale(p.parent.lateness-lateness, latenessKept))
+		p.parent.lateness = max(lateness, lateness+scale(min(p.parent.lateness-lateness, clockStep), latenessKept))
 	}
 }

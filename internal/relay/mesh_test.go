@@ -112,6 +112,13 @@ func TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks(t *testing.T) {
 			sent := 0
 			p.passes = func(*segment.Chunk) bool { sent++; return sent == 1 }
 		},
+		"by silence, but for repeating an old chunk so as to seem busy": func(p *puppet) {
+			p.passes = nothing
+			old := p.holds[segment.ID{Attempt: p.n.w.tip.Attempt}]
+			for at := time.Duration(0); at < interval/4; at += 20 * ms {
+				p.n.w.after(at, func() { p.supply(old, 0, 1) })
+			}
+		},
 		"by withholding the same stripes": func(p *puppet) {
 			p.passes = func(c *segment.Chunk) bool { return c.Stripe() >= 48 }
 		},

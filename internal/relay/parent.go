@@ -41,7 +41,7 @@ type parent struct {
 	// window is how many stripes it is trusted with. As in slow start, it grows with
 	// each chunk that comes in time, and halves when chunks are withheld.
 	window  int
-	heardAt time.Time // when its last chunk came
+	heardAt time.Time // when a chunk that it owed last came
 
 	serial      uint32      // of the last Subscribe
 	stripes     segment.Set // in the last Subscribe
@@ -86,6 +86,15 @@ func (p *parent) shrink(came, owed int) {
 // queue is how long a parent's uplink takes for a burst, with some more stripes.
 func (h *host) queue(p *peer, more int) time.Duration {
 	return min(h.traffic.burstTime(p.parent.load+more, p.parent.uplink()), clockStep)
+}
+
+// crowding is the toll for each stripe on one connection.
+func (h *host) crowding(p *peer) time.Duration {
+	if p.TCP {
+		// A stream must open its congestion window anew for every burst.
+		return crowdingToll + scale(p.RTT, h.traffic.burstBytes/streamWindowBytes)
+	}
+	return crowdingToll
 }
 
 // earliest is the age at which a chunk would come from a parent, if its offer were zero.

@@ -18,10 +18,10 @@ type planner struct {
 
 	// trials is how many more slots may go to parents that have yet to deliver.
 	trials int
-	// trialCost is the least that such a parent is believed to cost. So a wild claim is
-	// tried no sooner than any good one.
-	trialCost time.Duration
-	best      [segment.Chunks]candidate
+	// No new route is believed to cost less than leastCost, or from such a parent less than
+	// trialCost. So a wild claim wins no more than any good one.
+	leastCost, trialCost time.Duration
+	best                 [segment.Chunks]candidate
 }
 
 type candidate struct {
@@ -42,6 +42,7 @@ func (m *mesh) plan() {
 			p.count(s.route, 1)
 		}
 	}
+	p.leastCost = m.firstArrival() - 2*p.threshold()
 	var costs []time.Duration
 	for i := range m.slots {
 		if s := &m.slots[i]; s.parent != nil && s.parent.parent.proven() {
@@ -90,12 +91,8 @@ func (p *planner) limit(peer *peer) int {
 
 // toll is for the n-th stripe from a parent, which would then have some more.
 func (p *planner) toll(peer *peer, n, more int) time.Duration {
-	crowding := crowdingToll
-	if peer.TCP {
-		// A stream must open its congestion window anew for every burst.
-		crowding += scale(peer.RTT, p.traffic.burstBytes/streamWindowBytes)
-	}
-	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*crowding
+	distance := scale(peer.RTT, distanceToll*p.traffic.burstBytes/fullBlockStripeBytes)
+	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*p.crowding(peer) + distance
 }
 
 func (p *planner) cost(s *slot) time.Duration {
@@ -113,7 +110,7 @@ func (p *planner) survey(stripes segment.Set) {
 			continue
 		}
 		base := p.earliest(peer) + p.correction(peer) + p.toll(peer, held+1, 1)
-		least, spread := -never, hopTime
+		least, spread := p.leastCost, hopTime
 		if !parent.proven() {
 			least, spread = p.trialCost, leastGain
 		}

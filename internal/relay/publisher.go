@@ -10,8 +10,9 @@ import (
 // publisher is the part of the uplink that serves a sequencer's own node.
 //
 // Nobody delivers to that node, so it cannot learn who is honest, and subscriptions
-// would go to whoever asked hardest. It deals the copies of each stripe itself,
-// mostly to peers that it chose, and so also decides how much it uploads.
+// alone would go to whoever asked hardest. So it deals the first copies of each stripe
+// itself, to peers that it chose, and pushes those unasked. What its uplink has left
+// over is granted to subscribers as at any other node, and goes out after those.
 type publisher struct {
 	*host
 	active   bool
@@ -19,10 +20,6 @@ type publisher struct {
 	age      time.Duration // at which that was published
 	// roots[i] gets stripe i mod segment.Chunks. A tree grows from each, so few move at a time.
 	roots []*peer
-	// prompt is how many of those are served first, and unasked. The others are spares.
-	// They are offered for when the uplink is free, so a peer takes one only if the prompt
-	// roots have not brought it enough.
-	prompt int
 }
 
 func (pb *publisher) publish(m *segment.Manifest) {
@@ -33,132 +30,110 @@ func (pb *publisher) publish(m *segment.Manifest) {
 	}
 }
 
+// resign ends this node's time as the publisher, if a newer segment has come from another.
 func (pb *publisher) resign(m *segment.Manifest) {
-	if m.TimeMs > pb.newestMs {
+	if pb.active && m.TimeMs > pb.newestMs {
 		pb.active, pb.roots = false, nil
-	}
-}
-
-func (pb *publisher) dealt(p *peer) (stripes segment.Set) {
-	for i, root := range pb.roots {
-		if root == p {
-			stripes |= segment.Only(i % segment.Chunks)
+		for _, p := range pb.peers {
+			p.child.dealt = 0
 		}
 	}
-	return stripes
 }
 
-// resize fits the numbers of roots to the uplink. They follow only large changes.
+// resize fits the number of roots to the uplink. It follows only large changes.
 func (pb *publisher) resize() {
 	up := pb.env.Link().Up
-	byRate := int(min(maxUtilisation*up/max(pb.traffic.rate(), 1), float64(maxRoots)))
-	byTime := int(min(up*publishTime.Seconds()/max(pb.traffic.burstBytes, 1), float64(maxRoots)))
-	settle := func(old, next int) int {
-		if max(next-old, old-next) > old/8 {
-			return next
-		}
-		return old
+	byRate := maxUtilisation * up / max(pb.traffic.rate(), 1)
+	byTime := up * publishTime.Seconds() / max(pb.traffic.burstBytes, 1)
+	count := max(int(min(byRate, byTime, float64(maxRoots))), leastRoots)
+	if max(count-len(pb.roots), len(pb.roots)-count) > len(pb.roots)/8 {
+		roots := make([]*peer, count)
+		copy(roots, pb.roots)
+		pb.roots = roots
 	}
-	roots := make([]*peer, settle(len(pb.roots), max(byRate, segment.Chunks)))
-	pb.prompt = min(settle(pb.prompt, max(min(byTime, byRate), leastRoots)), len(roots))
-	copy(roots, pb.roots)
-	pb.roots = roots
 }
 
 // deal gives every place in the list of roots a peer.
 func (pb *publisher) deal() {
 	pb.resize()
-	roots := pb.roots
-	held := make(map[*peer]segment.Set)
 	chosen := 0
 	for _, p := range pb.peers {
+		p.child.dealt = 0
 		if p.Outbound && canBeRoot(p) {
 			chosen++
 		}
 	}
-	for i, root := range roots {
+	eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || chosen < leastChosenRoots) }
+	for i, root := range pb.roots {
 		if root != nil && canBeRoot(root) {
-			held[root] |= segment.Only(i % segment.Chunks)
+			root.child.dealt |= segment.Only(i % segment.Chunks)
 		} else {
-			roots[i] = nil
+			pb.roots[i] = nil
 		}
 	}
-	open := chosen < leastChosenRoots // to inbound peers, which anyone can be
 	moved := false
-	start := pb.env.Rand().IntN(len(roots))
-	for n := range roots {
-		i := (start + n) % len(roots)
-		old, stripe := roots[i], i%segment.Chunks
+	for _, i := range pb.env.Rand().Perm(len(pb.roots)) {
+		old, stripe := pb.roots[i], i%segment.Chunks
 		if old != nil && moved {
 			continue
 		}
-		var best *peer
-		bestCost := never
-		for _, p := range pb.peers {
-			if !canBeRoot(p) || !p.Outbound && !open || held[p].Has(stripe) || held[p].Len() >= slotCount {
-				continue
-			}
-			if cost := pb.rootCost(p, held[p].Len()+1); cost < bestCost {
-				best, bestCost = p, cost
-			}
-		}
-		if best == nil {
+		best, cost := pb.bestRoot(stripe, eligible)
+		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {
 			continue
 		}
 		if old != nil {
-			if (old.Outbound || open) && pb.rootCost(old, held[old].Len()) < scale(bestCost, 1+rootGainShare) {
-				continue
-			}
+			old.child.dealt &^= segment.Only(stripe)
 			moved = true
-			held[old] &^= segment.Only(stripe)
 		}
-		roots[i] = best
-		held[best] |= segment.Only(stripe)
+		pb.roots[i] = best
+		best.child.dealt |= segment.Only(stripe)
 	}
+}
+
+func (pb *publisher) bestRoot(stripe int, eligible func(*peer) bool) (best *peer, cost time.Duration) {
+	cost = never
+	for _, p := range pb.peers {
+		if eligible(p) && !p.child.dealt.Has(stripe) && p.child.dealt.Len() < slotCount && pb.rootCost(p, 1) < cost {
+			best, cost = p, pb.rootCost(p, 1)
+		}
+	}
+	return best, cost
 }
 
 func canBeRoot(p *peer) bool {
 	return !p.gone && !p.Stalled && p.parent.offer != nil && p.parent.offer.Following
 }
 
-// rootCost is when a peer would have passed on the n-th stripe that it is the root of.
+// rootCost is when a peer would have passed on its stripes, if it were dealt some more.
 // A claim of a thin uplink is believed, and of a wide one only so far.
-func (pb *publisher) rootCost(p *peer, n int) time.Duration {
-	cost := pb.traffic.burstTime(n*rootFanOut, min(p.parent.uplink(), believedUplink)) + scale(p.RTT, rootDistanceToll) + time.Duration(n)*crowdingToll/2
-	if p.TCP {
-		cost += scale(p.RTT, float64(n)*pb.traffic.burstBytes/streamWindowBytes)
-	}
-	return cost
+func (pb *publisher) rootCost(p *peer, more int) time.Duration {
+	n := p.child.dealt.Len() + more
+	passOn := pb.traffic.burstTime(n*rootFanOut, min(p.parent.uplink(), believedUplink))
+	return passOn + scale(p.RTT, rootDistanceToll) + time.Duration(n)*pb.crowding(p)/2
 }
 
 func (pb *publisher) push(pt *part, m *wire.Chunk) {
-	stripe := m.Chunk.Stripe()
-	for i := stripe; i < len(pb.roots); i += segment.Chunks {
-		switch root := pb.roots[i]; {
-		case root == nil:
-		case i < pb.prompt:
-			pb.host.push(root, m, priority(0, pt, i/segment.Chunks))
-		case root.child.stripes.Has(stripe):
-			pb.host.push(root, m, priority(1+i/segment.Chunks, pt, 0))
+	for i := m.Chunk.Stripe(); i < len(pb.roots); i += segment.Chunks {
+		if pb.roots[i] != nil {
+			pb.host.push(pb.roots[i], m, priority(0, pt, i/segment.Chunks))
 		}
 	}
 }
 
-// fillOffer offers a peer the stripes that it has been dealt, and no others.
+// fillOffer offers a root its stripes at once, and the others for when the roots have
+// been served, if there is room for them.
 func (pb *publisher) fillOffer(offer *wire.Offer, p *peer) {
-	up := float64(offer.UploadKbps) * 1000 / 8
+	afterRoots := wire.DelayOf(pb.traffic.burstTime(len(pb.roots), pb.env.Link().Up))
 	for stripe := range offer.Ready {
-		offer.Ready[stripe] = wire.Never
-	}
-	for i, root := range pb.roots {
-		if root != p {
-			continue
-		}
-		offer.Spare++
-		offer.Ready[i%segment.Chunks] = wire.DelayOf(seconds(float64(i)*pb.traffic.chunkBytes()/up)) &^ 3
-		if i >= pb.prompt {
-			offer.Ready[i%segment.Chunks] = wire.DelayOf(pb.traffic.burstTime(i, up)) &^ 3
+		switch {
+		case p.child.dealt.Has(stripe):
+			offer.Ready[stripe] = 0
+		case offer.Spare > 0 || p.child.stripes.Has(stripe):
+			offer.Ready[stripe] = afterRoots
+		default:
+			offer.Ready[stripe] = wire.Never
 		}
 	}
+	offer.Spare += uint8((p.child.dealt &^ p.child.stripes).Len())
 	offer.Whole, offer.Following, offer.BaseMs = 0, false, pb.age.Milliseconds()
 }

@@ -131,7 +131,9 @@ func New(env machine.Env, judge machine.Judge, c Chain, log *slog.Logger, config
 
 func (r *Relay) tick() {
 	r.env.After(tickEvery, r.tick)
-	r.traffic.tick(r.env.Now())
+	if r.mesh.following {
+		r.traffic.tick()
+	}
 	r.window.expire()
 	r.uplink.tick()
 	r.mesh.tick(r.uplink.publishing())
@@ -215,6 +217,9 @@ func (r *Relay) Follow(on bool) {
 // Deliver reports whether the relay will deliver a block, so that fetching it
 // would be a waste. It says so only while the block's segments keep coming.
 func (r *Relay) Deliver(h *chain.Header) bool { return r.window.deliver(h) }
+
+// Rate is the bytes a second that following takes, or took when it was last on.
+func (r *Relay) Rate() float64 { return slotCount * r.traffic.rate() }
 
 // Saved tells the relay that the chain has a block, by whatever way.
 func (r *Relay) Saved(h *chain.Header) { r.window.Saved(h) }

@@ -8,6 +8,9 @@ import (
 	"github.com/tessel-network/tessel/segment"
 )
 
+// fullBlockStripeBytes is about what one stripe of a full block takes on a link.
+const fullBlockStripeBytes = chain.MaxPayloadBytes / segment.Needed * (1 + 2*packetOverhead)
+
 // traffic describes the stream by what one stripe of it asks of a link. Block sizes
 // and intervals enter the policy nowhere else.
 type traffic struct {
@@ -18,7 +21,7 @@ type traffic struct {
 	runStartMs uint64
 
 	periodBytes [3]float64 // of the current period, and the two before it
-	periodStart time.Time
+	periodAge   time.Duration
 }
 
 // add notes a segment when its manifest is first seen.
@@ -30,18 +33,19 @@ func (t *traffic) add(m *segment.Manifest) {
 	t.runBytes += bytes
 	t.periodBytes[0] += bytes
 	// A longer burst is a backlog, which no choice of routes can shorten.
-	const fullBlock = chain.MaxPayloadBytes / segment.Needed * (1 + 2*packetOverhead)
-	t.burstBytes = max(t.burstBytes, min(t.runBytes, fullBlock))
+	t.burstBytes = max(t.burstBytes, min(t.runBytes, fullBlockStripeBytes))
 }
 
 // wireBytes is about what one chunk takes on a link.
 func wireBytes(m *segment.Manifest) float64 { return float64(m.ChunkBytes()) * (1 + packetOverhead) }
 
-func (t *traffic) tick(now time.Time) {
-	if now.Sub(t.periodStart) < ratePeriod {
+// tick is called only while the node follows the stream, and so sees it.
+func (t *traffic) tick() {
+	t.periodAge += tickEvery
+	if t.periodAge < ratePeriod {
 		return
 	}
-	t.periodStart = now
+	t.periodAge = 0
 	t.periodBytes = [3]float64{0, t.periodBytes[0], t.periodBytes[1]}
 	fade := math.Exp2(-ratePeriod.Seconds() / burstHalfLife.Seconds())
 	t.burstBytes *= fade

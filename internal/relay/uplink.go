@@ -30,6 +30,7 @@ type uplink struct {
 // child is a neighbour as a subscriber.
 type child struct {
 	stripes segment.Set // granted
+	dealt   segment.Set // of which it is a root; these are outside the tiers
 	earned  int         // how many of those are in the first tier; negative if it has failed this node
 
 	subscribeSerial uint32
@@ -67,11 +68,16 @@ func (c *child) tier(n int) int {
 	return 1 + (n-c.earned)/stripesPerTier
 }
 
-func (c *child) tierOf(stripe int) int { return c.tier((c.stripes & (segment.Only(stripe) - 1)).Len()) }
+// queued is the stripes that are in the tiers.
+func (c *child) queued() segment.Set { return c.stripes &^ c.dealt }
+
+func (c *child) tierOf(stripe int) int {
+	return c.tier((c.queued() & (segment.Only(stripe) - 1)).Len())
+}
 
 // through counts a child's stripes in the tiers up to one.
 func (c *child) through(tier int) int {
-	return min(c.stripes.Len(), max(c.earned+tier*stripesPerTier, 0))
+	return min(c.queued().Len(), max(c.earned+tier*stripesPerTier, 0))
 }
 
 func (c *child) pullCredit() float64 { return float64(pullCreditPerShare * (1 + max(c.earned, 0))) }
@@ -83,7 +89,7 @@ func (u *uplink) segmentPassed() {
 	}
 }
 
-// priority orders chunks by tier, then oldest segment first, and then so that one
+// priority orders chunks by tier, with a publisher's roots before the first, then oldest segment first, and then so that one
 // copy of every stripe leaves before a second copy of any.
 func priority(tier int, pt *part, copyNumber int) uint64 {
 	return uint64(tier)<<56 | pt.order()<<8 | uint64(min(copyNumber, 255))
@@ -95,41 +101,24 @@ func newUplink(h *host, m *mesh) *uplink {
 
 func (u *uplink) publishing() bool { return u.publisher.active }
 
-// publish prepares for a segment of this node's own sequencer.
-func (u *uplink) publish(m *segment.Manifest) {
-	u.publisher.publish(m)
-	u.revokeUndealt()
-}
-
-// resign ends this node's time as the publisher, if a newer segment has come from another.
-func (u *uplink) resign(m *segment.Manifest) { u.publisher.resign(m) }
-
-func (u *uplink) revokeUndealt() {
-	for _, p := range u.peers {
-		if undealt := p.child.stripes &^ u.publisher.dealt(p); undealt != 0 {
-			u.setStripes(p, p.child.stripes&^undealt)
-			u.sendGrant(p)
-		}
-	}
-}
-
 func (u *uplink) tick() {
 	u.goingQueue = u.mesh.goingQueue()
+	if u.publishing() {
+		u.publisher.deal()
+	}
 	for _, p := range u.peers {
 		p.child.earned = earnedPerSupplied * u.mesh.supplied(p)
 		switch {
 		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
 			p.child.earned = -failedTiers * stripesPerTier
+		case p.Outbound && u.publishing():
+			p.child.earned = earnedPerSupplied * earnedByOutbound // nobody can supply a publisher
 		case p.Outbound:
 			p.child.earned += earnedByOutbound
 		}
 	}
-	for q := u.quota(); q.granted > q.capacity+q.capacity/8+1 && !u.publishing(); q = u.quota() {
+	for q := u.quota(); q.granted > q.capacity+q.capacity/8+1; q = u.quota() {
 		u.evict(q.greediest)
-	}
-	if u.publishing() {
-		u.publisher.deal()
-		u.revokeUndealt()
 	}
 	// A child with a wide uplink has the most children of its own waiting.
 	for _, list := range u.children {
@@ -164,9 +153,14 @@ func (u *uplink) quota() quota {
 	up := u.env.Link().Up
 	byQueue := up * longestQueue.Seconds() / max(u.traffic.burstBytes, 1)
 	byRate := up * maxUtilisation / max(u.traffic.rate(), 1)
-	q := quota{capacity: int(min(byQueue, byRate, maxGranted))}
+	byBytes := maxBurstBytes / max(u.traffic.burstBytes, 1)
+	if u.publishing() {
+		// It has no parents, and its subscribers are the last resort if its roots fail.
+		byQueue = maxPublishedBytes / max(u.traffic.burstBytes, 1)
+	}
+	q := quota{capacity: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
 	for _, p := range u.peers {
-		held := p.child.stripes.Len()
+		held := p.child.queued().Len()
 		q.granted += held
 		if held > 0 && (q.greediest == nil || p.child.lastTier() > q.greediest.child.lastTier()) {
 			q.greediest = p
@@ -175,7 +169,7 @@ func (u *uplink) quota() quota {
 	return q
 }
 
-func (c *child) lastTier() int { return c.tier(c.stripes.Len() - 1) }
+func (c *child) lastTier() int { return c.tier(c.queued().Len() - 1) }
 
 // loadThrough counts the stripes in the tiers up to one.
 func (u *uplink) loadThrough(q *quota, tier int) int {
@@ -192,7 +186,7 @@ func (u *uplink) loadThrough(q *quota, tier int) int {
 // spare is how many more stripes a peer may have. When the uplink is full, it may
 // still have those that push out stripes of higher tiers.
 func (u *uplink) spare(p *peer, q *quota) int {
-	held := p.child.stripes.Len()
+	held := p.child.queued().Len()
 	spare := max(q.capacity-q.granted, 0)
 	for held+spare < slotCount && spare < stripesPerTier+max(p.child.earned, 0) {
 		ahead := u.loadThrough(q, p.child.tier(held+spare)) + spare
@@ -205,17 +199,17 @@ func (u *uplink) spare(p *peer, q *quota) int {
 }
 
 func (u *uplink) evict(p *peer) {
-	u.setStripes(p, p.child.stripes&(p.child.stripes-1))
+	queued := p.child.queued()
+	u.setStripes(p, p.child.stripes&^(queued&-queued)) // all but the lowest
 	u.sendGrant(p)
 }
 
 func (u *uplink) fillOffer(offer *wire.Offer, p *peer, q *quota) {
+	offer.Load = uint16(u.loadThrough(q, p.child.tier(p.child.queued().Len())))
+	offer.Spare = uint8(u.spare(p, q))
 	if u.publishing() {
 		u.publisher.fillOffer(offer, p)
-		return
 	}
-	offer.Load = uint16(u.loadThrough(q, p.child.tier(p.child.stripes.Len())))
-	offer.Spare = uint8(u.spare(p, q))
 }
 
 // takeSubscribe takes a message and the segments since the one that it names. It
@@ -237,7 +231,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 	u.sendGrant(p)
 	if asked&p.child.stripes != 0 {
 		for pt := range since {
-			u.backfill(p, pt, asked&p.child.stripes)
+			u.backfill(p, pt, asked&p.child.stripes&^p.child.dealt)
 		}
 	}
 	if p.child.stripes != m.Stripes || p.offered.offer != nil && asked.Len() >= int(p.offered.offer.Spare) {
@@ -255,23 +249,20 @@ func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
 			return
 		}
 		pt.served.add(p, stripe)
-		u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(p.child.tierOf(stripe), pt, 0))
+		u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tierOf(stripe), pt, 0))
 	}
 }
 
 // admit chooses which of some stripes to grant. The next tick makes room for them.
 func (u *uplink) admit(p *peer, asked segment.Set) (granted segment.Set) {
-	if u.publishing() {
-		return asked & u.publisher.dealt(p)
-	}
 	q := u.quota()
 	spare := u.spare(p, &q)
-	for stripe := range asked.Stripes() {
+	for stripe := range (asked &^ p.child.dealt).Stripes() {
 		if granted.Len() < spare {
 			granted |= segment.Only(stripe)
 		}
 	}
-	return granted
+	return granted | asked&p.child.dealt
 }
 
 func (u *uplink) setStripes(p *peer, stripes segment.Set) {
@@ -292,13 +283,10 @@ func (u *uplink) sendGrant(p *peer) {
 // forward pushes a chunk that is new here. From is nil if it did not come from a peer.
 func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
 	stripe := m.Chunk.Stripe()
-	if u.publishing() {
-		u.publisher.push(pt, m)
-	} else {
-		for i, p := range u.children[stripe] {
-			if p != from && !p.Stalled {
-				u.push(p, m, priority(p.child.tierOf(stripe), pt, i))
-			}
+	u.publisher.push(pt, m)
+	for i, p := range u.children[stripe] {
+		if p != from && !p.Stalled && !p.child.dealt.Has(stripe) {
+			u.push(p, m, priority(1+p.child.tierOf(stripe), pt, i))
 		}
 	}
 	if len(u.pulls) == 0 {
@@ -361,7 +349,7 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	*sentToTier++
 	s.add(p, stripe)
 	q.count--
-	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(p.child.tier(sent.Len()), pt, sent.Len()))
+	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
 }
 
 func (u *uplink) takeDone(p *peer, id segment.ID) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -221,7 +222,8 @@ func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *tes
 		n.publish(n.w.sign(large))
 		n.w.run(interval)
 		dealt, taken := heardOf[*wire.Chunk](chosen...), heardOf[*wire.Chunk](crowd...)
-		if stripesIn(dealt) != segment.All || len(taken) > len(dealt)/2 || len(dealt)+len(taken) > 8*segment.Needed {
+		uploaded := (len(dealt) + len(taken)) * dealt[0].Chunk.ChunkBytes()
+		if stripesIn(dealt) != segment.All || len(dealt) < 2*segment.Chunks || uploaded > 8*chain.MaxPayloadBytes {
 			t.Fatalf("chosen peers got %d chunks on %d stripes, and the others %d", len(dealt), stripesIn(dealt).Len(), len(taken))
 		}
 	}

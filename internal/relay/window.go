@@ -154,7 +154,7 @@ func (w *window) admit(p *peer, m *segment.Manifest) *part {
 	}
 	pt := w.open(m)
 	if pt != nil {
-		w.uplink.resign(m)
+		w.uplink.publisher.resign(m)
 		if best := w.chain.Best(); best.Attempt == m.Attempt {
 			w.expect(best) // it had looked too old to wait for
 		}
@@ -316,7 +316,7 @@ func (w *window) publish(s *segment.Segment) {
 	}
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
-	w.uplink.publish(s.Manifest)
+	w.uplink.publisher.publish(s.Manifest)
 	w.holdWhole(pt, s)
 }
 

@@ -179,7 +179,7 @@
   never: 'len(s.anchors) > 0'
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: Dials are rate-limited
-  old: '!s.dialling.take(now, dialsPerSecond, dialBurst)'
+  old: '!s.dialling.take(now, perSecond, dialBurst*perSecond/dialsPerSecond)'
   new: 'false'
   test: TestDialsAreRationedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
@@ -698,8 +698,8 @@
   old: 'm.judge.Failed(p.Peer, "did not push the chunks that it had granted")'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
 - name: A wild offer is not repeated to others
-  old: 'return max(m.claimed(r)+m.correction(r.parent), earliest)'
-  new: 'return m.claimed(r) + m.correction(r.parent)'
+  old: 'max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
+  new: 'm.claimed(r) + m.correction(r.parent)'
   test: TestANodeDoesNotRepeatAnOfferThatIsTooGoodToBeTrue
 - name: Revoking costs stripes
   file: internal/relay/mesh.go
@@ -708,8 +708,8 @@
   test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
 - name: Grants are kept within the uplink
   file: internal/relay/uplink.go
-  old: 'int(min(byQueue, byRate, maxGranted))'
-  new: 'int(max(byQueue, byRate, maxGranted))'
+  old: 'int(min(byQueue, byRate, byBytes))'
+  new: 'int(max(byQueue, byRate, byBytes))'
   test: TestLeechesCannotBookMoreThanTheUplinkCarries
 - name: Peers that supply are served before those that only take
   old: 'earnedPerSupplied * u.mesh.supplied(p)'
@@ -736,5 +736,5 @@
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
 - name: A backlog that nobody supplies does not keep a node from the tip
   file: internal/fetch/follow.go
-  always: 'now.Sub(s.usedAt) <= backlogTime'
+  never: 'now.Sub(s.usedAt) > backlogTime'
   test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip

@@ -157,6 +157,9 @@ func (m *Mesh) copyScores() {
 	m.core.Env.After(scorePeriod, m.copyScores)
 }
 
+// Rate is not measured.
+func (m *Mesh) Rate() float64 { return 0 }
+
 // Follow does nothing: the router stays subscribed.
 func (m *Mesh) Follow(bool) {}
 

@@ -91,6 +91,9 @@ func (r *Router) Left(p *machine.Peer) {
 	r.peers = slices.DeleteFunc(r.peers, func(n *neighbour) bool { return n.Peer == p })
 }
 
+// Rate is not measured.
+func (r *Router) Rate() float64 { return 0 }
+
 // Follow does nothing: the router stays subscribed.
 func (r *Router) Follow(bool) {}
 
