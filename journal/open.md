@@ -28,6 +28,7 @@
 ## What peers cost
 
 - Under all the callers' loads at once, a node on two cores misses the 50 ms of added lag, and by more on the relay of segments than on the first. `TestASiege` has never run on four cores of a quiet machine, nor on a state that fills its share of memory.
+  In a profile of that phase, notifying subscribers took 24% of the node's time, and choosing a caller to evict 12%.
 - With `--memory 256MiB`, peers and callers together pass the budget by 302 MiB, and the collector then takes the tip's time. What callers may hold does not shrink with the budget.
 - `lab/intruder` never upgrades to datagrams, so the siege attacks neither the datagram transport nor the relay's messages.
 - No attack on a real node leaves data unacknowledged. Only a unit test holds that charge.
