@@ -98,10 +98,10 @@ type vote struct {
 
 // Bottleneck measures one direction of a node's access link, and limits its use.
 //
-// Samples are gathered in rounds. The link's own queue in a round is the lower
-// quartile of the peers' least delays: a peer can add delay of its own, but none
-// escapes the shared queue. So liars must be three quarters of a round to invent
-// a queue, and a quarter to hide one; an overflow shows even then.
+// Samples are gathered in rounds. The link's own queue in a round is a low
+// quantile, a third of the way up the peers' least delays: a peer can add delay of its
+// own, but none escapes the shared queue. So liars must be two thirds of a round to
+// invent a queue, and a third to hide one; an overflow shows even then.
 type Bottleneck struct {
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
@@ -279,7 +279,7 @@ func (b *Bottleneck) endRound(voters int) {
 	b.queued = point{left: b.last.left, total: b.last.total}
 	if len(r.votes) > 0 {
 		slices.SortFunc(r.votes, func(x, y vote) int { return cmp.Compare(x.queue, y.queue) })
-		b.queued = r.votes[(len(r.votes)-1)/4].point
+		b.queued = r.votes[(len(r.votes)-1)/3].point
 	}
 	span := b.last.left - r.start.left
 	bytes := float64(b.last.total - r.start.total)

@@ -1,0 +1,108 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	peers      = 20
+	linkRate   = 1e6
+	chunkBytes = 6 * PacketBytes
+)
+
+// burst sends a block through a queue that drains at linkRate, from peers in turn
+// and at a rate. Each sample passes through lie.
+func burst(b *Bottleneck, start time.Duration, rate float64, lie func(*Sample)) {
+	free := start
+	for i := range 140 {
+		entered := start + Time(float64(i*chunkBytes), rate)
+		free = max(free, entered) + Time(chunkBytes, linkRate)
+		s := Sample{Peer: uint32(i * 7 % peers), Left: free, Queue: free - entered - Time(chunkBytes, linkRate), Votes: true, Bytes: chunkBytes, Packets: 6}
+		lie(&s)
+		b.Add(s, peers)
+	}
+}
+
+func expectRate(t *testing.T, b *Bottleneck, want float64) {
+	t.Helper()
+	if b.Rate() < 0.9*want || b.Rate() > 1.1*want {
+		t.Errorf("the rate is taken for %.0f, and is %.0f", b.Rate(), want)
+	}
+}
+
+func TestAGrowingQueueShowsTheRateThoughAFifthOfThePeersHideIt(t *testing.T) {
+	b := NewBottleneck(0, 10*linkRate, 100*time.Millisecond)
+	burst(&b, 0, 2*linkRate, func(s *Sample) {
+		if s.Peer%5 == 0 {
+			s.Queue = 0
+		}
+	})
+	expectRate(t, &b, linkRate)
+}
+
+func TestHalfOfThePeersCannotInventAQueue(t *testing.T) {
+	b := NewBottleneck(0, linkRate, 100*time.Millisecond)
+	burst(&b, 0, linkRate/4, func(s *Sample) {
+		if s.Peer%2 == 0 {
+			s.Queue = s.Left / 4
+		}
+	})
+	expectRate(t, &b, linkRate)
+}
+
+func TestAThirdOfThePeersCannotInventAnOverflow(t *testing.T) {
+	for liars, want := range map[uint32]bool{peers / 3: false, peers: true} {
+		b := NewBottleneck(0, linkRate, 100*time.Millisecond)
+		burst(&b, 0, linkRate/4, func(s *Sample) {
+			if s.Peer < liars {
+				s.Lost = 1000
+			}
+		})
+		if got := b.Overflows() > 0; got != want {
+			t.Errorf("with %d peers that lose packets, overflowed is %v", liars, got)
+		}
+	}
+}
+
+func TestPacketsThatAStalledReaderFindsTogetherProveNoRate(t *testing.T) {
+	b := NewBottleneck(0, linkRate, 100*time.Millisecond)
+	burst(&b, 0, linkRate, func(s *Sample) {
+		read := 1100*time.Millisecond + s.Left/10
+		s.Queue, s.Left, s.Votes = max(read-s.Left, 0), max(read, s.Left), true
+	})
+	expectRate(t, &b, linkRate)
+}
+
+func TestTheBaseDelayFollowsAPathThatHasGrownLonger(t *testing.T) {
+	var b BaseDelay
+	b.Queue(0, -time.Hour) // the clocks need not agree
+	var queue time.Duration
+	for now := time.Duration(0); now < 40*time.Second; now += 100 * time.Millisecond {
+		queue = b.Queue(now, -time.Hour+30*time.Millisecond)
+		if now < baseEpoch && queue != 30*time.Millisecond {
+			t.Fatalf("at %v the queue is %v", now, queue)
+		}
+	}
+	if queue != 0 {
+		t.Errorf("the queue is still %v", queue)
+	}
+}
+
+func TestAPathThatKeepsLosingIsNarrowedForAWhile(t *testing.T) {
+	var p Path
+	granted := Limit{Rate: 8e6, Burst: 8e5}
+	p.Add(0, 60, 10, granted)
+	if p.Limit(granted) != granted {
+		t.Error("a run of chance losses narrowed it")
+	}
+	p.Add(0, 10, 60, granted)
+	p.Add(0, 10, 60, granted)
+	if got := p.Limit(granted); got != granted.Scale(0.25) {
+		t.Errorf("after two overflows it allows %+v", got)
+	}
+	p.Add(2*pathMemory, 1, 0, granted)
+	if p.Limit(granted) != granted {
+		t.Error("it stayed narrow")
+	}
+}
