@@ -187,3 +187,38 @@ func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
 	forge(a, toB, 1, &note{lane: wire.Bulk})
 	b.await("the verdict", func() bool { return len(b.garbled) == 1 && len(b.notes) == 0 })
 }
+
+// BenchmarkDatagrams moves data between two hosts, and reports the CPU time of both.
+func BenchmarkDatagrams(b *testing.B) {
+	for name, m := range map[string]*note{
+		"tip":     {lane: wire.Live, Data: make([]byte, 8300)},
+		"history": {lane: wire.Bulk, Data: make([]byte, 256<<10)},
+	} {
+		b.Run(name, func(b *testing.B) {
+			from, to := start(b, Config{NoTCP: true}), start(b, Config{NoTCP: true})
+			p, _ := upgrade(from, to)
+			goDirect(from, to, p)
+			const bytes = 4 << 20
+			count := bytes / len(m.Data)
+			arrived := make(chan struct{}, count)
+			to.Call(func() { to.received = func(*machine.Peer, *note) { arrived <- struct{}{} } })
+			b.SetBytes(bytes)
+			before := cpuTime()
+			for b.Loop() {
+				from.Call(func() {
+					for range count {
+						if m.lane == wire.Live {
+							from.Push(p, m, 0)
+						} else {
+							from.Send(p, m)
+						}
+					}
+				})
+				for range count {
+					<-arrived
+				}
+			}
+			b.ReportMetric((cpuTime()-before).Seconds()*1e3/float64(b.N*bytes>>20), "CPU-ms/MiB")
+		})
+	}
+}

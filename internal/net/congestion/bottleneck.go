@@ -219,7 +219,8 @@ func (b *Bottleneck) Measured(now time.Duration) bool { return now-b.settledAt <
 func (b *Bottleneck) Add(s Sample, voters int) bool {
 	r := &b.round
 	now := point{left: max(s.Left, b.last.left), queue: s.Queue, total: b.last.total + int64(s.Bytes)}
-	entered := s.Left - s.Queue
+	// One peer alone cannot make the link seem to have stood idle.
+	entered := s.Left - max(s.Queue, b.queued.queue)
 	if entered-b.last.left > maxGap {
 		*r = round{start: now, votes: r.votes[:0]}
 		b.anchored = false
@@ -305,14 +306,15 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 	if r.held {
 		b.unproved += span
 	}
+	empty := queueNoise + Time(PacketBytes, b.rate) // a datagram's delay includes its own time
 	doubted := b.unproved > maxUnproved && quorate
 	switch {
-	case r.held && (doubted || b.queued.queue <= queueNoise && !r.delayed):
+	case r.held && (doubted || b.queued.queue <= empty && !r.delayed):
 		b.calm = min(b.calm+span, probeRamp)
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp
 		b.probe = max(b.probe, min(min(delivered, b.probe)*step, maxRate))
-	case !doubted && b.queued.queue > 2*queueNoise:
+	case !doubted && b.queued.queue > empty+queueNoise:
 		b.calm = 0
 		b.probe = max(min(b.probe, delivered), b.rate)
 	}

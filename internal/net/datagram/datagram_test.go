@@ -255,3 +255,28 @@ func TestANodeThatIsSlowToDecodeHistorySlowsItsSender(t *testing.T) {
 	w.run(20 * time.Second)
 	b.hasAll(History, 2*maxFragments+1)
 }
+
+func TestAMessageForEveryPeerIsPacedAtTheUplinksRate(t *testing.T) {
+	w := newWorld(t)
+	hub := w.newNode()
+	var ends []*end
+	for range 100 {
+		a, _ := w.connect(hub, w.newNode(), true)
+		a.send(Control, 0, 1)
+		ends = append(ends, a)
+	}
+	w.run(2 * time.Second)
+	for _, a := range ends {
+		a.send(Control, 1, 600)
+	}
+	arrivedAfter := func(d time.Duration) (count int) {
+		w.run(d)
+		for _, a := range ends {
+			count += len(a.far.got[Control]) - 1
+		}
+		return count
+	}
+	if first, all := arrivedAfter(oneWay), arrivedAfter(20*time.Millisecond); first > 30 || all != 100 {
+		t.Errorf("%d left at once, and %d within 20 ms", first, all)
+	}
+}

@@ -117,7 +117,7 @@ func (l *Link) schedule(now time.Duration) {
 	} else {
 		n.ready.remove(l)
 	}
-	if at := min(creditAt, l.in.dueAt(), l.out.pollAt, l.out.refreshAt); at != never {
+	if at := min(creditAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt); at != never {
 		n.timers.set(l, rankAt(at))
 	} else {
 		n.timers.remove(l)

@@ -1,6 +1,6 @@
 // Package datagram carries a node's traffic in datagrams beside its connections.
 //
-// There are three priorities. Control messages leave at once, in bundles. The tip's
+// There are three priorities. Control messages leave first, in bundles. The tip's
 // chunks wait in one queue for the whole node, paced at the uplink's rate and held
 // to what each receiver has granted. History takes what is left. The rules, their
 // reasons, and what a liar gains:

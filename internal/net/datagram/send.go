@@ -20,8 +20,9 @@ type sender struct {
 	flights fifo[flight] // in order of seq
 	flying  [Signal]int  // bytes of each class in flights
 
-	bundle  []bundled      // control messages of this turn
-	control fifo[*message] // bundles to repeat
+	bundle   []bundled      // control messages that have not left
+	bundleAt time.Duration  // when those may leave
+	control  fifo[*message] // bundles to repeat
 
 	tip      fifo[*message] // by rank
 	tipBytes int            // unsent
@@ -48,7 +49,7 @@ type sender struct {
 
 func newSender(now time.Duration) sender {
 	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
-	return sender{grant: first.Scale(minShare), pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
+	return sender{grant: first.Scale(minShare), bundleAt: never, pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 type bundled struct {
@@ -91,7 +92,8 @@ type flight struct {
 	held      bool
 }
 
-// SendControl queues a message whose encoding has a size. It leaves at the next Flush.
+// SendControl queues a message whose encoding has a size. It leaves at the next Flush,
+// unless the uplink is full of others.
 func (l *Link) SendControl(m wire.Message, size int) {
 	l.touch()
 	if !l.route.direct() || framedBytes(size) > maxBundleBytes {
@@ -110,6 +112,13 @@ func (l *Link) sendControl(now time.Duration) {
 		m := s.control.pop()
 		l.launch(now, m, m.unsent)
 	}
+	if len(s.bundle) > 0 && s.bundleAt == never {
+		s.bundleAt = l.node.up.reserveControl(now, bundleOverhead+UDPBytes+s.bundle[0].size)
+	}
+	if now < s.bundleAt {
+		return
+	}
+	s.bundleAt = never
 	for rest := s.bundle; len(rest) > 0; {
 		if !l.route.direct() || s.open.has(s.number) {
 			l.carrier.Stream(rest[0].message)

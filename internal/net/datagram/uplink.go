@@ -12,7 +12,7 @@ const (
 	reportSpread  = 100 * time.Millisecond
 	maxReportWait = 2 * time.Second
 	// clockError is added to a delay before it proves a rate.
-	clockError = 500 * time.Microsecond
+	clockError = 1500 * time.Microsecond
 	// Jitter can make it far larger. That is allowed for while the estimate rests on
 	// better evidence, and before a delay disproves a rate.
 	jitterError = 20 * time.Millisecond
@@ -23,6 +23,13 @@ const (
 	// Losses and missing reports make every burst look a little slow, so it must
 	// fall below disproofShare of the estimate.
 	disproofShare = 0.75
+	// The thinnest uplink may be given a whole chunk at once. Any router holds that.
+	minBurst = 6 * congestion.PacketBytes
+	// A bundle waits for the uplink for maxControlWait at most.
+	maxControlWait = 250 * time.Millisecond
+	controlShare   = 0.5
+	// A stream sends streamWindow at once even after a pause.
+	streamWindow = 10 * congestion.PacketBytes
 	// A burst of longFlow is a flow: by then a thin link would have shown a delay.
 	longFlow = 300 * time.Millisecond
 )
@@ -32,9 +39,13 @@ const (
 type uplink struct {
 	congestion.Bottleneck
 	credit    congestion.Bucket
-	held      bool          // the next run has waited for credit
-	drainedAt time.Duration // when the link, at its estimated rate, will have sent everything
-	idled     bool          // since the last run of pieces
+	control   congestion.Bucket // paces bundles
+	charged   congestion.Bucket // bounds what they and signals take from credit
+	held      bool              // the next run has waited for credit
+	drainedAt time.Duration     // when the link, at its estimated rate, will have sent everything
+	unlogged  int               // bytes of other datagrams, since it idled or since the last run of pieces
+	busySince time.Duration
+	idled     bool // since the last run of pieces
 	active    activePeers
 
 	records fifo[record]
@@ -45,6 +56,7 @@ type uplink struct {
 	queue      time.Duration // by the last vote
 	burstStart time.Duration // when the link was last idle
 	burstEnd   time.Duration // when all of it had arrived
+	burstLost  bool          // any, so that what has not been reported may be too
 	burstBytes int           // that have got through since
 	proof      proof
 	ceiling    ceiling
@@ -56,9 +68,12 @@ type record struct {
 	at         time.Duration
 	delay      time.Duration // all the way to the receiver, if measured
 	reportWait time.Duration // beyond the usual
-	arrived    int           // bytes
-	unsettled  int           // packets
+	before     int           // bytes of other datagrams that went before it
+	busySince  time.Duration
+	arrived    int // bytes
+	unsettled  int // packets
 	measured   bool
+	buffered   bool // its stream may have held it back
 	tunnelled  bool
 	first      bool // of a burst
 }
@@ -106,33 +121,54 @@ func newUplink(now time.Duration) uplink {
 
 func (u *uplink) limit(now time.Duration) congestion.Limit {
 	limit := u.Limit(now)
-	limit.Burst = max(limit.Burst, 2*congestion.PacketBytes, 2*limit.Rate*paceTick.Seconds())
+	limit.Burst = max(limit.Burst, minBurst, 2*limit.Rate*paceTick.Seconds())
 	return limit
 }
 
 func (u *uplink) idle(now time.Duration) bool { return now > u.drainedAt && !u.Busy(now) }
 
-// room returns how large a run may leave now or, if none, how long to wait. A run
-// may overdraw, so that a chunk is not cut in two for want of a few bytes.
+// room returns how large a run of pieces may leave now or, if none, how long to wait.
+// A run may overdraw, so that a chunk is not cut in two for want of a few bytes.
 func (u *uplink) room(now time.Duration) (bytes float64, wait time.Duration) {
 	limit := u.limit(now)
-	if u.credit.Available(now, limit) <= 0 {
-		u.held = true
-		return 0, u.credit.Wait(now, limit, limit.Burst/4)
+	if u.credit.Available(now, limit) > 0 {
+		return limit.Burst, 0
 	}
-	return limit.Burst, 0
+	u.held = true
+	return 0, u.credit.Wait(now, limit, limit.Burst/4)
 }
 
-// spend charges for a run. What is not paced runs up no debt, or it could shut out the
-// pieces by which a low estimate is corrected.
+// reserveControl returns when a bundle may leave. Bundles go before pieces, but one for
+// each of a hundred peers would overflow a thin uplink, so they have a pace too.
+func (u *uplink) reserveControl(now time.Duration, bytes int) time.Duration {
+	wait := u.control.Wait(now, u.limit(now), float64(bytes))
+	if wait > maxControlWait {
+		return now + maxControlWait
+	}
+	u.control.Spend(float64(bytes))
+	return now + wait
+}
+
+// spend charges for a run. All but pieces together are charged at most controlShare of
+// the rate, or they could shut out the pieces by which a low estimate is corrected.
 func (u *uplink) spend(now time.Duration, bytes int, paced bool) {
-	available := u.credit.Available(now, u.limit(now))
-	if paced || available > float64(bytes) {
+	limit := u.limit(now)
+	u.credit.Available(now, limit)
+	chargeable := congestion.Limit{Rate: controlShare * limit.Rate, Burst: limit.Burst + limit.Rate*maxControlWait.Seconds()}
+	if paced {
+		u.credit.Spend(float64(bytes))
+	} else if u.charged.Available(now, chargeable) > 0 {
+		u.charged.Spend(float64(bytes))
 		u.credit.Spend(float64(bytes))
 	}
-	u.idled = u.idled || now > u.drainedAt
+	if now > u.drainedAt {
+		u.idled, u.unlogged, u.busySince = true, 0, now
+	}
+	if !paced {
+		u.unlogged += bytes
+	}
 	// The link cannot be further behind than the limit allows, or the estimate is too low.
-	u.drainedAt = min(max(u.drainedAt, now), now+2*uplinkAllowance) + congestion.Time(float64(bytes), u.Rate())
+	u.drainedAt = min(max(u.drainedAt, now), now+reportSpread) + congestion.Time(float64(bytes), u.Rate())
 }
 
 // log records a run of pieces, and returns its number.
@@ -140,10 +176,11 @@ func (u *uplink) log(now time.Duration, l *Link, r *Run) uint64 {
 	u.active.add(now, l)
 	u.advance(now)
 	u.records.push(record{
-		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes(), Packets: r.Datagrams(), Held: u.held, Inferred: true},
-		arrived: r.wireBytes(), reportWait: reportWait(r.Class, r.Held) - reportDelay, at: now, unsettled: r.Datagrams(), first: u.idled, tunnelled: r.Tunnelled,
+		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes() + u.unlogged, Packets: r.Datagrams(), Held: u.held, Inferred: true},
+		arrived: r.wireBytes(), before: u.unlogged, busySince: u.busySince, reportWait: reportWait(r.Class, r.Held) - reportDelay, at: now, unsettled: r.Datagrams(), first: u.idled, tunnelled: r.Tunnelled,
+		buffered: r.Tunnelled && l.out.flying[Tip]+l.out.flying[History] > streamWindow,
 	})
-	u.held, u.idled = false, false
+	u.held, u.idled, u.unlogged = false, false, 0
 	return u.first + uint64(u.records.len()) - 1
 }
 
@@ -200,7 +237,7 @@ func (u *uplink) advance(now time.Duration) {
 		r.Left = r.at + r.Queue
 		voters := u.active.voters()
 		// What a receiver blames on its own downlink may yet be this uplink's.
-		r.Delayed = u.burstEnd-r.at > jitterError
+		r.Delayed = u.burstEnd-r.at > jitterError+congestion.Time(minBurst, u.Rate())
 		if voters == 0 && (r.Delayed || r.at-u.burstStart < longFlow) {
 			r.Held = false // without votes, only a long flow that meets no delay may probe
 		}
@@ -214,13 +251,17 @@ func (u *uplink) advance(now time.Duration) {
 // back what it was given, so tunnels count only on a node that has nothing else.
 func (u *uplink) followBurst(r *record) {
 	if r.first {
-		u.burstStart, u.burstEnd, u.burstBytes = r.at, r.at, 0
+		u.burstStart, u.burstEnd, u.burstBytes, u.burstLost = r.busySince, r.at, 0, false
 	}
-	if r.unsettled > 0 || r.tunnelled && u.active.voters() > 0 {
+	u.burstLost = u.burstLost || r.Lost > 0
+	if r.unsettled > 0 && (u.burstLost || r.buffered) {
 		return
 	}
-	u.burstBytes += r.arrived
-	if !r.measured {
+	if r.buffered && u.active.voters() > 0 {
+		return
+	}
+	u.burstBytes += r.before + r.arrived
+	if !r.measured || r.tunnelled && u.active.voters() > 0 {
 		return
 	}
 	if !r.tunnelled || r.at+r.delay > u.burstEnd {
