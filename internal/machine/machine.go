@@ -25,9 +25,6 @@ type Peer struct {
 	Remote   netip.AddrPort // as observed, not as claimed
 	Outbound bool
 	TCP      bool // not QUIC
-	// Overflowed counts the bytes of chunks for it that a full queue has dropped. It
-	// can make up about a fifth of what it is sent.
-	Overflowed int64
 	// Stalled holds while the transport has sent to it and heard nothing for several
 	// round trips.
 	Stalled bool
@@ -88,8 +85,8 @@ type Env interface {
 	// messages to leave. Machine.Disconnected follows.
 	Close(p *Peer)
 	// Send queues a message in its lane. It does nothing if p has gone. A peer
-	// that lets a lane's queue pass its bound is disconnected. Some of the
-	// relay's may overtake others, and chunks are lost if their path fails (package spray).
+	// that lets a lane's queue pass its bound is disconnected. The relay's
+	// control messages may overtake any others.
 	Send(p *Peer, m wire.Message)
 	// Push queues a message of the Live lane. Among all peers, the lowest priority that
 	// its peer's credit allows leaves first, and equal ones leave in order. Pushed

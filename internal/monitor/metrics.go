@@ -105,7 +105,7 @@ func (out sink) traffic(s Sample) {
 	out.put("peer_memory_bytes", "Memory that connections hold in buffers and queues.", float64(s.Traffic.HeldBytes))
 	direction("in", s.Traffic.WireIn, s.Traffic.Received)
 	direction("out", s.Traffic.WireOut, s.Traffic.Sent)
-	out.events("spray", "the sender of chunks in datagrams", s.Traffic.Spray)
+	out.events("datagram", "the datagram transport", s.Traffic.Datagrams)
 }
 
 var wordStart = regexp.MustCompile(`([a-z])([A-Z])`)

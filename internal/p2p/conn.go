@@ -19,7 +19,6 @@ type conn struct {
 	lanes   [wire.Lanes]lane
 
 	carrier *carrier
-	spray   *sprayer // nil over TCP
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -89,7 +88,6 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c
 	n.gate.connections.Add(1)
-	c.startSpray()
 	c.carrier = newCarrier(c)
 	for id := range wire.Lanes {
 		l := &c.lanes[id]
@@ -129,7 +127,6 @@ func (c *conn) forget() {
 	c.closing, c.gone = true, true
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
-	c.spray.stop()
 	c.carrier.close()
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
-	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -25,7 +24,6 @@ type transport struct {
 	encoder datagram.Encoder
 	sealed  []byte
 	alarm   machine.Timer
-	pushes  bool // the machine uses it, and not the spray
 }
 
 func transportTime() time.Duration { return time.Since(clockZero) }
@@ -123,7 +121,7 @@ func (k *carrier) send(m wire.Message, size int) bool {
 	switch {
 	case kind.Lane() == wire.Bulk:
 		return k.sendHistory(m, size)
-	case k.upgraded && k.conn.network.transport.pushes && datagram.IsControl(kind):
+	case k.upgraded && datagram.IsControl(kind):
 		k.link.SendControl(m, size)
 		return true
 	default:
@@ -148,7 +146,6 @@ func (k *carrier) sendHistory(m wire.Message, size int) bool {
 
 // Push implements machine.Env.
 func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
-	n.transport.pushes = true
 	c := n.open(p)
 	if c == nil {
 		return
@@ -164,7 +161,6 @@ func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
 
 // Allot implements machine.Env.
 func (n *Network) Allot(p *machine.Peer, share float64) {
-	n.transport.pushes = true
 	if c := n.open(p); c != nil {
 		c.carrier.link.Allot(share)
 	}
@@ -172,7 +168,6 @@ func (n *Network) Allot(p *machine.Peer, share float64) {
 
 // Link implements machine.Env.
 func (n *Network) Link() machine.Link {
-	n.transport.pushes = true
 	return n.transport.Measured(transportTime())
 }
 
@@ -247,18 +242,11 @@ type eagerSocket interface {
 // wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {
 	in, out = c.session.wireBytes()
-	if c.spray != nil {
-		in, out = in+c.spray.received, out+c.spray.sent
-	}
 	return in + c.carrier.received, out + c.carrier.sent
 }
 
 // divert takes the datagrams out of what a socket's reader has for QUIC.
 func (t *quicTransport) divert(packet []byte) bool {
-	if len(packet) > 0 && packet[0] == spray.Mark {
-		t.divertSpray(packet)
-		return true
-	}
 	if len(packet) == 0 || packet[0] != datagram.Mark {
 		return false
 	}

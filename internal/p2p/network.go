@@ -82,7 +82,6 @@ type Network struct {
 	conns     map[*machine.Peer]*conn
 	byID      map[wire.PeerID]*conn
 	strangers strangers
-	spray     sprayShared
 	transport transport
 	soon      []func() // to run before this turn ends
 	written   []*lane  // whose writers are to be woken when it does

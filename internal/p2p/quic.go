@@ -35,7 +35,6 @@ type quicTransport struct {
 	memory     *memoryBudget
 
 	carriers sync.Map // from the id of its key to a *carrier
-	sprayers sync.Map // likewise, to a *sprayer
 
 	mu    sync.Mutex
 	grown map[*quic.Conn]int64 // what each session has taken from windows

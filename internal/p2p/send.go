@@ -51,7 +51,7 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 		return
 	}
 	size := wire.Size(m)
-	if !c.carrier.send(m, size) && !c.spray.send(m, size) {
+	if !c.carrier.send(m, size) {
 		c.stream(m, size)
 	}
 }
@@ -87,9 +87,7 @@ func (n *Network) Recall(p *machine.Peer, id wire.Lane, match func(wire.Message)
 	if c := n.open(p); c != nil {
 		c.carrier.link.Recall(id, match)
 		c.carrier.charge()
-		if c.lanes[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) }); id == wire.Live && c.spray != nil {
-			c.spray.link.Recall(match)
-		}
+		c.lanes[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) })
 	}
 }
 
@@ -99,11 +97,7 @@ func (n *Network) Queued(p *machine.Peer, id wire.Lane) int {
 	if c == nil {
 		return 0
 	}
-	bytes := c.lanes[id].queued() + c.carrier.link.Queued(id)
-	if id == wire.Live && c.spray != nil {
-		bytes += c.spray.link.Queued()
-	}
-	return bytes
+	return c.lanes[id].queued() + c.carrier.link.Queued(id)
 }
 
 func (l *lane) queued() int {

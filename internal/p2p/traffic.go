@@ -3,7 +3,7 @@ package p2p
 import (
 	"sync/atomic"
 
-	"github.com/tessel-network/tessel/internal/spray"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -17,7 +17,7 @@ type Traffic struct {
 	WireIn, WireOut uint64
 	// Received and Sent are by the name of the kind, or "other".
 	Received, Sent map[string]Count
-	Spray          spray.Counters
+	Datagrams      datagram.Counters
 	// HeldBytes is the memory that connections are charged for now.
 	HeldBytes int64
 }
@@ -41,7 +41,7 @@ func (c *counter) add(bytes int) {
 func (n *Network) Traffic() Traffic {
 	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent), HeldBytes: n.memory.used()}
 	n.Call(func() {
-		t.WireIn, t.WireOut, t.Spray = n.traffic.closedIn, n.traffic.closedOut, n.spray.Counters
+		t.WireIn, t.WireOut, t.Datagrams = n.traffic.closedIn, n.traffic.closedOut, n.transport.Counters()
 		for _, c := range n.conns {
 			in, out := c.wireBytes()
 			t.WireIn, t.WireOut = t.WireIn+in, t.WireOut+out

@@ -460,7 +460,7 @@
   never: '!in.reports.Take(now, reportRate)'
   test: TestPollsCannotFillTheUplinkWithReports
 - name: Datagrams begin messages at a bounded rate
-  never: '!in.begun.Take(now, messageRate)'
+  never: '!r.Tunnelled && !in.begun.Take(now, messageRate)'
   test: TestAFloodOfMessagesIsReadAtABoundedRate
 - name: Few incomplete messages are kept
   never: 'len(in.partials) == maxPartial'

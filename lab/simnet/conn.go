@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
-	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -32,10 +31,9 @@ type conn struct {
 	process *process
 	delay   time.Duration // one way
 	state   connState
-	known   bool  // to the machine
-	unsent  bool  // listed in host.unsent
-	waiting uint8 // a bit for each lane that has something to send
-	spray   *spray.Link
+	known   bool           // to the machine
+	unsent  bool           // listed in host.unsent
+	waiting uint8          // a bit for each lane that has something to send
 	link    *datagram.Link // nil until it is needed
 	tcp     bool           // as in peer, which is on other cache lines
 	probes  uint8
@@ -64,7 +62,6 @@ type conn struct {
 	in  [wire.Lanes]inLane
 
 	tunnelled int64 // bytes of the live lane that the link has counted
-	sprayed   int64 // bytes that have come in pieces
 
 	since   time.Duration
 	dialled func(*machine.Peer, error)

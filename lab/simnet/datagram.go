@@ -44,7 +44,6 @@ func (c *conn) datagrams() *datagram.Link {
 }
 
 func (p *process) Push(to *machine.Peer, m wire.Message, priority uint64) {
-	p.pushes = true
 	if c := p.sending(to, m); c != nil {
 		c.datagrams().Push(p.host.Now(), p.reencoded(m), p.sizedSize, priority)
 	}
@@ -60,14 +59,12 @@ func (p *process) sendHistory(c *conn, m wire.Message) {
 }
 
 func (p *process) Allot(to *machine.Peer, share float64) {
-	p.pushes = true
 	if c := p.known(to); c != nil && c.state == open {
 		c.datagrams().Allot(share)
 	}
 }
 
 func (p *process) Link() machine.Link {
-	p.pushes = true
 	return p.transport.Measured(p.host.Now())
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
-	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -34,9 +33,6 @@ type process struct {
 
 	transport  *datagram.Node
 	deliveries []datagram.Delivery
-	pushes     bool // the machine uses the datagram transport, and not the spray
-
-	spray spray.Node
 
 	queues  [machine.Queues]jobQueue
 	working []*job // jobs in progress, in all queues
@@ -103,16 +99,12 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 	if c == nil {
 		return
 	}
-	h := p.host
-	if p.pushes && datagram.IsControl(m.Kind()) && p.sizedSize <= m.Kind().Spec().MaxBytes {
+	if datagram.IsControl(m.Kind()) && p.sizedSize <= m.Kind().Spec().MaxBytes {
 		c.datagrams().SendControl(p.reencoded(m), p.sizedSize)
 		return
 	}
 	if m.Kind().Lane() == wire.Bulk && p.sizedSize <= m.Kind().Spec().MaxBytes {
 		p.sendHistory(c, m)
-		return
-	}
-	if spray.Carries(m.Kind()) && c.sprayLink() != nil && c.spray.Send(h.Now(), m, p.sizedSize) {
 		return
 	}
 	p.stream(c, m, p.sizedSize)
@@ -144,9 +136,7 @@ func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Messa
 		if c.link != nil {
 			c.link.Recall(lane, match)
 		}
-		if c.relist(lane); lane == wire.Live && c.spray != nil {
-			c.spray.Recall(match)
-		}
+		c.relist(lane)
 	}
 }
 
@@ -156,9 +146,6 @@ func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
 		return 0
 	}
 	bytes := c.out[lane].queued
-	if lane == wire.Live && c.spray != nil {
-		bytes += c.spray.Queued()
-	}
 	if c.link != nil {
 		bytes += c.link.Queued(lane)
 	}
@@ -172,7 +159,7 @@ func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
 	}
 	bytes := c.in[lane].have
 	if lane == wire.Live {
-		bytes += c.sprayed - c.tunnelled
+		bytes -= c.tunnelled
 	}
 	if c.link != nil {
 		bytes += c.link.Arrived(lane)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
-	"github.com/tessel-network/tessel/internal/spray"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -32,7 +31,7 @@ type train struct {
 	host     *Host // where it is going
 	to, from *conn
 	parcel   *parcel      // that it completes, if known; only for prefetch
-	message  wire.Message // likewise, unless it is sprayed
+	message  wire.Message // likewise
 	span
 	first      int64         // packet number
 	mask       uint64        // the packets that have got this far
@@ -45,11 +44,9 @@ type train struct {
 	queued     bool  // it is in the downlink's queue
 	savedAck   bool  // it carries an ack that has been counted as a packet of its own
 
-	// A train of the spray's has equal datagrams in place of a span, and is not acked.
+	// A train of the datagram transport's has a run in place of a span, and is not acked.
 	datagrams     uint8
 	datagramBytes uint16
-	batch         spray.Batch // a poll if it has no pieces
-	report        *spray.Report
 	run           datagram.Run
 }
 
@@ -214,11 +211,9 @@ func (t *train) land(h *Host) {
 			c.signal(goodbye)
 		}
 	case t.datagrams > 0:
-		if c.state == open && t.run.Seq != 0 {
+		if c.state == open {
 			c.receiveDatagrams(t)
 			h.settle()
-		} else if c.state == open {
-			c.receiveSpray(t)
 		}
 	case t.kind == ack:
 		c.heard = h.now

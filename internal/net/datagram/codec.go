@@ -305,8 +305,14 @@ func (l *Link) ReceiveTunnel(now time.Duration, t *wire.Tunnel, out []Delivery) 
 		return out
 	}
 	each := len(t.Datagrams) / int(t.Count)
+	var first Run
 	for i := range int(t.Count) {
 		r, content, ok := Parse(t.Seq+uint64(i), t.Datagrams[i*each:][:each])
+		if i == 0 {
+			first = r
+		} else if !r.inPieces() || r.Class != first.Class || r.Number != first.Number {
+			break // a run is of one message
+		}
 		if !ok {
 			break
 		}

@@ -280,3 +280,12 @@ func TestAMessageForEveryPeerIsPacedAtTheUplinksRate(t *testing.T) {
 		t.Errorf("%d left at once, and %d within 20 ms", first, all)
 	}
 }
+
+func TestATunnelLosesNothingHoweverFastItIs(t *testing.T) {
+	w, a, b := pair(t, false)
+	a.send(Tip, 0, chunkBytes)
+	b.in.begun.Available(w.now, messageRate)
+	b.in.begun.Spend(messageRate.Rate) // as after a flood
+	w.run(time.Second)
+	b.hasAll(Tip, 1)
+}

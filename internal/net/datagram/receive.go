@@ -246,7 +246,8 @@ func (l *Link) take(now time.Duration, r *Run, content []byte, out []Delivery) (
 	}
 	i := slices.IndexFunc(in.partials, func(p partial) bool { return p.number == r.Number })
 	if i < 0 {
-		if !in.begun.Take(now, messageRate) {
+		// A tunnel repeats nothing, and its stream is read at a bounded rate already.
+		if !r.Tunnelled && !in.begun.Take(now, messageRate) {
 			return out, false
 		}
 		if len(in.partials) == maxPartial && r.Pieces.Len() < int(r.Count) {
