@@ -102,8 +102,6 @@ func (p *peer) read(lane *quic.Stream) {
 			return
 		}
 		switch {
-		case frames < 2 && strings.Contains(string(frame), "detour"):
-			p.write(lane, []byte("na\n"))
 		case frames < 2:
 			p.write(lane, frame)
 		case frame[0] == kindHello:
