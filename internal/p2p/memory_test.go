@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,11 +23,11 @@ func TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly(t *testin
 		download, slowDialled := budget.open(false), budget.open(true)
 		download.charge(10 << 20)
 		slowDialled.charge(wire.KindPayloads.Spec().MaxBytes)
-		ended := 0
+		var ended atomic.Int32
 		for range 300 {
 			hoarder := budget.open(false)
 			hoarder.charge(1 << 20)
-			context.AfterFunc(hoarder.ended, func() { ended++ })
+			context.AfterFunc(hoarder.ended, func() { ended.Add(1) })
 			download.charge(-5 << 20)
 			download.charge(5 << 20)
 			time.Sleep(100 * time.Millisecond)
@@ -34,8 +35,8 @@ func TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly(t *testin
 				t.Fatalf("%d bytes are held", budget.used())
 			}
 		}
-		if endedFor(download) != nil || endedFor(slowDialled) != nil || ended < 200 {
-			t.Fatalf("%d hoarders were ended; the download got %v and the slow peer %v", ended, endedFor(download), endedFor(slowDialled))
+		if endedFor(download) != nil || endedFor(slowDialled) != nil || ended.Load() < 200 {
+			t.Fatalf("%d hoarders were ended; the download got %v and the slow peer %v", ended.Load(), endedFor(download), endedFor(slowDialled))
 		}
 	})
 }
