@@ -85,6 +85,12 @@ func write(seed uint64, streamed bool) string {
 	if history > 0 {
 		w.line("  history: [{blocks: %d, bytes: 1KB}]", history)
 	}
+	// A reorg at genesis signs the whole history anew, in blocks of the sizes above. For 300
+	// streamed ones that is 12 MB, more than 1 Mbit/s carries in the time to heal.
+	w.thinLink = "1Mbit"
+	if streamed && history > 60 && lag > history {
+		w.thinLink = "4Mbit"
+	}
 	w.nodes(history, lag)
 	w.events()
 	return w.String()
@@ -93,7 +99,8 @@ func write(seed uint64, streamed bool) string {
 type writer struct {
 	*rand.Rand
 	strings.Builder
-	hostile bool
+	hostile  bool
+	thinLink string
 }
 
 func (w *writer) line(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
@@ -110,7 +117,7 @@ func (w *writer) nodes(history, lag int) {
 	if final := history - lag; final > 0 && w.IntN(2) == 0 {
 		start = fmt.Sprint(start, ", checkpoint: ", 1+w.IntN(final))
 	}
-	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, "1Mbit", "100Mbit"))
+	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, w.thinLink, "100Mbit"))
 	if w.hostile = w.IntN(3) == 0; w.hostile {
 		w.line("  - {name: liars, role: hostile, count: %d, attack: %s}", 1+w.IntN(3), w.attack())
 	}
