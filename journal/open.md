@@ -36,3 +36,14 @@
 - Checks of signatures, and answers with addresses, are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either.
 - Tables that quic-go has grown for full frames are not charged: about 400 KB a stream at the first window.
 - The minute for which a starved node did not dial its only honest peer was not reproduced; four ways to it were closed. A peer that has never delivered, and is not asked during its trial, still waits for the rest of the book.
+
+## Streaming
+
+- `stream-thin-link` is missed, because of the block that is begun again, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
+- A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
+- Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
+- Speculation has not been timed on a state that is larger than memory.
+- Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
+- The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
+- Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
+- Package `sequencer` does not save what it signs. After a crash it carries on from its node's head, and may sign a rival of a block that the node never saved.

@@ -1,6 +1,6 @@
 # Streaming a block while it is built
 
-All figures come from a shared machine at a load of 50 to 110. *Simulated* ones are trials and meet no row: 200 nodes of the reference network, 20 blocks after 30 s, seed 1.
+All figures come from a shared machine at a load of 50 to 110. *Simulated* ones are trials and meet no row, unless they say otherwise: 200 nodes of the reference network, 20 blocks after 30 s, seed 1.
 
 ## The problem
 
@@ -48,6 +48,25 @@ The default is 48 KiB, which is 8 ms of a 50 Mbit/s link, and the most that leav
 
 Not built: holding back the hottest keys until signing. It could save at most the 2 to 4% that is superseded, and would add those keys to the last segment, where bytes are dearest.
 
+## On the relay as it landed
+
+Simulated, 300 nodes, seed 11, one run each, at 0a9e2be or a few commits later.
+
+| | Blocks | Streamed: p50, p99, copies | Whole |
+|---|---|---|---|
+| The reference network | 60 | 86, **154**, 1.33 | 201, 335, 1.26 |
+| The same with the last 25% late | 60 | 118, 194, 1.32 | |
+| The home network | 30 | 96, 158, 1.36 | |
+| 30% Sybils | 30 | 110, **441**, 1.50 | 283, 953, 1.36 |
+| Links that fall to 8 Mbit/s, those alone | 40 | 258, **820**, 1.36 | |
+
+Real, 8 processes on shaped links on one machine that was short of CPU, 15 blocks: p99 was 152 ms streamed and 318 whole, at 1.70 and 1.39 copies, and 196 and 137 ms of CPU a block.
+
+**Thin links miss their 600 ms by the abandoned block alone.** Without it their p99 is 336 ms, and with it 817 (200 nodes). One block in fifty is more than 1% of pairs, so it sets the p99.
+We read "begun again" as another full block, learnt in the half interval that is left. At 1.35 copies that is 1.4 s of an 8 Mbit/s link, of which only one second lies before signing.
+Two things were tried on 30 blocks, where the figure was 844 ms. Cutting the first segments sooner (100, 200, 400 ms) gave 771, for 0.02 more copies of every block.
+Recalling the abandoned attempt's queued chunks as well gave 772, as they have nearly all left by then. Neither was kept. Only fewer copies would get there.
+
 ## Signing schemes
 
 Real, medians: making an Ed25519 signature takes 39 µs, checking one 91 µs, and hashing a link of a chain 0.2 µs. Only the first scheme was built; the others are reckoned.
@@ -94,3 +113,6 @@ and the audit on one that built on a key which the diff lacked.
 
 The first streamed audit of a devnet failed by its own fault. A reorg as deep as finality allowed took longer to sign than the interval, so its first block was certified 20 ms after
 its last was signed. A node heard the certificate first and refused a query, as it must. The audit's rule for statuses allowed that, and its rule for queries now does too.
+
+Of the swarm's first 300 streamed seeds one failed, also by its own fault. Seed 100 reorganised 320 blocks from genesis, 12 MB, and left a 1 Mbit/s link 118 s for that and the chain.
+The node used 84% of its link and did not finish. The streamed blocks are 13 times the size of the other scenarios', so scenarios that allow such a reorg now have 4 Mbit/s.
