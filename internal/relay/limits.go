@@ -40,7 +40,7 @@ const (
 	// Of the time that a parent's uplink takes for a burst, a chunk is expected to wait
 	// queueWait. A child also pays queueToll, for making the other children wait.
 	queueWait = 0.15
-	queueToll = 0.25
+	queueToll = 0.4
 	// distanceToll of the round trip, for bursts of a full block, keeps copies off long
 	// paths, whose bottleneck nearby nodes are likely to share.
 	distanceToll = 0.3
@@ -118,9 +118,8 @@ const (
 	// has earned. Its credit is restored while pullCreditSegments segments pass.
 	pullCreditPerShare = 16
 	pullCreditSegments = 64
-	// maxPulledChunks of a segment go to the peers that have earned a first tier, and as
-	// many to all the others.
-	maxPulledChunks = 64
+	// Peers that have earned nothing share maxPulledChunks of a segment.
+	maxPulledChunks = 96
 	// A peer may have maxWaitingPulls that wait for chunks, each for keepPull.
 	maxWaitingPulls = 16
 	keepPull        = 3 * time.Second
@@ -130,7 +129,7 @@ const (
 const (
 	// It sends a burst to as many roots as its uplink serves in publishTime, within these bounds.
 	publishTime = 60 * time.Millisecond
-	leastRoots  = 40
+	leastRoots  = 38
 	maxRoots    = 160
 	// With its subscribers, it sends at most maxPublishedBytes of a burst: 7 copies of a full block.
 	maxPublishedBytes = 7 << 20
@@ -162,7 +161,7 @@ const (
 	patience = 2 * time.Second
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
-	pullGrowth = 4
+	pullGrowth = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
 	// unprovenToll counts against asking a peer, for each sign that it may not answer.

@@ -79,7 +79,7 @@ func (p *parent) grow() { p.window = min(p.window+1, slotCount) }
 
 // shrink follows a segment of which only some of the owed chunks came.
 func (p *parent) shrink(came, owed int) {
-	p.window = max(min(p.window, 2*owed)/2, min(came, 1))
+	p.window = came
 	p.lateness = max(p.lateness, scale(judgeAfter, float64(owed-came)/float64(2*owed)))
 }
 

@@ -47,17 +47,13 @@ type pull struct {
 }
 
 // served is what has been sent of one segment on request.
-type served struct {
-	// byTier counts the chunks for peers that have earned a first tier, and for the others.
-	byTier [2]int
-	byPeer map[*peer]segment.Set
-}
+type served map[*peer]segment.Set
 
 func (s *served) add(p *peer, stripe int) {
-	if s.byPeer == nil {
-		s.byPeer = make(map[*peer]segment.Set)
+	if *s == nil {
+		*s = make(served)
 	}
-	s.byPeer[p] |= segment.Only(stripe)
+	(*s)[p] |= segment.Only(stripe)
 }
 
 // tier is that of a child's n-th chunk of a segment, counting from 0.
@@ -244,8 +240,8 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 // that a move leaves no gap. However often a child moves, it gets no more of a segment
 // in this way than it has stripes.
 func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
-	for stripe := range (stripes & pt.held &^ pt.served.byPeer[p]).Stripes() {
-		if pt.served.byPeer[p].Len() >= p.child.stripes.Len() {
+	for stripe := range (stripes & pt.held &^ pt.served[p]).Stripes() {
+		if pt.served[p].Len() >= p.child.stripes.Len() {
 			return
 		}
 		pt.served.add(p, stripe)
@@ -334,20 +330,23 @@ func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
 // serve sends one chunk if a pull wants it. An honest peer pulls seldom, so each peer
 // saves up credit as segments pass, and one that always pretends to starve gets a trickle.
 func (u *uplink) serve(q *pull, pt *part, stripe int) {
-	p, s := q.peer, &pt.served
-	sent := s.byPeer[p]
+	p, sent := q.peer, pt.served[q.peer]
 	if q.count == 0 || !q.stripes.Has(stripe) || sent.Has(stripe) || p.gone {
 		return
 	}
-	sentToTier := &s.byTier[min(p.child.tier(0), 1)]
-	if p.child.pullDebt >= p.child.pullCredit() || *sentToTier >= maxPulledChunks {
+	// Credit is free to anyone who connects, so those who have earned nothing also share
+	// one allowance. Each may still have one chunk.
+	shares := p.child.earned <= 0 && sent != 0
+	if p.child.pullDebt >= p.child.pullCredit() || shares && pt.servedStrangers >= maxPulledChunks {
 		q.count = 0
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
 		return
 	}
 	p.child.pullDebt++
-	*sentToTier++
-	s.add(p, stripe)
+	if shares {
+		pt.servedStrangers++
+	}
+	pt.served.add(p, stripe)
 	q.count--
 	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
 }

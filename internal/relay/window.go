@@ -67,9 +67,10 @@ type part struct {
 	completeAt time.Time        // when it had enough chunks
 	whole      *segment.Segment // nil until it is rebuilt
 
-	arrivals arrivals // mesh
-	repair   repairState
-	served   served // uplink
+	arrivals        arrivals // mesh
+	repair          repairState
+	served          served // uplink
+	servedStrangers int    // likewise
 }
 
 func (pt *part) complete() bool { return !pt.completeAt.IsZero() }

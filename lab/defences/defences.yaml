@@ -716,7 +716,7 @@
   new: '0'
   test: TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore
 - name: Moving between stripes gains no more of a past segment
-  never: 'pt.served.byPeer[p].Len() >= p.child.stripes.Len()'
+  never: 'pt.served[p].Len() >= p.child.stripes.Len()'
   test: TestNewStripesBeginWithTheSegmentThatIsNamedButMovingGainsNoMore
 - name: Few pulls wait for one neighbour
   never: 'p.child.pulls >= maxWaitingPulls'
@@ -728,7 +728,7 @@
   never: 'p.child.pullDebt >= p.child.pullCredit()'
   test: TestAStrangerThatPullsEverySegmentGetsATrickle
 - name: A crowd's pulls share one allowance
-  never: '*sentToTier >= maxPulledChunks'
+  never: 'pt.servedStrangers >= maxPulledChunks'
   test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer
 - name: A publisher's roots are peers of its own choosing
   file: internal/relay/publisher.go
