@@ -119,6 +119,7 @@ func (f *meteredFile) Close() error {
 // that has them open sees that too.
 type saboteur struct {
 	*rand.Rand
+	kinds  mix
 	dir    string
 	copies []fileCopy
 }
@@ -149,6 +150,8 @@ func (s *saboteur) backUp() error {
 
 func (f fileCopy) write() error { return os.WriteFile(f.path, f.data, 0o644) }
 
+const damageKinds = 9
+
 // strike does one kind of damage, and describes it.
 func (s *saboteur) strike() (string, error) {
 	const sectorBytes = 512
@@ -161,7 +164,7 @@ func (s *saboteur) strike() (string, error) {
 	if len(s.copies) > 0 && s.IntN(2) == 0 {
 		other = s.copies[s.IntN(len(s.copies))]
 	}
-	switch kind := s.IntN(9); {
+	switch kind := s.kinds.draw(s.Rand); {
 	case kind < 3 || len(file.data) == 0:
 		return "delete " + name, os.RemoveAll(file.path)
 	case kind == 3:

@@ -56,9 +56,9 @@ type life struct {
 
 func newLife(t *testing.T, seed uint64) *life {
 	random := rand.New(rand.NewPCG(seed, 0))
-	l := &life{t: t, author: author{random}, disk: newMeter(), head: genesis, known: map[chain.Ref]*block{genesis.Ref: genesis}}
+	l := &life{t: t, author: author{random, newMix(random, episodeKinds)}, disk: newMeter(), head: genesis, known: map[chain.Ref]*block{genesis.Ref: genesis}}
 	l.options = state.Options{FS: l.disk, Dir: t.TempDir(), Genesis: genesis.Ref, MemoryBytes: memoryBytes, Workers: 1, Inline: true}
-	l.saboteur = saboteur{Rand: random, dir: l.options.Dir}
+	l.saboteur = saboteur{Rand: random, kinds: newMix(random, damageKinds), dir: l.options.Dir}
 	t.Cleanup(l.disk.kill)
 	l.start()
 	return l
@@ -354,7 +354,46 @@ func (l *life) restart() {
 	cleanly := l.IntN(3) == 0
 	l.t.Logf("restart, cleanly: %v", cleanly)
 	l.stop(cleanly)
+	if cleanly {
+		l.loseEachFile()
+	}
 	l.options.Workers = 1 + l.IntN(4)/3
+	l.start()
+}
+
+// loseEachFile reads the head from copies of a stopped store's directory, each
+// of which lacks one file.
+func (l *life) loseEachFile() {
+	files, err := os.ReadDir(l.options.Dir)
+	l.succeeded("listing", err)
+	for _, lost := range files {
+		twin := *l
+		twin.options.Dir, twin.damaged = l.t.TempDir(), true
+		for _, f := range files {
+			if f != lost {
+				l.succeeded("linking", os.Link(filepath.Join(l.options.Dir, f.Name()), filepath.Join(twin.options.Dir, f.Name())))
+			}
+		}
+		twin.store, err = state.Open(twin.options)
+		if twin.succeeded("opening", err) && twin.isAtHead() {
+			l.t.Logf("without %s", lost.Name())
+			twin.query(l.head, 3000)
+		}
+		twin.stop(false)
+	}
+}
+
+func (l *life) isAtHead() bool {
+	_, importing := l.store.Importing()
+	return !importing && l.store.Head() == l.head.Ref
+}
+
+// crash kills the store with blocks applied since its checkpoint, and starts it again.
+func (l *life) crash() {
+	l.succeeded("flushing", l.store.Flush())
+	l.grow()
+	l.t.Log("kill")
+	l.stop(false)
 	l.start()
 }
 
@@ -370,15 +409,17 @@ func (l *life) sabotage(running bool) {
 	if !running {
 		l.start()
 	}
-	if l.store != nil && l.store.Head() == l.head.Ref && !l.noticed {
+	if !l.noticed {
 		l.query(l.head, 5000)
 		l.query(l.retained(), 20)
 		l.serveSnapshot(l.retained(), 2, proof.MaxChunkBytes)
 	}
 }
 
-func (l *life) step(faults bool) {
-	switch choice := l.IntN(17); {
+const stepKinds = 17
+
+func (l *life) step(choice int, faults bool) {
+	switch {
 	case choice < 4:
 		l.grow()
 	case choice < 6:
@@ -391,8 +432,10 @@ func (l *life) step(faults bool) {
 	case choice < 9:
 		l.t.Log("flush")
 		l.succeeded("flushing", l.store.Flush())
-	case choice < 12:
+	case choice < 10:
 		l.restart()
+	case choice < 12:
+		l.crash()
 	case choice == 12 && l.snapshot == nil && l.head.at(l.final).trie.size() < 8<<20:
 		l.t.Log("snapshot")
 		l.beginSnapshot()
@@ -418,16 +461,20 @@ func TestHostileChainsAndDamagedFiles(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l := newLife(t, seed)
-			faults := l.IntN(3) > 0
+			steps, faults := newMix(l.Rand, stepKinds), l.IntN(3) > 0
 			l.grow()
-			for range 10 {
-				l.step(faults)
+			for range 8 {
+				l.step(steps.draw(l.Rand), faults)
 				l.repair()
 				l.query(l.retained(), 6)
 				l.repair()
 			}
 			l.query(l.head, 200)
-			l.serveSnapshot(l.head.at(l.final), 2, proof.MaxChunkBytes)
+			for above := uint64(0); l.final+above <= l.head.Ref.Height; above = 4*above + 1 {
+				l.serveSnapshot(l.head.at(l.final+above), 1, 64<<10)
+			}
+			l.stop(true)
+			l.loseEachFile()
 		})
 	}
 }

@@ -195,10 +195,33 @@ var groundKeys = sync.OnceValue(func() (keys [][]byte) {
 })
 
 // author draws what the chain's users do.
-type author struct{ *rand.Rand }
+type author struct {
+	*rand.Rand
+	episodes mix
+}
 
-// upTo draws a number from 1 to limit, each order of magnitude alike.
-func (a author) upTo(limit int) int { return int(math.Pow(float64(limit+1), a.Float64())) }
+// mix is choices, some of them many times over. Each seed draws mixes of its own,
+// as in swarm testing: a bug that takes several steps of one kind is then found
+// far sooner than if every seed did a little of everything.
+type mix []int
+
+func newMix(random *rand.Rand, choices int) (m mix) {
+	for choice := range choices {
+		m = append(m, slices.Repeat([]int{choice}, []int{1, 1, 8}[random.IntN(3)])...)
+	}
+	return m
+}
+
+func (m mix) draw(random *rand.Rand) int { return m[random.IntN(len(m))] }
+
+// upTo draws a number from 1 to limit: the limit itself now and then, and
+// otherwise each order of magnitude alike.
+func (a author) upTo(limit int) int {
+	if a.IntN(16) == 0 {
+		return limit
+	}
+	return int(math.Pow(float64(limit+1), a.Float64()))
+}
 
 func (a author) value(size int) []byte { return noise()[a.IntN(chain.MaxValueBytes):][:size] }
 
@@ -240,9 +263,11 @@ func (a author) someOf(b *block, n int) [][]byte {
 	return keys[:min(n, len(keys))]
 }
 
+const episodeKinds = 11
+
 // episode adds the blocks of one kind of behaviour, and names it.
 func (a author) episode(b *block) (*block, string) {
-	switch a.IntN(9) {
+	switch a.episodes.draw(a.Rand) {
 	case 0:
 		return b.extend(a.writes(a.keys(a.upTo(104_000)), 1)), "tiny writes"
 	case 1:
@@ -264,6 +289,11 @@ func (a author) episode(b *block) (*block, string) {
 			b = b.child(a.writes(keys[:a.IntN(len(keys)+1)], size*min(a.IntN(8), 1)))
 		}
 		return b, "a few keys, block after block"
+	case 7, 8:
+		for range 1 + a.IntN(100) {
+			b = b.child(nil)
+		}
+		return b.child(a.writes(a.keys(a.upTo(30)), 32)), "an idle chain"
 	}
 	for range 1 + a.IntN(8) {
 		b = b.extend(a.writes(plainKeys(a.IntN(20_000), 1+a.IntN(3000), 32), 32+a.IntN(129)))
