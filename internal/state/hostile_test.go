@@ -459,24 +459,30 @@ func (l *life) step(choice int, faults bool) {
 //	go test ./internal/state -run HostileChains -seed 1000 -seeds 500
 func TestHostileChainsAndDamagedFiles(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			l := newLife(t, seed)
-			steps, faults := newMix(l.Rand, stepKinds), l.IntN(3) > 0
-			l.grow()
-			for range 8 {
-				l.step(steps.draw(l.Rand), faults)
-				l.repair()
-				l.query(l.retained(), 6)
-				l.repair()
-			}
-			l.query(l.head, 200)
-			for above := uint64(0); l.final+above <= l.head.Ref.Height; above = 4*above + 1 {
-				l.serveSnapshot(l.head.at(l.final+above), 1, 64<<10)
-			}
-			l.stop(true)
-			l.loseEachFile()
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { liveOnce(t, seed) })
 	}
+}
+
+func liveOnce(t *testing.T, seed uint64) {
+	l := newLife(t, seed)
+	steps, faults := newMix(l.Rand, stepKinds), l.IntN(3) > 0
+	l.grow()
+	for range 8 {
+		l.step(steps.draw(l.Rand), faults)
+		l.repair()
+		l.query(l.retained(), 6)
+		l.repair()
+	}
+	l.query(l.head, 200)
+	for above := uint64(0); l.final+above <= l.head.Ref.Height; above = 4*above + 1 {
+		l.serveSnapshot(l.head.at(l.final+above), 1, 64<<10)
+	}
+	l.stop(true)
+	l.loseEachFile()
+}
+
+func TestASpilledWindowOfLargeValuesLeavesRoomInTheBudgetForItsTasks(t *testing.T) {
+	liveOnce(t, 2009394)
 }
 
 // A kill leaves records at the end of a segment whose offsets the next segment

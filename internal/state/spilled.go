@@ -34,7 +34,7 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 		if err != nil {
 			return nil, err
 		}
-		w := &spilledWindow{spill: file, store: s, progress: progress, loadBytes: min(s.WindowBytes()/loaders, maxLoadBytes)}
+		w := &spilledWindow{spill: file, store: s, progress: progress, loadBytes: s.loadBytes()}
 		w.ctx, w.abandon = context.WithCancelCause(ctx)
 		defer w.abandon(nil)
 		next, err := w.apply(v, blocks, last)
@@ -42,6 +42,13 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 	}, 0)
 	// Only a checkpoint lets go of the old tree's records.
 	return cmp.Or(s.Flush(), err)
+}
+
+// loadBytes is the memory of one load. The loads leave room in the window's
+// share of the budget for a task at its largest, unless the budget is tiny.
+func (s *Store) loadBytes() int {
+	window := s.WindowBytes()
+	return min(max(window-budgetBytesPerTask, window/2)/loaders, maxLoadBytes)
 }
 
 // spilledWindow is one call of ApplySpilled. Its memory is two loads, or three
