@@ -38,6 +38,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
+| [state-integrity.md](state-integrity.md) | Never a wrong value from a damaged file, and bounds for the worst legal chain |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |
 | [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |

@@ -28,6 +28,7 @@ A link had twelve bits for the record's size. Undo records are small, so one rea
 that its blocks would have written, and reading, proving and unwinding cost what they did. The timelines that give every root already hold every page's hashes at every block.
 
 A bucket splits once, at the end of a window, and not in the block that filled it. Readers never needed the true shape, only a consistent one, so the split counts as made by the last block that wrote there.
+(That let a bucket grow without bound in the middle of a window, and [has been changed](state-integrity.md).)
 
 | the store alone, shared, 3 GB | one by one (8c728b9) | as a window (d6c5ba2) |
 |---|---|---|
