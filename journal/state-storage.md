@@ -54,7 +54,7 @@ Patches halve the CPU and cut the writing to a fifth. Larger buckets change litt
   height for nothing. The cost is a walk as long as the key's bucket has been busy: 900 blocks back, a read takes 50 µs at the median and 2.4 ms for
   the hottest keys, and a proof 6 ms. **That grows in proportion if finality stalls**; skip links in the lists would bound it. Where one old bucket has
   since split into over 4,096 (a chain that was nearly empty at that height), proofs and chunks older than 32 blocks are refused; values never are.
-  (That limit has [since gone](state-integrity.md), and undo is now 1.4 MB a full block.)
+  (That limit has [since gone](state-integrity.md), and undo is now 1.5 MB a full block.)
 - **A block is a window of one.** The same pass does the tip, replay, import, unwinding and cleaning, so the naive-model test covers all of them.
 
 ## Making it fast

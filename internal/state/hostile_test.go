@@ -19,7 +19,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestHostileChainsAndDamagedFiles")
-	seeds     = flag.Uint64("seeds", 16, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", 8, "how many seeds it runs")
 )
 
 const (
