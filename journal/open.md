@@ -47,3 +47,15 @@
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
 - Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
 - Package `sequencer` does not save what it signs. After a crash it carries on from its node's head, and may sign a rival of a block that the node never saved.
+
+## The state
+
+- Any damage costs the whole state, even one bit of an undo record. The sound subtrees could be kept as an unfinished snapshot, and only the rest fetched. That needs the head taken back to
+  a final block in spite of the damage, and a choice between that and a local replay. Nobody has built it.
+- Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
+- The memory budget has room for one task at its largest, about 6 MiB. With large values each of the tasks that run at once can be that large, and the seeded test allows the budget once for each worker.
+  It does not count a window's diffs either, which are the model's.
+- Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it.
+- A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
+- Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
+- The scrub's progress is in `Stats`, but not in the metrics. A file that is deleted under a running node is still read rightly, and is missed only at the next start.
