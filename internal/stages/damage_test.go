@@ -105,6 +105,22 @@ func TestARebuildFetchesAppliedBlocksThatWereLostBeforeIt(t *testing.T) {
 	n.wantHead(next)
 }
 
+func TestAReplayThatMeetsALossAsksForTheLostBlocksAfterItAtOnce(t *testing.T) {
+	_, n, tip := following(t, 40)
+	for _, b := range tip.at(30).after(10) {
+		n.spoil("blocks", b.Body.Bytes())
+	}
+	n.stop()
+	if err := n.fs.RemoveAll("state"); err != nil {
+		t.Fatal(err)
+	}
+	n.mustBoot()
+	n.pass(time.Second)
+	if needs := n.needs(); len(needs) != 20 {
+		t.Fatal("it asks for", needs)
+	}
+}
+
 func TestARivalThatIsAloneOnDiskIsNotTakenForTheFinalBlock(t *testing.T) {
 	w, n, tip := following(t, 10)
 	rival := w.grow(tip.at(4), 1)
@@ -182,6 +198,7 @@ type ordeal struct {
 }
 
 func (o *ordeal) isSound(b *block) bool {
+	o.pruned = max(o.pruned, o.store.Progress().Kept.From)
 	if o.doubtful || o.excused[b] || b.Header.Height < o.pruned || !o.allowed(b) && o.final.at(b.Header.Height) != b {
 		return false
 	}

@@ -13,8 +13,9 @@ import (
 // mending is the final headers that have been found lost, and without which the
 // head cannot move. Losses up to the head can wait, and go to the repairer.
 type mending struct {
-	headers *Gap // one gap at a time
-	unsaved int  // records of blocks outside the tree that are being saved
+	headers      *Gap // one gap at a time
+	lookingAhead bool
+	unsaved      int // records of blocks outside the tree that are being saved
 }
 
 // busy reports whether reading final headers from disk would fail again.
@@ -123,6 +124,7 @@ func (s *Stages) losePayload(lost lostPayload) {
 		if s.tree.Ancestor(s.at, n.Height) != n {
 			s.damaged(&lost)
 			s.tree.SetWhole(n, false)
+			s.lookAhead(n)
 			return
 		}
 	}
@@ -130,6 +132,34 @@ func (s *Stages) losePayload(lost lostPayload) {
 		s.damaged(&lost)
 		s.addGap(h.Height, h.Height)
 	}
+}
+
+// lookAhead checks the saved blocks after a lost one. Losses come in runs, and a
+// replay that met them one by one would wait a round trip and an fsync for each.
+func (s *Stages) lookAhead(lost *node) {
+	if s.mending.lookingAhead || !s.tree.OnBest(lost) {
+		return
+	}
+	in := &inspection{first: lost.Height + 1, last: lost.Height, maxBytes: repairHeights * chain.MaxPayloadBytes, reorgs: s.counters.Reorgs}
+	for len(in.recent) < repairHeights {
+		n := s.tree.BestAt(in.last + 1)
+		if n == nil || !n.Notes.saved.Has(blockstore.Whole) {
+			break
+		}
+		in.recent, in.last = append(in.recent, n.Header), n.Height
+	}
+	if len(in.recent) == 0 {
+		return
+	}
+	s.mending.lookingAhead = true
+	s.inspect(in, func(valid bool) {
+		if valid {
+			for _, lost := range in.lostPayloads {
+				s.losePayload(lost)
+			}
+		}
+		s.mending.lookingAhead = false
+	})
 }
 
 // noteLoss takes parts out of a block's notes, and reports whether they were there.
