@@ -139,7 +139,9 @@ func (e *Encoder) content(r *Run) []byte {
 	case History:
 		if b.encoded == nil {
 			b.encoded = wire.Append(make([]byte, 0, b.Size), b.Message)
-			b.Message = nil // so that a slow peer holds it only once
+		}
+		if r.Ends {
+			b.Message = nil // it can no longer be recalled, and a slow peer holds it only once
 		}
 		return b.encoded[r.Offset:][:r.Bytes]
 	default:

@@ -191,6 +191,30 @@ func TestARecalledMessageIsNeitherSentNorRepeated(t *testing.T) {
 	}
 }
 
+func TestHistoryThatIsRecalledHalfwayStopsAndLeavesTheRestWhole(t *testing.T) {
+	w, a, b := pair(t, true)
+	a.fate = w.chaos(0.03)
+	a.send(History, 99, 1<<20)
+	a.send(History, 0, 50<<10)
+	w.run(100 * time.Millisecond)
+	a.Recall(wire.Bulk, func(m wire.Message) bool { return m.(*note).Number == 99 })
+	w.run(10 * time.Second)
+	b.hasAll(History, 1)
+	if a.bytes > 1<<19 || a.Queued(wire.Bulk)+a.Buffered()+b.Buffered() != 0 {
+		t.Errorf("%d bytes were sent, and %d and %d are still held", a.bytes, a.Buffered(), b.Buffered())
+	}
+}
+
+func TestHistoryOfNoLengthPassesForRecalled(t *testing.T) {
+	w, a, b := pair(t, true)
+	const lengths = 32
+	for i := range lengths {
+		a.send(History, uint64(i), maxPieces*(a.route.size()-pieceOverhead)-lengths/2+i)
+	}
+	w.run(10 * time.Second)
+	b.hasAll(History, lengths)
+}
+
 func TestParityRepairsALossWithoutARoundTrip(t *testing.T) {
 	w, a, b := pair(t, true)
 	sent := 0

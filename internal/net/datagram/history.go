@@ -42,14 +42,28 @@ func (l *Link) SendHistory(now time.Duration, m wire.Message, size int) {
 	l.touch()
 }
 
-// recall drops the matching messages that have not begun to leave.
+// recallMark is the length of a last fragment that voids those before it. No other
+// message ends in one so short.
+const recallMark = 1
+
+// begun is the message that has partly been cut into fragments, if there is one.
+func (h *historySender) begun() *Body {
+	if h.offset == 0 {
+		return nil
+	}
+	return *h.waiting.front()
+}
+
+// recall drops the matching messages that have not begun to leave, and cuts short one
+// that has. On a thin link its rest could take a minute.
 func (h *historySender) recall(match func(wire.Message) bool) {
 	if h == nil {
 		return
 	}
-	var begun *Body
-	if h.offset > 0 {
-		begun = *h.waiting.front()
+	begun := h.begun()
+	if begun != nil && begun.recalled == 0 && match(begun.Message) {
+		begun.recalled = begun.Size - h.offset - recallMark
+		h.bytes -= begun.recalled
 	}
 	h.waiting.deleteFunc(func(b *Body) bool {
 		if b == begun || !match(b.Message) {
@@ -95,12 +109,16 @@ func (l *Link) cutFragment(now time.Duration) bool {
 		return false
 	}
 	body := *h.waiting.front()
-	bytes := min(body.Size-h.offset, maxPieces*(l.route.size()-pieceOverhead))
+	rest := body.end() - h.offset
+	bytes := min(rest, maxPieces*(l.route.size()-pieceOverhead))
+	if rest-bytes == recallMark {
+		bytes--
+	}
 	m := &message{class: History, body: body, offset: h.offset, Shape: cut(bytes, l.route.size()), number: h.next, begun: true}
 	h.next++
 	h.bytes -= bytes
 	h.offset += bytes
-	if h.offset == body.Size {
+	if h.offset == body.end() {
 		h.waiting.pop()
 		h.offset = 0
 	}
@@ -111,7 +129,7 @@ func (l *Link) cutFragment(now time.Duration) bool {
 // finish notes that a fragment has been delivered.
 func (h *historySender) finish(m *message) {
 	m.body.delivered += int(m.Bytes)
-	if m.body.delivered == m.body.Size {
+	if m.body.delivered == m.body.end() {
 		h.pinned -= m.body.Size + messageBytes
 	}
 }
@@ -187,6 +205,10 @@ func (l *Link) takeHistory(now time.Duration, r *Run, content []byte, out []Deli
 // assemble adds the next fragment to its message. One that is longer than any
 // message may be is delivered as it is, so that the driver finds it garbled.
 func (h *historyReceiver) assemble(p *partial, out []Delivery) []Delivery {
+	if p.ends && p.Bytes == recallMark && h.partsBytes > 0 {
+		h.parts, h.partsBytes = nil, 0
+		return out
+	}
 	if p.bytes != nil {
 		h.parts = append(h.parts, p.assemble())
 	}

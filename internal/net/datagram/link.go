@@ -74,6 +74,9 @@ func (l *Link) Buffered() int {
 	}
 	if h := l.out.history; h != nil {
 		bytes += h.pinned
+		if begun := h.begun(); begun != nil {
+			bytes += begun.Size // it is also held in its encoding
+		}
 	}
 	return bytes
 }

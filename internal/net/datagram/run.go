@@ -81,7 +81,11 @@ type Body struct {
 	Size      int            // of the encoding
 	encoded   []byte         // kept for history, which is sent in many runs
 	delivered int            // bytes of history
+	recalled  int            // bytes at its end that will not be sent
 }
+
+// end is how many bytes of history are sent in all.
+func (b *Body) end() int { return b.Size - b.recalled }
 
 // Run is datagrams of equal size that leave together, numbered in a row. One of
 // class Control or Signal is a single datagram.

@@ -389,7 +389,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 	r := Run{
 		Last: true, Class: m.class, Number: m.number, Shape: m.Shape, Pieces: pieces, Body: m.body, Offset: m.offset,
 		Held: m.class == Tip && s.held,
-		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.Size,
+		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.end(),
 	}
 	r.Tunnelled = !l.route.direct() || m.exhausted()
 	if m.class != Control && r.DatagramBytes() > l.route.size() {
