@@ -11,7 +11,7 @@ import (
 // few blocks to give each of them one, and those that withhold cost no bytes,
 // so while little is arriving they are all asked, each for a copy.
 func (r *round) audition() {
-	if r.strangersFailed < strangersDoubted || r.inflow.rate(r.now)+r.crowded() > starvingRate || !r.available() {
+	if r.strangersFailed < strangersDoubted || r.inflow.inUse() || !r.available() {
 		return
 	}
 	room := maxAuditions

@@ -89,9 +89,7 @@ type Fetcher struct {
 	lastID          uint64
 	requests        []*request            // that await a reply, oldest first
 	asked           map[chain.Hash]asking // blocks in requests that are not overdue
-	inflow          meter                 // all bytes of answers, as they trickle in
-	peak            float64               // of inflow
-	floor           int                   // the least budget, in bytes
+	inflow          intake                // all bytes of answers, as they trickle in
 	letdowns        int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered
 	shared          meter                 // useful bytes from peers that are not archives
@@ -113,7 +111,7 @@ type Fetcher struct {
 // New makes a Fetcher. Its Changed must be called whenever the ledger changes.
 func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
 	config.MemoryBytes = min(cmp.Or(config.MemoryBytes, maxBudgetBytes), maxBudgetBytes)
-	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, floor: firstBudgetBytes, scheduler: scheduler{following: true}}
+	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, scheduler: scheduler{following: true}}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}

@@ -44,9 +44,8 @@ func (s *scheduler) decide(now time.Time, behind, linkInUse, fits bool) bool {
 }
 
 func (r *round) schedule() {
-	link := r.env.Link()
-	inUse := link.DownBusy || r.ledger.Busy() || r.inflow.rate(r.now) > link.Down/idleShare
-	if r.scheduler.decide(r.now, r.behind(link.Down), inUse, r.config.Relay.Rate() < link.Down) {
+	inUse := r.inflow.inUse() || r.ledger.Busy()
+	if r.scheduler.decide(r.now, r.behind(r.inflow.link.Down), inUse, r.config.Relay.Rate() < r.inflow.link.Down) {
 		r.config.Relay.Follow(r.scheduler.following)
 	}
 }
@@ -73,25 +72,6 @@ func (r *round) behind(downlink float64) bool {
 		}
 	}
 	return false
-}
-
-// crowded is the rate of the downlink if that is full, and otherwise zero. Answers
-// then hardly move, and their peers look as if they were withholding. Asking others
-// would only add to the load, since an answer that has begun cannot be recalled.
-func (f *Fetcher) crowded() float64 {
-	link := f.env.Link()
-	if !link.DownBusy {
-		return 0
-	}
-	return link.Down
-}
-
-// trickling reports that an overdue answer is still taking its share of a link
-// that is in use, and so must still count against the budget.
-func (r *round) trickling(q *request) bool {
-	s := q.source
-	inUse := r.inflow.rate(r.now) > starvingRate || r.crowded() > 0
-	return inUse && s.heardAt.After(q.sentAt) && r.now.Sub(s.heardAt) < crowdedQuiet
 }
 
 // Subscribing or fetching.

@@ -26,7 +26,7 @@ func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 		link.now = link.now.Add(planTick)
 		f.listen(s, link.now)
 	}
-	if rate, quiet := f.inflow.rate(link.now), link.now.Sub(s.heardAt); rate > flowingRate || quiet < maxQuiet {
+	if rate, quiet := f.inflow.rate(link.now), link.now.Sub(s.heardAt); rate > 256<<10 || quiet < maxQuiet {
 		t.Errorf("the link seems to carry %.0f bytes a second, and the peer to have answered %v ago", rate, quiet)
 	}
 }

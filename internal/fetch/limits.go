@@ -22,11 +22,10 @@ const (
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.
 	budgetTime = 2 * time.Second
-	// firstBudgetBytes starts a dozen full blocks side by side: one lossy
-	// connection carries only a few Mbit/s. If answers then take too long, the
-	// link is thin, and the budget may sink to minBudgetBytes.
-	firstBudgetBytes = 12 << 20
-	minBudgetBytes   = 2 << 20
+	// openingRequests may be open on the transport's word alone, before anything
+	// arrives or when each peer is slow. On a link that is thinner than it seems
+	// they only share it, and lose no bytes.
+	openingRequests = 12
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 
@@ -53,10 +52,14 @@ const (
 	// crowdedQuiet takes its place while chunks fill the node's link, and packets
 	// are lost several times over.
 	crowdedQuiet = 5 * time.Second
-	// Above flowingRate, in bytes a second, a slow answer is excused by the others
-	// that share the node's link, for up to maxExcuse.
-	flowingRate = 256 << 10
-	maxExcuse   = 30 * time.Second
+	// A slow answer is excused by the others that share the node's link, for up to maxExcuse.
+	maxExcuse = time.Minute
+	// thinnestLink, in bytes a second, is an eighth of what full blocks need. Less than
+	// that is put down to the peers.
+	thinnestLink = 64 << 10
+	// The belief in the link's room doubles in beliefDoubling, which pays for one more
+	// test. So a link that is thinner than its estimate wastes an answer in that time.
+	beliefDoubling = 30 * time.Second
 	// hedgeAfter lets a connection get up to speed before it is judged. It is also
 	// the least that a second request must be expected to gain.
 	hedgeAfter = time.Second

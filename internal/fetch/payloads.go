@@ -3,7 +3,6 @@ package fetch
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -150,7 +149,7 @@ func (r *round) start(need stages.Need) *request {
 
 func (r *round) extend(run *request, need stages.Need) bool {
 	bytes := run.bytes + needBytes(need)
-	if bytes > min(run.source.requestBytes(), r.budget/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
+	if bytes > min(run.source.requestBytes(), max(r.budget, r.opening)/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
 		return false
 	}
 	run.needs, run.bytes = append(run.needs, need), bytes
@@ -191,10 +190,7 @@ func (r *round) idleFit(h *chain.Header) func(*source) fit {
 // the first still does. On a full link every answer is slow, so there the block
 // must also be one that will be outstanding long after all the others.
 func (r *round) hedge(waiting []stages.Need) {
-	var tolerated time.Duration
-	if rate := r.inflow.rate(r.now); rate > max(r.peak/2, 2*flowingRate) && r.available() {
-		tolerated = seconds(2 * float64(r.proven+r.strangers) / rate)
-	}
+	flowing := r.flowing(r.now)
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
 		// Strangers come in any number, and could otherwise pass the most urgent
@@ -207,10 +203,10 @@ func (r *round) hedge(waiting []stages.Need) {
 			continue
 		}
 		remaining := a.latest.source.remaining(a.latest, r.now)
-		if r.holdsUpTip(need, a.latest) {
+		if r.holdsUpTip(need, a.latest, flowing) {
 			remaining = silence
 		}
-		if remaining < tolerated+hedgeAfter || !r.available() {
+		if remaining < 2*r.inflow.drain(flowing)+hedgeAfter || !r.available() {
 			continue
 		}
 		s := r.choose(bytes, func(s *source) fit {
@@ -229,6 +225,9 @@ func (r *round) hedge(waiting []stages.Need) {
 			}
 		}
 		r.counters.Hedges++
+		if a.latest.flows(r.now) {
+			r.inflow.doubt()
+		}
 		r.askPayloads(q)
 	}
 }
@@ -236,10 +235,10 @@ func (r *round) hedge(waiting []stages.Need) {
 // holdsUpTip reports that a node at the tip has waited long for its next block. Bytes
 // cannot be checked until the last has come, so an answer that looks nearly done
 // may be junk, and one more copy is cheap beside the lag.
-func (r *round) holdsUpTip(need stages.Need, q *request) bool {
+func (r *round) holdsUpTip(need stages.Need, q *request, flowing int) bool {
 	head := r.status.Head.Height
 	return need.Header.Height == head+1 && r.status.Target.Height <= head+followingSlack &&
-		r.now.Sub(q.sentAt) >= hedgeAfter+2*q.source.peer.RTT
+		r.now.Sub(q.sentAt) >= max(hedgeAfter, 2*r.inflow.drain(flowing))+2*q.source.peer.RTT
 }
 
 func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {

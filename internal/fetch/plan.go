@@ -15,9 +15,10 @@ type round struct {
 
 	ready     []*source // those that can take more; filled in on first use
 	listed    bool
-	budget    int  // bytes that may be open at once
-	proven    int  // bytes open at peers that have delivered before
-	strangers int  // and at the others
+	budget    int  // bytes that may be open at once, by what is arriving
+	opening   int  // and by the link's estimate, in no more than openingRequests
+	proven    load // open at peers that have delivered before
+	all       load // and at strangers too
 	exploring bool // a request to a peer drawn at random is open
 
 	copies int // further copies that the most urgent request may have
@@ -62,13 +63,10 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	floor := r.floor
-	if r.crowded() > 0 {
-		floor = minBudgetBytes
-	}
-	r.budget = min(max(int(r.inflow.rate(r.now)*budgetTime.Seconds()), floor), r.config.MemoryBytes)
+	r.budget = r.allowance(r.inflow.rate(r.now))
+	r.opening = min(r.allowance(r.inflow.link.Down), int(r.inflow.believed*maxOverdue.Seconds()))
 	for _, q := range r.requests {
-		if !q.overdue || r.trickling(q) {
+		if !q.overdue || q.flows(r.now) && r.inflow.inUse() {
 			r.count(q)
 		}
 	}
@@ -81,14 +79,26 @@ func (r *round) available() bool {
 	return len(r.ready) > 0
 }
 
+func (r *round) allowance(rate float64) int {
+	return min(int(rate*budgetTime.Seconds()), r.config.MemoryBytes)
+}
+
+// load is some open requests.
+type load struct{ requests, bytes int }
+
+func (l *load) add(q *request) {
+	l.requests++
+	l.bytes += q.bytes
+}
+
 func (r *round) count(q *request) {
-	switch {
-	case q.exploring:
+	if q.exploring {
 		r.exploring = true
-	case q.source.proven():
-		r.proven += q.bytes
-	default:
-		r.strangers += q.bytes
+		return
+	}
+	r.all.add(q)
+	if q.source.proven() {
+		r.proven.add(q)
 	}
 }
 
@@ -96,9 +106,13 @@ func (r *round) count(q *request) {
 // never the other way round: sitting on requests cannot starve a good peer.
 func (r *round) affords(s *source) bool {
 	if s.proven() {
-		return r.proven < r.budget
+		return r.hasRoom(r.proven)
 	}
-	return r.proven+r.strangers < r.budget
+	return r.hasRoom(r.all)
+}
+
+func (r *round) hasRoom(l load) bool {
+	return l.bytes < r.budget || l.bytes < r.opening && l.requests < openingRequests
 }
 
 func (r *round) dropSpent() {

@@ -118,11 +118,6 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
 	s.repliedAt, f.letdowns = now, 0
-	if took := now.Sub(r.sentAt); took > 2*budgetTime {
-		f.floor = max(f.floor-bytes, minBudgetBytes)
-	} else if took < budgetTime {
-		f.floor = min(f.floor+bytes, firstBudgetBytes)
-	}
 	f.counters.BytesReceived += uint64(bytes)
 }
 
@@ -151,6 +146,10 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 		return
 	}
 	now, late := f.env.Now(), r.overdue
+	if r == s.requests[0] {
+		f.listen(s, now)
+		s.whole = s.arrived // its answer may have been cut short
+	}
 	f.retire(r)
 	f.counters.Refusals++
 	switch {
@@ -175,26 +174,13 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 // review releases the requests that are overdue, withdraws those whose work is
 // done, and forgets those whose answers would be of no use.
 func (f *Fetcher) review(now time.Time) {
-	open := 0
 	for _, r := range f.requests {
 		if r == r.source.requests[0] {
 			f.listen(r.source, now)
 		}
-		if !r.overdue {
-			open += r.bytes
-		}
 	}
-	// While the node's own link is what holds answers up, asking again would only
-	// add to its load.
-	var excuse time.Duration
-	quiet, crowded := maxQuiet, f.crowded()
-	if crowded > 0 {
-		quiet = crowdedQuiet
-	}
-	f.peak = max(f.peak, f.inflow.rate(now))
-	if rate := max(f.inflow.rate(now), crowded); rate > flowingRate {
-		excuse = min(seconds(overdueFactor*float64(open)/rate), maxExcuse)
-	}
+	f.inflow.observe(now, f.env.Link())
+	flowing := f.flowing(now)
 	for i := 0; i < len(f.requests); i++ {
 		r := f.requests[i]
 		s := r.source
@@ -207,8 +193,11 @@ func (f *Fetcher) review(now time.Time) {
 			r.cancelled = true
 			f.counters.Cancels++
 			f.env.Send(s.peer, &wire.Cancel{ID: r.id})
-		case !r.overdue && r.late(now, quiet, excuse):
+		case !r.overdue && f.late(r, now, flowing):
 			f.release(r)
+			if r.flows(now) {
+				f.inflow.doubt()
+			}
 			f.counters.Timeouts++
 			if f.letdowns++; !s.proven() {
 				f.strangersFailed = min(f.strangersFailed+1, 4*strangersDoubted)
@@ -222,10 +211,35 @@ func (f *Fetcher) review(now time.Time) {
 	}
 }
 
-// late reports that a request's peer has gone quiet, or is far too slow.
-func (r *request) late(now time.Time, quiet, excuse time.Duration) bool {
+// flows reports that r's peer has been sending since it was asked. Overdue or not,
+// r then takes its share of the link.
+func (r *request) flows(now time.Time) bool {
 	s := r.source
-	return now.Sub(later(r.sentAt, s.heardAt)) > quiet+2*s.peer.RTT || now.After(r.dueAt) && now.Sub(r.sentAt) > excuse
+	return s.heardAt.After(r.sentAt) && now.Sub(s.heardAt) < crowdedQuiet
+}
+
+// flowing is the bytes of all the requests that flow.
+func (f *Fetcher) flowing(now time.Time) (bytes int) {
+	for _, r := range f.requests {
+		if r.flows(now) {
+			bytes += r.bytes
+		}
+	}
+	return bytes
+}
+
+// late reports that a request's peer has gone quiet, or is far too slow. Neither is
+// its fault for as long as the answers that share the node's link explain it.
+func (f *Fetcher) late(r *request, now time.Time, flowing int) bool {
+	s, drain := r.source, f.inflow.drain(flowing)
+	quiet := min(max(drain, maxQuiet), crowdedQuiet)
+	if f.inflow.link.DownBusy {
+		quiet = crowdedQuiet
+	}
+	if now.Sub(later(r.sentAt, s.heardAt)) > quiet+2*s.peer.RTT {
+		return true
+	}
+	return now.After(r.dueAt) && now.Sub(r.sentAt) > min(overdueFactor*drain, maxExcuse)
 }
 
 // listen notes what has come from a peer since it was last looked at. Far more

@@ -68,7 +68,7 @@ func (r *round) seek() {
 	r.explain()
 	stalled := r.now.Sub(s.progressAt) > patience
 	long := r.status.Target.Height > r.status.Head.Height+longDownload
-	hungry := long && r.waiting > 0 && r.proven+r.strangers < r.budget
+	hungry := long && r.waiting > 0 && r.listed && r.hasRoom(r.all)
 	if r.now.Before(s.nextAt) {
 		return
 	}

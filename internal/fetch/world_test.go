@@ -101,6 +101,7 @@ type node struct {
 
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper   func(m wire.Message, send func(wire.Message))
+	estimate *machine.Link // if set, in place of the transport's
 	relaying bool
 	pruned   bool       // the fetcher has told the relay not to follow the tip
 	replayed chain.Hash // a block that the relay is receiving in any case
@@ -143,7 +144,7 @@ func (n *node) boot() {
 	n.w.run(time.Millisecond)
 }
 
-// Follow and Deliver make the node its own fetch.Relay.
+// Rate, Follow and Deliver make the node its own fetch.Relay.
 func (n *node) Rate() float64 { return 0 }
 
 func (n *node) Follow(on bool) { n.pruned = !on }
@@ -189,6 +190,14 @@ func (n *node) Send(p *machine.Peer, m wire.Message) {
 		return
 	}
 	n.tamper(m, func(m wire.Message) { n.Env.Send(p, m) })
+}
+
+func (n *node) Link() machine.Link {
+	measured := n.Env.Link()
+	if n.estimate != nil {
+		return *n.estimate
+	}
+	return measured
 }
 
 func (n *node) Do(job machine.Job, done func()) {
