@@ -139,9 +139,10 @@ func (e *Encoder) content(r *Run) []byte {
 	case History:
 		if b.encoded == nil {
 			b.encoded = wire.Append(make([]byte, 0, b.Size), b.Message)
+			b.Message, b.leaving = nil, b.Message
 		}
 		if r.Ends {
-			b.Message = nil // it can no longer be recalled, and a slow peer holds it only once
+			b.leaving = nil // it can no longer be recalled, and a slow peer holds it only once
 		}
 		return b.encoded[r.Offset:][:r.Bytes]
 	default:

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -61,7 +62,7 @@ func (h *historySender) recall(match func(wire.Message) bool) {
 		return
 	}
 	begun := h.begun()
-	if begun != nil && begun.recalled == 0 && match(begun.Message) {
+	if begun != nil && begun.recalled == 0 && match(cmp.Or(begun.Message, begun.leaving)) {
 		begun.recalled = begun.Size - h.offset - recallMark
 		h.bytes -= begun.recalled
 	}
