@@ -11,14 +11,14 @@ import (
 // The mesh.
 const (
 	// slotCount is how many stripes a node takes. The spare ones let it skip its latest
-	// parents, and cost an eighth more bytes.
-	slotCount = segment.Needed + 4
+	// parents, and cost a tenth more bytes.
+	slotCount = segment.Needed + 3
 	// tickEvery is how often offers may go out, and planEvery how often routes may move.
 	tickEvery = 250 * time.Millisecond
 	planEvery = 500 * time.Millisecond
 	// A graft that has had no answer for grantTimeout and four round trips is refused.
 	grantTimeout = time.Second
-	// maxTrials slots may have a parent that has yet to deliver. That is half of the
+	// maxTrials slots may have a parent that has yet to deliver. That is fewer than the
 	// spare ones, so liars cannot delay a segment.
 	maxTrials = 2
 	// movesPerPlan bounds how much is bet on claims at once.
@@ -131,8 +131,10 @@ const (
 	publishTime = 60 * time.Millisecond
 	leastRoots  = 38
 	maxRoots    = 160
-	// With its subscribers, it sends at most maxPublishedBytes of a burst: 7 copies of a full block.
-	maxPublishedBytes = 7 << 20
+	// With its subscribers it sends publishedStripes, which is under 7 copies, or on a
+	// light chain as many as make publishedRate bytes a second.
+	publishedStripes = 200.0
+	publishedRate    = 2.0e6
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.

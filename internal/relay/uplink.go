@@ -152,7 +152,8 @@ func (u *uplink) quota() quota {
 	byBytes := maxBurstBytes / max(u.traffic.burstBytes, 1)
 	if u.publishing() {
 		// It has no parents, and its subscribers are the last resort if its roots fail.
-		byQueue = maxPublishedBytes / max(u.traffic.burstBytes, 1)
+		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
+		byQueue = max(publishedStripes, publishedRate/rate)
 	}
 	q := quota{capacity: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
 	for _, p := range u.peers {
