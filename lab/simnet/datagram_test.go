@@ -228,7 +228,7 @@ func TestChanceLossesAreNotTakenForAFullLink(t *testing.T) {
 func TestAnUplinkIsMeasuredWithinThreeBurstsAsItsRateSteps(t *testing.T) {
 	for _, options := range []Options{{}, {Reencode: true}} {
 		f := newFan(t, 24, "down: 1Gbit", "loss: 0.001", options)
-		for _, rate := range []float64{50, 8, 100, 0.5} {
+		for _, rate := range []float64{50, 8, 100, 8, 0.5} {
 			f.setRate(1000, rate)
 			for range 3 {
 				f.upload(max(int(3*rate), 6))
@@ -334,4 +334,21 @@ func BenchmarkSharing(b *testing.B) {
 			b.ReportMetric(float64(f.hub.host.Traffic.Dropped-dropped)/blocks, "drops/block")
 		})
 	}
+}
+
+func TestANodeWithoutDatagramsMeasuresItsLinkToo(t *testing.T) {
+	f := newFan(t, 18, "down: 8Mbit, up: 2Mbit", "loss: 0.001", Options{NoDatagrams: true})
+	for range 6 {
+		f.download()
+		f.upload(36)
+	}
+	if m := f.measured(); m.Down < 6*mbit || m.Down > 14*mbit || m.Up < 1.2*mbit || m.Up > 3*mbit {
+		t.Errorf("8 and 2 Mbit/s are taken for %.1f and %.1f", m.Down/mbit, m.Up/mbit)
+	}
+}
+
+func TestADownloadOfHistoryMeasuresTheDownlink(t *testing.T) {
+	n, hub := pouring(t, 1, 0, "down: 10Mbit", "loss: 0.001", 90, Options{})
+	rates(n, hub, 5*time.Second)
+	near(t, "the downlink", hub.host.Transport().Measured(n.Now()).Down, 10)
 }

@@ -40,11 +40,12 @@ const (
 
 	// Losses are judged lossSample packets at a time. With a queue, a share of
 	// overflowLoss is five times what chance takes on a bad path. Without one, as
-	// behind a policer, it takes policedLoss.
+	// behind a policer, it takes policedLoss, suffered by policedShare of the senders.
 	lossSample = 48
 	// A sample may grow to maxLossSample while too few peers have reported theirs.
 	maxLossSample = 8 * lossSample
 	overflowLoss  = 0.1
+	policedShare  = 0.85
 	policedLoss   = 0.3
 
 	// horizon is about how long a change of limit takes to show, on a long path.
@@ -68,6 +69,8 @@ const (
 // Sample is a run of one peer's datagrams that has crossed the link, or failed to.
 type Sample struct {
 	Peer uint32
+	// Chosen says that this node dialled the peer, which is then seldom hostile.
+	Chosen bool
 	// Left is when the last of it left the link's queue.
 	Left time.Duration
 	// Inferred says that Left was not seen, and so proves no rate.
@@ -93,7 +96,8 @@ type point struct {
 
 type vote struct {
 	point
-	peer uint32
+	peer   uint32
+	chosen bool
 }
 
 // Bottleneck measures one direction of a node's access link, and limits its use.
@@ -101,7 +105,8 @@ type vote struct {
 // Samples are gathered in rounds. The link's own queue in a round is a low
 // quantile, a third of the way up the peers' least delays: a peer can add delay of its
 // own, but none escapes the shared queue. So liars must be two thirds of a round to
-// invent a queue, and a third to hide one; an overflow shows even then.
+// invent a queue, and a third to hide one; an overflow shows even then. A peer that the
+// node chose is believed alone if it sees less, since most others may have thin uplinks.
 type Bottleneck struct {
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
@@ -119,20 +124,24 @@ type Bottleneck struct {
 	// anchor is where the queue began to grow. The link has been busy ever since.
 	anchor    point
 	anchored  bool
-	witnesses peerSet // that have voted since
+	witnesses PeerSet // that have voted since
 
 	round  round
 	losses losses
 }
 
-// peerSet counts distinct peers, a little too low once there are dozens.
-type peerSet uint64
+// PeerSet counts distinct peers, a little too low once there are dozens.
+type PeerSet uint64
 
-func (s *peerSet) add(peer uint32) { *s |= 1 << (peer % 64) }
+// Add puts a peer in the set.
+func (s *PeerSet) Add(peer uint32) { *s |= 1 << (peer % 64) }
 
-// isShare reports whether the set has a quorum, and a share of the voters.
-func (s peerSet) isShare(voters int, share float64) bool {
-	return bits.OnesCount64(uint64(s)) >= max(int(float64(min(voters, 64))*share), min(voters, Quorum), 1)
+// Len counts them.
+func (s PeerSet) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// IsShare reports whether the set has enough of the voters to lower an estimate.
+func (s PeerSet) IsShare(voters int) bool {
+	return s.Len() >= max(int(float64(min(voters, 64))*witnessShare), min(voters, Quorum), 1)
 }
 
 type round struct {
@@ -146,7 +155,8 @@ type round struct {
 
 type losses struct {
 	packets, lost int
-	peers         peerSet // that lost any
+	peers         PeerSet // that lost any
+	senders       PeerSet
 	queue         time.Duration
 	rate          float64 // of the quickest round
 	bytes         float64 // delivered in all of them
@@ -233,8 +243,8 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	r.delayed = s.Delayed
 	r.inferred = r.inferred || s.Inferred
 	if s.Votes {
-		r.vote(vote{now, s.Peer})
-		b.witnesses.add(s.Peer)
+		r.vote(vote{now, s.Peer, s.Chosen})
+		b.witnesses.Add(s.Peer)
 	}
 	b.losses.add(s)
 	if !r.complete(now, voters) {
@@ -280,7 +290,11 @@ func (b *Bottleneck) endRound(voters int) {
 	b.queued = point{left: b.last.left, total: b.last.total}
 	if len(r.votes) > 0 {
 		slices.SortFunc(r.votes, func(x, y vote) int { return cmp.Compare(x.queue, y.queue) })
-		b.queued = r.votes[(len(r.votes)-1)/3].point
+		decisive := (len(r.votes) - 1) / 3
+		if chosen := slices.IndexFunc(r.votes[:decisive], func(v vote) bool { return v.chosen }); chosen >= 0 {
+			decisive = chosen
+		}
+		b.queued = r.votes[decisive].point
 	}
 	span := b.last.left - r.start.left
 	bytes := float64(b.last.total - r.start.total)
@@ -331,7 +345,7 @@ func (b *Bottleneck) watchGrowth(voters int) {
 			return
 		}
 		// The end of a burst may be left to a few peers, whose own paths are narrow.
-		if !b.witnesses.isShare(voters, witnessShare) {
+		if !b.witnesses.IsShare(voters) {
 			return
 		}
 		b.settle(bytes / span.Seconds())
@@ -342,6 +356,9 @@ func (b *Bottleneck) watchGrowth(voters int) {
 
 func (l *losses) add(s Sample) {
 	l.packets += s.Packets
+	if s.Votes || s.Lost > 0 {
+		l.senders.Add(s.Peer)
+	}
 	if s.Lost == 0 {
 		return
 	}
@@ -349,7 +366,7 @@ func (l *losses) add(s Sample) {
 	lost := min(s.Lost, lossSample/Quorum)
 	l.packets += lost
 	l.lost += lost
-	l.peers.add(s.Peer)
+	l.peers.Add(s.Peer)
 }
 
 // watchLosses finds out whether the queue has overflowed, and then how much it holds.
@@ -368,7 +385,9 @@ func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, voters int) 
 		tolerated = overflowLoss
 	}
 	if float64(l.lost) > tolerated*float64(l.packets) {
-		if l.peers.isShare(voters, witnessShare) {
+		// Without a queue, only losses that spare hardly anyone point to this link.
+		widespread := queued || float64(l.peers.Len()) >= policedShare*float64(l.senders.Len())
+		if widespread && l.peers.IsShare(voters) {
 			b.overflowed(queued)
 		} else if l.packets < maxLossSample {
 			return

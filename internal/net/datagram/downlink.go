@@ -10,8 +10,11 @@ import (
 // downlink shares the node's downlink among the peers that push to it.
 type downlink struct {
 	congestion.Bottleneck
-	parents []*Link // those with a share, which alone vote on the link's state
-	voters  int     // as of the last review
+	throughput congestion.Throughput // while there are no voters
+	parents    []*Link               // those with a share, which alone vote on the link's state
+	voters     int                   // as of the last review
+
+	mostlyAllotted bool
 
 	announced congestion.Limit // the whole link's, when grants were last compared with it
 	reviewAt  time.Duration
@@ -27,7 +30,9 @@ func newDownlink(now time.Duration) downlink {
 	}
 }
 
-func (d *downlink) busy(now time.Duration) bool { return d.Busy(now) || now-d.heldAt < reportDelay }
+func (d *downlink) busy(now time.Duration) bool {
+	return d.Busy(now) || d.throughput.Full(now) || now-d.heldAt < reportDelay
+}
 
 func (d *downlink) allot(l *Link, share float64) {
 	share = min(max(share, 0), 1)
@@ -53,14 +58,16 @@ func (d *downlink) allot(l *Link, share float64) {
 // it is theirs. Otherwise their own narrow paths would pass for it.
 func (d *downlink) countVoters() {
 	d.voters = 0
-	shares := 0.0
+	shares, all := 0.0, 0.0
 	for _, l := range d.parents {
+		all += l.in.share
 		if l.in.votes() {
 			d.voters++
 			shares += l.in.share
 		}
 	}
-	if d.voters > 0 && shares < 0.5 {
+	d.mostlyAllotted = all >= mostOfLink
+	if d.voters > 0 && shares < mostOfLink {
 		d.voters = max(d.voters, congestion.Quorum)
 	}
 }
@@ -77,7 +84,7 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	if r.Class != Signal {
 		l.in.arrived[r.Class] += int64(r.Datagrams() * r.pieceBytes())
 	}
-	s := congestion.Sample{Peer: l.id, Left: arrival, Queue: queue, Bytes: r.wireBytes(), Packets: r.Datagrams()}
+	s := congestion.Sample{Peer: l.id, Left: arrival, Queue: queue, Bytes: r.wireBytes(), Packets: r.Datagrams(), Chosen: l.peer.Outbound}
 	if l.in.share > 0 {
 		s.Votes, s.Lost, s.Held = l.in.votes(), lost, r.Held
 	}
@@ -86,6 +93,11 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 	}
 	if s.Held {
 		d.heldAt = arrival
+	}
+	s.Inferred = r.Tunnelled // a stream delivers in bunches
+	if d.voters == 0 && (r.Class == History || r.Class == Tip && l.in.share > 0 && d.mostlyAllotted) {
+		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled))
+		s.Held = s.Held && !d.throughput.Full(arrival)
 	}
 	if d.Add(s, d.voters) && differ(d.announced, d.Limit(arrival)) {
 		d.review(arrival)

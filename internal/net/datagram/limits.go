@@ -78,7 +78,9 @@ const (
 	quietAfter = 2 * tick
 	// minReportGap lets one report cover the gaps that an overflow leaves.
 	minReportGap = 2 * time.Millisecond
-	// A gap is named in gapRepeats reports, of which each names at most maxGaps.
+	// A gap is named in gapRepeats reports and for gapMemory, as a full uplink loses many
+	// reports in a row. Each names at most maxGaps.
+	gapMemory  = time.Second
 	gapRepeats = 3
 	maxGaps    = 48
 
@@ -115,6 +117,8 @@ const (
 	downlinkAllowance = 100 * time.Millisecond
 	// minShare of the downlink goes to any peer, so that a first chunk need not wait.
 	minShare = 1.0 / 36
+	// Parents with less than mostOfLink between them say little about it.
+	mostOfLink = 0.5
 	// A grant is sent unasked once it has changed by grantChange.
 	grantChange = 1.2
 	// A peer counts as active for activeFor after its last piece, which spans two blocks.

@@ -49,6 +49,7 @@ func newReceiver(now time.Duration) receiver {
 
 type gap struct {
 	first, count uint64
+	since        time.Duration
 	reports      int // that have named it
 }
 
@@ -105,7 +106,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	in, d := &l.in, &l.node.down
 	missing := r.Seq - in.largest - 1
 	if missing > 0 {
-		in.addGap(in.largest+1, missing)
+		in.addGap(now, in.largest+1, missing)
 	}
 	// The two ways overtake each other, which is no loss.
 	if r.Tunnelled || in.tunnelled {
@@ -166,11 +167,11 @@ func reportWait(c Class, held bool) time.Duration {
 	}
 }
 
-func (in *receiver) addGap(first, count uint64) {
+func (in *receiver) addGap(now time.Duration, first, count uint64) {
 	if len(in.gaps) == maxGaps {
 		in.forgetGaps(1)
 	}
-	in.gaps = append(in.gaps, gap{first: first, count: count})
+	in.gaps = append(in.gaps, gap{first: first, count: count, since: now})
 }
 
 // forgetGaps raises the floor above the oldest gaps. A sender that has not heard of
@@ -208,7 +209,7 @@ func (l *Link) report(now time.Duration) *Report {
 	in, d := &l.in, &l.node.down
 	stale := 0
 	for i, g := range in.gaps {
-		if g.reports >= gapRepeats || in.largest-g.first >= math.MaxUint16 {
+		if g.reports >= gapRepeats && now-g.since >= gapMemory || in.largest-g.first >= math.MaxUint16 {
 			stale = i + 1
 		}
 	}

@@ -89,6 +89,7 @@ type flight struct {
 	record    uint64 // in the uplink's log
 	pieces    Pieces
 	tunnelled bool
+	buffered  bool // the tunnel's stream may hold it back
 	held      bool
 }
 
@@ -426,7 +427,8 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		s.held = false
 	}
 	if m.class != Control {
-		f.record = n.up.log(now, l, &r)
+		f.buffered = r.Tunnelled && s.flying[Tip]+s.flying[History] > streamWindow
+		f.record = n.up.log(now, l, &r, f.buffered)
 	}
 	s.flights.push(f)
 	if s.polls == 0 {
@@ -487,6 +489,8 @@ type acks struct {
 	largest uint64
 }
 
+func (a *acks) covers(seq uint64) bool { return a.largest-seq < uint64(a.Covers) }
+
 // arrived has a bit for each of count datagrams from seq that the report says has come.
 func (a *acks) arrived(seq uint64, count int) (mask uint32) {
 	within := func(from, to uint64) uint32 {
@@ -507,6 +511,7 @@ func (a *acks) arrived(seq uint64, count int) (mask uint32) {
 // tally is what one report has settled of one class.
 type tally struct {
 	delivered, lost int
+	bytes           int    // delivered
 	newest          flight // of which a piece was delivered
 }
 
@@ -540,11 +545,13 @@ func (l *Link) reported(now time.Duration, in *Run) {
 		t := &tallies[f.message.class]
 		t.delivered += f.pieces.Len() - lost
 		t.lost += lost
+		t.bytes += (f.pieces.Len() - lost) * f.message.datagramBytes()
 		if arrived != 0 {
 			t.newest = f
 		}
 		if f.message.class != Control {
-			n.up.settle(l, f, lost, excused)
+			// If it is not covered, it was the reports that were lost.
+			n.up.settle(l, f, lost, excused || !a.covers(f.seq))
 		}
 	}
 	l.learn(now, r, &tallies[Tip], &tallies[History])
@@ -622,7 +629,7 @@ func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
 		newest = history.newest
 	}
 	if newest.message != nil {
-		n.up.measure(newest, r)
+		n.up.measure(now, tip.bytes+history.bytes, newest, r)
 	}
 	n.up.advance(now)
 	if r.Overflowing || n.up.Overflowing(now) {

@@ -23,8 +23,13 @@ const (
 	// Losses and missing reports make every burst look a little slow, so it must
 	// fall below disproofShare of the estimate.
 	disproofShare = 0.75
+	// Fewer peers than a quorum divide the estimate by maxDisproof at most.
+	maxDisproof = 4
 	// The thinnest uplink may be given a whole chunk at once. Any router holds that.
 	minBurst = 6 * congestion.PacketBytes
+	// Until the link has been found full, bursts are unmeasuredBurst times as long. A
+	// burst proves little unless it takes longer than the delays at its receivers.
+	unmeasuredBurst = 3
 	// A bundle waits for the uplink for maxControlWait at most.
 	maxControlWait = 250 * time.Millisecond
 	controlShare   = 0.5
@@ -38,15 +43,17 @@ const (
 // all its peers. Those come in any order, so a log puts them back in that of sending.
 type uplink struct {
 	congestion.Bottleneck
-	credit    congestion.Bucket
-	control   congestion.Bucket // paces bundles
-	charged   congestion.Bucket // bounds what they and signals take from credit
-	held      bool              // the next run has waited for credit
-	drainedAt time.Duration     // when the link, at its estimated rate, will have sent everything
-	unlogged  int               // bytes of other datagrams, since it idled or since the last run of pieces
-	busySince time.Duration
-	idled     bool // since the last run of pieces
-	active    activePeers
+	throughput congestion.Throughput // while there are no voters
+	standing   standingQueue
+	credit     congestion.Bucket
+	control    congestion.Bucket // paces bundles
+	charged    congestion.Bucket // bounds what they and signals take from credit
+	held       bool              // the next run has waited for credit
+	drainedAt  time.Duration     // when the link, at its estimated rate, will have sent everything
+	unlogged   int               // bytes of other datagrams, since it idled or since the last run of pieces
+	busySince  time.Duration
+	idled      bool // since the last run of pieces
+	active     activePeers
 
 	records fifo[record]
 	first   uint64        // the number of the first of those
@@ -68,6 +75,7 @@ type record struct {
 	at         time.Duration
 	delay      time.Duration // all the way to the receiver, if measured
 	reportWait time.Duration // beyond the usual
+	added      time.Duration // the part of that which had not stood for a while
 	before     int           // bytes of other datagrams that went before it
 	busySince  time.Duration
 	arrived    int // bytes
@@ -76,6 +84,21 @@ type record struct {
 	buffered   bool // its stream may have held it back
 	tunnelled  bool
 	first      bool // of a burst
+}
+
+// standingQueue is the least delay that any peer has reported in one to two ceilingPeriods.
+type standingQueue struct {
+	current, previous time.Duration
+	since             time.Duration
+	known             bool
+}
+
+func (s *standingQueue) add(now, queue time.Duration) time.Duration {
+	if !s.known || now-s.since > ceilingPeriod {
+		*s = standingQueue{current: queue, previous: s.current, since: now, known: true}
+	}
+	s.current = min(s.current, queue)
+	return min(s.current, s.previous)
 }
 
 // proof is the highest rate that one peer alone has vouched for.
@@ -88,10 +111,11 @@ type proof struct {
 // ceiling is the highest rate that the delays of a period leave possible. Only
 // its longest bursts count, since a short one leaves any rate possible.
 type ceiling struct {
-	proved [2]float64 // the best proof of this period and of the last
-	bytes  int        // the shortest that counts
-	rate   float64
-	since  time.Duration
+	witnesses congestion.PeerSet
+	proved    [2]float64 // the best proof of this period and of the last
+	bytes     int        // the shortest that counts
+	rate      float64
+	since     time.Duration
 }
 
 // activePeers counts the peers that were sent pieces directly, in this period and in the last.
@@ -121,6 +145,9 @@ func newUplink(now time.Duration) uplink {
 
 func (u *uplink) limit(now time.Duration) congestion.Limit {
 	limit := u.Limit(now)
+	if !u.Measured(now) && u.Overflows() == 0 {
+		limit.Burst *= unmeasuredBurst
+	}
 	limit.Burst = max(limit.Burst, minBurst, 2*limit.Rate*paceTick.Seconds())
 	return limit
 }
@@ -141,7 +168,9 @@ func (u *uplink) room(now time.Duration) (bytes float64, wait time.Duration) {
 // reserveControl returns when a bundle may leave. Bundles go before pieces, but one for
 // each of a hundred peers would overflow a thin uplink, so they have a pace too.
 func (u *uplink) reserveControl(now time.Duration, bytes int) time.Duration {
-	wait := u.control.Wait(now, u.limit(now), float64(bytes))
+	limit := u.Limit(now)
+	limit.Burst = max(limit.Burst, minBurst)
+	wait := u.control.Wait(now, limit, float64(bytes))
 	if wait > maxControlWait {
 		return now + maxControlWait
 	}
@@ -172,13 +201,13 @@ func (u *uplink) spend(now time.Duration, bytes int, paced bool) {
 }
 
 // log records a run of pieces, and returns its number.
-func (u *uplink) log(now time.Duration, l *Link, r *Run) uint64 {
+func (u *uplink) log(now time.Duration, l *Link, r *Run, buffered bool) uint64 {
 	u.active.add(now, l)
 	u.advance(now)
 	u.records.push(record{
-		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes() + u.unlogged, Packets: r.Datagrams(), Held: u.held, Inferred: true},
+		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes() + u.unlogged, Packets: r.Datagrams(), Held: u.held, Chosen: l.peer.Outbound, Inferred: true},
 		arrived: r.wireBytes(), before: u.unlogged, busySince: u.busySince, reportWait: reportWait(r.Class, r.Held) - reportDelay, at: now, unsettled: r.Datagrams(), first: u.idled, tunnelled: r.Tunnelled,
-		buffered: r.Tunnelled && l.out.flying[Tip]+l.out.flying[History] > streamWindow,
+		buffered: buffered,
 	})
 	u.held, u.idled, u.unlogged = false, false, 0
 	return u.first + uint64(u.records.len()) - 1
@@ -202,7 +231,7 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 		return
 	}
 	r.unsettled -= f.pieces.Len()
-	r.arrived -= lost * f.message.datagramBytes()
+	r.arrived = max(r.arrived-lost*f.message.datagramBytes(), 0)
 	if !excused {
 		r.Lost += lost
 		r.Packets -= lost
@@ -210,15 +239,28 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 	}
 }
 
-// measure takes in the delay of a flight that has been settled.
-func (u *uplink) measure(f flight, report *Report) {
+// measure takes in how many bytes a report has shown to be delivered, and the delay of the newest flight.
+func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report) {
+	standing := u.standing.add(now, report.Queue)
+	if u.active.voters() == 0 {
+		u.throughput.Add(&u.Bottleneck, now, bytes, f.delayEvidence(report))
+	}
 	r := u.find(f)
 	if r == nil || r.unsettled > 0 {
 		return
 	}
-	r.delay, r.measured = report.Queue, true
+	r.delay, r.added, r.measured = report.Queue, report.Queue-standing, true
 	r.Queue = max(report.Queue-report.Downlink*3/2, 0) // the receiver learns late of a queue that grows
 	r.Votes = !f.tunnelled                             // its delays are mostly those of its own congestion control
+}
+
+// delayEvidence does not hold against the uplink a delay that a tunnel's own slow start explains.
+func (f flight) delayEvidence(report *Report) congestion.Evidence {
+	e := congestion.EvidenceOf(report.Queue-report.Downlink, false)
+	if f.buffered && e == congestion.Delayed {
+		return congestion.Unknown
+	}
+	return e
 }
 
 // advance passes the runs whose reports have come, or are not worth waiting for, to the Bottleneck.
@@ -304,10 +346,11 @@ func (u *uplink) prove(r *record) {
 func (u *uplink) disprove(r *record) {
 	c := &u.ceiling
 	if r.at-c.since > ceilingPeriod {
-		if c.bytes >= minDisproof && c.rate < disproofShare*u.Rate() {
-			u.Lower(max(c.rate, c.proved[0], c.proved[1]))
-		}
+		u.applyCeiling()
 		*c = ceiling{since: r.at, proved: [2]float64{0, c.proved[0]}}
+	}
+	if r.delay > jitterError {
+		c.witnesses.Add(r.Peer)
 	}
 	if u.burstBytes > 2*c.bytes {
 		c.rate, c.bytes = 0, u.burstBytes
@@ -315,6 +358,20 @@ func (u *uplink) disprove(r *record) {
 	if u.burstBytes < c.bytes {
 		return
 	}
-	took := max(r.at-u.burstStart+r.delay-jitterError, time.Microsecond)
+	took := max(r.at-u.burstStart+r.added-jitterError, time.Microsecond)
 	c.rate = max(c.rate, float64(u.burstBytes)/took.Seconds())
+}
+
+func (u *uplink) applyCeiling() {
+	c := &u.ceiling
+	if c.bytes < minDisproof || c.rate >= disproofShare*u.Rate() {
+		return
+	}
+	rate := max(c.rate, c.proved[0], c.proved[1])
+	switch {
+	case c.witnesses.Len() >= congestion.Quorum:
+		u.Lower(rate)
+	case u.active.voters() < congestion.Quorum:
+		u.Lower(max(rate, u.Rate()/maxDisproof))
+	}
 }
