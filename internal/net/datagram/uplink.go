@@ -349,17 +349,18 @@ func (u *uplink) disprove(r *record) {
 		u.applyCeiling()
 		*c = ceiling{since: r.at, proved: [2]float64{0, c.proved[0]}}
 	}
-	if r.delay > jitterError {
+	if r.Queue > jitterError { // which the peer does not put down to its own downlink
 		c.witnesses.Add(r.Peer)
 	}
-	if u.burstBytes > 2*c.bytes {
-		c.rate, c.bytes = 0, u.burstBytes
+	bytes := u.burstBytes - r.arrived // the run's own time is part of the standing delay
+	if bytes > 2*c.bytes {
+		c.rate, c.bytes = 0, bytes
 	}
-	if u.burstBytes < c.bytes {
+	if bytes < c.bytes {
 		return
 	}
 	took := max(r.at-u.burstStart+r.added-jitterError, time.Microsecond)
-	c.rate = max(c.rate, float64(u.burstBytes)/took.Seconds())
+	c.rate = max(c.rate, float64(bytes)/took.Seconds())
 }
 
 func (u *uplink) applyCeiling() {
