@@ -50,6 +50,8 @@ Not built: holding back the hottest keys until signing. It could save at most th
 
 ## On the relay as it landed
 
+One simulated run of `stream-4000` at its full size (092ed9e, seed 12) gave p50 95 ms and **p99 169 ms at 1.33 copies**, with no missing pair. The sequencer's node sent 11.6 copies.
+
 Simulated, 300 nodes, seed 11, one run each, at 0a9e2be or a few commits later.
 
 | | Blocks | Streamed: p50, p99, copies | Whole |
@@ -116,3 +118,4 @@ its last was signed. A node heard the certificate first and refused a query, as 
 
 Of the swarm's first 300 streamed seeds one failed, also by its own fault. Seed 100 reorganised 320 blocks from genesis, 12 MB, and left a 1 Mbit/s link 118 s for that and the chain.
 The node used 84% of its link and did not finish. The streamed blocks are 13 times the size of the other scenarios', so scenarios that allow such a reorg now have 4 Mbit/s.
+The next 150 seeds passed.
