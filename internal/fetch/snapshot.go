@@ -11,7 +11,7 @@ import (
 )
 
 // planState shares out the missing parts of a snapshot. Paths are hashes, so
-// the state is spread evenly, and one chunk tells how finely to cut the rest.
+// most state is spread evenly, and one chunk tells how finely to cut the rest.
 func (r *round) planState() {
 	minHeight, missing := r.ledger.MissingState()
 	for _, prefix := range missing {
@@ -112,9 +112,19 @@ func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
 			s.strike(f.env.Now())
 		default:
 			f.credit(s, len(m.Chunk))
-			if len(chunk.Entries) >= minRequestBytes/4 {
-				f.stateBytes = math.Ldexp(float64(len(chunk.Entries)), int(chunk.Prefix.Len))
-			}
+			f.stateBytes = judgeState(f.stateBytes, chunk)
 		}
 	})
+}
+
+// judgeState revises the size of the whole state by one of its chunks. A small
+// chunk is a poor sample, but it does bound the size. Without that, keys that were
+// ground into one corner would have all the rest asked for in crumbs.
+func judgeState(before float64, chunk *proof.Chunk) float64 {
+	const fairSampleBytes = minRequestBytes / 4
+	depth := int(chunk.Prefix.Len)
+	if len(chunk.Entries) < fairSampleBytes {
+		return min(before, math.Ldexp(fairSampleBytes, depth))
+	}
+	return math.Ldexp(float64(len(chunk.Entries)), depth)
 }

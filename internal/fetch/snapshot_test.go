@@ -99,3 +99,16 @@ func TestAStateWhoseFirstChunkIsTrulyASliverStillArrives(t *testing.T) {
 	}))
 	state.finish(w, 40*time.Second)
 }
+
+func TestKeysGroundIntoOneCornerDoNotMakeTheWholeStateSeemDense(t *testing.T) {
+	const groundBits, cornerBytes = 32, 512 << 10
+	w := newWorld(t, 2)
+	n, state := w.importer()
+	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+		if p.Bits == 0 {
+			return &proof.Chunk{Prefix: proof.Prefix{Len: groundBits}, Entries: make([]byte, cornerBytes)}
+		}
+		return evenly(p)
+	}))
+	state.finish(w, 20*time.Second)
+}
