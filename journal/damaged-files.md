@@ -64,5 +64,9 @@ The swarm has the same faults, as `harm-files`.
 - A snapshot whose lowest header was lost, and that nobody had, could not be given up.
 - With the record of its base lost, a node reported block 0 as its base: 18 seeds of the first 2,500.
 - An applied block was found lost, and then the state too. The loss had not lowered the saved heights, so the rebuild never asked for the block: 1 swarm seed in 5,500. The first version had the same flaw.
+- A rebuild found the blocks of a swapped file one at a time, with a round trip and an fsync for each, and was not done in two minutes: 1 swarm seed in 10,000. It now looks ahead.
+- Three failures were the test's own: twice it did not count a checkpoint as final, and once it missed pruning that happened while the node healed.
 
 On the code before this work, 70 of 100 seeds of the stages' test fail, 56 of them because of `FORMAT`.
+With all these fixes, seeds 500,001 to 510,000 of that test are clean (`go test ./internal/stages -run Harmed -first-seed 500001 -seeds 10000`), and so are the
+5,000 seeds of the swarm, from the same range, for which there was time.
