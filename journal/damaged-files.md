@@ -69,4 +69,4 @@ The swarm has the same faults, as `harm-files`.
 
 On the code before this work, 70 of 100 seeds of the stages' test fail, 56 of them because of `FORMAT`.
 With all these fixes, seeds 500,001 to 510,000 of that test are clean (`go test ./internal/stages -run Harmed -first-seed 500001 -seeds 10000`), and so are the
-5,000 seeds of the swarm, from the same range, for which there was time.
+3,750 seeds of the swarm, from the same range, for which there was time.
