@@ -49,14 +49,11 @@ func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 	for i := range count + 1 {
 		n.links.of[address(i)] = new(link)
 	}
+	n.shared = model.NewChain(network.Genesis)
 	if err := n.load(dir); err != nil {
 		return nil, err
 	}
 	go n.links.feedWatched(bursts)
-	n.shared = model.NewChain(network.Genesis)
-	for _, h := range n.headers[1:] {
-		n.shared.Add(&chain.Block{Header: h})
-	}
 	start := model.Start{Head: n.headers[len(n.headers)-1], Certificate: finalBelow(n.headers), History: finalityLag}
 	for i := range count {
 		started, err := node.Start(node.Config{
@@ -94,8 +91,16 @@ func (n *neighbours) load(dir string) error {
 	}
 	entries, err := store.Entries(1, math.MaxUint64)
 	n.headers = []*chain.Header{network.Genesis.Block().Header}
-	for _, e := range entries {
-		n.headers = append(n.headers, e.Header)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		b := &chain.Block{Header: entries[i].Header}
+		if i >= len(entries)-1-finalityLag { // the neighbours check the blocks that they keep
+			var diffErr error
+			b.Body, err = store.Body(b.Header.Ref())
+			b.Diff, diffErr = store.Diff(b.Header.Ref())
+			err = errors.Join(err, diffErr)
+		}
+		n.headers = append(n.headers, b.Header)
+		n.shared.Add(b)
 	}
 	return errors.Join(err, store.Close())
 }

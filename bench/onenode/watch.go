@@ -46,7 +46,7 @@ func (c *runCommand) Run() error { return c.withNode(c.idleThenLoaded) }
 // withNode starts the neighbours and the node, warms them up, and measures.
 func (c *runCommand) withNode(measure func() error) error {
 	// Collections would hold up the neighbours.
-	debug.SetGCPercent(1000)
+	debug.SetGCPercent(200)
 	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(c.Dir)), "run")
 	if err != nil {
 		return err
