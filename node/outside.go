@@ -25,16 +25,17 @@ func (n *Node) serve() error {
 		return err
 	}
 	server := rpc.New(rpc.Config{
-		Chain:     n.core.Stages.View(),
-		Backend:   n,
-		Feed:      n.feed,
-		Cores:     n.cfg.Cores,
-		Report:    n.monitor.Report,
-		WithPeers: func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
-		More:      n.cfg.Seams.Methods,
-		Origins:   n.cfg.RPCOrigins,
-		Metrics:   n.metrics,
-		Log:       n.cfg.Log,
+		Chain:       n.core.Stages.View(),
+		Backend:     n,
+		Feed:        n.feed,
+		Cores:       n.cfg.Cores,
+		MemoryBytes: n.cfg.MemoryBytes,
+		Report:      n.monitor.Report,
+		WithPeers:   func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
+		More:        n.cfg.Seams.Methods,
+		Origins:     n.cfg.RPCOrigins,
+		Metrics:     n.metrics,
+		Log:         n.cfg.Log,
 	})
 	n.network.Call(func() {
 		n.server = server

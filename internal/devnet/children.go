@@ -16,8 +16,10 @@ import (
 
 const (
 	bootstrapNodes = 3
-	// nodeMemory lets many nodes share a machine.
-	nodeMemory = "256MiB"
+	// A devnet's nodes share so much memory, within these bounds for each.
+	sharedMiB    = 3 << 10
+	leastNodeMiB = 256
+	mostNodeMiB  = 1 << 10
 	// stopTimeout is how long nodes get to flush before they are killed, which
 	// loses nothing but time at the next start.
 	stopTimeout = 8 * time.Second
@@ -69,7 +71,8 @@ func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
 	c := &child{name: fmt.Sprintf("node%d", i), exited: make(chan struct{}), client: client.New(d.ports.rpc(i))}
 	c.RPC, c.Datadir = "http://"+d.ports.rpc(i), d.dir.path("nodes", c.name)
 	c.Command = []string{d.Program, "node", "--genesis", d.dir.path("genesis.json"), "--datadir", c.Datadir,
-		"--listen", d.ports.listen(i), "--rpc", d.ports.rpc(i), "--allow-net", loopback, "--memory", nodeMemory}
+		"--listen", d.ports.listen(i), "--rpc", d.ports.rpc(i), "--allow-net", loopback,
+		"--memory", fmt.Sprint(min(max(sharedMiB/d.Nodes, leastNodeMiB), mostNodeMiB), "MiB")}
 	for _, address := range bootstrap {
 		c.Command = append(c.Command, "--bootstrap", address)
 	}

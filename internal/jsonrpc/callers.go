@@ -27,6 +27,7 @@ type caller struct {
 type callerTable struct {
 	scheduler      *scheduler
 	maxConnections int
+	maxBytes       int
 
 	mu          sync.Mutex
 	callers     map[netip.Prefix]*caller
@@ -43,8 +44,8 @@ type entry struct {
 	counted int // bytes
 }
 
-func newCallerTable(s *scheduler, maxConnections int) *callerTable {
-	return &callerTable{scheduler: s, maxConnections: maxConnections, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
+func newCallerTable(s *scheduler, maxConnections, maxBytes int) *callerTable {
+	return &callerTable{scheduler: s, maxConnections: maxConnections, maxBytes: maxBytes, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
 }
 
 func prefixOf(from net.Addr) netip.Prefix {
@@ -138,7 +139,7 @@ func (t *callerTable) recount(c *conn, grown bool) bool {
 		return !grown
 	}
 	t.count(c, max(0, int(c.bytes.Load())-freeBytes))
-	for grown && c.caller.bytes > budgetBytes-t.bytes {
+	for grown && c.caller.bytes > t.maxBytes-t.bytes {
 		victim := t.victimFor(c)
 		if victim == nil {
 			return false

@@ -53,9 +53,14 @@ const (
 
 // Memory and connections.
 const (
-	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are
-	// kept if they would take over three quarters of the limit on open files.
+	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are kept
+	// with less memory, or if they would take over three quarters of the open files.
 	MaxConnections = 12_288
+	// FullMemoryBytes is a node's memory from which callers get MaxConnections and all of
+	// budgetBytes. With less they get less in proportion, or the collector would thrash,
+	// but always enough for any block: their share at leastMemoryBytes.
+	FullMemoryBytes  = 1 << 30
+	leastMemoryBytes = FullMemoryBytes / 4
 	// evictionSample is how many connections are compared to find one to close. An
 	// honest one is picked only if none of the others is a worse offender.
 	evictionSample = 32

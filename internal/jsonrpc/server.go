@@ -30,6 +30,8 @@ type Config struct {
 	Origins []string
 	// Workers is how many goroutines may work for callers at once. Zero is no limit.
 	Workers int
+	// MemoryBytes is the node's, of which callers get a share. Zero is FullMemoryBytes.
+	MemoryBytes int
 	// RequestBytes bounds a request. Zero is MaxRequestBytes.
 	RequestBytes int
 	Log          *slog.Logger
@@ -70,7 +72,9 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	}
 	workers := cmp.Or(cfg.Workers, MaxConnections)
 	s.scheduler = newScheduler(workers)
-	s.callers = newCallerTable(s.scheduler, connectionLimit())
+	memory := min(max(cmp.Or(cfg.MemoryBytes, FullMemoryBytes), leastMemoryBytes), FullMemoryBytes)
+	share := func(of int) int { return of * memory / FullMemoryBytes }
+	s.callers = newCallerTable(s.scheduler, min(share(MaxConnections), connectionLimit()), share(budgetBytes))
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(rate.NewLimiter(rate.Limit(workers*acceptsPerWorker), acceptBurst)) })
 	return s

@@ -159,7 +159,7 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 	}
 	server := &Server{methods: testMethods(nil)}
 	server.scheduler = newScheduler(1)
-	server.callers = newCallerTable(server.scheduler, 1)
+	server.callers = newCallerTable(server.scheduler, 1, budgetBytes)
 	near, _ := socketPair(f)
 	c, err := server.newConn(near)
 	if err != nil {

@@ -49,8 +49,10 @@ type Config struct {
 	Backend Backend
 	Feed    *feed.Feed
 	// Cores is how many the node has, of which the public port never takes all.
-	Cores  int
-	Report func(private, history bool) api.Report
+	Cores int
+	// MemoryBytes is the node's budget, with which the public port's shrinks.
+	MemoryBytes int
+	Report      func(private, history bool) api.Report
 	// WithPeers runs f on the policies' turn, unless the node has stopped.
 	WithPeers func(f func(Peers) error) error
 	More      jsonrpc.Methods // served beside the node's own
@@ -85,11 +87,12 @@ func New(cfg Config) *Server {
 // has one such listener.
 func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 	server := jsonrpc.Serve(listener, jsonrpc.Config{
-		Methods: s.public,
-		Workers: usualWorkers(s.cfg.Cores),
-		Routes:  union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
-		Origins: s.cfg.Origins,
-		Log:     s.cfg.Log,
+		Methods:     s.public,
+		Workers:     usualWorkers(s.cfg.Cores),
+		MemoryBytes: s.cfg.MemoryBytes,
+		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
+		Origins:     s.cfg.Origins,
+		Log:         s.cfg.Log,
 	})
 	s.priority.attach(server, s.cfg.Cores)
 	measureUsage(server, s.cfg.Metrics)
