@@ -93,9 +93,9 @@ func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsont
 	}
 	t := taskOf(ctx)
 	requestBytes := t.held
-	for _, call := range calls {
+	for i, call := range calls {
 		before := out.Len()
-		s.answerOne(ctx, out, call)
+		s.answerOne(ctx, out, call, i == 0)
 		if batch && out.Len() > before {
 			out.WriteByte(',')
 		}
@@ -146,7 +146,7 @@ func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
 	return calls, err
 }
 
-func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value) {
+func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsontext.Value, first bool) {
 	var call request
 	if err := json.Unmarshal(message, &call); err != nil {
 		if message.IsValid() {
@@ -172,7 +172,7 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 		err = api.ErrNoMethod.With("%.80q", call.Method)
 	} else if out.Len() > maxReplyBytes {
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
-	} else {
+	} else if !first { // or a quick query that was merely paused would count as heavy
 		err = Yield(ctx)
 	}
 	if err == nil {
