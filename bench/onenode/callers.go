@@ -45,13 +45,17 @@ func (c *callersCommand) Run() error {
 
 // under prints one load's figures. Times are median/p99/worst, in milliseconds.
 func (c *callersCommand) under(names string) error {
+	p := probe{node: client.New(c.rpc)}
+	if _, err := p.node.Status(context.Background()); err != nil { // so that it is connected before the load
+		return err
+	}
 	// The first block lets the load begin, and the last lets it end.
 	loads, err := c.startLoads(names, time.Duration(c.Blocks+1)*interval)
 	if err := errors.Join(err, c.publish(1)); err != nil {
 		return err
 	}
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", c.pid), []byte("5"), 0) // resets the peak, where Linux allows
-	p := probe{node: client.New(c.rpc), seen: c.others.Workload.Height}
+	p.seen = c.others.Workload.Height
 	ctx, stop := context.WithCancel(context.Background())
 	var probing sync.WaitGroup
 	probing.Go(func() { p.run(ctx) })

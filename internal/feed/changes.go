@@ -15,6 +15,9 @@ const (
 	// MaxAfter is several times the usual distance from the head to finality.
 	MaxAfter = 4096
 
+	// heavyWrites take about ten times as long to send as an event with none.
+	heavyWrites = 500
+
 	// What an event and its JSON take, for each byte of the diff and for each write.
 	eventBytesPerByte  = 3
 	eventBytesPerWrite = 32
@@ -29,6 +32,8 @@ type Changes struct {
 	filter filter
 	at     *chain.Header
 	undo   undoPlan
+	// heavy says that the last block matched many writes, so the next probably will.
+	heavy bool
 }
 
 // Changes subscribes from the first of some blocks that is on the head's chain and
@@ -141,6 +146,12 @@ func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.Chang
 	if err != nil || h.Parent != c.at.Hash() {
 		return api.ChangeEvent{}, errNoEvent // the head has moved since the status
 	}
+	if c.heavy {
+		err = jsonrpc.Heavy(ctx)
+		if err != nil {
+			return api.ChangeEvent{}, err
+		}
+	}
 	// Memory is taken before the diff is read, so that none is held while waiting for it.
 	err = jsonrpc.Hold(ctx, eventBytesPerByte*int(h.DiffLen))
 	if err != nil {
@@ -154,7 +165,7 @@ func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.Chang
 	if err != nil {
 		return api.ChangeEvent{}, err
 	}
-	c.at = h
+	c.at, c.heavy = h, len(writes) > heavyWrites
 	return eventOf(api.Apply, h, lower(status.Finalized, h), writes), nil
 }
 

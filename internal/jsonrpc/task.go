@@ -183,12 +183,15 @@ func Keep(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// Wait gives up the worker until a channel is closed or ctx ends. The message is heavy
-// from then on, since thousands may be woken together.
+// Wait gives up the worker until a channel is closed or ctx ends. A message is heavy
+// from then on, since thousands may be woken together. A subscription starts afresh.
 func Wait(ctx context.Context, done <-chan struct{}) error {
 	if t := taskOf(ctx); t != nil {
 		t.leave()
 		t.account = t.heavy
+		if t.patient {
+			t.account = t.light
+		}
 		defer t.enter()
 	}
 	select {

@@ -160,8 +160,8 @@ func (sock *socket) startSubscriptions() {
 		if sock.subscriptions[sub.id] == nil {
 			continue
 		}
-		account := sock.conn.caller.notifications.newLeaf()
-		t := &task{conn: sock.conn, light: account, heavy: account, account: account, patient: true}
+		light := sock.conn.caller.notifications.newLeaf()
+		t := &task{conn: sock.conn, light: light, heavy: sock.conn.caller.heavy.newLeaf(), account: light, patient: true}
 		var ctx context.Context
 		ctx, sub.stop = context.WithCancel(sock.conn.ctx)
 		sub.running.Go(func() {

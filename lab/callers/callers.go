@@ -34,7 +34,7 @@ type Target struct {
 	// Hosts is how many loopback addresses the connections come from. Zero leaves
 	// the choice to the system, which makes them look like every other local caller.
 	Hosts int
-	// BytesPerSecond caps what the load sends, so that it does not simply fill a link.
+	// BytesPerSecond caps what the load sends, and what it reads, so that it does not simply fill a link.
 	// Zero is 500 Mbit/s.
 	BytesPerSecond int
 }
@@ -62,7 +62,8 @@ func (l Load) Run(ctx context.Context, target Target, duration time.Duration) (T
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	counts := counters{pace: rate.NewLimiter(rate.Limit(cmp.Or(target.BytesPerSecond, defaultBytesPerSecond)), largestWrite)}
+	limit := rate.Limit(cmp.Or(target.BytesPerSecond, defaultBytesPerSecond))
+	counts := counters{sending: rate.NewLimiter(limit, largestWrite), reading: rate.NewLimiter(limit, largestWrite)}
 	var running sync.WaitGroup
 	for i := range l.Connections {
 		var dialer net.Dialer
@@ -97,7 +98,7 @@ func (l Load) connect(ctx context.Context, dialer *net.Dialer, to netip.AddrPort
 // counters are shared by a load's connections.
 type counters struct {
 	connections, sent, received atomic.Int64
-	pace                        *rate.Limiter
+	sending, reading            *rate.Limiter
 }
 
 type countedConn struct {
@@ -109,11 +110,14 @@ type countedConn struct {
 func (c countedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.counts.received.Add(int64(n))
+	if err == nil && c.counts.reading.WaitN(c.ctx, n) != nil {
+		<-c.ctx.Done() // its turn would come after the end
+	}
 	return n, err
 }
 
 func (c countedConn) Write(b []byte) (int, error) {
-	err := c.counts.pace.WaitN(c.ctx, len(b))
+	err := c.counts.sending.WaitN(c.ctx, len(b))
 	if err != nil {
 		<-c.ctx.Done() // its turn would come after the end
 		return 0, err
