@@ -68,7 +68,7 @@ func (c *callersCommand) under(names string) error {
 	for _, load := range loads {
 		err = errors.Join(err, load.Wait())
 	}
-	complete, stepErr := stepTimes(context.Background(), c.node, "complete")
+	complete, stepErr := stepTimes(context.Background(), c.admin, "complete")
 	var lag, afterLastByte []time.Duration
 	for i, at := range p.answeredAt {
 		height := first + uint64(i)

@@ -128,6 +128,9 @@ func stepTimes(ctx context.Context, node *client.Client, step string) (map[uint6
 	times := map[uint64]time.Time{}
 	for _, b := range r.History.Blocks {
 		h, err := node.Header(ctx, api.AtHeight(b.Height))
+		if errors.Is(err, api.ErrUnknown) {
+			continue // it is still on its way
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -36,6 +36,7 @@ type runCommand struct {
 
 	others *neighbours
 	node   *client.Client
+	admin  *client.Client
 	rpc    string
 	pid    int
 	next   time.Time // of the next block
@@ -114,6 +115,7 @@ func (c *runCommand) startNode(dir string) (stop func(), _ error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
+	c.admin = client.NewAdmin(filepath.Join(dir, "admin.sock"))
 	c.rpc, c.node, c.pid = rpc, client.New(rpc), cmd.Process.Pid
 	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, nil
 }

@@ -121,8 +121,12 @@ func (f *fleet) readForwards(ctx context.Context, answers, refusals *atomic.Int6
 	balancer := client.New(f.balancer)
 	defer balancer.Close()
 	for seen := uint64(0); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		query := api.Query{Keys: []chain.Bytes{{1}}, MinHeight: seen}
 		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
-		answer, err := balancer.State(asking, api.Query{Keys: []chain.Bytes{{1}}, MinHeight: seen})
+		answer, err := balancer.State(asking, query)
+		if errors.Is(err, api.ErrNotLive) { // nginx does not know which node is starting
+			answer, err = balancer.State(asking, query)
+		}
 		cancel()
 		if err != nil {
 			refusals.Add(1)
@@ -139,7 +143,7 @@ func (f *fleet) readForwards(ctx context.Context, answers, refusals *atomic.Int6
 
 // strike has one node away while the chain reorganises.
 func (f *fleet) strike(random *rand.Rand, round int) {
-	node := random.IntN(len(f.nodes))
+	node := round % len(f.nodes) // so the mirror's own is among the first three
 	reorgAndGrow := func() {
 		f.reorg(1 + random.IntN(finalityLag))
 		f.awaitBlocks(1 + random.Uint64N(3))

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"container/heap"
+	"context"
 	"sync"
 	"time"
 )
@@ -21,13 +22,14 @@ type scheduler struct {
 	workers      int
 	running      int
 	runningHeavy int
+	sleeping     map[<-chan struct{}]*sleepers
 
 	root                        account
 	light, heavy, notifications account
 }
 
 func newScheduler(workers int) *scheduler {
-	s := &scheduler{workers: workers}
+	s := &scheduler{workers: workers, sleeping: map[<-chan struct{}]*sleepers{}}
 	s.light.parent, s.heavy.parent, s.notifications.parent = &s.root, &s.root, &s.root
 	return s
 }
@@ -84,13 +86,81 @@ func (s *scheduler) acquire(leaf *account) (waited bool) {
 		s.mu.Unlock()
 		return false
 	}
+	enqueue(leaf)
+	s.mu.Unlock()
+	<-leaf.wake
+	return true
+}
+
+func enqueue(leaf *account) {
 	for a := leaf; a.parent != nil && !a.queued; a = a.parent {
 		a.used = max(a.used, a.parent.clock)
 		heap.Push(&a.parent.queue, a)
 	}
+}
+
+// sleepers are the tasks that wait for one channel.
+type sleepers struct {
+	leaves    map[*account]struct{}
+	abandoned chan struct{} // closed if the last one stops waiting
+}
+
+// acquireAfter takes a worker once a channel is closed or ctx has ended. The task is
+// put in the queue without being woken. If each of 10,000 subscribers woke to do that
+// itself, they would be runnable all at once, and ahead of everything else.
+func (s *scheduler) acquireAfter(ctx context.Context, done <-chan struct{}, leaf *account) error {
+	s.mu.Lock()
+	group := s.sleeping[done]
+	if group == nil {
+		group = &sleepers{map[*account]struct{}{}, make(chan struct{})}
+		s.sleeping[done] = group
+		go s.enqueueAfter(done, group)
+	}
+	group.leaves[leaf] = struct{}{}
 	s.mu.Unlock()
-	<-leaf.wake
-	return true
+	select {
+	case <-leaf.wake:
+		return nil
+	case <-ctx.Done():
+		s.stopSleeping(done, group, leaf)
+		<-leaf.wake
+		return ctx.Err()
+	}
+}
+
+func (s *scheduler) enqueueAfter(done <-chan struct{}, group *sleepers) {
+	select {
+	case <-done:
+	case <-group.abandoned:
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(group.leaves) == 0 {
+		return // it was abandoned just now
+	}
+	delete(s.sleeping, done)
+	for leaf := range group.leaves {
+		enqueue(leaf)
+	}
+	group.leaves = nil
+	s.dispatch()
+}
+
+// stopSleeping puts a task in the queue, unless its whole group is there already.
+func (s *scheduler) stopSleeping(done <-chan struct{}, group *sleepers, leaf *account) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if group.leaves == nil {
+		return
+	}
+	delete(group.leaves, leaf)
+	if len(group.leaves) == 0 {
+		delete(s.sleeping, done)
+		close(group.abandoned)
+	}
+	enqueue(leaf)
+	s.dispatch()
 }
 
 // release gives a worker back, and charges the time for which it was held.

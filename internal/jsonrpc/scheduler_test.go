@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -121,5 +122,34 @@ func TestAQueryThatWasPausedDoesNotHoldBackItsCallersNext(t *testing.T) {
 			t.Errorf("it waited %v", waited)
 		}
 		sum(flood)
+	})
+}
+
+func TestEverySleeperGetsOneTurnWhetherItsChannelOrItsContextEndsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(2)
+		done, never := make(chan struct{}), make(chan struct{})
+		time.AfterFunc(5*time.Second, func() { close(done) })
+		var sleeping sync.WaitGroup
+		for i := range 100 {
+			sleeping.Go(func() {
+				patience, channel := time.Duration(i/10)*time.Second, []chan struct{}{done, never}[i%2]
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				start, leaf := time.Now(), s.notifications.newLeaf()
+				_ = s.acquireAfter(ctx, channel, leaf)
+				if channel == done {
+					patience = min(patience, 5*time.Second)
+				}
+				if slept := time.Since(start); slept != patience {
+					t.Errorf("it slept %v, not %v", slept, patience)
+				}
+				s.release(leaf, 0)
+			})
+		}
+		sleeping.Wait()
+		if s.running != 0 || len(s.sleeping) != 0 {
+			t.Errorf("%d workers are taken, and %d channels watched", s.running, len(s.sleeping))
+		}
 	})
 }

@@ -186,20 +186,23 @@ func Keep(ctx context.Context, bytes int) error {
 // Wait gives up the worker until a channel is closed or ctx ends. A message is heavy
 // from then on, since thousands may be woken together. A subscription starts afresh.
 func Wait(ctx context.Context, done <-chan struct{}) error {
-	if t := taskOf(ctx); t != nil {
-		t.leave()
-		t.account = t.heavy
-		if t.patient {
-			t.account = t.light
+	t := taskOf(ctx)
+	if t == nil {
+		select {
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		defer t.enter()
 	}
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	t.leave()
+	t.account = t.heavy
+	if t.patient {
+		t.account = t.light
 	}
+	err := t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
+	t.since = time.Now()
+	return err
 }
 
 // Unmetered runs a method without a worker, for one that blocks and that the
