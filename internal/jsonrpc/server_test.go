@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -306,4 +307,23 @@ func socketPair(t testing.TB) (near, far socketConn) {
 		accepted.Close()
 	})
 	return accepted.(socketConn), dialled.(socketConn)
+}
+
+func TestAllOfAConnectionsSubscriptionsStopTogetherWhenItEnds(t *testing.T) {
+	f := serve(t)
+	var stopped atomic.Int64
+	f.server.methods["sub"] = Typed(func(ctx context.Context, _ None) (uint64, error) {
+		return Subscribe(ctx, "news", 0, func(ctx context.Context) (any, error) {
+			err := Wait(ctx, make(chan struct{}))
+			stopped.Add(1)
+			_ = Wait(context.WithoutCancel(ctx), t.Context().Done()) // as if it were far back in the queue
+			return nil, err
+		})
+	})
+	ws := f.dial()
+	for range MaxSubscriptions {
+		f.hear(ws, call("sub", "null"), `"result"`)
+	}
+	ws.CloseNow()
+	f.await("every subscription to be stopped", func() bool { return stopped.Load() == MaxSubscriptions })
 }

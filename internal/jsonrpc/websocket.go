@@ -58,6 +58,11 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	defer cutOff(nil)
 	ctx := context.WithValue(c.ctx, socketKey{}, sock)
 	defer func() {
+		for _, sub := range sock.subscriptions { // all at once, or some would work on while one ends
+			if sub.stop != nil {
+				sub.stop()
+			}
+		}
 		for id := range sock.subscriptions {
 			sock.unsubscribe(id)
 		}
