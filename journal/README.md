@@ -45,6 +45,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [spilled-replay.md](spilled-replay.md) | Replaying a state that is fifty times its memory |
 | **The outside** | |
 | [rpc.md](rpc.md) | Our own JSON-RPC envelope, and a way in for blocks that skips JSON |
+| [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
+| [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
 | [operators.md](operators.md) | Telling an operator what is wrong |
 | [time-left.md](time-left.md) | How long a catch-up has left |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |

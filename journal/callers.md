@@ -42,6 +42,7 @@ That is what mended the stalled uploads: any fixed number of slots can be filled
 | 1,000 pipelining connections | an honest query took 64 ms | They were light, so it waited a whole round | Pipelined requests are heavy: 0.8 ms |
 | Any | one honest query in some thousands took 0.5 to 1.5 s | The kernel or the collector had paused its turn. That time was charged, and it waited until hundreds of others had used as much | Light turns count alike |
 | Heavy ones | still up to 1 s | A paused query was also moved to the heavy queue before it had done anything | Never before its first call |
+| 8,000 unread subscriptions, then a hang-up | nearly two cores for many seconds afterwards | A connection's subscriptions were stopped one by one | All at once |
 | 200,000 empty keys | an honest query took 33 ms | Decoding cannot yield | 20,000 values at most |
 
 ## Wrong guesses
@@ -52,3 +53,9 @@ That is what mended the stalled uploads: any fixed number of slots can be filled
 
 The old rule, that queries stand still for the last 15 ms of a block, is gone. Callers now have half of the cores while a block is applied.
 We did not run the two against each other on a quiet machine.
+
+## Queries
+
+The target is 30,000 a second at a p99 of 10 ms, on four cores. It could not be tested: the node and the client had three busy cores between them, and together reached 15,000 a second.
+At 10,000 the p99 was 47 ms, and a query cost the node 86 µs. At that cost 30,000 need 2.6 cores, so the target is doubtful while a block leaves callers two.
+In the alternating runs above the p99 was 52 to 68 ms, against 16 and 56 before: a worker whose thread the kernel has paused holds up those behind it.

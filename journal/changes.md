@@ -30,4 +30,17 @@ It is deleted: balancers have their own hysteresis.
 
 ## Measured
 
-FIGURES
+Real processes, on a shared and overloaded machine.
+
+`.ci/fleet` kills, wipes and pauses three nodes behind nginx amid reorgs. In each of four runs the mirror equalled a replay and the signed root at every comparison,
+through 450 to 600 applies, 150 to 330 undos and 5 to 13 rewinds, and no reader with `minHeight` went back in 13,000 to 23,000 answers.
+
+**The target of 10,000 subscribers told within 100 ms is missed here.** The node and the subscribers' process shared three cores, where the target has four for the node alone.
+
+| 10 keys each, full blocks, 10 or 12 of them | After the head, median and p99 | The node's CPU for each event |
+|---|---|---|
+| At first | 273, 652 ms | 73 µs |
+| Searching by the keys' first bytes, and queueing subscribers without waking them | 214, 483 ms | about 60 µs |
+
+In the first profile a third was the write to the socket, a quarter waking and scheduling, and a sixth matching. Three workers need 30 µs an event to meet the target.
+We considered letting a few goroutines serve all idle subscribers in batches. Fairness needs a batch for each address, so it would help a benchmark and a proxy, and nobody else.

@@ -60,3 +60,14 @@
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
 - The scrub's progress is in `Stats`, but not in the metrics. A file that is deleted under a running node is still read rightly, and is missed only at the next start.
+
+## The RPC
+
+- The rows for queries, subscribers and lag under callers have only been tried on three shared cores, where none was shown to be met ([callers.md](callers.md), [changes.md](changes.md)).
+- With thousands of subscriptions, an honest query now and then takes 200 to 500 ms. The cause is not known.
+- With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
+- A worker waits for the disk, so on a cold state three workers bound the rate of queries. That has not been measured.
+- Batches of whole blocks from one address can hold its memory between them until they time out.
+- Callers behind a proxy share one address. `X-Forwarded-For` is not read.
+- A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served. One that is evicted for memory is told no reason.
+- A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.

@@ -33,6 +33,8 @@ So the Go client posts bytes. The JSON forms stay, for signers in other language
 
 ## Bounding memory without refusing ordinary queries
 
+This has since been [replaced](callers.md).
+
 A limit on each request is no bound, since there are 1,024 connections. A limit on requests in flight lets slow callers starve honest ones.
 So messages up to 64 KiB are free, and larger ones share one budget.
 

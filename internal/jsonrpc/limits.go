@@ -36,12 +36,10 @@ const (
 	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all
 	// that it reads is WebSocket pings.
 	lightReadBytes = 1 << 10
-	// maxWork is the most that one message may use. The largest query at the head
-	// needs under half of it when every key is read from the disk.
-	maxWork = 2 * time.Second
-	// maxWait is the most that one message may wait for workers and memory. Its
-	// caller is then better served by an error, and by another node.
-	maxWait = 2 * time.Second
+	// defaultPatience is over twice what the largest query at the head needs when every
+	// key is read from the disk. A caller that has waited for longer is better served by
+	// an error, and by another node.
+	defaultPatience = 2 * time.Second
 	// hangUpCheckAfter is how old a message is before we look whether its caller has
 	// gone. One that closes only its sending side looks the same, and still gets
 	// any quick answer.

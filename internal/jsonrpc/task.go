@@ -12,7 +12,7 @@ import (
 
 var (
 	errHungUp     = errors.New("the caller has hung up")
-	errOverworked = api.ErrLimit.With("the request has used its %s of the node's time; ask for less at once", maxWork)
+	errOverworked = api.ErrLimit.With("the request has used its share of the node's time; ask for less at once")
 	errOverShare  = api.ErrLimit.With("the node is busy, and this address is using more than its share; try again later, or ask for less")
 	errNoMemory   = api.ErrLimit.With("too many large messages are in flight for this address; try again later, or ask for less")
 )
@@ -103,9 +103,9 @@ func (t *task) check(ctx context.Context) error {
 	case t.worked+t.waited >= hangUpCheckAfter && t.conn.hungUp():
 		t.conn.abort()
 		return errHungUp
-	case t.worked > maxWork:
+	case t.worked > t.conn.server.patience:
 		return errOverworked
-	case t.waited > maxWait:
+	case t.waited > t.conn.server.patience:
 		return errOverShare
 	}
 	return nil
@@ -122,7 +122,7 @@ func (t *task) resize(count *int, bytes int) error {
 
 // grow is resize, but waits a while for others to give memory back.
 func (t *task) grow(ctx context.Context, count *int, bytes int) error {
-	patience := maxWait - t.waited
+	patience := t.conn.server.patience - t.waited
 	if t.patient {
 		patience = transferTimeout
 	}

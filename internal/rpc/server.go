@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -105,10 +106,14 @@ func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, s.submitConfig())
 }
 
+// trustedPatience lets a signer's batch wait for a disk that has fallen behind.
+const trustedPatience = time.Minute
+
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
 		Methods:      union(s.public, s.submit),
 		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
+		Patience:     trustedPatience,
 		RequestBytes: maxSubmissionBytes,
 		Origins:      s.cfg.Origins,
 		Log:          s.cfg.Log,
