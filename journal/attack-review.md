@@ -186,3 +186,15 @@ The limits on reports are never reached in `tip-lossy`, `tip-home` or a deep reo
 | The state against its model, with windows of up to 24 blocks, six past heights checked at each step and a proof for every other key | 1,500 histories on 40 keys and 150 on 1,500, before and after diffs came in parts |
 | Parts, windows and unwinding beside a cleaner, a saver and a reader that never rest, with crashes, under the race detector | 55 histories of 80 steps |
 | `FuzzEvents`, `FuzzPeer`, `FuzzPlausibleReports` (new, and checks that no nonce seals two contents) | 4,600, 19,600 and 2,600 inputs |
+
+## Ground keys against a snapshot
+
+The [independent check](../results/audit.md#damaged-files-and-hostile-chains) put 45 values of 64 KiB under one 16-bit path, which any user of the chain can do, and started a real `--checkpoint` node
+from an honest peer. The state was 3 MB. The stores had been tested with such keys, but the fetcher's tests only ever cut an even state. The times are from real processes on a shared machine.
+
+| The path | Effect before | Cause | Fix | After |
+|---|---|---|---|---|
+| `0x0000` | 0.4% after 20 s, and not done after 60 s | The state's size was judged by the last chunk of 16 KiB or more. One dense chunk made it seem huge, and no later one was large enough to correct that | A small chunk bounds the estimate from above | 1.2 s |
+| `0xffff` | One bit of the path every 10 s or more | An honest peer sends the leftmost part that fits, so every step to the right was a sliver, which waited 10 s and cost the peer a strike | Slivers may add 64 parts, and one more for each 16 KiB imported. Only beyond that do they wait | 1.2 s |
+
+Liars can spend the allowance, and ground keys are then as slow as they were. That needs both hostile peers and a hostile user, and still ends.

@@ -100,6 +100,7 @@ type Fetcher struct {
 	probeDepth uint64    // headers that the next probe asks for
 	stateBytes float64   // the size of the snapshot, judged by its last chunk
 	stateAt    time.Time // when a chunk was last imported, or the first was asked for
+	slivers    sliverAllowance
 
 	scheduler scheduler
 	telling   telling

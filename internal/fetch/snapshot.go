@@ -88,9 +88,12 @@ func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
 	}
 	f.arrived(r, len(m.Chunk))
 	// A sliver leaves up to 64 parts to ask for in place of one, each of which can
-	// be cut again. But keys can be ground to make a true chunk this small, so one
-	// is taken when nothing better has come for a long time.
+	// be cut again. But keys can be ground to make a true chunk this small, so some
+	// are allowed for, and more are taken when nothing better has come for a long time.
 	sliver := chunk.Prefix != *r.prefix && len(chunk.Entries) < minRequestBytes
+	if sliver {
+		sliver = !f.slivers.allow(int(chunk.Prefix.Len - r.prefix.Len))
+	}
 	if now := f.env.Now(); sliver && now.Sub(f.stateAt) < stuckAfter {
 		f.retire(r)
 		s.strike(now)
@@ -113,6 +116,7 @@ func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
 		default:
 			f.credit(s, len(m.Chunk))
 			f.stateBytes = judgeState(f.stateBytes, chunk)
+			f.slivers.importedBytes += len(chunk.Entries)
 		}
 	})
 }
@@ -127,4 +131,20 @@ func judgeState(before float64, chunk *proof.Chunk) float64 {
 		return min(before, math.Ldexp(fairSampleBytes, depth))
 	}
 	return math.Ldexp(float64(len(chunk.Entries)), depth)
+}
+
+// sliverAllowance is how many parts slivers may add to a snapshot's download.
+//
+// Invariant: they add at most one whole path, and one part for each bytesPerPart
+// that was imported. So liars can only add requests in proportion to the state. An
+// honest peer cuts a sliver only beside more than a full chunk, which earns a path.
+type sliverAllowance struct{ addedParts, importedBytes int }
+
+func (a *sliverAllowance) allow(parts int) bool {
+	const bytesPerPart = proof.MaxChunkBytes / proof.MaxPrefixBits
+	if a.addedParts+parts > proof.MaxPrefixBits+a.importedBytes/bytesPerPart {
+		return false
+	}
+	a.addedParts += parts
+	return true
 }

@@ -112,3 +112,33 @@ func TestKeysGroundIntoOneCornerDoNotMakeTheWholeStateSeemDense(t *testing.T) {
 	}))
 	state.finish(w, 20*time.Second)
 }
+
+// An honest peer sends the leftmost part that fits, so every step to the right is a sliver.
+func TestKeysGroundIntoTheLastCornerAreNotTakenForAnAttackOfSlivers(t *testing.T) {
+	const groundBits, cornerBytes = 32, 1 << 20
+	corner := proof.Prefix{Bits: (1<<groundBits - 1) << (64 - groundBits), Len: groundBits}
+	w := newWorld(t, 2)
+	n, state := w.importer()
+	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+		switch {
+		case corner.Covers(p):
+			return &proof.Chunk{Prefix: p, Entries: make([]byte, cornerBytes>>(p.Len-groundBits))}
+		case p.Covers(corner):
+			return &proof.Chunk{Prefix: p.Child(0)}
+		}
+		return &proof.Chunk{Prefix: p}
+	}))
+	state.finish(w, 20*time.Second)
+}
+
+func TestATrueSliverArrivesEvenAfterTheAllowanceIsSpent(t *testing.T) {
+	w := newWorld(t, 2)
+	n, state := w.importer()
+	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+		if p.Len <= 1 { // the whole state, and then its right half
+			p.Len = proof.MaxPrefixBits
+		}
+		return &proof.Chunk{Prefix: p}
+	}))
+	state.finish(w, 40*time.Second)
+}
