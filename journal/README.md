@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
+| [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
 | [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
 | [history-compression.md](history-compression.md) | Compressed answers, and how far a peer may make them expand |

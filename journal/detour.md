@@ -1,5 +1,7 @@
 # Bulk data on long paths that lose packets
 
+*Replaced by [one datagram transport](datagram.md). The code described here is at `8d8d867`.*
+
 quic-go's Reno takes every loss for congestion. At the reference 0.1% one connection carries 0.45 to 0.6 MB/s from 90 ms away, and the chain grows by 0.52.
 So a node whose one honest peer was in another region never reached the tip, and four archives gave a gigabit link 28 Mbit/s.
 Our first cure, [TCP with BBR](transport.md), worked only where the sender's kernel had BBR, and neither the simulator nor the emulated links could judge it.

@@ -71,3 +71,19 @@
 - Callers behind a proxy share one address. `X-Forwarded-For` is not read.
 - A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served. One that is evicted for memory is told no reason.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
+
+## The datagram transport
+
+- History is too meek beside a flow that keeps a queue: one sender gets 0.6 to 1.4 of 20 Mbit/s, which is below the chain's rate, and four get 2.4 to 5.8. The detour had Reno's share.
+  A node that is behind, has one supplier and shares its link with a download may so not catch up. A receiver could divide one budget of queue among its senders.
+- History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
+- With 20 ms of jitter history gets a third of a 10 Mbit/s path (simulated), and on a machine whose processes stall it got a third of a gigabit. Both look like a queue.
+- Where nearly all of a node's parents have thin uplinks, it takes their queues for its downlink's: a tenth of the estimates in world 2 are under 0.07 of the truth. Where all its children
+  have thin downlinks, it may not find its own uplink's limit. The delay alone cannot say whose it is.
+- A node that sends little keeps the guess of 25 Mbit/s, however thin its uplink. One with only TCP can be wrong by a factor of two or more either way.
+- A queue of 10 ms still overflows: about 4% of a block's packets at 8 and at 50 Mbit/s.
+- Two hostile children can raise the uplink's estimate until it overflows. No adversary in the lab lies in timestamps or reports; only unit tests do.
+- Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
+- A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
+- It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
+- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` need real storage, and were not run on it.

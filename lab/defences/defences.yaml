@@ -442,10 +442,11 @@
   never: 'index >= 2*maxFragments-h.unread/fragmentBytes || index >= maxFragments'
   test: TestAPeerCanMakeALinkHoldOnlySoMuch
 - name: A receiver cannot claim a wider path than it has
-  file: internal/net/datagram/send.go
+  file: internal/net/datagram/recovery.go
   never: 'l.route.claimsSkipped(&a)'
   test: TestAReceiverThatClaimsWhatWasNeverSentGetsNoMoreDatagrams
 - name: False reports get a peer five copies at most
+  file: internal/net/datagram/send.go
   old: '!l.route.direct() || m.exhausted()'
   new: '!l.route.direct()'
   test: TestFalseReportsGetAPeerFewCopies
@@ -453,6 +454,7 @@
   never: 'now-(*s.tip.front()).since > maxAge'
   test: TestAPeerThatTakesNothingPinsNoOldChunks
 - name: Reports are read at a bounded rate
+  file: internal/net/datagram/recovery.go
   never: '!s.reads.Take(now, readRate)'
   test: TestAFloodOfReportsIsReadAtABoundedRate
 - name: Polls cannot fill the uplink with reports

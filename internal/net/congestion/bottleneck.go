@@ -31,22 +31,22 @@ const (
 	// The link is full once its queue has grown by minGrowth, at a slope of at least
 	// minSlope and over minEvidence bytes. A Reno flow beside us grows a queue ten
 	// times as slowly, and says nothing about the room that is left.
-	minGrowth = 8 * time.Millisecond
-	// It must also have reached fullQueue. Less than that can be common to all peers
-	// by chance, when their own links are thin and fill with the same block.
-	fullQueue   = 25 * time.Millisecond
+	minGrowth   = 8 * time.Millisecond
 	minSlope    = 0.05
 	minEvidence = 8 * PacketBytes
+	// The queue must also have reached fullQueue. Less than that can be common to all peers
+	// by chance, when their own links are thin and fill with the same block.
+	fullQueue = 25 * time.Millisecond
 
 	// Losses are judged lossSample packets at a time. With a queue, a share of
 	// overflowLoss is five times what chance takes on a bad path. Without one, as
 	// behind a policer, it takes policedLoss, suffered by policedShare of the senders.
-	lossSample = 48
+	lossSample   = 48
+	overflowLoss = 0.1
+	policedShare = 0.85
+	policedLoss  = 0.3
 	// A sample may grow to maxLossSample while too few peers have reported theirs.
 	maxLossSample = 8 * lossSample
-	overflowLoss  = 0.1
-	policedShare  = 0.85
-	policedLoss   = 0.3
 
 	// horizon is about how long a change of limit takes to show, on a long path.
 	// The limit aims to fill or drain the queue to its allowance in that time.
