@@ -73,6 +73,9 @@ const (
 	// is not in use is forgiven by half in latenessHalfLife, and so is tried again.
 	latenessKept     = 0.95
 	latenessHalfLife = 30 * time.Second
+	// By as much as a parent misses its offers beyond wildLateness, it is also distrusted.
+	// Otherwise a lie would cost nothing, since it is only corrected for.
+	wildLateness = time.Second
 	// clockStep is more than any route takes, so a change that large is a clock's.
 	clockStep = 10 * time.Second
 
@@ -137,6 +140,11 @@ const (
 	publishedRate    = 2.0e6
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
+	// A peer starves if it still pulls a segment starvingAfter after it was published. When
+	// over one in starvingShare of the outbound peers do, there are more roots for boostFor.
+	starvingAfter = time.Second
+	starvingShare = 3
+	boostFor      = 30 * time.Second
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is

@@ -12,6 +12,8 @@ import (
 // This file is what the mesh learns from each segment: when its routes deliver, and
 // which parents withhold.
 
+const withheld = "did not push the chunks that it had granted"
+
 // arrivals is when the chunks of a segment came from the parents of their stripes.
 type arrivals struct {
 	came      segment.Set
@@ -60,7 +62,8 @@ func (m *mesh) firstArrival() time.Duration {
 			first = min(first, s.arrival)
 		}
 	}
-	return first
+	// Routes that were grafted before anything was measured still have their parents' word.
+	return max(first, m.whole-judgeAfter-m.traffic.burstTime(slotCount, m.env.Link().Down))
 }
 
 // correction is what experience adds to a parent's offers. It may cancel the guess at
@@ -185,8 +188,8 @@ func follow(mean, sample time.Duration, weight float64) time.Duration {
 	return sample + scale(mean-sample, 1-weight)
 }
 
-// judgeParents narrows the window of each parent that has pushed no more than half of
-// its chunks of a segment.
+// judgeParents widens the window of each parent that has pushed all its chunks of a
+// segment, and narrows that of each that has pushed no more than half.
 func (m *mesh) judgeParents(pt *part) {
 	var owed segment.Set
 	for s := range m.owing(pt) {
@@ -200,6 +203,8 @@ func (m *mesh) judgeParents(pt *part) {
 		}
 		came := (own & pt.arrivals.came).Len()
 		switch {
+		case came == own.Len():
+			p.parent.grow(came)
 		case 2*came > own.Len():
 			p.parent.window = max(p.parent.window, 1)
 		case own&pt.arrivals.cancelled == 0:
@@ -207,8 +212,29 @@ func (m *mesh) judgeParents(pt *part) {
 			p.parent.shrink(came, own.Len())
 			// A segment of which nothing has come from anyone may never have been published.
 			if pt.manifest != nil {
-				m.judge.Failed(p.Peer, "did not push the chunks that it had granted")
+				m.judge.Failed(p.Peer, withheld)
 			}
+		}
+	}
+}
+
+// judgeSilence takes the trust from each parent that owes some of the lacking stripes and
+// has sent nothing useful. In a backlog no segment is complete for seconds, and routes
+// are grafted after their segments were noticed, so judgeParents would blame nobody.
+func (m *mesh) judgeSilence(oldest *part, lacking segment.Set) {
+	now := m.env.Now()
+	for _, s := range m.slots {
+		if s.parent == nil || !lacking.Has(s.stripe) {
+			continue
+		}
+		p := &s.parent.parent
+		limit := judgeAfter + s.parent.RTT
+		if p.usefulAt.After(oldest.repair.startedAt.Add(-judgeAfter)) {
+			limit = patience // it is probably working through a queue
+		}
+		if now.Sub(later(later(s.since, p.usefulAt), oldest.noticedAt)) > limit {
+			p.window, m.urgent = 0, true
+			m.judge.Failed(s.parent.Peer, withheld)
 		}
 	}
 }

@@ -137,6 +137,24 @@ func TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks(t *testing.T) {
 	}
 }
 
+func TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete(t *testing.T) {
+	n := newWorld(t).newNode()
+	traitors, honest := n.suppliers(8, 10*ms), n.suppliers(8, 60*ms)
+	n.settle(slices.Concat(traitors, honest)...)
+	// Chunks trickle in, but no segment has enough of them.
+	b := n.w.sign(slices.Repeat([]int{tiny}, 12)...)
+	honest[0].announce(b)
+	for stripe := range 15 {
+		for i, p := range honest {
+			p.supply(b.segments[i], stripe, stripe+1)
+		}
+		n.w.run(100 * ms)
+	}
+	if held := stripesOf(traitors...); held > segment.Needed/2 {
+		t.Errorf("after 1.5 s of silence they have %d stripes", held)
+	}
+}
+
 func TestParentsAreJudgedOnABlockThatHadToBeFetched(t *testing.T) {
 	n := newWorld(t).newNode()
 	traitors := n.suppliers(8, 10*ms)

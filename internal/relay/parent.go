@@ -38,10 +38,11 @@ type parent struct {
 	skews [4]time.Duration
 	// lateness is by how much its chunks miss its offers, compared with other parents.
 	lateness time.Duration
-	// window is how many stripes it is trusted with. As in slow start, it grows with
-	// each chunk that comes in time, and halves when chunks are withheld.
-	window  int
-	heardAt time.Time // when a chunk that it owed last came
+	// window is how many stripes it is trusted with. As in slow start, it is a little more
+	// than it has just delivered, and falls to that when chunks are withheld.
+	window   int
+	heardAt  time.Time // when a chunk that it owed last came
+	usefulAt time.Time // when a chunk that was needed last came from it
 
 	serial      uint32      // of the last Subscribe
 	stripes     segment.Set // in the last Subscribe
@@ -57,7 +58,7 @@ func (p *parent) takeOffer(m *wire.Offer, now time.Time) {
 		return
 	}
 	skew := milliseconds(now.UnixMilli() - m.ClockMs)
-	if p.offer == nil {
+	if p.offer == nil || (skew-p.skews[3]).Abs() > clockStep {
 		p.skews = [4]time.Duration{skew, skew, skew, skew}
 	}
 	p.skews = [4]time.Duration{p.skews[1], p.skews[2], p.skews[3], skew}
@@ -75,7 +76,17 @@ func (p *parent) uplink() float64 {
 
 func (p *parent) proven() bool { return p.window > 0 }
 
-func (p *parent) grow() { p.window = min(p.window+1, slotCount) }
+// useful follows a chunk that was needed. In a backlog a parent would wait seconds for
+// a segment to be judged on, so there each chunk counts.
+func (p *parent) useful(now time.Time, backlog bool) {
+	p.usefulAt = now
+	if backlog || !p.proven() {
+		p.window = min(p.window+1, slotCount)
+	}
+}
+
+// grow follows a segment of which all the owed chunks came.
+func (p *parent) grow(came int) { p.window = came + 1 + came/4 }
 
 // shrink follows a segment of which only some of the owed chunks came.
 func (p *parent) shrink(came, owed int) {
@@ -111,10 +122,11 @@ func (h *host) claimed(r route) time.Duration {
 	return h.earliest(r.parent) + ready.Duration()
 }
 
-// distrust is what a peer's score adds to any time that it offers.
+// distrust is what a peer's score, and offers that were far off, add to any time that it offers.
 func (h *host) distrust(p *peer) time.Duration {
 	if p.Stalled {
 		return 2 * worstScoreToll
 	}
-	return scale(worstScoreToll, max(-h.judge.Score(p.Peer), 0))
+	misled := min(max(p.parent.lateness-wildLateness, 0), worstScoreToll)
+	return misled + scale(worstScoreToll, max(-h.judge.Score(p.Peer), 0))
 }

@@ -81,12 +81,9 @@ func (p *planner) count(r route, by int) {
 	}
 }
 
-// limit is how many stripes a parent may have. One with no record gets an equal share.
+// limit is how many stripes a parent may have. With no record it is an equal share.
 func (p *planner) limit(peer *peer) int {
-	if peer.parent.proven() {
-		return peer.parent.window
-	}
-	return (slotCount + len(p.peers) - 1) / len(p.peers)
+	return max(peer.parent.window, (slotCount+len(p.peers)-1)/len(p.peers))
 }
 
 // toll is for the n-th stripe from a parent, which would then have some more.

@@ -20,6 +20,10 @@ type publisher struct {
 	age      time.Duration // at which that was published
 	// roots[i] gets stripe i mod segment.Chunks. A tree grows from each, so few move at a time.
 	roots []*peer
+	// prompt is how many of those are served first. Any others stand in for roots that swallow.
+	prompt int
+	// starvedAt is when many of the peers that this node chose were last starving.
+	starvedAt time.Time
 }
 
 func (pb *publisher) publish(m *segment.Manifest) {
@@ -40,30 +44,52 @@ func (pb *publisher) resign(m *segment.Manifest) {
 	}
 }
 
-// resize fits the number of roots to the uplink. It follows only large changes.
+// resize fits the number of roots to the uplink. It follows only large changes. While
+// its chosen peers starve, there are as many as half of the uplink can carry, so
+// pretending to starve gains no more than maxRoots.
 func (pb *publisher) resize() {
 	up := pb.env.Link().Up
 	byRate := maxUtilisation * up / max(pb.traffic.rate(), 1)
 	byTime := up * publishTime.Seconds() / max(pb.traffic.burstBytes, 1)
-	count := max(int(min(byRate, byTime, float64(maxRoots))), leastRoots)
-	if max(count-len(pb.roots), len(pb.roots)-count) > len(pb.roots)/8 {
-		roots := make([]*peer, count)
-		copy(roots, pb.roots)
-		pb.roots = roots
+	prompt := max(int(min(byRate, byTime, float64(maxRoots))), leastRoots)
+	if max(prompt-pb.prompt, pb.prompt-prompt) > pb.prompt/8 {
+		pb.prompt = prompt
 	}
+	count := pb.prompt
+	if pb.env.Now().Sub(pb.starvedAt) < boostFor {
+		count = max(count, int(min(byRate/2, float64(maxRoots)))&^7)
+	}
+	roots := make([]*peer, count)
+	copy(roots, pb.roots)
+	pb.roots = roots
 }
 
 // deal gives every place in the list of roots a peer.
 func (pb *publisher) deal() {
-	pb.resize()
-	chosen := 0
+	now := pb.env.Now()
+	chosen, starving := 0, 0
 	for _, p := range pb.peers {
 		p.child.dealt = 0
-		if p.Outbound && canBeRoot(p) {
-			chosen++
+		if !p.Outbound {
+			continue
+		}
+		chosen++
+		if now.Sub(p.child.starvedAt) < patience {
+			starving++
 		}
 	}
+	if starving > chosen/starvingShare {
+		pb.starvedAt = now
+	}
+	pb.resize()
+	// Honest peers stop following when they fall behind, and hostile ones never do. So
+	// places stay empty rather than go to the few that are left.
+	most := slotCount
+	if chosen >= leastChosenRoots {
+		most = min(2*len(pb.roots)/chosen+1, slotCount)
+	}
 	eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || chosen < leastChosenRoots) }
+	hasRoom := func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most }
 	for i, root := range pb.roots {
 		if root != nil && canBeRoot(root) {
 			root.child.dealt |= segment.Only(i % segment.Chunks)
@@ -77,7 +103,7 @@ func (pb *publisher) deal() {
 		if old != nil && moved {
 			continue
 		}
-		best, cost := pb.bestRoot(stripe, eligible)
+		best, cost := pb.bestRoot(stripe, hasRoom)
 		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {
 			continue
 		}
@@ -93,7 +119,7 @@ func (pb *publisher) deal() {
 func (pb *publisher) bestRoot(stripe int, eligible func(*peer) bool) (best *peer, cost time.Duration) {
 	cost = never
 	for _, p := range pb.peers {
-		if eligible(p) && !p.child.dealt.Has(stripe) && p.child.dealt.Len() < slotCount && pb.rootCost(p, 1) < cost {
+		if eligible(p) && !p.child.dealt.Has(stripe) && pb.rootCost(p, 1) < cost {
 			best, cost = p, pb.rootCost(p, 1)
 		}
 	}
@@ -115,7 +141,7 @@ func (pb *publisher) rootCost(p *peer, more int) time.Duration {
 func (pb *publisher) push(pt *part, m *wire.Chunk) {
 	for i := m.Chunk.Stripe(); i < len(pb.roots); i += segment.Chunks {
 		if pb.roots[i] != nil {
-			pb.host.push(pb.roots[i], m, priority(0, pt, i/segment.Chunks))
+			pb.host.push(pb.roots[i], m, priority(min(i/pb.prompt, 1), pt, i/segment.Chunks))
 		}
 	}
 }
@@ -132,6 +158,11 @@ func (pb *publisher) fillOffer(offer *wire.Offer, p *peer) {
 			offer.Ready[stripe] = afterRoots
 		default:
 			offer.Ready[stripe] = wire.Never
+		}
+	}
+	for i := pb.prompt; i < len(pb.roots); i++ {
+		if pb.roots[i] == p {
+			offer.Ready[i%segment.Chunks] = wire.DelayOf(pb.traffic.burstTime(i, pb.env.Link().Up))
 		}
 	}
 	offer.Spare += uint8((p.child.dealt &^ p.child.stripes).Len())

@@ -136,6 +136,7 @@ func (r *Relay) tick() {
 	}
 	r.window.expire()
 	r.uplink.tick()
+	r.repair.tick()
 	r.mesh.tick(r.uplink.publishing())
 	r.offers.send()
 }

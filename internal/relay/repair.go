@@ -117,6 +117,25 @@ func (r *repair) suspend(a *attempt) {
 	}
 }
 
+// hasBacklog reports that more than two full blocks are wanted at once.
+func (r *repair) hasBacklog() bool { return len(r.watched) > 2*repairWindow }
+
+// tick has the parents judged while the oldest segment is overdue. That is fair only if
+// the downlink has room, and other chunks are coming.
+func (r *repair) tick() {
+	if len(r.watched) == 0 || r.watched[0].repair.startedAt.IsZero() {
+		return
+	}
+	if r.env.Link().DownBusy || r.env.Now().Sub(r.progressAt) > judgeAfter {
+		return
+	}
+	var lacking segment.Set
+	for _, pt := range r.watched {
+		lacking |= ^pt.held
+	}
+	r.mesh.judgeSilence(r.watched[0], lacking)
+}
+
 // firstLacking is the oldest wanted segment that lacks a chunk on some stripes, or zero.
 func (r *repair) firstLacking(stripes segment.Set) segment.ID {
 	for _, pt := range r.watched {

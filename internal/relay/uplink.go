@@ -35,8 +35,9 @@ type child struct {
 
 	subscribeSerial uint32
 	grantSerial     uint32
-	pulls           int     // that wait
-	pullDebt        float64 // chunks that it has pulled, less what it has earned back
+	starvedAt       time.Time // when it last pulled a segment that should long have reached it
+	pulls           int       // that wait
+	pullDebt        float64   // chunks that it has pulled, less what it has earned back
 }
 
 type pull struct {
@@ -103,7 +104,11 @@ func (u *uplink) tick() {
 		u.publisher.deal()
 	}
 	for _, p := range u.peers {
-		p.child.earned = earnedPerSupplied * u.mesh.supplied(p)
+		supplied := u.mesh.supplied(p)
+		if u.env.Now().Sub(p.parent.usefulAt) < keepFor {
+			supplied = max(supplied, 1) // if only by answering pulls
+		}
+		p.child.earned = earnedPerSupplied * supplied
 		switch {
 		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
 			p.child.earned = -failedTiers * stripesPerTier
@@ -305,11 +310,15 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
+	now := u.env.Now()
+	if pt != nil && pt.complete() && now.Sub(pt.completeAt) > starvingAfter && u.env.Link().UpBacklog == 0 {
+		p.child.starvedAt = now
+	}
 	if p.child.pulls >= maxWaitingPulls {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}
-	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: u.env.Now().Add(keepPull)}
+	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: now.Add(keepPull)}
 	if pt != nil {
 		// A random start keeps several peers from all sending the same chunks.
 		start := u.env.Rand().IntN(segment.Chunks)

@@ -228,3 +228,59 @@ func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *tes
 		}
 	}
 }
+
+func TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Up = 10e6 / 8
+	chosen := n.suppliers(12, 20*ms)
+	publish := func(pullers ...*puppet) (dealt int) {
+		b := n.w.sign(large)
+		forget(chosen...)
+		n.publish(b)
+		n.w.run(interval * 3 / 4)
+		dealt = len(heardOf[*wire.Chunk](chosen...))
+		for _, p := range pullers {
+			p.pull(b.segments[0].ID, 1)
+		}
+		n.w.run(interval / 4)
+		return dealt
+	}
+	var crowd []*puppet
+	for range 30 {
+		crowd = append(crowd, n.stranger())
+	}
+	n.w.run(time.Second)
+	for range 10 {
+		publish(append(crowd, chosen[0])...)
+	}
+	calm := publish(chosen[:6]...)
+	boosted := publish()
+	for range 30 {
+		publish()
+	}
+	if after := publish(); calm > segment.Chunks || boosted < 2*calm || boosted > 8*segment.Needed || after != calm {
+		t.Errorf("it dealt %d chunks at first, %d while its peers starved, and %d a minute later", calm, boosted, after)
+	}
+}
+
+func TestThePeersThatStillFollowDoNotInheritEveryRoot(t *testing.T) {
+	n := newWorld(t).newNode()
+	chosen := n.suppliers(24, 20*ms)
+	n.w.run(time.Second)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	forget(chosen...)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	before := len(heardOf[*wire.Chunk](chosen...))
+	for _, p := range chosen[4:] {
+		p.offer.Following = false
+	}
+	n.w.run(interval)
+	forget(chosen...)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	if got := len(heardOf[*wire.Chunk](chosen[:4]...)); got > before/2 {
+		t.Errorf("4 of 24 peers have %d of %d roots", got, before)
+	}
+}

@@ -126,7 +126,7 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 	w.mesh.arrived(p, pt, c.Stripe())
 	if useful {
 		w.counters.Useful++
-		p.parent.grow()
+		p.parent.useful(w.env.Now(), w.repair.hasBacklog())
 		w.judge.Served(p.Peer, c.ChunkBytes())
 	} else {
 		w.counters.Surplus++

@@ -682,7 +682,8 @@
   never: 'now.Sub(pt.repair.startedAt) > keepFor'
   test: TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost
 - name: Repair does not add to a full downlink
-  never: 'r.env.Link().DownBusy'
+  old: 'busy := r.env.Link().DownBusy &&'
+  new: 'busy := false &&'
   test: TestNothingIsPulledWhileTheDownlinkIsFullOfUsefulChunks
 - name: A late chunk of a saved block causes no pulls
   never: 'pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height'
@@ -697,7 +698,7 @@
   old: 'p.parent.shrink(came, own.Len())'
   test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
 - name: and lowers the one score that a peer has
-  old: 'm.judge.Failed(p.Peer, "did not push the chunks that it had granted")'
+  old: 'm.judge.Failed(p.Peer, withheld)'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
 - name: A wild offer is not repeated to others
   old: 'max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
@@ -714,8 +715,8 @@
   new: 'int(max(byQueue, byRate, byBytes))'
   test: TestLeechesCannotBookMoreThanTheUplinkCarries
 - name: Peers that supply are served before those that only take
-  old: 'earnedPerSupplied * u.mesh.supplied(p)'
-  new: '0'
+  old: 'earnedPerSupplied * supplied'
+  new: '0 * supplied'
   test: TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore
 - name: Moving between stripes gains no more of a past segment
   never: 'pt.served[p].Len() >= p.child.stripes.Len()'
@@ -736,6 +737,16 @@
   file: internal/relay/publisher.go
   always: 'chosen < leastChosenRoots'
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
+- name: Roots that swallow get stand-ins
+  never: 'starving > chosen/starvingShare'
+  test: TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen
+- name: Roots do not pass to the few peers that claim to follow
+  never: 'chosen >= leastChosenRoots'
+  test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: Silent parents are judged in a backlog
+  file: internal/relay/relay.go
+  old: '	r.repair.tick()'
+  test: TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete
 - name: A backlog that nobody supplies does not keep a node from the tip
   file: internal/fetch/follow.go
   never: 'now.Sub(s.usedAt) > backlogTime'
