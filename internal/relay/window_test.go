@@ -144,6 +144,10 @@ func TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newWorld(t).newNode()
+			// The signer's compressor has buffers for each core, which are not the relay's.
+			for range runtime.GOMAXPROCS(0) {
+				n.w.signSegment(n.w.tip, segment.ID{}, c.content(n.w))
+			}
 			p, before := n.stranger(), heapBytes()
 			for attempt := range c.attempts {
 				for index := range c.segments {

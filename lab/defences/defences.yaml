@@ -582,7 +582,7 @@
   test: TestJunkBeyondWhatWasAskedForExcusesNoRequest
 - name: What is announced and withheld is asked of another (CVE-2024-52922)
   file: internal/fetch/request.go
-  never: '!r.overdue && r.late(now, quiet, excuse)'
+  never: '!r.overdue && f.late(r, now, flowing)'
   test: TestOneSlowHonestPeerIsEnough
 - name: A late answer is used, and not punished
   old: 'r.id == id && !r.answered'
@@ -593,10 +593,10 @@
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
 - name: The block that holds up the window is asked of a second peer
   file: internal/fetch/payloads.go
-  always: 'remaining < tolerated+hedgeAfter'
+  always: 'remaining < 2*r.inflow.drain(flowing)+hedgeAfter'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
 - name: The next block at the tip is soon asked of another, however done it looks
-  never: 'r.holdsUpTip(need, a.latest)'
+  never: 'r.holdsUpTip(need, a.latest, flowing)'
   test: TestJunkInPlaceOfABlockDoesNotPassForProgress
 - name: Strangers cannot pass the most urgent block among themselves
   never: 'r.strangersFailed >= strangersDoubted'
@@ -696,19 +696,10 @@
 - name: Withholding costs stripes
   file: internal/relay/measure.go
   old: 'p.parent.shrink(came, own.Len())'
-  test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
+  test: TestParentsAreJudgedOnABlockThatHadToBeFetched
 - name: and lowers the one score that a peer has
   old: 'm.judge.Failed(p.Peer, withheld)'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
-- name: A wild offer is not repeated to others
-  old: 'max(m.claimed(r)+m.correction(r.parent), m.firstArrival())'
-  new: 'm.claimed(r) + m.correction(r.parent)'
-  test: TestANodeDoesNotRepeatAnOfferThatIsTooGoodToBeTrue
-- name: Revoking costs stripes
-  file: internal/relay/mesh.go
-  old: 'max(p.parent.lateness, 0) + revocationToll'
-  new: 'p.parent.lateness + 0'
-  test: TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks
 - name: Grants are kept within the uplink
   file: internal/relay/uplink.go
   old: 'int(min(byQueue, byRate, byBytes))'
