@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-diff-first.md](relay-diff-first.md) | Why any of the diff early is worth 20 ms, and all of it early is worth nothing |
 | [relay-source.md](relay-source.md) | What the sequencer's node sends first, and when it sends more |
 | [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
+| [relay-attacks.md](relay-attacks.md) | What adversaries that adapt did to the relay of segments, and the rules that answer them |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
 | [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
 | **Peers** | |

@@ -87,3 +87,12 @@
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
 - It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
 - The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` need real storage, and were not run on it.
+
+## The relay under attack
+
+- `betrayal-in-reorg` takes 23 s against its limit of 10, and the first block of `sybil-sleeper` 5 s against 2. `revoke`, `rotating` and `betrayal-in-herd` miss theirs by a tenth or a fifth.
+- Callers can fetch every new block from the sequencer's node by hash: 60 copies in `starve`. Only `--upload-limit` bounds that.
+- A new connection has fresh credit for pulls, and may again subscribe from the oldest segment that is held.
+- A node that is far behind checks the signature of any replayed header above its best, 200 a second for each peer, with no budget for all together.
+- No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
+- The attacks have been run on 300 simulated nodes at most, and never on real ones.

@@ -1,0 +1,67 @@
+# Attacking the relay of segments
+
+The relay was attacked while it was being written, in three ways: by reading it for what each message buys, by tests with scripted neighbours and a
+fuzzer (`internal/relay/*_test.go`), and by adversaries that aim at its own rules (`lab/adversary/adapt.go`). All figures are single simulated runs with
+30% Sybils, on a shared machine: 150 nodes and seed 1 unless they say otherwise. [The results](../results/relay-attacks.md) have the final ones.
+
+## Found by tests
+
+| Hole | Measured | Now |
+|---|---|---|
+| A parent that offered the greatest load on the thinnest uplink cost more than "never", and the planner moved to a parent that was nil | a remote crash, found by the fuzzer's 74th input | costs are clamped |
+| Each announced block was waited for in turn, 2 s each, although nobody had its segments | returning nodes took 56 s to reach the tip (300 nodes) | blocks stall side by side, and old ones are not waited for: 2 s |
+| Old headers were checked before their age was | 58 µs for 314 bytes, from every peer at once | 1 µs |
+| Memory was counted before coding and decompression | 258 MiB for three attempts, against a bound of 32 | it is counted after |
+| Parents were judged only on segments that were completed | parents that sent nothing of ten blocks kept every stripe | also on those that are given up |
+| All pulls of a segment shared one allowance | six strangers left a chosen peer nothing | only strangers share one |
+| A parent that was still sending was excused, and a repeated old chunk counted as sending | it was never judged | only a chunk that it owes counts |
+
+The old fuzz target ran 30 inputs in 20 s. This one signs its stock of segments once, and runs about 1,500 a second on two busy cores, with up to 60 steps each.
+
+## Trust grew too quickly
+
+A parent's window grew by one with every useful chunk, so one stripe won five in the next block and all of them in the one after. Lateness was forgiven in
+proportion, so each of 45 liars was tried again within seconds, with many stripes.
+
+| Tip lag p99 (ms) | `token` | `backdate-little` | `backdate` | no Sybils |
+|---|---:|---:|---:|---:|
+| As it was | 1,045 | 1,860 | 2,055 | 336 |
+| No claim believed to beat the node's best route | | | 2,400 | |
+| A parent over 100 ms off its offers forecast by its deliveries | 853 | 1,309 | 1,142 | |
+| and also distrusted by that much | 1,050 | 973 | 523 | 340 |
+| Window of `came + 1 + came/4` after a full delivery, alone | 344 | 438 | 1,932 | |
+| All but the first | 334 | 391 | 365 | 335 |
+
+The first guess, a floor under claims, did nothing: a liar at the floor still beats every honest route but one. The window is what matters. Distrust is needed
+only for gross lies. From 100 ms it fell on honest peers behind a thin sequencer (world 23: 383 ms against 285 from 400 ms), so it begins at a second.
+
+## Nobody was judged in a backlog
+
+A trace of `betrayal-in-reorg` showed the Sybils going from 25 to 31 of a node's 36 slots *after* they had turned, and keeping them for 12 s. No segment was
+complete, and a route that is grafted later owes nothing of the segments before it. So a parent that owes a lacking stripe, and sends nothing useful while
+others do, now loses its window and some score. The Sybils then lose their slots in 2 to 4 s. With this and the publisher's rules below, the first block of
+`sybil-sleeper` fell from 5.7 s to 1.4 s. At 300 nodes it is still 5 s, so the small network flattered it.
+
+The reorg itself did not get quicker: 22 s before and after, and 7.6 s if the Sybils stay honest. Honest uplinks, most of which are 50 or 100 Mbit/s, then
+have some 140 leeched stripes of 21 blocks queued, and an honest child's stripes beyond its earned ones wait among those. Two fifths of what arrives is surplus.
+
+| Tried on top | Recovery (s) |
+|---|---:|
+| Judging silence, alone | 31 |
+| and longer patience with a parent that has been useful in this backlog | 29 |
+| or a first tier for any peer that has lately sent a useful chunk | 23 |
+| Both, which were kept | 22 |
+| No voluntary moves during a backlog | 22 |
+| A separate mark for silence, in place of the score | 20 |
+| Not leaving the tip while the relay is delivering (300 nodes: 23 without) | 25 |
+
+## The publisher's roots
+
+Two things fed on themselves. Honest peers that fell behind stopped following, so their roots went to Sybils, who always claim to follow: from 36 of 116 to
+106 of 128. A peer now has at most twice a fair share. And a sequencer on 100 Mbit/s had 40 roots, of which 18 were hostile, which leaves 22 stripes where 32
+are needed. It now deals more while its chosen peers starve, which took the worst blocks of `roots` from 25 s to under 2.
+
+What counts as starving took three tries. Any pull from a quarter of them set it off in calm networks, where a thin sequencer is pulled from all the time, and
+cost 40% in worlds 9, 24 and 30. A pull 600 ms late, with an idle uplink, still cost in world 30. A pull a second late from a third of them does not.
+
+All the rules together cost this in calm worlds, as p99 in ms: world 9, 141 to 147; 23, 201 to 259; 30, 552 to 533; 54, 770 to 804. World 23's is not explained.
