@@ -45,20 +45,21 @@ func (s *scheduler) decide(now time.Time, behind, linkInUse, fits bool) bool {
 
 func (r *round) schedule() {
 	inUse := r.inflow.inUse() || r.ledger.Busy()
-	if r.scheduler.decide(r.now, r.behind(r.inflow.link.Down), inUse, r.config.Relay.Rate() < r.inflow.link.Down) {
+	fits := r.config.Relay.Rate() < r.inflow.link.Down
+	if r.scheduler.decide(r.now, r.behind(r.inflow.link.Down, fits), inUse, fits) {
 		r.config.Relay.Follow(r.scheduler.following)
 	}
 }
 
 // behind reports whether the blocks that the node lacks are seconds old, or would take
 // its downlink seconds. Gaps in old history do not count.
-func (r *round) behind(downlink float64) bool {
+func (r *round) behind(downlink float64, fits bool) bool {
 	_, state := r.ledger.MissingState()
 	if len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload {
 		return true
 	}
 	maxAge, maxBytes := backlogTime, max(downlink*backlogTime.Seconds(), leastBacklogBytes)
-	if !r.scheduler.following {
+	if !r.scheduler.following || !fits {
 		maxAge, maxBytes = maxAge/2, maxBytes/2
 	}
 	bytes, newestMs := 0, r.ledger.Best().TimeMs

@@ -22,10 +22,10 @@ const (
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.
 	budgetTime = 2 * time.Second
-	// openingRequests may be open on the transport's word alone, before anything
+	// openingPeers may be at work on the transport's word alone, before anything
 	// arrives or when each peer is slow. On a link that is thinner than it seems
 	// they only share it, and lose no bytes.
-	openingRequests = 12
+	openingPeers = 12
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 

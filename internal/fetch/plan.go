@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -16,7 +17,7 @@ type round struct {
 	ready     []*source // those that can take more; filled in on first use
 	listed    bool
 	budget    int  // bytes that may be open at once, by what is arriving
-	opening   int  // and by the link's estimate, in no more than openingRequests
+	opening   int  // and by the link's estimate, at no more than openingPeers
 	proven    load // open at peers that have delivered before
 	all       load // and at strangers too
 	exploring bool // a request to a peer drawn at random is open
@@ -65,6 +66,8 @@ func (r *round) available() bool {
 	r.listed = true
 	r.budget = r.allowance(r.inflow.rate(r.now))
 	r.opening = min(r.allowance(r.inflow.link.Down), int(r.inflow.believed*maxOverdue.Seconds()))
+	// On a link that is full with less than a block, one more would only delay the oldest.
+	r.exploring = r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2
 	for _, q := range r.requests {
 		if !q.overdue || q.flows(r.now) && r.inflow.inUse() {
 			r.count(q)
@@ -84,10 +87,12 @@ func (r *round) allowance(rate float64) int {
 }
 
 // load is some open requests.
-type load struct{ requests, bytes int }
+type load struct{ peers, bytes int }
 
 func (l *load) add(q *request) {
-	l.requests++
+	if q == q.source.requests[0] {
+		l.peers++
+	}
 	l.bytes += q.bytes
 }
 
@@ -112,7 +117,7 @@ func (r *round) affords(s *source) bool {
 }
 
 func (r *round) hasRoom(l load) bool {
-	return l.bytes < r.budget || l.bytes < r.opening && l.requests < openingRequests
+	return l.bytes < r.budget || l.bytes < r.opening && l.peers < openingPeers
 }
 
 func (r *round) dropSpent() {
