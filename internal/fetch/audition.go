@@ -2,21 +2,30 @@ package fetch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// audition looks for the honest among many strangers. A short backlog has too
-// few blocks to give each of them one, and those that withhold cost no bytes,
-// so while little is arriving they are all asked, each for a copy.
+// audition looks for the honest among peers that have not been tried. A short backlog
+// has too few blocks to give each of them one, so each is asked for a copy.
+//
+// Those that withhold cost no bytes, so while little is arriving many are asked. Those
+// that drip together look just like a thin link, which could not carry that. So when
+// answers crawl a few are asked, and only for as long as it takes to see their pace.
 func (r *round) audition() {
-	if r.strangersFailed < strangersDoubted || r.inflow.inUse() || !r.available() {
+	withheld := r.strangersFailed >= strangersDoubted && !r.inflow.link.DownBusy && r.inflow.rate(r.now) < thinnestLink
+	if !withheld && !r.crawling() {
 		return
 	}
-	room := maxAuditions
+	places := maxAuditions
+	if !withheld {
+		places, r.auditionedAt = crawlAuditions, r.now
+	}
+	room := places
 	for _, q := range r.requests {
-		if !q.overdue && !q.source.proven() {
+		if withheld && !q.overdue && !q.source.proven() {
 			room--
 		}
 	}
@@ -30,21 +39,50 @@ func (r *round) audition() {
 	// Those that this node dialled come first: anyone can be a caller, many times over.
 	for _, outbound := range []bool{true, false} {
 		for _, s := range slices.Backward(r.sources) {
-			if room <= 0 || len(needs) == 0 || !outbound && room <= maxAuditions/2 {
+			if room <= 0 || len(needs) == 0 || !outbound && room <= places/2 {
 				return
 			}
 			need := needs[r.env.Rand().IntN(len(needs))]
-			if s.peer.Outbound != outbound || s.proven() || s.strikes > 0 || len(s.requests) > 0 ||
-				!s.ready(r.now) || r.fitFor(s, need.Header) == unfit {
+			tried := r.now.Sub(s.auditionedAt) < auditionMemory
+			if withheld {
+				tried = s.proven() || s.strikes > 0
+			}
+			if s.peer.Outbound != outbound || tried || len(s.requests) > 0 || !s.ready(r.now) || r.fitFor(s, need.Header) == unfit {
 				continue
 			}
+			s.auditionedAt = r.now
 			q := &request{source: s, needs: []stages.Need{need}, bytes: needBytes(need)}
+			if !withheld {
+				q.toBeat = r.inflow.rate(r.now)
+			}
 			r.open(q)
 			want := wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
 			r.env.Send(s.peer, &wire.GetPayloads{ID: q.id, Wants: []wire.Want{want}, Insist: r.insisting(r.now)})
 			room--
 		}
 	}
+}
+
+// crawling reports that an answer has long been on its way over a link that seems to have room.
+func (r *round) crawling() bool {
+	if r.inflow.full() || r.now.Sub(r.auditionedAt) < auditionGap {
+		return false
+	}
+	return slices.ContainsFunc(r.requests, func(q *request) bool { return q.flows(r.now) && r.now.Sub(q.sentAt) > maxOverdue })
+}
+
+// judgeAudition withdraws a request whose peer is slower than the node's whole intake
+// was without it. If the link is full, every peer is.
+func (f *Fetcher) judgeAudition(q *request, now time.Time) {
+	s := q.source
+	if q.toBeat == 0 || now.Sub(q.sentAt) < auditionTime+4*s.peer.RTT {
+		return
+	}
+	if !q.answered && s.inflow.rate(now) < q.toBeat {
+		f.release(q)
+		f.cancel(q)
+	}
+	q.toBeat = 0
 }
 
 // asked reports whether s has yet to answer a request for a block.

@@ -92,6 +92,7 @@ type Fetcher struct {
 	inflow          intake                // all bytes of answers, as they trickle in
 	letdowns        int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered
+	auditionedAt    time.Time             // when crawling answers last caused an audition
 	shared          meter                 // useful bytes from peers that are not archives
 
 	plannedAt  time.Time

@@ -19,6 +19,7 @@ type intake struct {
 	meter
 	link     machine.Link
 	believed float64 // in bytes a second
+	fastest  float64 // the best rate of one peer since the node was last idle
 	seenAt   time.Time
 }
 
@@ -43,6 +44,19 @@ func (in *intake) doubt() { in.believe(in.believed / 2) }
 
 // drain is how long the link should need for some bytes.
 func (in *intake) drain(bytes int) time.Duration { return seconds(float64(bytes) / in.believed) }
+
+// width is how many peers are worth having at work. While each adds its whole rate to
+// the intake, that grows. Once they only share the link it stops: many flows on a full
+// link starve one another, and the oldest block waits for the slowest.
+func (in *intake) width() int {
+	if in.fastest == 0 {
+		return firstPeers
+	}
+	return max(firstPeers, int(math.Ceil(widening*in.rate(in.seenAt)/in.fastest)))
+}
+
+// full reports whether the transport's estimate leaves little room for more.
+func (in *intake) full() bool { return in.link.DownBusy || in.rate(in.seenAt) > in.link.Down/2 }
 
 // inUse reports whether the link is too busy for slow answers to be left out of account.
 func (in *intake) inUse() bool {

@@ -22,10 +22,10 @@ const (
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.
 	budgetTime = 2 * time.Second
-	// openingPeers may be at work on the transport's word alone, before anything
-	// arrives or when each peer is slow. On a link that is thinner than it seems
-	// they only share it, and lose no bytes.
-	openingPeers = 12
+	// Beyond that budget firstPeers may be at work, and widening times as many as it would
+	// take of the fastest to supply what is arriving.
+	firstPeers = 3
+	widening   = 1.25
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 
@@ -70,6 +70,13 @@ const (
 	strangersDoubted = 4
 	// maxAuditions bounds the strangers that are then tried at once.
 	maxAuditions = 32
+	// While answers crawl, crawlAuditions peers are tried in each auditionGap, for
+	// auditionTime and a slow start. None is tried twice in auditionMemory, so a link
+	// that is truly thin loses a twentieth of its time to 60 peers.
+	crawlAuditions = 4
+	auditionGap    = 3 * time.Second
+	auditionTime   = 1500 * time.Millisecond
+	auditionMemory = 5 * time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
 	maxFanout = 16

@@ -17,7 +17,7 @@ type round struct {
 	ready     []*source // those that can take more; filled in on first use
 	listed    bool
 	budget    int  // bytes that may be open at once, by what is arriving
-	opening   int  // and by the link's estimate, at no more than openingPeers
+	widest    load // or more, where the peers are slow and the link seems to have room
 	proven    load // open at peers that have delivered before
 	all       load // and at strangers too
 	exploring bool // a request to a peer drawn at random is open
@@ -56,6 +56,9 @@ func (f *Fetcher) plan() {
 	if r.missing || len(f.requests) > 0 || !f.scheduler.following {
 		f.planning.within(planTick)
 	}
+	if !r.missing {
+		f.inflow.fastest = 0
+	}
 }
 
 // available reports whether any peer can be given work.
@@ -65,7 +68,7 @@ func (r *round) available() bool {
 	}
 	r.listed = true
 	r.budget = r.allowance(r.inflow.rate(r.now))
-	r.opening = min(r.allowance(r.inflow.link.Down), int(r.inflow.believed*maxOverdue.Seconds()))
+	r.widest = load{peers: r.inflow.width(), bytes: r.allowance(r.inflow.link.Down)}
 	// On a link that is full with less than a block, one more would only delay the oldest.
 	r.exploring = r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2
 	for _, q := range r.requests {
@@ -117,7 +120,7 @@ func (r *round) affords(s *source) bool {
 }
 
 func (r *round) hasRoom(l load) bool {
-	return l.bytes < r.budget || l.bytes < r.opening && l.peers < openingPeers
+	return l.bytes < r.budget || l.bytes < r.widest.bytes && l.peers < r.widest.peers
 }
 
 func (r *round) dropSpent() {

@@ -25,8 +25,9 @@ type request struct {
 
 	sentAt    time.Time
 	dueAt     time.Time
-	exploring bool // its peer was drawn at random
-	overdue   bool // its work is open to others
+	toBeat    float64 // in an audition, the pace that it must show
+	exploring bool    // its peer was drawn at random
+	overdue   bool    // its work is open to others
 	cancelled bool
 	answered  bool // and the answer is being checked
 }
@@ -117,6 +118,9 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
+	if s.proven() {
+		f.inflow.fastest = max(f.inflow.fastest, s.rate())
+	}
 	s.repliedAt, f.letdowns = now, 0
 	f.counters.BytesReceived += uint64(bytes)
 }
@@ -184,15 +188,14 @@ func (f *Fetcher) review(now time.Time) {
 	for i := 0; i < len(f.requests); i++ {
 		r := f.requests[i]
 		s := r.source
+		f.judgeAudition(r, now)
 		switch {
 		case r.answered:
 		case r.overdue && now.Sub(r.sentAt) > silence && (r.cancelled || len(s.requests) > maxUnanswered):
 			f.retire(r)
 			i--
 		case !r.cancelled && f.useless(r):
-			r.cancelled = true
-			f.counters.Cancels++
-			f.env.Send(s.peer, &wire.Cancel{ID: r.id})
+			f.cancel(r)
 		case !r.overdue && f.late(r, now, flowing):
 			f.release(r)
 			if r.flows(now) {
@@ -209,6 +212,15 @@ func (f *Fetcher) review(now time.Time) {
 			s.seconds *= 2 // whatever it did before, it is slower now
 		}
 	}
+}
+
+func (f *Fetcher) cancel(r *request) {
+	if r.cancelled {
+		return
+	}
+	r.cancelled = true
+	f.counters.Cancels++
+	f.env.Send(r.source.peer, &wire.Cancel{ID: r.id})
 }
 
 // flows reports that r's peer has been sending since it was asked. Overdue or not,
