@@ -21,7 +21,7 @@ func (r *round) audition() {
 	}
 	places := maxAuditions
 	if !withheld {
-		places, r.auditionedAt = crawlAuditions, r.now
+		places, r.nextAudition = crawlAuditions, r.now.Add(auditionGap)
 	}
 	room := places
 	for _, q := range r.requests {
@@ -63,24 +63,28 @@ func (r *round) audition() {
 	}
 }
 
-// crawling reports that an answer has long been on its way over a link that seems to have room.
+// crawling reports that an answer has long been on its way, and that the link may have room.
 func (r *round) crawling() bool {
-	if r.inflow.full() || r.now.Sub(r.auditionedAt) < auditionGap {
+	if r.filled() || r.now.Before(r.nextAudition) {
 		return false
 	}
-	return slices.ContainsFunc(r.requests, func(q *request) bool { return q.flows(r.now) && r.now.Sub(q.sentAt) > maxOverdue })
+	return slices.ContainsFunc(r.requests, func(q *request) bool { return q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })
 }
 
 // judgeAudition withdraws a request whose peer is slower than the node's whole intake
-// was without it. If the link is full, every peer is.
+// was without it. If the link is full, every peer is. The intake has then not risen
+// either, and the next audition can wait.
 func (f *Fetcher) judgeAudition(q *request, now time.Time) {
 	s := q.source
-	if q.toBeat == 0 || now.Sub(q.sentAt) < auditionTime+4*s.peer.RTT {
+	if q.toBeat == 0 || now.Sub(q.sentAt) < hedgeAfter+2*s.peer.RTT {
 		return
 	}
 	if !q.answered && s.inflow.rate(now) < q.toBeat {
 		f.release(q)
 		f.cancel(q)
+	}
+	if f.inflow.rate(now) < noticeable*q.toBeat {
+		f.nextAudition = now.Add(beliefDoubling)
 	}
 	q.toBeat = 0
 }

@@ -14,8 +14,11 @@
 //   - A request that is overdue, or that holds up idle peers, is given to
 //     another peer as well. Withholding costs the node one timeout, and gets
 //     the peer no further work until it replies, and then a growing rest.
-//   - No request is ever given up. An answer is used however late it comes, so
-//     the slowest honest peer is still enough.
+//   - Slow is not withheld. What is open follows what arrives, and each second
+//     request for an answer that is on its way makes the next less likely. Peers
+//     that drip in concert can pass for a thin link until others are auditioned.
+//   - No request is given up, but for a copy in an audition. An answer is used
+//     however late it comes, so the slowest honest peer is still enough.
 //   - Only bytes that contradict a signature are a lie. "Not here", "busy",
 //     silence and another branch never lead to a ban.
 package fetch
@@ -92,7 +95,7 @@ type Fetcher struct {
 	inflow          intake                // all bytes of answers, as they trickle in
 	letdowns        int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered
-	auditionedAt    time.Time             // when crawling answers last caused an audition
+	nextAudition    time.Time             // when crawling answers may next cause one
 	shared          meter                 // useful bytes from peers that are not archives
 
 	plannedAt  time.Time

@@ -17,35 +17,28 @@ type Relay interface {
 }
 
 // scheduler decides between subscribing and fetching. The downlink goes to the oldest
-// data that the node needs: while the node is seconds behind and the link is full, new
-// blocks would only be in the way. A backlog that nobody supplies leaves the link idle,
-// and so never keeps the node from following the tip.
+// data that the node needs: while the node is seconds behind and its link is full, new
+// blocks would only be in the way.
+//
+// A backlog that is slow because of the peers never keeps the node from following.
+// Fetching is slower than the relay, so if many nodes left for that, they would keep
+// each other behind for good.
 type scheduler struct {
 	following bool
 	changedAt time.Time
-	fullAt    time.Time // when the downlink was last full
-	usedAt    time.Time // and when it was last in use for a backlog
+	// downlink is in bytes a second. Once the relay's stream has measured it, it does
+	// not fall while the node only fetches, since slow peers would pass for a thin link.
+	downlink float64
+	neededAt time.Time // when the backlog last had a use for the room that following takes
 }
 
-func (s *scheduler) full(now time.Time) bool { return now.Sub(s.fullAt) <= backlogTime }
-
-// tolerance is how far behind the node may be and follow, if there is any such limit.
-// Fetching on a link with room is slow because of the peers, and following then keeps
-// the backlog from growing. If many nodes left for that, they would keep each other behind.
-func (s *scheduler) tolerance(now time.Time, fits bool) (limit time.Duration, limited bool) {
-	limit = backlogTime
-	if !s.full(now) {
-		limit = longBacklogTime
-	}
-	if !s.following || !fits {
-		limit /= 2
-	}
-	return limit, now.Sub(s.usedAt) <= backlogTime
-}
-
-// decide reports whether following has changed.
+// decide reports whether following has changed. Fits says that the downlink can carry
+// the relay's stream, which for tiny blocks is many times the chain's own rate.
 func (s *scheduler) decide(now time.Time, behind, fits bool) bool {
-	following := !behind && (s.following || fits || now.Sub(s.changedAt) >= retryAfter)
+	following := !behind || now.Sub(s.neededAt) > backlogTime
+	if !s.following && !fits && now.Sub(s.changedAt) < retryAfter {
+		following = false
+	}
 	if following == s.following {
 		return false
 	}
@@ -54,59 +47,66 @@ func (s *scheduler) decide(now time.Time, behind, fits bool) bool {
 }
 
 func (r *round) schedule() {
-	s := &r.scheduler
-	if r.inflow.full() || r.ledger.Busy() {
-		s.fullAt = r.now
+	s, link, stream := &r.scheduler, r.inflow.link, r.config.Relay.Rate()
+	if s.following || stream == 0 || s.downlink < link.Down {
+		s.downlink = link.Down
 	}
-	if r.inflow.inUse() || s.fullAt.Equal(r.now) {
-		s.usedAt = r.now
+	_, state := r.ledger.MissingState()
+	long := len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload
+	fits := stream < s.downlink
+	old, large := r.backlog(fits)
+	intake := r.inflow.rate(r.now)
+	switch {
+	case r.ledger.Busy(),
+		intake > fullShare*s.downlink,
+		long && intake > s.downlink/idleShare,
+		s.following && stream > fullShare*s.downlink,
+		s.following && large && link.DownBusy:
+		s.neededAt = r.now
 	}
-	// For tiny blocks the relay's stream is many times the chain's own rate.
-	fits := r.config.Relay.Rate() < r.inflow.link.Down
-	limit, limited := s.tolerance(r.now, fits)
-	if s.decide(r.now, limited && r.behind(limit), fits) {
+	if s.decide(r.now, long || old || large, fits) {
 		r.config.Relay.Follow(s.following)
 	}
 }
 
-// behind reports whether the blocks that the node lacks are older than maxAge, or would
-// take that long to fetch. Gaps in old history do not count.
-func (r *round) behind(maxAge time.Duration) bool {
-	_, state := r.ledger.MissingState()
-	if len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload {
-		return true
+// backlog reports whether the blocks that the node lacks are seconds old, and whether
+// they would take its downlink seconds. Gaps in old history do not count.
+func (r *round) backlog(fits bool) (old, large bool) {
+	maxAge, maxBytes := backlogTime, max(r.scheduler.downlink*backlogTime.Seconds(), leastBacklogBytes)
+	if !r.scheduler.following || !fits {
+		maxAge, maxBytes = maxAge/2, maxBytes/2
 	}
-	rate := r.inflow.link.Down
-	if !r.scheduler.full(r.now) {
-		rate = r.inflow.rate(r.now)
-	}
-	maxBytes := max(rate, leastBacklogRate) * maxAge.Seconds()
-	bytes, newestMs := 0, r.ledger.Best().TimeMs
+	bytes, count, newestMs := 0, 0, r.ledger.Best().TimeMs
 	for need := range r.ledger.MissingPayloads() {
-		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) {
+		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) || count > longDownload {
 			break
 		}
+		count++
 		bytes += needBytes(need)
-		if float64(bytes) > maxBytes || need.Header.TimeMs+uint64(maxAge.Milliseconds()) < newestMs {
-			return true
+		old = old || need.Header.TimeMs+uint64(maxAge.Milliseconds()) < newestMs
+		if float64(bytes) > maxBytes {
+			return old, true
 		}
 	}
-	return false
+	return old, false
+}
+
+// filled reports that answers fill a downlink that was measured by the relay's stream,
+// and so cannot be slow peers passing for one.
+func (r *round) filled() bool {
+	return r.config.Relay.Rate() > 0 && r.inflow.rate(r.now) > fullShare*r.scheduler.downlink
 }
 
 // Subscribing or fetching.
 const (
-	// A node stops following the tip when it is backlogTime behind on a full link, and
-	// follows again at half of that.
+	// A node stops following the tip when it is backlogTime behind, and follows again at half of that.
 	backlogTime = 5 * time.Second
-	// longBacklogTime takes its place on a link that has room, or is not known to be full.
-	// Half of it is above the lag of a network in which every node only fetches.
-	longBacklogTime = 20 * time.Second
-	// leastBacklogRate, in bytes a second, lets the thinnest link have a clump of full
-	// blocks on its way.
-	leastBacklogRate = chain.MaxPayloadBytes
+	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
+	leastBacklogBytes = 5 * chain.MaxPayloadBytes
+	// A link is full if the download or the stream takes fullShare of it.
+	fullShare = 0.7
 	// A download that fills less than one part in idleShare of the link leaves room for the tip.
 	idleShare = 8
 	// A stream that did not fit the downlink is tried again after retryAfter.
-	retryAfter = 2 * time.Minute
+	retryAfter = 30 * time.Second
 )

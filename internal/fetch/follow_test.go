@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -41,6 +42,18 @@ func TestALongBacklogHasTheDownlinkToItselfUntilItIsNearlyFetched(t *testing.T) 
 	stops, stopped := watchFollowing(w, n, source, time.Minute)
 	if stops != 1 || stopped < 15*time.Second || n.pruned {
 		t.Errorf("in a backlog of 30 s it left the tip %d times, for %v in all, and is back: %v", stops, stopped, !n.pruned)
+	}
+}
+
+func TestABacklogThatIsSlowBecauseOfThePeersDoesNotKeepANodeFromTheTip(t *testing.T) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 76, 512*kb)
+	n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n.estimate, n.stream = &machine.Link{Up: 40e6 / 8, Down: 40e6 / 8}, 4e6/8
+	source.host.SetLink(scenario.Link{Down: 100e6, Up: 12e6})
+	n.dial(source)
+	if _, stopped := watchFollowing(w, n, source, time.Minute); stopped > 0 {
+		t.Errorf("with two thirds of its link idle it left the tip for %v", stopped)
 	}
 }
 

@@ -19,7 +19,7 @@ type intake struct {
 	meter
 	link     machine.Link
 	believed float64 // in bytes a second
-	fastest  float64 // the best rate of one peer since the node was last idle
+	fastest  float64 // the best pace of a long answer since nothing was missing
 	seenAt   time.Time
 }
 
@@ -45,18 +45,26 @@ func (in *intake) doubt() { in.believe(in.believed / 2) }
 // drain is how long the link should need for some bytes.
 func (in *intake) drain(bytes int) time.Duration { return seconds(float64(bytes) / in.believed) }
 
-// width is how many peers are worth having at work. While each adds its whole rate to
-// the intake, that grows. Once they only share the link it stops: many flows on a full
-// link starve one another, and the oldest block waits for the slowest.
-func (in *intake) width() int {
-	if in.fastest == 0 {
-		return firstPeers
+// widest is the load that may be open although answers take longer than budgetTime, so
+// that slow peers add up. It is held back by what arrives and by what is believed: many
+// flows on a full link starve one another, and the oldest block waits for the slowest.
+func (in *intake) widest() load {
+	return load{
+		peers: min(firstPeers+int(in.rate(in.seenAt)/(2*thinnestLink)), maxSlowPeers),
+		bytes: int(min(in.link.Down*budgetTime.Seconds(), in.believed*maxOverdue.Seconds())),
 	}
-	return max(firstPeers, int(math.Ceil(widening*in.rate(in.seenAt)/in.fastest)))
 }
 
-// full reports whether the transport's estimate leaves little room for more.
-func (in *intake) full() bool { return in.link.DownBusy || in.rate(in.seenAt) > in.link.Down/2 }
+// addsUp is how many peers it takes to supply what is arriving, at the best pace that
+// one has shown, and a few more. That grows while each adds its whole pace, and stops
+// once they share the link. It needs no estimate: to the transport, peers that are all
+// held back by their own uplinks look like a full downlink.
+func (in *intake) addsUp() int {
+	if in.fastest == 0 {
+		return 0
+	}
+	return min(int(widening*in.rate(in.seenAt)/in.fastest), maxSlowPeers)
+}
 
 // inUse reports whether the link is too busy for slow answers to be left out of account.
 func (in *intake) inUse() bool {

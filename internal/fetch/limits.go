@@ -22,10 +22,12 @@ const (
 	// budgetTime is how much of the node's own intake is asked for at once. More
 	// would only queue in its downlink, in front of new blocks.
 	budgetTime = 2 * time.Second
-	// Beyond that budget firstPeers may be at work, and widening times as many as it would
-	// take of the fastest to supply what is arriving.
-	firstPeers = 3
-	widening   = 1.25
+	// Whatever that budget, firstPeers may be at work, and up to maxSlowPeers as more
+	// arrives. One lossy connection carries only a few Mbit/s.
+	firstPeers   = 4
+	maxSlowPeers = 12
+	// widening is above the overhead and the noise in a pace.
+	widening = 1.25
 	// maxBudgetBytes bounds the memory that answers can take before they are saved.
 	maxBudgetBytes = 64 << 20
 
@@ -70,12 +72,12 @@ const (
 	strangersDoubted = 4
 	// maxAuditions bounds the strangers that are then tried at once.
 	maxAuditions = 32
-	// While answers crawl, crawlAuditions peers are tried in each auditionGap, for
-	// auditionTime and a slow start. None is tried twice in auditionMemory, so a link
-	// that is truly thin loses a twentieth of its time to 60 peers.
+	// While an answer is crawlTime old, crawlAuditions peers are tried in each auditionGap.
+	// None is tried twice in auditionMemory, which bounds what a thin link loses by it.
+	crawlTime      = 15 * time.Second
 	crawlAuditions = 4
 	auditionGap    = 3 * time.Second
-	auditionTime   = 1500 * time.Millisecond
+	noticeable     = 1.1 // times the intake is more than noise
 	auditionMemory = 5 * time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.

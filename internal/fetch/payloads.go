@@ -149,7 +149,7 @@ func (r *round) start(need stages.Need) *request {
 
 func (r *round) extend(run *request, need stages.Need) bool {
 	bytes := run.bytes + needBytes(need)
-	if bytes > min(run.source.requestBytes(), max(r.budget, r.widest.bytes)/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
+	if bytes > min(run.source.requestBytes(), min(max(r.budget, r.widest.bytes), r.config.MemoryBytes)/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
 		return false
 	}
 	run.needs, run.bytes = append(run.needs, need), bytes

@@ -67,8 +67,8 @@ func (r *round) available() bool {
 		return len(r.ready) > 0
 	}
 	r.listed = true
-	r.budget = r.allowance(r.inflow.rate(r.now))
-	r.widest = load{peers: r.inflow.width(), bytes: r.allowance(r.inflow.link.Down)}
+	r.budget = int(r.inflow.rate(r.now) * budgetTime.Seconds())
+	r.widest = r.inflow.widest()
 	// On a link that is full with less than a block, one more would only delay the oldest.
 	r.exploring = r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2
 	for _, q := range r.requests {
@@ -83,10 +83,6 @@ func (r *round) available() bool {
 	}
 	r.dropSpent()
 	return len(r.ready) > 0
-}
-
-func (r *round) allowance(rate float64) int {
-	return min(int(rate*budgetTime.Seconds()), r.config.MemoryBytes)
 }
 
 // load is some open requests.
@@ -120,7 +116,15 @@ func (r *round) affords(s *source) bool {
 }
 
 func (r *round) hasRoom(l load) bool {
-	return l.bytes < r.budget || l.bytes < r.widest.bytes && l.peers < r.widest.peers
+	switch {
+	case l.bytes >= r.config.MemoryBytes:
+		return false
+	case l.bytes < r.budget:
+		return true
+	case l.peers < r.inflow.addsUp() && !r.filled():
+		return true
+	}
+	return l.bytes < r.widest.bytes && l.peers < r.widest.peers
 }
 
 func (r *round) dropSpent() {

@@ -118,9 +118,6 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
-	if s.proven() {
-		f.inflow.fastest = max(f.inflow.fastest, s.rate())
-	}
 	s.repliedAt, f.letdowns = now, 0
 	f.counters.BytesReceived += uint64(bytes)
 }
@@ -181,6 +178,9 @@ func (f *Fetcher) review(now time.Time) {
 	for _, r := range f.requests {
 		if r == r.source.requests[0] {
 			f.listen(r.source, now)
+			if now.Sub(r.sentAt) > budgetTime {
+				f.inflow.fastest = max(f.inflow.fastest, r.source.inflow.rate(now))
+			}
 		}
 	}
 	f.inflow.observe(now, f.env.Link())

@@ -102,6 +102,7 @@ type node struct {
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper   func(m wire.Message, send func(wire.Message))
 	estimate *machine.Link // if set, in place of the transport's
+	stream   float64       // the rate that following takes
 	relaying bool
 	pruned   bool       // the fetcher has told the relay not to follow the tip
 	replayed chain.Hash // a block that the relay is receiving in any case
@@ -145,7 +146,7 @@ func (n *node) boot() {
 }
 
 // Rate, Follow and Deliver make the node its own fetch.Relay.
-func (n *node) Rate() float64 { return 0 }
+func (n *node) Rate() float64 { return n.stream }
 
 func (n *node) Follow(on bool) { n.pruned = !on }
 

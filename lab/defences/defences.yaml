@@ -740,5 +740,5 @@
   test: TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete
 - name: A backlog that nobody supplies does not keep a node from the tip
   file: internal/fetch/follow.go
-  never: 'now.Sub(s.usedAt) > backlogTime'
+  never: 'now.Sub(s.neededAt) > backlogTime'
   test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip
