@@ -29,6 +29,9 @@ type scheduler struct {
 	// downlink is in bytes a second. Once the relay's stream has measured it, it does
 	// not fall while the node only fetches, since slow peers would pass for a thin link.
 	downlink float64
+	// stalled says that following let nothing through, so that the estimate was wrong,
+	// or the paths to all parents are thin.
+	stalled  bool
 	neededAt time.Time // when the backlog last had a use for the room that following takes
 }
 
@@ -48,7 +51,11 @@ func (s *scheduler) decide(now time.Time, behind, fits bool) bool {
 
 func (r *round) schedule() {
 	s, link, stream := &r.scheduler, r.inflow.link, r.config.Relay.Rate()
-	if s.following || stream == 0 || s.downlink < link.Down {
+	if s.following {
+		movedAt := later(later(r.search.progressAt, r.search.savedAt), s.changedAt)
+		s.stalled = link.DownBusy && r.now.Sub(movedAt) > backlogTime
+	}
+	if s.following || s.stalled || stream == 0 || s.downlink < link.Down {
 		s.downlink = link.Down
 	}
 	_, state := r.ledger.MissingState()
@@ -61,7 +68,7 @@ func (r *round) schedule() {
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream > fullShare*s.downlink,
-		s.following && large && link.DownBusy:
+		s.following && (s.stalled || large && link.DownBusy):
 		s.neededAt = r.now
 	}
 	if s.decide(r.now, long || old || large, fits) {
