@@ -117,5 +117,6 @@ The first streamed audit of a devnet failed by its own fault. A reorg as deep as
 its last was signed. A node heard the certificate first and refused a query, as it must. The audit's rule for statuses allowed that, and its rule for queries now does too.
 
 Of the swarm's first 300 streamed seeds one failed, also by its own fault. Seed 100 reorganised 320 blocks from genesis, 12 MB, and left a 1 Mbit/s link 118 s for that and the chain.
-The node used 84% of its link and did not finish. The streamed blocks are 13 times the size of the other scenarios', so scenarios that allow such a reorg now have 4 Mbit/s.
+The node used 84% of its link and did not finish. The streamed blocks are 13 times the size of the other scenarios', so scenarios that allow such a reorg were given 4 Mbit/s.
+The independent check found that too lenient, as promise 5 holds for the thinner link. They have 1 Mbit/s again, and 96 s more to heal: seed 100 recovers in 164 s.
 The next 150 seeds passed.

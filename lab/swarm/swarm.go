@@ -24,6 +24,9 @@ const (
 	faultyTime   = 50
 	longestFault = 40
 	healingTime  = 60
+	// A reorg at genesis signs the whole history anew. For 300 streamed blocks that is
+	// 12 MB, or 96 s of the thinnest link, which is therefore given that much longer.
+	deepestReorgTime = 96
 )
 
 // Run runs one seed. Its error says what broke.
@@ -67,7 +70,7 @@ func StreamedScenario(seed uint64) string { return write(seed, true) }
 
 func write(seed uint64, streamed bool) string {
 	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.line("name: swarm\nstorage: real\nwarmup: 6s\nblocks: %d\nsettle: %ds", (faultyTime+longestFault)/2, healingTime)
+	w.line("name: swarm\nstorage: real\nwarmup: 6s\nblocks: %d", (faultyTime+longestFault)/2)
 	w.line("queries: {per_second: 1, proofs: 0.2}")
 	w.line("network: {loss: %v, loss_burst: %d, jitter: %s, reorder: %v}",
 		pick(w, 0, 0.001, 0.02), pick(w, 1, 1, 3), pick(w, "0s", "20ms"), pick(w, 0, 0.05))
@@ -85,12 +88,11 @@ func write(seed uint64, streamed bool) string {
 	if history > 0 {
 		w.line("  history: [{blocks: %d, bytes: 1KB}]", history)
 	}
-	// A reorg at genesis signs the whole history anew, in blocks of the sizes above. For 300
-	// streamed ones that is 12 MB, more than 1 Mbit/s carries in the time to heal.
-	w.thinLink = "1Mbit"
+	settle := healingTime
 	if streamed && history > 60 && lag > history {
-		w.thinLink = "4Mbit"
+		settle += deepestReorgTime
 	}
+	w.line("settle: %ds", settle)
 	w.nodes(history, lag)
 	w.events()
 	return w.String()
@@ -99,8 +101,7 @@ func write(seed uint64, streamed bool) string {
 type writer struct {
 	*rand.Rand
 	strings.Builder
-	hostile  bool
-	thinLink string
+	hostile bool
 }
 
 func (w *writer) line(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
@@ -117,7 +118,7 @@ func (w *writer) nodes(history, lag int) {
 	if final := history - lag; final > 0 && w.IntN(2) == 0 {
 		start = fmt.Sprint(start, ", checkpoint: ", 1+w.IntN(final))
 	}
-	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, w.thinLink, "100Mbit"))
+	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, "1Mbit", "100Mbit"))
 	if w.hostile = w.IntN(3) == 0; w.hostile {
 		w.line("  - {name: liars, role: hostile, count: %d, attack: %s}", 1+w.IntN(3), w.attack())
 	}
