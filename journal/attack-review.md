@@ -195,6 +195,6 @@ from an honest peer. The state was 3 MB. The stores had been tested with such ke
 | The path | Effect before | Cause | Fix | After |
 |---|---|---|---|---|
 | `0x0000` | 0.4% after 20 s, and not done after 60 s | The state's size was judged by the last chunk of 16 KiB or more. One dense chunk made it seem huge, and no later one was large enough to correct that | A small chunk bounds the estimate from above | 1.2 s |
-| `0xffff` | One bit of the path every 10 s or more | An honest peer sends the leftmost part that fits, so every step to the right was a sliver, which waited 10 s and cost the peer a strike | Slivers may add 64 parts, and one more for each 16 KiB imported. Only beyond that do they wait | 1.2 s |
+| `0xffff` | 177 s, with the fix above | An honest peer sends the leftmost part that fits, so every step to the right was a sliver, which waited 10 s and cost the peer a strike | Slivers may add 64 parts, and one more for each 16 KiB imported. Only beyond that do they wait | 1.2 s |
 
 Liars can spend the allowance, and ground keys are then as slow as they were. That needs both hostile peers and a hostile user, and still ends.

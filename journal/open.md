@@ -42,6 +42,8 @@
 
 - `stream-thin-link` is missed, because of the block that is begun again, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
+- About 1 seed in 100 of `tessel-lab swarm --stream` fails, against promise 5: seeds 152, 154 and 211 of the first 300 at `eb97bc4`. The sequencer cuts segments from 1 KB, whose chunks cost 6 to 9 copies,
+  and a node with 1 Mbit/s for a chain of 0.16 stays 3 to 5 blocks behind. The same scenarios pass with segments from 16 KB, and the default is 48. Such a node would do better to fetch by hash.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
