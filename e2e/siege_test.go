@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -17,8 +18,10 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/lab/callers"
 	"github.com/tessel-network/tessel/lab/intruder"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -28,6 +31,8 @@ var (
 	siegeCores    = flag.String("siege-cores", "", "run the besieged node on these cores, as taskset names them")
 	attackerCores = flag.String("siege-attacker-cores", "", "and the attackers on these")
 	siegePhases   = flag.String("siege-phases", "callers,peers,both", "what follows the calm phase; also the name of any one attack or load")
+	siegeCrowd    = flag.Int("siege-crowd", 0, "how many peers make an attack that has a phase to itself, if not as many as usual")
+	siegeInterval = flag.Duration("siege-interval", 2*time.Second, "between blocks; a shorter one shows sooner what piles up")
 )
 
 // mostAddedLag is how much later any load on the public port may make a block.
@@ -69,6 +74,15 @@ func peerAttacks(blocks []chain.Ref) []peerAttack {
 		{"seeks", 4, quic, plain(func(c *intruder.Conn) { c.Scatter(blocks) })},
 		{"chatter", 16, quic, plain((*intruder.Conn).Chatter)},
 		{"visits", 4, quic, plain(func(*intruder.Conn) {})},
+		{"hoard", 4, quic, plain(func(c *intruder.Conn) { c.Hoard(rand.N(segment.Chunks)) })},
+		{"sip", 4, quic, plain(func(c *intruder.Conn) { c.Sip(rand.N(segment.Chunks)) })},
+		{"polls", 4, quic, plain((*intruder.Conn).Poll)},
+		{"unread-polls", 4, quic, plain((*intruder.Conn).PollUnread)},
+		{"empty-tunnels", 4, tcp, plain((*intruder.Conn).EmptyTunnels)},
+		{"tip-splinters", 2, quic, plain(func(c *intruder.Conn) { c.Splinter(datagram.Tip) })},
+		{"history-splinters", 2, quic, plain(func(c *intruder.Conn) { c.Splinter(datagram.History) })},
+		{"fidgets", 4, quic, plain((*intruder.Conn).Fidget)},
+		{"bombs", 2, quic, plain((*intruder.Conn).Bomb)},
 	}
 }
 
@@ -98,6 +112,9 @@ func TestTheBesiegers(t *testing.T) {
 	leftOut := func(side, name string) bool { return o.Phase != "both" && o.Phase != side && o.Phase != name }
 	attacks := slices.DeleteFunc(peerAttacks(o.Blocks), func(a peerAttack) bool { return leftOut("peers", a.name) })
 	loads := slices.DeleteFunc(callers.Loads(), func(l callers.Load) bool { return leftOut("callers", l.Name) })
+	if len(attacks) == 1 && *siegeCrowd > 0 {
+		attacks[0].count = *siegeCrowd
+	}
 	if len(attacks)+len(loads) == 0 && o.Phase != "calm" {
 		t.Fatalf("there is no attack or load named %q", o.Phase)
 	}
@@ -119,7 +136,7 @@ func (o orders) launch(t *testing.T) *process {
 	path := filepath.Join(t.TempDir(), "orders.json")
 	check(t, os.WriteFile(path, text, 0o600))
 	return launchOn(t, *attackerCores, "env", ordersVariable+"="+path, "GOMAXPROCS=8", "nice", "-n", "19",
-		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", siegeFor.String())
+		os.Args[0], "-test.run", "TestTheBesiegers", "-program", program, "-siege", siegeFor.String(), "-siege-crowd", fmt.Sprint(*siegeCrowd))
 }
 
 // attackAsPeers returns when ctx has ended. Every connection has a subnet of its own.
@@ -221,8 +238,8 @@ func TestASiege(t *testing.T) {
 	if *siegeFor == 0 {
 		t.Skip("it needs -siege")
 	}
-	const interval = 2 * time.Second
-	n := startDevnet(t, "--nodes", "2", "--history", fmt.Sprint(*history), "--block-bytes", fmt.Sprint(chain.MaxPayloadBytes))
+	interval := *siegeInterval
+	n := startDevnet(t, "--nodes", "2", "--history", fmt.Sprint(*history), "--interval", interval.String(), "--block-bytes", fmt.Sprint(chain.MaxPayloadBytes))
 	for _, node := range n.nodes {
 		awaitStatus(t, node, "the devnet", liveAt(*history))
 	}
@@ -244,16 +261,17 @@ func TestASiege(t *testing.T) {
 		awaitStatus(t, v.Client, "a pause", liveAt(n.tip(t)+4))
 		besieged.take()
 		spared.take()
-		cpu, received := read("process_cpu_seconds_total"), read(`tessel_network_bytes_total{direction="in"}`)
+		const in, out = `tessel_network_bytes_total{direction="in"}`, `tessel_network_bytes_total{direction="out"}`
+		cpu, received, sent := read("process_cpu_seconds_total"), read(in), read(out)
 		attackers := orders{v.address, v.network, v.rpc, blocks, phase}.launch(t)
 		resident, charged := 0.0, 0.0
 		for end := time.Now().Add(*siegeFor); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 			resident, charged = max(resident, read("process_resident_memory_bytes")), max(charged, read("tessel_peer_memory_bytes"))
 		}
 		lag, seconds := besieged.take(), siegeFor.Seconds()
-		t.Logf("%-13s lag %v (left alone: %v); %.2f cores; %.0f MiB resident, %.0f charged to peers; %.0f Mbit/s from peers; %.0f dropped so far",
+		t.Logf("%-13s lag %v (left alone: %v); %.2f cores; %.0f MiB resident, %.0f charged to peers; %.0f Mbit/s from peers, %.0f to them; %.0f dropped so far",
 			phase, lag, spared.take(), (read("process_cpu_seconds_total")-cpu)/seconds, resident/(1<<20), charged/(1<<20),
-			(read(`tessel_network_bytes_total{direction="in"}`)-received)*8/1e6/seconds, read(`tessel_peer_events_total{event="dropped"}`))
+			(read(in)-received)*8/1e6/seconds, (read(out)-sent)*8/1e6/seconds, read(`tessel_peer_events_total{event="dropped"}`))
 		<-attackers.exited
 		if !attackers.ProcessState.Success() {
 			t.Fatal("the attackers failed")

@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/multiformats/go-multistream"
@@ -47,8 +48,14 @@ type Conn struct {
 
 	// Deaf stops the reading of answers to requests, once it is set.
 	Deaf atomic.Bool
+	// Slow has the live lane read at sipBytes in each sipEvery, once it is set.
+	Slow atomic.Bool
+	// Rude makes it stay after the node has said goodbye.
+	Rude atomic.Bool
 	// Answers counts the answers that have come, and Refusals the requests that were refused.
 	Answers, Refusals atomic.Int64
+
+	announced atomic.Pointer[chain.Header] // the latest
 
 	hello  chan *wire.Hello
 	joined chan struct{}      // closed by the first status, which only an admitted peer is sent
@@ -195,9 +202,32 @@ func (c *Conn) read(r *bufio.Reader) error {
 		return c.readControl(r)
 	case laneProtocols[wire.Bulk] + "\n":
 		return c.readAnswers(r)
+	case laneProtocols[wire.Live] + "\n":
+		return c.readLive(r)
 	}
 	io.Copy(io.Discard, r)
 	return nil
+}
+
+// A slow reader takes just enough that none of the node's writes times out.
+const (
+	sipBytes = 16 << 10
+	sipEvery = 10 * time.Second
+)
+
+func (c *Conn) readLive(r *bufio.Reader) error {
+	for {
+		if _, err := r.Discard(sipBytes); err != nil {
+			return nil
+		}
+		if !c.Slow.Load() {
+			continue
+		}
+		select {
+		case <-time.After(sipEvery):
+		case <-c.Done():
+		}
+	}
 }
 
 func (c *Conn) readAnswers(r *bufio.Reader) error {
@@ -230,7 +260,12 @@ func (c *Conn) readControl(r *bufio.Reader) error {
 			c.Refusals.Add(1)
 		case *wire.Ping:
 			go c.Send(&wire.Pong{Echo: m.Nonce}) // the lanes may be held up
+		case *wire.Announce:
+			c.announced.Store(m.Header)
 		case *wire.Goodbye:
+			if c.Rude.Load() {
+				return nil
+			}
 			return fmt.Errorf("the node said goodbye: %s", m.Reason)
 		}
 	}

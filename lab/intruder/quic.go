@@ -21,7 +21,8 @@ import (
 // connectionIDBytes is the length of a node's connection ids.
 const connectionIDBytes = 4
 
-var quicConfig = &quic.Config{Versions: []quic.Version{quic.Version1}}
+// A narrow window leaves with the node what an intruder does not read.
+var quicConfig = &quic.Config{Versions: []quic.Version{quic.Version1}, InitialStreamReceiveWindow: 2 * sipBytes}
 
 // tap is the socket of one QUIC connection. It learns what is needed to write
 // that connection's packets by hand, and can then take the socket from quic-go.
