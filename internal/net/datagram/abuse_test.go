@@ -3,8 +3,10 @@ package datagram
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/wire"
@@ -133,9 +135,36 @@ func TestAPeerThatTakesNothingPinsNoOldChunks(t *testing.T) {
 	if queued := a.Queued(wire.Live); queued > maxBacklogBytes || queued < maxBacklogBytes/2 {
 		t.Errorf("%d bytes wait", queued)
 	}
-	w.run(maxAge)
+	w.run(MaxAge)
 	if queued := a.Queued(wire.Live); queued != 0 {
 		t.Errorf("%d bytes still wait", queued)
+	}
+}
+
+// A chunk keeps its whole segment in memory, which is a hundred times its size.
+func TestNoPushedMessageIsKeptForLong(t *testing.T) {
+	for name, sent := range map[string]bool{"sent and never reported": true, "queued behind newer ones": false} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b := pair(t, false)
+			a.stuck = !sent
+			b.tamper = func(r *Run) {
+				if r.Report != nil {
+					r.Report.Largest = 0
+				}
+			}
+			old := newNote(Tip, 0, chunkBytes)
+			a.Push(w.now, old, wire.Size(old), 1)
+			held := weak.Make(old)
+			for i := range uint64(3 * MaxAge / time.Second) {
+				a.send(Tip, 1+i, chunkBytes)
+				w.run(time.Second)
+			}
+			runtime.GC()
+			if held.Value() != nil {
+				t.Error("it is still held")
+			}
+			checkInvariants(t, a.Link)
+		})
 	}
 }
 

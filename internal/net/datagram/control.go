@@ -56,3 +56,13 @@ func (l *Link) sendControl(now time.Duration) {
 	clear(s.bundle)
 	s.bundle = s.bundle[:0]
 }
+
+// newMessage makes a message and its body in one allocation.
+func newMessage() (*message, *Body) {
+	both := new(struct {
+		message
+		Body
+	})
+	both.body = &both.Body
+	return &both.message, both.body
+}

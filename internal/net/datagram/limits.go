@@ -30,9 +30,10 @@ const (
 	// maxPartial incomplete messages are kept, at most 2 MB. A full window at 2% loss
 	// has half as many.
 	maxPartial = 128
-	// A pushed message is given up after maxAge, when its block has long been fetched.
-	// An incomplete one is kept as long.
-	maxAge = 8 * time.Second
+	// MaxAge is when a pushed message is given up, as its block has long been fetched.
+	// An incomplete one is kept as long. Old ones are looked for every expireEvery.
+	MaxAge      = 8 * time.Second
+	expireEvery = time.Second
 	// maxBacklogBytes of pushed messages may wait for one peer, which is a reorg of 20
 	// full blocks. Each is charged messageBytes more, for its place in the queue.
 	maxBacklogBytes = 24 << 20

@@ -101,6 +101,7 @@ func (l *Link) serve(now time.Duration) {
 	if l.closed {
 		return
 	}
+	l.expire(now)
 	l.probe(now)
 	l.sendControl(now)
 	if now >= l.out.pollAt {
@@ -120,7 +121,7 @@ func (l *Link) schedule(now time.Duration) {
 	} else {
 		n.ready.remove(l)
 	}
-	if at := min(creditAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt); at != never {
+	if at := min(creditAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt, l.out.expireBy()); at != never {
 		n.timers.set(l, rankAt(at))
 	} else {
 		n.timers.remove(l)

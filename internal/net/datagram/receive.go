@@ -288,7 +288,7 @@ func (in *receiver) advance(now time.Duration, number uint16) {
 	for ; in.next != number+1; in.next++ {
 		in.whole.remove(in.next)
 	}
-	for len(in.partials) > 0 && (in.next-in.partials[0].number > numberWindow || now-in.partials[0].since > maxAge) {
+	for len(in.partials) > 0 && (in.next-in.partials[0].number > numberWindow || now-in.partials[0].since > MaxAge) {
 		in.buffered -= len(in.partials[0].bytes)
 		in.partials = slices.Delete(in.partials, 0, 1)
 	}

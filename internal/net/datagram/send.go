@@ -25,6 +25,7 @@ type sender struct {
 
 	tip      fifo[*message] // by rank
 	tipBytes int            // unsent
+	expireAt time.Duration  // when old ones are next looked for
 	grant    congestion.Limit
 	credit   congestion.Bucket
 	path     congestion.Path
@@ -48,7 +49,7 @@ type sender struct {
 
 func newSender(now time.Duration) sender {
 	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
-	return sender{grant: first.Scale(minShare), bundleAt: never, pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
+	return sender{grant: first.Scale(minShare), bundleAt: never, expireAt: never, pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 // message is a bundle, a pushed message, or a fragment of history.
@@ -87,16 +88,6 @@ type flight struct {
 	held      bool
 }
 
-// newMessage makes a message and its body in one allocation.
-func newMessage() (*message, *Body) {
-	both := new(struct {
-		message
-		Body
-	})
-	both.body = &both.Body
-	return &both.message, both.body
-}
-
 // Push queues a message of the tip whose encoding has a size.
 func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority uint64) {
 	n, s := l.node, &l.out
@@ -110,9 +101,8 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 		return
 	}
 	n.pushes++
-	m, body := newMessage()
-	body.Message, body.Size = pushed, size
-	m.class, m.since = Tip, now
+	s.expireAt = min(s.expireAt, now+MaxAge)
+	m := &message{class: Tip, since: now, body: &Body{Message: pushed, Size: size}}
 	m.rank = rank{min(priority, historyPriority-1), n.pushes}
 	m.Shape = cut(size, l.route.size())
 	pieces := m.data()
@@ -193,6 +183,46 @@ func (l *Link) Recall(lane wire.Lane, match func(wire.Message) bool) {
 	}
 }
 
+// expire gives up the pushed messages that have waited MaxAge, to leave or to be
+// reported. The peer decides how long either takes, and a chunk keeps its whole
+// segment in memory.
+func (l *Link) expire(now time.Duration) {
+	s := &l.out
+	if now < s.expireAt {
+		return
+	}
+	s.tip.deleteFunc(func(m *message) bool {
+		if now-m.since >= MaxAge {
+			l.node.counted.Abandoned++
+			l.drop(m)
+		}
+		return m.dropped
+	})
+	young := s.tip.len() > 0
+	// The flights themselves stay, since a thin path may yet deliver and report them.
+	for _, f := range s.flights.all() {
+		switch m := f.message; {
+		case m.class != Tip:
+		case m.since+MaxAge <= now:
+			m.dropped, m.body = true, nil
+		default:
+			young = true
+		}
+	}
+	s.expireAt = never
+	if young {
+		s.expireAt = onTick(now + expireEvery)
+	}
+}
+
+// expireBy is when to wake a link for that alone. One that is in use is served often enough.
+func (s *sender) expireBy() time.Duration {
+	if s.expireAt == never || s.tip.len() == 0 && s.flying[Tip] == 0 {
+		return never
+	}
+	return s.expireAt + MaxAge
+}
+
 // drop gives up a pushed message, which the caller takes out of the queue.
 func (l *Link) drop(m *message) {
 	l.addBacklog(-m.unsentBytes())
@@ -226,10 +256,6 @@ func (l *Link) Queued(lane wire.Lane) int {
 // when credit will let out one more urgent.
 func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
 	s := &l.out
-	for s.tip.len() > 0 && now-(*s.tip.front()).since > maxAge {
-		l.node.counted.Abandoned++
-		l.drop(s.tip.pop())
-	}
 	if s.tip.len() == 0 && s.history == nil {
 		s.held = false
 		return nil, never
