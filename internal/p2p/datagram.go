@@ -156,6 +156,7 @@ func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
 		k.link.Push(transportTime(), m, wire.Size(m), priority)
 	} else {
 		k.link.PushOnStream(m, wire.Size(m))
+		c.lanes[wire.Live].expireLater()
 	}
 }
 
@@ -331,25 +332,22 @@ func (k *carrier) charge() {
 	k.charged = held
 }
 
-// decodeHistory delivers history in order, until none is left.
+// decodeHistory delivers history in order, until none is left. It takes one message
+// at a time, so that none is decoded after the peer has been closed.
 func (k *carrier) decodeHistory() {
-	c, n := k.conn, k.conn.network
-	for {
-		var batch []datagram.Delivery
-		n.Call(func() {
-			batch, k.history = k.history, nil
-			k.decoding = len(batch) > 0
+	for k.historyRate.Wait(k.conn.ctx) == nil {
+		var next []datagram.Delivery
+		k.conn.network.Call(func() {
+			k.decoding = len(k.history) > 0
+			if k.decoding {
+				next = append(next, k.history[0])
+				k.history[0], k.history = datagram.Delivery{}, k.history[1:]
+			}
 		})
-		if len(batch) == 0 {
+		if next == nil {
 			return
 		}
-		for i, d := range batch {
-			batch[i] = datagram.Delivery{}
-			if k.historyRate.Wait(c.ctx) != nil {
-				return
-			}
-			k.deliver([]datagram.Delivery{d})
-		}
+		k.deliver(next)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -113,6 +114,103 @@ func TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines(t *testing.T)
 			t.Fatalf("%d messages took %v, and goroutines went from %d to %d", count, took, before, most)
 		}
 	})
+}
+
+func TestTunnelsThatWaitAreCharged(t *testing.T) {
+	const count, each = 100, 10_000
+	a, b := start(t, Config{}), start(t, Config{})
+	toB, _ := connect(a, b)
+	a.Call(func() {
+		c := a.conns[toB]
+		queue := &lane{conn: c, id: wire.Live} // which no writer drains
+		for range count {
+			queue.add(&wire.Tunnel{Datagrams: make([]byte, each)}, each)
+		}
+		if charged := a.memory.used(); charged < count*each {
+			t.Errorf("%d bytes are charged", charged)
+		}
+		queue.drop(func(wire.Message) bool { return true })
+		if charged := a.memory.used(); charged > count*each/2 {
+			t.Errorf("%d bytes stay charged", charged)
+		}
+	})
+}
+
+func TestPushesDoNotWaitForEverForAPeerThatHardlyReads(t *testing.T) {
+	victim := start(t, Config{})
+	intrude(t, Config{}, victim)
+	victim.await("the peer", func() bool { return len(victim.conns) == 1 })
+	pushed := &note{lane: wire.Live, Data: make([]byte, 10_000)}
+	var peer *machine.Peer
+	victim.Call(func() {
+		for peer = range victim.conns {
+			for range 500 {
+				victim.Push(peer, pushed, 0)
+			}
+		}
+	})
+	victim.await("them to be given up", func() bool { return victim.Queued(peer, wire.Live) < 100_000 })
+	victim.Call(func() {
+		if victim.left > 0 {
+			t.Error("they went only with the peer")
+		}
+	})
+}
+
+func TestNothingMoreIsDecodedForAPeerThatHasBeenClosed(t *testing.T) {
+	const count = 500
+	for name, upgraded := range map[string]bool{"in a lane": false, "in datagrams": true} {
+		t.Run(name, func(t *testing.T) {
+			a, victim := start(t, Config{}), start(t, Config{})
+			toVictim, toA := connect(a, victim)
+			victim.Call(func() { victim.received = func(p *machine.Peer, _ *note) { victim.Close(p) } })
+			m := &note{lane: wire.Bulk}
+			if upgraded {
+				victim.Call(func() {
+					k, content := victim.conns[toA].carrier, wire.Append(nil, m)
+					r := datagram.Run{Class: datagram.History, Shape: datagram.Shape{Bytes: 1, Count: 1}, Pieces: 1, Ends: true, Tunnelled: true}
+					var answers []datagram.Delivery
+					for r.Number = range uint16(count) {
+						r.Seq++
+						answers = k.link.Receive(transportTime(), transportTime(), &r, content, answers)
+					}
+					k.divideDeliveries(answers)
+				})
+			} else {
+				a.Call(func() {
+					for range count {
+						a.Send(toVictim, m)
+					}
+				})
+			}
+			victim.await("the end", func() bool { return victim.gate.connections.Load() == 0 })
+			victim.Shutdown()
+			if decoded := victim.traffic.received[m.Kind()].messages.Load(); decoded != 1 {
+				t.Errorf("%d messages were decoded", decoded)
+			}
+		})
+	}
+}
+
+func TestEmptyTunnelsShareTheRateOfControlMessages(t *testing.T) {
+	const peers, each = 10, 2*ownMessageBurst + 2500
+	cfg := Config{NoUDP: true}
+	victim, slowed := start(t, cfg), false
+	began := time.Now()
+	for range peers {
+		flood := append(bytes.Repeat(frameOf(&wire.Tunnel{}), each), frameOf(&note{lane: wire.Live})...)
+		intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Live]).Write(flood)
+	}
+	victim.await("the flood", func() bool {
+		for p := range victim.conns {
+			slowed = slowed || p.Slowed != ""
+		}
+		return len(victim.notes) == peers
+	})
+	// On a machine too slow to pass the rate, nobody has to wait.
+	if took := time.Since(began); took < 2*time.Second && !slowed {
+		t.Fatalf("they took %v, and nobody was slowed", took)
+	}
 }
 
 func TestAFloodOfStreamsHoldsFewGoroutines(t *testing.T) {

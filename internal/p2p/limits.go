@@ -42,6 +42,8 @@ const (
 	ownMessagesPerSecond     = 100
 	ownMessageBurst          = 1000
 	surplusMessagesPerSecond = 10_000
+	// Small tunnels share that surplus too. A peer's own rate is above that of its reports.
+	ownSmallTunnelsPerSecond = 200
 	// maxUnknownBytes bounds a message of a later version, which is skipped.
 	maxUnknownBytes = 4 << 20
 

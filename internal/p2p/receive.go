@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -112,27 +113,48 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 	}
 	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
 	own := rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst)
+	if lane == wire.Live {
+		own.SetLimit(ownSmallTunnelsPerSecond)
+	}
+	small := 0
 	for count := 1; ; count++ {
 		m, err := c.readFrame(lane, r)
 		if err != nil {
 			return err
 		}
-		c.dispatch(m)
-		if count%paceBatch != 0 {
+		wanted := c.dispatch(m)
+		if !wanted {
+			// A peer that has been closed lingers, and must not use that time to have more decoded.
+			_, err := io.Copy(io.Discard, r)
+			return cmp.Or(err, io.EOF)
+		}
+		if count%paceBatch == 0 {
+			if err := pace.WaitN(c.ctx, paceBatch); err != nil {
+				return err
+			}
+		}
+		if lane != wire.Control && !isSmallTunnel(m) {
 			continue
 		}
-		if err := pace.WaitN(c.ctx, paceBatch); err != nil {
-			return err
-		}
-		if lane == wire.Control && !own.AllowN(time.Now(), paceBatch) {
+		small++
+		if small%paceBatch == 0 && !own.AllowN(time.Now(), paceBatch) {
 			c.awaitSurplus()
 		}
 	}
 }
 
-// dispatch hands a message to the transport or to the machine.
-func (c *conn) dispatch(m wire.Message) {
+// isSmallTunnel reports whether a message takes a turn that neither its bytes pay for,
+// nor the peer set counts.
+func isSmallTunnel(m wire.Message) bool {
+	t, ok := m.(*wire.Tunnel)
+	return ok && len(t.Datagrams) < paidFrameBytes
+}
+
+// dispatch hands a message to the transport or to the machine. It reports false once
+// the machine wants no more.
+func (c *conn) dispatch(m wire.Message) (wanted bool) {
 	n := c.network
+	wanted = true
 	switch m := m.(type) {
 	case nil:
 	case *wire.Tunnel:
@@ -144,8 +166,10 @@ func (c *conn) dispatch(m wire.Message) {
 			if !c.closing {
 				n.machine.Received(c.peer, m)
 			}
+			wanted = !c.closing
 		})
 	}
+	return wanted
 }
 
 // awaitSurplus pays for a batch of messages from the rate that all peers share.

@@ -12,6 +12,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -33,6 +34,8 @@ type lane struct {
 	reading atomic.Bool // whether the peer has opened its side
 	arrived atomic.Int64
 
+	expiring bool // a timer is set; it belongs to the turn
+
 	mu       sync.Mutex
 	waiting  []outgoing
 	bytes    int // waiting or being written
@@ -42,6 +45,9 @@ type lane struct {
 type outgoing struct {
 	message wire.Message
 	size    int
+	since   time.Duration
+	// Chunks are not charged for: all peers share the same ones, and they expire.
+	shared bool
 }
 
 // Send implements machine.Env.
@@ -57,8 +63,10 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 }
 
 // stream queues a message in its lane.
-func (c *conn) stream(m wire.Message, size int) {
-	n, l := c.network, &c.lanes[m.Kind().Lane()]
+func (c *conn) stream(m wire.Message, size int) { c.lanes[m.Kind().Lane()].add(m, size) }
+
+func (l *lane) add(m wire.Message, size int) {
+	c, n := l.conn, l.conn.network
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bytes+size+queueEntryBytes*len(l.waiting) > maxQueuedBytes[l.id] {
@@ -69,17 +77,34 @@ func (c *conn) stream(m wire.Message, size int) {
 	if len(l.waiting) == 0 {
 		n.written = append(n.written, l)
 	}
-	l.waiting = append(l.waiting, outgoing{m, size})
-	l.count(1, size)
+	o := outgoing{m, size, transportTime(), l.id == wire.Live && m.Kind() != wire.KindTunnel}
+	l.waiting = append(l.waiting, o)
+	l.count(1, o)
 }
 
 // count adds a message to the lane's bytes, or with a sign of -1 takes it off.
-// Those of the live lane are not charged for: all peers share the same chunks.
-func (l *lane) count(sign, size int) {
-	l.bytes += sign * size
-	if l.id != wire.Live {
-		l.conn.account.charge(sign * (size + queueEntryBytes))
+func (l *lane) count(sign int, o outgoing) {
+	l.bytes += sign * o.size
+	if !o.shared {
+		l.conn.account.charge(sign * (o.size + queueEntryBytes))
 	}
+}
+
+// expireLater gives up the chunks that a slow reader leaves waiting, as its link would.
+// Each keeps its whole segment in memory.
+func (l *lane) expireLater() {
+	if l.expiring {
+		return
+	}
+	l.expiring = true
+	l.conn.network.After(datagram.MaxAge/2, func() {
+		l.expiring = false
+		oldest := transportTime() - datagram.MaxAge
+		l.dropEntries(func(o outgoing) bool { return o.shared && o.since <= oldest })
+		if !l.conn.closing && l.queued() > 0 {
+			l.expireLater()
+		}
+	})
 }
 
 // Recall implements machine.Env.
@@ -107,13 +132,17 @@ func (l *lane) queued() int {
 }
 
 func (l *lane) drop(match func(wire.Message) bool) {
+	l.dropEntries(func(o outgoing) bool { return match(o.message) })
+}
+
+func (l *lane) dropEntries(match func(outgoing) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = slices.DeleteFunc(l.waiting, func(o outgoing) bool {
-		if !match(o.message) {
+		if !match(o) {
 			return false
 		}
-		l.count(-1, o.size)
+		l.count(-1, o)
 		return true
 	})
 }
@@ -167,7 +196,7 @@ func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, o := range written {
-		l.count(-1, o.size)
+		l.count(-1, o)
 	}
 	clear(written)
 	count := 0

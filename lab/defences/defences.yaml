@@ -376,8 +376,7 @@
   never: 'size > spec.MaxBytes'
   test: TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle
 - name: Tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591)
-  old: 'count%paceBatch != 0'
-  new: 'true'
+  never: 'count%paceBatch == 0'
   test: TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines
 - name: A lane is opened once
   always: '!l.reading.Swap(true)'
@@ -451,8 +450,11 @@
   new: '!l.route.direct()'
   test: TestFalseReportsGetAPeerFewCopies
 - name: A peer that takes nothing pins no old chunks
-  never: 'now-(*s.tip.front()).since > maxAge'
+  never: 'now-m.since >= MaxAge'
   test: TestAPeerThatTakesNothingPinsNoOldChunks
+- name: Nor does one that reports nothing
+  never: 'm.since+MaxAge <= now'
+  test: TestNoPushedMessageIsKeptForLong
 - name: Reports are read at a bounded rate
   file: internal/net/datagram/recovery.go
   never: '!s.reads.Take(now, readRate)'
@@ -500,6 +502,21 @@
   file: internal/p2p/receive.go
   never: '!own.AllowN(time.Now(), paceBatch)'
   test: TestFloodingPeersShareOneRateOfControlMessages
+- name: Small tunnels share that rate
+  old: '!isSmallTunnel(m)'
+  new: 'true'
+  test: TestEmptyTunnelsShareTheRateOfControlMessages
+- name: Nothing is decoded for a peer that has been closed
+  never: '!wanted'
+  test: TestNothingMoreIsDecodedForAPeerThatHasBeenClosed
+- name: Tunnels that wait are charged
+  file: internal/p2p/send.go
+  old: ' && m.Kind() != wire.KindTunnel}'
+  new: '}'
+  test: TestTunnelsThatWaitAreCharged
+- name: Chunks that wait in a lane expire
+  never: 'o.since <= oldest'
+  test: TestPushesDoNotWaitForEverForAPeerThatHardlyReads
 - name: Answers that are read and not taken are rationed
   file: internal/serve/turns.go
   never: '!s.waste.allows(now, c.peer)'
