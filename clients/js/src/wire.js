@@ -11,7 +11,7 @@ const MAX_MESSAGE_BYTES = 4 << 20
 
 const schema = readFileSync(new URL('../../../docs/protocol/tessel.proto', import.meta.url), 'utf8')
 const { root } = protobuf.parse(schema)
-const messages = [...schema.matchAll(/^\/\/ (\d+), (\w+)\nmessage (\w+)/gm)]
+const messages = [...schema.matchAll(/^\/\/ (\d+), (\w+).*\nmessage (\w+)/gm)]
   .map(([, kind, lane, name]) => ({ kind: Number(kind), lane, name, type: root.lookupType(name) }))
 
 export function encodeFrame (name, fields) {
