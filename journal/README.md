@@ -6,6 +6,11 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [baseline.md](baseline.md) | The first whole node, on stock GossipSub, against which the rest is measured |
 | **New blocks** | |
+| [relay-stream.md](relay-stream.md) | The relay as a stream of segments with one mode: why its times are measured, and what each rule is worth |
+| [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
+| [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
+| [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
+| **The first relay and its transports**, which those replaced | |
 | [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
 | [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |
 | [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
@@ -15,7 +20,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
 | [relay-attacks.md](relay-attacks.md) | What adversaries that adapt did to the relay of segments, and the rules that answer them |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
-| [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
+| [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
+| [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
 | **Peers** | |
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
@@ -23,13 +29,9 @@ One file for each key decision: the problem, the options with their numbers, the
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |
 | [defences.md](defences.md) | Taking each defence out, to see whether a test fails |
-| [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | **Catching up** | |
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
-| [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
-| [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
-| [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
 | [history-compression.md](history-compression.md) | Compressed answers, and how far a peer may make them expand |
 | [reorg.md](reorg.md) | Where a deep reorg's seconds go |
 | [herd.md](herd.md) | How 200 nodes that catch up at once feed each other |

@@ -1,5 +1,7 @@
 # How a block spreads
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** Coded stripes, pushed along standing subscriptions that each node chooses from measured
 arrival times, with pulls as repair. Headers are flooded on the same connections. GossipSub left the node.
 

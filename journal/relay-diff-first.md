@@ -1,5 +1,7 @@
 # Getting the diff before the block
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** The diff comes first in the payload, and the relay hands over whichever of its chunks have come, twice a block. Nothing is done to make them come sooner.
 [block-in-parts.md](block-in-parts.md) has the state's side.
 

@@ -1,5 +1,7 @@
 # Not overrunning a thin downlink
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** A node whose downlink is the bottleneck gives its later chunks appointments, in the offers that it already sends.
 
 All figures are simulated, on 300 nodes with chunks in datagrams, p50 / p99 in ms. *Thin* is a network in which a tenth of the nodes have 15 Mbit/s down and 3 up.

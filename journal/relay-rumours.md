@@ -1,5 +1,7 @@
 # Rumours of dead stripes
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** A stripe that fails to come is withdrawn from offer at once, and not after a vote of three blocks.
 
 ## The problem

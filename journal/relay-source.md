@@ -1,5 +1,7 @@
 # What the source sends, and to whom
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** Each stripe has one lasting root among the peers that the source chose, and on a thin uplink roots are served before subscribers.
 The source uploads more while its peers' offers show that they are starved.
 

@@ -1,5 +1,7 @@
 # Tuning the relay
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Finding.** On the reference network p99 barely moves with any constant, because it is the time of the slowest
 downlink. What the constants decide is the median, the copies, and whether odd networks stay stable.
 

@@ -1,5 +1,7 @@
 # The relay under attack
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** Claims decide only whom to try. Standing, earned by delivering chunks, decides who is counted on and
 who is served first.
 

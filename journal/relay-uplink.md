@@ -1,5 +1,7 @@
 # How a node learns its uplink
 
+*This is about the first relay. [relay-stream.md](relay-stream.md) says what replaced it.*
+
 **Decision.** From receipts: a chunk that got through shows that the run handed over before it got through too.
 The estimate follows a high floor among familiar peers, and falls only when the best of them was pressed.
 

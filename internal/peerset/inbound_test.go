@@ -343,3 +343,18 @@ func TestOnlyTheOperatorsBansOutliveAChangeOfKeys(t *testing.T) {
 		t.Errorf("bans: %v", bans)
 	}
 }
+
+func TestASoleSupplierOfAFastChainIsNoFlood(t *testing.T) {
+	r, _ := settled(t)
+	x := r.crowd(1, 1, near)[0]
+	r.call(x, wire.ForRandom)
+	for p, i := x.peer, 0; i < 4*messageBurst; i++ {
+		r.Received(p, &wire.Cancel{})
+		if i%10 != 0 { // one chunk in ten is a spare
+			r.Served(p, 1000)
+		}
+	}
+	if x.peer == nil {
+		t.Error("it was dropped for sending what the node needed")
+	}
+}

@@ -58,9 +58,10 @@ const (
 	// maxEarlyBytes and maxEarly bound what overtakes the end of a hello.
 	maxEarlyBytes = 256 << 10
 	maxEarly      = 64
-	// A peer that sends more messages than this is dropped. Relaying a whole
-	// block takes about a hundred.
+	// A peer that sends more messages than this is dropped. One that the node needed is
+	// not counted, and excuses another such as a spare chunk, so no chain is too fast.
 	messagesPerSecond = 1000
+	excusedPerServed  = 2
 	messageBurst      = 8000
 	// The same for pings and the rest of this package's messages.
 	chatterPerSecond = 2
@@ -131,6 +132,8 @@ type allowance struct {
 	used float64
 	at   time.Time
 }
+
+func (a *allowance) refund(tokens float64) { a.used = max(a.used-tokens, 0) }
 
 func (a *allowance) take(now time.Time, perSecond, burst float64) bool {
 	if now.After(a.at) {

@@ -88,8 +88,6 @@ func (pb *publisher) deal() {
 	if chosen >= leastChosenRoots {
 		most = min(2*len(pb.roots)/chosen+1, slotCount)
 	}
-	eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || chosen < leastChosenRoots) }
-	hasRoom := func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most }
 	for i, root := range pb.roots {
 		if root != nil && canBeRoot(root) {
 			root.child.dealt |= segment.Only(i % segment.Chunks)
@@ -103,7 +101,9 @@ func (pb *publisher) deal() {
 		if old != nil && moved {
 			continue
 		}
-		best, cost := pb.bestRoot(stripe, hasRoom)
+		open := chosen < leastChosenRoots || chosen < fairSample && i >= 2*segment.Chunks
+		eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || open) }
+		best, cost := pb.bestRoot(stripe, func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most })
 		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {
 			continue
 		}

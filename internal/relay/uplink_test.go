@@ -284,3 +284,27 @@ func TestThePeersThatStillFollowDoNotInheritEveryRoot(t *testing.T) {
 		t.Errorf("4 of 24 peers have %d of %d roots", got, before)
 	}
 }
+
+func TestAPublisherThatFoundFewPeersToDialAlsoDealsToThoseThatDialledIt(t *testing.T) {
+	for chosen, want := range map[int]bool{12: true, 24: false} {
+		n := newWorld(t).newNode()
+		n.link.Up = 1e9 / 8
+		n.suppliers(chosen, 20*ms)
+		var inbound []*puppet
+		for range 30 {
+			p := n.stranger()
+			p.offerAll(0)
+			p.sendOffer()
+			inbound = append(inbound, p)
+		}
+		n.w.run(time.Second)
+		for range 2 {
+			forget(inbound...)
+			n.publish(n.w.sign(large))
+			n.w.run(interval)
+		}
+		if got := len(heardOf[*wire.Chunk](inbound...)); (got > 0) != want {
+			t.Errorf("beside %d outbound peers, inbound ones were dealt %d chunks", chosen, got)
+		}
+	}
+}

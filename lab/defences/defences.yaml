@@ -745,6 +745,9 @@
   file: internal/relay/publisher.go
   always: 'chosen < leastChosenRoots'
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
+- name: A few outbound peers do not get every root
+  never: 'chosen < fairSample'
+  test: TestAPublisherThatFoundFewPeersToDialAlsoDealsToThoseThatDialledIt
 - name: Roots that swallow get stand-ins
   never: 'starving > chosen/starvingShare'
   test: TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen
