@@ -24,8 +24,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "of TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired")
-	seeds     = flag.Uint64("seeds", 24, "how many it runs")
+	firstSeed = flag.Uint64("first-seed", 1, "of the tests whose names begin with TestHarmed")
+	seeds     = flag.Uint64("seeds", 24, "how many each runs")
 )
 
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

@@ -16,6 +16,7 @@ type OnDisk struct {
 	options state.Options
 	store   atomic.Pointer[state.Store] // replaced by Reset
 	damage  error                       // for which OpenState emptied the state
+	remains *state.Remains              // nil unless those in remainsDir are open
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
@@ -69,7 +70,13 @@ func (d *OnDisk) Reset() error {
 func (d *OnDisk) reset() error {
 	if !d.closed {
 		d.closed = true
-		_ = d.Store().Close() // whatever it could not write is about to be removed
+		_ = d.Store().Close() // whatever it could not write is in the saved blocks
+	}
+	if !d.incoming {
+		d.closeRemains()
+		if err := state.SetAside(d.options.FS, d.options.Dir, d.remainsPath()); err != nil {
+			return err
+		}
 	}
 	if err := state.Reset(d.options.FS, d.current().Dir); err != nil {
 		return err
@@ -81,6 +88,7 @@ func (d *OnDisk) reset() error {
 func (d *OnDisk) Close() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
+	d.closeRemains()
 	if d.closed {
 		return nil
 	}

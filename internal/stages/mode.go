@@ -250,7 +250,9 @@ func (s *Stages) snapshotReason() string {
 	switch _, missing := s.MissingState(); {
 	case len(s.snapshot.Missing) == 0:
 		return "rolling the fetched state forward"
-	case len(missing) == 0 && !s.snapshot.begun:
+	case s.snapshot.salvage != nil:
+		return "copying the sound parts of the damaged state"
+	case len(missing) == 0 && !s.snapshot.anchored:
 		return "linking the checkpoint to the latest certificate"
 	}
 	return "fetching the state"

@@ -136,7 +136,8 @@ type ground struct {
 	at       chain.Ref
 	snapshot bool // replay cannot go on from there
 	imported state.Progress
-	ahead    bool // the state cannot go back, and finality has not reached it
+	salvage  *salvage // if a damaged state can supply a part of the snapshot
+	ahead    bool     // the state cannot go back, and finality has not reached it
 	resuming bool
 	plan     state.Plan // if resuming
 }
@@ -162,6 +163,9 @@ func (s *Stages) survey() (run, done func()) {
 		if err == nil && !g.ahead {
 			g, err = s.readGround(progress, discardAbove != nil || f.fetching)
 		}
+		if err == nil && !g.ahead {
+			g, err = s.withRemains(g, progress)
+		}
 	}
 	return run, func() {
 		s.applier.busy = false
@@ -186,8 +190,12 @@ func (s *Stages) stepBack(p blockstore.Progress) (ground, error) {
 }
 
 // clearForSnapshot sets the state aside, and drops an import that could not be
-// finished without the block above a height. It runs in a job.
+// finished without the block above a height. The remains of a damaged state would
+// need it too. It runs in a job.
 func (s *Stages) clearForSnapshot(height uint64) error {
+	if err := s.state.DropRemains(); err != nil {
+		return err
+	}
 	if err := s.state.KeepAside(); err != nil {
 		return err
 	}

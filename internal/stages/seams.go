@@ -52,8 +52,14 @@ type State interface {
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
-	// Reset empties a state that has failed with state.ErrCorrupt.
+	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
+	// files aside.
 	Reset() error
+	// Remains is the state that was last set aside, until the next Reset or DropRemains.
+	// It is nil if there is none, or if the disk has no room to copy more of it.
+	Remains() *state.Remains
+	// DropRemains deletes them, once whatever has been imported is durable.
+	DropRemains() error
 
 	// Read answers at a block, with nil for an absent key and with proofs if
 	// asked, or fails with state.ErrNotRetained. So does Export.

@@ -18,7 +18,7 @@ import (
 // chunk is in, their diffs roll all chunks forward to the highest: the base.
 
 const (
-	// snapshotSlack is how far below the certificate the first chunk may be. It
+	// snapshotSlack is how far below the certificate a peer's first chunk may be. It
 	// bounds the blocks that a hostile server can add to the download.
 	snapshotSlack = 64
 	// chunkEntryBytes converts a chunk's size into writes, for its cost.
@@ -30,11 +30,13 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 type snapshot struct {
 	state.Progress
 	begun     bool           // the root is the lowest block that a chunk may be of
+	anchored  bool           // a peer has supplied a chunk near the certificate
+	salvage   *salvage       // peers are not asked until this is nil
 	importing []proof.Prefix // verified, and on their way into the state
 }
 
 func (s *Stages) beginSnapshot(g ground) {
-	s.snapshot = &snapshot{Progress: g.imported, begun: g.root != nil}
+	s.snapshot = &snapshot{Progress: g.imported, begun: g.root != nil, anchored: g.root != nil && g.salvage == nil, salvage: g.salvage}
 	s.footing.fetching, s.footing.awaits = true, 0
 	if g.root == nil {
 		s.snapshot.Missing = []proof.Prefix{{}}
@@ -48,11 +50,11 @@ func (s *Stages) beginSnapshot(g ground) {
 // imported, and the lowest height at which a chunk will do.
 func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 	snap := s.snapshot
-	if snap == nil || s.stopped() || s.halt != "" {
+	if snap == nil || snap.salvage != nil || s.stopped() || s.halt != "" {
 		return 0, nil
 	}
 	minHeight = s.tree.Root().Height
-	if !snap.begun {
+	if !snap.anchored {
 		if minHeight = s.durable.Final[0].Last; minHeight+snapshotSlack < s.finalTop().Height {
 			return 0, nil
 		}
@@ -109,7 +111,7 @@ func (s *Stages) OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error)) 
 
 func (s *Stages) wantsChunk(chunk *proof.Chunk) bool {
 	minHeight, missing := s.MissingState()
-	if len(missing) > 0 && !s.snapshot.begun {
+	if len(missing) > 0 && !s.snapshot.anchored {
 		minHeight = max(minHeight-min(minHeight, snapshotSlack), s.durable.Final[0].First, s.tree.Root().Height)
 	}
 	return chunk.Height >= minHeight && slices.ContainsFunc(missing, func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) })
@@ -122,11 +124,11 @@ func (s *Stages) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 		s.reroot(h)
 		s.log.Info("fetching the state", "at", h.Ref())
 	}
+	snap.anchored = true
 	snap.importing = append(snap.importing, chunk.Prefix)
 	var progress state.Progress
 	var err error
-	cost := machine.Cost{SavedBytes: len(chunk.Entries), StateWrites: len(chunk.Entries) / chunkEntryBytes / 16}
-	s.do(machine.Apply, cost, func() {
+	s.do(machine.Apply, importCost(len(chunk.Entries)), func() {
 		if err = s.state.Import(chunk); err == nil {
 			progress, _ = s.state.Importing()
 		}
@@ -137,6 +139,10 @@ func (s *Stages) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 		}
 		done(err)
 	})
+}
+
+func importCost(bytes int) machine.Cost {
+	return machine.Cost{SavedBytes: bytes, StateWrites: bytes / chunkEntryBytes / 16}
 }
 
 // finishSnapshot rolls a complete snapshot forward, once it has the diffs.

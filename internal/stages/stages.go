@@ -14,7 +14,8 @@
 // missing.go says what to ask peers for, and read.go what to give them.
 // recover.go, snapshot.go and mend.go find a footing after a crash, with no
 // state, and after damage on disk; skip.go does so when the next block is not to
-// be had. scrub.go looks for damage in old blocks, and repair.go fills the gaps.
+// be had. salvage.go keeps what is sound of a damaged state. scrub.go looks for
+// damage in old blocks, and repair.go fills the gaps.
 //
 // Stages is a policy: its methods are called on the policies' goroutine and
 // never block. Each event changes some facts and then calls react, which starts
@@ -183,6 +184,7 @@ func (s *Stages) work() {
 		s.tidy()
 		s.watchRivals()
 		s.noteRecovered()
+		s.salvageNext() // last, as it would always keep the others waiting for the state
 	}
 	s.publish()
 }

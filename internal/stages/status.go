@@ -50,6 +50,7 @@ type Status struct {
 type Counters struct {
 	HeadersSaved, PayloadBytesSaved, Commits         uint64
 	BlocksApplied, WritesApplied, StateBytesImported uint64
+	StateBytesSalvaged                               uint64 // copied from a damaged state, and so not fetched
 	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
 	BytesScrubbed                                    uint64
 }

@@ -60,6 +60,7 @@ type world struct {
 	blocks           map[chain.Ref]*block
 	rng              *rand.Rand
 	transactionBytes int
+	ballast          int // puts that each block adds, so that the state has many buckets
 }
 
 func newWorld() *world {
@@ -79,6 +80,11 @@ func (w *world) grow(b *block, count int, changes ...func(*chain.Fields)) *block
 				write.Value = fmt.Appendf(nil, "%x", w.rng.Uint64())
 				state[string(write.Key)] = write.Value
 			}
+			writes = append(writes, write)
+		}
+		for i := range w.ballast {
+			write := chain.Write{Key: fmt.Appendf(nil, "ballast%d/%d", w.rng.IntN(64), i), Value: bytes.Repeat(fmt.Appendf(nil, "%016x", w.rng.Uint64()), 16)}
+			state[string(write.Key)] = write.Value
 			writes = append(writes, write)
 		}
 		diff := chain.NewDiff(writes)

@@ -14,7 +14,8 @@ import (
 var (
 	// ErrCorrupt means that a file or record is lost, damaged, or not the one
 	// that was written. No valid chain causes it on a sound disk. The state
-	// cannot be repaired in place: Reset it, then replay or import.
+	// cannot be repaired in place: Reset it, then replay or import. What
+	// is sound in it can be kept for that; see SetAside.
 	ErrCorrupt = errors.New("the state on disk is corrupt")
 	// ErrNotRetained means a height outside Oldest to Head.
 	ErrNotRetained = errors.New("no state is retained at that height")

@@ -110,8 +110,10 @@ func (l *log) between(from, to uint64) (listed []segmentRef) {
 }
 
 func (l *log) path(start uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", start, l.suffix))
+	return l.fs.PathJoin(l.dir, segmentName(start, l.suffix))
 }
+
+func segmentName(start uint64, suffix string) string { return fmt.Sprintf("%016x%s", start, suffix) }
 
 func (l *log) reopen(r segmentRef) error {
 	file, err := l.fs.Open(l.path(r.start))

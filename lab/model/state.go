@@ -162,6 +162,12 @@ func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 	return nil, state.ErrNotRetained
 }
 
+// Remains is nil, as this state is never damaged.
+func (s *State) Remains() *state.Remains { return nil }
+
+// DropRemains does nothing.
+func (s *State) DropRemains() error { return nil }
+
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 

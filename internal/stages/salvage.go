@@ -1,0 +1,181 @@
+package stages
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// A damaged state is set aside, not deleted. If the node then needs a snapshot,
+// those remains are its first supplier of chunks, and are trusted no more than a
+// peer. Peers are asked for what is still missing once the remains have had their
+// turn. All else is as for any snapshot, so a restart resumes it in the same way.
+
+const (
+	// salvageHeights bounds the search for a final block that the remains can be read
+	// at. The first will do, unless they are on a branch that has lost.
+	salvageHeights = 256
+	// A part that cannot be read is halved until it is about finestPartBytes, which
+	// is a bucket or two.
+	finestPartBytes = 4 << 10
+	// After maxFineLosses, parts are halved only down to coarseDepth. So scattered
+	// damage leaves at most about a thousand prefixes to be tracked and asked for.
+	maxFineLosses = 256
+	coarseDepth   = 10
+)
+
+// peersPart is a 65,536th of the state that is always left to peers. Their chunk
+// puts the base near the tip, so a node that has also been away for too long finds
+// that out, and begins the snapshot again instead of waiting at an old base for ever.
+var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
+
+// salvage is one pass over the remains of a damaged state.
+//
+// Invariant: every prefix in untried is missing from the snapshot, and no two
+// overlap. Each step imports a part of the first, halves it or gives it up.
+type salvage struct {
+	at        *chain.Header // final
+	liveBytes int64
+	untried   []proof.Prefix
+	losses    int
+}
+
+func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix) *salvage {
+	v := &salvage{at: at, liveBytes: liveBytes}
+	for _, p := range missing {
+		v.untried = append(v.untried, p.Without(peersPart)...)
+	}
+	return v
+}
+
+// took notes that a part of the first untried prefix has been imported.
+func (v *salvage) took(part proof.Prefix) {
+	v.untried = slices.Replace(v.untried, 0, 1, v.untried[0].Without(part)...)
+}
+
+// failed notes that the first untried prefix could not be read.
+func (v *salvage) failed() {
+	finest := bits.Len64(uint64(v.liveBytes / finestPartBytes))
+	if v.losses >= maxFineLosses {
+		finest = min(finest, coarseDepth)
+	}
+	if p := v.untried[0]; int(p.Len) < finest {
+		v.untried = slices.Replace(v.untried, 0, 1, p.Child(0), p.Child(1))
+		return
+	}
+	v.untried = v.untried[1:]
+	v.losses++
+}
+
+// withRemains adds a salvage to a snapshot that can use one, and otherwise deletes
+// any remains. It runs in a job.
+func (s *Stages) withRemains(g ground, p blockstore.Progress) (ground, error) {
+	if !g.snapshot {
+		return g, s.state.DropRemains()
+	}
+	remains := s.state.Remains()
+	at := s.salvageBlock(remains, p, g.imported.Lowest)
+	if at == nil {
+		return g, s.state.DropRemains()
+	}
+	if g.root == nil {
+		g.root = at
+		g.imported = state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
+	}
+	g.salvage = newSalvage(at, remains.LiveBytes(), g.imported.Missing)
+	return g, nil
+}
+
+// salvageBlock is the highest final block, from a height up, at which the remains
+// can be read and from which the saved blocks go on. It is nil if there is none.
+func (s *Stages) salvageBlock(remains *state.Remains, p blockstore.Progress, lowest uint64) *chain.Header {
+	if remains == nil {
+		return nil
+	}
+	run := p.Final[0]
+	oldest, head := remains.Heights()
+	highest := min(head, run.Last)
+	lowest = max(lowest, oldest, run.First, 1)
+	for height := highest; height >= lowest && highest-height < salvageHeights; height-- {
+		h, err := s.readFinalHeader(run, height)
+		if err == nil && remains.Has(h.Ref()) && !s.prunedAbove(p, height) {
+			return h
+		}
+	}
+	return nil
+}
+
+// salvageNext takes the next step of a salvage, if there is one.
+func (s *Stages) salvageNext() {
+	snap := s.snapshot
+	if snap == nil || snap.salvage == nil || s.applier.busy || s.footing.reset || s.halt != "" {
+		return
+	}
+	v := snap.salvage
+	if len(v.untried) == 0 {
+		s.endSalvage(snap)
+		return
+	}
+	at, prefix := v.at, v.untried[0]
+	size := int(min(v.liveBytes>>prefix.Len, proof.MaxChunkBytes))
+	cost := importCost(size)
+	cost.ReadBytes, cost.CodedBytes = size, size
+	var remains *state.Remains
+	var chunk *proof.Chunk
+	var progress state.Progress
+	var err error
+	s.applier.busy = true
+	s.do(machine.Apply, cost, func() {
+		remains = s.state.Remains()
+		chunk = soundChunk(remains, at, prefix)
+		if chunk != nil {
+			err = s.state.Import(chunk)
+			progress, _ = s.state.Importing()
+		}
+	}, func() {
+		s.applier.busy = false
+		switch {
+		case !s.survive(err):
+		case remains == nil:
+			s.log.Warn("the disk has no room to copy more of the damaged state, so the rest will be fetched")
+			v.untried = nil
+		case chunk == nil:
+			v.failed()
+		default:
+			v.took(chunk.Prefix)
+			snap.Progress = progress
+			s.counters.StateBytesSalvaged += uint64(len(chunk.Entries))
+		}
+	})
+}
+
+// soundChunk is the leftmost chunk under a prefix, or nil unless the block's root proves it.
+func soundChunk(remains *state.Remains, at *chain.Header, prefix proof.Prefix) *proof.Chunk {
+	if remains == nil {
+		return nil
+	}
+	chunk, err := remains.Export(at.Height, prefix)
+	if err != nil || chunk.Height != at.Height || !prefix.Covers(chunk.Prefix) || chunk.Verify(at.StateRoot) != nil {
+		return nil
+	}
+	return chunk
+}
+
+// endSalvage deletes the remains, and lets peers be asked for the rest.
+func (s *Stages) endSalvage(snap *snapshot) {
+	var err error
+	s.applier.busy = true
+	s.do(machine.Apply, machine.Cost{}, func() { err = s.state.DropRemains() }, func() {
+		s.applier.busy = false
+		if s.survive(err) {
+			s.log.Info("the sound parts of the damaged state are kept, and the rest will be fetched",
+				"at", snap.salvage.at.Ref(), "share", snap.stateShare(), "damaged_parts", snap.salvage.losses)
+			snap.salvage = nil
+		}
+	})
+}

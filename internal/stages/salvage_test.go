@@ -1,0 +1,295 @@
+package stages_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// pruned is a node that follows a chain with a state of many buckets, and cannot
+// replay it. Its head is block 40, and block 30 is final.
+func pruned(t *testing.T, ballast int) (n, from *node, tip *block) {
+	w := newWorld()
+	w.ballast = ballast
+	tip = w.grow(w.genesis, 30, everyTwoSeconds)
+	w.ballast = 1
+	tip = w.grow(tip, 10, everyTwoSeconds)
+	from = source(t, w, tip)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
+	n.certify(tip.at(20))
+	n.supply(from, tip, 20*time.Second)
+	n.certify(tip.at(30))
+	n.wantHead(tip)
+	flush(n)
+	return n, from, tip
+}
+
+// supply is sync with a peer that sends all the chunks that are wanted at once. It
+// returns the size of their entries.
+func (n *node) supply(from *node, tip *block, d time.Duration) (fetchedBytes int) {
+	for end := n.env.Now().Add(d); n.env.Now().Before(end); {
+		n.announce(tip)
+		minHeight, missing := n.MissingState()
+		for _, prefix := range missing {
+			at, chunk := from.chunk(minHeight, prefix)
+			fetchedBytes += len(chunk.Entries)
+			n.OfferChunk(at, chunk, func(err error) {
+				if errors.Is(err, chain.ErrMismatch) {
+					n.t.Fatal(err)
+				}
+			})
+		}
+		n.serve()
+	}
+	return fetchedBytes
+}
+
+// spoilValues damages some values that the last blocks have not written, and returns their keys.
+func (n *node) spoilValues(tip *block, count int) (keys [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(tip.state)) {
+		if len(keys) < count && strings.HasPrefix(key, "ballast") && bytes.Equal(tip.state[key], tip.at(30).state[key]) {
+			n.spoil("state", tip.state[key])
+			keys = append(keys, []byte(key))
+		}
+	}
+	return keys
+}
+
+func (n *node) wantRefused(keys [][]byte) {
+	n.t.Helper()
+	if _, err := n.View().State(stages.Selector{}, keys, false); err == nil {
+		n.t.Fatal("the damage was not noticed")
+	}
+}
+
+// wantState checks every key, and that nothing is left of a damaged state.
+func (n *node) wantState(tip *block) {
+	n.t.Helper()
+	n.wantHead(tip)
+	for key, want := range tip.state {
+		answer, err := n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, false)
+		if err != nil || !bytes.Equal(answer.Values[0], want) {
+			n.t.Fatalf("%s is wrong: %v", key, err)
+		}
+	}
+	if _, err := n.fs.Stat("state/damaged"); err == nil {
+		n.t.Fatal("the damaged state still takes up the disk")
+	}
+}
+
+func stateBytes(b *block) (total int) {
+	for key, value := range b.state {
+		total += chain.WriteOverheadBytes + len(key) + len(value)
+	}
+	return total
+}
+
+func TestOnlyTheDamagedPartsOfAStateAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	const bytesPerDamage = 16 << 10 // a bucket at its largest
+	for _, count := range []int{1, 8} {
+		n, from, tip := pruned(t, 300)
+		n.wantRefused(n.spoilValues(tip, count))
+		n.sound = func(*block) bool { return true }
+		n.OfferCertificate(tip.at(35).certificate())
+		fetched := n.supply(from, tip, 20*time.Second)
+		t.Logf("%d damaged values cost %d bytes of %d", count, fetched, stateBytes(tip))
+		if fetched > count*bytesPerDamage {
+			t.Errorf("that is over %d for each", bytesPerDamage)
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".tree", ".undo"} {
+		n, from, tip := pruned(t, 100)
+		n.stop()
+		n.mustBoot() // which begins new files
+		tip = n.world.grow(tip, 1, everyTwoSeconds)
+		from.push(tip)
+		n.push(tip)
+		n.certify(tip)
+		n.stop()
+		names, _ := n.fs.List("state")
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+		if err := n.fs.Remove("state/" + slices.Max(names)); err != nil {
+			t.Fatal(err)
+		}
+		n.damaged = true
+		n.mustBoot()
+		if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/8 {
+			t.Errorf("a lost %s file cost %d bytes of %d", suffix, fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestAPowerCutAnywhereInASalvageLosesNothing(t *testing.T) {
+	t.Parallel()
+	first, from, tip := pruned(t, 30)
+	first.stop()
+	keys := first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged, n.sound = true, func(*block) bool { return true }
+		n.mustBoot()
+		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		n.OfferCertificate(tip.at(35).certificate())
+		n.OfferHeaders(tip.Header)
+		if fetched := n.supply(from, tip, time.Minute+time.Second); fetched > stateBytes(tip)/4 {
+			t.Fatalf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+	finish(first)
+	t.Log(len(cuts), "cuts")
+	for _, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.promises = c.promises
+		finish(n)
+	}
+}
+
+func TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip(t *testing.T) {
+	n, _, tip := pruned(t, 10)
+	n.certify(tip)
+	n.stop()
+	names, _ := n.fs.List("state")
+	for _, name := range names {
+		if strings.HasSuffix(name, ".undo") { // so every key can still be read
+			_ = n.fs.Remove("state/" + name)
+		}
+	}
+	tip = n.world.grow(tip, 200, everyTwoSeconds)
+	n.damaged, n.firstBlock = true, 220
+	n.mustBoot()
+	n.certify(tip.at(230))
+	n.supply(source(t, n.world, tip), tip, 2*time.Minute)
+	n.wantState(tip)
+}
+
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 100, TotalBytes: 1 << 30}, nil
+}
+
+func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
+	n, from, tip := pruned(t, 10)
+	n.stop()
+	keys := n.spoilValues(tip, 1)
+	n.fs = nearlyFull{n.fs}
+	n.mustBoot()
+	n.wantRefused(keys)
+	n.certify(tip.at(35))
+	if _, err := n.fs.Stat("state/damaged"); err == nil || n.Status().Counters.StateBytesSalvaged > 0 {
+		t.Fatal("the damaged state was kept")
+	}
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+// TestHarmedStatesAreSalvaged is the ordeal for a node that cannot replay, with a
+// state of many buckets, and with flipped bits among the harms.
+func TestHarmedStatesAreSalvaged(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, r := newWorld(), seeded(seed)
+			w.rng, w.ballast = seeded(seed+1<<32), 60
+			p := &play{invalid: map[*block]bool{}, final: w.grow(w.genesis, 6)}
+			w.ballast = 2
+			p.signed, p.source = []*block{p.final}, source(t, w, p.final)
+			p.node = start(t, w, stages.Config{
+				WindowHeaders: 12 << r.IntN(4), MemoryBytes: 8 << 10, History: r.Uint64N(2) * r.Uint64N(12), ScrubBytesPerSecond: 1 << 20,
+				Checkpoint: p.final.ref(), AllowStaleStart: true,
+			})
+			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
+			o.vandal.Dirs, o.sound = [][]string{{"state"}, {"state"}, {"blocks", "state"}}[r.IntN(3)], o.isSound
+			defer func() {
+				if t.Failed() && o.store != nil {
+					t.Logf("the node has %+v, after:\n%s", o.store.Progress(), strings.Join(o.story, "\n"))
+				}
+			}()
+			var salvaged uint64
+			for range 150 {
+				switch r.IntN(20) {
+				case 0:
+					o.flipBit()
+				case 1, 2:
+					o.supply(o.source, o.best(), time.Second)
+				default:
+					o.act()
+				}
+				salvaged = max(salvaged, o.Status().Counters.StateBytesSalvaged)
+			}
+			o.firstBlock, o.firstHeader = 0, 0
+			o.restart(func() {})
+			for range 3 { // reading every key may find more damage
+				o.certify(o.final)
+				o.supply(o.source, o.best(), 70*time.Second)
+				o.readEveryKey()
+			}
+			o.probe(1)
+			o.wantState(o.best())
+			t.Log("salvaged bytes:", salvaged)
+		})
+	}
+}
+
+// flipBit harms one bit of a running node's state, or of the remains of an earlier one.
+func (o *ordeal) flipBit() {
+	flush(o.node)
+	var paths []string
+	for _, dir := range []string{"state", "state/damaged"} {
+		names, _ := o.fs.List(dir)
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasSuffix(name, ".tree") || strings.HasSuffix(name, ".undo") {
+				paths = append(paths, dir+"/"+name)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return
+	}
+	path := paths[o.r.IntN(len(paths))]
+	data, _ := o.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+	if len(data) == 0 {
+		return
+	}
+	at := o.r.IntN(len(data))
+	data[at] ^= 1 << o.r.IntN(8)
+	o.story, o.damaged = append(o.story, fmt.Sprintf("flip a bit at %d of %s", at, path)), true
+	o.readEveryKey()
+}
+
+// readEveryKey allows a refusal, but no wrong value.
+func (o *ordeal) readEveryKey() {
+	var keys [][]byte
+	for _, key := range slices.Sorted(maps.Keys(o.best().state)) {
+		keys = append(keys, []byte(key))
+	}
+	answer, err := o.View().State(stages.Selector{}, keys, false)
+	if err != nil {
+		return
+	}
+	for i, key := range keys {
+		if !bytes.Equal(answer.Values[i], o.world.blocks[answer.Header.Ref()].state[string(key)]) {
+			o.t.Fatalf("%s is wrong at %s", key, answer.Header.Ref())
+		}
+	}
+}
