@@ -7,7 +7,6 @@
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
 - A truncated newest log looks like a crash. It is reported only if the state turns out to be ahead of it.
 - Two logs that have been swapped are treated as lost, though each could be renamed back.
-- Any damage to the state still rebuilds all of it.
 - `tessel db import` reads its file upwards and gaps are filled downwards, so one import repairs only the top 256 heights of a gap.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
@@ -53,8 +52,11 @@
 
 ## The state
 
-- Any damage costs the whole state, even one bit of an undo record. The sound subtrees could be kept as an unfinished snapshot, and only the rest fetched. That needs the head taken back to
-  a final block in spite of the damage, and a choice between that and a local replay. Nobody has built it.
+- A damaged state is [salvaged](state-salvage.md) only by a node that would otherwise fetch it. One that holds all its blocks still replays them all: that takes no download, but as long as its first replay.
+- Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
+- Nothing is salvaged if `checkpoint` is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
+- A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched. That has not been measured.
+- A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - The memory budget has room for one task at its largest, about 6 MiB. With large values each of the tasks that run at once can be that large, and the seeded test allows the budget once for each worker.
   It does not count a window's diffs either, which are the model's.

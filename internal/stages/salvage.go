@@ -1,8 +1,8 @@
 package stages
 
 import (
-	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
@@ -20,8 +20,10 @@ const (
 	// salvageHeights bounds the search for a final block that the remains can be read
 	// at. The first will do, unless they are on a branch that has lost.
 	salvageHeights = 256
-	// A part that cannot be read is halved until it is about finestPartBytes, which
-	// is a bucket or two.
+	// salvageChunks are read side by side in each step, so a step holds at most 8 MiB.
+	salvageChunks = 8
+	// A part that cannot be read is halved until it is at most finestPartBytes, which
+	// is about a bucket.
 	finestPartBytes = 4 << 10
 	// After maxFineLosses, parts are halved only down to coarseDepth. So scattered
 	// damage leaves at most about a thousand prefixes to be tracked and asked for.
@@ -37,7 +39,8 @@ var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 // salvage is one pass over the remains of a damaged state.
 //
 // Invariant: every prefix in untried is missing from the snapshot, and no two
-// overlap. Each step imports a part of the first, halves it or gives it up.
+// overlap. A step takes the first few, and imports a part of each, halves it or
+// gives it up.
 type salvage struct {
 	at        *chain.Header // final
 	liveBytes int64
@@ -53,23 +56,41 @@ func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix) *salv
 	return v
 }
 
-// took notes that a part of the first untried prefix has been imported.
-func (v *salvage) took(part proof.Prefix) {
-	v.untried = slices.Replace(v.untried, 0, 1, v.untried[0].Without(part)...)
+// expectedBytes is the size of a part, if keys are spread evenly.
+func (v *salvage) expectedBytes(p proof.Prefix) int64 { return v.liveBytes >> p.Len }
+
+// next lists the first untried prefixes, having cut them to about a chunk each.
+func (v *salvage) next() []proof.Prefix {
+	count := 0
+	for count < min(len(v.untried), salvageChunks) {
+		if v.expectedBytes(v.untried[count]) > proof.MaxChunkBytes {
+			v.halve(count)
+		} else {
+			count++
+		}
+	}
+	return slices.Clone(v.untried[:count])
 }
 
-// failed notes that the first untried prefix could not be read.
-func (v *salvage) failed() {
-	finest := bits.Len64(uint64(v.liveBytes / finestPartBytes))
-	if v.losses >= maxFineLosses {
-		finest = min(finest, coarseDepth)
+func (v *salvage) halve(i int) {
+	p := v.untried[i]
+	v.untried = slices.Replace(v.untried, i, i+1, p.Child(0), p.Child(1))
+}
+
+// tried notes the chunk that each prefix from next has given, or nil for none.
+func (v *salvage) tried(chunks []*proof.Chunk) {
+	for i, chunk := range slices.Backward(chunks) {
+		p := v.untried[i]
+		switch {
+		case chunk != nil:
+			v.untried = slices.Replace(v.untried, i, i+1, p.Without(chunk.Prefix)...)
+		case v.expectedBytes(p) > finestPartBytes && (v.losses < maxFineLosses || p.Len < coarseDepth):
+			v.halve(i)
+		default:
+			v.untried = slices.Delete(v.untried, i, i+1)
+			v.losses++
+		}
 	}
-	if p := v.untried[0]; int(p.Len) < finest {
-		v.untried = slices.Replace(v.untried, 0, 1, p.Child(0), p.Child(1))
-		return
-	}
-	v.untried = v.untried[1:]
-	v.losses++
 }
 
 // withRemains adds a salvage to a snapshot that can use one, and otherwise deletes
@@ -121,44 +142,62 @@ func (s *Stages) salvageNext() {
 		s.endSalvage(snap)
 		return
 	}
-	at, prefix := v.at, v.untried[0]
-	size := int(min(v.liveBytes>>prefix.Len, proof.MaxChunkBytes))
+	at, prefixes, size := v.at, v.next(), 0
+	for _, p := range prefixes {
+		size += int(v.expectedBytes(p))
+	}
 	cost := importCost(size)
 	cost.ReadBytes, cost.CodedBytes = size, size
-	var remains *state.Remains
-	var chunk *proof.Chunk
+	var chunks, sound []*proof.Chunk
 	var progress state.Progress
 	var err error
 	s.applier.busy = true
 	s.do(machine.Apply, cost, func() {
-		remains = s.state.Remains()
-		chunk = soundChunk(remains, at, prefix)
-		if chunk != nil {
-			err = s.state.Import(chunk)
+		remains := s.state.Remains()
+		if remains == nil {
+			return
+		}
+		chunks = s.soundChunks(remains, at, prefixes)
+		sound = slices.DeleteFunc(slices.Clone(chunks), func(c *proof.Chunk) bool { return c == nil })
+		if len(sound) > 0 {
+			err = s.state.Import(sound...)
 			progress, _ = s.state.Importing()
 		}
 	}, func() {
 		s.applier.busy = false
-		switch {
-		case !s.survive(err):
-		case remains == nil:
+		if !s.survive(err) {
+			return
+		}
+		if chunks == nil {
 			s.log.Warn("the disk has no room to copy more of the damaged state, so the rest will be fetched")
 			v.untried = nil
-		case chunk == nil:
-			v.failed()
-		default:
-			v.took(chunk.Prefix)
+		}
+		v.tried(chunks)
+		for _, chunk := range sound {
 			snap.Progress = progress
 			s.counters.StateBytesSalvaged += uint64(len(chunk.Entries))
 		}
 	})
 }
 
+// soundChunks is soundChunk for each prefix. It runs in a job.
+func (s *Stages) soundChunks(remains *state.Remains, at *chain.Header, prefixes []proof.Prefix) []*proof.Chunk {
+	chunks := make([]*proof.Chunk, len(prefixes))
+	var readers sync.WaitGroup
+	for i, p := range prefixes {
+		read := func() { chunks[i] = soundChunk(remains, at, p) }
+		if s.config.Readers == 0 {
+			read()
+		} else {
+			readers.Go(read)
+		}
+	}
+	readers.Wait()
+	return chunks
+}
+
 // soundChunk is the leftmost chunk under a prefix, or nil unless the block's root proves it.
 func soundChunk(remains *state.Remains, at *chain.Header, prefix proof.Prefix) *proof.Chunk {
-	if remains == nil {
-		return nil
-	}
 	chunk, err := remains.Export(at.Height, prefix)
 	if err != nil || chunk.Height != at.Height || !prefix.Covers(chunk.Prefix) || chunk.Verify(at.StateRoot) != nil {
 		return nil

@@ -25,7 +25,7 @@ func pruned(t *testing.T, ballast int) (n, from *node, tip *block) {
 	w.ballast = 1
 	tip = w.grow(tip, 10, everyTwoSeconds)
 	from = source(t, w, tip)
-	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true, Readers: 2})
 	n.certify(tip.at(20))
 	n.supply(from, tip, 20*time.Second)
 	n.certify(tip.at(30))

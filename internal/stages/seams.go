@@ -107,7 +107,7 @@ type Config struct {
 	// checked in the background. Zero checks none.
 	ScrubBytesPerSecond int
 	// Readers is how many goroutines may read blocks back for the state. Zero
-	// leaves that to the job itself.
+	// leaves that to the job itself, and the reading of a damaged state too.
 	Readers int
 	// WindowBytes bounds how far ahead of the head payloads are asked for. They
 	// wait on disk. Default a few of the state's windows, and at least 256 MiB.

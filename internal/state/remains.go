@@ -39,8 +39,8 @@ func SetAside(fs vfs.FS, dir, aside string) error {
 }
 
 // Remains is a damaged state, open only for reading chunks. It never writes, and
-// nothing that it returns is to be trusted until it has passed Verify. It is for
-// one goroutine at a time.
+// nothing that it returns is to be trusted until it has passed Verify. Any number
+// of goroutines may read it.
 type Remains struct{ store *Store }
 
 // OpenRemains opens what SetAside has kept. It needs only the checkpoint: a file

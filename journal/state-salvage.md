@@ -1,0 +1,46 @@
+# Keeping what is sound of a damaged state
+
+## The problem
+
+One flipped bit emptied the whole state, and a node that had pruned its blocks then downloaded all of it again: 300 GB at full size. The block store already repaired only what was lost.
+
+## The options
+
+Only the last was built. The others were reasoned about.
+
+| Option | |
+|---|---|
+| Patch the damaged bucket in place, from a peer's chunk | The least work for the disk. But peers serve a final block and the head is above it, so the bucket and its undo list must be made again for every block between. That is a second way to write the tree, used only when the disk is failing |
+| Turn the damaged store into an unfinished import, in place | No copy. But it must first be unwound in spite of the damage, and read whole to find the holes, and the files that failed stay in use |
+| **Set the files aside, and read them as one more supplier of chunks** | Copies the state, and needs room for two. There is no new way to write, verify or resume |
+
+So `Reset` first gives the files second names in `state/damaged/`. If the node then needs a snapshot, it exports chunks from there at the highest final block that the old state had reached, checks each
+against that block's root, and imports it. A prefix that fails is halved until it is about a bucket. Peers are then asked for what is missing, and the saved diffs roll everything forward, as for any snapshot.
+Nothing depends on the old files, so any part of them may be lost at any time. See `internal/stages/salvage.go`.
+
+## Never stuck where it was not before
+
+- **One 65,536th is always left to peers.** Damage to an undo file alone leaves every key readable, and the snapshot would end at the old block. A node that had also been away for too long would then wait
+  for its next block for ever, where an emptied one went to the tip. A peer's chunk puts the base near the tip, and the rule that gives up a hopeless snapshot does the rest.
+  `TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip` fails without it.
+- **The old files go before the disk fills**, and the rest is fetched.
+- **A node with all its blocks replays them, as before.** It needs no peer for that, and keeps block 0 as its base.
+
+## What it costs
+
+Bytes of entries that were fetched, in the stages' tests on the real stores. "Before" is the same code with nothing set aside.
+
+| | Before | After |
+|---|---|---|
+| 1 damaged value in a state of 1,992,639 bytes | 1,991,873 | 6,862 |
+| 8 damaged values | 1,991,873 | 49,707 |
+
+With real processes on five cores of a shared machine, one run: a node took 116.9 MB of chunks in 2.3 s to start from a checkpoint. Eight bits of its largest file were then flipped while it ran. It was live again
+3.5 s after it had noticed, and had fetched 30 kB of chunks. The second time it was also killed in mid-copy, was live 4.2 s after its restart, and fetched 38 kB.
+
+So on loopback the copy is slower than a download. It spares the peers and any real link, and does not make the repair quick. The first version read one chunk at a time and took 5.1 s; it now reads eight.
+
+## Tests
+
+`TestHarmedStatesAreSalvaged` is the seeded ordeal of [damaged-files.md](damaged-files.md) for a node that cannot replay, with a state of many buckets, and with flipped bits in the state and in its remains.
+`TestAPowerCutAnywhereInASalvageLosesNothing` cuts the power at each durable write, and holds each restart to fetching under a quarter of the state.
