@@ -35,7 +35,7 @@ func (hs *headers) take(p *peer, h *chain.Header) bool {
 	}
 	// An old header is not even checked, since replaying those costs a peer nothing.
 	recent := hs.isRecent(parentOf(h), h.TimeMs) || h.Beats(hs.chain.Best())
-	if !recent || !p.signatures.take(hs.env.Now()) {
+	if !recent || !hs.mayCheck(p) {
 		return false
 	}
 	if hs.config.Genesis.VerifyHeader(h) != nil {

@@ -177,3 +177,24 @@ func TestOnePeerCausesFewSignatureChecks(t *testing.T) {
 		t.Errorf("%d signatures were checked in a second; another peer's block came through: %v", p.lies, n.has(b))
 	}
 }
+
+func TestACrowdSharesOneBudgetOfSignatureChecks(t *testing.T) {
+	n := newWorld(t).newNode()
+	b := n.w.sign(tiny)
+	replay := &wire.Announce{Header: forged(b.Header)}
+	var crowd []*puppet
+	for range 100 {
+		crowd = append(crowd, n.stranger())
+	}
+	honest := n.stranger()
+	for range 300 {
+		for _, p := range crowd {
+			p.say(replay)
+		}
+		n.w.run(10 * ms)
+	}
+	honest.hand(b)
+	if n.lies() > 10_000 || !n.has(b) {
+		t.Errorf("%d signatures were checked in three seconds; an honest peer's block came through: %v", n.lies(), n.has(b))
+	}
+}

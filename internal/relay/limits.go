@@ -189,6 +189,9 @@ const (
 	// a core, after a burst that covers a deep reorg.
 	signatureGap   = 5 * time.Millisecond
 	signatureBurst = 256
+	// All peers together may cause one in each sharedSignatureGap, and as many again in
+	// equal shares, so that a crowd cannot shut out an honest one. That is 12% of a core.
+	sharedSignatureGap = time.Millisecond
 	// These cover recentMs at the quickest pace of blocks.
 	rememberedHeaders  = 512
 	rememberedAttempts = 1024

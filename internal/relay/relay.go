@@ -101,6 +101,8 @@ type host struct {
 	peers    []*peer // in the order of joining
 	traffic  traffic
 	counters Counters
+
+	signatures signatureBudget // of all peers together
 }
 
 // peer is one neighbour. Each field belongs to the part of the relay that it names.
@@ -252,15 +254,31 @@ func (h *host) isRecent(parent chain.Ref, timeMs uint64) bool {
 	return timeMs >= reference || reference-timeMs <= recentMs || parent.Hash == best.Hash()
 }
 
-// signatureBudget is a token bucket for the signatures that a peer makes the node check.
-type signatureBudget struct{ fullAt time.Time }
-
-func (b *signatureBudget) take(now time.Time) bool {
-	if b.fullAt.Sub(now) > signatureBurst*signatureGap {
+// mayCheck reports whether a peer may make the node check one more signature. Once
+// all peers together have spent the node's budget, each has an equal share of that rate.
+func (h *host) mayCheck(p *peer) bool {
+	now, gap := h.env.Now(), signatureGap
+	if p.signatures.spent(now) {
 		return false
 	}
-	b.fullAt = later(b.fullAt, now).Add(signatureGap)
+	if h.signatures.spent(now) {
+		gap = max(gap, sharedSignatureGap*time.Duration(len(h.peers)))
+	} else {
+		h.signatures.spend(now, sharedSignatureGap)
+	}
+	p.signatures.spend(now, gap)
 	return true
+}
+
+// signatureBudget is a token bucket for checks of signatures.
+type signatureBudget struct{ fullAt time.Time }
+
+func (b *signatureBudget) spent(now time.Time) bool {
+	return b.fullAt.Sub(now) > signatureBurst*signatureGap
+}
+
+func (b *signatureBudget) spend(now time.Time, gap time.Duration) {
+	b.fullAt = later(b.fullAt, now).Add(gap)
 }
 
 func later(a, b time.Time) time.Time {

@@ -146,7 +146,7 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 // the segment is of no interest.
 func (w *window) admit(p *peer, m *segment.Manifest) *part {
 	stale := w.byID[m.Attempt] == nil && !w.isRecent(m.Parent, m.TimeMs)
-	if stale || w.dropped.values[m.Attempt] || !p.signatures.take(w.env.Now()) {
+	if stale || w.dropped.values[m.Attempt] || !w.mayCheck(p) {
 		return nil
 	}
 	if m.Verify(w.config.Genesis) != nil {

@@ -653,9 +653,14 @@
   never: '!recent'
   test: TestReplayedHeadersCostFewSignatureChecksAndHideNoNewOne
 - name: A peer causes few signature checks
-  never: '!p.signatures.take(hs.env.Now())'
+  never: '!hs.mayCheck(p)'
   test: TestOnePeerCausesFewSignatureChecks
+- name: A crowd shares one budget of them
+  file: internal/relay/relay.go
+  never: 'h.signatures.spent(now)'
+  test: TestACrowdSharesOneBudgetOfSignatureChecks
 - name: Replaying a burst of headers floods nothing
+  file: internal/relay/headers.go
   always: 'h.Weight > hs.forgottenWeight'
   test: TestReplayingMoreHeadersThanAreRememberedFloodsNothing
 - name: Asking for a header again brings nothing
