@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tessel-network/tessel/chain"
 )
 
@@ -31,6 +33,17 @@ func TestMalformedMessagesAreRejected(t *testing.T) {
 	} {
 		if m, err := Decode(b); err == nil || errors.Is(err, ErrUnknownKind) {
 			t.Errorf("%s: got %+v, %v", name, m, err)
+		}
+	}
+}
+
+// A chunk keeps the bytes that it came in, and a node reckons its memory by the chunk's own length.
+func TestAPaddedChunkIsRejected(t *testing.T) {
+	encoded := Append(nil, &Chunk{Chunk: newVectorChain().segments[0].Chunk(1)})
+	for padding, accepted := range map[int]bool{32: true, 1000: false} {
+		unknownField := protowire.AppendBytes([]byte{0x12}, make([]byte, padding))
+		if _, err := Decode(slices.Concat(encoded, unknownField)); (err == nil) != accepted {
+			t.Errorf("with %d bytes of padding: %v", padding, err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 
 func init() {
 	Register(Spec{"announce", Control, 512, func() Message { return new(Announce) }})
-	Register(Spec{"chunk", Live, segment.MaxChunkBytes + 64, func() Message { return new(Chunk) }})
+	Register(Spec{"chunk", Live, segment.MaxChunkBytes + chunkSlackBytes, func() Message { return new(Chunk) }})
 	Register(Spec{"want-header", Control, 64, func() Message { return new(WantHeader) }})
 	Register(Spec{"pull", Control, 64, func() Message { return new(Pull) }})
 	Register(Spec{"decline", Control, 64, func() Message { return new(Decline) }})
@@ -53,8 +54,19 @@ type Chunk struct{ Chunk *segment.Chunk }
 
 var chunkFormat = Format[*segment.Chunk]{(*segment.Chunk).ChunkBytes, (*segment.Chunk).Encode, segment.DecodeChunk}
 
-func (*Chunk) Kind() Kind        { return KindChunk }
-func (m *Chunk) Fields(c *Codec) { Required(c, 1, &m.Chunk, chunkFormat) }
+// chunkSlackBytes is how much longer than its chunk a message may be. A chunk keeps all
+// of them in memory.
+const chunkSlackBytes = 64
+
+func (*Chunk) Kind() Kind { return KindChunk }
+
+func (m *Chunk) Fields(c *Codec) {
+	bytes := len(c.buf)
+	Required(c, 1, &m.Chunk, chunkFormat)
+	if c.Decoding() && m.Chunk != nil && bytes > m.Chunk.ChunkBytes()+chunkSlackBytes {
+		c.Fail(errors.New("a chunk is padded"))
+	}
+}
 
 // Pull asks for some chunks of a segment, now or as soon as the peer has them.
 type Pull struct {
