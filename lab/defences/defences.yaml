@@ -461,8 +461,11 @@
   test: TestAFloodOfReportsIsReadAtABoundedRate
 - name: Polls cannot fill the uplink with reports
   file: internal/net/datagram/receive.go
+  never: 'in.unpaid.Available(now, unpaidReports) < 0'
+  test: TestReportsTakeFewerBytesThanCausedThem
+- name: Reports are sent at a bounded rate
   never: '!in.reports.Take(now, reportRate)'
-  test: TestPollsCannotFillTheUplinkWithReports
+  test: TestPiecesWithGapsCauseABoundedRateOfReports
 - name: Datagrams begin messages at a bounded rate
   never: '!r.Tunnelled && !in.begun.Take(now, messageRate)'
   test: TestAFloodOfMessagesIsReadAtABoundedRate

@@ -50,6 +50,9 @@ func (b *Bucket) Available(now time.Duration, l Limit) float64 {
 // Spend takes tokens as of the last call of Available, and may overdraw.
 func (b *Bucket) Spend(tokens float64) { b.debt += tokens }
 
+// Refund puts tokens back, as far as the bucket holds them.
+func (b *Bucket) Refund(tokens float64) { b.debt = max(b.debt-tokens, 0) }
+
 // Take spends one token if there is one.
 func (b *Bucket) Take(now time.Duration, l Limit) bool {
 	if b.Available(now, l) < 1 {

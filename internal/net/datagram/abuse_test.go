@@ -73,6 +73,29 @@ func TestPollsCannotFillTheUplinkWithReports(t *testing.T) {
 	}
 }
 
+func TestPiecesWithGapsCauseABoundedRateOfReports(t *testing.T) {
+	w, b := deafPair(t)
+	for number := range uint16(4000) {
+		b.forge(Run{Class: Tip, Number: number, Shape: Shape{1000, 1}, Pieces: 1, Seq: b.in.largest + 2}, noise[:1000])
+		w.run(time.Millisecond)
+	}
+	if b.datagrams < 500 || b.datagrams > 700 {
+		t.Errorf("%d reports in four seconds", b.datagrams)
+	}
+}
+
+func TestReportsTakeFewerBytesThanCausedThem(t *testing.T) {
+	const polls, pollBytes = 2000, signalOverhead + UDPBytes
+	w, b := deafPair(t)
+	for range polls {
+		b.forge(Run{Class: Signal, Poll: true, Seq: b.in.largest + 2}, nil)
+		w.run(5 * time.Millisecond)
+	}
+	if b.bytes > polls*pollBytes/2 {
+		t.Errorf("%d bytes of polls got %d bytes of reports", polls*pollBytes, b.bytes)
+	}
+}
+
 func TestAFloodOfReportsIsReadAtABoundedRate(t *testing.T) {
 	w, b := deafPair(t)
 	read := 0

@@ -60,6 +60,9 @@ var (
 	// sent, since they can arrive in bunches.
 	reportRate = congestion.Limit{Rate: 150, Burst: 64}
 	readRate   = reportRate.Scale(2)
+	// Reports go before everything and are not paced, so they may take only as many bytes
+	// as the peer's messages have brought, and unpaidReports more. That is 25 plain ones a second.
+	unpaidReports = congestion.Limit{Rate: 2000, Burst: 24_000}
 )
 
 // Reports and polls.

@@ -28,6 +28,7 @@ type receiver struct {
 	reportAt   time.Duration
 	reportedAt time.Duration
 	reports    congestion.Bucket
+	unpaid     congestion.Bucket // bytes of reports that no messages have paid for
 
 	share   float64
 	granted congestion.Limit // in the last report
@@ -143,6 +144,9 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	if r.Class == Signal && !r.Poll {
 		return
 	}
+	if r.Class != Signal {
+		in.unpaid.Refund(float64(r.Datagrams() * r.pieceBytes()))
+	}
 	in.direct = !r.Tunnelled
 	in.unreported += r.Datagrams()
 	switch {
@@ -197,11 +201,13 @@ func (l *Link) reportIfDue(now time.Duration) {
 	if now < in.dueAt() {
 		return
 	}
-	if !in.reports.Take(now, reportRate) {
+	if in.unpaid.Available(now, unpaidReports) < 0 || !in.reports.Take(now, reportRate) {
 		in.reportAt, in.truncatedAt = onTick(now), max(in.truncatedAt, onTick(now))
 		return
 	}
-	l.transmit(now, Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct})
+	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct}
+	in.unpaid.Spend(float64(r.wireBytes()))
+	l.transmit(now, r)
 }
 
 // report makes a report, which the caller sends.
