@@ -286,7 +286,8 @@ func TestASiege(t *testing.T) {
 		if resident > float64(*siegeMemory+marginBytes) {
 			t.Errorf("%s: the node passed its budget by more than 256 MiB", phase)
 		}
-		if phase == "callers" && (lag.median > calm.median+mostAddedLag || lag.worst > calm.worst+mostAddedLag) {
+		underCallers := phase == "callers" || phase == "both"
+		if underCallers && (lag.median > calm.median+mostAddedLag || lag.worst > calm.worst+mostAddedLag) {
 			t.Errorf("%s: lag rose by more than %v", phase, mostAddedLag)
 		}
 	}
