@@ -17,6 +17,10 @@ const (
 	// connection that this node dialled. However slow the one honest peer is, a
 	// crowd of others then cannot have it dropped. The peer set bounds those connections.
 	dialledReserveBytes = 1536 << 10
+	// Any other connection keeps leastReserveBytes, which is more than an idle one holds.
+	// Those few bytes are old, and would weigh more than a sudden crowd's megabytes. All
+	// connections' reserves together are half of the least budget.
+	leastReserveBytes = leastMemoryBytes / 2 / maxConnections
 
 	// A frame costs about as much time as paidFrameBytes do, so frames beyond one
 	// for that many bytes are unpaid. An honest peer sends one for each small
@@ -71,7 +75,7 @@ func newMemoryBudget(limit int) *memoryBudget {
 }
 
 func (b *memoryBudget) open(dialled bool) *account {
-	a := &account{budget: b, frames: rate.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
+	a := &account{budget: b, reserve: leastReserveBytes, frames: rate.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
 	if dialled {
 		a.reserve = dialledReserveBytes
 	}

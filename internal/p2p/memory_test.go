@@ -41,6 +41,23 @@ func TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly(t *testin
 	})
 }
 
+// Four bytes begin a message of a megabyte, so a crowd can fill the budget in a moment.
+func TestASuddenCrowdCannotHaveQuietPeersEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(0)
+		quiet := budget.open(false)
+		quiet.charge(3000) // the records of its streams
+		time.Sleep(20 * time.Second)
+		for range 200 {
+			budget.open(false).charge(1 << 20)
+			time.Sleep(100 * time.Microsecond)
+		}
+		if endedFor(quiet) != nil || budget.used() > budget.limit {
+			t.Errorf("the quiet peer got %v, and %d bytes are held", endedFor(quiet), budget.used())
+		}
+	})
+}
+
 func newTestMeter() *quicMeter {
 	transport := &quicTransport{memory: newMemoryBudget(0)}
 	return transport.newMeter(context.Background(), false, qlog.ConnectionID{}).(*quicMeter)

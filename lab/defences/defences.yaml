@@ -494,6 +494,10 @@
   old: 'a.reserve = dialledReserveBytes'
   new: 'a.reserve = 0'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
+- name: A sudden crowd cannot have quiet peers dropped
+  old: 'reserve: leastReserveBytes, '
+  new: ''
+  test: TestASuddenCrowdCannotHaveQuietPeersEnded
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood
@@ -662,6 +666,10 @@
   file: internal/relay/relay.go
   never: 'h.signatures.spent(now)'
   test: TestACrowdSharesOneBudgetOfSignatureChecks
+- name: A chunk cannot be padded
+  file: wire/relay.go
+  never: 'bytes > m.Chunk.ChunkBytes()+chunkSlackBytes'
+  test: TestAPaddedChunkIsRejected
 - name: Replaying a burst of headers floods nothing
   file: internal/relay/headers.go
   always: 'h.Weight > hs.forgottenWeight'
