@@ -144,7 +144,7 @@ func TestAWithheldBlockAtTheTipIsSoonAskedOfAnother(t *testing.T) {
 func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) { answerWithJunk(t, 0, 2*time.Second) }
 
 func TestJunkDoesNotPassForProgressBelowTheTipEither(t *testing.T) {
-	answerWithJunk(t, 40, 5*time.Second)
+	answerWithJunk(t, 40, 4*time.Second)
 }
 
 // answerWithJunk has a hostile peer announce a full block and some small ones.
@@ -218,8 +218,14 @@ func FuzzMessages(f *testing.F) {
 }
 
 func TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer(t *testing.T) {
+	t.Run("full blocks", func(t *testing.T) { streamOfStrangers(t, 6, 50) })
+	t.Run("smaller blocks", func(t *testing.T) { streamOfStrangers(t, 24, 70) })
+}
+
+// streamOfStrangers cuts 5,400 KB into blocks. The honest peer comes after some of the strangers.
+func streamOfStrangers(t *testing.T, count, after int) {
 	w := newWorld(t, 402)
-	blocks := w.grow(nil, 6, 900*kb)
+	blocks := w.grow(nil, count, 5400*kb/count)
 	n, honest := w.holder(nil), w.holder(tip(blocks))
 	honest.host.SetLink(scenario.Link{Down: 2e6, Up: 2e6})
 	for i := 0; n.stages.Head().Hash() != tip(blocks).Hash(); i++ {
@@ -232,7 +238,7 @@ func TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer(t *testing.T) {
 				send(m)
 			}
 		}
-		if hostile.dial(n); i == 50 {
+		if hostile.dial(n); i == after {
 			n.dial(honest)
 		}
 		w.run(100 * time.Millisecond)

@@ -625,6 +625,10 @@
 - name: Strangers cannot pass the most urgent block among themselves
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+- name: Peers that drip in concert do not hide an honest one
+  file: internal/fetch/audition.go
+  always: '!r.crawling()'
+  test: TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget
 - name: True slivers of state do not make a download endless
   file: internal/fetch/snapshot.go
   never: 'sliver && now.Sub(f.stateAt) < stuckAfter'
