@@ -11,11 +11,11 @@ import (
 // audition looks for the honest among peers that have not been tried. A short backlog
 // has too few blocks to give each of them one, so each is asked for a copy.
 //
-// Those that withhold cost no bytes, so while little is arriving many are asked. Those
+// Those that withhold cost no bytes, so while nothing is arriving many are asked. Those
 // that drip together look just like a thin link, which could not carry that. So when
 // answers crawl a few are asked, and only for as long as it takes to see their pace.
 func (r *round) audition() {
-	withheld := r.strangersFailed >= strangersDoubted && !r.inflow.link.DownBusy && r.inflow.rate(r.now) < thinnestLink
+	withheld := r.strangersFailed >= strangersDoubted && !r.inflow.link.DownBusy && r.flowing(r.now) == 0
 	if !withheld && !r.crawling() {
 		return
 	}
@@ -65,7 +65,7 @@ func (r *round) audition() {
 
 // crawling reports that an answer has long been on its way, and that the link may have room.
 func (r *round) crawling() bool {
-	if r.filled() || r.now.Before(r.nextAudition) {
+	if r.fills(auditionShare) || r.now.Before(r.nextAudition) {
 		return false
 	}
 	return slices.ContainsFunc(r.requests, func(q *request) bool { return q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })

@@ -98,10 +98,10 @@ func (r *round) backlog(fits bool) (old, large bool) {
 	return old, false
 }
 
-// filled reports that answers fill a downlink that was measured by the relay's stream,
+// fills reports that answers take a share of a downlink that was measured by the relay's stream,
 // and so cannot be slow peers passing for one.
-func (r *round) filled() bool {
-	return r.config.Relay.Rate() > 0 && r.inflow.rate(r.now) > fullShare*r.scheduler.downlink
+func (r *round) fills(share float64) bool {
+	return r.config.Relay.Rate() > 0 && r.inflow.rate(r.now) > share*r.scheduler.downlink
 }
 
 // Subscribing or fetching.

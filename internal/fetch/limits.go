@@ -77,7 +77,8 @@ const (
 	crawlTime      = 15 * time.Second
 	crawlAuditions = 4
 	auditionGap    = 3 * time.Second
-	noticeable     = 1.1 // times the intake is more than noise
+	noticeable     = 1.1  // times the intake is more than noise
+	auditionShare  = 0.25 // of the link, above which slow answers are left alone
 	auditionMemory = 5 * time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.

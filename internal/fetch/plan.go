@@ -121,7 +121,7 @@ func (r *round) hasRoom(l load) bool {
 		return false
 	case l.bytes < r.budget:
 		return true
-	case l.peers < r.inflow.addsUp() && !r.filled():
+	case l.peers < r.inflow.addsUp() && !r.fills(fullShare):
 		return true
 	}
 	return l.bytes < r.widest.bytes && l.peers < r.widest.peers
