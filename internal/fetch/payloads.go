@@ -64,6 +64,9 @@ func (r *round) planPayloads() {
 				run = r.start(need)
 			}
 			if run != nil {
+				if r.passesOver(run.source) {
+					run = nil
+				}
 				continue
 			}
 			if r.noteUnheld(h); len(r.ready) == 0 {
