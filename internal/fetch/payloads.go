@@ -64,9 +64,6 @@ func (r *round) planPayloads() {
 				run = r.start(need)
 			}
 			if run != nil {
-				if r.passesOver(run.source) {
-					run = nil
-				}
 				continue
 			}
 			if r.noteUnheld(h); len(r.ready) == 0 {

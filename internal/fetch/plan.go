@@ -13,7 +13,6 @@ type round struct {
 	*Fetcher
 	now    time.Time
 	status stages.Status
-	site   neighbours
 
 	ready     []*source // those that can take more; filled in on first use
 	listed    bool
@@ -41,7 +40,7 @@ func (f *Fetcher) plan() {
 	f.plannedAt = now
 	f.review(now)
 
-	r := round{Fetcher: f, now: now, status: f.ledger.Status(), site: f.neighbours(now), copies: f.fanout() - 1}
+	r := round{Fetcher: f, now: now, status: f.ledger.Status(), copies: f.fanout() - 1}
 	r.schedule()
 	switch {
 	case r.status.Mode == stages.Halted:
@@ -110,9 +109,6 @@ func (r *round) count(q *request) {
 // affords keeps strangers within what proven peers leave of the budget, and
 // never the other way round: sitting on requests cannot starve a good peer.
 func (r *round) affords(s *source) bool {
-	if r.site.spares(s) {
-		return r.all.bytes < r.config.MemoryBytes
-	}
 	if s.proven() {
 		return r.hasRoom(r.proven)
 	}
