@@ -9,7 +9,7 @@ One pass, at most every 20 ms, walks what is missing in order of urgency and giv
 by its measured rate and what it already owes. A request is a quarter of a second of that peer's work. All open requests together stay within two seconds of the
 node's own intake. Peers that have delivered never wait for budget that strangers hold, and when the budget is spent one more request goes to a peer drawn at random.
 
-**A request is never given up.** A timeout only opens its work to others and keeps further work from that peer until it replies.
+**A request is never given up**, but for a copy in an [audition](congestion-collapse.md). A timeout only opens its work to others and keeps further work from that peer until it replies.
 So there is no "late answer" to punish or to drop, and no timeout that a slow honest path can fail to meet. The price is one rule in the protocol:
 every request gets exactly one reply, and a cancel gets its own.
 
@@ -48,5 +48,5 @@ That limit has a cliff in it. The reorg lands about 10 s after the herd starts a
 
 ## Known limits
 
-- Peers that trickle answers at just over 256 KB/s in total look like a thin link, and hold their share of the budget for up to 30 s at a time. The random request still finds an honest peer.
+- Thin and shared links, and peers that pass for one, are in [congestion-collapse.md](congestion-collapse.md).
 - A lone block at the tip comes whole from one peer, and a second is asked only [after a second](reorg.md#three-small-delays), so over cold lossy connections it takes a second or two. That is the relay's fallback, not its rival.

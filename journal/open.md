@@ -100,3 +100,15 @@
 - A node that is far behind checks the signature of any replayed header above its best, 200 a second for each peer, with no budget for all together.
 - No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
 - The attacks have been run on 300 simulated nodes at most, and never on real ones.
+
+## The download
+
+See [congestion-collapse.md](congestion-collapse.md).
+
+- **World 13 at its full size leaves 12 nodes behind.** Once they have fallen behind their shared bottleneck, they advance but do not catch up. They need to fetch one copy
+  between them. Each also keeps at least four flows open, and an answer that is all in fragments cannot be cut short.
+- In `overload` the slow nodes use 0.66 to 0.79 of their link, and 0.8 is wanted. They lose 4 s before they stop following, and the two answers that are under way at the end.
+  The others' p99 misses its limit by a tenth at 100 nodes.
+- When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
+- Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
+- A node whose downlink cannot carry the relay's stream tries it again every 30 s, and falls a few seconds behind each time.
