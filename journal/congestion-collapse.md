@@ -57,6 +57,11 @@ got them within 2.5 s, and 59 of 60 were still out at the end. A tolerance of 20
 transport said that the downlink was busy still emptied world 33 for a while (p99 3.2 s, against 0.33). Never leaving for that reason took `reorg-thin-link` to 26 s.
 Hence the present list of reasons. The last, a stream that lets nothing through, was found by a test with one parent on a thin path.
 
+**Leaving while the relay is merely deep.** In `thin-all` the first, random trees take 6 to 7 s, so half of the nodes left. Those that leave stop improving the trees, and fetch from uplinks that are
+already full, so on 300 nodes 145 to 191 never came back. A node now stays while the relay is delivering its oldest block, for up to 15 s. On 300 nodes (seed 7, 35 blocks) all then reached the tip, the last after 77 s,
+with a p99 of 1,623 ms. Allowing only the age to double, or asking whether most peers were ahead, did not save it. It has a price: in `overload` slow nodes use 0.66 of their link instead of 0.73,
+and in world 28 on 60 nodes one node that had been up to 38 s behind now misses the whole measured window.
+
 **Auditions of eight peers every 4 s, kept if they had not begun.** On 1.5 Mbit/s three rounds piled up, to 31 open requests.
 
 **Sharing within a site.** While answers were slow, a node with *n* near peers that were also behind asked a far peer for a block with a chance of 1 in *n* + 1 in

@@ -88,9 +88,13 @@ func (r *round) backlog(fits bool) (old, large bool) {
 		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) || count > longDownload {
 			break
 		}
+		age := time.Duration(newestMs-min(need.Header.TimeMs, newestMs)) * time.Millisecond
+		if count == 0 && r.scheduler.following && age < relayedBacklogTime && r.config.Relay.Deliver(need.Header) {
+			return false, false
+		}
 		count++
 		bytes += needBytes(need)
-		old = old || need.Header.TimeMs+uint64(maxAge.Milliseconds()) < newestMs
+		old = old || age > maxAge
 		if float64(bytes) > maxBytes {
 			return old, true
 		}
@@ -108,6 +112,9 @@ func (r *round) fills(share float64) bool {
 const (
 	// A node stops following the tip when it is backlogTime behind, and follows again at half of that.
 	backlogTime = 5 * time.Second
+	// While the relay is delivering its oldest block, it waits for relayedBacklogTime. New
+	// trees over thin links are that deep, and they only improve if the nodes stay in them.
+	relayedBacklogTime = 15 * time.Second
 	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
 	leastBacklogBytes = 5 * chain.MaxPayloadBytes
 	// A link is full if the download or the stream takes fullShare of it.
