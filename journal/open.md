@@ -107,8 +107,10 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 - **World 13 at its full size leaves 12 nodes behind.** Once they have fallen behind their shared bottleneck, they advance but do not catch up. They need to fetch one copy
   between them. Each also keeps at least four flows open, and an answer that is all in fragments cannot be cut short.
+- **`thin-all` is met at 60 nodes and missed at 150.** Two thirds of the nodes stop following in the cold start, and after 80 s 13 are not live. Two in three of their requests
+  are refused or cancelled. Tolerating three times the backlog before leaving was worse (105 not live).
 - In `overload` the slow nodes use 0.66 to 0.79 of their link, and 0.8 is wanted. They lose 4 s before they stop following, and the two answers that are under way at the end.
   The others' p99 misses its limit by a tenth at 100 nodes.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
-- A node whose downlink cannot carry the relay's stream tries it again every 30 s, and falls a few seconds behind each time.
+- A node whose downlink cannot carry the relay's stream tries it again every minute, and falls a few seconds behind each time.

@@ -29,6 +29,8 @@ type scheduler struct {
 	// downlink is in bytes a second. Once the relay's stream has measured it, it does
 	// not fall while the node only fetches, since slow peers would pass for a thin link.
 	downlink float64
+	// relapsed says that the node had to leave again, so the stream's peaks do not fit.
+	relapsed bool
 	// stalled says that following let nothing through, so that the estimate was wrong,
 	// or the paths to all parents are thin.
 	stalled  bool
@@ -39,12 +41,13 @@ type scheduler struct {
 // the relay's stream, which for tiny blocks is many times the chain's own rate.
 func (s *scheduler) decide(now time.Time, behind, fits bool) bool {
 	following := !behind || now.Sub(s.neededAt) > backlogTime
-	if !s.following && !fits && now.Sub(s.changedAt) < retryAfter {
+	if !s.following && (!fits || s.relapsed && !behind) && now.Sub(s.changedAt) < retryAfter {
 		following = false
 	}
 	if following == s.following {
 		return false
 	}
+	s.relapsed = !following && now.Sub(s.changedAt) < relapseTime
 	s.following, s.changedAt = following, now
 	return true
 }
@@ -122,5 +125,7 @@ const (
 	// A download that fills less than one part in idleShare of the link leaves room for the tip.
 	idleShare = 8
 	// A stream that did not fit the downlink is tried again after retryAfter.
-	retryAfter = 30 * time.Second
+	// So is one that had to be left again within relapseTime.
+	retryAfter  = time.Minute
+	relapseTime = time.Minute
 )
