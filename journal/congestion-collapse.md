@@ -35,7 +35,7 @@ taken back, because an answer that had begun to leave could not be recalled.
 | `herd-outage-48` | 48 | 8.8 s | 7.4 s |
 | `attacks/betrayal-in-backlog`, recovery; the relay's changes share the credit | 100 | 18 s | 7.7 s |
 
-At 60 nodes, worlds 2, 4, 16, 17, 22 and 33 end with every node live. In world 28 some nodes fall up to 20 s behind in each run of large blocks, and recover after it.
+At 60 nodes, worlds 2, 4, 16, 17, 22 and 33 end with every node live. In world 28 some nodes fall up to 20 s behind in each run of large blocks, and in different runs none to two were not live at the end.
 
 In the simulator `catchup-genesis` is bound by the cost of applying blocks, and `catchup-checkpoint` has no state to serve. With real processes and a tenth of
 the history, both lossy scenarios finished, in 22 s and 39 s.
