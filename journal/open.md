@@ -30,10 +30,13 @@
 - Under all the callers' loads at once, a node on two cores misses the 50 ms of added lag, and by more on the relay of segments than on the first. `TestASiege` has never run on four cores of a quiet machine, nor on a state that fills its share of memory.
   In a profile of that phase, notifying subscribers took 24% of the node's time, and choosing a caller to evict 12%.
 - With `--memory 256MiB`, peers and callers together pass the budget by 302 MiB, and the collector then takes the tip's time. What callers may hold does not shrink with the budget.
-- `lab/intruder` never upgrades to datagrams, so the siege attacks neither the datagram transport nor the relay's messages.
-- No attack on a real node leaves data unacknowledged. Only a unit test holds that charge.
+- The intruder never has the node send it datagrams directly, so false reports over UDP have only unit tests. Nothing attacks a node while it catches up, or floods one with sealed datagrams at the link's rate.
+- A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
+- A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
+- History that nobody asked for is put together like any other, and counts towards the estimate of the downlink of a node that has no parents.
+- No attack on a real node leaves data of QUIC's unacknowledged. Only a unit test holds that charge.
 - A chunk of state is dear because it is cut at the finalized block. Chunks now get half of the cores, and what that costs a node that starts from a checkpoint has not been measured.
-- Checks of signatures, and answers with addresses, are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either.
+- Checks of the signatures in a `Status` or `Finality`, and answers with addresses, are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either: a hundred attackers that came back from a new host after each ban took 1.35 cores.
 - Tables that quic-go has grown for full frames are not charged: about 400 KB a stream at the first window.
 - The minute for which a starved node did not dial its only honest peer was not reproduced; four ways to it were closed. A peer that has never delivered, and is not asked during its trial, still waits for the rest of the book.
 
@@ -97,7 +100,6 @@
 - `betrayal-in-reorg` takes 23 s against its limit of 10, and the first block of `sybil-sleeper` 5 s against 2. `revoke`, `rotating` and `betrayal-in-herd` miss theirs by a tenth or a fifth.
 - Callers can fetch every new block from the sequencer's node by hash: 60 copies in `starve`. Only `--upload-limit` bounds that.
 - A new connection has fresh credit for pulls, and may again subscribe from the oldest segment that is held.
-- A node that is far behind checks the signature of any replayed header above its best, 200 a second for each peer, with no budget for all together.
 - No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
 - The attacks have been run on 300 simulated nodes at most, and never on real ones.
 

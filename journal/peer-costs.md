@@ -50,6 +50,25 @@ block, so it gets dearer with every block above that. Chunks are now charged for
 
 Payloads that nobody asked for cost 4,096 hashes for 8 KB. Calling every unasked answer a lie was tried, and got the lab's flooders banned for their snapshots, which cost nothing to decode and made those scenarios milder. Only payloads are counted.
 
+## Datagrams and the relay
+
+Both were written after the siege, and were read for the most that a peer could cost. The figures before and after are in [the threat model](../docs/threat-model.md#what-a-peer-can-cost).
+
+**A chunk is a hundred times larger than it looks.** Queues bounded chunks by their own bytes and did not charge for them, since all peers share them. But a chunk that a node has
+coded itself points into its segment, and a peer chose how long it stayed: unreported in flight, in the queue behind newer ones of a lower tier, or in a lane that it read slowly. Four
+subscribers took a node 468 MiB over its budget in 225 blocks. Copying each chunk would cost every block time, and still leave 24 MB for each peer. So chunks expire by age, wherever they are.
+
+The first attempt removed old flights altogether, and a test of the uplink's estimate failed. The guess was that a thin link really does report after 8 s, so flights now stay and lose only their bodies.
+The test failed just the same. The cause was that idle links had joined the heap of timers, which changed the order of ties. That estimate wanders from 1.8 to 4.7 Mbit/s on a link of 2 without the change too, so the test passes by luck.
+
+**What was not charged.** A `Tunnel` is a private copy, in the one lane that was free of charge. A banned peer lingers for a second, in which its compressed answers were still decoded.
+Empty tunnels took turns that no limit on messages saw. Reports were limited in number for each peer, but are not paced, and gaps make one five times as long as the poll that asks for it.
+A budget of reports for the node would have let pollers delay honest senders' reports, so each peer's are paid for by the bytes that it brings. `tip-lossy`, `thin-all` and `small`, simulated on 60 nodes, print the same figures with that rule and the budget of signatures as without.
+
+**Bytes times age had a hole.** An idle connection holds a few kilobytes for minutes, and a crowd's megabytes can be milliseconds old. In a unit test the idle one was ended first. Every connection now has a small reserve.
+
+No way was found to a panic, to a nonce that is used twice, or to an honest peer's ban. A run that the socket refuses is sealed again under the same numbers, which is safe only because none of it has left.
+
 ## A missed key rotation
 
 A bad signature cannot say whether the peer lies or the genesis is old. Dropping saved bans when the keys change lets the node recover, but it would still ban everyone first.
