@@ -61,6 +61,7 @@ Hence the present list of reasons. The last, a stream that lets nothing through,
 already full, so on 300 nodes 145 to 191 never came back. A node now stays while the relay is delivering its oldest block, for up to 15 s. On 300 nodes (seed 7, 35 blocks) all then reached the tip, the last after 77 s,
 with a p99 of 1,623 ms. Allowing only the age to double, or asking whether most peers were ahead, did not save it. It has a price: in `overload` slow nodes use 0.66 of their link instead of 0.73,
 and in world 28 on 60 nodes one node that had been up to 38 s behind now misses the whole measured window.
+It also failed 8 of 300 streamed swarm seeds, whose tiny segments cost many copies, so it holds only for segments of 32 KB or more.
 
 **Auditions of eight peers every 4 s, kept if they had not begun.** On 1.5 Mbit/s three rounds piled up, to 31 open requests.
 

@@ -92,7 +92,7 @@ func (r *round) backlog(fits bool) (old, large bool) {
 			break
 		}
 		age := time.Duration(newestMs-min(need.Header.TimeMs, newestMs)) * time.Millisecond
-		if count == 0 && r.scheduler.following && age < relayedBacklogTime && r.config.Relay.Deliver(need.Header) {
+		if count == 0 && age < relayedBacklogTime && r.relayedWell(need.Header) {
 			return false, false
 		}
 		count++
@@ -103,6 +103,12 @@ func (r *round) backlog(fits bool) (old, large bool) {
 		}
 	}
 	return old, false
+}
+
+// relayedWell reports that a block is coming through the relay, in segments so large
+// that fetching it would save few bytes.
+func (r *round) relayedWell(h *chain.Header) bool {
+	return r.scheduler.following && int(h.BodyLen+h.DiffLen) >= int(h.Segments)*leanSegmentBytes && r.config.Relay.Deliver(h)
 }
 
 // fills reports that answers take a share of a downlink that was measured by the relay's stream,
@@ -118,6 +124,8 @@ const (
 	// While the relay is delivering its oldest block, it waits for relayedBacklogTime. New
 	// trees over thin links are that deep, and they only improve if the nodes stay in them.
 	relayedBacklogTime = 15 * time.Second
+	// The chunks of a segment of leanSegmentBytes take about 1.5 times its size.
+	leanSegmentBytes = 32 << 10
 	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
 	leastBacklogBytes = 5 * chain.MaxPayloadBytes
 	// A link is full if the download or the stream takes fullShare of it.

@@ -80,3 +80,14 @@ func TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip(t *testing.T) {
 		t.Errorf("with an idle link it stayed away from the tip for another %v", stopped)
 	}
 }
+
+func TestANodeOnAFullLinkStaysWithARelayThatIsSecondsLateButNotForEver(t *testing.T) {
+	for count, leaves := range map[int]bool{6: false, 20: true} {
+		w, n, source := behind(t, count)
+		n.relaying, n.stream = true, 9e6/8
+		n.estimate = &machine.Link{Up: 10e6 / 8, Down: 10e6 / 8}
+		if stops, _ := watchFollowing(w, n, source, 10*time.Second); (stops > 0) != leaves {
+			t.Errorf("with %d blocks on their way it left the tip %d times", count, stops)
+		}
+	}
+}
