@@ -82,10 +82,17 @@ func TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip(t *testing.T) {
 }
 
 func TestANodeOnAFullLinkStaysWithARelayThatIsSecondsLateButNotForEver(t *testing.T) {
-	for count, leaves := range map[int]bool{6: false, 20: true} {
-		w, n, source := behind(t, count)
+	for count, leaves := range map[int]bool{6: false, 12: true} {
+		w := newWorld(t, 2)
+		blocks := w.grow(nil, 1, 512*kb)
+		for range count {
+			w.run(2 * time.Second)
+			blocks = append(blocks, w.grow(tip(blocks), 1, 512*kb)...)
+		}
+		n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
 		n.relaying, n.stream = true, 9e6/8
 		n.estimate = &machine.Link{Up: 10e6 / 8, Down: 10e6 / 8}
+		n.dial(source)
 		if stops, _ := watchFollowing(w, n, source, 10*time.Second); (stops > 0) != leaves {
 			t.Errorf("with %d blocks on their way it left the tip %d times", count, stops)
 		}
