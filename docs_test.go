@@ -48,7 +48,7 @@ func checkLink(t *testing.T, page, link string) {
 
 func TestEveryRelativeLinkResolves(t *testing.T) {
 	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && slices.Contains([]string{".git", "node_modules", "dist"}, entry.Name()) {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "node_modules", "dist"}, entry.Name()) {
 			return fs.SkipDir
 		}
 		if err == nil && strings.HasSuffix(name, ".md") {

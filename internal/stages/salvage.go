@@ -2,7 +2,6 @@ package stages
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
@@ -157,7 +156,7 @@ func (s *Stages) salvageNext() {
 		if remains == nil {
 			return
 		}
-		chunks = s.soundChunks(remains, at, prefixes)
+		chunks = remains.SoundChunks(at, prefixes, s.config.Readers > 0)
 		sound = slices.DeleteFunc(slices.Clone(chunks), func(c *proof.Chunk) bool { return c == nil })
 		if len(sound) > 0 {
 			err = s.state.Import(sound...)
@@ -178,31 +177,6 @@ func (s *Stages) salvageNext() {
 			s.counters.StateBytesSalvaged += uint64(len(chunk.Entries))
 		}
 	})
-}
-
-// soundChunks is soundChunk for each prefix. It runs in a job.
-func (s *Stages) soundChunks(remains *state.Remains, at *chain.Header, prefixes []proof.Prefix) []*proof.Chunk {
-	chunks := make([]*proof.Chunk, len(prefixes))
-	var readers sync.WaitGroup
-	for i, p := range prefixes {
-		read := func() { chunks[i] = soundChunk(remains, at, p) }
-		if s.config.Readers == 0 {
-			read()
-		} else {
-			readers.Go(read)
-		}
-	}
-	readers.Wait()
-	return chunks
-}
-
-// soundChunk is the leftmost chunk under a prefix, or nil unless the block's root proves it.
-func soundChunk(remains *state.Remains, at *chain.Header, prefix proof.Prefix) *proof.Chunk {
-	chunk, err := remains.Export(at.Height, prefix)
-	if err != nil || chunk.Height != at.Height || !prefix.Covers(chunk.Prefix) || chunk.Verify(at.StateRoot) != nil {
-		return nil
-	}
-	return chunk
 }
 
 // endSalvage deletes the remains, and lets peers be asked for the rest.

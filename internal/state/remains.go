@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -93,6 +94,25 @@ func (r *Remains) Export(height uint64, prefix proof.Prefix) (*proof.Chunk, erro
 	}
 	defer v.Close()
 	return v.Export(prefix, proof.MaxChunkBytes)
+}
+
+// SoundChunks is the leftmost chunk under each prefix, or nil where the block's root does not prove it.
+func (r *Remains) SoundChunks(at *chain.Header, prefixes []proof.Prefix, inParallel bool) []*proof.Chunk {
+	chunks := make([]*proof.Chunk, len(prefixes))
+	var readers sync.WaitGroup
+	for i, prefix := range prefixes {
+		readers.Go(func() {
+			chunk, err := r.Export(at.Height, prefix)
+			if err == nil && chunk.Height == at.Height && prefix.Covers(chunk.Prefix) && chunk.Verify(at.StateRoot) == nil {
+				chunks[i] = chunk
+			}
+		})
+		if !inParallel {
+			readers.Wait()
+		}
+	}
+	readers.Wait()
+	return chunks
 }
 
 // Close closes the files.
