@@ -198,3 +198,10 @@ from an honest peer. The state was 3 MB. The stores had been tested with such ke
 | `0xffff` | 177 s, with the fix above | An honest peer sends the leftmost part that fits, so every step to the right was a sliver, which waited 10 s and cost the peer a strike | Slivers may add 64 parts, and one more for each 16 KiB imported. Only beyond that do they wait | 1.2 s |
 
 Liars can spend the allowance, and ground keys are then as slow as they were. That needs both hostile peers and a hostile user, and still ends.
+
+## A withheld sibling, and peers that rest
+
+In one run of the audit a node had the best chain's headers and two honest peers with its blocks, and fetched nothing for 20 s. A sibling of its next block had been signed and withheld.
+Each refusal of that block rested a peer, for up to 8 s, and when the peer woke it was an even chance which of the two chains it was asked for first. So the wait had no bound: in a simulated test with one
+peer it was up to 36 s in 12 rounds. A peer that wakes from a long rest is now offered other work before the block that it last lacked, and the wait is at most one rest.
+Several withheld blocks at once still leave it to chance.

@@ -100,3 +100,20 @@ func TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore(t 
 		t.Errorf("%d peers lost score, and %d were called liars", len(n.failed), len(n.liars))
 	}
 }
+
+func TestAPeerThatWakesIsNotAskedFirstForTheBlockThatItLastLacked(t *testing.T) {
+	const longestRest, rounds = 8 * time.Second, 12
+	w := newWorld(t, 2)
+	head := tip(w.grow(nil, 1, kb))
+	n, honest := w.holder(head), w.holder(head)
+	n.dial(honest)
+	for round := range time.Duration(rounds) {
+		withheld, held := w.grow(head, 1, kb), w.grow(head, 2, kb)
+		n.host.Call(func() { n.stages.OfferHeaders(tip(withheld)) })
+		w.run(time.Minute + round*time.Second) // the peer's rests grow to their longest
+		honest.publish(held)
+		n.host.Call(func() { n.stages.OfferHeaders(held[0].Header, held[1].Header) }) // as the relay would
+		head = tip(held)
+		t.Log(w.reach(head, longestRest+time.Second, n))
+	}
+}

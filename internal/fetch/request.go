@@ -166,6 +166,9 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 		s.miss(r.tip, now)
 		f.poll(s)
 	default:
+		if len(r.needs) > 0 {
+			s.lacked = r.needs[0].Header.Hash()
+		}
 		s.strike(now)
 		f.poll(s) // its claim was out of date
 	}

@@ -51,8 +51,9 @@ type source struct {
 	strikes      int // failures in a row
 	auditionedAt time.Time
 	restUntil    time.Time
-	misses       []miss    // at most one for each gap
-	sharedAt     time.Time // when it last refused what it had shared, below fresh
+	lacked       chain.Hash // the block that it last said it did not have
+	misses       []miss     // at most one for each gap
+	sharedAt     time.Time  // when it last refused what it had shared, below fresh
 	fresh        uint64
 	lot          float64 // in the latest draw
 	searchID     uint64  // of the open GetHolders
@@ -165,6 +166,14 @@ func (s *source) strike(now time.Time) {
 	}
 	s.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))
 	s.strikes++
+}
+
+// justLacked reports that s has only now ended a long rest, which refusing this block
+// earned it. Other work has the first turn. Otherwise a block that nobody has could
+// be asked for first each time, and send the peer straight back to rest.
+func (s *source) justLacked(h *chain.Header, now time.Time) bool {
+	turn := 2 * (planTick + s.peer.RTT)
+	return s.strikes >= 2 && h.Hash() == s.lacked && now.Before(s.restUntil.Add(turn))
 }
 
 // miss is a gap of headers that a peer has failed to fill.
