@@ -90,7 +90,7 @@ func createSpill(fs vfs.FS, dir string, size *atomic.Int64) (*spill, error) {
 
 func (s *spill) remove() error {
 	defer s.size.Store(0)
-	return errors.Join(s.file.Close(), s.fs.Remove(s.path))
+	return errors.Join(s.file.Close(), s.fs.RemoveAll(s.path))
 }
 
 // sorter turns diffs into runs, and keeps its buffers from one to the next.

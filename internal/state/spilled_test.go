@@ -152,6 +152,12 @@ func TestADamagedSpillBlamesNeitherABlockNorTheState(t *testing.T) {
 	}
 }
 
+func TestASpillThatIsDeletedWhileItIsOpenCostsNothing(t *testing.T) {
+	fs, tip := vfs.NewMem(), modelGenesis.grow(rand.New(rand.NewPCG(6, 6)), 12, 60, 0.2)
+	s := openTiny(t, spillReads{fs, func([]byte) { _ = fs.RemoveAll("state/" + spillName) }})
+	must(t, spillTo(t.Context(), s, tip, ignore))
+}
+
 func TestOneKeyThatGetsAllTheWritingIsLoadedALittleAtATime(t *testing.T) {
 	const memoryBytes = 8 << 10
 	tip, random := modelGenesis, rand.New(rand.NewPCG(7, 7))
