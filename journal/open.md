@@ -95,6 +95,17 @@
 - It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
 - The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` need real storage, and were not run on it.
 
+## The relay
+
+- It has 85 constants in 3,100 lines, and the transport under it 116 in 4,000. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
+- Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
+- A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
+- New trees are random, and take 30 to 45 s to become good on thin links. `thin-all` then meets its p99, but its last node reaches the tip after about 77 s, not 60. `heavy` on 300 nodes needs 20 s from cold.
+- `tip-crash` is worse than with the first relay: 671 ms against 525 to 550, with a limit of 600. The cause was not traced; a node now has three spare stripes.
+- A publisher takes its outbound peers for a fair sample once it has 20, and trusts them alone with two copies of each stripe from 8.
+- In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
+- Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
+
 ## The relay under attack
 
 - `betrayal-in-reorg` takes 23 s against its limit of 10, and the first block of `sybil-sleeper` 5 s against 2. `revoke`, `rotating` and `betrayal-in-herd` miss theirs by a tenth or a fifth.

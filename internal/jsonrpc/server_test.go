@@ -311,9 +311,10 @@ func socketPair(t testing.TB) (near, far socketConn) {
 
 func TestAllOfAConnectionsSubscriptionsStopTogetherWhenItEnds(t *testing.T) {
 	f := serve(t)
-	var stopped atomic.Int64
+	var begun, stopped atomic.Int64
 	f.server.methods["sub"] = Typed(func(ctx context.Context, _ None) (uint64, error) {
 		return Subscribe(ctx, "news", 0, func(ctx context.Context) (any, error) {
+			begun.Add(1)
 			err := Wait(ctx, make(chan struct{}))
 			stopped.Add(1)
 			_ = Wait(context.WithoutCancel(ctx), t.Context().Done()) // as if it were far back in the queue
@@ -324,6 +325,7 @@ func TestAllOfAConnectionsSubscriptionsStopTogetherWhenItEnds(t *testing.T) {
 	for range MaxSubscriptions {
 		f.hear(ws, call("sub", "null"), `"result"`)
 	}
+	f.await("every subscription to begin", func() bool { return begun.Load() == MaxSubscriptions })
 	ws.CloseNow()
 	f.await("every subscription to be stopped", func() bool { return stopped.Load() == MaxSubscriptions })
 }
