@@ -27,9 +27,8 @@
 
 ## What peers cost
 
-- Under all the callers' loads at once, a node on two cores misses the 50 ms of added lag, and by more on the relay of segments than on the first. `TestASiege` has never run on four cores of a quiet machine, nor on a state that fills its share of memory.
-  In a profile of that phase, notifying subscribers took 24% of the node's time, and choosing a caller to evict 12%.
-- With `--memory 256MiB`, peers and callers together pass the budget by 302 MiB, and the collector then takes the tip's time. What callers may hold does not shrink with the budget.
+- `TestASiege` fails its limit of 50 ms of added lag on four quiet cores ([figures](../docs/threat-model.md)). Callers alone add about 20 ms at p50 but 110 to 220 ms at worst, and with peers 110 to 200 ms at p50.
+  Callers and peers need one budget of processor time between them. Memory holds, though the siege has not run on a state that fills its share.
 - The intruder never has the node send it datagrams directly, so false reports over UDP have only unit tests. Nothing attacks a node while it catches up, or floods one with sealed datagrams at the link's rate.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
 - A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
@@ -44,8 +43,8 @@
 
 - `stream-thin-link` is missed, because of the block that is begun again, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
-- About 1 seed in 100 of `tessel-lab swarm --stream` fails, against promise 5: seeds 152, 154 and 211 of the first 300 at `eb97bc4`. The sequencer cuts segments from 1 KB, whose chunks cost 6 to 9 copies,
-  and a node with 1 Mbit/s for a chain of 0.16 stays 3 to 5 blocks behind. The same scenarios pass with segments from 16 KB, and the default is 48. Such a node would do better to fetch by hash.
+- On a link too thin for the chunks of tiny segments, a node fetches by hash and tries the relay again every minute, which puts it some seconds behind each time. That failed 3 of 300 streamed swarm seeds
+  until a node that had to leave twice stayed away for longer. The same 300 now pass, but the cause is only made rarer.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
@@ -120,8 +119,8 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 - **World 13 at its full size leaves 12 nodes behind.** Once they have fallen behind their shared bottleneck, they advance but do not catch up. They need to fetch one copy
   between them. Each also keeps at least four flows open, and an answer that is all in fragments cannot be cut short.
-- **`thin-all` is met at 60 nodes and missed at 150.** Two thirds of the nodes stop following in the cold start, and after 80 s 13 are not live. Two in three of their requests
-  are refused or cancelled. Tolerating three times the backlog before leaving was worse (105 not live).
+  The relay is as much to blame: one such node took 31 of its 32 stripes from across the bottleneck. Its neighbours are as late as it is, so no node gains by moving first. A toll for distance three or ten times as high left the same 12 behind.
+- A node that does leave the tip in `thin-all` catches up very slowly: two in three of its requests are refused or cancelled, and nearly half of what it receives is not payload. The cause was not traced.
 - In `overload` the slow nodes use 0.66 to 0.79 of their link, and 0.8 is wanted. They lose 4 s before they stop following, and the two answers that are under way at the end.
   The others' p99 misses its limit by a tenth at 100 nodes.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.

@@ -38,13 +38,16 @@ func TestMalformedMessagesAreRejected(t *testing.T) {
 }
 
 // A chunk keeps the bytes that it came in, and a node reckons its memory by the chunk's own length.
-func TestAPaddedChunkIsRejected(t *testing.T) {
+func TestAChunkDoesNotKeepItsPaddingInMemory(t *testing.T) {
 	encoded := Append(nil, &Chunk{Chunk: newVectorChain().segments[0].Chunk(1)})
-	for padding, accepted := range map[int]bool{32: true, 1000: false} {
-		unknownField := protowire.AppendBytes([]byte{0x12}, make([]byte, padding))
-		if _, err := Decode(slices.Concat(encoded, unknownField)); (err == nil) != accepted {
-			t.Errorf("with %d bytes of padding: %v", padding, err)
-		}
+	padded := slices.Concat(encoded, protowire.AppendBytes([]byte{0x12}, make([]byte, 1000)))
+	m, err := Decode(padded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear(padded)
+	if !slices.Equal(Append(nil, m), encoded) {
+		t.Error("the chunk still refers to the bytes that it came in")
 	}
 }
 

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"time"
 
@@ -54,8 +53,8 @@ type Chunk struct{ Chunk *segment.Chunk }
 
 var chunkFormat = Format[*segment.Chunk]{(*segment.Chunk).ChunkBytes, (*segment.Chunk).Encode, segment.DecodeChunk}
 
-// chunkSlackBytes is how much longer than its chunk a message may be. A chunk keeps all
-// of them in memory.
+// chunkSlackBytes is how much longer than its chunk a message may be. A chunk keeps its
+// message in memory, so it is copied out of any that unknown fields make longer than that.
 const chunkSlackBytes = 64
 
 func (*Chunk) Kind() Kind { return KindChunk }
@@ -64,7 +63,7 @@ func (m *Chunk) Fields(c *Codec) {
 	bytes := len(c.buf)
 	Required(c, 1, &m.Chunk, chunkFormat)
 	if c.Decoding() && m.Chunk != nil && bytes > m.Chunk.ChunkBytes()+chunkSlackBytes {
-		c.Fail(errors.New("a chunk is padded"))
+		m.Chunk, _ = segment.DecodeChunk(m.Chunk.Encode()) // it has been decoded once
 	}
 }
 

@@ -670,10 +670,10 @@
   file: internal/relay/relay.go
   never: 'h.signatures.spent(now)'
   test: TestACrowdSharesOneBudgetOfSignatureChecks
-- name: A chunk cannot be padded
+- name: A chunk does not keep its padding
   file: wire/relay.go
   never: 'bytes > m.Chunk.ChunkBytes()+chunkSlackBytes'
-  test: TestAPaddedChunkIsRejected
+  test: TestAChunkDoesNotKeepItsPaddingInMemory
 - name: Replaying a burst of headers floods nothing
   file: internal/relay/headers.go
   always: 'h.Weight > hs.forgottenWeight'
