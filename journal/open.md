@@ -45,6 +45,9 @@
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - On a link too thin for the chunks of tiny segments, a node fetches by hash and tries the relay again every minute, which puts it some seconds behind each time. That failed 3 of 300 streamed swarm seeds
   until a node that had to leave twice stayed away for longer. The same 300 now pass, but the cause is only made rarer.
+- About 1 seed in 100 of `tessel-lab swarm --stream` fails: 4 of the 400 from 70001 at `221a70a`, though 1 to 300 pass. All have a node with 1 Mbit/s for a chain of 0.16.
+  In 70273 and 70289 it hovers 3 or 4 blocks behind and is not live at the end. In 70259, among three peers that drip, it is over 50 blocks behind. Those break promise 5.
+  In 70123 the checker finds it live while it fetches a far heavier chain, against promise 3; its refusal had lapsed amid rival chains, and we do not know whether the node or the checker is wrong.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
