@@ -192,7 +192,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 // chain that is far ahead of its head.
 func (n *Node) checkNotFetching(at time.Duration, s Status) {
 	switch {
-	case n.behindSince == 0 || s.Diffs == n.behindDiffs:
+	case n.behindSince == 0 || s.Diffs <= n.behindDiffs: // a fall is a reorg, and no new data
 		n.behindSince, n.behindDiffs = at, s.Diffs
 	case at-n.behindSince > n.c.cfg.Slack:
 		n.broke(3, at, "live at %s while it fetches a chain of height %d", s.Head, s.Headers)
