@@ -99,6 +99,8 @@
 
 ## The relay
 
+- **The target on random worlds is missed by far** ([results](../results/worlds.md)), and only 140 of the 200 were run to their end. Of those 48 were close and 43 failed, and in two no node ever went live. No failure has been traced.
+- With 500 simulated nodes `sybil-nat` collapses and `sybil-30` has a p99 of 1.9 s ([results](../results/relay.md)). Neither has been run to its end at full size. `small` takes up to 1.8 copies, and `tip-bursty`'s first full block 631 ms.
 - It has 85 constants in 3,100 lines, and the transport under it 116 in 4,000. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
@@ -114,7 +116,7 @@
 - Callers can fetch every new block from the sequencer's node by hash: 60 copies in `starve`. Only `--upload-limit` bounds that.
 - A new connection has fresh credit for pulls, and may again subscribe from the oldest segment that is held.
 - No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
-- The attacks have been run on 300 simulated nodes at most, and never on real ones.
+- The attacks have been run on 500 simulated nodes at most, and never on real ones.
 
 ## The download
 
