@@ -47,7 +47,8 @@
   until a node that had to leave twice stayed away for longer. The same 300 now pass, but the cause is only made rarer.
 - About 1 seed in 100 of `tessel-lab swarm --stream` fails: 4 of the 400 from 70001 at `221a70a`, though 1 to 300 pass. All have a node with 1 Mbit/s for a chain of 0.16.
   In 70273 and 70289 it hovers 3 or 4 blocks behind and is not live at the end. In 70259, among three peers that drip, it is over 50 blocks behind. Those break promise 5.
-  In 70123 the checker finds it live while it fetches a far heavier chain, against promise 3; its refusal had lapsed amid rival chains, and we do not know whether the node or the checker is wrong.
+  In 70123 the checker found it live while it fetches a far heavier chain, against promise 3; the checker was wrong, and took a fall in the saved blocks for new data. Its correction has no unit test yet.
+  That run also shows that data for a rival branch does not renew a refusal. The promise could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
@@ -106,7 +107,9 @@
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links. `thin-all` then meets its p99, but its last node reaches the tip after about 77 s, not 60. `heavy` on 300 nodes needs 20 s from cold.
 - `tip-crash` is worse than with the first relay: 671 ms against 525 to 550, with a limit of 600. The cause was not traced; a node now has three spare stripes.
-- A publisher takes its outbound peers for a fair sample once it has 20, and trusts them alone with two copies of each stripe from 8.
+- A publisher cannot tell which roots swallow, and three quarters of its outbound peers can be hostile when 30% of nodes are. One with a wide uplink hedges with a third copy; one with a thin uplink cannot.
+  That change came after every run in `results/`. Before it, `sybil-30` on 4,000 nodes gave 717 ms against the first relay's 388. After it, a trial of 500 nodes went from 1,921 to 485 ms.
+- **`sybil-nat` collapses** on 500 nodes, before and after that change: many nodes hold fewer than 32 stripes, and 20 to 58 are not live at the end. The first relay gave 511 ms on 300 nodes.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
 

@@ -113,8 +113,12 @@ We then took out the other three, and put them back. Five networks did not chang
 ## Outbound peers are not always a fair sample
 
 On 100 nodes, seed 1, `sybil-30` went from 0.4 to 2.5 s after forty calm seconds, for every node at once. The sequencer had only 10 outbound peers, and 8 were hostile: nearly every honest node had dialled it first, so
-Sybils were what was left to dial. They were dealt most of the roots, and fewer than 32 stripes came out. Now a publisher with under 20 outbound peers keeps two copies of each stripe for those, and deals the rest to any peer.
+Sybils were what was left to dial. They were dealt most of the roots, and fewer than 32 stripes came out. At first we let a publisher with under 20 outbound peers keep two copies of each stripe for those, and deal the rest to any peer.
 Three seeds gave 398 to 481 ms. Dealing all roots to any peer gave 328 to 357 ms, but lets a crowd that dials the publisher take them.
+
+That fitted the scenario and not the cause. On 500 nodes, seed 8, the publisher had its full 28 outbound peers, 21 of them hostile, and p99 was 1,921 ms. Capping each peer at an equal share changed nothing, since they had about that already.
+Now any wide uplink deals a third copy of each stripe to any peer, in place of most of what it granted to subscribers. That run then gave 485 ms over 8 blocks. The reference gave 333 against 342 ms on 150 nodes, and streaming 157 against 160.
+It has not been run on 4,000 nodes or on real machines, and it does not save `sybil-nat`.
 
 
 ## Wrong guesses

@@ -147,9 +147,9 @@ const (
 	boostFor      = 30 * time.Second
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
-	// With fewer than fairSample they get only two copies of each stripe for themselves.
-	// A node that finds so few has been dialled by most honest nodes, and dials what is left.
-	fairSample = 20
+	// Outbound peers are no fair sample, since honest nodes dial a publisher first. So they
+	// have two copies of each stripe for themselves, and a wide uplink deals a third to anyone.
+	hedgedRoots = 3 * segment.Chunks
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6

@@ -56,6 +56,9 @@ func (pb *publisher) resize() {
 		pb.prompt = prompt
 	}
 	count := pb.prompt
+	if count >= segment.Chunks && byRate/2 >= hedgedRoots {
+		count = max(count, hedgedRoots)
+	}
 	if pb.env.Now().Sub(pb.starvedAt) < boostFor {
 		count = max(count, int(min(byRate/2, float64(maxRoots)))&^7)
 	}
@@ -101,7 +104,7 @@ func (pb *publisher) deal() {
 		if old != nil && moved {
 			continue
 		}
-		open := chosen < leastChosenRoots || chosen < fairSample && i >= 2*segment.Chunks
+		open := chosen < leastChosenRoots || i >= 2*segment.Chunks
 		eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || open) }
 		best, cost := pb.bestRoot(stripe, func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most })
 		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {

@@ -285,11 +285,11 @@ func TestThePeersThatStillFollowDoNotInheritEveryRoot(t *testing.T) {
 	}
 }
 
-func TestAPublisherThatFoundFewPeersToDialAlsoDealsToThoseThatDialledIt(t *testing.T) {
-	for chosen, want := range map[int]bool{12: true, 24: false} {
+func TestAPublisherWithAWideUplinkAlsoDealsToPeersThatDialledIt(t *testing.T) {
+	for uplink, want := range map[float64]int{1e9 / 8: segment.Chunks, 10e6 / 8: 0} {
 		n := newWorld(t).newNode()
-		n.link.Up = 1e9 / 8
-		n.suppliers(chosen, 20*ms)
+		n.link.Up = uplink
+		n.suppliers(24, 20*ms)
 		var inbound []*puppet
 		for range 30 {
 			p := n.stranger()
@@ -303,8 +303,8 @@ func TestAPublisherThatFoundFewPeersToDialAlsoDealsToThoseThatDialledIt(t *testi
 			n.publish(n.w.sign(large))
 			n.w.run(interval)
 		}
-		if got := len(heardOf[*wire.Chunk](inbound...)); (got > 0) != want {
-			t.Errorf("beside %d outbound peers, inbound ones were dealt %d chunks", chosen, got)
+		if got := len(heardOf[*wire.Chunk](inbound...)); got != want {
+			t.Errorf("on %.0f bytes a second, inbound peers were dealt %d chunks", uplink, got)
 		}
 	}
 }

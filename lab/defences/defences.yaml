@@ -765,9 +765,9 @@
   file: internal/relay/publisher.go
   always: 'chosen < leastChosenRoots'
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
-- name: A few outbound peers do not get every root
-  never: 'chosen < fairSample'
-  test: TestAPublisherThatFoundFewPeersToDialAlsoDealsToThoseThatDialledIt
+- name: Outbound peers do not get every root
+  never: 'i >= 2*segment.Chunks'
+  test: TestAPublisherWithAWideUplinkAlsoDealsToPeersThatDialledIt
 - name: Roots that swallow get stand-ins
   never: 'starving > chosen/starvingShare'
   test: TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen
