@@ -1,4 +1,5 @@
-about: As sybil-30, with 85% of the honest nodes behind NAT.
+about: As sybil-30, with 85% of the honest nodes behind NAT, where 70% of hole punches work.
+network: {punchable: 0.7}
 nodes:
   - {name: honest, count: 2799, nat: 0.85}
   - name: sybils

@@ -25,6 +25,9 @@ type Peer struct {
 	Remote   netip.AddrPort // as observed, not as claimed
 	Outbound bool
 	TCP      bool // not QUIC
+	// Punched says that it came by Punch or ExpectPunch, and so does not show that
+	// either end can be dialled.
+	Punched bool
 	// Stalled holds while the transport has sent to it and heard nothing for several
 	// round trips.
 	Stalled bool
@@ -81,6 +84,15 @@ type Env interface {
 	// Dial connects to an address. On success Machine.Connected is called
 	// first, and then done.
 	Dial(to wire.Address, done func(*Peer, error))
+	// Punch is Dial for a node behind NAT, which has called ExpectPunch about a round
+	// trip earlier. Both are connected to the introducer, which sees the other at to.At.
+	// The attempt uses only QUIC, from the socket that the introducer sees.
+	Punch(to wire.Address, introducer *Peer, done func(*Peer, error))
+	// ExpectPunch opens this node's NAT for PunchWindow to a node that is about to call
+	// Punch, and that the introducer sees at from.At. Like a dial, it sends little, and
+	// nothing outside the allowed networks. The node arrives through Machine.Connected,
+	// with Punched and not Outbound.
+	ExpectPunch(from wire.Address, introducer *Peer)
 	// Close ends a connection, after a brief chance for queued control
 	// messages to leave. Machine.Disconnected follows.
 	Close(p *Peer)
@@ -111,6 +123,9 @@ type Env interface {
 	// Do runs job.Run on another goroutine, and then done, which may be nil.
 	Do(job Job, done func())
 }
+
+// PunchWindow is how long Env.ExpectPunch holds.
+const PunchWindow = 5 * time.Second
 
 // Link describes a node's access link.
 type Link struct {

@@ -33,6 +33,15 @@ func (n *Network) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	})
 }
 
+// Punch implements machine.Env. Dials leave from a socket that accepts nothing, so
+// there is no hole to punch through.
+func (n *Network) Punch(_ wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
+	n.After(0, func() { done(nil, errNoRoute) })
+}
+
+// ExpectPunch implements machine.Env. See Punch.
+func (n *Network) ExpectPunch(wire.Address, *machine.Peer) {}
+
 func (n *Network) mayDial(to wire.Address) error {
 	ip := to.At.Addr()
 	switch {

@@ -196,6 +196,12 @@ func (r *rig) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	})
 }
 
+func (r *rig) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
+	r.Dial(to, done)
+}
+
+func (r *rig) ExpectPunch(wire.Address, *machine.Peer) {}
+
 func (r *rig) Close(p *machine.Peer) {
 	if x := r.byPeer[p]; x != nil {
 		delete(r.byPeer, p)

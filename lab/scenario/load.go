@@ -33,7 +33,7 @@ func Reference() *Scenario {
 				{Name: "sao-paulo", Share: 0.05, RTTMs: []float64{20}},
 			},
 			Links: []Link{{Share: 0.2, Down: Gbit}, {Share: 0.5, Down: 100 * Mbit}, {Share: 0.3, Down: 50 * Mbit}},
-			Loss:  0.001, LossBurst: 1, Queue: 100 * time.Millisecond,
+			Loss:  0.001, LossBurst: 1, Queue: 100 * time.Millisecond, Punchable: 0.7,
 		},
 		Chain: Chain{
 			Interval: 2 * time.Second, Eras: []Era{{}},

@@ -196,6 +196,9 @@ type Network struct {
 	// RoundTrips is the path of a file that replaces Regions; see UseRoundTrips.
 	RoundTrips string `yaml:"round_trips"`
 
+	// Punchable is the share of pairs of nodes between which a hole punch works.
+	Punchable float64 `yaml:"punchable"`
+
 	Loss      float64       `yaml:"loss"`       // share of packets, end to end
 	LossBurst float64       `yaml:"loss_burst"` // mean packets lost in a row; Loss stays the total
 	Jitter    time.Duration `yaml:"jitter"`     // one-way delay is longer by up to this

@@ -83,6 +83,7 @@ func (f *faults) network(n *Network) {
 	}
 	f.links(n.Links)
 	f.share("loss", n.Loss)
+	f.share("punchable", n.Punchable)
 	f.share("reorder", n.Reorder)
 	f.need(n.LossBurst >= 1, "loss_burst must be at least 1")
 	f.need(n.Queue > 0 && n.Jitter >= 0, "queue must be positive and jitter not negative")

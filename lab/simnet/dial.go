@@ -28,19 +28,28 @@ var (
 )
 
 func (p *process) Dial(to wire.Address, done func(*machine.Peer, error)) {
-	if to.ID == p.id || p.connectedTo(to.ID) != nil {
+	far := p.host.net.listeners[to.At]
+	if far != nil && far.Node.NAT {
+		far = nil
+	}
+	p.connect(far, machine.Peer{ID: to.ID, Remote: to.At, Outbound: true}, done)
+}
+
+// connect begins a handshake with far, which is nil if nobody will hear it.
+func (p *process) connect(far *Host, peer machine.Peer, done func(*machine.Peer, error)) {
+	if peer.ID == p.id || p.connectedTo(peer.ID) != nil {
 		p.After(0, func() { done(nil, machine.ErrConnected) })
 		return
 	}
 	h := p.host
 	h.now = h.Now()
-	far := h.net.listeners[to.At]
-	if far == nil || far == h || far.Node.NAT {
+	if far == nil || far == h {
 		h.Traffic.Sent += signalBytes[hello]
 		p.After(dialTimeout, func() { done(nil, errTimeout) })
 		return
 	}
-	c := p.newConn(far, machine.Peer{ID: to.ID, Remote: to.At, Outbound: true, TCP: h.Node.BlockedUDP || far.Node.BlockedUDP})
+	peer.TCP = h.Node.BlockedUDP || far.Node.BlockedUDP
+	c := p.newConn(far, peer)
 	c.dialled = done
 	p.After(dialTimeout, func() { c.fail(errTimeout) })
 	if c.peer.TCP {
@@ -96,10 +105,16 @@ func (e *uplinkRetry) fire(h *Host) {
 func (p *process) answer(dialler *conn) {
 	from := dialler.process
 	remote := from.at
-	if from.host.Node.NAT || dialler.peer.TCP {
+	if dialler.peer.TCP {
 		remote = netip.AddrPortFrom(remote.Addr(), uint16(32768+p.host.rand.IntN(28000)))
+	} else if from.host.Node.NAT {
+		remote = mapped(remote)
 	}
-	c := p.newConn(from.host, machine.Peer{ID: from.id, Remote: remote, TCP: dialler.peer.TCP})
+	punched := dialler.peer.Punched && p.expects(wire.Address{ID: from.id, At: remote})
+	if p.host.Node.NAT && !punched {
+		return
+	}
+	c := p.newConn(from.host, machine.Peer{ID: from.id, Remote: remote, TCP: dialler.peer.TCP, Punched: punched})
 	c.far = dialler
 	c.signal(welcome)
 }

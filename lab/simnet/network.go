@@ -53,6 +53,7 @@ type Network struct {
 	lookahead time.Duration
 	listeners map[netip.AddrPort]*Host
 	rules     []*Rule
+	punchSeed uint64 // decides which pairs can punch
 
 	computers []computer // if hosts share them
 	sites     []*site    // by region; nil for one without a bottleneck
@@ -83,8 +84,8 @@ func New(plan *scenario.Plan, options Options) *Network {
 	options.Costs.Fsync = cmp.Or(plan.BaseFsync, options.Costs.Fsync)
 	n := &Network{
 		options: options, paths: plan.Network, lookahead: never, now: -plan.Warmup,
-		listeners: make(map[netip.AddrPort]*Host),
-		sites:     newSites(&plan.Network, -plan.Warmup), queriesPerSecond: plan.Queries.PerSecond,
+		listeners: make(map[netip.AddrPort]*Host), punchSeed: plan.Rand("punches").Uint64(),
+		sites: newSites(&plan.Network, -plan.Warmup), queriesPerSecond: plan.Queries.PerSecond,
 	}
 	for a := range plan.Network.Regions {
 		row := make([]time.Duration, len(plan.Network.Regions))

@@ -26,6 +26,7 @@ type process struct {
 	rand    *rand.Rand
 
 	conns []*conn // the open ones
+	holes []hole  // in its NAT
 
 	// One message often goes to many peers in a row.
 	sized     wire.Message
