@@ -152,6 +152,37 @@ func (c *Client) State(ctx context.Context, q api.Query) (api.Answer, error) {
 	return call[api.Answer](ctx, c, "tessel_getState", q)
 }
 
+// Get reads keys at a block, and names that block. The value of an absent key is nil.
+// It believes the node; Verifier.Get checks proofs.
+func (c *Client) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (chain.Ref, [][]byte, error) {
+	answer, err := c.State(ctx, queryFor(at, keys))
+	if err != nil {
+		return chain.Ref{}, nil, err
+	}
+	if len(answer.Values) != len(keys) {
+		return chain.Ref{}, nil, fmt.Errorf("%s answered with %d values for %d keys", c.url, len(answer.Values), len(keys))
+	}
+	return chain.Ref{Height: answer.Height, Hash: answer.Hash}, valuesOf(answer), nil
+}
+
+func queryFor(at api.BlockID, keys [][]byte) api.Query {
+	query := api.Query{Block: at}
+	for _, key := range keys {
+		query.Keys = append(query.Keys, key)
+	}
+	return query
+}
+
+func valuesOf(answer api.Answer) [][]byte {
+	values := make([][]byte, len(answer.Values))
+	for i, value := range answer.Values {
+		if value != nil {
+			values[i] = *value
+		}
+	}
+	return values
+}
+
 // SubmitBlock hands the node a sealed block to publish, by the quickest way.
 // A node accepts submissions only on its --submit port and its admin socket.
 func (c *Client) SubmitBlock(ctx context.Context, b *chain.Block) error {

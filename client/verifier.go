@@ -69,10 +69,8 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 
 // Get reads keys at a block, and checks the proof of each value and absence.
 func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Proved, error) {
-	query := api.Query{Block: at, Proof: true}
-	for _, key := range keys {
-		query.Keys = append(query.Keys, key)
-	}
+	query := queryFor(at, keys)
+	query.Proof = true
 	answer, err := v.Client.State(ctx, query)
 	if err != nil {
 		return Proved{}, err
@@ -90,11 +88,8 @@ func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Prov
 	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); v.MaxAge > 0 && age > v.MaxAge {
 		return Proved{}, api.ErrTooOld.With("block %s is %s old", header.Ref(), age.Round(time.Millisecond))
 	}
-	values := make([][]byte, len(keys))
+	values := valuesOf(answer)
 	for i, key := range keys {
-		if answer.Values[i] != nil {
-			values[i] = *answer.Values[i]
-		}
 		if err := proof.Verify(header.StateRoot, key, values[i], answer.Proofs[i]); err != nil {
 			return Proved{}, fmt.Errorf("%w: key %#x: %w", ErrUnverified, key, err)
 		}
