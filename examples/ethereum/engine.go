@@ -1,0 +1,122 @@
+package main
+
+import (
+	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth"
+	"github.com/ethereum/go-ethereum/eth/catalyst"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/tracers"
+	gethnode "github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// engine is go-ethereum, in memory and with no network of its own. It takes transactions
+// by its usual JSON-RPC, and builds a block when it is told to.
+type engine struct {
+	stack  *gethnode.Node
+	chain  *core.BlockChain
+	beacon *catalyst.SimulatedBeacon
+	update atomic.Pointer[tracing.StateUpdate] // of the last block that was executed
+}
+
+// newEngine executes the genesis block. The engine signs eth_sendTransaction with the key.
+func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey, port int) (_ *engine, err error) {
+	e := new(engine)
+	e.stack, err = gethnode.New(&gethnode.Config{
+		HTTPHost:         loopback,
+		HTTPPort:         port,
+		HTTPModules:      []string{"eth", "net", "web3", "dev"},
+		HTTPVirtualHosts: []string{"localhost"},
+		HTTPTimeouts:     rpc.DefaultHTTPTimeouts,
+		P2P:              p2p.Config{NoDiscovery: true, NoDial: true},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			e.stack.Close()
+		}
+	}()
+
+	const tracer = "tessel"
+	tracers.LiveDirectory.Register(tracer, func(json.RawMessage) (*tracing.Hooks, error) {
+		return &tracing.Hooks{OnStateUpdate: e.update.Store}, nil
+	})
+	config := ethconfig.Defaults
+	config.Genesis = genesis
+	config.SyncMode = ethconfig.FullSync
+	config.Miner.GasCeil = genesis.GasLimit
+	config.TxPool.NoLocals = true // or what a reorg took back would be sent again
+	config.VMTrace = tracer
+	backend, err := eth.New(e.stack, &config)
+	if err != nil {
+		return nil, err
+	}
+	e.chain = backend.BlockChain()
+	e.beacon, err = catalyst.NewSimulatedBeacon(0, common.Address{}, backend)
+	if err != nil {
+		return nil, err
+	}
+	return e, e.unlock(filepath.Join(dir, "keystore"), key)
+}
+
+func (e *engine) unlock(dir string, key *ecdsa.PrivateKey) error {
+	keys := keystore.NewKeyStore(dir, keystore.LightScryptN, keystore.LightScryptP)
+	account, err := keys.ImportECDSA(key, "")
+	if err != nil {
+		return err
+	}
+	e.stack.AccountManager().AddBackend(keys)
+	return keys.Unlock(account, "")
+}
+
+func (e *engine) close() error {
+	err := e.stack.Close()
+	if errors.Is(err, gethnode.ErrNodeStopped) {
+		return nil // it closes itself if it fails to start
+	}
+	return err
+}
+
+// build executes the transactions that are waiting, as a new head.
+func (e *engine) build() (*types.Block, error) {
+	parent := e.chain.CurrentBlock().Hash()
+	block := e.chain.GetBlockByHash(e.beacon.Commit())
+	if block.ParentHash() != parent {
+		return nil, errors.New("go-ethereum built no block; its log says why")
+	}
+	return block, nil
+}
+
+// rewind makes an ancestor the head, and drops all transactions that are not in its chain.
+func (e *engine) rewind(number uint64) error {
+	_, err := e.chain.SetCanonical(e.chain.GetBlockByNumber(number))
+	e.beacon.Rollback()
+	return err
+}
+
+// writes is the diff of the block that was executed last.
+func (e *engine) writes(block *types.Block) ([]chain.Write, error) {
+	update := e.update.Load()
+	if update == nil || update.BlockNumber != block.NumberU64() || update.Root != block.Root() {
+		return nil, fmt.Errorf("go-ethereum reported no state update for block %d", block.Number())
+	}
+	// The genesis state is written under no fork's rules.
+	slotsAreHashed := block.NumberU64() == 0 || !e.chain.Config().IsCancun(block.Number(), block.Time())
+	return writesOf(update, slotsAreHashed)
+}

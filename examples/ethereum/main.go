@@ -1,0 +1,121 @@
+// Command ethereum runs an Ethereum rollup on Tessel, on this machine. go-ethereum
+// executes transactions at the sequencer alone, and nodes that execute nothing answer
+// Ethereum's state queries. README.md walks through it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/log"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+const (
+	blockInterval = 2 * time.Second
+	// gasLimit keeps a block and its diff within Tessel's 1 MiB. A byte of calldata costs
+	// at least 10 gas (EIP-7623), and a byte of the diff about 50 or more.
+	gasLimit = 8_000_000
+)
+
+// The faucet holds the first ether. Its key is the number 1, so it guards nothing.
+var (
+	faucetKey = crypto.ToECDSAUnsafe(common.BigToHash(common.Big1).Bytes())
+	faucet    = crypto.PubkeyToAddress(faucetKey.PublicKey)
+)
+
+func main() {
+	nodes := flag.Int("nodes", 3, "how many nodes to start besides the sequencer's")
+	port := flag.Int("port", 8545, "the sequencer's Ethereum JSON-RPC port; the nodes' gateways take those after it")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+
+	err := run(ctx, max(*nodes, 1), *port, os.Stdout)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		err = fmt.Errorf("%w; choose other ports with -port", err)
+	}
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, "ethereum:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, nodes, port int, out io.Writer) (err error) {
+	dir, err := os.MkdirTemp("", "tessel-ethereum")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	n, err := startNetwork(ctx, dir, developmentGenesis(), nodes, port)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.close()) }()
+
+	// Until now go-ethereum would only have warned that it is new and has no peers.
+	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, log.LevelWarn, false)))
+	if err := n.describe(out); err != nil {
+		return err
+	}
+	for tick := time.Tick(blockInterval); ; {
+		if err := n.rollup.advance(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+	}
+}
+
+// developmentGenesis stops at the Osaka fork, for whose prices gasLimit was chosen.
+func developmentGenesis() *core.Genesis {
+	genesis := core.DeveloperGenesisBlock(gasLimit, nil)
+	genesis.Config.AmsterdamTime = nil
+	genesis.Config.BogotaTime = nil
+	genesis.Alloc[faucet] = types.Account{Balance: new(big.Int).Mul(big.NewInt(1_000_000), big.NewInt(params.Ether))}
+	return genesis
+}
+
+// describe says what is where, and writes the genesis file with which other nodes can join.
+func (n *network) describe(out io.Writer) error {
+	genesisFile := filepath.Join(n.dir, "genesis.json")
+	text, err := json.Marshal(n.genesis)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(genesisFile, text, 0o644); err != nil {
+		return err
+	}
+	sequencer := n.rollup.engine.stack.HTTPEndpoint()
+	fmt.Fprintf(out, "An Ethereum chain with id %d, and a block every %s. Ctrl-C stops it, and nothing is kept.\n\n", n.genesis.ChainID, blockInterval)
+	fmt.Fprintf(out, "  sequencer  %s  go-ethereum, which executes\n", sequencer)
+	for i, url := range n.gateways {
+		fmt.Fprintf(out, "  node %-4d  %s  executes nothing; its status page is at %s\n", i, url, n.nodes[i].RPCURL())
+	}
+	const curl = `  curl -s %s -H content-type:application/json -d '{"jsonrpc":"2.0","id":1,"method":"%s","params":[%s]}'` + "\n"
+	const payee = `"0x000000000000000000000000000000000000bEEF"`
+	fmt.Fprintln(out, "\nSend 42 wei, and two seconds later ask a node for the balance:")
+	fmt.Fprintf(out, curl, sequencer, "eth_sendTransaction", fmt.Sprintf(`{"from":"%s","to":%s,"value":"0x2a"}`, faucet, payee))
+	fmt.Fprintf(out, curl, n.gateways[0], "eth_getBalance", payee+`,"latest"`)
+	fmt.Fprintln(out, "\nAn ordinary node can join, from the top of the repository:")
+	_, err = fmt.Fprintf(out, "  go run ./cmd/tessel node --genesis %s --datadir %s \\\n    --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --bootstrap %s\n",
+		genesisFile, filepath.Join(n.dir, "yours"), n.own.Addresses()[0])
+	return err
+}
