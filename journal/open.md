@@ -18,7 +18,7 @@
 
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator gives `fast` a p99 of 188 ms with the first relay, where real processes gave a second or more. Nobody has looked for the cause.
-- Hole punching is not modelled, so `sybil-nat` and the worlds are harder than for a node that could punch.
+- Whether a hole punch works is drawn for each pair. Real failures cluster at the nodes whose NAT cannot be punched at all, and those are not modelled.
 - Real runs have no shared bottlenecks, and ignore the key. On chains of over 10,000 writes a second they check values only against proofs.
 - A burst of loss takes so many packets of one connection, however far apart in time they are. That is harsh on quiet connections.
 - Par leaves out the time to save and apply a block. On two cores a full block takes 56 ms to apply, and an fsync up to 15, at the median; so a world with both may be unable to come within 75 ms of par.

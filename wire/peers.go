@@ -18,6 +18,8 @@ const (
 	KindGoodbye
 	KindTunnel
 	KindUpgrade
+	KindGetIntroduction
+	KindIntroduction
 )
 
 // MaxAddresses is the most that one message may list.
@@ -32,6 +34,8 @@ func init() {
 	Register(Spec{"goodbye", Control, 64, func() Message { return new(Goodbye) }})
 	Register(Spec{"tunnel", Live, maxTunnelBytes + 32, func() Message { return new(Tunnel) }})
 	Register(Spec{"upgrade", Control, 64, func() Message { return new(Upgrade) }})
+	Register(Spec{"get-introduction", Control, 64, func() Message { return new(GetIntroduction) }})
+	Register(Spec{"introduction", Control, 128, func() Message { return new(Introduction) }})
 }
 
 // Purpose is why a node dialled.
@@ -44,6 +48,7 @@ const (
 	ForHistory                // stays while it needs saved data
 	ForScout                  // its tip is stale, and it stays if ours is better
 	ForPin                    // its operator said so
+	ForPunch                  // both are behind NAT, and a peer has introduced them
 )
 
 // Hello opens a connection. The dialler sends one, the listener answers with
@@ -114,6 +119,28 @@ func (*Addresses) Kind() Kind { return KindAddresses }
 func (m *Addresses) Fields(c *Codec) {
 	c.Bool(1, &m.Near)
 	Repeated(c, 2, &m.List, MaxAddresses, AddressFormat)
+}
+
+// GetIntroduction asks for one Introduction to another node behind NAT. The sender
+// will dial that node, or with Listen waits to be dialled by it. A request to
+// listen stands until it is used; one to dial is answered at once or never.
+type GetIntroduction struct{ Listen bool }
+
+func (*GetIntroduction) Kind() Kind        { return KindGetIntroduction }
+func (m *GetIntroduction) Fields(c *Codec) { c.Bool(1, &m.Listen) }
+
+// Introduction answers GetIntroduction, and is ignored at any other time. The two
+// ends of a hole punch each get one at the same moment.
+type Introduction struct {
+	Listen bool
+	Peer   Address // the other end, where the sender sees it
+}
+
+func (*Introduction) Kind() Kind { return KindIntroduction }
+
+func (m *Introduction) Fields(c *Codec) {
+	c.Bool(1, &m.Listen)
+	Optional(c, 2, &m.Peer, AddressFormat)
 }
 
 // Goodbye says why the sender is closing the connection.

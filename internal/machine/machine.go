@@ -84,11 +84,11 @@ type Env interface {
 	// Dial connects to an address. On success Machine.Connected is called
 	// first, and then done.
 	Dial(to wire.Address, done func(*Peer, error))
-	// Punch is Dial for a node behind NAT, which has called ExpectPunch about a round
-	// trip earlier. Both are connected to the introducer, which sees the other at to.At.
+	// Punch is Dial for a node behind NAT, which calls ExpectPunch at about the same
+	// time. Both are connected to the introducer, which sees the other at to.At.
 	// The attempt uses only QUIC, from the socket that the introducer sees.
 	Punch(to wire.Address, introducer *Peer, done func(*Peer, error))
-	// ExpectPunch opens this node's NAT for PunchWindow to a node that is about to call
+	// ExpectPunch opens this node's NAT for PunchWindow to a node that is calling
 	// Punch, and that the introducer sees at from.At. Like a dial, it sends little, and
 	// nothing outside the allowed networks. The node arrives through Machine.Connected,
 	// with Punched and not Outbound.

@@ -201,7 +201,7 @@ func (s *Set) unsupplied(now time.Time) bool { return s.tip.stale(now) && s.supp
 // there is no slot of the kind that it was dialled for. If it were closed, its next
 // turn would come only after every other address has had one.
 func (s *Set) triesAsScout(now time.Time, c *conn, m *wire.Hello) bool {
-	if !s.unsupplied(now) || !s.claimScoutSlot(now, m) {
+	if c.Punched || !s.unsupplied(now) || !s.claimScoutSlot(now, m) {
 		return false
 	}
 	c.purpose = wire.ForScout

@@ -63,7 +63,7 @@ func (s *Set) discover(now time.Time) {
 // as long as the node is lonely or stale.
 func (s *Set) visitBootstrap(now time.Time) {
 	d, n := &s.discovery, len(s.cfg.Bootstraps)
-	lonely := len(s.peers) < RandomSlots/2
+	lonely := s.unpunched() < RandomSlots/2
 	// A node that has started into an eclipse is alone in that, and need not wait.
 	starved := s.tip.staleFor(now) > bootstrapWhenStale || s.tip.stale(now) && !s.tip.everFresh
 	if !lonely && !starved && d.visits >= n {
@@ -179,7 +179,7 @@ func plausible(a wire.Address, other netip.Addr) bool {
 // Address is where others may dial p, if they may.
 func (s *Set) Address(p *machine.Peer) (wire.Address, bool) {
 	c := connOf(p)
-	if c == nil || c.port == 0 {
+	if c == nil || c.port == 0 || c.Punched {
 		return wire.Address{}, false
 	}
 	a := wire.Address{ID: p.ID, At: netip.AddrPortFrom(p.Remote.Addr(), c.port)}

@@ -50,7 +50,7 @@ func playScript(t *testing.T, script []byte, largestCrowd int) {
 	r := newRig(t)
 	crowd := r.crowd(256, 64, near)
 	for i, x := range crowd {
-		x.hints, x.rtt, x.weight = crowd, time.Duration(i+1)*time.Millisecond, uint64(i)
+		x.hints, x.friends, x.rtt, x.weight = crowd, crowd, time.Duration(i+1)*time.Millisecond, uint64(i)
 	}
 	r.boot(Config{}, crowd[0])
 	for ; len(script) >= stepBytes; script = script[stepBytes:] {
@@ -64,7 +64,7 @@ func playScript(t *testing.T, script []byte, largestCrowd int) {
 		}
 		if len(r.callers()) > InboundSlots || len(r.dials) > maxDials+len(r.pins)+8 ||
 			r.held(wire.ForRandom) > RandomSlots || r.held(wire.ForNear) > NearSlots ||
-			r.held(wire.ForHistory) > HistorySlots || r.held(wire.ForScout) > scoutSlots {
+			r.held(wire.ForPunch) > PunchedSlots || r.held(wire.ForHistory) > HistorySlots || r.held(wire.ForScout) > scoutSlots {
 			t.Fatalf("a limit was passed: %+v", r.Counters())
 		}
 	}
@@ -75,7 +75,7 @@ func playScript(t *testing.T, script []byte, largestCrowd int) {
 	}
 }
 
-const operations, passTime = 20, 0
+const operations, passTime = 22, 0
 
 func play(r *rig, x *remote, op, arg byte) {
 	p := x.peer
@@ -119,6 +119,8 @@ func play(r *rig, x *remote, op, arg byte) {
 			&wire.Addresses{Near: arg%2 == 0, List: []wire.Address{r.remotes[arg].Address, {}}},
 			&wire.Goodbye{Reason: wire.Farewell(arg)},
 			&wire.Status{},
+			&wire.GetIntroduction{Listen: arg%2 == 0},
+			&wire.Introduction{Listen: arg%2 == 0, Peer: r.remotes[arg].Address},
 		}[op-11])
 	}
 }

@@ -46,7 +46,7 @@ func (s *Set) onHello(now time.Time, c *conn, m *wire.Hello) {
 // greetCaller answers a dialler. It takes no slot until the dialler stays.
 func (s *Set) greetCaller(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port = m.Purpose, m.ListenPort
-	s.reach.called = true
+	s.reach.called = s.reach.called || !c.Punched
 	if a, ok := s.Address(c.Peer); ok {
 		s.book.Met(a)
 		if m.DialBack {
@@ -75,7 +75,7 @@ func (s *Set) admits(now time.Time, c *conn) bool {
 func (s *Set) greeted(now time.Time, c *conn, m *wire.Hello) {
 	s.measured(now, c)
 	s.dials = without(s.dials, c.dial)
-	s.book.Answered(c.dial.to)
+	s.recordAnswer(c.dial)
 	c.phase, c.port = visiting, m.ListenPort
 	s.sighted(now, c, m)
 	if s.claimSlot(now, c, m) || s.triesAsScout(now, c, m) {
@@ -133,7 +133,7 @@ func (s *Set) onGoodbye(c *conn, m *wire.Goodbye) {
 		s.dialFailed(c.dial, "refused: "+m.Reason.String())
 		if m.Reason == wire.ByeFull {
 			// Only honest nodes are ever full, so this must not count against it.
-			s.book.Answered(c.dial.to)
+			s.recordAnswer(c.dial)
 		}
 	}
 	s.hangUp(c)

@@ -171,16 +171,21 @@ func (s *Set) hinted(from *conn, list []wire.Address) {
 	}
 }
 
+// ringsApart says how unlike two peers' round trips are. Gaps within the noise
+// count as equal, so that the same few are not always named.
+func ringsApart(asker, c *conn) int {
+	step := asker.RTT/8 + 3*time.Millisecond
+	return int((c.RTT - asker.RTT).Abs() / step)
+}
+
 // ringmates samples the peers that are about as far away as asker.
 func (s *Set) ringmates(asker *conn) []wire.Address {
 	ring := s.peersThat(func(c *conn) bool {
 		return c != asker && c.port != 0 && c.record.Streak() == 0 && s.score(c) > poorScore/2
 	})
 	s.env.Rand().Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })
-	// Gaps within the noise count as equal, so that the same few are not always named.
-	step := asker.RTT/8 + 3*time.Millisecond
-	gap := func(c *conn) time.Duration {
-		rank := 3 * ((c.RTT - asker.RTT).Abs() / step)
+	gap := func(c *conn) int {
+		rank := 3 * ringsApart(asker, c)
 		if c.dial == nil { // anyone can be a caller
 			rank++
 		}

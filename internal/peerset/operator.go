@@ -122,5 +122,5 @@ func (s *Set) slotName(c *conn) string {
 	case c.dial == nil:
 		return "inbound"
 	}
-	return [...]string{"visit", "random", "near", "history", "scout", "pinned"}[c.purpose]
+	return [...]string{"visit", "random", "near", "history", "scout", "pinned", "punched"}[c.purpose]
 }

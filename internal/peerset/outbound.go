@@ -22,6 +22,9 @@ type dial struct {
 	dialBack bool
 	// bootstrap says that the node is the root of its own lineage.
 	bootstrap bool
+	// introducer is set for a hole punch. Its address is of use only now, so the
+	// book never hears of it.
+	introducer *conn
 }
 
 // allowed reports whether an address may ever be dialled.
@@ -64,9 +67,15 @@ func (s *Set) start(now time.Time, d *dial) bool {
 	}
 	d.began = now
 	s.dials = append(s.dials, d)
+	done := func(p *machine.Peer, err error) { s.dialled(d, connOf(p), err) }
+	if d.introducer != nil {
+		s.counters.Punches++
+		s.env.Punch(d.to, d.introducer.Peer, done)
+		return true
+	}
 	s.counters.Dials++
 	s.book.Dialling(d.to, now)
-	s.env.Dial(d.to, func(p *machine.Peer, err error) { s.dialled(d, connOf(p), err) })
+	s.env.Dial(d.to, done)
 	return true
 }
 
@@ -80,7 +89,11 @@ func (s *Set) dialRate() float64 {
 func (s *Set) dialled(d *dial, c *conn, err error) {
 	switch {
 	case err != nil && s.byID[d.to.ID] == nil:
-		s.unanswered++
+		if d.introducer == nil {
+			s.unanswered++
+		} else {
+			s.puncher.failed(d.to)
+		}
 		s.dialFailed(d, err.Error())
 	case c == nil || !c.Outbound || c.phase != awaitHello || c.dial != nil:
 		// The other side dialled at the same time, and its connection won.
@@ -99,9 +112,19 @@ func (s *Set) dialFailed(d *dial, why string) {
 		return
 	}
 	s.dials = without(s.dials, d)
+	if d.introducer != nil {
+		s.counters.PunchFailures++
+		return
+	}
 	s.counters.DialFailures++
 	s.lastFailure = d.to.At.String() + ": " + why
 	s.book.Failed(d.to)
+}
+
+func (s *Set) recordAnswer(d *dial) {
+	if d.introducer == nil {
+		s.book.Answered(d.to)
+	}
 }
 
 // pending counts the dials that still hold a slot.
@@ -124,6 +147,8 @@ func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
 		return s.claimNearSlot(now, c)
 	case wire.ForHistory:
 		return s.claimHistorySlot()
+	case wire.ForPunch:
+		return s.puncher.claimSlot()
 	case wire.ForScout:
 		return s.claimScoutSlot(now, m)
 	}
@@ -240,8 +265,11 @@ func (s *Set) review(now time.Time) {
 // small network a poor peer is better than none.
 func (s *Set) spoiltForChoice() bool {
 	untried, tried := s.book.Len()
-	return untried+tried > len(s.peers)+RandomSlots
+	return untried+tried > s.unpunched()+RandomSlots
 }
+
+// unpunched counts the peers that may be in the book.
+func (s *Set) unpunched() int { return s.count(func(c *conn) bool { return !c.Punched }) }
 
 func (s *Set) worst(list []*conn) *conn {
 	return slices.MinFunc(list, func(a, b *conn) int { return cmp.Compare(s.score(a), s.score(b)) })

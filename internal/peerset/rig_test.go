@@ -28,6 +28,8 @@ type rig struct {
 	byPeer   map[*machine.Peer]*remote
 	admitted map[*machine.Peer][]wire.Message
 	dialled  []wire.Address
+	punched  []wire.Address
+	expected []wire.Address // holes opened
 	stored   []byte
 	saves    int
 	logged   bytes.Buffer
@@ -54,6 +56,7 @@ type remote struct {
 	weight  uint64
 	knows   []*remote // a sample is its answer to GetAddresses
 	hints   []*remote // the same for near ones
+	friends []*remote // it introduces one of them whenever it is asked
 	sees    netip.AddrPort
 
 	peer  *machine.Peer
@@ -135,7 +138,11 @@ func (r *rig) each(d time.Duration, f func()) {
 }
 
 func (r *rig) connect(x *remote, outbound bool) *machine.Peer {
-	p := &machine.Peer{ID: x.ID, Remote: x.At, Outbound: outbound}
+	return r.attach(x, &machine.Peer{Outbound: outbound})
+}
+
+func (r *rig) attach(x *remote, p *machine.Peer) *machine.Peer {
+	p.ID, p.Remote = x.ID, x.At
 	x.peer, r.byPeer[p] = p, x
 	r.Connected(p)
 	return p
@@ -181,6 +188,30 @@ func (r *rig) After(d time.Duration, f func()) machine.Timer {
 
 func (r *rig) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	r.dialled = append(r.dialled, to)
+	r.reachOut(to, false, done)
+}
+
+func (r *rig) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
+	r.punched = append(r.punched, to)
+	r.reachOut(to, true, done)
+}
+
+// ExpectPunch has the remote punch, if there is one.
+func (r *rig) ExpectPunch(from wire.Address, _ *machine.Peer) {
+	r.expected = append(r.expected, from)
+	for _, x := range r.remotes {
+		if x.Address == from && !x.silent {
+			r.After(x.rtt, func() {
+				if x.peer == nil {
+					hello := &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForPunch, ListenPort: x.At.Port(), DialBack: true}
+					r.Received(r.attach(x, &machine.Peer{Punched: true}), hello)
+				}
+			})
+		}
+	}
+}
+
+func (r *rig) reachOut(to wire.Address, punched bool, done func(*machine.Peer, error)) {
 	i := slices.IndexFunc(r.remotes, func(x *remote) bool { return x.Address == to })
 	if i < 0 || r.remotes[i].silent {
 		r.After(5*time.Second, func() { done(nil, errors.New("no answer")) })
@@ -191,16 +222,10 @@ func (r *rig) Dial(to wire.Address, done func(*machine.Peer, error)) {
 		if x.peer != nil {
 			done(nil, machine.ErrConnected)
 		} else {
-			done(r.connect(x, true), nil)
+			done(r.attach(x, &machine.Peer{Outbound: true, Punched: punched}), nil)
 		}
 	})
 }
-
-func (r *rig) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
-	r.Dial(to, done)
-}
-
-func (r *rig) ExpectPunch(wire.Address, *machine.Peer) {}
 
 func (r *rig) Close(p *machine.Peer) {
 	if x := r.byPeer[p]; x != nil {
@@ -234,6 +259,10 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 		}
 		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
 			Observed: x.sees, Weight: x.weight, TimeMs: uint64(r.now.Add(x.rtt / 2).UnixMilli())}
+	case *wire.GetIntroduction:
+		if len(x.friends) > 0 {
+			return &wire.Introduction{Listen: m.Listen, Peer: x.friends[r.rand.IntN(len(x.friends))].Address}
+		}
 	case *wire.GetAddresses:
 		pool, answer := x.knows, &wire.Addresses{Near: m.Near}
 		if m.Near {

@@ -12,6 +12,8 @@
 //     deliver. They displace nobody otherwise, so a halted chain moves no slot.
 //   - Inbound slots (inbound.go) always admit a newcomer. Whom it displaces is
 //     decided by a lottery that dialling more often does not improve.
+//   - Punched slots (punch.go) join nodes behind NAT to each other. They come on top
+//     of the rest, so an attacker that wins them all takes no other peer away.
 //   - History slots and pins are chosen by the download and by the operator.
 package peerset
 
@@ -47,6 +49,7 @@ type Set struct {
 	anchors   []wire.Address // still to be dialled
 	discovery discovery
 	near      nearSearch
+	puncher   puncher
 	tip       tipWatch
 	reach     reach
 	former    formerSuppliers
@@ -109,6 +112,10 @@ type conn struct {
 	hintedAt            time.Time
 
 	chatter, answers allowance
+
+	asIntroducer introducerState // the puncher's
+	asApplicant  applicantState  // the introducer's
+	introducedBy *conn           // nil unless it is punched
 }
 
 // connOf is nil unless p is connected.
@@ -130,6 +137,7 @@ func New(env machine.Env, cfg Config) *Set {
 	for _, a := range cfg.Pins {
 		s.pins = append(s.pins, pin{Address: a})
 	}
+	s.puncher.set = s
 	s.reach.byBootstrap = make([]netip.Addr, len(cfg.Bootstraps))
 	s.load()
 	return s
@@ -172,6 +180,7 @@ func (s *Set) tick() {
 		s.scout(now)
 		s.review(now)
 		s.fill(now)
+		s.puncher.tick(now)
 	}
 	s.saveIfDue(now)
 }
@@ -183,6 +192,9 @@ func (s *Set) Connected(p *machine.Peer) {
 	c := &conn{Peer: p, since: now, heard: now, record: s.memory.Open(now, p.Remote.Addr())}
 	p.Notes[machine.PeerSet], s.byID[p.ID] = c, c
 	s.greeting = append(s.greeting, c)
+	if p.Punched {
+		c.introducedBy = s.puncher.introducerOf(p)
+	}
 	if why, refused := s.refuses(now, c); refused {
 		s.counters.Refusals++
 		s.drop(c, why)
@@ -236,6 +248,10 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		s.onGetAddresses(now, c, m)
 	case *wire.Addresses:
 		s.onAddresses(now, c, m)
+	case *wire.GetIntroduction:
+		s.onGetIntroduction(now, c, m)
+	case *wire.Introduction:
+		s.puncher.onIntroduction(now, c, m)
 	case *wire.Goodbye:
 		s.onGoodbye(c, m)
 	}
@@ -287,7 +303,7 @@ func (s *Set) retire(c *conn) {
 		s.dialFailed(c.dial, "no hello")
 	}
 	s.greeting, s.peers = without(s.greeting, c), without(s.peers, c)
-	c.phase, c.early = closing, nil
+	c.phase, c.early, c.introducedBy = closing, nil, nil
 }
 
 func without[T comparable](list []T, v T) []T {

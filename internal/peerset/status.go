@@ -45,8 +45,12 @@ type Counters struct {
 	NewAddresses, TriedAddresses int
 
 	Dials, DialFailures uint64
+	// Punches are the hole punches that this node has begun. They are not among Dials.
+	Punches, PunchFailures uint64
+
 	Joins, Leaves       uint64
 	Evictions, Refusals uint64
+	Introductions       uint64 // of two peers to each other
 	OtherNetwork        uint64 // hellos that named a different genesis
 	Scouts              uint64 // nodes tried because the tip was stale
 	Banned              uint64
@@ -60,7 +64,7 @@ type PeerStatus struct {
 	Remote      netip.AddrPort
 	Outbound    bool
 	TCP         bool
-	Slot        string // random, near, history, scout, pinned or inbound
+	Slot        string // random, near, history, scout, pinned, punched or inbound
 	Group       string
 	RTT         time.Duration
 	Age         time.Duration

@@ -58,6 +58,9 @@ type contact struct {
 	greeted time.Time
 	early   []wire.Message
 	freeAt  time.Time // when the next drip may leave
+	// listens says that it has asked to be dialled through its NAT.
+	listens bool
+	askAt   time.Time // for introductions
 	dealings
 }
 
@@ -103,6 +106,9 @@ func (a *Adversary) does(b scenario.Behaviour) bool { return slices.Contains(a.a
 func (a *Adversary) tick() {
 	a.env.After(tickEvery, a.tick)
 	a.dial()
+	if a.does(scenario.FillSlots) {
+		a.askForIntroductions()
+	}
 	if a.does(scenario.Flood) {
 		a.flood()
 	}

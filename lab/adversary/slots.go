@@ -160,6 +160,10 @@ func (a *Adversary) converse(c *contact, m wire.Message) {
 		a.env.Send(c.Peer, &wire.Pong{Echo: m.Nonce, ListenPort: a.port()})
 	case *wire.GetAddresses:
 		a.env.Send(c.Peer, &wire.Addresses{Near: m.Near, List: a.addressesFor(c, m.Near)})
+	case *wire.GetIntroduction:
+		a.introduce(c, m)
+	case *wire.Introduction:
+		a.takeIntroduction(c, m)
 	case *wire.Goodbye:
 		a.env.Close(c.Peer)
 	}

@@ -243,6 +243,37 @@
   new: 's.saving.urgent'
   test: TestBansAreSavedOnlyEveryFewSeconds
 
+# Hole punching.
+- name: An introduction counts only as the answer to a request
+  file: internal/peerset/punch.go
+  never: '!*unused'
+  test: TestAnIntroductionCountsOnlyOnceAndOnlyIfItWasAskedFor
+- name: 'No hole is opened outside `--allow-net`'
+  never: '!s.free(now, m.Peer)'
+  test: TestIntroductionsAimNothingAtForbiddenAddresses
+- name: nor towards a private network for a stranger
+  never: '!plausible(m.Peer, from.Remote.Addr())'
+  test: TestIntroductionsAimNothingAtForbiddenAddresses
+- name: Only peers that have supplied a node introduce it
+  never: 'slices.ContainsFunc(s.peers, (*conn).hasServed)'
+  test: TestOnlyChosenPeersThatHaveSuppliedAreAskedToIntroduce
+- name: One introducer chooses few peers
+  never: 'len(brought) >= perIntroducer'
+  test: TestOneIntroducerChoosesFewPeers
+- name: and one at a time unless they deliver
+  never: 'slices.ContainsFunc(brought, onProbation)'
+  test: TestOneIntroducerChoosesFewPeers
+- name: Punched peers that fail are replaced
+  never: 's.failing(c)'
+  test: TestPunchedPeersThatFailOrIdleAreReplaced
+- name: A node is introduced only if it has asked
+  file: internal/peerset/introduce.go
+  never: '!c.asApplicant.listens'
+  test: TestAnIntroducerPairsOnlyThoseWhoAskAndPrefersNeighbours
+- name: Introductions are rate-limited
+  never: '!c.asApplicant.requests.take(now, introductionsPerSecond, introductionBurst)'
+  test: TestOnePeerCannotUseUpEveryonesRequestsToListen
+
 # Inbound slots.
 - name: A full node evicts for a newcomer
   file: internal/peerset/inbound.go

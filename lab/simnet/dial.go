@@ -84,13 +84,18 @@ func (t *train) turnedAway(l *link, h *Host, again event) bool {
 		return false
 	}
 	h.Traffic.Dropped += int64(t.bytes/packetBytes) + 1
+	t.repeat(h, again)
+	return true
+}
+
+// repeat has a step of a handshake come again, unless the dial has timed out by then.
+func (t *train) repeat(h *Host, again event) {
 	wait := handshakeRetry << t.retries
 	if t.retries++; 2*wait-handshakeRetry < dialTimeout {
 		h.schedule(h.now+wait, again)
 	} else {
 		h.shard.trains.put(t)
 	}
-	return true
 }
 
 type uplinkRetry train
@@ -101,8 +106,8 @@ func (e *uplinkRetry) fire(h *Host) {
 	}
 }
 
-// answer is the listener's reply to a hello.
-func (p *process) answer(dialler *conn) {
+// answer is the listener's reply to a hello. It reports false if its NAT kept the hello out.
+func (p *process) answer(dialler *conn) bool {
 	from := dialler.process
 	remote := from.at
 	if dialler.peer.TCP {
@@ -112,11 +117,12 @@ func (p *process) answer(dialler *conn) {
 	}
 	punched := dialler.peer.Punched && p.expects(wire.Address{ID: from.id, At: remote})
 	if p.host.Node.NAT && !punched {
-		return
+		return false
 	}
 	c := p.newConn(from.host, machine.Peer{ID: from.id, Remote: remote, TCP: dialler.peer.TCP, Punched: punched})
 	c.far = dialler
 	c.signal(welcome)
+	return true
 }
 
 // welcomed is the dialler's last step.

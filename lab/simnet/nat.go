@@ -66,7 +66,7 @@ func (n *Network) canPunch(from, to *Host) bool {
 	if from.Node.BlockedUDP || to.Node.BlockedUDP {
 		return false
 	}
-	if !to.Node.NAT {
+	if !from.Node.NAT || !to.Node.NAT {
 		return true
 	}
 	low, high := min(from.Node.Index, to.Node.Index), max(from.Node.Index, to.Node.Index)

@@ -205,7 +205,11 @@ func (t *train) land(h *Host) {
 	switch {
 	case h.process == nil:
 	case t.kind == hello:
-		h.process.answer(t.from)
+		if !h.process.answer(t.from) {
+			t.queued = false
+			t.repeat(h, t)
+			return
+		}
 	case c.state == closed || c.process != h.process:
 		if t.kind == data && t.datagrams == 0 && c.process.at == h.at {
 			c.signal(goodbye)
