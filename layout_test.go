@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"audit"}, // shares no code with what it audits
 	{"chain", "segment", "proof", "wire", "api", "seal"},
 	{"internal/machine", "internal/net/", "internal/refchain", "internal/batchhash", "internal/durable", "internal/hugepages", "internal/units", "internal/unixsock", "internal/version"},
-	{"internal/blockstore", "internal/state", "internal/p2p", "internal/jsonrpc"},
+	{"internal/blockstore", "internal/state", "internal/storage", "internal/p2p", "internal/jsonrpc"},
 	policies,
 	{"internal/monitor", "internal/feed", "internal/rpc", "internal/devseq", "client", "sequencer"},
 	{"node"},
@@ -32,7 +32,7 @@ var layers = [][]string{
 // policies run in the simulator too, which replays only if they take time,
 // chance and concurrency from machine.Env alone.
 var policies = []string{
-	"internal/addrbook", "internal/reputation", "internal/peerset", "internal/forkchoice", "internal/stages",
+	"internal/addrbook", "internal/reputation", "internal/peerset", "internal/forkchoice", "internal/stages", "internal/stages/",
 	"internal/relay", "internal/fetch", "internal/serve", "internal/core",
 }
 
@@ -43,9 +43,13 @@ var outsideWorld = map[string][]string{
 
 func layerOf(pkg string) int {
 	return slices.IndexFunc(layers, func(names []string) bool {
-		return slices.ContainsFunc(names, func(name string) bool {
-			return pkg == name || strings.HasSuffix(name, "/") && strings.HasPrefix(pkg, name)
-		})
+		return covers(names, pkg)
+	})
+}
+
+func covers(names []string, pkg string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		return pkg == name || (strings.HasSuffix(name, "/") && strings.HasPrefix(pkg, name))
 	})
 }
 
@@ -86,7 +90,7 @@ func TestPackagesImportOnlyFromBelow(t *testing.T) {
 
 func TestPoliciesActOnlyThroughTheirEnv(t *testing.T) {
 	sources(t, func(name string, file *ast.File) {
-		if !slices.Contains(policies, path.Dir(name)) {
+		if !covers(policies, path.Dir(name)) {
 			return
 		}
 		ast.Inspect(file, func(n ast.Node) bool {

@@ -124,6 +124,9 @@ func (h *Header) Hash() Hash { return h.hash }
 // Ref names the block.
 func (h *Header) Ref() Ref { return Ref{h.Height, h.hash} }
 
+// ParentRef names the block's parent.
+func (h *Header) ParentRef() Ref { return Ref{Height: h.Height - 1, Hash: h.Parent} }
+
 // Signature is the sequencer's Ed25519 signature over the hash.
 func (h *Header) Signature() []byte { return h.signature[:] }
 

@@ -6,7 +6,7 @@ A node that had been away for longer than its peers keep blocks waited for its n
 mid-snapshot, since the blocks that would roll its first chunks forward were gone. The code assumed that the starting point is chosen once, on an empty disk. Every test and
 every seed of the swarm had an archive, so none could show it.
 
-Now the node skips ahead once its next block has not come for 30 s (`internal/stages/skip.go`). In `scenarios/returning.yaml` it is at the tip after 30.7 s simulated, and 30.9 s with real processes on a shared machine (one seed each).
+Now the node skips ahead once its next block has not come for 30 s (`internal/stages/recovery/skip.go`). In `scenarios/returning.yaml` it is at the tip after 30.7 s simulated, and 30.9 s with real processes on a shared machine (one seed each).
 These were the choices. The alternatives were reasoned about, not built.
 
 - **When.** By delivery, not by what peers claim, which is free. The clock starts once the checkpoint's header is held, so a mistyped checkpoint causes no skip. Headers that arrive do not

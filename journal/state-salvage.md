@@ -16,7 +16,7 @@ Only the last was built. The others were reasoned about.
 
 So `Reset` first gives the files second names in `state/damaged/`. If the node then needs a snapshot, it exports chunks from there at the highest final block that the old state had reached, checks each
 against that block's root, and imports it. A prefix that fails is halved until it is about a bucket. Peers are then asked for what is missing, and the saved diffs roll everything forward, as for any snapshot.
-Nothing depends on the old files, so any part of them may be lost at any time. See `internal/stages/salvage.go`.
+Nothing depends on the old files, so any part of them may be lost at any time. See `internal/stages/snapshot/salvage.go`.
 
 ## Never stuck where it was not before
 

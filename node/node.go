@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-network/tessel/internal/rpc"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 // ErrStopped is the answer of a node that has been closed or has failed.
@@ -122,7 +123,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 			return err
 		}
 	}
-	tree, err := stages.OpenState(state.Options{
+	tree, err := storage.OpenState(state.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, StateDir), Genesis: genesis,
 		MemoryBytes: cfg.stateBytes(), Workers: cfg.Cores, Log: cfg.Log,
 	})

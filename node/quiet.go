@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 // At the tip a node is busy for a few tens of milliseconds in every two seconds,
@@ -30,7 +30,7 @@ const (
 // when a block has been saved, which is while the block is still being applied,
 // and pruning a segment takes a core for longer than the block does.
 type patientStore struct {
-	stages.Store
+	storage.Store
 	stopped <-chan struct{}
 	live    *atomic.Bool
 }

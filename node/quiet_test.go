@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 type tidyCounter struct {
-	stages.Store
+	storage.Store
 	calls int
 }
 

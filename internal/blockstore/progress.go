@@ -41,6 +41,9 @@ type Run struct {
 	Hash        chain.Hash // of the block at Last
 }
 
+// Empty reports whether the run has no header yet.
+func (r Run) Empty() bool { return r.First > r.Last }
+
 // plainProgress is Progress without its methods.
 type plainProgress Progress
 

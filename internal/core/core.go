@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peerset"
 	"github.com/tessel-network/tessel/internal/serve"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -23,8 +24,8 @@ import (
 type Config struct {
 	Peers  peerset.Config // New fills in Network, Keys, Log, Replaying and Uplink
 	Stages stages.Config
-	Store  stages.Store
-	State  stages.State
+	Store  storage.Store
+	State  storage.State
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
 	UploadBytesPerSecond int
 	// Cores, unless zero, bounds the share of the processor that serving may take.

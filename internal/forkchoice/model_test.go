@@ -2,6 +2,7 @@ package forkchoice
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"slices"
 	"testing"
 
@@ -39,6 +40,16 @@ func (m *model) facts(h *chain.Header) (attached, ready, dead bool) {
 	attached, ready, dead = m.facts(p)
 	dead = dead || m.killed[h] || h.Weight <= p.Weight
 	return attached, ready && m.whole[h] && !dead, dead
+}
+
+// living says of every header in the tree whether it is alive.
+func (m *model) living() map[*chain.Header]bool {
+	living := map[*chain.Header]bool{m.root: true}
+	for _, h := range m.held {
+		_, _, dead := m.facts(h)
+		living[h] = !dead
+	}
+	return living
 }
 
 // forget drops blocks. What was dead because of them stays so.
@@ -93,6 +104,7 @@ func TestTheTreeAgreesWithANaiveModel(t *testing.T) {
 		m := &model{root: all[0], whole: map[*chain.Header]bool{}, killed: map[*chain.Header]bool{}}
 		for range 120 {
 			h := rapid.SampledFrom(all).Draw(t, "block")
+			version, living := tree.Version(), m.living()
 			switch n, action := tree.Get(h.Ref()), rapid.IntRange(0, 24).Draw(t, "action"); {
 			case h == m.root:
 			case action == 24:
@@ -118,6 +130,9 @@ func TestTheTreeAgreesWithANaiveModel(t *testing.T) {
 				tree.SetWhole(n, m.whole[h])
 			}
 			m.check(t, tree)
+			if tree.Version() == version && !maps.Equal(living, m.living()) {
+				t.Fatal("the headers have changed, but the version has not")
+			}
 		}
 	})
 }

@@ -58,6 +58,7 @@ type Tree[T any] struct {
 	root    *Node[T]
 	heights map[uint64]*Node[T]
 	size    int
+	version uint64
 	tips    []*Node[T] // alive, with no child that is
 	bottoms []*Node[T] // alive, with no parent; not the root
 
@@ -78,6 +79,9 @@ func (t *Tree[T]) Root() *Node[T] { return t.root }
 
 // Len counts the nodes.
 func (t *Tree[T]) Len() int { return t.size }
+
+// Version changes whenever a header is added, ruled out or removed.
+func (t *Tree[T]) Version() uint64 { return t.version }
 
 // Tips are the living nodes with no living child. The slice is the tree's.
 func (t *Tree[T]) Tips() []*Node[T] { return t.tips }
@@ -128,6 +132,7 @@ func (t *Tree[T]) insert(h *chain.Header) *Node[T] {
 	n := &Node[T]{Header: h, rival: t.heights[h.Height]}
 	t.heights[h.Height] = n
 	t.size++
+	t.version++
 	return n
 }
 
@@ -156,7 +161,9 @@ func (t *Tree[T]) Kill(n *Node[T]) {
 	if n.dead {
 		return
 	}
-	if n.dead = true; n.parent == nil {
+	t.version++
+	n.dead = true
+	if n.parent == nil {
 		t.bottoms = without(t.bottoms, n)
 	}
 	t.flow(n)
@@ -204,6 +211,7 @@ func (t *Tree[T]) unlink(n *Node[T]) {
 	}
 	n.parent, n.rival, n.dead, n.ready = nil, nil, true, false
 	t.size--
+	t.version++
 }
 
 // Advance makes a ready block the root, and forgets all that is not above it.

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 // stride is how many heights are held in memory at once.
@@ -34,7 +35,7 @@ type Options struct {
 type Data struct {
 	Options
 	store *blockstore.Store
-	state *stages.OnDisk
+	state *storage.OnDisk
 }
 
 // Open opens or creates a node's data, recovering it as the node would.
@@ -47,7 +48,7 @@ func Open(o Options) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree, err := stages.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
+	tree, err := storage.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

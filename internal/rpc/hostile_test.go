@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -72,7 +72,7 @@ func TestARebindingNameIsRefusedOnAPortThatListensEverywhere(t *testing.T) {
 
 // slowState takes a while for each key, as proofs at an old block do, and counts.
 type slowState struct {
-	stages.State
+	storage.State
 	keys    atomic.Int64 // read so far
 	readers atomic.Int64 // at work now
 	most    atomic.Int64 // readers ever at work at once

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 // promises are what a node has told the outside, and must keep across a crash.
@@ -43,7 +44,7 @@ type node struct {
 	fs       vfs.FS
 	config   stages.Config
 	store    *blockstore.Store
-	state    *stages.OnDisk
+	state    *storage.OnDisk
 	plan     state.Plan // in place of the state's own, which is far too small to spill
 	spills   []uint64   // the size of each spilled window
 	changes  []stages.HeadChange
@@ -81,7 +82,7 @@ func (n *node) boot() (err error) {
 	if n.store, err = blockstore.Open(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}); err != nil {
 		return err
 	}
-	if n.state, err = stages.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
+	if n.state, err = storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
 	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.DiscardHandler), n.config); err != nil {

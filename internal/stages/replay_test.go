@@ -13,12 +13,13 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 )
 
 // planned is the real state with a test's plan. If that spills, a window in
 // memory is one block.
 type planned struct {
-	*stages.OnDisk
+	*storage.OnDisk
 	node *node
 }
 

@@ -1,243 +1,221 @@
-// Package stages is the one owner of a node's head. The relay, catch-up and RPC all
-// hand it signed data, which then takes one way:
+// Package stages is the one owner of a node's head. The relay, the fetcher and the RPC
+// all hand it signed data, which then goes through four stages, each checked against
+// the one before:
 //
-//	offer.go     keep what is new and not ruled out
-//	finality.go  link headers to certificates, from the top down
-//	save.go      make it durable, many arrivals to one fsync
-//	apply.go     check every rule and root, and move the head
-//	speculate.go begin on that while a block is still being built, or arriving
-//	replay.go    do that for final blocks, in windows that grow with the state
-//	rival.go     do it for another branch, out of sight and while it arrives
-//	mode.go      decide whether queries may be answered
-//	view.go      publish the result to other goroutines
+//	stage    package   checked against       resumes from             unwinds by
+//	headers  headers   its parent, finality  the saved headers        moving its cursor
+//	bodies   payloads  its header            the saved headers' parts moving its cursor
+//	diffs    payloads  its body and header   the same                 moving its cursor
+//	state    applier   the state root        recovery, or a snapshot  undoing diffs
 //
-// missing.go says what to ask peers for, and read.go what to give them.
-// recover.go, snapshot.go and mend.go find a footing after a crash, with no
-// state, and after damage on disk; skip.go does so when the next block is not to
-// be had. salvage.go keeps what is sound of a damaged state. scrub.go looks for
-// damage in old blocks, and repair.go fills the gaps.
+// This package holds no state. It joins the ones below it, each of which owns some,
+// and imports only those before it in this list:
 //
-// Stages is a policy: its methods are called on the policies' goroutine and
-// never block. Each event changes some facts and then calls react, which starts
-// whatever work those facts now allow. Other goroutines use the View.
+//	loop       jobs, timers and listeners
+//	blocktree  the blocks in memory, and which is the head
+//	saver      how a block is saved, and the first three stages' cursors
+//	window     how far ahead of the head to download
+//	finality   which headers are final
+//	history    pruning, scrubbing and repair of the blocks up to the head
+//	headers    the first stage
+//	payloads   the second and third
+//	liveness   when the node goes live
+//	view       what other goroutines see
+//	applier    the last stage
+//	snapshot   fetching the state
+//	recovery   finding the state after a crash or damage
+//	reader     reading for peers
+//
+// Stages is a policy: its methods are called on the policies' goroutine and never
+// block. Each event changes some facts, and work then starts whatever those facts now
+// allow. Other goroutines use the View.
 package stages
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/forkchoice"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/headers"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/reader"
+	"github.com/tessel-network/tessel/internal/stages/recovery"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 )
-
-type node = forkchoice.Node[notes]
-
-// notes are what the stages know about one block.
-type notes struct {
-	writes   uint32           // as its body declares, if that has been seen
-	held     blockstore.Parts // saved or being saved
-	saved    blockstore.Parts
-	checking bool // a job is checking the rules that need no state
-	checked  bool
-	final    bool
-}
 
 // Stages takes blocks from arrival to the head.
 type Stages struct {
-	env     machine.Env
-	store   Store
-	state   State
-	log     *slog.Logger
-	config  Config
-	genesis *chain.Block
-	view    *View
-	ctx     context.Context
-	stop    context.CancelFunc
+	*reader.Reader
 
-	tree *forkchoice.Tree[notes]
-	// at is the block that the state is at, and head the one that is published.
-	// They differ while at waits for its fsync, or after finality has ruled it out.
-	at, head *node
-	recent   []*chain.Header // from the root to the head; shared with the View
-	far      *chain.Header   // the best header for which there was no room
-
-	progress blockstore.Progress // as it will next be saved
-	durable  blockstore.Progress // as it was last saved
-	halt     string              // why, if the node is halted
-	failed   error
-
-	finality   finality
-	saver      saver
-	applier    applier
-	rivalry    rivalry
-	speculator speculator
-	replayer   replayer
-	footing    footing
-	snapshot   *snapshot // nil unless the state is being fetched
-	mending    mending
-	repairer   repairer
-	scrubber   scrubber
-	skipper    skipper
-	wanting    wanting
-	liveness   liveness
-	counters   Counters
-
-	listeners []Listener
-	news      []func(Listener)
-	telling   bool // a timer will deliver the news
+	genesis  *chain.Header
+	loop     *loop.Loop
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	finality *finality.Tracker
+	history  *history.History
+	repairer *history.Repairer
+	scrubber *history.Scrubber
+	headers  *headers.Stage
+	payloads *payloads.Stage
+	liveness *liveness.Monitor
+	view     *view.Writer
+	applier  *applier.Applier
+	snapshot *snapshot.Syncer
+	recovery *recovery.Recovery
 }
 
 // New recovers from the store and the state, blocking while it reads them, and
 // starts work through env, whose Now must be safe for concurrent use.
-func New(env machine.Env, store Store, state State, log *slog.Logger, config Config) (*Stages, error) {
+func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logger, config Config) (*Stages, error) {
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
-	config.WindowHeaders = max(cmp.Or(config.WindowHeaders, max(1<<16, 6*state.WindowBytes()/usualBlockBytes)), 4*tipBlocks)
-	s := &Stages{env: env, store: store, state: state, log: log, config: config, genesis: config.Genesis.Block()}
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.view = &View{store: store, state: state, genesis: s.genesis, now: env.Now, maxHeadAge: config.MaxHeadAge, patience: config.ReaderPatience, recovered: make(chan struct{})}
-	s.liveness.start = env.Now()
-	s.tree = forkchoice.New[notes](s.genesis.Header)
-	s.reroot(s.genesis.Header)
-	if err := s.recover(); err != nil {
-		s.stop()
+	genesis := config.Genesis.Block()
+	progress, unsaved, err := recovery.ReadProgress(store, st, genesis.Header.Hash(), config.Checkpoint, config.Slice)
+	if err != nil {
 		return nil, err
 	}
-	s.react()
-	s.watchAge()
+
+	s := &Stages{genesis: genesis.Header}
+	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
+	s.tree = blocktree.New(s.genesis)
+	s.head = blocktree.NewHead(s.loop, s.tree)
+	s.saver = saver.New(s.loop, store, s.tree, progress, config.MemoryBytes)
+	s.window = window.New(s.loop, st, s.tree, s.head, s.saver,
+		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
+	s.finality = finality.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.genesis.Hash())
+	s.history, s.repairer, s.scrubber = history.New(s.loop, store, s.tree, s.head, s.saver, s.finality,
+		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
+	s.headers = headers.New(s.loop, s.tree, s.saver, s.window, s.finality, s.repairer)
+	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
+	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
+		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
+	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderPatience})
+	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
+	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
+		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0})
+	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.view, s.applier, s.snapshot, s.genesis)
+	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
+
+	if unsaved {
+		s.saver.SaveProgress()
+	}
+	if err := s.resume(store); err != nil {
+		s.loop.Stop()
+		return nil, err
+	}
+	s.loop.React()
+	s.liveness.WatchAge()
 	return s, nil
 }
 
-// Stop interrupts a long replay so that the node can stop. Any goroutine may
-// call it. Close the store and the state once the Env's jobs have ended.
-func (s *Stages) Stop() { s.stop() }
-
-// Listen adds a listener.
-func (s *Stages) Listen(l Listener) { s.listeners = append(s.listeners, l) }
-
-// View is the face of the stages that any goroutine may use.
-func (s *Stages) View() *View { return s.view }
-
-// Head is the last block that is signed, saved and root-checked.
-func (s *Stages) Head() *chain.Header { return s.view.latest.Load().Head }
-
-// Finalized is the highest final block that has been applied.
-func (s *Stages) Finalized() *chain.Header { return s.view.latest.Load().Finalized }
-
-// Best is the tip of the chain that the node offers to peers: the best header in
-// memory if that follows the head, and otherwise the head. A heavier rival may be
-// withheld, and must not hide the chain that the node does have.
-func (s *Stages) Best() *chain.Header { return s.offered().Header }
-
-func (s *Stages) offered() *node {
-	if s.head.Dead() || s.tree.OnBest(s.head) {
-		return s.tree.Best()
+// resume takes up each stage where the disk has it. The state is placed before
+// finality is, so that a certificate that rules out the head is seen to do so.
+func (s *Stages) resume(store storage.Store) error {
+	if err := s.headers.Resume(store); err != nil {
+		return err
 	}
-	return s.head
-}
-
-// Certificate is the highest that has been offered, or nil.
-func (s *Stages) Certificate() *chain.Certificate { return s.progress.Certificate }
-
-// Status is the same as View().Status().
-func (s *Stages) Status() Status { return s.view.Status() }
-
-// Header finds a header in memory, on any branch, or returns nil. Memory holds
-// all from the finalized block up, except deep in catch-up.
-func (s *Stages) Header(block chain.Ref) *chain.Header {
-	if n := s.tree.Get(block); n != nil {
-		return n.Header
-	}
-	return nil
-}
-
-// react follows an event that came through one of the exported methods.
-func (s *Stages) react() {
-	s.work()
-	if !s.telling {
-		s.telling = true
-		s.env.After(0, func() {
-			s.telling = false
-			s.deliver()
-		})
-	}
+	s.recovery.Resume()
+	s.finality.Resume()
+	s.saver.FindDetachedHeaders()
+	return s.loop.Err()
 }
 
 // work starts whatever can be started, and publishes the outcome.
 func (s *Stages) work() {
-	if !s.stopped() {
-		s.hearOfDamage()
-		s.findFooting()
-		s.finishSnapshot()
-		s.moveOn()
-		s.regainHead()
-		s.loadFinal()
-		s.watchNextBlock()
-		s.repair()
-		s.save()
-		s.scrub()
-		s.tidy()
-		s.watchRivals()
-		s.noteRecovered()
-		s.salvageNext() // last, as it would always keep the others waiting for the state
+	if s.loop.Stopped() {
+		s.publish()
+		return
+	}
+
+	// The state has one job at a time, so these are in order of priority: nothing is
+	// built on a state that is damaged or not yet found.
+	if err := s.view.TakeDamage(); err != nil && s.head.HasState() {
+		s.handleError(err)
+	}
+	s.recovery.Step()
+	s.snapshot.Finish()
+	s.applier.Step()
+
+	// These follow from where the head now is.
+	s.head.EndRebuild(s.finality.Top().Height)
+	s.finality.Load()
+	s.recovery.WatchNextBlock()
+	s.repairer.Step()
+
+	// One commit saves what this event, and all of the above, have changed.
+	if s.saver.Due() {
+		s.payloads.StartChecks()
+		s.saver.Commit(s.progress(), s.finality.Evict)
+	}
+
+	// The rest takes the time that is left.
+	s.scrubber.Step()
+	s.saver.Compact(s.replayFloor)
+	s.payloads.WatchStall()
+	if !s.loop.StateBusy() && !s.finality.Reading() {
+		s.markRecovered()
+	}
+	if !s.recovery.Corrupt() {
+		s.snapshot.Salvage() // last, as it would always keep the others waiting for the state
 	}
 	s.publish()
 }
 
-func (s *Stages) stopped() bool { return s.failed != nil || s.ctx.Err() != nil }
-
-// do runs a job, and reacts to what its done has changed.
-func (s *Stages) do(queue machine.Queue, cost machine.Cost, run, done func()) {
-	s.env.Do(machine.Job{Queue: queue, Cost: cost, Run: run}, func() { s.resume(done) })
+// progress gathers what is saved besides the blocks.
+func (s *Stages) progress() blockstore.Progress {
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position()}
+	s.finality.Record(&p)
+	s.history.Record(&p)
+	return p
 }
 
-// after sets a timer, and reacts to what f has changed.
-func (s *Stages) after(d time.Duration, f func()) machine.Timer {
-	return s.env.After(d, func() { s.resume(f) })
+// replayFloor is the height above which a recovery could need the diffs.
+func (s *Stages) replayFloor() uint64 {
+	if s.snapshot.Active() {
+		return s.tree.Root().Height
+	}
+	return s.applier.ReplayFloor()
 }
 
-func (s *Stages) resume(f func()) {
-	if !s.stopped() {
-		f()
-		s.work()
-		s.deliver()
+// handleError has damage repaired, and stops the stages for anything else.
+func (s *Stages) handleError(err error) {
+	var lostHeaders *storage.LostHeaders
+	var lostPayload *storage.LostPayload
+	switch {
+	case errors.As(err, &lostHeaders):
+		s.repairer.LoseHeaders(lostHeaders)
+	case errors.As(err, &lostPayload):
+		s.repairer.LosePayload(*lostPayload)
+	case errors.Is(err, state.ErrCorrupt), errors.Is(err, state.ErrNotRetained):
+		// The state forgets only what is final, so the second means lost certificates.
+		s.recovery.StateDamaged(err)
+	default:
+		s.loop.Fail(err)
 	}
 }
 
-// tell queues news for the listeners, who must not hear it in mid-change.
-func (s *Stages) tell(news func(Listener)) { s.news = append(s.news, news) }
-
-func (s *Stages) deliver() {
-	news := s.news
-	s.news = nil
-	for _, item := range news {
-		for _, l := range s.listeners {
-			item(l)
-		}
+// markRecovered says, the first time, that the start has nothing left to replay.
+func (s *Stages) markRecovered() {
+	if !s.head.Recovered() {
+		s.head.MarkRecovered()
+		s.publish()
+		s.view.MarkRecovered()
 	}
-	for _, l := range s.listeners {
-		if l.Changed != nil {
-			l.Changed()
-		}
-	}
-}
-
-// fail stops the stages for good. After a failed write nothing is known about
-// what is on disk, so trying again could only report as saved what is not.
-func (s *Stages) fail(err error) {
-	if s.failed != nil || errors.Is(err, context.Canceled) {
-		return
-	}
-	s.failed = err
-	s.markRecovered()
-	s.tell(func(l Listener) {
-		if l.Fatal != nil {
-			l.Fatal(err)
-		}
-	})
 }

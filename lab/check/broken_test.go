@@ -10,8 +10,8 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -133,7 +133,7 @@ func edited(blocks state.Blocks, edit func(*state.Block)) state.Blocks {
 	}
 }
 
-type credulous struct{ stages.State }
+type credulous struct{ storage.State }
 
 func (c credulous) Apply(ctx context.Context, blocks state.Blocks) error {
 	var last state.Block
@@ -146,7 +146,7 @@ func (c credulous) Apply(ctx context.Context, blocks state.Blocks) error {
 }
 
 type forgetful struct {
-	stages.Store
+	storage.Store
 	commits int
 }
 
@@ -158,7 +158,7 @@ func (f *forgetful) Commit(b *blockstore.Batch) error {
 }
 
 type cached struct {
-	stages.State
+	storage.State
 	mu     sync.Mutex
 	values map[string][]byte
 }
@@ -201,7 +201,7 @@ func (c ceiling) Check(b *chain.Block) error {
 
 // hasty reports a batch as saved, and writes it only when the next one comes.
 type hasty struct {
-	stages.Store
+	storage.Store
 	waiting *blockstore.Batch
 }
 
@@ -216,7 +216,7 @@ func (s *hasty) Commit(b *blockstore.Batch) (err error) {
 // caching answers with the first value that it read for a key. If it is
 // careful it notices the writes of later blocks, but never an unwind.
 type caching struct {
-	stages.State
+	storage.State
 	careful bool
 	values  map[string][]byte
 }

@@ -21,25 +21,30 @@
   new: 'wait := 0 -'
   test: TestAFloodOfClaimsCausesFewSignatureChecks
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
-  file: internal/stages/offer.go
-  never: 'body != nil && body.Hash() != h.BodyHash || diff != nil && diff.Hash() != h.DiffHash'
+  file: internal/stages/payloads/payloads.go
+  never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
+  package: internal/stages
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing
 - name: Headers that attach to nothing are bounded
+  file: internal/stages/headers/headers.go
   old: 'room := s.roomFor(headers)'
   new: 'room := true'
+  package: internal/stages
   test: TestHeadersFarFromFinalityThatAttachToNothingAreFewAndStallNothing
 - name: A chunk of state is proved whole by the root (a snapshot field that no root covers)
   file: proof/chunk.go
   never: 'hash != root'
   test: TestAChunkWithAKeyLeftOutAddedOrMovedFails
 - name: An answer is measured by its bytes, so an honest server is never banned
-  file: internal/stages/read.go
+  file: internal/stages/reader/reader.go
   never: 'a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes)'
+  package: internal/stages
   test: TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer
 - name: A withheld chain costs 10 s of refusals
-  file: internal/stages/mode.go
+  file: internal/stages/liveness/behind.go
   old: 'return left > 0'
   new: 'return true'
+  package: internal/stages
   test: TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem
 
 # The address book.

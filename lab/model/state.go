@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -20,7 +20,7 @@ const (
 
 var errNoSnapshots = errors.New("the model of the state has no keys to make a snapshot of")
 
-// State is a stages.State. One goroutine at a time may use it.
+// State is a storage.State. One goroutine at a time may use it.
 type State struct {
 	chain         *Chain
 	head, durable *block
@@ -76,7 +76,7 @@ func (s *State) Apply(ctx context.Context, blocks state.Blocks) (err error) {
 func (s *State) Speculate(uint64, ...[]byte) {}
 
 // Branch starts a private line of blocks at the head's ancestor at a height.
-func (s *State) Branch(height uint64) (stages.Branch, error) {
+func (s *State) Branch(height uint64) (storage.Branch, error) {
 	from, err := s.retained(height)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,7 @@ import (
 	"github.com/tessel-network/tessel/internal/blockstore"
 )
 
-// Store is a stages.Store. A commit is durable at once and as a whole, so a
+// Store is a storage.Store. A commit is durable at once and as a whole, so a
 // power cut changes nothing in it. One goroutine at a time may use it.
 type Store struct {
 	chain    *Chain

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
@@ -78,7 +79,7 @@ func (d *realDisk) open(cfg *core.Config) error {
 		return err
 	}
 	d.closers = append(d.closers, store)
-	tree, err := stages.OpenState(state.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1, Inline: true})
+	tree, err := storage.OpenState(state.Options{FS: fs, Dir: stateDir, Genesis: genesis, MemoryBytes: stateBytes, Workers: 1, Inline: true})
 	if err != nil {
 		return err
 	}

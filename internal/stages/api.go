@@ -1,0 +1,137 @@
+package stages
+
+import (
+	"iter"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Stop interrupts a long replay so that the node can stop. Any goroutine may
+// call it. Close the store and the state once the Env's jobs have ended.
+func (s *Stages) Stop() { s.loop.Stop() }
+
+// Listen adds a listener.
+func (s *Stages) Listen(l Listener) { s.loop.Listen(l) }
+
+// View is the face of the stages that any goroutine may use.
+func (s *Stages) View() *View { return s.view.View() }
+
+// Status is the same as View().Status().
+func (s *Stages) Status() Status { return s.View().Status() }
+
+// What the node has.
+
+// Head is the last block that is signed, saved and root-checked.
+func (s *Stages) Head() *chain.Header { return s.view.Latest().Head }
+
+// Finalized is the highest final block that has been applied.
+func (s *Stages) Finalized() *chain.Header { return s.view.Latest().Finalized }
+
+// Best is the tip of the chain that the node offers to peers; see blocktree.Head.Offered.
+func (s *Stages) Best() *chain.Header { return s.head.Offered().Header }
+
+// Certificate is the highest that has been offered, or nil.
+func (s *Stages) Certificate() *chain.Certificate { return s.finality.Certificate() }
+
+// Header finds a header in memory, on any branch, or returns nil. Memory holds
+// all from the finalized block up, except deep in catch-up.
+func (s *Stages) Header(block chain.Ref) *chain.Header {
+	if n := s.tree.Get(block); n != nil {
+		return n.Header
+	}
+	return nil
+}
+
+// Holds reports whether a recent block's payload is saved or being saved.
+func (s *Stages) Holds(block chain.Ref) bool {
+	n := s.tree.Get(block)
+	return n != nil && n.Notes.Held().Has(blockstore.Payload)
+}
+
+// Replaying reports that the head stands still for the node's own work: many
+// saved blocks are being applied, or gathered to be.
+func (s *Stages) Replaying() bool {
+	const many = 8
+	working := s.loop.StateBusy() || s.applier.Gathering()
+	return working && s.view.Latest().Saved.Diffs > s.head.Height()+many
+}
+
+// What it wants.
+
+// MissingHeaders lists the gaps that there is room to fill, most urgent first.
+// The slice must not be changed.
+func (s *Stages) MissingHeaders() []Gap { return s.headers.Missing() }
+
+// MissingPayloads yields the bodies and diffs to ask for, most urgent first.
+// The stages must not be offered anything until it has returned.
+func (s *Stages) MissingPayloads() iter.Seq[Need] { return s.payloads.Missing() }
+
+// MissingState lists the parts of a snapshot to ask for, and the lowest height at
+// which a chunk will do.
+func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
+	return s.snapshot.Missing()
+}
+
+// Needs says which parts of a block's payload would be kept if they were offered now.
+func (s *Stages) Needs(h *chain.Header) (body, diff bool) { return s.payloads.Needs(h) }
+
+// Busy reports that saving has fallen behind, so that no more should be asked
+// for. What is offered is still taken.
+func (s *Stages) Busy() bool { return s.saver.Busy() }
+
+// What it is given. The caller has checked every signature.
+
+// OfferCertificate takes a certificate, and reports whether it is the highest yet.
+func (s *Stages) OfferCertificate(c *chain.Certificate) bool { return s.finality.Offer(c) }
+
+// OfferHeaders takes headers in any order, whether or not they attach. It says how
+// many were new and kept.
+func (s *Stages) OfferHeaders(headers ...*chain.Header) int { return s.headers.Offer(headers...) }
+
+// OfferPayload takes a header's body or diff, or both, and says how many bytes were
+// new and kept. Its only error wraps chain.ErrMismatch, and blames whoever supplied them.
+func (s *Stages) OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Diff) (int, error) {
+	kept, ok, err := s.payloads.Offer(h, body, diff)
+	if !ok {
+		return 0, err
+	}
+	if kept.Node != nil {
+		s.liveness.DataArrived(kept.Node)
+		s.applier.DataArrived(kept.Node)
+	}
+	s.loop.React()
+	return kept.Bytes, nil
+}
+
+// OfferBlock is OfferPayload for a whole block.
+func (s *Stages) OfferBlock(b *chain.Block) (int, error) {
+	return s.OfferPayload(b.Header, b.Body, b.Diff)
+}
+
+// OfferChunk checks a chunk of state against a final block and imports it. An error
+// that wraps chain.ErrMismatch blames the supplier; any other blames nobody.
+func (s *Stages) OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error)) {
+	s.snapshot.Offer(at, chunk, done)
+}
+
+// Speculate takes the writes, encoded as in a diff, of one segment of an attempt to
+// build a child of parent. They must not change afterwards. Segments of an attempt
+// come in order from 0, and a later write replaces an earlier one of the same key.
+//
+// It is only a hint: the block must still be offered. Attempts may be abandoned,
+// interleave, or name a parent that is not applied yet, or never will be.
+func (s *Stages) Speculate(parent chain.Ref, attempt uint64, index int, writes []byte) {
+	s.applier.Speculate(parent, attempt, index, writes)
+}
+
+// Heard notes that some peer has sent something, whatever it was.
+func (s *Stages) Heard() { s.recovery.Heard() }
+
+// Stuck adds to a syncing node's reason why its download stands still, or with
+// an empty string, takes that back.
+func (s *Stages) Stuck(why string) {
+	s.liveness.SetStuck(why)
+	s.publish()
+}

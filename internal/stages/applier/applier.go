@@ -1,0 +1,351 @@
+// Package applier is the last stage: it applies diffs to the state, checks every root,
+// and has the head follow. Step chooses the work:
+//
+//	applier.go    extend the chain above finality, or unwind a branch that it rules out
+//	replay.go     apply final blocks, thousands at once
+//	reorg.go      validate another branch out of the readers' sight, and switch to it
+//	speculate.go  begin on a block that is still being built, or arriving
+//
+// Package recovery resumes the stage, and package snapshot gives it a state to start from.
+package applier
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/headers"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+const (
+	// maxBatch bounds the blocks above finality that are applied between two moves
+	// of the head, as the state's window bounds their bytes. A reorg may have to
+	// wait for them, but only in a node that is that far behind.
+	maxBatch = 4096
+	// usualWriteBytes is for the cost of a block whose body has not been seen.
+	usualWriteBytes = 128
+)
+
+type node = blocktree.Node
+
+// Applier moves the state from block to block.
+//
+// Invariants: it starts a job only while there is a state and no other job has it.
+// Every block that it gives the state has passed the rules that need no state. The
+// state leaves the head's chain only for a branch that has been validated and wins,
+// or because finality has ruled it out.
+type Applier struct {
+	loop     *loop.Loop
+	store    storage.Store
+	state    storage.State
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	history  *history.History
+	headers  *headers.Stage
+	payloads *payloads.Stage
+	liveness *liveness.Monitor
+	view     *view.Writer
+	readers  int
+
+	replayer   replayer
+	side       sideBranch
+	speculator speculator
+	// The state on disk may be on a branch that left the chain at forkHeight,
+	// until it has been written at a height above forkUntil.
+	forkHeight, forkUntil uint64
+	counters              Counters
+}
+
+// Counters count since the start.
+type Counters struct {
+	Blocks, Writes uint64
+	Spent          time.Duration
+	Began          time.Time // of the move that is under way, if one is; Spent leaves it out
+}
+
+// New makes the stage. So many readers may read blocks back for the state at once.
+func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
+	hist *history.History, h *headers.Stage, p *payloads.Stage, live *liveness.Monitor, v *view.Writer, readers int) *Applier {
+	return &Applier{
+		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
+		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
+	}
+}
+
+// Counters returns them.
+func (a *Applier) Counters() Counters { return a.counters }
+
+// Step has the head follow what has been applied, and starts on what comes next.
+func (a *Applier) Step() {
+	if a.loop.StateBusy() || !a.head.HasState() {
+		return
+	}
+	at, head := a.head.Applied(), a.head.Node()
+	if a.side.outdated(at) {
+		a.DropBranch()
+	}
+	if at.Dead() {
+		a.unwind()
+		return
+	}
+	if at != head && (head.Dead() || at.Beats(head.Header)) {
+		if !a.head.Follow() {
+			return
+		}
+		a.payloads.TrimCache()
+	}
+	final := a.saver.FinalRun().Last
+	if a.head.Finalize(final) {
+		a.history.NoteApplied(a.tree.Root().Height)
+	}
+	a.history.Prune()
+
+	target := a.tree.BestReady()
+	fork := a.tree.Fork(at, target)
+	switch {
+	case !target.Beats(at.Header):
+		if !a.startSpeculation() {
+			a.validateEarly()
+		}
+	case fork != at:
+		a.switchTo(fork, target)
+	case final > at.Height+blocktree.TipBlocks && !a.oneBatchReaches(target):
+		a.replay(target)
+	default:
+		a.extend(target)
+	}
+}
+
+// oneBatchReaches reports whether the last final blocks can go with those above
+// them. Their undo is wasted, but a replay of their own would read the state again.
+func (a *Applier) oneBatchReaches(target *node) bool {
+	at := a.head.Applied()
+	fits := target.Height-at.Height <= maxBatch && target.BytesSince(at) <= int64(a.state.WindowBytes())
+	return fits && a.head.Recovered() && target.Height > a.saver.FinalRun().Last+blocktree.TipBlocks
+}
+
+// extend applies blocks above finality. Those in memory are applied while they
+// are being saved, so the tip waits for the slower of the two and not their sum.
+// A backlog goes as one batch, which costs a fraction of its blocks one by one.
+func (a *Applier) extend(target *node) {
+	at := a.head.Applied()
+	count := min(target.Height-at.Height, maxBatch)
+	if count <= blocktree.TipBlocks {
+		count = 1
+	}
+	if !a.isAtHand(a.tree.Ancestor(target, at.Height+1)) {
+		return
+	}
+	path := takeWhile(forkchoice.Path(at, a.tree.Ancestor(target, at.Height+count)), a.isAtHand)
+	path, _ = takeBytes(path, int64(a.state.WindowBytes()))
+	if len(path) > blocktree.TipBlocks {
+		a.window.SetPlan(state.Plan{}, 0)
+		a.beginBatch(path)
+	}
+	blocks, cost := a.Blocks(path)
+	a.move(path, a.forgettable(), cost, func() error { return a.state.Apply(a.loop.Context(), blocks) }, func() {})
+}
+
+// forgettable is the height below which the state need not answer. A job can
+// start before this turn's finality is published, and readers still go by the last.
+func (a *Applier) forgettable() uint64 {
+	if p := a.view.Latest(); p != nil {
+		return min(p.Finalized.Height, a.tree.Root().Height)
+	}
+	return a.tree.Root().Height
+}
+
+// isSaved reports whether a block can be applied now, and is durable.
+func isSaved(n *node) bool { return !n.Notes.Checking() && n.Notes.Saved().Has(blockstore.Whole) }
+
+// isAtHand reports whether a block can be applied now, from disk or from memory.
+func (a *Applier) isAtHand(n *node) bool {
+	return isSaved(n) || (!n.Notes.Checking() && a.payloads.Cached(n) != nil)
+}
+
+// takeWhile is the leading part of a path whose blocks pass a test.
+func takeWhile(path []*node, ok func(*node) bool) []*node {
+	if i := slices.IndexFunc(path, func(n *node) bool { return !ok(n) }); i >= 0 {
+		return path[:i]
+	}
+	return path
+}
+
+// takeBytes is the shortest start of a path with so many bytes of diffs, or all of it.
+func takeBytes(path []*node, diffBytes int64) (_ []*node, bytes int64) {
+	for i, n := range path {
+		bytes += int64(n.DiffLen)
+		if bytes >= diffBytes {
+			return path[:i+1], bytes
+		}
+	}
+	return path, bytes
+}
+
+// move runs a job that takes the state along a path, having told it what is final.
+// Whether or not that succeeds, it then calls done.
+func (a *Applier) move(path []*node, final uint64, cost machine.Cost, job func() error, done func()) {
+	a.counters.Began = a.loop.Now()
+	var reached chain.Ref
+	var err error
+	a.loop.DoState(cost, func() {
+		a.state.Finalize(final)
+		err = job()
+		reached = a.state.Head()
+	}, func() {
+		a.replayer.batch = nil
+		a.counters.Spent += a.loop.Now().Sub(a.counters.Began)
+		a.counters.Began = time.Time{}
+		if i := reached.Height - path[0].Height; i < uint64(len(path)) && path[i].Ref() == reached {
+			a.head.SetApplied(path[i])
+			a.noteApplied(path[:i+1])
+		}
+		done()
+		a.Blame(err)
+	})
+}
+
+func (a *Applier) noteApplied(path []*node) {
+	for _, n := range path {
+		n.Notes.MarkChecked()
+		a.counters.Blocks++
+		a.counters.Writes += uint64(n.Notes.Writes())
+	}
+}
+
+// invalidBlock is the error for a signed block that breaks a rule.
+type invalidBlock struct {
+	block chain.Ref
+	error
+}
+
+// Blame lays an error from applying Blocks, if there is one, on the block or on the disk.
+func (a *Applier) Blame(err error) {
+	var wrong *state.WrongRootError
+	var invalid *invalidBlock
+	switch {
+	case errors.As(err, &wrong):
+		invalid = &invalidBlock{wrong.Block, wrong}
+	case !errors.As(err, &invalid):
+		a.loop.Succeeded(err)
+		return
+	}
+	if n := a.tree.Get(invalid.block); n != nil {
+		a.headers.Reject(n, invalid.error)
+	}
+}
+
+// Blocks prepares a path for the state. The blocks that it yields are checked,
+// and read from disk only as they are needed.
+func (a *Applier) Blocks(path []*node) (state.Blocks, machine.Cost) {
+	type item struct {
+		header  *chain.Header
+		cached  *chain.Block
+		checked bool
+	}
+	items := make([]item, len(path))
+	var cost machine.Cost
+	for i, n := range path {
+		items[i] = item{n.Header, a.payloads.Cached(n), n.Notes.Checked()}
+		cost.StateWrites += a.speculator.writesLeft(n.Header, cmp.Or(n.Notes.Writes(), int(n.DiffLen)/usualWriteBytes))
+		if items[i].cached == nil {
+			cost.ReadBytes += int(n.DiffLen)
+		}
+	}
+	return state.ReadInOrder(len(items), a.readers, func(i int) (state.Block, error) {
+		diff, err := a.checkedDiff(items[i].header, items[i].cached, items[i].checked)
+		return state.BlockOf(items[i].header, diff), err
+	}), cost
+}
+
+// checkedDiff runs in a job. The block is nil if it is not in memory.
+func (a *Applier) checkedDiff(h *chain.Header, b *chain.Block, checked bool) (_ *chain.Diff, err error) {
+	if b == nil {
+		parts := blockstore.Payload
+		if checked {
+			parts = blockstore.Diff
+		}
+		if b, err = storage.ReadBlock(a.store, h, parts); err != nil {
+			return nil, err
+		}
+	}
+	if !checked {
+		if err := a.payloads.Check(b); err != nil {
+			return nil, &invalidBlock{h.Ref(), err}
+		}
+	}
+	return b.Diff, nil
+}
+
+// unwind leaves a branch that finality has ruled out, even for a lighter one.
+func (a *Applier) unwind() {
+	from := a.head.Applied()
+	to := from
+	for to.Dead() {
+		to = to.Previous()
+	}
+	a.NoteUnwind(from.Height, to.Height)
+	if a.head.Node().Dead() {
+		a.liveness.HeadRuledOut()
+	}
+	height := to.Height
+	var err error
+	a.loop.DoState(machine.Cost{StateWrites: writesToUndo(from, to)}, func() {
+		if err = a.state.Unwind(height); err != nil {
+			err = fmt.Errorf("unwinding to height %d: %w", height, err)
+		}
+	}, func() {
+		if a.loop.Succeeded(err) {
+			a.head.SetApplied(to)
+		}
+	})
+}
+
+// writesToUndo counts those between a block and one of its ancestors.
+func writesToUndo(from, to *node) (writes int) {
+	for ; from != to; from = from.Previous() {
+		writes += from.Notes.Writes()
+	}
+	return writes
+}
+
+// NoteUnwind notes that the state is about to go back from one height to another.
+func (a *Applier) NoteUnwind(from, to uint64) {
+	if a.forkUntil == 0 || to < a.forkHeight {
+		a.forkHeight = to
+	}
+	a.forkUntil = max(a.forkUntil, from)
+}
+
+// ReplayFloor is the height above which a recovery of the state could need the diffs.
+func (a *Applier) ReplayFloor() uint64 {
+	if !a.head.HasState() {
+		return 0
+	}
+	durable := a.state.Durable().Height
+	if durable > a.forkUntil {
+		a.forkUntil = 0
+	}
+	if a.forkUntil > 0 {
+		return min(durable, a.forkHeight)
+	}
+	return durable
+}

@@ -1,0 +1,74 @@
+package blocktree
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+)
+
+// formerChain is the head's chain as listeners last heard of it, kept while the
+// state is built or fetched again. They hear nothing until the node is back, and
+// then of one move from there, so that for them the head never goes backwards.
+type formerChain struct {
+	headers []*chain.Header // from the finalized block to the head
+	alive   int             // how many of them are not known to be ruled out; at least one
+}
+
+// LoseState gives up the state, if there is one, and begins a rebuild.
+func (h *Head) LoseState() {
+	if h.phase != hasState {
+		return
+	}
+	h.phase = noState
+	if h.former == nil {
+		h.former = &formerChain{h.recent, len(h.recent)}
+	}
+}
+
+// Rebuilding reports whether the head has yet to get back to where LoseState left it.
+func (h *Head) Rebuilding() bool { return h.former != nil }
+
+// EndRebuild ends a rebuild if the head is as good as it was. It takes the highest
+// height that is known to be final.
+func (h *Head) EndRebuild(final uint64) {
+	former := h.former
+	if former == nil {
+		return
+	}
+	var n *Node
+	for {
+		n = h.tree.Get(former.headers[former.alive-1].Ref())
+		if n == nil || !n.Dead() || former.alive == 1 {
+			break
+		}
+		former.alive--
+	}
+	forgotten := n == nil && final <= h.head.Height
+	stillWorse := former.headers[former.alive-1].Beats(h.head.Header) && !forgotten
+	if h.phase != hasState || stillWorse {
+		return
+	}
+	h.former = nil
+	change := former.changeTo(h.recent)
+	if len(change.Added)+len(change.Removed) > 0 {
+		h.notify(change)
+	}
+}
+
+// changeTo is the move to a chain, which is given from its finalized block up.
+func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
+	root, kept := recent[0].Height, f.alive
+	for ; kept > 1 && f.headers[kept-1].Height >= root; kept-- {
+		h := f.headers[kept-1]
+		if i := h.Height - root; i < uint64(len(recent)) && recent[i].Hash() == h.Hash() {
+			break
+		}
+	}
+	above := max(f.headers[kept-1].Height+1, root) - root
+	return loop.HeadChange{
+		Head:    recent[len(recent)-1],
+		Removed: slices.Clip(f.headers[kept:]),
+		Added:   slices.Clip(recent[min(above, uint64(len(recent))):]),
+	}
+}

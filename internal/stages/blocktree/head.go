@@ -1,0 +1,178 @@
+package blocktree
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+)
+
+// phase says what is known about the state.
+type phase uint8
+
+const (
+	noState   phase = iota // recovery has yet to find it, or a snapshot to begin
+	importing              // a snapshot is being fetched, from the tree's root up
+	hasState               // it is at Head.Applied
+)
+
+// Head is the node's place in the tree. Nothing else moves the head or the root.
+//
+// Invariants:
+//   - every block from the root to the head was saved, and its state root checked,
+//     before the head moved there;
+//   - Applied differs from the head only while it waits for its fsync, or after
+//     finality has ruled out one of the two;
+//   - recent runs from the root to the head. Readers share it, so it is never
+//     overwritten in place.
+type Head struct {
+	loop *loop.Loop
+	tree *Tree
+
+	applied   *Node
+	head      *Node
+	recent    []*chain.Header
+	phase     phase
+	recovered bool
+	former    *formerChain // nil unless the state is being built or fetched again
+
+	reorgs, unwound uint64
+}
+
+// NewHead starts at the tree's root, with no state.
+func NewHead(l *loop.Loop, tree *Tree) *Head {
+	h := &Head{loop: l, tree: tree}
+	h.Reroot(tree.Root().Header)
+	return h
+}
+
+// Node is the head.
+func (h *Head) Node() *Node { return h.head }
+
+// Height is the head's.
+func (h *Head) Height() uint64 { return h.head.Height }
+
+// Applied is the block that the state is at.
+func (h *Head) Applied() *Node { return h.applied }
+
+// Recent lists the headers from the root to the head. It must not be changed.
+func (h *Head) Recent() []*chain.Header { return h.recent }
+
+// HasState reports whether there is a state, at Applied.
+func (h *Head) HasState() bool { return h.phase == hasState }
+
+// Importing reports whether a snapshot's first chunk has fixed the root.
+func (h *Head) Importing() bool { return h.phase == importing }
+
+// Rooted reports whether the tree's root is the block to build on.
+func (h *Head) Rooted() bool { return h.phase != noState }
+
+// Recovered reports whether the head has, since the start, come back as far as the saved blocks allow.
+func (h *Head) Recovered() bool { return h.recovered }
+
+// MarkRecovered makes Recovered true.
+func (h *Head) MarkRecovered() { h.recovered = true }
+
+// Reorgs counts them since the start.
+func (h *Head) Reorgs() uint64 { return h.reorgs }
+
+// BlocksUnwound counts the blocks that reorgs have removed.
+func (h *Head) BlocksUnwound() uint64 { return h.unwound }
+
+// Offered is the tip of the chain that the node offers to peers: the best header in
+// memory if that follows the head, and otherwise the head. A heavier branch may be
+// withheld, and must not hide the chain that the node does have.
+func (h *Head) Offered() *Node {
+	if h.head.Dead() || h.tree.OnBest(h.head) {
+		return h.tree.Best()
+	}
+	return h.head
+}
+
+// SetApplied notes that the state has moved. Readers do not see that until Follow.
+func (h *Head) SetApplied(n *Node) { h.applied = n }
+
+// Follow moves the head to Applied if that chain is saved, and reports whether it did.
+func (h *Head) Follow() bool {
+	fork := h.tree.Fork(h.head, h.applied)
+	added := forkchoice.Path(fork, h.applied)
+	if slices.ContainsFunc(added, func(n *Node) bool { return !n.Notes.saved.Has(blockstore.Whole) }) {
+		return false
+	}
+	keep := len(h.recent) - int(h.head.Height-fork.Height)
+	change := loop.HeadChange{Head: h.applied.Header}
+	if fork != h.head {
+		change.Removed = slices.Clip(h.recent[keep:])
+		h.recent = slices.Clone(h.recent[:keep])
+		h.reorgs++
+		h.unwound += uint64(len(change.Removed))
+		h.loop.Log.Info("reorg", "removed", len(change.Removed), "from", h.head.Ref(), "to", h.applied.Ref())
+	}
+	for _, n := range added {
+		h.recent = append(h.recent, n.Header)
+	}
+	change.Added = slices.Clip(h.recent[keep:])
+	h.head = h.applied
+	h.notify(change)
+	return true
+}
+
+func (h *Head) notify(change loop.HeadChange) {
+	if h.former == nil {
+		h.loop.NotifyHead(change)
+	}
+}
+
+// Finalize moves the root up to the highest applied block at or below a final
+// height, and reports whether it moved.
+func (h *Head) Finalize(final uint64) bool {
+	from := h.tree.Root().Height
+	to := min(final, h.head.Height, h.applied.Height)
+	if to <= from {
+		return false
+	}
+	root := h.tree.Ancestor(h.head, to)
+	if !root.Ready() {
+		return false
+	}
+	h.tree.Advance(root)
+	h.recent = h.recent[to-from:]
+	return true
+}
+
+// Reroot makes a final block the root and, for now, the head.
+func (h *Head) Reroot(final *chain.Header) {
+	if h.tree.Root().Ref() != final.Ref() {
+		h.tree.Reroot(final)
+	}
+	root := h.tree.Root()
+	root.Notes = Notes{held: blockstore.Whole, saved: blockstore.Whole, final: true}
+	h.applied, h.head = root, root
+	h.recent = []*chain.Header{final}
+}
+
+// ResumeAt takes up a state that recovery has found at a ready block.
+func (h *Head) ResumeAt(at *Node) {
+	root := h.tree.Root().Height
+	h.recent = make([]*chain.Header, at.Height-root+1)
+	for n := at; n != nil; n = n.Previous() {
+		h.recent[n.Height-root] = n.Header
+	}
+	h.applied, h.head = at, at
+	h.phase = hasState
+}
+
+// BeginImport notes that a snapshot's chunks are of the root or of blocks above it.
+func (h *Head) BeginImport() { h.phase = importing }
+
+// FinishImport takes up the state of a snapshot that has been checked at its base.
+func (h *Head) FinishImport(base *chain.Header) {
+	h.Reroot(base)
+	h.phase = hasState
+	h.notify(loop.HeadChange{Head: base, Added: []*chain.Header{base}})
+}
+
+// Unroot notes that recovery has to look for the state, or a snapshot to begin.
+func (h *Head) Unroot() { h.phase = noState }

@@ -1,0 +1,146 @@
+package finality
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Runs lists them, lowest first, saved or not. The slice is the tracker's.
+func (t *Tracker) Runs() []blockstore.Run { return t.runs }
+
+// Top is the highest block that is known to be final.
+func (t *Tracker) Top() chain.Ref {
+	run := t.runs[len(t.runs)-1]
+	return chain.Ref{Height: run.Last, Hash: run.Hash}
+}
+
+// Settled reports whether no new header can be of use at a height.
+func (t *Tracker) Settled(height uint64) bool {
+	_, final := storage.RunAt(t.runs, height)
+	return final || height <= max(t.runs[0].Last, t.tree.Root().Height)
+}
+
+// Awaits reports whether a block is the next that some run needs.
+func (t *Tracker) Awaits(block chain.Ref) bool {
+	return slices.ContainsFunc(t.runs[1:], func(r blockstore.Run) bool {
+		return r.First-1 == block.Height && r.Parent == block.Hash
+	})
+}
+
+// Excludes reports whether a header contradicts the end of a run.
+func (t *Tracker) Excludes(h *chain.Header) bool {
+	for i, r := range t.runs {
+		if h.Height == r.Last+1 && h.Parent != r.Hash {
+			return true
+		}
+		if i > 0 && h.Height == r.First-1 && h.Hash() != r.Parent {
+			return true
+		}
+	}
+	return false
+}
+
+// Add puts a header in the tree, with the parts that are saved. It is dead from the
+// start if it is marked invalid, or if finality excludes it.
+func (t *Tracker) Add(e blockstore.Entry) *blocktree.Node {
+	n := t.tree.Add(e.Header)
+	n.Notes.Hold(e.Parts)
+	n.Notes.MarkSaved(e.Parts)
+	if e.Parts.Has(blockstore.Invalid) || t.Excludes(e.Header) {
+		t.tree.Kill(n)
+	}
+	t.tree.SetWhole(n, e.Parts.Has(blockstore.Payload))
+	return n
+}
+
+// Link grows every run downwards over the headers that have arrived.
+func (t *Tracker) Link() {
+	for i := len(t.runs) - 1; i > 0; i-- {
+		run, below := &t.runs[i], &t.runs[i-1]
+		for run.First-1 > below.Last && t.descend(run) {
+		}
+		switch {
+		case run.First-1 > below.Last:
+		case run.Parent != below.Hash:
+			t.haltOnContradiction(*below, *run)
+		default:
+			below.Last, below.Hash = run.Last, run.Hash
+			t.runs = slices.Delete(t.runs, i, i+1)
+			t.saver.SaveProgress()
+		}
+	}
+}
+
+// descend adds the header below a run to it, if that has arrived, and discards its rivals.
+func (t *Tracker) descend(run *blockstore.Run) bool {
+	want := chain.Ref{Height: run.First - 1, Hash: run.Parent}
+	t.tree.Exclude(want)
+	n := t.tree.Get(want)
+	if n == nil {
+		return false
+	}
+	for rival := range t.tree.At(want.Height) {
+		if rival != n {
+			t.saver.Discard(rival.Ref())
+			rival.Notes.Discard()
+		}
+	}
+	n.Notes.MarkFinal()
+	if n.Dead() {
+		t.HaltOnInvalid(n)
+	}
+	if !n.Notes.Held().Has(blockstore.Final) {
+		t.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Final})
+	}
+	if n.Height > t.window.Horizon() {
+		t.leaving = append(t.leaving, n)
+	}
+	run.First, run.Parent = n.Height, n.Parent
+	t.saver.SaveProgress()
+	return true
+}
+
+// SkipTo makes the run at an index the first. Those below it become earlier runs, and
+// their lost headers no longer hold up the head.
+func (t *Tracker) SkipTo(index int) {
+	t.earlier = slices.Concat(t.earlier, t.runs[:index])
+	t.runs = t.runs[index:]
+	t.lost = nil
+	t.saver.SaveProgress()
+	t.saver.Hurry()
+}
+
+// HasEarlier reports whether a skip has left runs below the first.
+func (t *Tracker) HasEarlier() bool { return len(t.earlier) > 0 }
+
+// ForgetEarlier gives up linking the first run to those.
+func (t *Tracker) ForgetEarlier() {
+	t.earlier = nil
+	t.saver.SaveProgress()
+}
+
+// ExtendDown adds to the first run the saved headers from lowest to a height, which
+// the caller has linked to it by their hashes. It joins the run to the earlier one if
+// they meet, and reports whether the run has grown.
+func (t *Tracker) ExtendDown(lowest *chain.Header, last uint64) bool {
+	run := t.runs[0]
+	if len(t.earlier) == 0 || run.First != last+1 {
+		return false
+	}
+	run.First, run.Parent = lowest.Height, lowest.Parent
+	if below := t.earlier[len(t.earlier)-1]; run.First-1 == below.Last {
+		if run.Parent != below.Hash {
+			t.haltOnContradiction(below, run)
+			return false
+		}
+		run.First, run.Parent = below.First, below.Parent
+		t.earlier = t.earlier[:len(t.earlier)-1]
+	}
+	t.runs[0] = run
+	t.saver.SaveProgress()
+	return true
+}

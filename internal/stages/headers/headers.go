@@ -1,0 +1,192 @@
+// Package headers is the first stage: it keeps the signed headers that are new and not
+// ruled out, and says which are still missing.
+//
+// It resumes from the headers that are saved above the final runs. It never unwinds:
+// every branch is kept until finality rules it out, and a reorg only moves its cursor.
+package headers
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+const (
+	// maxFragments bounds the lone headers that attach to nothing. Anyone can
+	// replay millions of them, and none is needed: a header that leads somewhere
+	// arrives again when its gap is filled.
+	maxFragments = 256
+	// crowdFactor times the window's headers bounds those in memory that
+	// neither attach nor link to a certificate.
+	crowdFactor = 4
+	// finalLead is how far above the highest certificate headers are always
+	// kept: several times the usual distance from there to the tip.
+	finalLead = 4096
+)
+
+// Stage decides which headers enter the tree, and which are marked invalid.
+//
+// Invariant: a header that it adds to the tree is queued to be saved in the same turn.
+type Stage struct {
+	loop     *loop.Loop
+	tree     *blocktree.Tree
+	saver    *saver.Saver
+	window   *window.Window
+	finality *finality.Tracker
+	repairer *history.Repairer
+
+	overflow *chain.Header // the best header for which there was no room
+	invalid  uint64
+	memo     memo
+}
+
+// New makes the stage. Call Resume before anything is offered.
+func New(l *loop.Loop, tree *blocktree.Tree, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
+	return &Stage{loop: l, tree: tree, saver: sv, window: w, finality: f, repairer: r}
+}
+
+// Resume reads the saved headers that are not in a final run. Each comes with the parts
+// of its block that are saved, so this resumes the bodies and diffs too.
+func (s *Stage) Resume(store storage.Store) error {
+	runs := s.finality.Runs()
+	for i, run := range runs {
+		last := uint64(math.MaxUint64)
+		if i+1 < len(runs) {
+			last = runs[i+1].First - 1
+		}
+		entries, err := store.Entries(run.Last+1, last)
+		if err != nil {
+			return fmt.Errorf("reading saved headers: %w", err)
+		}
+		for _, e := range entries {
+			s.finality.Add(e)
+		}
+	}
+	return nil
+}
+
+// Offer takes headers whose signatures the caller has checked, in any order,
+// whether or not they attach. It says how many were new and kept.
+func (s *Stage) Offer(headers ...*chain.Header) int {
+	if s.loop.Stopped() || len(headers) == 0 {
+		return 0
+	}
+	kept := s.finality.Restore(headers)
+	kept += s.repairer.TakeHeaders(headers)
+	overflow := s.overflow
+	room := s.roomFor(headers)
+	for _, h := range headers {
+		switch {
+		case !s.IsNew(h):
+		case room:
+			s.keep(h, len(headers) == 1)
+			kept++
+		case h.Beats(s.Heaviest()):
+			s.overflow = h
+		}
+	}
+	if kept == 0 && overflow == s.overflow {
+		return 0
+	}
+	if len(headers) > 1 {
+		s.saver.Hurry()
+	}
+	s.finality.Link()
+	s.loop.React()
+	return kept
+}
+
+// IsNew reports whether a header is neither held nor settled by finality.
+func (s *Stage) IsNew(h *chain.Header) bool {
+	return s.tree.Get(h.Ref()) == nil && !s.finality.Settled(h.Height)
+}
+
+// roomFor decides whether headers that came together may be kept. Those that
+// make progress always may, so a flood of others cannot stall the node.
+func (s *Stage) roomFor(headers []*chain.Header) bool {
+	if len(headers) > 1 && s.tree.Len() < crowdFactor*s.window.Headers() {
+		return true
+	}
+	if s.tree.Len() < s.window.Headers() && len(s.tree.Bottoms()) < maxFragments {
+		return true
+	}
+	final := s.finality.Top().Height
+	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
+		parent := s.tree.Get(h.ParentRef())
+		extends := parent != nil && parent.Attached() && h.Height <= s.window.Horizon()
+		nearTip := final < h.Height && h.Height <= final+finalLead
+		return extends || nearTip || s.finality.Awaits(h.Ref())
+	})
+}
+
+// keep adds a new header to the tree and has it saved.
+func (s *Stage) keep(h *chain.Header, alone bool) {
+	n := s.finality.Add(blockstore.Entry{Header: h})
+	s.saver.Put(n, blockstore.Put{Header: h, Parts: blockstore.Header})
+	if alone && n.Previous() == nil && !n.Dead() {
+		s.checkHeight(n)
+	}
+}
+
+// checkHeight catches a header that names a recent block as its parent but does
+// not follow it in height. It would otherwise pass for a fragment, and be waited
+// for until finality reached it.
+func (s *Stage) checkHeight(n *blocktree.Node) {
+	const reach = 1024
+	parent := s.tree.Best()
+	for i := 0; parent != nil && i < reach; i, parent = i+1, parent.Previous() {
+		if parent.Hash() == n.Parent {
+			s.Reject(n, n.CheckParent(parent.Header))
+			return
+		}
+	}
+}
+
+// Reject remembers, on disk too, that a signed block breaks a rule.
+func (s *Stage) Reject(n *blocktree.Node, why error) {
+	if n.Notes.Held().Has(blockstore.Invalid) {
+		return
+	}
+	s.loop.Log.Warn("the sequencer signed an invalid block", "block", n.Ref(), "reason", why)
+	s.invalid++
+	s.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
+	s.saver.Hurry()
+	s.tree.Kill(n)
+	if n.Notes.Final() {
+		s.finality.HaltOnInvalid(n)
+	}
+}
+
+// Rejected counts the blocks found invalid since the start.
+func (s *Stage) Rejected() uint64 { return s.invalid }
+
+// Heaviest is the best signed header that is not known to be ruled out. It may be
+// one for which the tree had no room.
+func (s *Stage) Heaviest() *chain.Header {
+	top := s.tree.Heaviest().Header
+	if s.overflow != nil && s.overflow.Beats(top) && s.IsNew(s.overflow) {
+		return s.overflow
+	}
+	s.overflow = nil
+	return top
+}
+
+// CountMissing estimates the headers between the start and a height that are not held.
+func (s *Stage) CountMissing(target uint64) uint64 {
+	runs := s.finality.Runs()
+	held := max(s.tree.Best().Height, runs[0].Last, s.saver.DetachedHeight())
+	for _, run := range runs[1:] {
+		held += run.Last + 1 - run.First
+	}
+	return target - min(target, held)
+}

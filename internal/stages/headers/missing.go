@@ -1,0 +1,177 @@
+package headers
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Gap is a stretch of missing headers on the chain that ends in Tip. The
+// highest headers are the most urgent, unless Rising.
+type Gap struct {
+	Tip         chain.Ref // at or above Last
+	First, Last uint64
+	Rising      bool
+	// Forked says that the node holds a rival at Last, so that Tip's chain meets
+	// one that is held somewhere in the gap: probe before asking.
+	Forked bool
+}
+
+// Missing lists the gaps that there is room to fill, most urgent first.
+// The slice must not be changed.
+func (s *Stage) Missing() []Gap {
+	if s.loop.Stopped() {
+		return nil
+	}
+	q := search{tree: s.tree, version: s.tree.Version(), horizon: s.window.Horizon(), room: s.window.Headers(), reach: s.window.BaseHeaders()}
+	if s.overflow != nil && s.IsNew(s.overflow) {
+		q.overflow = s.overflow
+	}
+	gaps := s.memo.find(q, s.finality.Runs())
+	if lost := s.finality.Lost(); lost != nil {
+		gaps = slices.Concat(gapOf(lost), gaps)
+	}
+	if lost := s.repairer.WantedHeaders(); lost != nil {
+		gaps = slices.Concat(gaps, gapOf(lost))
+	}
+	return gaps
+}
+
+func gapOf(lost *storage.LostHeaders) []Gap {
+	return []Gap{{Tip: lost.Tip, First: lost.First, Last: lost.Last}}
+}
+
+// search is all that the gaps depend on, besides the final runs.
+type search struct {
+	tree     *blocktree.Tree
+	version  uint64 // of the tree
+	overflow *chain.Header
+	horizon  uint64
+	room     int    // for headers in memory
+	reach    uint64 // the length of a gap, at most, while there is room
+}
+
+// memo is the last search with its result. The fetcher asks after every message, and a
+// search can walk a whole window of heights. Nothing has to invalidate it: the search
+// cannot see anything that is not compared here.
+type memo struct {
+	search search
+	runs   []blockstore.Run
+	gaps   []Gap
+}
+
+func (m *memo) find(q search, runs []blockstore.Run) []Gap {
+	if q != m.search || !slices.Equal(runs, m.runs) {
+		m.search = q
+		m.runs = append(m.runs[:0], runs...)
+		m.gaps = q.gaps(runs)
+	}
+	return m.gaps
+}
+
+// gaps lists what is missing below each run, each fragment and the overflow.
+func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
+	var awaited []chain.Ref
+	for _, run := range runs[1:] {
+		below := chain.Ref{Height: run.First - 1, Hash: run.Parent}
+		awaited = append(awaited, below)
+		gaps = append(gaps, q.gapsBelow(below, runs, true)...)
+	}
+	for _, bottom := range q.tree.Bottoms() {
+		if parent := bottom.ParentRef(); !slices.Contains(awaited, parent) {
+			gaps = append(gaps, q.gapsBelow(parent, runs, false)...)
+		}
+	}
+	if q.overflow != nil {
+		tip := q.overflow.Ref()
+		gaps = append(gaps, q.gapsBelow(tip, runs, slices.Contains(awaited, tip))...)
+	}
+	slices.SortStableFunc(gaps, func(a, b Gap) int {
+		if a.Rising && b.Rising {
+			return cmp.Compare(a.First, b.First)
+		}
+		return cmp.Compare(urgency(b), urgency(a))
+	})
+	return gaps
+}
+
+func urgency(g Gap) uint64 {
+	if g.Rising {
+		return 0
+	}
+	return g.Last
+}
+
+// gapsBelow lists what is missing from a block downwards, where there is room for
+// it: just below a run, or just above the final headers and the head. The block is
+// awaited if it is the next that some run needs.
+func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (gaps []Gap) {
+	_, final := storage.RunAt(runs, tip.Height)
+	if final || tip.Height <= max(runs[0].Last, q.tree.Root().Height) {
+		return nil
+	}
+	above := slices.IndexFunc(runs, func(r blockstore.Run) bool { return r.Last >= tip.Height })
+	floor := runs[len(runs)-1].Last + 1
+	if above > 0 {
+		floor = runs[above-1].Last + 1
+	}
+	reach := q.reach
+	if q.tree.Len() > crowdFactor/2*q.room {
+		reach = min(reach, wire.MaxHeaders)
+	}
+	if above > 0 {
+		low := max(floor, runs[above].First-min(runs[above].First, reach))
+		if gap, ok := q.hole(tip, low, tip.Height); ok {
+			gaps = append(gaps, gap)
+		}
+		// A certificate whose block nobody has must not stop the chain below it.
+		if low == floor || !runs[above].Empty() || awaited {
+			return gaps
+		}
+	}
+	last := min(tip.Height, max(floor+reach, q.horizon))
+	for last < tip.Height && q.onlyDeadAt(last) {
+		last++ // they show nothing about tip's chain, and will never make room
+	}
+	if gap, ok := q.hole(tip, floor, last); ok {
+		gap.Rising = !gap.Forked
+		gaps = append(gaps, gap)
+	}
+	return gaps
+}
+
+func (q search) onlyDeadAt(height uint64) bool {
+	for n := range q.tree.At(height) {
+		if !n.Dead() {
+			return false
+		}
+	}
+	return q.tree.Has(height)
+}
+
+// hole is the heights from last down, but not below low, that hold no header.
+func (q search) hole(tip chain.Ref, low, last uint64) (Gap, bool) {
+	gap := Gap{Tip: tip, First: last, Last: last}
+	switch {
+	case last < low:
+		return gap, false
+	case q.tree.Has(last):
+		gap.First, gap.Forked = low, true
+		return gap, last == tip.Height
+	case last < tip.Height && q.fragmentBetween(last, tip.Height):
+		return gap, false // that one's gap is the same
+	}
+	for gap.First > low && !q.tree.Has(gap.First-1) {
+		gap.First--
+	}
+	return gap, true
+}
+
+func (q search) fragmentBetween(low, high uint64) bool {
+	return slices.ContainsFunc(q.tree.Bottoms(), func(n *blocktree.Node) bool { return low < n.Height && n.Height <= high })
+}

@@ -1,0 +1,158 @@
+// Package history looks after the saved blocks up to the head.
+//
+//   - History says which of them the node promises to peers, and prunes the rest.
+//   - The Repairer fetches again those that were damaged or skipped.
+//   - The Scrubber reads them in the background, to find damage early.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// A slice is one part in sliceEvery of old history: 3 GB of 9 million blocks,
+// and 15 holders of each block among 4,000 nodes. Stretches of sliceBlocks
+// keep that many blocks within the spans that one status can list.
+const (
+	sliceEvery  = 256
+	sliceBlocks = 2048
+)
+
+// SliceFor chooses a node's share of old history from its id.
+func SliceFor(id wire.PeerID) blockstore.Slice {
+	sum := sha256.Sum256(id[:])
+	return blockstore.Slice{Blocks: sliceBlocks, Every: sliceEvery, Index: binary.BigEndian.Uint64(sum[:]) % sliceEvery}
+}
+
+// Config is what an operator decides.
+type Config struct {
+	Blocks              uint64 // recent ones that are kept whole; zero keeps all
+	ScrubBytesPerSecond int    // zero checks none
+}
+
+// deps is what the types of this package work with.
+type deps struct {
+	loop     *loop.Loop
+	store    storage.Store
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	finality *finality.Tracker
+}
+
+// History owns the bounds of the saved blocks; blockstore.Progress explains each.
+//
+// Invariants: start, applied and kept.From never fall, and nothing above the
+// finalized block is pruned.
+type History struct {
+	deps
+	blocks   uint64
+	repairer *Repairer
+
+	base    chain.Ref
+	start   uint64
+	applied uint64
+	kept    blockstore.Retention
+}
+
+// New starts from the saver's durable progress.
+func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
+	d, p := deps{l, store, tree, head, sv, f}, sv.Durable()
+	h := &History{deps: d, blocks: config.Blocks, base: p.Base, start: p.Start, applied: p.Applied, kept: p.Kept}
+	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps}
+	return h, h.repairer, &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
+}
+
+// Record fills in the history's part of the progress, and its gaps.
+func (h *History) Record(p *blockstore.Progress) {
+	p.Base = h.base
+	p.Start = h.start
+	p.Applied = h.applied
+	p.Kept = h.kept
+	p.Gaps = h.repairer.gaps
+}
+
+// Base is the block at which the last snapshot was complete, or zero.
+func (h *History) Base() chain.Ref { return h.base }
+
+// Start is the height above which the node has ever had payloads.
+func (h *History) Start() uint64 { return h.start }
+
+// Kept names the heights that have not been pruned.
+func (h *History) Kept() blockstore.Retention { return h.kept }
+
+// Applied is the highest block that has ever been both final and applied.
+func (h *History) Applied() uint64 { return h.applied }
+
+// NoteApplied raises Applied to a height.
+func (h *History) NoteApplied(height uint64) { h.applied = max(h.applied, height) }
+
+// SetBase records where a snapshot's state is. A node that has had a state before keeps
+// its blocks, and takes any that it has not applied for a gap until it has read them.
+func (h *History) SetBase(base *chain.Header, skipped bool) {
+	if h.applied == 0 && !skipped {
+		h.finality.ForgetEarlier()
+		h.start = base.Height
+		h.kept.From = max(h.kept.From, base.Height+1)
+	} else {
+		h.repairer.AddGap(h.applied+1, base.Height)
+	}
+	h.base = base.Ref()
+	h.NoteApplied(base.Height)
+	h.saver.SaveProgress()
+	h.saver.Hurry()
+}
+
+// Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
+func (h *History) Prune() {
+	head := h.head.Height()
+	if h.blocks == 0 || head <= h.blocks {
+		return
+	}
+	h.kept.From = max(h.kept.From, min(head-h.blocks, h.tree.Root().Height)+1)
+	first := h.finality.Runs()[0].First
+	if h.finality.HasEarlier() && h.kept.From >= first {
+		// No skipped block would be kept, so the node starts where it skipped to.
+		h.finality.ForgetEarlier()
+		h.start = max(h.start, first-1)
+		h.repairer.forgetUpTo(first - 1)
+	}
+}
+
+// keeps reports whether the payload at a height up to the head should be on disk.
+func (h *History) keeps(height uint64) bool {
+	return h.head.HasState() && height > h.start && h.kept.Keeps(height)
+}
+
+// caughtUp reports whether the node is at the tip, and so has time for old blocks.
+func (h *History) caughtUp() bool {
+	head := h.head.Height()
+	reached := head >= h.applied && head+blocktree.TipBlocks >= h.finality.Top().Height
+	return h.head.HasState() && h.head.Recovered() && !h.finality.Halted() && reached
+}
+
+// Promised lists the whole blocks up to a height, or the highest of them if they are
+// in so many spans that a status would have none left for the download.
+func (h *History) Promised(top uint64) blockstore.Spans {
+	const most = wire.MaxSpans * 3 / 4
+	var spans blockstore.Spans
+	if sl := h.kept.Slice; sl.Blocks > 0 && sl.Every > 0 {
+		for at := sl.Index * sl.Blocks; at < h.kept.From && len(spans) < most; at += sl.Every * sl.Blocks {
+			spans = spans.With(max(at, h.start+1), min(at+sl.Blocks-1, top))
+		}
+	}
+	spans = spans.With(max(h.kept.From, h.start+1), top)
+	for _, gap := range h.repairer.gaps {
+		spans = spans.Without(gap.First, gap.Last)
+	}
+	return spans[max(0, len(spans)-most):]
+}

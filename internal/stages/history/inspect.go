@@ -1,0 +1,137 @@
+package history
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// inspection reads a stretch of the head's chain from disk, from the top down,
+// and checks it against the hashes that lead to it. It is made on the policies'
+// goroutine, run in a job, and then read.
+type inspection struct {
+	first, last uint64          // run raises first to where it stopped
+	final       blockstore.Run  // that holds the stretch, unless recent does
+	recent      []*chain.Header // the stretch, if it is above the finalized block
+	linking     bool            // final is not a saved run, but the stretch just below the first one
+	maxBytes    int             // of payloads, after which it stops
+	start       uint64          // with kept, which payloads there should be
+	kept        blockstore.Retention
+
+	readBytes    int
+	lowest       *chain.Header        // the one at first, unless lostHeaders is set
+	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
+	lostPayloads []storage.LostPayload
+	rewrites     []blockstore.Put // what is lost, but needs no peer
+	rivals       []chain.Ref      // of headers that are being linked
+}
+
+// newInspection covers at most count heights from last down. It returns nil if
+// the final block at last is not known.
+func (h *History) newInspection(last, count uint64, maxBytes int) *inspection {
+	in := &inspection{first: last + 1 - min(last, count), last: last, maxBytes: maxBytes, start: h.start, kept: h.kept}
+	if root := h.tree.Root().Height; last > root {
+		in.first = max(in.first, root+1)
+		in.recent = h.head.Recent()[in.first-root : last-root+1]
+		return in
+	}
+	run, ok := storage.RunAt(storage.LinkedRuns(h.saver.Durable()), last)
+	if !ok {
+		return nil
+	}
+	in.first, in.final = max(in.first, run.First), run
+	return in
+}
+
+// inspect runs an inspection, and says whether its findings still hold. A disk
+// that cannot be read is no reason to stop following the chain.
+func (d *deps) inspect(in *inspection, done func(valid bool)) {
+	var err error
+	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*blocktree.UsualBlockBytes)}
+	reorgs := d.head.Reorgs()
+	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store) }, func() {
+		if err != nil {
+			d.loop.Log.Error("saved blocks could not be checked", "err", err)
+		}
+		done(err == nil && reorgs == d.head.Reorgs() && d.head.HasState())
+	})
+}
+
+func (in *inspection) run(store storage.Store) error {
+	line, err := in.readHeaders(store)
+	var lost *storage.LostHeaders
+	if errors.As(err, &lost) && lost.Last < in.last {
+		in.first = lost.Last + 1 // what is above the loss can still be checked
+		line, err = in.readHeaders(store)
+	}
+	if errors.As(err, &lost) {
+		in.lostHeaders = lost
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for _, e := range slices.Backward(line) {
+		in.first, in.lowest = e.Header.Height, e.Header
+		if err := in.check(store, e); err != nil {
+			return err
+		}
+		if in.readBytes >= in.maxBytes {
+			break
+		}
+	}
+	if !in.linking {
+		return nil
+	}
+	entries, err := store.Entries(in.first, in.last)
+	for _, e := range entries {
+		if h := e.Header; h.Hash() != line[h.Height-line[0].Header.Height].Header.Hash() {
+			in.rivals = append(in.rivals, h.Ref())
+		}
+	}
+	return err
+}
+
+// readHeaders returns the stretch, with what the disk has of each block.
+func (in *inspection) readHeaders(store storage.Store) ([]blockstore.Entry, error) {
+	if in.recent == nil {
+		return storage.ReadFinal(store, in.final, in.first, in.last)
+	}
+	entries, err := store.Entries(in.first, in.last)
+	line := make([]blockstore.Entry, len(in.recent))
+	for i, h := range in.recent {
+		line[i].Header = h
+	}
+	for _, e := range entries {
+		if own := &line[e.Header.Height-in.first]; own.Header.Hash() == e.Header.Hash() {
+			own.Parts = e.Parts
+		}
+	}
+	return line, err
+}
+
+func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
+	h, due := e.Header, blockstore.Header
+	if in.recent == nil {
+		due |= blockstore.Final
+	}
+	if !e.Parts.Has(due) {
+		in.rewrites = append(in.rewrites, blockstore.Put{Header: h, Parts: due &^ e.Parts})
+	}
+	if in.linking || h.Height <= in.start || !in.kept.Keeps(h.Height) {
+		return nil
+	}
+	_, err := storage.ReadBlock(store, h, blockstore.Payload)
+	var lost *storage.LostPayload
+	if errors.As(err, &lost) {
+		in.lostPayloads = append(in.lostPayloads, *lost)
+		return nil
+	}
+	in.readBytes += h.PayloadBytes()
+	return err
+}

@@ -1,0 +1,88 @@
+package history
+
+import (
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Report counts and logs damage on disk.
+func (r *Repairer) Report(err error) {
+	r.reports++
+	r.loop.Log.Error("data on disk is damaged and will be fetched or built again; check the disk", "err", err)
+}
+
+// Reports counts the calls of Report.
+func (r *Repairer) Reports() uint64 { return r.reports }
+
+// LoseHeaders has final headers fetched again: as a gap if the head has passed them,
+// and otherwise at once.
+func (r *Repairer) LoseHeaders(lost *storage.LostHeaders) {
+	switch {
+	case r.head.HasState() && lost.Last <= r.tree.Root().Height:
+		if !r.gaps.Has(lost.Last) {
+			r.Report(lost)
+			r.AddGap(lost.First, lost.Last)
+		}
+	case !r.finality.Unreadable():
+		if lost.Tip != r.finality.Checkpoint() { // that header has never been here
+			r.Report(lost)
+		}
+		r.finality.Lose(*lost)
+	}
+}
+
+// LosePayload has a payload fetched again: as any missing one if it has yet to be
+// applied, and otherwise as a gap.
+func (r *Repairer) LosePayload(lost storage.LostPayload) {
+	h := lost.Header
+	n := r.tree.Get(h.Ref())
+	switch {
+	case n == nil && h.Height > r.tree.Root().Height:
+		return
+	case n != nil && n != r.tree.Root():
+		if n.Dead() || !r.saver.Lose(n, lost.Parts) {
+			return
+		}
+		if r.tree.Ancestor(r.head.Applied(), n.Height) != n {
+			r.Report(&lost)
+			r.tree.SetWhole(n, false)
+			r.lookAhead(n)
+			return
+		}
+	}
+	if r.history.keeps(h.Height) && !r.gaps.Has(h.Height) {
+		r.Report(&lost)
+		r.AddGap(h.Height, h.Height)
+	}
+}
+
+// lookAhead checks the saved blocks after a lost one. Losses come in runs, and a
+// replay that met them one by one would wait a round trip and an fsync for each.
+func (r *Repairer) lookAhead(lost *blocktree.Node) {
+	if r.lookingAhead || !r.tree.OnBest(lost) {
+		return
+	}
+	in := &inspection{first: lost.Height + 1, last: lost.Height, maxBytes: repairHeights * chain.MaxPayloadBytes}
+	for len(in.recent) < repairHeights {
+		n := r.tree.BestAt(in.last + 1)
+		if n == nil || !n.Notes.Saved().Has(blockstore.Whole) {
+			break
+		}
+		in.recent = append(in.recent, n.Header)
+		in.last = n.Height
+	}
+	if len(in.recent) == 0 {
+		return
+	}
+	r.lookingAhead = true
+	r.inspect(in, func(valid bool) {
+		if valid {
+			for _, lost := range in.lostPayloads {
+				r.LosePayload(lost)
+			}
+		}
+		r.lookingAhead = false
+	})
+}

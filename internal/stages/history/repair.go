@@ -1,0 +1,246 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+const (
+	// repairHeights and repairBytes bound one step: the blocks that are asked for
+	// at once, and the sound ones that are read before the next job may run.
+	repairHeights = 256
+	repairBytes   = 16 << 20
+	// repairTimeout is how long a step waits for peers that send nothing, before
+	// another part of the gaps has its turn.
+	repairTimeout = 30 * time.Second
+)
+
+// Repairer owns the gaps: blocks up to the head that were damaged, or that the node
+// skipped. Each step inspects a stretch, takes out of the gaps what is sound, and
+// wants the rest from peers.
+//
+// Invariant: a height that is still kept leaves the gaps only once it has been read
+// back. So nothing that is on disk is asked for, and nothing is promised too soon.
+type Repairer struct {
+	deps
+	history *History
+
+	gaps     blockstore.Spans
+	next     uint64 // where the next step begins, if that is still in the gaps
+	reading  bool
+	resumeAt uint64 // the count of commits at which what has arrived is saved
+
+	headers  *storage.LostHeaders // wanted now
+	payloads []storage.LostPayload
+	timeout  machine.Timer // runs while anything is wanted
+
+	lookingAhead bool
+	reports      uint64
+}
+
+// Gaps lists them.
+func (r *Repairer) Gaps() blockstore.Spans { return r.gaps }
+
+// WantedHeaders is those that the present step wants, or nil. It must not be changed.
+func (r *Repairer) WantedHeaders() *storage.LostHeaders { return r.headers }
+
+// WantedPayloads is the same for payloads.
+func (r *Repairer) WantedPayloads() []storage.LostPayload { return r.payloads }
+
+// WantedParts is what is wanted of one block.
+func (r *Repairer) WantedParts(block chain.Ref) blockstore.Parts {
+	if i := r.find(block); i >= 0 {
+		return r.payloads[i].Parts
+	}
+	return 0
+}
+
+func (r *Repairer) find(block chain.Ref) int {
+	return slices.IndexFunc(r.payloads, func(lost storage.LostPayload) bool { return lost.Header.Ref() == block })
+}
+
+func (r *Repairer) waiting() bool { return r.headers != nil || len(r.payloads) > 0 }
+
+// StopWaiting ends the present step's wait for peers. The gaps stay.
+func (r *Repairer) StopWaiting() {
+	if r.timeout != nil {
+		r.timeout.Stop()
+	}
+	r.headers, r.payloads, r.timeout = nil, nil, nil
+}
+
+// AddGap notes heights at which something is lost.
+func (r *Repairer) AddGap(first, last uint64) {
+	r.gaps = r.gaps.With(first, last)
+	r.next = last
+	r.saver.SaveProgress()
+}
+
+func (r *Repairer) removeGap(first, last uint64) {
+	if first > last || len(r.gaps) == 0 {
+		return
+	}
+	r.gaps = r.gaps.Without(first, last)
+	r.saver.SaveProgress()
+	if len(r.gaps) == 0 {
+		r.loop.Log.Info("no saved block is missing any more")
+	}
+}
+
+// forgetUpTo drops the gaps up to a height that is no longer kept.
+func (r *Repairer) forgetUpTo(height uint64) {
+	r.gaps = r.gaps.Without(0, height)
+	r.StopWaiting()
+}
+
+// Step takes the next step, once the last has ended.
+func (r *Repairer) Step() {
+	r.forgetUnwanted()
+	if len(r.gaps) == 0 || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !r.history.caughtUp() {
+		return
+	}
+	r.StopWaiting()
+	r.removeGap(r.head.Height()+1, r.gaps[len(r.gaps)-1].Last) // those are fetched as any new block is
+	in := r.plan()
+	if in == nil {
+		return
+	}
+	r.reading = true
+	r.inspect(in, func(valid bool) {
+		if !valid {
+			r.loop.After(time.Second, func() { r.reading = false })
+			return
+		}
+		r.reading = false
+		r.repairFrom(in)
+	})
+}
+
+// forgetUnwanted stops wanting the payloads that would not be kept anyway.
+func (r *Repairer) forgetUnwanted() {
+	r.payloads = slices.DeleteFunc(r.payloads, func(lost storage.LostPayload) bool {
+		n := r.tree.Get(lost.Header.Ref())
+		return (n != nil && n.Dead()) || !r.history.keeps(lost.Header.Height)
+	})
+}
+
+// plan chooses the next step, or returns nil if the gaps turn out to be empty.
+func (r *Repairer) plan() *inspection {
+	for len(r.gaps) > 0 {
+		span := r.gaps[len(r.gaps)-1]
+		for _, lower := range r.gaps {
+			if lower.First <= r.next {
+				span = blockstore.Span{First: lower.First, Last: min(lower.Last, r.next)}
+			}
+		}
+		r.next = span.Last
+		if in := r.history.newInspection(span.Last, min(span.Last-span.First+1, repairHeights), repairBytes); in != nil {
+			return in
+		}
+		earlier, run := r.saver.Durable().Earlier, r.saver.FinalRun()
+		if len(earlier) == 0 || span.Last < earlier[0].First {
+			r.removeGap(span.First, span.Last) // below the node's first header
+			continue
+		}
+		// The headers between two runs can only be linked from the top down.
+		below := blockstore.Run{Last: run.First - 1, Hash: run.Parent}
+		below.First = max(earlier[len(earlier)-1].Last+1, run.First-min(run.First, repairHeights))
+		return &inspection{first: below.First, last: below.Last, final: below, linking: true, maxBytes: repairBytes}
+	}
+	return nil
+}
+
+// repairFrom acts on what a step has found.
+func (r *Repairer) repairFrom(in *inspection) {
+	switch {
+	case in.lostHeaders != nil:
+		lost := *in.lostHeaders
+		lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
+		r.headers = &lost
+	case in.linking:
+		r.linkDown(in)
+	default:
+		r.rewrite(in)
+		sound := in.first
+		for _, lost := range slices.Backward(in.lostPayloads) {
+			if n := r.tree.Get(lost.Header.Ref()); n != nil && n != r.tree.Root() {
+				r.saver.Lose(n, lost.Parts)
+			}
+			r.payloads = append(r.payloads, lost)
+			r.removeGap(sound, lost.Header.Height-1)
+			sound = lost.Header.Height + 1
+		}
+		r.removeGap(sound, in.last)
+	}
+	if r.waiting() {
+		r.awaitPeers()
+	}
+}
+
+// awaitPeers starts the timeout again. If it runs out, the next step is drawn at
+// random, so that what nobody has cannot hold up the rest.
+func (r *Repairer) awaitPeers() {
+	if r.timeout != nil {
+		r.timeout.Stop()
+	}
+	r.timeout = r.loop.After(repairTimeout, func() {
+		r.StopWaiting()
+		if len(r.gaps) > 0 {
+			random := r.loop.Rand()
+			span := r.gaps[random.IntN(len(r.gaps))]
+			r.next = span.Last - uint64(random.IntN(2))*random.Uint64N(span.Last-span.First+1)
+		}
+	})
+}
+
+// awaitCommit holds the next step until all that has been put is saved.
+func (r *Repairer) awaitCommit() { r.resumeAt = r.saver.Flush() }
+
+// rewrite saves again what an inspection has missed on disk, but has in hand.
+func (r *Repairer) rewrite(in *inspection) {
+	for _, put := range in.rewrites {
+		r.saver.Put(nil, put)
+		r.awaitCommit()
+	}
+}
+
+// linkDown adds the headers that an inspection has linked to the first run.
+func (r *Repairer) linkDown(in *inspection) {
+	if !r.finality.ExtendDown(in.lowest, in.last) {
+		return
+	}
+	r.next = in.first - 1 // headers first: they may show a contradiction
+	r.rewrite(in)
+	r.saver.Discard(in.rivals...)
+	r.awaitCommit()
+}
+
+// TakeHeaders saves those of the headers that are wanted, and counts them.
+func (r *Repairer) TakeHeaders(headers []*chain.Header) (count int) {
+	r.headers, count = r.finality.Resave(r.headers, headers)
+	if count > 0 {
+		r.awaitCommit()
+		r.awaitPeers()
+	}
+	return count
+}
+
+// TakePayload reports whether a put is wanted. If so, the caller must queue it.
+func (r *Repairer) TakePayload(put blockstore.Put) bool {
+	i := r.find(put.Header.Ref())
+	if i < 0 {
+		return false
+	}
+	r.payloads[i].Parts &^= put.Parts
+	if r.payloads[i].Parts == 0 {
+		r.payloads = slices.Delete(r.payloads, i, i+1)
+	}
+	r.awaitCommit()
+	r.awaitPeers()
+	return true
+}

@@ -1,0 +1,89 @@
+package history
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+const (
+	// scrubHeights bounds the headers that a step reads, each with a read of its own.
+	scrubHeights = 32
+	// scrubInterval is the least time between steps.
+	scrubInterval = time.Second
+)
+
+// Scrubber reads the saved blocks over and over, newest first, so that damage is
+// found while peers still have the data. It only adds to the gaps.
+type Scrubber struct {
+	deps
+	history        *History
+	repairer       *Repairer
+	bytesPerSecond int
+
+	position uint64
+	resting  bool // a step is under way, or the wait after one
+	bytes    uint64
+}
+
+// Position is the lowest height that this pass has read, or zero before its first
+// step. It is saved along with other changes of progress.
+func (s *Scrubber) Position() uint64 { return s.position }
+
+// Bytes counts those that it has read.
+func (s *Scrubber) Bytes() uint64 { return s.bytes }
+
+// Step takes the next step, at a moment when no block is being saved or applied.
+func (s *Scrubber) Step() {
+	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() || s.loop.StateBusy() || s.saver.Committing() {
+		return
+	}
+	s.resting = true
+	last := s.next()
+	if last == 0 {
+		s.position = 0
+		s.rest(0)
+		return
+	}
+	in := s.history.newInspection(last, scrubHeights, s.bytesPerSecond)
+	s.inspect(in, func(valid bool) {
+		s.rest(in.readBytes)
+		s.position = in.first
+		if !valid {
+			return
+		}
+		s.bytes += uint64(in.readBytes)
+		s.repairer.rewrite(in)
+		if in.lostHeaders != nil {
+			s.repairer.LoseHeaders(in.lostHeaders)
+		}
+		for _, lost := range in.lostPayloads {
+			s.repairer.LosePayload(lost)
+		}
+	})
+}
+
+// rest waits for as long as some bytes take at the configured rate.
+func (s *Scrubber) rest(bytes int) {
+	wait := time.Duration(bytes) * time.Second / time.Duration(s.bytesPerSecond)
+	s.loop.After(max(scrubInterval, wait), func() { s.resting = false })
+}
+
+// next is the highest height below those that this pass has read, or zero
+// once there is none.
+func (s *Scrubber) next() uint64 {
+	last := s.head.Height()
+	if s.position > 0 {
+		last = min(last, s.position-1)
+	}
+	if last > s.tree.Root().Height {
+		return last
+	}
+	next := uint64(0)
+	for _, run := range storage.LinkedRuns(s.saver.Durable()) {
+		if run.First <= last && !run.Empty() {
+			next = min(last, run.Last)
+		}
+	}
+	return next
+}

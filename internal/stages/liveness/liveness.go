@@ -1,0 +1,160 @@
+// Package liveness decides when a node goes live, and when it stops answering queries:
+// promise 3 in docs/promises.md. Decide is the whole rule, in order. behind.go has the
+// one refusal that lapses, for a heavier chain that is far ahead.
+package liveness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/headers"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+)
+
+// Mode says whether a node answers queries, and if not, why.
+type Mode string
+
+const (
+	Syncing   Mode = "syncing"
+	Unwinding Mode = "unwinding"
+	Live      Mode = "live"
+	Halted    Mode = "halted"
+)
+
+// Config is what an operator decides.
+type Config struct {
+	MaxHeadAge      time.Duration
+	AllowStaleStart bool
+}
+
+// Activity is what the state stage is doing.
+type Activity struct {
+	Snapshot string // the step that a snapshot is at, or empty if there is none
+	// AwaitedCertificate is the height that finality must reach before the state that is
+	// on disk can be used, or zero.
+	AwaitedCertificate uint64
+	Spilling           bool   // a long replay is under way
+	DiskAdvice         string // to add to the reason, if the disk is too small
+}
+
+// Monitor owns the node's mode.
+//
+// Invariant: it is Live only while the head is alive, the state is at the head or
+// beyond it on the same chain, and nothing has halted.
+type Monitor struct {
+	loop     *loop.Loop
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	finality *finality.Tracker
+	headers  *headers.Stage
+	config   Config
+
+	start    time.Time
+	wasLive  bool   // at some time since the start
+	stuck    string // see SetStuck
+	ruledOut uint64 // the height of a certificate that ruled out the head
+
+	// The node refuses while it is behind and lastData is recent.
+	behind       bool
+	lastData     time.Time
+	lastBlock    *blocktree.Node // whose data last renewed the refusal
+	previousData time.Time       // what lastData was before that
+	timer        machine.Timer
+	// withheld is the first block that was missing when a refusal last lapsed.
+	// While it still is, headers above it start no new refusal.
+	withheld *blocktree.Node
+}
+
+// New takes the present time as the node's start.
+func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, h *headers.Stage, config Config) *Monitor {
+	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now()}
+}
+
+// Decide says whether queries may be answered now, and if not, why.
+func (m *Monitor) Decide(a Activity) (Mode, string) {
+	mode, reason := m.decide(a)
+	if mode == Syncing && m.stuck != "" {
+		reason += "; " + m.stuck
+	}
+	m.wasLive = m.wasLive || mode == Live
+	return mode, reason
+}
+
+func (m *Monitor) decide(a Activity) (Mode, string) {
+	head, hasState := m.head.Node(), m.head.HasState()
+	switch {
+	case m.loop.Err() != nil:
+		return Halted, m.loop.Err().Error()
+	case m.finality.Halted():
+		return Halted, m.finality.HaltReason()
+	case a.Snapshot != "":
+		return Syncing, a.Snapshot
+	case !hasState && m.finality.Lost() != nil:
+		return Syncing, fmt.Sprintf("waiting for a peer that has the header of block %s; if none does, check --checkpoint", m.finality.Lost().Tip)
+	case !hasState && a.AwaitedCertificate > 0:
+		return Syncing, fmt.Sprintf("the state is ahead of the saved blocks, and waits for a certificate at height %d or above; if it is not this node's, delete it", a.AwaitedCertificate)
+	case !hasState || !m.head.Recovered() || m.head.Rebuilding():
+		return Syncing, "replaying saved blocks"
+	case head.Dead() || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
+		return Unwinding, "leaving a branch that finality has ruled out"
+	case m.awaitsHeavierChain():
+		return Syncing, m.behindReason(a) + a.DiskAdvice
+	case m.config.AllowStaleStart || m.wasLive:
+		return Live, ""
+	case !m.headIsFresh():
+		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
+	case m.unlinkedBlocks() > 0:
+		return Syncing, "linking the head to the latest certificate"
+	}
+	return Live, ""
+}
+
+// SetStuck adds to a syncing node's reason why its download stands still, or with
+// an empty string, takes that back.
+func (m *Monitor) SetStuck(why string) { m.stuck = why }
+
+// headIsFresh reports whether the head is recent, and was signed after the start.
+func (m *Monitor) headIsFresh() bool {
+	head := m.head.Node()
+	signed := time.UnixMilli(int64(head.TimeMs))
+	sinceStart := head.Height > 0 && !signed.Before(m.start.Truncate(time.Millisecond))
+	return sinceStart && !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge)
+}
+
+func (m *Monitor) behindReason(a Activity) string {
+	whole, top := m.saver.WholeHeight(), m.headers.Heaviest().Height
+	switch {
+	case !m.tree.OnBest(m.head.Node()):
+		return "fetching a heavier chain"
+	case a.Spilling:
+		return "applying a large window of blocks; the head moves when it is done"
+	case whole <= m.head.Height() && m.headers.CountMissing(top) > blocktree.TipBlocks:
+		return "fetching headers; the blocks come next"
+	case whole+blocktree.TipBlocks >= top:
+		return "applying the blocks that it has fetched"
+	}
+	return "fetching and applying blocks"
+}
+
+// IsStale reports whether a head is older than maxAge.
+func IsStale(h *chain.Header, now time.Time, maxAge time.Duration) bool {
+	return now.Sub(time.UnixMilli(int64(min(h.TimeMs, 1<<53)))) > maxAge
+}
+
+// WatchAge wakes the loop when the head grows stale, and at least once in MaxHeadAge.
+// So listeners hear of that, and damage that readers have found is taken up, while
+// nothing else is happening.
+func (m *Monitor) WatchAge() {
+	wait := m.config.MaxHeadAge
+	age := m.loop.Now().Sub(time.UnixMilli(int64(m.head.Node().TimeMs)))
+	if left := wait - age; left >= 0 {
+		wait = min(wait, left+time.Millisecond)
+	}
+	m.loop.After(wait, m.WatchAge)
+}

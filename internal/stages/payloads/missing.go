@@ -1,0 +1,118 @@
+package payloads
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+)
+
+// stallTimeout is how long the best chain may go without data before lighter
+// ones that still beat the head are fetched too. Until then they would most
+// likely be wasted; after it the best may be withheld.
+const stallTimeout = 2 * time.Second
+
+// stall times the best chain's download while another chain is worth fetching.
+type stall struct {
+	timer   machine.Timer
+	hadData bool // since the timer was set
+	stalled bool
+}
+
+// Need is the missing parts of one block.
+type Need struct {
+	Header     *chain.Header
+	Body, Diff bool
+}
+
+func needOf(h *chain.Header, missing blockstore.Parts) Need {
+	return Need{h, missing.Has(blockstore.Body), missing.Has(blockstore.Diff)}
+}
+
+// Missing yields, most urgent first, the parts that are neither saved nor being
+// saved, of every chain that could replace the head, within the window. Repairs come
+// last. The stages must not be offered anything until it has returned.
+func (s *Stage) Missing() iter.Seq[Need] {
+	return func(yield func(Need) bool) {
+		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() {
+			return
+		}
+		reach := s.window.Bytes()
+		for _, tip := range s.wantedTips() {
+			for n := range s.toFetch(tip) {
+				if !s.window.Contains(n, reach) {
+					break
+				}
+				missing := blockstore.Payload &^ n.Notes.Held()
+				if missing == 0 || s.repairer.WantedParts(n.Ref()) != 0 {
+					continue
+				}
+				if !yield(needOf(n.Header, missing)) {
+					return
+				}
+			}
+		}
+		for _, lost := range s.repairer.WantedPayloads() {
+			if !yield(needOf(lost.Header, lost.Parts)) {
+				return
+			}
+		}
+	}
+}
+
+// wantedTips lists the tips whose chains are wanted: the best, and its rivals
+// once it has stalled. Their order is then random, because a peer rests after a
+// refusal, and would never get beyond a first chain that nobody has.
+func (s *Stage) wantedTips() []*blocktree.Node {
+	tips := []*blocktree.Node{s.tree.Best()}
+	if !s.stall.stalled {
+		return tips
+	}
+	for _, tip := range s.tree.Tips() {
+		if s.isRival(tip) {
+			tips = append(tips, tip)
+		}
+	}
+	s.loop.Rand().Shuffle(len(tips), func(i, j int) { tips[i], tips[j] = tips[j], tips[i] })
+	return tips
+}
+
+// toFetch yields, lowest first, the blocks that may lack parts: of the best
+// chain, or of a rival above its fork.
+func (s *Stage) toFetch(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
+	if best := s.tree.Best(); tip != best {
+		return slices.Values(forkchoice.Path(s.tree.Fork(tip, best), tip))
+	}
+	return func(yield func(*blocktree.Node) bool) {
+		for height := s.saver.WholeHeight() + 1; height <= tip.Height; height++ {
+			if !yield(s.tree.BestAt(height)) {
+				return
+			}
+		}
+	}
+}
+
+// isRival reports whether a tip is not the best, but is worth fetching.
+func (s *Stage) isRival(tip *blocktree.Node) bool {
+	return tip.Attached() && !tip.Ready() && tip != s.tree.Best() && tip.Beats(s.head.Node().Header)
+}
+
+// WatchStall times the best chain for as long as it has a rival.
+func (s *Stage) WatchStall() {
+	stillStalled := s.stall.stalled && !s.stall.hadData && !s.tree.Best().Ready()
+	if s.stall.timer != nil || stillStalled {
+		return
+	}
+	s.stall = stall{}
+	if slices.ContainsFunc(s.tree.Tips(), s.isRival) {
+		s.stall.timer = s.loop.After(stallTimeout, func() {
+			s.stall.timer = nil
+			s.stall.stalled = !s.stall.hadData
+		})
+	}
+}

@@ -1,0 +1,132 @@
+// Package payloads is the second and third stages: bodies and diffs. Each is checked
+// against its header and saved, and has a cursor of its own in the saver. They are one
+// package because they usually arrive together, and are checked against each other.
+//
+// Both resume with the headers, whose saved entries say which parts are on disk.
+// Neither deletes anything to unwind: a reorg takes their cursors back to the fork,
+// and the branch that has lost is kept until finality rules it out.
+package payloads
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/headers"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/window"
+)
+
+// Stage decides which bodies and diffs are kept, and which are asked for.
+//
+// Invariants: only bytes that match a signed header's hashes are kept, and a part
+// that is saved or being saved is never listed as missing.
+type Stage struct {
+	loop     *loop.Loop
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	finality *finality.Tracker
+	repairer *history.Repairer
+	headers  *headers.Stage
+	rule     chain.Rule
+
+	cached    []wholeBlock // due to be applied soon; oldest arrival first
+	unchecked []wholeBlock // waiting for StartChecks
+	stall     stall
+}
+
+// New makes the stage. The rule may be nil.
+func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker,
+	r *history.Repairer, h *headers.Stage, rule chain.Rule) *Stage {
+	return &Stage{loop: l, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headers: h, rule: rule}
+}
+
+// Kept is what an offer has added.
+type Kept struct {
+	Bytes int
+	Node  *blocktree.Node // nil for the repair of a block that is not above the root
+}
+
+// Offer takes the body or diff, or both, of a header whose signature the caller has
+// checked. If it keeps any, the caller must have the loop react. Its only error wraps
+// chain.ErrMismatch.
+func (s *Stage) Offer(h *chain.Header, body *chain.Body, diff *chain.Diff) (_ Kept, ok bool, _ error) {
+	mismatch := (body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)
+	if mismatch {
+		return Kept{}, false, fmt.Errorf("payload of block %s: %w", h.Ref(), chain.ErrMismatch)
+	}
+	if s.loop.Stopped() {
+		return Kept{}, false, nil
+	}
+	if s.headers.IsNew(h) {
+		s.headers.Offer(h)
+	}
+	put := s.wantedOf(h, body, diff)
+	atTip := h.Height <= s.head.Height()+blocktree.TipBlocks
+	if put.Parts == 0 || (s.saver.Full() && !atTip) {
+		return Kept{}, false, nil
+	}
+	n := s.tree.Get(h.Ref())
+	if n == s.tree.Root() {
+		n = nil // its notes say that it is whole, whatever the disk has
+	}
+	repairs := s.repairer.TakePayload(put)
+	if n == nil && !repairs {
+		return Kept{}, false, nil
+	}
+	s.saver.Put(n, put)
+	if n != nil {
+		s.arrived(n, put)
+	}
+	return Kept{saver.Size(put), n}, true, nil
+}
+
+// wantedOf picks the offered parts that are needed.
+func (s *Stage) wantedOf(h *chain.Header, body *chain.Body, diff *chain.Diff) blockstore.Put {
+	wantBody, wantDiff := s.Needs(h)
+	put := blockstore.Put{Header: h}
+	if body != nil && wantBody {
+		put.Parts |= blockstore.Body
+		put.Body = body
+	}
+	if diff != nil && wantDiff {
+		put.Parts |= blockstore.Diff
+		put.Diff = diff
+	}
+	return put
+}
+
+// arrived notes the parts of a block in the tree that have just been queued to
+// be saved.
+func (s *Stage) arrived(n *blocktree.Node, put blockstore.Put) {
+	if put.Body != nil && len(put.Body.Bytes()) >= chain.BodyOverheadBytes {
+		declared := binary.BigEndian.Uint32(put.Body.Bytes()[len(chain.Hash{}):])
+		n.Notes.SetWrites(min(declared, n.DiffLen))
+	}
+	if put.Parts.Has(blockstore.Payload) {
+		s.cacheOrCheck(n, &chain.Block{Header: n.Header, Body: put.Body, Diff: put.Diff})
+	}
+	s.tree.SetWhole(n, n.Notes.Held().Has(blockstore.Payload))
+	if s.tree.OnBest(n) {
+		s.stall.hadData = true
+	}
+}
+
+// Needs says which parts of a block's payload would be kept if they were
+// offered now: none if they are saved or being saved, or the block is ruled out.
+func (s *Stage) Needs(h *chain.Header) (body, diff bool) {
+	missing := s.repairer.WantedParts(h.Ref())
+	if n := s.tree.Get(h.Ref()); n != nil && !n.Dead() {
+		missing |= blockstore.Payload &^ n.Notes.Held()
+	} else if n == nil && !s.finality.Settled(h.Height) && !s.finality.Excludes(h) {
+		missing = blockstore.Payload
+	}
+	return missing.Has(blockstore.Body), missing.Has(blockstore.Diff)
+}

@@ -1,0 +1,276 @@
+// Package reader reads saved data for peers: what the node holds, and its headers,
+// payloads and chunks of state. It owns no state. Damage that it finds goes to repair.
+package reader
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Reader answers from the stages' memory and disk. Every done is called in a later turn.
+type Reader struct {
+	env      machine.Env
+	loop     *loop.Loop
+	store    storage.Store
+	state    storage.State
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	history  *history.History
+	payloads *payloads.Stage
+	view     *view.Writer
+	snapshot *snapshot.Syncer
+}
+
+// New makes a reader.
+func New(env machine.Env, l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver,
+	w *window.Window, h *history.History, p *payloads.Stage, v *view.Writer, snap *snapshot.Syncer) *Reader {
+	return &Reader{env, l, store, st, tree, head, sv, w, h, p, v, snap}
+}
+
+// Held lists what is saved on the offered chain: its headers, and its whole blocks in
+// at most wire.MaxSpans rising spans. It takes time in proportion to the window.
+func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
+	last, whole, tip := r.view.Latest().Saved.Headers, r.saver.WholeHeight(), r.head.Offered()
+	if r.snapshot.Active() {
+		last = max(last, r.saver.FinalRun().Last, whole)
+	}
+	if tip != r.tree.Best() {
+		last, whole = tip.Height, tip.Height
+	}
+	if first := max(r.saver.FinalRun().First, 1); last >= first {
+		headers = wire.Span{First: first, Last: last}
+	}
+	add := func(first, last uint64) {
+		if n := len(blocks); n > 0 && blocks[n-1].Last+1 >= first {
+			blocks[n-1].Last = max(blocks[n-1].Last, last)
+		} else if first <= last && n < wire.MaxSpans {
+			blocks = append(blocks, wire.Span{First: first, Last: last})
+		}
+	}
+	top := r.history.Applied()
+	if r.head.HasState() {
+		top = whole
+	}
+	for _, span := range r.history.Promised(top) {
+		add(span.First, span.Last)
+	}
+	if !r.head.Rooted() {
+		return headers, blocks
+	}
+	if r.snapshot.Active() {
+		add(r.tree.Root().Height+1, whole)
+	}
+	reach := r.window.Bytes()
+	for n := r.tree.BestAt(whole + 1); n != nil && n.Height <= tip.Height && r.window.Contains(n, reach); n = r.tree.BestAt(n.Height + 1) {
+		if n.Notes.Saved().Has(blockstore.Whole) {
+			add(n.Height, n.Height)
+		}
+	}
+	return headers, blocks
+}
+
+// read runs a job for a peer. Unless it finds damage it changes nothing, and a
+// disk that cannot be read is no reason to stop following the chain.
+func (r *Reader) read(cost machine.Cost, run func() error, done func()) {
+	var err error
+	r.env.Do(machine.Job{Queue: machine.Read, Cost: cost, Run: func() { err = run() }}, func() {
+		if storage.IsDamage(err) {
+			r.loop.Handle(func() { r.loop.Succeeded(err) })
+		}
+		done()
+	})
+}
+
+// tipOr is the node that a peer has named, or else the best.
+func (r *Reader) tipOr(tip chain.Ref) *blocktree.Node {
+	if n := r.tree.Get(tip); n != nil {
+		return n
+	}
+	return r.head.Offered()
+}
+
+// ReadHeaders passes done up to count consecutive headers from height first, on
+// the chain that ends in tip, or on the offered one if tip is not known.
+func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([]*chain.Header)) {
+	if first == 0 || count <= 0 {
+		r.env.After(0, func() { done(nil) })
+		return
+	}
+	top, last := r.tipOr(tip), max(first, first+uint64(count)-1)
+	var above []*chain.Header // the part that is in memory
+	for n := r.tree.Ancestor(top, min(last, top.Height)); n != nil && n.Height >= first; n = n.Previous() {
+		above = append(above, n.Header)
+	}
+	slices.Reverse(above)
+	run, saved := storage.RunAt(r.saver.Durable().Final, first)
+	inMemory := len(above) > 0 && above[0].Height == first
+	memoryHasAll := inMemory && (len(above) == count || top.Height >= run.Last)
+	if memoryHasAll || !saved {
+		if !inMemory {
+			above = nil
+		}
+		r.env.After(0, func() { done(above) })
+		return
+	}
+	last = min(last, run.Last)
+	var headers []*chain.Header
+	r.read(machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() error {
+		line, err := storage.ReadFinal(r.store, run, first, last)
+		for _, e := range line {
+			headers = append(headers, e.Header)
+		}
+		return err
+	}, func() {
+		i := slices.IndexFunc(above, func(h *chain.Header) bool { return h.Height == last+1 })
+		if i >= 0 && len(headers) > 0 && above[i].Parent == headers[len(headers)-1].Hash() {
+			headers = append(headers, above[i:]...)
+		}
+		done(headers)
+	})
+}
+
+// ReadPayloads passes done the parts of the first wants, up to one that is not
+// held or that would take them past maxBytes. The first want is exempt from that bound.
+func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff)) {
+	var cached []*chain.Block
+	cost := 0
+	for i, w := range wants {
+		n := r.tree.Get(w.Block)
+		if n == nil {
+			cost += blocktree.UsualBlockBytes
+		} else if b := r.payloads.Cached(n); b != nil {
+			cached = append(cached, b)
+		} else if n.Notes.Saved().Has(partsOf(w)) {
+			cost += n.PayloadBytes()
+		} else {
+			wants = wants[:i]
+			break
+		}
+	}
+	a := answer{store: r.store, cached: cached, room: maxBytes}
+	r.read(machine.Cost{ReadBytes: min(cost, max(maxBytes, chain.MaxPayloadBytes))}, func() error { return a.fill(wants) }, func() { done(a.bodies, a.diffs) })
+}
+
+func partsOf(w wire.Want) (parts blockstore.Parts) {
+	if w.Body {
+		parts |= blockstore.Body
+	}
+	if w.Diff {
+		parts |= blockstore.Diff
+	}
+	return parts
+}
+
+// answer gathers payloads for a peer, in a job.
+type answer struct {
+	store   storage.Store
+	cached  []*chain.Block
+	entries []blockstore.Entry // read ahead
+	room    int
+	bodies  []*chain.Body
+	diffs   []*chain.Diff
+}
+
+func (a *answer) fill(wants []wire.Want) error {
+	for i, w := range wants {
+		b, err := a.find(wants[i:])
+		if b == nil {
+			return err
+		}
+		size := 0
+		if w.Body {
+			size += int(b.Header.BodyLen)
+		}
+		if w.Diff {
+			size += int(b.Header.DiffLen)
+		}
+		a.room -= size
+		if a.room < 0 && i > 0 {
+			return nil
+		}
+		if b.Body == nil {
+			if b, err = storage.ReadBlock(a.store, b.Header, partsOf(w)); err != nil {
+				return err
+			}
+		}
+		// The header of an invalid block may understate, and a peer takes an answer
+		// that is too long for garbage.
+		carried := 0
+		if w.Body {
+			carried += len(b.Body.Bytes())
+		}
+		if w.Diff {
+			carried += len(b.Diff.Bytes())
+		}
+		a.room -= max(0, carried-size)
+		if a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes) {
+			return nil
+		}
+		if w.Body {
+			a.bodies = append(a.bodies, b.Body)
+		}
+		if w.Diff {
+			a.diffs = append(a.diffs, b.Diff)
+		}
+	}
+	return nil
+}
+
+// find returns the first want's block if it is in memory, or else its header.
+func (a *answer) find(wants []wire.Want) (_ *chain.Block, err error) {
+	const readAhead = 64
+	block := wants[0].Block
+	if i := slices.IndexFunc(a.cached, func(b *chain.Block) bool { return b.Header.Ref() == block }); i >= 0 {
+		return a.cached[i], nil
+	}
+	for len(a.entries) > 0 && a.entries[0].Header.Height < block.Height {
+		a.entries = a.entries[1:]
+	}
+	if len(a.entries) == 0 || a.entries[0].Header.Height > block.Height {
+		ahead := 0
+		for ahead+1 < min(len(wants), readAhead) && wants[ahead+1].Block.Height == block.Height+uint64(ahead)+1 {
+			ahead++
+		}
+		if a.entries, err = a.store.Entries(block.Height, block.Height+uint64(ahead)); err != nil {
+			return nil, err
+		}
+	}
+	for _, e := range a.entries {
+		if e.Header.Ref() == block {
+			return &chain.Block{Header: e.Header}, nil
+		}
+	}
+	return nil, nil
+}
+
+// ReadChunk passes done the state under a prefix, or its leftmost part, at the
+// finalized block or at minHeight if that is higher. It passes nil if it cannot.
+func (r *Reader) ReadChunk(minHeight uint64, prefix proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+	var at chain.Ref
+	var chunk *proof.Chunk
+	r.read(machine.Cost{ReadBytes: proof.MaxChunkBytes}, func() (err error) {
+		// Finality may move on while the job waits, so the block is chosen here.
+		p := r.view.Latest()
+		if height := max(minHeight, p.Finalized.Height); p.HasState && height <= p.Head.Height {
+			at = p.Recent[height-p.Finalized.Height].Ref()
+			chunk, err = r.state.Export(at, prefix, proof.MaxChunkBytes)
+		}
+		return err
+	}, func() { done(at, chunk) })
+}

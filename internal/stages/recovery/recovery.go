@@ -1,0 +1,162 @@
+// Package recovery resumes the state stage: at the start, after damage to the state,
+// and when the next block is not to be had (skip.go).
+//
+// The store and the state are never written in step. The store is the truth, and
+// after a crash the state may be behind it, on a branch that has lost, or on a
+// block whose fsync never ended. Recovery takes the state back to a recovery point, a
+// block that the store vouches for, and the applier then replays the rest. If there is
+// no such point, it begins a snapshot.
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Recovery finds out where the state is, whenever the node does not know.
+//
+// Invariant: the head is placed only at a block that is attached to a final header
+// through saved blocks, or at the final header itself.
+type Recovery struct {
+	loop     *loop.Loop
+	store    storage.Store
+	state    storage.State
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	window   *window.Window
+	finality *finality.Tracker
+	history  *history.History
+	repairer *history.Repairer
+	view     *view.Writer
+	applier  *applier.Applier
+	snapshot *snapshot.Syncer
+	genesis  *chain.Header
+
+	unvouched bool // the state is at a block that the store cannot vouch for
+	corrupt   bool
+	// awaited is the height of a state that is ahead of the saved certificates, and
+	// cannot go back. It is kept, and waits until finality has reached it again.
+	awaited uint64
+	// skippedFrom is the height whose next block never came. An import that
+	// needs that block is of no use. It is nil unless the node has just skipped.
+	skippedFrom *uint64
+	skipTimer   skipTimer
+	cleanedUp   bool // any import that a skip has left behind is gone
+}
+
+// New makes a Recovery. Call Resume once the saved headers are in the tree.
+func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
+	f *finality.Tracker, h *history.History, r *history.Repairer, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
+	return &Recovery{
+		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
+		finality: f, history: h, repairer: r, view: v, applier: a, snapshot: snap, genesis: genesis,
+	}
+}
+
+// Resume looks for the recovery point at the start, and blocks while it does.
+func (r *Recovery) Resume() {
+	for r.due() && r.loop.Err() == nil {
+		run, done := r.attempt()
+		run()
+		done()
+	}
+}
+
+// Step looks for it again in a job, if the node has lost its state.
+func (r *Recovery) Step() {
+	if r.due() {
+		run, done := r.attempt()
+		r.loop.DoState(machine.Cost{}, run, done)
+	}
+}
+
+// StateDamaged gives up a state that has failed a check. The next Step empties it.
+func (r *Recovery) StateDamaged(err error) {
+	r.repairer.Report(err)
+	r.head.LoseState()
+	r.corrupt = true
+}
+
+// Corrupt reports that StateDamaged has been called, and the state is yet to be emptied.
+func (r *Recovery) Corrupt() bool { return r.corrupt }
+
+// AwaitedCertificate is the height that finality must reach before the state can be used, or zero.
+func (r *Recovery) AwaitedCertificate() uint64 { return r.awaited }
+
+func (r *Recovery) due() bool {
+	run := r.saver.FinalRun()
+	lost := r.corrupt || (!r.head.HasState() && !r.snapshot.Active())
+	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= r.awaited
+	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable()
+}
+
+// attempt is one search for the recovery point, as a job and what follows it.
+func (r *Recovery) attempt() (run, done func()) {
+	s := search{
+		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
+		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
+	}
+	r.corrupt, r.unvouched = false, false
+	r.head.Unroot()
+	r.snapshot.Abandon()
+	r.applier.DropBranch()
+	var found point
+	var err error
+	return func() { found, err = s.run() }, func() {
+		if r.loop.Succeeded(err) {
+			r.skippedFrom = nil
+			r.resumeFrom(found)
+		}
+	}
+}
+
+// resumeFrom builds on what a search has found, or leaves another due.
+func (r *Recovery) resumeFrom(p point) {
+	if p.ahead {
+		r.repairer.Report(fmt.Errorf("the state is at the final block %s, but the saved blocks and certificates end below it", p.at))
+		r.awaited = p.at.Height
+		return
+	}
+	r.window.Resume(p.plan, p.amidSpills)
+	if p.root != nil {
+		r.head.Reroot(p.root)
+	}
+	if p.snapshot != nil {
+		r.awaited = 0
+		r.snapshot.Begin(*p.snapshot)
+		return
+	}
+	at := r.tree.Root()
+	if p.at.Height > 0 {
+		at = r.tree.Get(p.at)
+		if at == nil || !at.Ready() {
+			r.unvouched = true
+			r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
+			return
+		}
+	}
+	r.head.ResumeAt(at)
+	r.view.Thaw()
+	if r.history.Base().Height == 0 && r.finality.Runs()[0].First > 0 {
+		// The state came from a snapshot, and the record of its base has been lost.
+		r.history.SetBase(p.root, false)
+	}
+	if r.awaited > 0 {
+		r.awaited = 0
+		r.repairer.AddGap(max(r.history.Applied(), r.history.Start())+1, p.root.Height)
+	}
+	r.history.NoteApplied(p.root.Height)
+}

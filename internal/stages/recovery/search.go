@@ -1,0 +1,184 @@
+package recovery
+
+import (
+	"errors"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// salvageHeights bounds the search for a final block that a damaged state can be read
+// at. The first will do, unless it is on a branch that has lost.
+const salvageHeights = 256
+
+// search looks on disk for the recovery point. It runs in a job, and so holds nothing
+// that the policies change.
+type search struct {
+	store    storage.Store
+	state    storage.State
+	genesis  *chain.Header
+	progress blockstore.Progress
+
+	reset         bool    // first empty the state
+	stepBack      bool    // first undo its last block
+	skippedFrom   *uint64 // first set it aside; see Recovery.skippedFrom
+	needsSnapshot bool    // one has been begun, and only its end will do
+}
+
+// point is what a search finds.
+type point struct {
+	at         chain.Ref       // the state's block
+	root       *chain.Header   // the highest final block at or below that; nil for a new snapshot
+	snapshot   *snapshot.Start // if replay cannot go on from there
+	ahead      bool            // the state cannot go back, and finality has not reached it
+	amidSpills bool
+	plan       state.Plan // if amidSpills
+}
+
+func (s *search) run() (p point, err error) {
+	switch {
+	case s.reset:
+		err = s.state.Reset()
+	case s.stepBack:
+		p, err = s.undoLastBlock()
+	}
+	if err == nil && s.skippedFrom != nil {
+		err = s.clearForSnapshot(*s.skippedFrom)
+	}
+	if err != nil || p.ahead {
+		return p, err
+	}
+	if p, err = s.locate(); err != nil {
+		return p, err
+	}
+	return p, s.useRemains(&p)
+}
+
+func (s *search) undoLastBlock() (point, error) {
+	at := s.state.Head()
+	err := s.state.Unwind(at.Height - 1)
+	switch {
+	case !errors.Is(err, state.ErrNotRetained):
+		return point{}, err
+	case at.Height > s.progress.Final[0].Last:
+		return point{at: at, ahead: true}, nil
+	}
+	return point{}, s.state.Reset()
+}
+
+// clearForSnapshot sets the state aside, and drops an import that could not be
+// finished without the block above a height. The remains of a damaged state would
+// need it too.
+func (s *search) clearForSnapshot(height uint64) error {
+	if err := s.state.DropRemains(); err != nil {
+		return err
+	}
+	if err := s.state.KeepAside(); err != nil {
+		return err
+	}
+	imported, importing := s.state.Importing()
+	if importing && imported.Lowest <= height {
+		return s.state.Reset()
+	}
+	return nil
+}
+
+// locate decides between replay and a snapshot, and finds the final block to start from.
+func (s *search) locate() (p point, err error) {
+	run := s.progress.Final[0]
+	p.at = s.state.Head()
+	height := min(p.at.Height, run.Last)
+	belowStart := height < max(run.First, s.progress.Base.Height)
+	if s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) {
+		p.snapshot = &snapshot.Start{}
+		if err := s.state.KeepAside(); err != nil {
+			return p, err
+		}
+	}
+	imported, importing := s.state.Importing()
+	if importing && imported.Lowest < run.First { // it began before a skip
+		importing = false
+		p.snapshot = &snapshot.Start{}
+		if err := s.state.Reset(); err != nil {
+			return p, err
+		}
+	}
+	if importing {
+		p.snapshot = &snapshot.Start{Rooted: true, Imported: imported}
+		height = min(imported.Lowest, run.Last)
+	} else if p.snapshot != nil {
+		if run.First == s.progress.Checkpoint.Height {
+			_, err = s.finalHeader(run.First) // a checkpoint's own header is fetched as if lost
+		}
+		return p, err
+	}
+	p.amidSpills = s.state.Resuming() && height+blocktree.TipBlocks < run.Last
+	if p.amidSpills {
+		p.plan = s.state.Plan(run.Last)
+	}
+	p.root, err = s.finalHeader(height)
+	return p, err
+}
+
+func (s *search) finalHeader(height uint64) (*chain.Header, error) {
+	return storage.ReadFinalHeader(s.store, s.genesis, s.progress.Final[0], height)
+}
+
+// prunedAbove reports whether the block after a height has been pruned.
+func (s *search) prunedAbove(height uint64) bool {
+	kept := s.progress.Kept
+	for _, next := range []uint64{height + 1, height + 1 + kept.Slice.Blocks} { // the first may be in the slice
+		if next < kept.From {
+			line, err := storage.ReadFinal(s.store, s.progress.Final[0], next, next)
+			if err == nil && !line[0].Parts.Has(blockstore.Diff) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// useRemains has a snapshot copy from the remains of a damaged state, if it can, and
+// otherwise deletes them.
+func (s *search) useRemains(p *point) error {
+	start := p.snapshot
+	if start == nil {
+		return s.state.DropRemains()
+	}
+	remains := s.state.Remains()
+	at := s.salvageBlock(remains, start.Imported.Lowest)
+	if at == nil {
+		return s.state.DropRemains()
+	}
+	if !start.Rooted {
+		p.root = at
+		start.Rooted = true
+		start.Imported = state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
+	}
+	start.SalvageAt, start.SalvageBytes = at, remains.LiveBytes()
+	return nil
+}
+
+// salvageBlock is the highest final block, from a height up, at which the remains
+// can be read and from which the saved blocks go on. It is nil if there is none.
+func (s *search) salvageBlock(remains *state.Remains, lowest uint64) *chain.Header {
+	if remains == nil {
+		return nil
+	}
+	run := s.progress.Final[0]
+	oldest, head := remains.Heights()
+	highest := min(head, run.Last)
+	lowest = max(lowest, oldest, run.First, 1)
+	for height := highest; height >= lowest && highest-height < salvageHeights; height-- {
+		h, err := s.finalHeader(height)
+		if err == nil && remains.Has(h.Ref()) && !s.prunedAbove(height) {
+			return h
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+// A node that has been away may find that every peer has pruned its next block.
+// If it is allowed a snapshot, it then skips ahead to one. It keeps its blocks, and
+// its old state until the new one has been checked, so until then a restart takes
+// it back to where it was. The blocks that it skips become a gap in its history.
+
+const (
+	// skipTimeout is how long the next block is waited for. What peers claim to
+	// hold does not count, as it costs nothing to claim.
+	skipTimeout = 30 * time.Second
+	// Giving up a snapshot loses work. So a wait does not count if no peer was heard
+	// for outageTime, which is several polls of a quiet network. And each snapshot
+	// waits twice as long as the last, so that a slow link finishes in the end.
+	outageTime   = 15 * time.Second
+	maxDoublings = 7
+)
+
+// skipTimer times the wait for the next block.
+type skipTimer struct {
+	timer    machine.Timer // nil unless the node is waiting, and could skip
+	whole    uint64        // the height up to which blocks were saved when it was set
+	expired  bool
+	heardAt  time.Time
+	restarts int // snapshots that have been given up
+}
+
+func (k *skipTimer) stop() {
+	if k.timer != nil {
+		k.timer.Stop()
+	}
+	k.timer, k.expired = nil, false
+}
+
+// Heard notes that some peer has sent something, whatever it was.
+func (r *Recovery) Heard() {
+	k, now := &r.skipTimer, r.loop.Now()
+	outage := now.Sub(k.heardAt) > outageTime
+	k.heardAt = now
+	if outage && r.snapshot.Active() {
+		k.stop()
+		r.loop.React()
+	}
+}
+
+// skipTarget is the index of the run in which a snapshot could be taken, or -1
+// if the node may not skip.
+func (r *Recovery) skipTarget() int {
+	checkpoint, lost := r.finality.Checkpoint().Height, r.finality.Lost()
+	hasState, head := r.head.HasState(), r.head.Height()
+	linked := slices.IndexFunc(r.finality.Runs(), func(run blockstore.Run) bool { return run.First <= checkpoint && checkpoint <= run.Last })
+	switch {
+	case r.finality.Halted() || !r.head.Recovered():
+		return -1
+	case linked > 0, linked == 0 && hasState && head < checkpoint:
+		return linked
+	case !hasState && lost != nil && lost.Last < checkpoint:
+		return linked
+	case hasState && head < r.history.Applied():
+		return 0 // it is building again a state that it has checked before
+	case r.head.Importing() && r.saver.WholeHeight() < r.snapshot.Height():
+		return 0
+	}
+	return -1
+}
+
+// WatchNextBlock skips ahead once the next block has been awaited for long enough.
+func (r *Recovery) WatchNextBlock() {
+	k := &r.skipTimer
+	target := r.skipTarget()
+	if target < 0 || r.loop.StateBusy() || r.applier.Gathering() {
+		k.stop()
+		r.dropUnusedImport()
+		return
+	}
+	whole := r.saver.WholeHeight()
+	switch {
+	case k.timer == nil || whole != k.whole:
+		k.stop()
+		k.whole = whole
+		k.timer = r.loop.After(skipTimeout<<min(k.restarts, maxDoublings), func() { k.expired = true })
+	case k.expired && r.snapshot.Active() && r.loop.Now().Sub(k.heardAt) > outageTime:
+		// The node is cut off, so no other snapshot would do better.
+	case k.expired:
+		k.stop()
+		r.skipTo(target, whole)
+	}
+}
+
+// skipTo gives up the state or snapshot in hand, for a snapshot in a run.
+func (r *Recovery) skipTo(target int, whole uint64) {
+	r.loop.Log.Warn("no peer has sent the next block, so the node will fetch the state at a later one", "height", whole+1)
+	if r.head.Importing() {
+		r.skipTimer.restarts++
+	}
+	if lost := r.finality.Lost(); lost != nil {
+		whole = max(whole, lost.Last)
+	}
+	r.view.Freeze()
+	r.head.LoseState()
+	r.head.Unroot()
+	r.snapshot.Abandon()
+	r.finality.SkipTo(target)
+	r.repairer.StopWaiting()
+	r.unvouched = false
+	r.awaited = 0
+	r.skippedFrom = &whole
+	r.cleanedUp = false
+}
+
+// dropUnusedImport deletes an unfinished import, once the node has done without it.
+func (r *Recovery) dropUnusedImport() {
+	if r.cleanedUp || !r.head.HasState() || r.head.Height() < max(r.finality.Checkpoint().Height, r.history.Applied()) {
+		return
+	}
+	r.cleanedUp = true
+	var err error
+	r.loop.Do(machine.Chore, machine.Cost{}, func() { err = r.state.DropIncoming() }, func() { r.loop.Succeeded(err) })
+}

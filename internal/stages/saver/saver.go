@@ -1,0 +1,240 @@
+// Package saver is how a block is saved.
+//
+// Put queues parts of a block. Whatever is queued during one commit goes into the next,
+// so many arrivals share one fsync. The stages' progress is written in the same commit
+// as the headers that it names. A part counts as saved, and listeners hear of it, only
+// once that commit has returned.
+//
+// cursor.go follows how far each stage is saved, and compact.go lets the store drop what
+// is no longer kept.
+package saver
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+const (
+	// lingerTime is how long a lone header or certificate waits to share the
+	// fsync of a payload. Saved at once, it would often make that payload wait.
+	lingerTime = 750 * time.Millisecond
+	// maxUnsavedAge is when a slow disk pauses downloads. With the commit that is
+	// under way, it keeps unsaved work within two seconds' worth.
+	maxUnsavedAge = time.Second
+	// inFlightBytes is more than can have been asked for when downloads pause.
+	// Only what arrives beyond that is dropped.
+	inFlightBytes = 256 << 20
+)
+
+// Saver owns all writes to the block store.
+//
+// Invariants: at most one commit is under way. Durable, and the Saved parts in the
+// blocks' notes, grow only when a commit has succeeded.
+type Saver struct {
+	loop        *loop.Loop
+	store       storage.Store
+	tree        *blocktree.Tree
+	memoryBytes int
+
+	next   batch
+	linger machine.Timer // nil unless next is waiting for a payload to join it
+
+	committing      bool
+	committingBytes int
+	committingSince time.Time
+
+	reservedBytes  int // see Reserve
+	unsavedOutside int // puts for blocks that are not in the tree
+	durable        blockstore.Progress
+	counters       Counters
+
+	headers, bodies, diffs cursor
+	detachedHeight         uint64
+	compaction             compaction
+}
+
+// batch is what one commit writes.
+type batch struct {
+	blockstore.Batch
+	nodes      []*blocktree.Node // of each Put; nil for a block that is not in the tree
+	bytes      int
+	progressed bool
+	urgent     bool
+}
+
+func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
+
+// Counters count since the start.
+type Counters struct{ Headers, PayloadBytes, Commits uint64 }
+
+// New starts from the progress that is on disk. Downloads pause while memoryBytes wait to be saved.
+func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, durable blockstore.Progress, memoryBytes int) *Saver {
+	return &Saver{
+		loop: l, store: store, tree: tree, memoryBytes: memoryBytes, durable: durable,
+		headers: cursor{part: blockstore.Header},
+		bodies:  cursor{part: blockstore.Body},
+		diffs:   cursor{part: blockstore.Diff},
+	}
+}
+
+// Size is the bytes that a put carries.
+func Size(p blockstore.Put) (bytes int) {
+	if p.Parts.Has(blockstore.Header) {
+		bytes += chain.HeaderBytes
+	}
+	if p.Body != nil {
+		bytes += len(p.Body.Bytes())
+	}
+	if p.Diff != nil {
+		bytes += len(p.Diff.Bytes())
+	}
+	return bytes
+}
+
+// Put queues parts of a block. The node is nil for a block that is not in the tree.
+func (s *Saver) Put(n *blocktree.Node, p blockstore.Put) {
+	s.next.Puts = append(s.next.Puts, p)
+	s.next.nodes = append(s.next.nodes, n)
+	s.next.bytes += Size(p)
+	if n == nil || p.Parts&blockstore.Payload != 0 {
+		s.Hurry()
+	}
+	if n == nil {
+		s.unsavedOutside++
+	} else {
+		n.Notes.Hold(p.Parts)
+	}
+}
+
+// Discard has the next commit delete blocks that finality has ruled out.
+func (s *Saver) Discard(blocks ...chain.Ref) { s.next.Discards = append(s.next.Discards, blocks...) }
+
+// SaveProgress has the next commit write the stages' progress.
+func (s *Saver) SaveProgress() { s.next.progressed = true }
+
+// Hurry has the next commit start without lingering.
+func (s *Saver) Hurry() { s.next.urgent = true }
+
+// Flush is Hurry, and returns the count of commits at which all that is queued will be saved.
+func (s *Saver) Flush() uint64 {
+	s.Hurry()
+	if s.committing {
+		return s.counters.Commits + 2
+	}
+	return s.counters.Commits + 1
+}
+
+// Due reports whether Commit should be called now. If the batch can wait, it sets a timer.
+func (s *Saver) Due() bool {
+	switch {
+	case s.committing:
+		return false
+	case s.next.urgent:
+		return true
+	case !s.next.empty() && s.linger == nil:
+		s.linger = s.loop.After(lingerTime, func() {
+			s.linger = nil
+			s.next.urgent = !s.next.empty()
+		})
+	}
+	return false
+}
+
+// Commit writes what is queued, with the progress if that has changed, and calls
+// done once it is durable. The progress must not be changed afterwards.
+func (s *Saver) Commit(progress blockstore.Progress, done func()) {
+	if s.linger != nil {
+		s.linger.Stop()
+		s.linger = nil
+	}
+	b := s.next
+	s.next = batch{}
+	if b.progressed || progress.Kept != s.durable.Kept {
+		b.Progress = &progress
+	}
+	s.committing = true
+	s.committingBytes = b.bytes
+	s.committingSince = s.loop.Now()
+	var err error
+	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 1}, func() { err = s.store.Commit(&b.Batch) }, func() {
+		s.committing = false
+		s.committingBytes = 0
+		if err != nil {
+			s.loop.Fail(fmt.Errorf("saving blocks: %w", err))
+			return
+		}
+		s.committed(&b)
+		done()
+		s.FindDetachedHeaders()
+	})
+}
+
+func (s *Saver) committed(b *batch) {
+	s.counters.Commits++
+	s.compaction.savedBytes += b.bytes
+	for i, p := range b.Puts {
+		s.saved(b.nodes[i], p)
+	}
+	if b.Progress == nil {
+		return
+	}
+	if c := b.Progress.Certificate; c != s.durable.Certificate {
+		s.loop.NotifyCertified(c)
+	}
+	s.durable = *b.Progress
+}
+
+func (s *Saver) saved(n *blocktree.Node, p blockstore.Put) {
+	if p.Parts.Has(blockstore.Header) {
+		s.counters.Headers++
+	} else {
+		s.counters.PayloadBytes += uint64(Size(p))
+	}
+	if n == nil {
+		s.unsavedOutside--
+		return
+	}
+	n.Notes.MarkSaved(p.Parts)
+	if p.Parts&blockstore.Payload != 0 && n.Notes.Saved().Has(blockstore.Whole) {
+		s.loop.NotifySaved(p.Header)
+	}
+}
+
+// Durable is the progress as it was last saved. Its slices must not be changed.
+func (s *Saver) Durable() blockstore.Progress { return s.durable }
+
+// FinalRun is the saved run of final headers that the state builds on.
+func (s *Saver) FinalRun() blockstore.Run { return s.durable.Final[0] }
+
+// Counters returns them.
+func (s *Saver) Counters() Counters { return s.counters }
+
+// Committing reports whether a commit is under way.
+func (s *Saver) Committing() bool { return s.committing }
+
+// SavingOutsideTree reports whether anything is on its way to disk for a block that is not in the tree.
+func (s *Saver) SavingOutsideTree() bool { return s.unsavedOutside > 0 }
+
+// Reserve counts downloaded bytes that wait in memory for some other job, until Release.
+func (s *Saver) Reserve(bytes int) { s.reservedBytes += bytes }
+
+// Release undoes Reserve.
+func (s *Saver) Release(bytes int) { s.reservedBytes -= bytes }
+
+func (s *Saver) bytesInMemory() int { return s.next.bytes + s.committingBytes + s.reservedBytes }
+
+// Busy reports that saving has fallen behind, so that no more should be asked for.
+func (s *Saver) Busy() bool {
+	slow := s.committing && s.loop.Now().Sub(s.committingSince) > maxUnsavedAge
+	return slow || s.bytesInMemory() >= s.memoryBytes
+}
+
+// Full reports that more has arrived since Busy than can have been asked for.
+func (s *Saver) Full() bool { return s.bytesInMemory() >= s.memoryBytes+inFlightBytes }

@@ -1,0 +1,148 @@
+package snapshot
+
+import (
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// A damaged state is set aside, not deleted. If the node then needs a snapshot,
+// those remains are its first supplier of chunks, and are trusted no more than a
+// peer. Peers are asked for what is still missing once the remains have had their
+// turn. All else is as for any snapshot, so a restart resumes it in the same way.
+
+const (
+	// salvageChunks are read side by side in each step, so a step holds at most 8 MiB.
+	salvageChunks = 8
+	// A part that cannot be read is halved until it is at most finestPartBytes, which
+	// is about a bucket.
+	finestPartBytes = 4 << 10
+	// After maxFineLosses, parts are halved only down to coarseDepth. So scattered
+	// damage leaves at most about a thousand prefixes to be tracked and asked for.
+	maxFineLosses = 256
+	coarseDepth   = 10
+)
+
+// peersPart is a 65,536th of the state that is always left to peers. Their chunk
+// puts the base near the tip, so a node that has also been away for too long finds
+// that out, and begins the snapshot again instead of waiting at an old base for ever.
+var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
+
+// salvage is one pass over the remains of a damaged state.
+//
+// Invariant: every prefix in untried is missing from the snapshot, and no two
+// overlap. A step takes the first few, and imports a part of each, halves it or
+// gives it up.
+type salvage struct {
+	at        *chain.Header // final
+	liveBytes int64
+	untried   []proof.Prefix
+	losses    int
+}
+
+func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix) *salvage {
+	v := &salvage{at: at, liveBytes: liveBytes}
+	for _, p := range missing {
+		v.untried = append(v.untried, p.Without(peersPart)...)
+	}
+	return v
+}
+
+// expectedBytes is the size of a part, if keys are spread evenly.
+func (v *salvage) expectedBytes(p proof.Prefix) int64 { return v.liveBytes >> p.Len }
+
+// next lists the first untried prefixes, having cut them to about a chunk each.
+func (v *salvage) next() []proof.Prefix {
+	count := 0
+	for count < min(len(v.untried), salvageChunks) {
+		if v.expectedBytes(v.untried[count]) > proof.MaxChunkBytes {
+			v.halve(count)
+		} else {
+			count++
+		}
+	}
+	return slices.Clone(v.untried[:count])
+}
+
+func (v *salvage) halve(i int) {
+	p := v.untried[i]
+	v.untried = slices.Replace(v.untried, i, i+1, p.Child(0), p.Child(1))
+}
+
+// tried notes the chunk that each prefix from next has given, or nil for none.
+func (v *salvage) tried(chunks []*proof.Chunk) {
+	for i, chunk := range slices.Backward(chunks) {
+		p := v.untried[i]
+		switch {
+		case chunk != nil:
+			v.untried = slices.Replace(v.untried, i, i+1, p.Without(chunk.Prefix)...)
+		case v.expectedBytes(p) > finestPartBytes && (v.losses < maxFineLosses || p.Len < coarseDepth):
+			v.halve(i)
+		default:
+			v.untried = slices.Delete(v.untried, i, i+1)
+			v.losses++
+		}
+	}
+}
+
+// Salvage takes the next step of a salvage, if there is one.
+func (s *Syncer) Salvage() {
+	d := s.download
+	if d == nil || d.salvage == nil || s.loop.StateBusy() || s.finality.Halted() {
+		return
+	}
+	v := d.salvage
+	if len(v.untried) == 0 {
+		s.endSalvage(d)
+		return
+	}
+	at, prefixes, size := v.at, v.next(), 0
+	for _, p := range prefixes {
+		size += int(v.expectedBytes(p))
+	}
+	cost := importCost(size)
+	cost.ReadBytes, cost.CodedBytes = size, size
+	var chunks, sound []*proof.Chunk
+	var progress state.Progress
+	var err error
+	s.loop.DoState(cost, func() {
+		remains := s.state.Remains()
+		if remains == nil {
+			return
+		}
+		chunks = remains.SoundChunks(at, prefixes, s.config.Parallel)
+		sound = slices.DeleteFunc(slices.Clone(chunks), func(c *proof.Chunk) bool { return c == nil })
+		if len(sound) > 0 {
+			err = s.state.Import(sound...)
+			progress, _ = s.state.Importing()
+		}
+	}, func() {
+		if !s.loop.Succeeded(err) {
+			return
+		}
+		if chunks == nil {
+			s.loop.Log.Warn("the disk has no room to copy more of the damaged state, so the rest will be fetched")
+			v.untried = nil
+		}
+		v.tried(chunks)
+		for _, chunk := range sound {
+			d.Progress = progress
+			s.counters.BytesSalvaged += uint64(len(chunk.Entries))
+		}
+	})
+}
+
+// endSalvage deletes the remains, and lets peers be asked for the rest.
+func (s *Syncer) endSalvage(d *download) {
+	var err error
+	s.loop.DoState(machine.Cost{}, func() { err = s.state.DropRemains() }, func() {
+		if s.loop.Succeeded(err) {
+			s.loop.Log.Info("the sound parts of the damaged state are kept, and the rest will be fetched",
+				"at", d.salvage.at.Ref(), "share", d.share(), "damaged_parts", d.salvage.losses)
+			d.salvage = nil
+		}
+	})
+}

@@ -1,0 +1,293 @@
+// Package snapshot fetches the state at a final block, for a node that cannot replay its way there.
+//
+// Each chunk of a snapshot is of whichever final block its server was at, so a
+// moving tip never restarts the download. The first chunk's block becomes the
+// root of the tree, and the blocks above it are fetched as usual. When every
+// chunk is in, their diffs roll all chunks forward to the highest: the base.
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/proof"
+)
+
+const (
+	// slackBlocks is how far below the certificate a peer's first chunk may be. It
+	// bounds the blocks that a hostile server can add to the download.
+	slackBlocks = 64
+	// chunkEntryBytes converts a chunk's size into writes, for its cost.
+	chunkEntryBytes = 128
+)
+
+var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not known to be final")
+
+// Config is a Syncer's settings.
+type Config struct {
+	Genesis  *chain.Header
+	Parallel bool // a damaged state may be read by several goroutines
+}
+
+// Syncer owns the snapshot that is being fetched.
+//
+// Invariants: every imported chunk has been proved against the state root of a final
+// block at or above the tree's root. The base is durable before the import ends, and
+// the head moves there only once the whole state's root has been checked.
+type Syncer struct {
+	loop     *loop.Loop
+	store    storage.Store
+	state    storage.State
+	tree     *blocktree.Tree
+	head     *blocktree.Head
+	saver    *saver.Saver
+	finality *finality.Tracker
+	history  *history.History
+	view     *view.Writer
+	applier  *applier.Applier
+	config   Config
+
+	download   *download // nil unless the state is being fetched
+	unfinished bool
+	counters   Counters
+}
+
+type download struct {
+	state.Progress
+	anchored  bool           // a peer has supplied a chunk near the certificate
+	salvage   *salvage       // peers are not asked until this is nil
+	importing []proof.Prefix // verified, and on their way into the state
+}
+
+// Counters count since the start.
+type Counters struct{ BytesImported, BytesSalvaged uint64 }
+
+// New makes a Syncer with no snapshot.
+func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver,
+	f *finality.Tracker, h *history.History, v *view.Writer, a *applier.Applier, config Config) *Syncer {
+	return &Syncer{loop: l, store: store, state: st, tree: tree, head: head, saver: sv, finality: f, history: h, view: v, applier: a, config: config}
+}
+
+// Start is what a snapshot begins from.
+type Start struct {
+	// Rooted says that the tree's root is the lowest block that a chunk may be of, and
+	// that Imported is set. Otherwise the first chunk will choose the root.
+	Rooted   bool
+	Imported state.Progress
+	// SalvageAt, if set, is a final block at which a damaged state of SalvageBytes can be read.
+	SalvageAt    *chain.Header
+	SalvageBytes int64
+}
+
+// Begin starts a snapshot, or resumes one.
+func (s *Syncer) Begin(from Start) {
+	d := &download{Progress: from.Imported, anchored: from.Rooted && from.SalvageAt == nil}
+	if from.SalvageAt != nil {
+		d.salvage = newSalvage(from.SalvageAt, from.SalvageBytes, d.Missing)
+	}
+	if from.Rooted {
+		s.head.BeginImport()
+	} else {
+		d.Missing = []proof.Prefix{{}}
+	}
+	s.download = d
+	s.unfinished = true
+	if frozen := s.view.Frozen(); frozen != nil && !frozen.HasState {
+		s.view.Thaw() // there was no state, so the new run has all that there is to report
+	}
+}
+
+// Abandon stops the download. What has been imported stays on disk.
+func (s *Syncer) Abandon() { s.download = nil }
+
+// Active reports whether the state is being fetched.
+func (s *Syncer) Active() bool { return s.download != nil }
+
+// Unfinished reports that a snapshot has been begun since the start, and none has ended since.
+func (s *Syncer) Unfinished() bool { return s.unfinished }
+
+// Counters returns them.
+func (s *Syncer) Counters() Counters { return s.counters }
+
+// Height is the highest block that an imported chunk is of, or zero.
+func (s *Syncer) Height() uint64 {
+	if s.download == nil {
+		return 0
+	}
+	return s.download.Highest
+}
+
+// Share is how much of an active snapshot has been imported, from 0 to 1.
+func (s *Syncer) Share() float64 { return s.download.share() }
+
+func (d *download) share() float64 {
+	share := 1.0
+	for _, p := range d.Missing {
+		share -= 1 / float64(uint64(1)<<min(p.Len, 63))
+	}
+	return max(share, 0)
+}
+
+// Describe says, for an operator, what the snapshot is doing. It is empty if there is none.
+func (s *Syncer) Describe() string {
+	d := s.download
+	_, missing := s.Missing()
+	switch {
+	case d == nil:
+		return ""
+	case len(d.Missing) == 0:
+		return "rolling the fetched state forward"
+	case d.salvage != nil:
+		return "copying the sound parts of the damaged state"
+	case len(missing) == 0 && !d.anchored:
+		return "linking the checkpoint to the latest certificate"
+	}
+	return "fetching the state"
+}
+
+// Missing lists the parts of a snapshot that are neither imported nor being
+// imported, and the lowest height at which a chunk will do.
+func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
+	d := s.download
+	if d == nil || d.salvage != nil || s.loop.Stopped() || s.finality.Halted() {
+		return 0, nil
+	}
+	minHeight = s.tree.Root().Height
+	if !d.anchored {
+		minHeight = s.saver.FinalRun().Last
+		if minHeight+slackBlocks < s.finality.Top().Height {
+			return 0, nil
+		}
+	}
+	prefixes = d.Missing
+	for _, coming := range d.importing {
+		var rest []proof.Prefix
+		for _, p := range prefixes {
+			if p.Covers(coming) {
+				rest = append(rest, p.Without(coming)...)
+			} else if !coming.Covers(p) {
+				rest = append(rest, p)
+			}
+		}
+		prefixes = rest
+	}
+	return minHeight, prefixes
+}
+
+// Offer checks a chunk against a final block and imports it. An error that
+// wraps chain.ErrMismatch blames the supplier; any other blames nobody.
+func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
+	run := s.saver.FinalRun()
+	var h *chain.Header
+	if n := s.tree.Get(at); n != nil && n.Notes.Final() && at.Height <= run.Last {
+		h = n.Header
+	}
+	s.saver.Reserve(len(chunk.Entries))
+	finish := func(err error) {
+		s.saver.Release(len(chunk.Entries))
+		done(err)
+	}
+	var diskErr, err error
+	s.loop.Do(machine.Compute, machine.Cost{CodedBytes: len(chunk.Entries)}, func() {
+		if h == nil && run.First <= at.Height && at.Height <= run.Last {
+			h, diskErr = storage.ReadFinalHeader(s.store, s.config.Genesis, run, at.Height)
+		}
+		if h == nil || h.Ref() != at {
+			err = errChunkUnwanted
+		} else if chunk.Height != at.Height || chunk.Verify(h.StateRoot) != nil {
+			err = fmt.Errorf("state under %s at block %s: %w", chunk.Prefix, at, chain.ErrMismatch)
+		}
+	}, func() {
+		s.loop.Succeeded(diskErr)
+		if err == nil && !s.wants(chunk) {
+			err = errChunkUnwanted
+		}
+		if err != nil {
+			finish(err)
+			return
+		}
+		s.importChunk(h, chunk, finish)
+	})
+}
+
+func (s *Syncer) wants(chunk *proof.Chunk) bool {
+	minHeight, missing := s.Missing()
+	if len(missing) > 0 && !s.download.anchored {
+		minHeight = max(minHeight-min(minHeight, slackBlocks), s.saver.FinalRun().First, s.tree.Root().Height)
+	}
+	return chunk.Height >= minHeight && slices.ContainsFunc(missing, func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) })
+}
+
+func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(error)) {
+	d := s.download
+	if !s.head.Importing() {
+		s.head.Reroot(h)
+		s.head.BeginImport()
+		s.loop.Log.Info("fetching the state", "at", h.Ref())
+	}
+	d.anchored = true
+	d.importing = append(d.importing, chunk.Prefix)
+	var progress state.Progress
+	var err error
+	s.loop.Do(machine.Apply, importCost(len(chunk.Entries)), func() {
+		if err = s.state.Import(chunk); err == nil {
+			progress, _ = s.state.Importing()
+		}
+	}, func() {
+		d.importing = d.importing[1:]
+		if s.loop.Succeeded(err) {
+			d.Progress = progress
+			s.counters.BytesImported += uint64(len(chunk.Entries))
+		}
+		done(err)
+	})
+}
+
+func importCost(bytes int) machine.Cost {
+	return machine.Cost{SavedBytes: bytes, StateWrites: bytes / chunkEntryBytes / 16}
+}
+
+// Finish rolls a complete snapshot forward to its base, once it has the diffs.
+func (s *Syncer) Finish() {
+	d := s.download
+	if d == nil || len(d.Missing) > 0 || len(d.importing) > 0 || s.loop.StateBusy() || s.finality.Halted() {
+		return
+	}
+	if s.saver.FinalRun().Last < d.Highest || s.saver.WholeHeight() < d.Highest {
+		return
+	}
+	top := s.tree.BestAt(d.Highest)
+	base := top.Header
+	if s.history.Base() != base.Ref() {
+		s.history.SetBase(base, s.view.Frozen() != nil)
+	}
+	if s.saver.Durable().Base != base.Ref() {
+		return // once the import has ended, nothing else would tell a restart where it did
+	}
+	blocks, cost := s.applier.Blocks(forkchoice.Path(s.tree.BestAt(d.Lowest), top))
+	var err error
+	s.loop.DoState(cost, func() { err = s.state.FinishImport(s.loop.Context(), blocks, base.Ref(), base.StateRoot) }, func() {
+		if err != nil {
+			s.applier.Blame(err)
+			return
+		}
+		s.download = nil
+		s.unfinished = false
+		s.view.Thaw()
+		s.head.FinishImport(base)
+		s.loop.Log.Info("the state is complete", "base", base.Ref())
+	})
+}

@@ -1,0 +1,89 @@
+package stages
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/headers"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/payloads"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Config is what an operator or embedder decides. Only Genesis is required.
+type Config struct {
+	Genesis *chain.Genesis
+	// Checkpoint is a block that the operator knows to be final, or zero. A node
+	// with no state starts from a snapshot at or above it. So does one whose state
+	// is below it, if no peer sends the next block.
+	Checkpoint chain.Ref
+	// History is how many recent blocks are kept whole. Zero keeps all.
+	History uint64
+	// Slice is the older history that is kept as well; see SliceFor.
+	Slice           blockstore.Slice
+	MaxHeadAge      time.Duration // default 60 s
+	AllowStaleStart bool
+	Rule            chain.Rule
+	// MemoryBytes bounds the payloads that wait in memory to be saved. Default
+	// 64 MiB.
+	MemoryBytes int
+	// ScrubBytesPerSecond is the rate at which saved blocks are read back and
+	// checked in the background. Zero checks none.
+	ScrubBytesPerSecond int
+	// Readers is how many goroutines may read blocks back for the state. Zero
+	// leaves that to the job itself, and the reading of a damaged state too.
+	Readers int
+	// WindowBytes bounds how far ahead of the head payloads are asked for. They
+	// wait on disk. Default a few of the state's windows, and at least 256 MiB.
+	WindowBytes int
+	// WindowHeaders bounds, within a small factor, the headers held in memory
+	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
+	// least 65,536. Those of windows that the state spills to disk come on top.
+	WindowHeaders int
+	// ReaderPatience starts the timer until which a View's reader may wait for the
+	// end of a short reorg. It must be nil if they read on the policies' goroutine.
+	ReaderPatience func() <-chan time.Time
+}
+
+// ScrubBytesPerSecond is the usual Config.ScrubBytesPerSecond. It reads a day of
+// full blocks in half a day, for a few thousandths of a core.
+const ScrubBytesPerSecond = 1 << 20
+
+// SliceFor chooses a node's Config.Slice from its id.
+func SliceFor(id wire.PeerID) blockstore.Slice { return history.SliceFor(id) }
+
+// The rest of a node imports none of the packages below this one. These are the names
+// of theirs that it needs; each is described where it is declared.
+type (
+	Listener   = loop.Listener
+	HeadChange = loop.HeadChange
+	Gap        = headers.Gap
+	Need       = payloads.Need
+	Mode       = liveness.Mode
+	View       = view.View
+	Applied    = view.Applied
+	Selector   = view.Selector
+	Answer     = view.Answer
+	Status     = view.Status
+	Window     = view.Window
+)
+
+const (
+	Syncing   = liveness.Syncing
+	Unwinding = liveness.Unwinding
+	Live      = liveness.Live
+	Halted    = liveness.Halted
+
+	GatherTime = applier.GatherTime
+)
+
+var (
+	ErrNotLive = view.ErrNotLive
+	ErrUnknown = view.ErrUnknown
+	ErrPruned  = view.ErrPruned
+)

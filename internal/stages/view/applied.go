@@ -1,0 +1,66 @@
+package view
+
+import (
+	"errors"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Applied reads blocks that are, or once were, on the head's chain, for a reader
+// that follows the head and must undo them after a reorg. Unlike a View it does not
+// check that a block was applied: callers name only blocks that a View gave them,
+// and their ancestors. It is safe for concurrent use.
+type Applied struct{ *View }
+
+// FirstDiff is the height from which the diff of every block on the head's chain is kept.
+func (a Applied) FirstDiff() uint64 {
+	p := a.latest.Load()
+	return max(p.Base.Height+1, p.Kept.From)
+}
+
+// Parent reads a block's parent, or fails with ErrPruned.
+func (a Applied) Parent(h *chain.Header) (*chain.Header, error) {
+	if h.Parent == a.genesis.Header.Hash() {
+		return a.genesis.Header, nil
+	}
+	entries, err := a.store.Entries(h.Height-1, h.Height-1)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if e.Header.Hash() == h.Parent {
+			return e.Header, nil
+		}
+	}
+	return nil, ErrPruned
+}
+
+// Diff reads a block's diff. It fails with ErrPruned, or with ErrUnknown for one that
+// is damaged and will be fetched again.
+func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
+	b, err := storage.ReadBlock(a.store, h, blockstore.Diff)
+	if err == nil {
+		return b.Diff, nil
+	}
+	canonical, _ := a.Header(Selector{Height: &h.Height})
+	if canonical == nil || canonical.Hash() != h.Hash() || h.Height < a.FirstDiff() {
+		return nil, ErrPruned
+	}
+	return nil, a.unknown(err)
+}
+
+// Values reads keys at a block, which works for a short while after finality has
+// passed it. It fails with ErrPruned, also if the state has left the block's branch.
+func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
+	values, _, err := a.state.Read(at, keys, false)
+	if errors.Is(err, state.ErrNotRetained) {
+		return nil, ErrPruned
+	}
+	if err != nil {
+		return nil, a.unknown(err)
+	}
+	return values, nil
+}

@@ -1,0 +1,74 @@
+package view
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/state"
+)
+
+// Status is a consistent picture of the stages.
+type Status struct {
+	Mode      liveness.Mode
+	Reason    string // for an operator; empty when live
+	Stale     bool   // the head is older than MaxHeadAge
+	Head      *chain.Header
+	Finalized *chain.Header
+	Base      chain.Ref
+	Target    chain.Ref // the best signed header known, attached or not
+	Certified chain.Ref // the highest certificate's block
+	// Saved is the height up to which each stage is durable without a gap, on
+	// the best chain.
+	Saved struct{ Headers, Bodies, Diffs uint64 }
+	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
+	// have yet to be fetched.
+	Gaps blockstore.Spans
+	// HeadersMissing estimates those between the start and Target. It falls
+	// while Saved.Headers stands still, as history is linked from the top down.
+	HeadersMissing uint64
+	// Snapshot says that the state is being fetched, and SnapshotShare how much
+	// of it has been, from 0 to 1.
+	Snapshot      bool
+	SnapshotShare float64
+	// Bytes places the stages on the best chain by its payload, from an arbitrary
+	// start. Certified and Target are estimates while not all headers are in memory.
+	// During a snapshot, Head is the block that it began at.
+	// Replayed is Head, plus the share of a Window that is done.
+	Bytes  struct{ Head, Replayed, Bodies, Diffs, Certified, Target uint64 }
+	Window Window
+	// FarAhead says that no more will be downloaded until the head has moved.
+	FarAhead bool
+	// Applying is how long the state has spent on blocks since the start. If it is
+	// at work now, that leaves out the time from ApplyingSince.
+	Applying      time.Duration
+	ApplyingSince time.Time
+	Counters      Counters
+}
+
+// Counters count since the start.
+type Counters struct {
+	HeadersSaved, PayloadBytesSaved, Commits         uint64
+	BlocksApplied, WritesApplied, StateBytesImported uint64
+	StateBytesSalvaged                               uint64 // copied from a damaged state, and so not fetched
+	Reorgs, BlocksUnwound, BlocksInvalid, Damaged    uint64
+	BytesScrubbed                                    uint64
+}
+
+// Window describes the applying of many blocks at once, final or not.
+type Window struct {
+	// Last is the height that the head will jump to, or zero if no window is
+	// under way. Bytes is the payload up to there, and Share how much of the work
+	// is done, from 0 to 1.
+	Last, Bytes uint64
+	Share       float64
+	// DiffBytes are the window's, and LiveBytes the state's before it; see state.Plan.
+	DiffBytes, LiveBytes int64
+	// MemoryBytes of diffs make a window in memory, and the download runs at most
+	// ReachBytes of payload, and ReachBlocks, ahead of the head.
+	MemoryBytes, ReachBytes int64
+	ReachBlocks             uint64
+	// Plan is what the state wants next, and how much disk it lacks.
+	Plan state.Plan
+}

@@ -1,0 +1,232 @@
+// Package view is the face of the stages that any goroutine may use. After each event
+// the stages publish one unchanging picture of the chain, and readers go by the latest.
+package view
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Reasons for which a View refuses.
+var (
+	ErrNotLive = errors.New("not live")
+	ErrUnknown = errors.New("unknown or not yet here")
+	ErrPruned  = errors.New("no longer retained")
+)
+
+// Selector names a block on the head's chain. Its zero value is the head. For
+// Header and Block, a hash may also name one that a reorg has removed.
+type Selector struct {
+	Height    *uint64
+	Hash      *chain.Hash
+	Finalized bool
+}
+
+// Answer is the result of a state query.
+type Answer struct {
+	Header *chain.Header // the block that the answer is from
+	Stale  bool
+	Values [][]byte // nil for an absent key
+	Proofs [][]byte
+}
+
+// View answers from what the stages last published, and so only about blocks
+// that have passed every check. It is safe for concurrent use, and its methods
+// may block on the disk.
+type View struct {
+	store      storage.Store
+	state      storage.State
+	genesis    *chain.Block
+	now        func() time.Time
+	maxHeadAge time.Duration
+	recovered  chan struct{}
+	timeout    func() <-chan time.Time
+
+	latest atomic.Pointer[Picture]
+	damage atomic.Pointer[error] // found by a reader, for the stages to repair
+}
+
+// Status describes the stages.
+func (v *View) Status() Status {
+	status := v.latest.Load().Status
+	status.Stale = liveness.IsStale(status.Head, v.now(), v.maxHeadAge)
+	return status
+}
+
+// Recovered is closed once the head is back where the saved blocks allow. Until
+// then it may be lower than one that was reported before a crash.
+func (v *View) Recovered() <-chan struct{} { return v.recovered }
+
+// recentAt finds a block from the finalized one to the head, or returns nil.
+func (p *Picture) recentAt(at Selector) *chain.Header {
+	switch {
+	case at.Height != nil:
+		if *at.Height < p.Finalized.Height || *at.Height > p.Head.Height {
+			return nil
+		}
+		return p.Recent[*at.Height-p.Finalized.Height]
+	case at.Hash != nil:
+		for _, h := range slices.Backward(p.Recent) {
+			if h.Hash() == *at.Hash {
+				return h
+			}
+		}
+		return nil
+	case at.Finalized:
+		return p.Finalized
+	}
+	return p.Head
+}
+
+// Header finds a header, or fails with ErrUnknown or ErrPruned.
+func (v *View) Header(at Selector) (*chain.Header, error) { return v.header(v.latest.Load(), at) }
+
+func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
+	if h := p.recentAt(at); h != nil {
+		return h, nil
+	}
+	if at.Hash != nil {
+		// A client that is told of a reorg needs the removed blocks to undo them.
+		if i := slices.IndexFunc(p.left, func(h *chain.Header) bool { return h.Hash() == *at.Hash }); i >= 0 && p.left[i].Height > p.Finalized.Height {
+			return p.left[i], nil
+		}
+	}
+	var height uint64
+	var err error
+	if at.Height != nil {
+		height = *at.Height
+	} else if *at.Hash != v.genesis.Header.Hash() {
+		if height, err = v.store.Find(*at.Hash); err != nil {
+			return nil, v.unknown(err)
+		}
+	}
+	if height == 0 {
+		return v.genesis.Header, nil
+	}
+	if height >= p.Finalized.Height {
+		return nil, ErrUnknown
+	}
+	run, linked := storage.RunAt(p.Final, height)
+	if !linked {
+		return nil, ErrPruned
+	}
+	line, err := storage.ReadFinal(v.store, run, height, height)
+	if err != nil {
+		return nil, v.unknown(err)
+	}
+	if at.Height == nil && line[0].Header.Hash() != *at.Hash {
+		return nil, ErrUnknown
+	}
+	return line[0].Header, nil
+}
+
+// Block finds a block, or fails with ErrUnknown or ErrPruned.
+func (v *View) Block(at Selector) (*chain.Block, error) {
+	var deadline <-chan time.Time
+	for {
+		p := v.latest.Load()
+		h, err := v.header(p, at)
+		switch {
+		case err != nil:
+			return nil, err
+		case h.Height == 0:
+			return v.genesis, nil
+		case h.Height <= p.Start || !p.Kept.Keeps(h.Height):
+			return nil, ErrPruned
+		}
+		b, err := storage.ReadBlock(v.store, h, blockstore.Payload)
+		hash, unsettled := h.Hash(), h.Height > p.Finalized.Height
+		switch {
+		case err == nil:
+			return b, nil
+		case unsettled && p.recentAt(Selector{Hash: &hash}) == nil:
+			return nil, ErrPruned // a reorg removed it, and finality has discarded it
+		case !unsettled || !v.awaitNext(p, &deadline):
+			return nil, v.unknown(err)
+		}
+	}
+}
+
+// awaitNext is for a reader that finds the disk ahead of what was published: a
+// job has left the head's branch, and the stages are about to say so. It reports
+// whether they did within the reader's timeout.
+func (v *View) awaitNext(p *Picture, deadline *<-chan time.Time) bool {
+	if v.timeout == nil {
+		return v.latest.Load() != p
+	}
+	if *deadline == nil {
+		*deadline = v.timeout()
+	}
+	select {
+	case <-p.superseded:
+		return true
+	case <-*deadline:
+		return false
+	}
+}
+
+// unknown words an error from the store for a client.
+func (v *View) unknown(err error) error {
+	if storage.IsDamage(err) {
+		v.damage.Store(&err)
+	} else if !storage.IsGone(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %v", ErrUnknown, err)
+}
+
+// State answers a query, or fails with ErrNotLive, ErrUnknown or ErrPruned.
+func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
+	var deadline <-chan time.Time
+	for {
+		p := v.latest.Load()
+		if p.Mode != liveness.Live {
+			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
+		}
+		h := p.recentAt(at)
+		if h == nil {
+			return Answer{}, v.whyNoState(p, at)
+		}
+		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
+		switch {
+		case err == nil:
+			return Answer{h, liveness.IsStale(p.Head, v.now(), v.maxHeadAge), values, proofs}, nil
+		case errors.Is(err, state.ErrCorrupt):
+			v.damage.Store(&err)
+			return Answer{}, fmt.Errorf("%w: %v", ErrNotLive, err)
+		case !errors.Is(err, state.ErrNotRetained):
+			return Answer{}, err
+		case v.latest.Load() != p || (v.state.Head() != p.Head.Ref() && v.awaitNext(p, &deadline)):
+			// The block was replaced or finalized under the reader.
+		case at.Height == nil && at.Hash == nil:
+			return Answer{}, fmt.Errorf("%w: %s: the head is being replaced", ErrNotLive, liveness.Unwinding)
+		default:
+			return Answer{}, ErrPruned
+		}
+	}
+}
+
+// whyNoState tells a block that finality has passed from one that may yet come.
+func (v *View) whyNoState(p *Picture, at Selector) error {
+	height := at.Height
+	if height == nil {
+		h, err := v.header(p, at)
+		if err != nil {
+			return err
+		}
+		height = &h.Height
+	}
+	if *height < p.Finalized.Height {
+		return fmt.Errorf("%w: state is kept from the finalized block, %d", ErrPruned, p.Finalized.Height)
+	}
+	return ErrUnknown
+}

@@ -1,0 +1,116 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// Picture is all that the View knows. It never changes once it is published.
+type Picture struct {
+	Status
+	HasState bool            // at Head
+	Recent   []*chain.Header // from Finalized to Head
+	Final    []blockstore.Run
+	Start    uint64
+	Kept     blockstore.Retention
+
+	left       []*chain.Header // blocks that were on the head's chain, oldest departure first
+	superseded chan struct{}   // closed once there is a later one; nil if readers never wait
+}
+
+// Config is what a View reads from.
+type Config struct {
+	Store      storage.Store
+	State      storage.State
+	Genesis    *chain.Block
+	Now        func() time.Time
+	MaxHeadAge time.Duration
+	// Timeout starts the timer until which a reader may wait for the next picture. If
+	// it is nil, none waits.
+	Timeout func() <-chan time.Time
+}
+
+// Writer is the stages' side of a View.
+type Writer struct {
+	view   *View
+	frozen *Picture
+}
+
+// NewWriter makes a View, which must not be used before the first Publish.
+func NewWriter(c Config) *Writer {
+	return &Writer{view: &View{
+		store: c.Store, state: c.State, genesis: c.Genesis, now: c.Now, maxHeadAge: c.MaxHeadAge, timeout: c.Timeout,
+		recovered: make(chan struct{}),
+	}}
+}
+
+// View is the readers' side.
+func (w *Writer) View() *View { return w.view }
+
+// Latest is the picture that readers go by, or nil before the first. Any goroutine may call it.
+func (w *Writer) Latest() *Picture { return w.view.latest.Load() }
+
+// Publish replaces it, and wakes the readers that wait for that.
+func (w *Writer) Publish(p *Picture) {
+	if old := w.frozen; old != nil {
+		p.Recent, p.Finalized, p.Head = old.Recent, old.Finalized, old.Head
+		p.Base, p.Saved = old.Base, old.Saved
+	}
+	before := w.Latest()
+	if before != nil {
+		p.left = p.leftSince(before)
+	}
+	if w.view.timeout != nil {
+		p.superseded = make(chan struct{})
+	}
+	w.view.latest.Store(p)
+	if before != nil && before.superseded != nil {
+		close(before.superseded)
+	}
+}
+
+// Freeze has later pictures repeat the latest one's head and saved heights, until Thaw.
+// So a node that skips ahead does not report less than a restart would find.
+func (w *Writer) Freeze() {
+	if w.frozen == nil {
+		w.frozen = w.Latest()
+	}
+}
+
+// Frozen is the picture that is being repeated, or nil.
+func (w *Writer) Frozen() *Picture { return w.frozen }
+
+// Thaw undoes Freeze.
+func (w *Writer) Thaw() { w.frozen = nil }
+
+// MarkRecovered closes View.Recovered. It is called once.
+func (w *Writer) MarkRecovered() { close(w.view.recovered) }
+
+// TakeDamage returns, once, the last damage that a reader has found, or nil.
+func (w *Writer) TakeDamage() error {
+	if err := w.view.damage.Swap(nil); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// maxLeft bounds the removed blocks that clients can still ask for. It is
+// several reorgs as deep as the usual finality lag, in about 2 MB.
+const maxLeft = 4096
+
+// leftSince adds the blocks that p no longer has to those that had left before.
+func (p *Picture) leftSince(before *Picture) []*chain.Header {
+	left := slices.Clip(before.left) // readers share it
+	for _, h := range slices.Backward(before.Recent) {
+		now := p.recentAt(Selector{Height: &h.Height})
+		if h.Height <= p.Finalized.Height || (now != nil && now.Hash() == h.Hash()) {
+			break
+		}
+		left = append(left, h)
+	}
+	return left[max(0, len(left)-maxLeft):]
+}

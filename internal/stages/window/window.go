@@ -1,0 +1,126 @@
+// Package window decides how far ahead of the head the download may run: in headers,
+// which wait in memory, and in bytes of payload, which wait on disk. Both follow the
+// state's plan for replay, so that its next batch of blocks is there when it is wanted.
+package window
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/units"
+)
+
+const (
+	// replaysAhead times the diffs that are replayed at once are downloaded ahead of the
+	// head. With bodies of the usual size, that is the blocks of two replays.
+	replaysAhead = 3
+	minBytes     = 256 << 20
+	minHeaders   = 1 << 16
+)
+
+// Config may fix the window's size. Zero chooses it from the state's.
+type Config struct {
+	Bytes, Headers int
+	// SnapshotHeight is the highest block that a snapshot has a chunk of, or zero. The
+	// snapshot cannot end without the blocks up to there.
+	SnapshotHeight func() uint64
+}
+
+// Window holds the state's plan for replay, and the limits that follow from it.
+type Window struct {
+	loop   *loop.Loop
+	state  storage.State
+	tree   *blocktree.Tree
+	head   *blocktree.Head
+	saver  *saver.Saver
+	config Config
+
+	plan       state.Plan
+	planBlocks uint64 // about how many blocks the planned replay will take
+	resuming   bool
+}
+
+// New makes a window with no plan.
+func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
+	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
+	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
+	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config}
+}
+
+// Plan is what the state wants to replay next.
+func (w *Window) Plan() state.Plan { return w.plan }
+
+// SetPlan takes up a plan, for blocks with diffs of about some size.
+func (w *Window) SetPlan(plan state.Plan, diffBytes int64) {
+	if plan.LackingBytes > 0 && w.plan.LackingBytes == 0 {
+		w.loop.Log.Warn("the disk will fill before the node has caught up", "lacking", units.Bytes(plan.LackingBytes))
+	}
+	w.plan = plan
+	w.planBlocks = min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1)))
+}
+
+// Resume takes up the plan of a state that recovery has found, perhaps amid spilled replays.
+func (w *Window) Resume(plan state.Plan, amidSpills bool) {
+	w.resuming = amidSpills
+	w.SetPlan(plan, blocktree.UsualBlockBytes)
+}
+
+// Resuming reports that the node is starting with a state that is amid spilled replays.
+// Such a state is no lower than it ever was, so the start need not replay anything.
+func (w *Window) Resuming() bool { return w.resuming && !w.head.Recovered() }
+
+// BaseHeaders is Headers without those of any plan.
+func (w *Window) BaseHeaders() uint64 { return uint64(w.config.Headers) }
+
+// Headers is how many above the head are wanted in memory: besides the usual, those
+// of a spilled replay and the next. The plan bounds them by the memory budget.
+func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
+
+// Horizon is the height up to which attached headers are wanted in memory.
+func (w *Window) Horizon() uint64 {
+	height := max(w.head.Height(), w.config.SnapshotHeight())
+	if w.Resuming() { // to find all that was reported as saved
+		height = max(w.saver.Bodies().Height, w.saver.Diffs().Height)
+	}
+	return height + uint64(w.Headers())
+}
+
+// ReplayBytes is the diffs that the state takes at once, in memory or spilled.
+func (w *Window) ReplayBytes() int64 { return max(int64(w.state.WindowBytes()), w.plan.SpillBytes) }
+
+// Bytes is how much payload beyond the head may be asked for.
+func (w *Window) Bytes() int64 {
+	return cmp.Or(int64(w.config.Bytes), max(replaysAhead*w.ReplayBytes(), minBytes))
+}
+
+// Contains reports whether a block is near enough to be asked for, given the result
+// of Bytes. Those that the head cannot move without always are.
+func (w *Window) Contains(n *blocktree.Node, bytes int64) bool {
+	head := w.head.Node()
+	return n.BytesSince(head) <= bytes || !n.Previous().Beats(head.Header) || n.Height <= w.config.SnapshotHeight()
+}
+
+// Exhausted reports that no more can be downloaded until the head has moved.
+func (w *Window) Exhausted() bool {
+	saved := w.saver.WholeHeight()
+	if next := w.tree.BestAt(saved + 1); next != nil {
+		return !w.Contains(next, w.Bytes())
+	}
+	return saved >= w.Horizon()
+}
+
+// DiskAdvice is what to add to the reason for syncing, if the disk is too small for the plan.
+func (w *Window) DiskAdvice() string {
+	switch {
+	case w.plan.LackingBytes > 0:
+		return fmt.Sprintf(", but the disk is about %s too small for the state; free some space", units.Bytes(w.plan.LackingBytes))
+	case w.plan.CrampedBytes > 0:
+		return fmt.Sprintf(", slowly for want of disk; %s more would allow full speed", units.Bytes(w.plan.CrampedBytes))
+	}
+	return ""
+}

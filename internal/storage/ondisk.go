@@ -1,0 +1,206 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// OnDisk is the real State: a state.Store that can be emptied while in use.
+type OnDisk struct {
+	options state.Options
+	store   atomic.Pointer[state.Store] // replaced by Reset
+	damage  error                       // for which OpenState emptied the state
+	remains *state.Remains              // nil unless those in remainsDir are open
+
+	// swap is held for reading while a view is open, so that its files stay open.
+	swap     sync.RWMutex
+	closed   bool
+	incoming bool // the store in use is the one in incomingDir
+}
+
+// OpenState opens the state. One that is corrupt is reported and emptied, and
+// the stages then build it again.
+func OpenState(o state.Options) (*OnDisk, error) {
+	d := &OnDisk{options: o, closed: true}
+	if err := d.resumePromotion(); err != nil {
+		return d, err
+	}
+	err := d.open()
+	if !errors.Is(err, state.ErrCorrupt) {
+		return d, err
+	}
+	if o.Log != nil {
+		o.Log.Error("the state on disk is damaged and will be built again; check the disk", "err", err)
+	}
+	d.damage = err
+	return d, d.reset()
+}
+
+func (d *OnDisk) open() error {
+	store, err := state.Open(d.current())
+	if err != nil {
+		return err
+	}
+	d.store.Store(store)
+	d.closed = false
+	return nil
+}
+
+// DamageAtOpen is why OpenState emptied the state, or nil if it did not or if
+// the state has been Reset since.
+func (d *OnDisk) DamageAtOpen() error { return d.damage }
+
+// Store is the store in use, until the next Reset or snapshot.
+func (d *OnDisk) Store() *state.Store { return d.store.Load() }
+
+// Reset implements State.
+func (d *OnDisk) Reset() error {
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	d.damage = nil
+	return d.reset()
+}
+
+func (d *OnDisk) reset() error {
+	if !d.closed {
+		d.closed = true
+		_ = d.Store().Close() // whatever it could not write is in the saved blocks
+	}
+	if !d.incoming {
+		d.closeRemains()
+		if err := state.SetAside(d.options.FS, d.options.Dir, d.remainsPath()); err != nil {
+			return err
+		}
+	}
+	if err := state.Reset(d.options.FS, d.current().Dir); err != nil {
+		return err
+	}
+	return d.open()
+}
+
+// Close flushes and closes the state.
+func (d *OnDisk) Close() error {
+	d.swap.Lock()
+	defer d.swap.Unlock()
+	d.closeRemains()
+	if d.closed {
+		return nil
+	}
+	d.closed = true
+	return d.Store().Close()
+}
+
+// Branch implements State.
+func (d *OnDisk) Branch(height uint64) (Branch, error) {
+	branch, err := d.Store().Fork(height)
+	if err != nil {
+		return nil, err
+	}
+	return branch, nil
+}
+
+// Head implements State.
+func (d *OnDisk) Head() chain.Ref { return d.Store().Head() }
+
+// Durable implements State.
+func (d *OnDisk) Durable() chain.Ref { return d.Store().Durable() }
+
+// WindowBytes implements State.
+func (d *OnDisk) WindowBytes() int { return d.Store().WindowBytes() }
+
+// Work implements State.
+func (d *OnDisk) Work() (diffBytes, liveBytes int64) { return d.Store().Work() }
+
+// Resuming implements State.
+func (d *OnDisk) Resuming() bool { return d.Store().Resuming() }
+
+// Importing implements State.
+func (d *OnDisk) Importing() (state.Progress, bool) { return d.Store().Importing() }
+
+// Plan implements State.
+func (d *OnDisk) Plan(goal uint64) state.Plan { return d.Store().Plan(goal) }
+
+// Finalize implements State.
+func (d *OnDisk) Finalize(height uint64) { d.Store().Finalize(height) }
+
+// Unwind implements State.
+func (d *OnDisk) Unwind(height uint64) error { return d.Store().Unwind(height) }
+
+// Apply implements State.
+func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
+	return d.Store().Apply(ctx, blocks)
+}
+
+// Speculate implements State.
+func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Speculate(attempt, writes...) }
+
+// ApplySpilled implements State.
+func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {
+	return d.Store().ApplySpilled(ctx, blocks, last, progress)
+}
+
+// Stats reports the state's sizes.
+func (d *OnDisk) Stats() state.Stats { return d.Store().Stats() }
+
+// Oldest is the lowest height that can be read or unwound to.
+func (d *OnDisk) Oldest() uint64 { return d.Store().Oldest() }
+
+// Flush makes the head durable.
+func (d *OnDisk) Flush() error { return d.Store().Flush() }
+
+// View opens the state at a height. It must be closed before any Reset.
+func (d *OnDisk) View(height uint64) (*state.View, error) { return d.Store().View(height) }
+
+// Read implements State.
+func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+	values = make([][]byte, len(keys))
+	if prove {
+		proofs = make([][]byte, len(keys))
+	}
+	err = d.view(at, func(v *state.View) (err error) {
+		for i := 0; i < len(keys) && err == nil; i++ {
+			if prove {
+				values[i], proofs[i], err = v.Prove(keys[i])
+			} else {
+				values[i], err = v.Get(keys[i])
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return values, proofs, nil
+}
+
+// Export implements State.
+func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk *proof.Chunk, err error) {
+	err = d.view(at, func(v *state.View) (err error) {
+		chunk, err = v.Export(prefix, maxBytes)
+		return err
+	})
+	return chunk, err
+}
+
+func (d *OnDisk) view(at chain.Ref, read func(*state.View) error) error {
+	d.swap.RLock()
+	defer d.swap.RUnlock()
+	if d.closed {
+		return state.ErrNotRetained
+	}
+	v, err := d.View(at.Height)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	if v.Block != at {
+		return state.ErrNotRetained
+	}
+	return read(v)
+}

@@ -1,0 +1,92 @@
+// Package storage is the disk as the stages see it: a Store of blocks, which is the
+// truth, and a State, which can always be built again from them. A node uses
+// blockstore.Store and OnDisk, and the simulator may use models of the two.
+//
+// ReadFinal and ReadBlock check what they read against hashes, so that a fault of the
+// disk shows as a loss, and never as a wrong header or block.
+package storage
+
+import (
+	"context"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Store keeps what the node has, on every branch. Commit is called by one
+// goroutine at a time, as is Tidy; the rest by any number, at any time.
+// Block 0 is never saved.
+type Store interface {
+	// Progress is the last that was committed.
+	Progress() blockstore.Progress
+	// Entries lists the saved headers from one height to another, both
+	// included, lowest first. It leaves out any that are damaged.
+	Entries(first, last uint64) ([]blockstore.Entry, error)
+	// Find looks up the height of a saved header, or fails with ErrNotFound.
+	Find(hash chain.Hash) (uint64, error)
+	// Body and Diff fail with blockstore.ErrNotFound or ErrDamaged.
+	Body(block chain.Ref) (*chain.Body, error)
+	Diff(block chain.Ref) (*chain.Diff, error)
+	// Commit returns once the batch is durable.
+	Commit(*blockstore.Batch) error
+	// Tidy does upkeep, and may drop the payloads that keep does not name.
+	Tidy(keep blockstore.Retention) error
+	// Overdue reports, without waiting, that Tidy has a backlog to drop.
+	Overdue(keep blockstore.Retention) bool
+}
+
+// State is the keys and values at one block, with the means to go back as far
+// as the last final one. OnDisk is the real one; methods without a comment are
+// those of state.Store.
+//
+// Read, Export, Head, Durable, WindowBytes and Work are called by any goroutine at any
+// time, and the rest by one at a time.
+type State interface {
+	Head() chain.Ref
+	Apply(ctx context.Context, blocks state.Blocks) error
+	Speculate(attempt uint64, writes ...[]byte)
+	// Branch starts a private line of blocks at the head's ancestor at a height.
+	Branch(height uint64) (Branch, error)
+	Unwind(height uint64) error
+	Finalize(height uint64)
+	Durable() chain.Ref
+	WindowBytes() int
+	Work() (diffBytes, liveBytes int64)
+	Plan(goal uint64) state.Plan
+	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
+	Resuming() bool
+	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
+	// files aside.
+	Reset() error
+	// Remains is the state that was last set aside, until the next Reset or DropRemains.
+	// It is nil if there is none, or if the disk has no room to copy more of it.
+	Remains() *state.Remains
+	// DropRemains deletes them, once whatever has been imported is durable.
+	DropRemains() error
+
+	// Read answers at a block, with nil for an absent key and with proofs if
+	// asked, or fails with state.ErrNotRetained. So does Export.
+	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
+	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
+
+	// KeepAside leaves the state on disk as it is, and goes over to an incoming one,
+	// which is empty or a part of a snapshot. FinishImport replaces the old one with
+	// that, and until then a restart finds the old one.
+	KeepAside() error
+	// DropIncoming deletes an incoming state that is not in use. It may be called
+	// beside any other method.
+	DropIncoming() error
+	Import(chunks ...*proof.Chunk) error
+	Importing() (state.Progress, bool)
+	FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error
+}
+
+// Branch is a line of blocks that readers do not see until it is committed.
+// *state.Branch is the real one.
+type Branch interface {
+	Apply(ctx context.Context, blocks state.Blocks) error
+	Commit() error
+	Discard()
+}
