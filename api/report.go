@@ -18,7 +18,7 @@ type Report struct {
 	Target     chain.Ref  `json:"target"` // the best signed header known
 
 	Stages []Stage `json:"stages"`
-	// EtaMs is the time left until the tip, if the node is catching up and can tell.
+	// EtaMs is roughly the time left until the tip, if the node is catching up and can tell.
 	EtaMs    *uint64   `json:"etaMs"`
 	Findings []Finding `json:"findings"`
 

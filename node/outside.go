@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -70,7 +69,6 @@ func (n *Node) startMonitor() (err error) {
 		Port:        self.At.Port(),
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
 		Archive:     n.cfg.History == AllHistory,
-		Cores:       n.cfg.Cores,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		BufferBytes: n.network.ReceiveBufferBytes(),
@@ -100,10 +98,6 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 	s.At, s.Traffic, s.Addresses = time.Now(), n.network.Traffic(), n.Addresses()
 	if usage, err := n.cfg.Seams.FS.GetDiskUsage(n.cfg.DataDir); err == nil {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
-	}
-	if usage := new(syscall.Rusage); syscall.Getrusage(syscall.RUSAGE_SELF, usage) == nil {
-		s.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		s.Disk.ReadBytes = uint64(usage.Inblock) * 512 // too little on macOS, which counts reads
 	}
 	return s, err
 }

@@ -52,7 +52,7 @@ func (p painter) headline(r api.Report) string {
 		line += fmt.Sprintf(" at block %s of %s", units.Count(r.Head.Height), units.Count(r.Target.Height))
 	}
 	if r.EtaMs != nil {
-		line += fmt.Sprintf(", %s left", units.Left(*r.EtaMs))
+		line += fmt.Sprintf(", about %s left", units.Left(*r.EtaMs))
 	}
 	return line + ": " + r.Reason
 }
@@ -76,7 +76,7 @@ func (p painter) bars(r api.Report) string {
 			}
 		}
 		if s.EtaMs != nil {
-			b.WriteString("  " + units.Left(*s.EtaMs))
+			b.WriteString("  ~" + units.Left(*s.EtaMs))
 		}
 		b.WriteByte('\n')
 	}

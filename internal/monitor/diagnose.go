@@ -45,7 +45,7 @@ type evidence struct {
 	first    Sample // at the start
 	lag      *api.Lag
 	saveTime time.Duration
-	losing   *rates // if the tip is the faster
+	losing   *slowness // if the tip is the faster
 }
 
 // diagnose lists what is wrong, causes before their effects.
@@ -222,12 +222,12 @@ func fallingBehind(e evidence) *api.Finding {
 	if v == nil || e.Fetch.Stuck != "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}
-	verb, each, advice := "downloads", v.link, "Give it a faster link, or see what else uses it. If the link has room, its peers are slow: add a good one with `tessel peers add`."
-	if v.tip*v.link < 1 {
-		verb, each, advice = "applies", v.state, "Give it more cores, more --memory or a faster disk, or see what else uses them."
+	verb, advice := "downloads", "Give it a faster link, or see what else uses it. If the link has room, its peers are slow: add a good one with `tessel peers add`."
+	if v.applying {
+		verb, advice = "applies", "Give it more cores, more --memory or a faster disk, or see what else uses them."
 	}
 	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s of blocks, and the chain grows by %s/s.",
-		verb, units.Bytes(1/each), units.Bytes(v.tip)), advice)
+		verb, units.Bytes(v.stage), units.Bytes(v.tip)), advice)
 }
 
 func noNewBlocks(e evidence) *api.Finding {

@@ -53,7 +53,7 @@ var ailments = []struct {
 		e.Chain.Snapshot, e.Chain.SnapshotShare, e.Chain.Counters.PayloadBytesSaved = true, 0.02, 5<<30
 	}},
 	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
-	{"falling-behind", func(e *evidence) { e.losing = &rates{tip: 500_000, link: 1.0 / 300_000} }},
+	{"falling-behind", func(e *evidence) { e.losing = &slowness{stage: 300_000, tip: 500_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
 	{"wrong-clock", func(e *evidence) { e.headIs(-time.Hour) }},
 	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},

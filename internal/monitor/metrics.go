@@ -71,7 +71,7 @@ func (out sink) chain(s Sample, r api.Report) {
 			"Replayed runs ahead of the head during a long window of replay.", float64(height), "of", of)
 	}
 	if r.EtaMs != nil {
-		out.put("sync_eta_seconds", "Time left until the tip. Absent at the tip, or if unknown.", float64(*r.EtaMs)/1000)
+		out.put("sync_eta_seconds", "A rough estimate of the time left until the tip. Absent at the tip, or if unknown.", float64(*r.EtaMs)/1000)
 	}
 	out.put("block_bytes_saved_total", "Bytes of bodies and diffs saved.", float64(s.Chain.Counters.PayloadBytesSaved))
 	if r.DiskFreeBytes != nil {

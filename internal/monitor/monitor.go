@@ -41,13 +41,11 @@ type Sample struct {
 	Traffic   p2p.Traffic
 	Addresses []string
 	Disk      Disk
-	CPU       time.Duration // that this process has used
 }
 
 // Disk is the file system under the data directory. TotalBytes is zero if it cannot tell.
 type Disk struct {
 	FreeBytes, TotalBytes uint64
-	ReadBytes             uint64 // by this process, and not from the page cache
 }
 
 // Facts are what never changes about a node.
@@ -58,7 +56,6 @@ type Facts struct {
 	Contacts    int // bootstrap and pinned addresses given
 	Hidden      bool
 	Archive     bool
-	Cores       int
 	MaxHeadAge  time.Duration
 	BufferBytes int // of the UDP socket; zero if not known
 }
@@ -119,10 +116,7 @@ func (m *Monitor) tick() {
 
 func (m *Monitor) record(s Sample) {
 	m.latest = s
-	r := readingOf(s, m.first.At, m.facts.Cores)
-	if m.progress.follow(s.Chain, r); len(m.progress.past) > 0 {
-		m.narrator.log.Debug("progress", "reading", r) // from which a poor forecast can be replayed
-	}
+	m.progress.follow(s)
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
 		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
 }

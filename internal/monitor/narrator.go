@@ -69,13 +69,13 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 			text += " at " + units.Rate(s.PerSecond)
 		}
 		if r.EtaMs == nil && s.EtaMs != nil { // as for headers, which come before all else
-			text += ", " + units.Left(*s.EtaMs) + " left"
+			text += ", about " + units.Left(*s.EtaMs) + " left"
 		}
 		attrs = append(attrs, s.Name, text)
 	}
 	eta := "unknown"
 	if r.EtaMs != nil {
-		eta = units.Left(*r.EtaMs)
+		eta = "about " + units.Left(*r.EtaMs)
 	}
 	n.log.Info(ProgressMessage, append(attrs, "download", units.Bytes(r.Traffic.In)+"/s", "peers", peers, "eta", eta)...)
 }
@@ -84,7 +84,7 @@ func (n *narrator) tellFindings(now time.Time, findings []api.Finding) {
 	n.open = slices.DeleteFunc(n.open, func(code string) bool {
 		over := !slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Code == code })
 		if over {
-			n.log.Info("no longer so", "finding", code)
+			n.log.Info("an earlier warning no longer applies", "finding", code)
 		}
 		return over
 	})

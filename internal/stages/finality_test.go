@@ -261,7 +261,7 @@ func TestThePayloadAheadIsKnownFromHeadersThatHaveLeftMemory(t *testing.T) {
 		ahead += float64(b.Header.PayloadBytes())
 	}
 	n.certify(tip)
-	if bytes := n.Status().Bytes; math.Abs(float64(bytes.Target-bytes.Head)/ahead-1) > 0.02 {
+	if bytes := n.Status().Bytes; math.Abs(float64(bytes.Target-bytes.Replayed)/ahead-1) > 0.02 {
 		t.Errorf("%.0f bytes are ahead, but the status has %+v", ahead, bytes)
 	}
 }

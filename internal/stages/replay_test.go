@@ -146,7 +146,7 @@ func TestTheStatusMovesWithinAWindowInMemoryOrSpilled(t *testing.T) {
 		n.pass(2 * time.Second)
 		if s := n.Status(); len(n.spills) != spills || s.Head != before.Head || s.ApplyingSince.IsZero() || before.Window.Share != 0 ||
 			s.Window.Share < least || s.Window.Share > 1 || s.Window.Bytes == 0 ||
-			s.Bytes.Replayed != s.Bytes.Head+uint64(s.Window.Share*float64(s.Window.Bytes)) {
+			s.Bytes.Replayed != before.Bytes.Replayed+uint64(s.Window.Share*float64(s.Window.Bytes)) {
 			t.Fatalf("from %+v to %+v", before, s)
 		}
 	}
@@ -164,7 +164,7 @@ func TestTooLittleDiskIsGivenAsTheReason(t *testing.T) {
 		}
 		n.stuck[machine.Apply] = false
 		catchUp(n, tip)
-		if w := n.Status().Window; w != (stages.Window{LiveBytes: w.LiveBytes, MemoryBytes: w.MemoryBytes, ReachBytes: w.ReachBytes, ReachBlocks: w.ReachBlocks}) {
+		if w := n.Status().Window; w != (stages.Window{}) {
 			t.Errorf("at the tip: %+v", w)
 		}
 	}

@@ -74,11 +74,9 @@ func (s *Stages) reportStages(status *Status) {
 	status.Applying, status.ApplyingSince = applied.Spent, applied.Began
 	status.Window = s.applier.Report()
 	bytes := &status.Bytes
-	bytes.Head = s.head.Node().ChainBytes()
-	bytes.Replayed = bytes.Head + uint64(status.Window.Share*float64(status.Window.Bytes))
+	bytes.Replayed = s.head.Node().ChainBytes() + uint64(status.Window.Share*float64(status.Window.Bytes))
 	bytes.Bodies = s.saver.Bodies().ChainBytes()
 	bytes.Diffs = s.saver.Diffs().ChainBytes()
-	bytes.Certified = s.chainBytesAt(status.Certified.Height)
 	bytes.Target = s.chainBytesAt(status.Target.Height)
 }
 

@@ -60,15 +60,6 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 	return p
 }
 
-// LikelyWindow is the diffs that a window will take once the live data has some
-// size, if the disk has room and one in memory takes inMemory.
-func LikelyWindow(live, liveAtGoal, inMemory float64) float64 {
-	if spill := spillFor(live, settledDisk*live, liveAtGoal); spill > spillFrom*inMemory {
-		return spill
-	}
-	return inMemory
-}
-
 // spillFor is the diffs that a window may take, if free space is no object.
 func spillFor(live, disk, liveAtGoal float64) float64 {
 	return min(max((diskGoal*liveAtGoal-disk)/diskPerDiffByte, minSpillShare*live), maxSpillShare*live)

@@ -217,11 +217,6 @@ func TestWindowsGrowWithTheStateAndShrinkToFitTheDisk(t *testing.T) {
 	if young != (Plan{}) || middle.SpillBytes < 25*gb || last.SpillBytes > 20*gb || middle.CrampedBytes+middle.LackingBytes > 0 {
 		t.Fatalf("young %+v, a third of the way %+v, at the end %+v", young, middle, last)
 	}
-	for height, want := range map[float64]int64{30_000: gb / 2, goal / 3: middle.SpillBytes, goal - 1: last.SpillBytes} {
-		if got := int64(LikelyWindow(height*blockBytes, goal*blockBytes, gb/2)); got/1e6 != want/1e6 {
-			t.Fatalf("at height %.0f a window of %d is foreseen, and not %d", height, got, want)
-		}
-	}
 	if stagnant := plan(goal/3, 0, 1000*gb); stagnant.SpillBytes > 7*gb {
 		t.Fatalf("a state that has stopped growing gets %+v", stagnant)
 	}

@@ -147,11 +147,11 @@ function drawFigures(r) {
 }
 
 function drawTables(r) {
-  put("eta", r.etaMs ? `${timeLeft(r.etaMs)} left` : "");
+  put("eta", r.etaMs ? `about ${timeLeft(r.etaMs)} left` : "");
   put("stages", ...r.stages.map((s) => {
     const share = s.total ? s.done / s.total : 1, inBlocks = s.unit === "blocks";
     return row("td", s.name, bar(share, share < 1 ? "s1" : "s3", inBlocks ? `${count(s.done)} of ${count(s.total)}` : `${Math.floor(100 * share)}%`),
-      s.perSecond && inBlocks ? `${s.perSecond < 9.95 ? s.perSecond.toFixed(1) : count(s.perSecond)}/s` : "", s.etaMs ? timeLeft(s.etaMs) : "");
+      s.perSecond && inBlocks ? `${s.perSecond < 9.95 ? s.perSecond.toFixed(1) : count(s.perSecond)}/s` : "", s.etaMs ? `~${timeLeft(s.etaMs)}` : "");
   }));
 
   const reorgs = r.reorgs.toReversed().slice(0, 4).map((e) => row("td", `${duration(r.time - e.time)} ago`, `${count(e.depth)} blocks replaced`,

@@ -39,7 +39,6 @@ type batch struct {
 	last      *node
 	spilled   bool
 	diffBytes int64
-	liveBytes int64 // of the state, when it began
 	share     func() float64
 }
 
@@ -104,9 +103,9 @@ func (a *Applier) replaySpilled(path []*node) {
 
 // beginBatch has the status follow a path's progress, until the state has moved.
 func (a *Applier) beginBatch(path []*node) *batch {
-	before, liveBytes := a.state.Work()
+	before, _ := a.state.Work()
 	_, diffBytes := takeBytes(path, math.MaxInt64)
-	b := &batch{last: path[len(path)-1], diffBytes: diffBytes, liveBytes: liveBytes}
+	b := &batch{last: path[len(path)-1], diffBytes: diffBytes}
 	b.share = func() float64 {
 		worked, _ := a.state.Work()
 		return min(float64(worked-before)/float64(max(diffBytes, 1)), 1)
@@ -138,17 +137,10 @@ func (a *Applier) replayBatch(path []*node, apply func(state.Blocks) error) {
 	}, func() { a.window.SetPlan(plan, bytesPerBlock) })
 }
 
-// Report describes the batch that is under way, if one is, and the limits of the next.
+// Report describes the batch that is under way, if one is, and the plan for the next.
 func (a *Applier) Report() view.Window {
-	w := view.Window{
-		MemoryBytes: int64(a.state.WindowBytes()),
-		ReachBytes:  a.window.Bytes(),
-		ReachBlocks: uint64(a.window.Headers()),
-		Plan:        a.window.Plan(),
-	}
-	_, w.LiveBytes = a.state.Work()
+	w := view.Window{Plan: a.window.Plan()}
 	if b := a.replayer.batch; b != nil {
-		w.DiffBytes, w.LiveBytes = b.diffBytes, b.liveBytes
 		w.Last, w.Bytes = b.last.Height, uint64(b.last.BytesSince(a.head.Node()))
 		w.Share = b.share()
 	}

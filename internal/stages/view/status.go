@@ -33,10 +33,9 @@ type Status struct {
 	Snapshot      bool
 	SnapshotShare float64
 	// Bytes places the stages on the best chain by its payload, from an arbitrary
-	// start. Certified and Target are estimates while not all headers are in memory.
-	// During a snapshot, Head is the block that it began at.
-	// Replayed is Head, plus the share of a Window that is done.
-	Bytes  struct{ Head, Replayed, Bodies, Diffs, Certified, Target uint64 }
+	// start. Target is an estimate while not all headers are in memory. Replayed is
+	// the head, plus the share of a Window that is done.
+	Bytes  struct{ Replayed, Bodies, Diffs, Target uint64 }
 	Window Window
 	// FarAhead says that no more will be downloaded until the head has moved.
 	FarAhead bool
@@ -63,12 +62,6 @@ type Window struct {
 	// is done, from 0 to 1.
 	Last, Bytes uint64
 	Share       float64
-	// DiffBytes are the window's, and LiveBytes the state's before it; see state.Plan.
-	DiffBytes, LiveBytes int64
-	// MemoryBytes of diffs make a window in memory, and the download runs at most
-	// ReachBytes of payload, and ReachBlocks, ahead of the head.
-	MemoryBytes, ReachBytes int64
-	ReachBlocks             uint64
 	// Plan is what the state wants next, and how much disk it lacks.
 	Plan state.Plan
 }
