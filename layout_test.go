@@ -20,7 +20,7 @@ const module = "github.com/tessel-network/tessel/"
 var layers = [][]string{
 	{"audit"}, // shares no code with what it audits
 	{"chain", "segment", "proof", "wire", "api", "seal"},
-	{"internal/machine", "internal/net/", "internal/refchain", "internal/batchhash", "internal/durable", "internal/hugepages", "internal/units", "internal/unixsock", "internal/version"},
+	{"internal/machine", "internal/net/", "internal/tokenbucket", "internal/refchain", "internal/batchhash", "internal/durable", "internal/hugepages", "internal/units", "internal/unixsock", "internal/version"},
 	{"internal/blockstore", "internal/state", "internal/storage", "internal/p2p", "internal/jsonrpc"},
 	policies,
 	{"internal/monitor", "internal/feed", "internal/rpc", "internal/devseq", "client", "sequencer"},

@@ -110,7 +110,7 @@ func (s *Set) askFar(c *conn) {
 }
 
 func (s *Set) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses) {
-	if c.phase == awaitHello || !c.answers.take(now, answersPerSecond, answerBurst) {
+	if c.phase == awaitHello || !c.answers.Allow(now, answerLimit) {
 		return
 	}
 	answer := &wire.Addresses{Near: m.Near}

@@ -90,7 +90,7 @@ func (s *Set) turnsAway(now time.Time, c *conn) bool {
 		return s.count(func(c *conn) bool { return c.dial == nil && c.Group == group }) > crowdedGroup
 	}
 	better := s.failing(victim) || crowded(victim.Group) || s.affinity(c) > s.affinity(victim)
-	return (!better || crowded(c.Group)) && !s.displacing.take(now, displacementsPerSecond, displacementBurst)
+	return (!better || crowded(c.Group)) && !s.displacing.Allow(now, displacementLimit)
 }
 
 // nearInboundFull reports whether enough callers have come for nearness. Those

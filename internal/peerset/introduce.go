@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 // applicantState is what a peer has asked of this node as an introducer.
 type applicantState struct {
 	listens  bool // its request to listen is unused
-	requests allowance
+	requests tokenbucket.Bucket
 	met      recentIDs
 }
 
@@ -38,7 +39,7 @@ func (s *Set) onGetIntroduction(now time.Time, c *conn, m *wire.GetIntroduction)
 		c.asApplicant.listens = true
 		return
 	}
-	if s.score(c) < 0 || !c.asApplicant.requests.take(now, introductionsPerSecond, introductionBurst) {
+	if s.score(c) < 0 || !c.asApplicant.requests.Allow(now, introductionLimit) {
 		return
 	}
 	listener := s.listenerFor(c)

@@ -11,7 +11,7 @@ import (
 func (s *Set) Served(p *machine.Peer, bytes int) {
 	if c := connOf(p); c != nil {
 		c.record.Served(s.ticked, bytes)
-		c.messages.refund(excusedPerServed)
+		c.messages.Refund(excusedPerServed)
 	}
 }
 

@@ -1,6 +1,10 @@
 package peerset
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
+)
 
 // Slots.
 const (
@@ -127,21 +131,16 @@ const betrayers = 6
 // grudge is how long a betrayal makes service count for more than luck.
 const grudge = 2 * time.Minute
 
-// allowance is a token bucket that starts full.
-type allowance struct {
-	used float64
-	at   time.Time
-}
-
-func (a *allowance) refund(tokens float64) { a.used = max(a.used-tokens, 0) }
-
-func (a *allowance) take(now time.Time, perSecond, burst float64) bool {
-	if now.After(a.at) {
-		a.used, a.at = max(a.used-now.Sub(a.at).Seconds()*perSecond, 0), now
-	}
-	if a.used+1 > burst {
-		return false
-	}
-	a.used++
-	return true
-}
+// The token buckets that those rates and bursts make.
+var (
+	answerLimit       = tokenbucket.Limit{Rate: answersPerSecond, Burst: answerBurst}
+	chatterLimit      = tokenbucket.Limit{Rate: chatterPerSecond, Burst: chatterBurst}
+	dialBackLimit     = tokenbucket.Limit{Rate: dialBacksPerSecond, Burst: dialBackBurst}
+	dialLimit         = tokenbucket.Limit{Rate: dialsPerSecond, Burst: dialBurst}
+	displacementLimit = tokenbucket.Limit{Rate: displacementsPerSecond, Burst: displacementBurst}
+	introductionLimit = tokenbucket.Limit{Rate: introductionsPerSecond, Burst: introductionBurst}
+	lineLimit         = tokenbucket.Limit{Rate: linesPerSecond, Burst: lineBurst}
+	messageLimit      = tokenbucket.Limit{Rate: messagesPerSecond, Burst: messageBurst}
+	nearSwapLimit     = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: 3 * NearSlots}
+	punchedSwapLimit  = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: PunchedSlots}
+)

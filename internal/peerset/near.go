@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -51,7 +52,7 @@ type nearSearch struct {
 	insist bool
 	askAt  time.Time
 	swapAt time.Time
-	swaps  allowance
+	swaps  tokenbucket.Bucket
 }
 
 // nearer reports whether a is enough of a gain on b to be worth a reconnection.
@@ -276,7 +277,7 @@ func (s *Set) swapIdle(now time.Time, holders []*conn) {
 		trial = probation / 3
 	}
 	i := slices.IndexFunc(holders, func(c *conn) bool { return now.Sub(c.since) > trial && !supplies(c) })
-	if i >= 0 && (now.After(s.near.swapAt) || hungry && s.near.swaps.take(now, hungrySwapsPerSecond, 3*NearSlots)) {
+	if i >= 0 && (now.After(s.near.swapAt) || hungry && s.near.swaps.Allow(now, nearSwapLimit)) {
 		s.near.swapAt = now.Add(s.jitter(idleSwapEvery))
 		s.drop(holders[i], wire.ByeReplaced)
 		s.near.resume()

@@ -62,7 +62,7 @@ func (s *Set) start(now time.Time, d *dial) bool {
 		most = maxHopelessDials
 	}
 	perSecond := s.dialRate()
-	if !d.bootstrap && (len(s.dials) >= most || !s.dialling.take(now, perSecond, dialBurst*perSecond/dialsPerSecond)) {
+	if !d.bootstrap && (len(s.dials) >= most || !s.dialling.Allow(now, dialLimit.Scale(perSecond/dialsPerSecond))) {
 		return false
 	}
 	d.began = now

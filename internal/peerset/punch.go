@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -44,7 +45,7 @@ type puncher struct {
 	failures []wire.Address // oldest first
 	misses   int            // requests to dial since one last led to a peer
 	askAt    time.Time
-	swaps    allowance
+	swaps    tokenbucket.Bucket
 }
 
 // expectation is a hole that this node has opened.
@@ -206,7 +207,7 @@ func (p *puncher) review(now time.Time) {
 		switch {
 		case s.failing(c):
 			s.drop(c, wire.ByeReplaced)
-		case p.inTheWay(now, c) && p.swaps.take(now, hungrySwapsPerSecond, PunchedSlots):
+		case p.inTheWay(now, c) && p.swaps.Allow(now, punchedSwapLimit):
 			s.drop(c, wire.ByeReplaced)
 		}
 	}

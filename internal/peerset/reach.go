@@ -157,7 +157,7 @@ func (s *Set) portFor(c *conn) uint16 {
 // dialBack visits a caller at the IP address that it called from, so it cannot
 // be used to aim dials at anyone else.
 func (s *Set) dialBack(now time.Time, a wire.Address) {
-	if s.dialBacks.take(now, dialBacksPerSecond, dialBackBurst) {
+	if s.dialBacks.Allow(now, dialBackLimit) {
 		s.env.After(dialBackDelay, func() { s.start(s.env.Now(), &dial{to: a}) })
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/reputation"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -66,7 +67,7 @@ type Set struct {
 	ticks           int
 	running         bool
 
-	dialling, dialBacks, displacing, lines allowance
+	dialling, dialBacks, displacing, lines tokenbucket.Bucket
 	unanswered                             int // dials in a row
 	counters                               Counters
 	lastFailure                            string
@@ -93,7 +94,7 @@ type conn struct {
 	port        uint16       // where it says that it listens
 	dial        *dial        // nil if inbound
 	heard       time.Time
-	messages    allowance
+	messages    tokenbucket.Bucket
 	record      reputation.Record
 
 	since    time.Time // of the phase
@@ -111,7 +112,7 @@ type conn struct {
 	askedLeads          bool // the far addresses are to be scouted
 	hintedAt            time.Time
 
-	chatter, answers allowance
+	chatter, answers tokenbucket.Bucket
 
 	asIntroducer introducerState // the puncher's
 	asApplicant  applicantState  // the introducer's
@@ -213,8 +214,8 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	c.heard = s.ticked
 	own := m.Kind() < 16
 	switch {
-	case own && !c.chatter.take(s.ticked, chatterPerSecond, chatterBurst),
-		!c.messages.take(s.ticked, messagesPerSecond, messageBurst) && !s.pinned(c.ID):
+	case own && !c.chatter.Allow(s.ticked, chatterLimit),
+		!c.messages.Allow(s.ticked, messageLimit) && !s.pinned(c.ID):
 		s.overLimit(c, "sent too many messages")
 		s.drop(c, wire.ByeFlooding)
 	case own:
@@ -356,7 +357,7 @@ func (s *Set) trace(msg string, c *conn, why string) {
 
 // log is for events that peers can cause, and so is rationed.
 func (s *Set) log(msg string, args ...any) {
-	if s.lines.take(s.ticked, linesPerSecond, lineBurst) {
+	if s.lines.Allow(s.ticked, lineLimit) {
 		s.cfg.Log.Info(msg, args...)
 	}
 }

@@ -185,13 +185,14 @@ const (
 const (
 	// Anything signed more than recentMs before the tip is ignored.
 	recentMs = 60_000
-	// A peer may cause one check of a signature in each signatureGap, which is about 1% of
+	// A peer may cause so many checks of signatures a second, which is about 1% of
 	// a core, after a burst that covers a deep reorg.
-	signatureGap   = 5 * time.Millisecond
-	signatureBurst = 256
-	// All peers together may cause one in each sharedSignatureGap, and as many again in
+	signaturesPerSecond = 200
+	signatureBurst      = 256
+	// All peers together may cause sharedSignaturesPerSecond, and as many again in
 	// equal shares, so that a crowd cannot shut out an honest one. That is 12% of a core.
-	sharedSignatureGap = time.Millisecond
+	sharedSignaturesPerSecond = 1000
+	sharedSignatureBurst      = 1280
 	// These cover recentMs at the quickest pace of blocks.
 	rememberedHeaders  = 512
 	rememberedAttempts = 1024

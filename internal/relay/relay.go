@@ -34,6 +34,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -102,14 +103,14 @@ type host struct {
 	traffic  traffic
 	counters Counters
 
-	signatures signatureBudget // of all peers together
+	signatures tokenbucket.Bucket // of all peers together
 }
 
 // peer is one neighbour. Each field belongs to the part of the relay that it names.
 type peer struct {
 	*machine.Peer
 	gone       bool
-	signatures signatureBudget
+	signatures tokenbucket.Bucket
 
 	headers headerPeer
 	parent  parent // mesh
@@ -257,28 +258,17 @@ func (h *host) isRecent(parent chain.Ref, timeMs uint64) bool {
 // mayCheck reports whether a peer may make the node check one more signature. Once
 // all peers together have spent the node's budget, each has an equal share of that rate.
 func (h *host) mayCheck(p *peer) bool {
-	now, gap := h.env.Now(), signatureGap
-	if p.signatures.spent(now) {
+	now, cost := tokenbucket.At(h.env.Now()), 1.0
+	if p.signatures.Available(now, tokenbucket.Limit{Rate: signaturesPerSecond, Burst: signatureBurst}) < 0 {
 		return false
 	}
-	if h.signatures.spent(now) {
-		gap = max(gap, sharedSignatureGap*time.Duration(len(h.peers)))
+	if h.signatures.Available(now, tokenbucket.Limit{Rate: sharedSignaturesPerSecond, Burst: sharedSignatureBurst}) < 0 {
+		cost = max(cost, float64(len(h.peers))*signaturesPerSecond/sharedSignaturesPerSecond)
 	} else {
-		h.signatures.spend(now, sharedSignatureGap)
+		h.signatures.Spend(1)
 	}
-	p.signatures.spend(now, gap)
+	p.signatures.Spend(cost)
 	return true
-}
-
-// signatureBudget is a token bucket for checks of signatures.
-type signatureBudget struct{ fullAt time.Time }
-
-func (b *signatureBudget) spent(now time.Time) bool {
-	return b.fullAt.Sub(now) > signatureBurst*signatureGap
-}
-
-func (b *signatureBudget) spend(now time.Time, gap time.Duration) {
-	b.fullAt = later(b.fullAt, now).Add(gap)
 }
 
 func later(a, b time.Time) time.Time {

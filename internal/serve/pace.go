@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const (
@@ -22,8 +23,7 @@ const (
 type pace struct {
 	tick time.Duration // until the lanes are looked at again
 
-	debt   float64 // bytes sent beyond the cap
-	paidAt time.Time
+	upload tokenbucket.Bucket // in bytes; an answer may overdraw it
 
 	yieldedTo *chain.Header
 	yieldedAt time.Time
@@ -35,9 +35,7 @@ func (p *pace) allows(now time.Time, bytesPerSec int) bool {
 		return true
 	}
 	rate := float64(bytesPerSec)
-	p.debt = max(p.debt-rate*now.Sub(p.paidAt).Seconds(), -rate*burst.Seconds())
-	p.paidAt = now
-	return p.debt <= 0
+	return p.upload.Available(tokenbucket.At(now), tokenbucket.Limit{Rate: rate, Burst: rate * burst.Seconds()}) >= 0
 }
 
 // yielding reports that a new block is on its way through this node.

@@ -116,7 +116,7 @@ func (s *Server) start(c *client, j *job) {
 	}
 	// The size is not known until the data is read, so the most is charged now.
 	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
-	s.pace.debt += wire.MaxAnswerBytes
+	s.pace.upload.Spend(wire.MaxAnswerBytes)
 	c.reading = append(c.reading, j)
 	j.class, j.readAt = s.classOf(j), s.env.Now()
 	s.reading[j.class]++
@@ -212,6 +212,6 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	}
 	s.waste.charge(now, c.peer, jobBytes*int(seeks(j.request))-size)
 	c.group.bytes = c.group.bytes + uint64(work) - wire.MaxAnswerBytes
-	s.pace.debt += float64(size - wire.MaxAnswerBytes)
+	s.pace.upload.Refund(float64(wire.MaxAnswerBytes - size))
 	s.pump()
 }

@@ -184,7 +184,7 @@
   never: 'len(s.anchors) > 0'
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: Dials are rate-limited
-  old: '!s.dialling.take(now, perSecond, dialBurst*perSecond/dialsPerSecond)'
+  old: '!s.dialling.Allow(now, dialLimit.Scale(perSecond/dialsPerSecond))'
   new: 'false'
   test: TestDialsAreRationedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
@@ -212,7 +212,7 @@
   always: 'other.IsPrivate() || other.IsLoopback()'
   test: TestAStrangerCannotAimDialsAtAPrivateNetwork
 - name: Requests for addresses are rationed
-  old: '!c.answers.take(now, answersPerSecond, answerBurst)'
+  old: '!c.answers.Allow(now, answerLimit)'
   new: 'false'
   test: TestFloodsStayBounded
 - name: Addresses that were not asked for are ignored
@@ -230,7 +230,7 @@
   new: '0'
   test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
 - name: Dial-backs are rationed
-  always: 's.dialBacks.take(now, dialBacksPerSecond, dialBackBurst)'
+  always: 's.dialBacks.Allow(now, dialBackLimit)'
   test: TestCallersCannotMakeANodeDialWithoutBound
 - name: A hidden node's port is not passed on
   old: 's.cfg.Hidden || s.reachability()'
@@ -276,13 +276,13 @@
   never: '!c.asApplicant.listens'
   test: TestAnIntroducerPairsOnlyThoseWhoAskAndPrefersNeighbours
 - name: Introductions are rate-limited
-  never: '!c.asApplicant.requests.take(now, introductionsPerSecond, introductionBurst)'
+  never: '!c.asApplicant.requests.Allow(now, introductionLimit)'
   test: TestOnePeerCannotUseUpEveryonesRequestsToListen
 
 # Inbound slots.
 - name: A full node evicts for a newcomer
   file: internal/peerset/inbound.go
-  old: '!s.displacing.take(now, displacementsPerSecond, displacementBurst)'
+  old: '!s.displacing.Allow(now, displacementLimit)'
   new: 'true'
   test: TestAFullNodeAdmitsANewcomer
 - name: Without a better claim, callers displace one peer a second
@@ -345,11 +345,11 @@
   test: TestADeadPeerIsNoticedWithoutPingingTheLiving
 - name: Pings and the like are rationed (CVE-2023-40591)
   file: internal/peerset/set.go
-  old: '!c.chatter.take(s.ticked, chatterPerSecond, chatterBurst)'
+  old: '!c.chatter.Allow(s.ticked, chatterLimit)'
   new: 'false'
   test: TestFloodsStayBounded
 - name: All messages are rationed
-  old: '!c.messages.take(s.ticked, messagesPerSecond, messageBurst)'
+  old: '!c.messages.Allow(s.ticked, messageLimit)'
   new: 'false'
   test: TestFloodsStayBounded
 - name: What overtakes a hello is bounded
@@ -359,10 +359,10 @@
   never: 'm.Kind().Lane() == wire.Bulk'
   test: TestAnswersBeforeAnyRequestAreNotHeld
 - name: Log lines are rationed (CVE-2025-54605)
-  always: 's.lines.take(s.ticked, linesPerSecond, lineBurst)'
+  always: 's.lines.Allow(s.ticked, lineLimit)'
   test: TestLiarsCannotFillTheLog
 - name: and so a real node's log stays small under a flood
-  always: 's.lines.take(s.ticked, linesPerSecond, lineBurst)'
+  always: 's.lines.Allow(s.ticked, lineLimit)'
   package: node
   test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
 - name: A real node's memory comes back after a flood
@@ -704,7 +704,7 @@
   test: TestOnePeerCausesFewSignatureChecks
 - name: A crowd shares one budget of them
   file: internal/relay/relay.go
-  never: 'h.signatures.spent(now)'
+  never: 'h.signatures.Available(now, tokenbucket.Limit{Rate: sharedSignaturesPerSecond, Burst: sharedSignatureBurst}) < 0'
   test: TestACrowdSharesOneBudgetOfSignatureChecks
 - name: A chunk does not keep its padding
   file: wire/relay.go

@@ -17,63 +17,20 @@
 // the IP layer, and rates are bytes a second.
 package congestion
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
+)
 
 // PacketBytes is the size of a full datagram.
 const PacketBytes = 1480
 
-// Limit describes a token bucket.
-type Limit struct {
-	Rate  float64
-	Burst float64
-}
-
-// Scale returns a share of the limit.
-func (l Limit) Scale(share float64) Limit { return Limit{l.Rate * share, l.Burst * share} }
-
-// Bucket is a token bucket whose limit may change at any time. It records what
-// has been spent and not yet earned back, so the zero value is full.
-type Bucket struct {
-	debt float64
-	at   time.Duration
-}
-
-// Available returns the tokens in the bucket, which are negative if it is overdrawn.
-func (b *Bucket) Available(now time.Duration, l Limit) float64 {
-	if b.debt > 0 {
-		b.debt = max(b.debt-l.Rate*(now-b.at).Seconds(), 0)
-	}
-	b.at = now
-	return l.Burst - b.debt
-}
-
-// Spend takes tokens as of the last call of Available, and may overdraw.
-func (b *Bucket) Spend(tokens float64) { b.debt += tokens }
-
-// Refund puts tokens back, as far as the bucket holds them.
-func (b *Bucket) Refund(tokens float64) { b.debt = max(b.debt-tokens, 0) }
-
-// Take spends one token if there is one.
-func (b *Bucket) Take(now time.Duration, l Limit) bool {
-	if b.Available(now, l) < 1 {
-		return false
-	}
-	b.Spend(1)
-	return true
-}
-
-// Wait returns how long it takes until the bucket holds some tokens.
-func (b *Bucket) Wait(now time.Duration, l Limit, tokens float64) time.Duration {
-	lack := tokens - b.Available(now, l)
-	if lack <= 0 {
-		return 0
-	}
-	return Time(lack, l.Rate) + time.Microsecond
-}
-
-// Forgive cuts the debt to a full bucket's worth. It is for when the limit falls:
-// what was spent under the old one would otherwise be repaid at the new rate.
-func (b *Bucket) Forgive(l Limit) { b.debt = min(b.debt, l.Burst) }
+// Limit and Bucket are those of package tokenbucket.
+type (
+	Limit  = tokenbucket.Limit
+	Bucket = tokenbucket.Bucket
+)
 
 // Time is how long some bytes take at a rate.
 func Time(bytes, rate float64) time.Duration {
