@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/jsonrpc"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/peerset"
 )
 
 // Defaults for the fields of Config that are left zero.
@@ -41,7 +42,14 @@ type Config struct {
 	// takes that port for both QUIC and TCP, and dials from that address. Port
 	// 0 picks a free one.
 	Listen string
+	// Advertise is the multiaddr at which others can dial the node, if that is
+	// not the port of Listen at the address from which the node dials.
+	Advertise string
+	// MaxPeers bounds the peers other than pinned ones. Zero leaves that to the node.
+	MaxPeers int
 	// Bootstrap are multiaddrs, ending in /p2p/ID, of nodes to ask for others.
+	// They may have DNS names, which are looked up for as long as the node runs.
+	// /dnsaddr/NAME needs no ID.
 	Bootstrap []string
 	// Pinned are multiaddrs of nodes to stay connected to at all times.
 	Pinned []string
@@ -52,6 +60,9 @@ type Config struct {
 	AllowNet []netip.Prefix
 	// GroupFile names a file that maps prefixes to network groups.
 	GroupFile string
+	// ASMap names a file that maps addresses to autonomous systems, in Bitcoin
+	// Core's format. Each system is then one network group. GroupFile goes first.
+	ASMap string
 	// PortMapping asks the router, by UPnP or NAT-PMP, to forward the port.
 	PortMapping bool
 	// NoUDP uses TCP alone, and NoTCP QUIC alone.
@@ -115,6 +126,8 @@ type Seams struct {
 	// Policies has the last word on the policies' settings, and so can replace
 	// propagation. One that is an io.Closer is closed when the node stops.
 	Policies func(*core.Config, *p2p.Network)
+	// Resolver looks up the DNS names of bootstraps and pinned peers.
+	Resolver Resolver
 	// Methods are served on the RPC port beside the node's own.
 	Methods jsonrpc.Methods
 }
@@ -129,6 +142,10 @@ func (c *Config) setDefaults() error {
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
 	case c.Hidden && len(c.Pinned) == 0:
 		return errors.New("a hidden node needs at least one pinned peer")
+	case c.Hidden && c.Advertise != "":
+		return errors.New("a hidden node cannot advertise an address")
+	case c.MaxPeers != 0 && c.MaxPeers < peerset.MinMaxPeers:
+		return fmt.Errorf("the limit on peers is %d, but must be at least %d", c.MaxPeers, peerset.MinMaxPeers)
 	}
 	if err := c.Genesis.Validate(); err != nil {
 		return fmt.Errorf("malformed genesis: %w", err)
@@ -140,6 +157,7 @@ func (c *Config) setDefaults() error {
 	orDefault(&c.Cores, runtime.GOMAXPROCS(0)) // now, before a catch-up adds threads
 	orDefault(&c.Log, slog.New(slog.DiscardHandler))
 	orDefault[vfs.FS](&c.Seams.FS, vfs.Default)
+	orDefault[Resolver](&c.Seams.Resolver, net.DefaultResolver)
 	return nil
 }
 

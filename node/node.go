@@ -80,6 +80,10 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	names, err := cfg.contacts(&policies.Peers)
+	if err != nil {
+		return err
+	}
 	if err := n.openDisk(&policies); err != nil {
 		return err
 	}
@@ -93,9 +97,13 @@ func (n *Node) open() error {
 	}
 	n.onClose(n.network.Shutdown)
 	n.listened = cfg.multiaddrs(n.network.Self().ID, endpoints(n.network.Self().At)...)
+	if at := policies.Peers.Advertise; at.IsValid() {
+		n.listened = cfg.multiaddrs(n.network.Self().ID, at)
+	}
 	if err := n.startPolicies(policies); err != nil || n.core == nil {
 		return err
 	}
+	n.followNames(names)
 	// Until then, the head may be lower than one that was reported before a crash.
 	select {
 	case <-n.core.Stages.View().Recovered():

@@ -1,9 +1,8 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"time"
 
@@ -12,10 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/wire"
 )
-
-const resolveTimeout = 10 * time.Second
 
 // The state gets half of the memory budget, as a larger window makes replay
 // faster, and the blocks on their way to it an eighth. Connections may hold
@@ -28,7 +24,7 @@ func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 // policies translates the configuration, as far as needs no disk and no port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
-		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet},
+		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderPatience: readerPatience,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond},
@@ -43,35 +39,44 @@ func (c *Config) policies() (core.Config, error) {
 		p.Stages.Checkpoint = *c.Checkpoint
 	}
 	var err error
-	if p.Peers.Bootstraps, err = c.resolve(c.Bootstrap); err != nil {
+	if p.Peers.Advertise, err = parseAdvertised(c.Advertise); err != nil {
 		return p, err
 	}
-	if p.Peers.Pins, err = c.resolve(c.Pinned); err != nil {
-		return p, err
-	}
-	if c.GroupFile != "" {
-		p.Peers.Groups, err = readGroups(c.GroupFile)
-	}
+	p.Peers.Groups, err = c.groups()
 	return p, err
 }
 
-// resolve passes over names that do not resolve: a node that knows the network
-// must be able to start when its bootstrap nodes are long gone.
-func (c *Config) resolve(multiaddrs []string) (addresses []wire.Address, err error) {
-	for _, text := range multiaddrs {
-		ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
-		a, err := p2p.ParseAddress(ctx, text)
-		cancel()
-		switch {
-		case errors.Is(err, p2p.ErrUnresolved):
-			c.Log.Warn("ignoring a peer address", "err", err)
-		case err != nil:
+// parseAdvertised gives the zero endpoint for an empty multiaddr.
+func parseAdvertised(multiaddr string) (netip.AddrPort, error) {
+	if multiaddr == "" {
+		return netip.AddrPort{}, nil
+	}
+	at, err := p2p.ParseListen(multiaddr)
+	dialable := at.Addr().IsGlobalUnicast() || at.Addr().IsLoopback()
+	if err != nil || !dialable || at.Port() == 0 {
+		return at, fmt.Errorf("cannot advertise %q: give the IP address and port that others can dial, like /ip4/203.0.113.7/udp/7340/quic-v1", multiaddr)
+	}
+	return at, nil
+}
+
+// groups is nil if no file is named.
+func (c *Config) groups() (groups *addrbook.Groups, err error) {
+	if c.GroupFile != "" {
+		if groups, err = readGroups(c.GroupFile); err != nil {
 			return nil, err
-		default:
-			addresses = append(addresses, a)
 		}
 	}
-	return addresses, nil
+	if c.ASMap == "" {
+		return groups, nil
+	}
+	data, err := os.ReadFile(c.ASMap)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the asmap: %w", err)
+	}
+	if groups, err = groups.WithASMap(data); err != nil {
+		return nil, fmt.Errorf("%s is not an asmap in Bitcoin Core's binary format: %w", c.ASMap, err)
+	}
+	return groups, nil
 }
 
 func readGroups(path string) (*addrbook.Groups, error) {

@@ -64,6 +64,8 @@ type Hello struct {
 	Weight     uint64         // of the sender's head: a hint, never trusted
 	DialBack   bool           // the dialler would like to learn whether it is reachable
 	Keys       chain.Hash     // of the sequencer keys in the sender's genesis, or zero
+	// ListenIP goes with ListenPort if the sender's operator has named its public address.
+	ListenIP netip.Addr
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -79,6 +81,7 @@ func (m *Hello) Fields(c *Codec) {
 	Uint(c, 8, &m.Weight)
 	c.Bool(9, &m.DialBack)
 	c.Fixed(10, m.Keys[:])
+	Optional(c, 11, &m.ListenIP, ipFormat)
 }
 
 // Ping asks for a Pong.
@@ -175,6 +178,13 @@ func (f Farewell) String() string {
 	return fmt.Sprintf("reason %d", uint8(f))
 }
 
+// ipFormat is 4 or 16 bytes of IP address.
+var ipFormat = Format[netip.Addr]{
+	Size:   func(ip netip.Addr) int { return ip.BitLen() / 8 },
+	Encode: netip.Addr.AsSlice,
+	Decode: decodeIP,
+}
+
 // endpointFormat is 4 or 16 bytes of IP address and a big-endian port.
 var endpointFormat = Format[netip.AddrPort]{
 	Size:   func(at netip.AddrPort) int { return at.Addr().BitLen()/8 + 2 },
@@ -199,11 +209,19 @@ func appendEndpoint(b []byte, at netip.AddrPort) []byte {
 
 func decodeEndpoint(b []byte) (netip.AddrPort, error) {
 	n := max(len(b)-2, 0)
-	ip, ok := netip.AddrFromSlice(b[:n])
-	if !ok {
-		return netip.AddrPort{}, errors.New("malformed address")
+	ip, err := decodeIP(b[:n])
+	if err != nil {
+		return netip.AddrPort{}, err
 	}
-	return netip.AddrPortFrom(ip.Unmap(), uint16(b[n])<<8|uint16(b[n+1])), nil
+	return netip.AddrPortFrom(ip, uint16(b[n])<<8|uint16(b[n+1])), nil
+}
+
+func decodeIP(b []byte) (netip.Addr, error) {
+	ip, ok := netip.AddrFromSlice(b)
+	if !ok {
+		return netip.Addr{}, errors.New("malformed address")
+	}
+	return ip.Unmap(), nil
 }
 
 // maxTunnelBytes holds sixteen full datagrams.

@@ -50,11 +50,14 @@ type settings struct {
 	Memory          byteSize      `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
 
 	Listen      string   `group:"Peers" default:"${listen}" placeholder:"MULTIADDR" help:"Where to accept peers, on both UDP and TCP (default ${default})."`
-	Bootstrap   []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to ask for others. Repeat the flag, or use commas."`
+	Advertise   string   `group:"Peers" placeholder:"MULTIADDR" help:"Where others can dial this node, if a router or balancer changes its address or port."`
+	MaxPeers    int      `group:"Peers" placeholder:"N" help:"Keep at most so many peers, besides pinned ones. At least 8."`
+	Bootstrap   []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to ask for others, by IP address, /dns or /dnsaddr. Repeat the flag, or use commas."`
 	Pin         []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to stay connected to at all times."`
 	Hidden      bool     `group:"Peers" help:"Talk to pinned nodes only, and ask them to keep this address to themselves."`
 	AllowNet    []cidr   `group:"Peers" placeholder:"CIDR" help:"Dial nothing outside these ranges."`
 	GroupFile   string   `group:"Peers" type:"path" placeholder:"FILE" help:"Lines of 'PREFIX GROUP' that say which addresses belong together."`
+	ASMap       string   `group:"Peers" name:"asmap" type:"path" placeholder:"FILE" help:"A map of addresses to autonomous systems, in Bitcoin Core's format. Each system counts as one group."`
 	PortMapping bool     `group:"Peers" help:"Ask the router to forward the port, by UPnP or NAT-PMP."`
 	NoUDP       bool     `group:"Peers" name:"no-udp" help:"Use TCP alone."`
 	NoDatagrams bool     `group:"Peers" help:"Send everything on QUIC's own streams, for networks that drop other UDP. It is slower on long or lossy paths."`
@@ -87,10 +90,13 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		AllowStaleStart:      s.AllowStaleStart,
 		MemoryBytes:          int(s.Memory),
 		Listen:               s.Listen,
+		Advertise:            s.Advertise,
+		MaxPeers:             s.MaxPeers,
 		Bootstrap:            s.Bootstrap,
 		Pinned:               s.Pin,
 		Hidden:               s.Hidden,
 		GroupFile:            s.GroupFile,
+		ASMap:                s.ASMap,
 		PortMapping:          s.PortMapping,
 		NoUDP:                s.NoUDP,
 		NoDatagrams:          s.NoDatagrams,

@@ -119,8 +119,14 @@ func (b *Book) Len() (untried, tried int) { return len(b.entries) - b.tried, b.t
 
 // LineageFrom is the lineage of what a bootstrap says.
 func (b *Book) LineageFrom(bootstrap wire.Address) Lineage {
-	return Lineage(mix(b.key^hashIP(bootstrap.At.Addr()))%127+1)<<1 | 1
+	return b.rootLineage(hashIP(bootstrap.At.Addr()))
 }
+
+// LineageFromName is the lineage of what all the bootstraps behind one DNS name say.
+// Its owner can list any number of them, and must gain nothing by that.
+func (b *Book) LineageFromName(name string) Lineage { return b.rootLineage(hashName(name)) }
+
+func (b *Book) rootLineage(hash uint64) Lineage { return Lineage(mix(b.key^hash)%127+1)<<1 | 1 }
 
 // LineageOf is the lineage of a, or Callers if a is unknown.
 func (b *Book) LineageOf(a wire.Address) Lineage {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -15,6 +16,21 @@ import (
 type Groups struct {
 	names   map[netip.Prefix]string
 	lengths []int // of the prefixes in names, longest first
+	asmap   asmap // for the addresses that names leaves out; may be empty
+}
+
+// WithASMap returns Groups that sort by autonomous system whatever g, which may be nil,
+// does not list. The data is a file in Bitcoin Core's asmap format.
+func (g *Groups) WithASMap(data []byte) (*Groups, error) {
+	if err := asmap(data).check(); err != nil {
+		return nil, err
+	}
+	var with Groups
+	if g != nil {
+		with = *g
+	}
+	with.asmap = data
+	return &with, nil
 }
 
 // ParseGroups reads an operator's prefix-to-group file: on each line a prefix
@@ -49,9 +65,13 @@ func (g *Groups) Of(ip netip.Addr) uint64 {
 	if !ok {
 		return DefaultGroup(ip)
 	}
+	return hashName(name) | 1<<63
+}
+
+func hashName(name string) uint64 {
 	h := fnv.New64a()
 	h.Write([]byte(name))
-	return h.Sum64() | 1<<63
+	return h.Sum64()
 }
 
 // Name is the group of ip as an operator would write it.
@@ -73,6 +93,13 @@ func (g *Groups) listed(ip netip.Addr) (string, bool) {
 		if prefix, err := embedded(ip).Prefix(bits); err == nil && g.names[prefix] != "" {
 			return g.names[prefix], true
 		}
+	}
+	// To save space, a map gives the addresses that nobody announces to any neighbour.
+	if ip = embedded(ip); !ip.IsGlobalUnicast() || ip.IsPrivate() {
+		return "", false
+	}
+	if number := g.asmap.lookup(ip); number != 0 {
+		return "AS" + strconv.FormatUint(uint64(number), 10), true
 	}
 	return "", false
 }

@@ -16,11 +16,22 @@ type Config struct {
 	Keys       chain.Hash // of the sequencer keys in the genesis
 	ListenPort uint16     // 0 if the node accepts no connections
 
+	// Advertise, if valid, is where others can dial the node, in place of ListenPort
+	// at the address from which it dials.
+	Advertise netip.AddrPort
+	// MaxPeers, unless 0, bounds the peers other than Pins. It is at least MinMaxPeers.
+	MaxPeers int
+
 	Bootstraps []wire.Address
-	Pins       []wire.Address   // always connected, never evicted
-	Hidden     bool             // talk to Pins alone, and ask not to be spoken of
-	AllowNets  []netip.Prefix   // if any, nothing outside them is dialled
-	Groups     *addrbook.Groups // nil for /16 and /32
+	// BootstrapNames are further bootstraps, whose addresses come through Set.Resolved.
+	BootstrapNames []string
+	// Pins are always connected, and never evicted. One without an endpoint gets it
+	// through Set.MovePin.
+	Pins []wire.Address
+
+	Hidden    bool             // talk to Pins alone, and ask not to be spoken of
+	AllowNets []netip.Prefix   // if any, nothing outside them is dialled
+	Groups    *addrbook.Groups // nil for /16 and /32
 
 	Store Store        // nil keeps nothing across restarts
 	Log   *slog.Logger // nil logs nothing

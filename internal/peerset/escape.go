@@ -169,7 +169,7 @@ func (s *Set) scoutGap(now time.Time) time.Duration {
 }
 
 func (s *Set) sendScout(now time.Time) bool {
-	if s.held(wire.ForScout)+s.pending(now, wire.ForScout) >= scoutSlots {
+	if s.held(wire.ForScout)+s.pending(now, wire.ForScout) >= s.slots.scouts {
 		return false
 	}
 	a, ok := s.nextScout(now)
@@ -188,7 +188,7 @@ func (s *Set) claimScoutSlot(now time.Time, m *wire.Hello) bool {
 	if !(behind && m.Weight > s.tip.weight || s.hangsByAThread(now) && m.Weight >= s.tip.weight) {
 		return false
 	}
-	if holders := s.holders(wire.ForScout); len(holders) >= scoutSlots {
+	if holders := s.holders(wire.ForScout); len(holders) >= s.slots.scouts {
 		s.drop(s.worst(holders), wire.ByeDone)
 	}
 	return true
@@ -255,7 +255,7 @@ func (s *Set) judgeScouts(now time.Time) {
 
 func (s *Set) vacateNearSlot(scout *conn) bool {
 	holders := s.holders(wire.ForNear)
-	if len(holders) < NearSlots {
+	if len(holders) < s.slots.near {
 		return true
 	}
 	// Credit takes a minute to fade, so in a search it counts only while a peer still delivers.

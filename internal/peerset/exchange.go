@@ -49,7 +49,7 @@ func (s *Set) discover(now time.Time) {
 	}
 	// Callers chose us, so they are asked only if the book cannot fill the slots.
 	sources, wait := s.holders(wire.ForRandom), askEvery
-	if len(sources) < RandomSlots {
+	if len(sources) < s.slots.random {
 		sources = s.peers
 		wait = min(max(now.Sub(s.started)/8, time.Second), askEvery)
 	}
@@ -62,8 +62,8 @@ func (s *Set) discover(now time.Time) {
 // visitBootstrap visits each bootstrap once, and again, ever less often, for
 // as long as the node is lonely or stale.
 func (s *Set) visitBootstrap(now time.Time) {
-	d, n := &s.discovery, len(s.cfg.Bootstraps)
-	lonely := s.unpunched() < RandomSlots/2
+	d, n := &s.discovery, len(s.bootstraps)
+	lonely := s.unpunched() < s.slots.random/2
 	// A node that has started into an eclipse is alone in that, and need not wait.
 	starved := s.tip.staleFor(now) > bootstrapWhenStale || s.tip.stale(now) && !s.tip.everFresh
 	if !lonely && !starved && d.visits >= n {
@@ -79,11 +79,11 @@ func (s *Set) visitBootstrap(now time.Time) {
 	if n == 0 || now.Before(d.visitAt) {
 		return
 	}
-	visit := &dial{to: s.cfg.Bootstraps[d.bootstrap%n], ask: true, bootstrap: true, dialBack: !s.reach.called}
+	purpose := wire.ForVisit
 	if starved {
-		visit.purpose = wire.ForScout
+		purpose = wire.ForScout
 	}
-	s.start(now, visit)
+	s.visit(now, s.bootstraps[d.bootstrap%n], purpose)
 	d.bootstrap++
 	d.visits++
 	if starved {
@@ -152,6 +152,9 @@ func (s *Set) learn(c *conn, list []wire.Address) {
 	lineage := s.book.LineageOf(wire.Address{ID: c.ID, At: netip.AddrPortFrom(from, c.port)}).Onward()
 	if c.dial != nil && c.dial.bootstrap {
 		lineage = s.book.LineageFrom(c.dial.to)
+		if c.dial.name != "" {
+			lineage = s.book.LineageFromName(c.dial.name)
+		}
 		// In a large network a bootstrap must not be drawn more than any other node.
 		if len(list) < wire.MaxAddresses {
 			s.book.Heard(c.dial.to, from, lineage)
@@ -179,7 +182,7 @@ func plausible(a wire.Address, other netip.Addr) bool {
 // Address is where others may dial p, if they may.
 func (s *Set) Address(p *machine.Peer) (wire.Address, bool) {
 	c := connOf(p)
-	if c == nil || c.port == 0 || c.Punched {
+	if c == nil || c.port == 0 || c.Punched || c.elsewhere {
 		return wire.Address{}, false
 	}
 	a := wire.Address{ID: p.ID, At: netip.AddrPortFrom(p.Remote.Addr(), c.port)}

@@ -20,6 +20,7 @@ func (s *Set) sendHello(now time.Time, c *conn, echo uint64) {
 		Echo:       echo,
 		Purpose:    purpose,
 		ListenPort: s.portFor(c),
+		ListenIP:   s.cfg.Advertise.Addr(),
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),
 		Weight:     s.tip.weight,
@@ -47,12 +48,7 @@ func (s *Set) onHello(now time.Time, c *conn, m *wire.Hello) {
 func (s *Set) greetCaller(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port = m.Purpose, m.ListenPort
 	s.reach.called = s.reach.called || !c.Punched
-	if a, ok := s.Address(c.Peer); ok {
-		s.book.Met(a)
-		if m.DialBack {
-			s.dialBack(now, a)
-		}
-	}
+	s.noteListener(now, c, m)
 	if c.purpose != wire.ForVisit && !s.admits(now, c) {
 		return
 	}
@@ -80,6 +76,7 @@ func (s *Set) greeted(now time.Time, c *conn, m *wire.Hello) {
 	s.sighted(now, c, m)
 	if s.claimSlot(now, c, m) || s.triesAsScout(now, c, m) {
 		s.env.Send(c.Peer, &wire.Pong{Echo: m.Nonce, ListenPort: s.advertisedPort()})
+		s.giveWay(now, c)
 		s.join(now, c)
 	} else if !c.askedFar {
 		s.drop(c, wire.ByeDone)

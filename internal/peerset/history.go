@@ -11,13 +11,13 @@ import (
 // If the history slots are full, it replaces the one that has been idle longest.
 func (s *Set) Seek(a wire.Address) {
 	now := s.env.Now()
-	if s.pending(now, wire.ForHistory) < HistorySlots && plausible(a, s.reach.self) {
+	if s.pending(now, wire.ForHistory) < s.slots.history && plausible(a, s.reach.self) {
 		s.start(now, &dial{to: a, purpose: wire.ForHistory})
 	}
 }
 
 func (s *Set) claimHistorySlot() bool {
-	if holders := s.holders(wire.ForHistory); len(holders) >= HistorySlots {
+	if holders := s.holders(wire.ForHistory); len(holders) >= s.slots.history {
 		s.drop(slices.MinFunc(holders, func(a, b *conn) int { return a.lastUse().Compare(b.lastUse()) }), wire.ByeReplaced)
 	}
 	return true

@@ -52,10 +52,30 @@ func (s *Set) callers() []*conn {
 }
 
 func (s *Set) inboundSlots() int {
-	if s.cfg.Uplink == nil {
-		return InboundSlots
+	slots := InboundSlots
+	if s.cfg.Uplink != nil {
+		slots = InboundSlotsFor(s.cfg.Uplink())
 	}
-	return InboundSlotsFor(s.cfg.Uplink())
+	return min(slots, s.roomForInbound())
+}
+
+// roomForInbound is what the outbound peers leave of Config.MaxPeers. It is at least 1.
+func (s *Set) roomForInbound() int {
+	if s.cfg.MaxPeers == 0 {
+		return maxInboundSlots
+	}
+	return max(s.cfg.MaxPeers-s.count(func(c *conn) bool { return c.dial != nil && !s.pinned(c.ID) }), 1)
+}
+
+// giveWay evicts an inbound peer if an outbound one would pass Config.MaxPeers.
+func (s *Set) giveWay(now time.Time, outbound *conn) {
+	if s.cfg.MaxPeers == 0 || s.pinned(outbound.ID) {
+		return
+	}
+	if callers := s.callers(); len(callers) >= s.roomForInbound() {
+		s.counters.Evictions++
+		s.drop(s.victim(now, callers), wire.ByeFull)
+	}
 }
 
 func (s *Set) inboundFull() bool { return len(s.callers()) >= s.inboundSlots() }
@@ -123,7 +143,11 @@ func (s *Set) victim(now time.Time, callers []*conn) *conn {
 		slices.Reverse(crowd)
 		return s.worst(crowd)
 	}
-	callers = callers[protectOldest : len(callers)-protectNewest]
+	// With fewer slots than usual, fewer are protected.
+	slots := min(len(callers), InboundSlots)
+	oldest, newest := protectOldest*slots/InboundSlots, protectNewest*slots/InboundSlots
+	useful := protectUseful * slots / InboundSlots
+	callers = callers[oldest : len(callers)-newest]
 	byAffinity := func(a, b *conn) int { return cmp.Compare(s.affinity(a), s.affinity(b)) }
 	if now.Sub(s.betrayedAt) < grudge {
 		// The attackers have shown that they do not deliver, so whoever does is kept.
@@ -135,7 +159,7 @@ func (s *Set) victim(now time.Time, callers []*conn) *conn {
 	slices.SortStableFunc(callers, func(a, b *conn) int {
 		return cmp.Compare(b.record.Recent(now), a.record.Recent(now))
 	})
-	for n := 0; n < protectUseful && callers[0].record.Recent(now) > 0; n++ {
+	for n := 0; n < useful && callers[0].record.Recent(now) > 0; n++ {
 		callers = callers[1:]
 	}
 	return slices.MinFunc(callers, byAffinity)

@@ -81,7 +81,7 @@ func (s *Set) searchNear(now time.Time) {
 // drawNear tests addresses from the book, once the random slots have had theirs.
 func (s *Set) drawNear(now time.Time) {
 	for s.near.draws < maxDraws && s.pending(now, wire.ForNear) < nearDials &&
-		s.held(wire.ForRandom) >= RandomSlots/2 && !(s.near.insist && len(s.near.hints) > 0) && s.count(s.drawnAndNear()) < drawnNearSlots {
+		s.held(wire.ForRandom) >= s.slots.random/2 && !(s.near.insist && len(s.near.hints) > 0) && s.count(s.drawnAndNear()) < s.slots.drawnNear {
 		a, ok := s.draw(now, s.reach.self.IsValid(), func(a wire.Address) bool { return s.worthTesting(now, a) })
 		if s.near.draws++; !ok || !s.testNear(now, &dial{to: a, drawn: true}) {
 			return
@@ -146,7 +146,7 @@ func (s *Set) askNear(now time.Time) {
 	// never stop asking.
 	if n.misses++; n.misses > giveUpAfter {
 		wait = s.jitter(searchEvery)
-		if s.held(wire.ForNear) < NearSlots {
+		if s.held(wire.ForNear) < s.slots.near {
 			wait = s.jitter(min(time.Duration(n.misses-giveUpAfter)*tickEvery, searchEvery))
 			n.tested = n.tested[min(len(n.tested), 4):]
 		}
@@ -161,7 +161,7 @@ func (s *Set) askForHints(now time.Time, c *conn) {
 
 func (s *Set) hinted(from *conn, list []wire.Address) {
 	limit := maxHints
-	if nearer(slices.MinFunc(s.peers, byRTT).RTT, from.RTT) || s.near.misses > giveUpAfter && s.held(wire.ForNear) >= NearSlots {
+	if nearer(slices.MinFunc(s.peers, byRTT).RTT, from.RTT) || s.near.misses > giveUpAfter && s.held(wire.ForNear) >= s.slots.near {
 		limit = farHints
 	}
 	for _, a := range list {
@@ -217,7 +217,7 @@ func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
 		return false
 	}
 	holders := s.holders(wire.ForNear)
-	if len(holders) >= NearSlots {
+	if len(holders) >= s.slots.near {
 		// Under attack, a peer that delivers is not given up for a stranger that is merely near.
 		holders = slices.DeleteFunc(holders, func(h *conn) bool {
 			return s.mainstay(h) || s.near.insist && s.supplying(h) && !nearer(2*c.RTT, h.RTT)
@@ -232,7 +232,7 @@ func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
 			if !c.dial.drawn {
 				s.near.misses++
 			}
-			if !c.dial.drawn || len(hinted) == 0 || s.count(s.drawnAndNear()) >= drawnNearSlots {
+			if !c.dial.drawn || len(hinted) == 0 || s.count(s.drawnAndNear()) >= s.slots.drawnNear {
 				return false
 			}
 			s.drop(s.worst(hinted), wire.ByeReplaced)
@@ -248,7 +248,7 @@ func (s *Set) claimNearSlot(now time.Time, c *conn) bool {
 // reviewNear drops near peers that fail, and now and then one that is of no use.
 func (s *Set) reviewNear(now time.Time) {
 	holders := s.holders(wire.ForNear)
-	if len(holders) < NearSlots && s.near.askAt.Sub(now) > 2*time.Second && s.near.misses <= 2*giveUpAfter {
+	if len(holders) < s.slots.near && s.near.askAt.Sub(now) > 2*time.Second && s.near.misses <= 2*giveUpAfter {
 		s.near.askAt = now
 	}
 	if len(holders) == 0 || !s.spoiltForChoice() || s.tip.stale(now) {
@@ -259,7 +259,7 @@ func (s *Set) reviewNear(now time.Time) {
 		s.near.insist = true
 		s.near.resume()
 	}
-	if s.held(wire.ForNear) >= NearSlots {
+	if s.held(wire.ForNear) >= s.slots.near {
 		s.swapIdle(now, holders)
 	}
 }

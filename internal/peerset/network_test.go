@@ -97,3 +97,15 @@ func TestANewNodeFindsTheHonestTenth(t *testing.T) {
 	w.run(30 * time.Second)
 	w.requireAtTip(t)
 }
+
+func TestANetworkOfNodesWithFewPeersHoldsTogether(t *testing.T) {
+	const limit = 16
+	w := newWorld(t, "nodes: [{count: 100, nat: 0.3}]", func(_ *world, _ int, cfg *peerset.Config) { cfg.MaxPeers = limit })
+	w.run(time.Minute)
+	w.requireAtTip(t)
+	for _, n := range w.nodes {
+		if len(n.peers) > limit || len(n.peers) < limit/4 {
+			t.Errorf("node %d has %d peers", n.host.Node.Index, len(n.peers))
+		}
+	}
+}

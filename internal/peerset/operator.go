@@ -13,9 +13,23 @@ import (
 const maxPinWait = 4 * time.Second
 
 type pin struct {
-	wire.Address
-	dialAt time.Time
-	wait   time.Duration
+	ID        wire.PeerID
+	addresses rotation
+	dialAt    time.Time
+	wait      time.Duration
+}
+
+func newPin(a wire.Address) pin {
+	return pin{ID: a.ID, addresses: rotation{list: []wire.Address{a}}}
+}
+
+// MovePin says where a pinned peer is now. It does nothing if the peer is not pinned.
+func (s *Set) MovePin(id wire.PeerID, addresses []wire.Address) {
+	for i := range s.pins {
+		if s.pins[i].ID == id {
+			s.pins[i].addresses.replace(s.dialable(addresses), s.env.Rand())
+		}
+	}
 }
 
 func (s *Set) pinned(id wire.PeerID) bool {
@@ -30,7 +44,8 @@ func (s *Set) dialPins(now time.Time) {
 			if c.dial != nil {
 				c.purpose, c.Random = wire.ForPin, false
 			}
-		} else if !now.Before(p.dialAt) && s.start(now, &dial{to: p.Address, purpose: wire.ForPin, bootstrap: true}) {
+		} else if !now.Before(p.dialAt) && s.start(now, &dial{to: p.addresses.current(), purpose: wire.ForPin, bootstrap: true}) {
+			p.addresses.advance()
 			p.wait = min(2*p.wait+tickEvery, maxPinWait)
 			p.dialAt = now.Add(s.jitter(p.wait))
 		}
@@ -44,7 +59,7 @@ func (s *Set) Add(a wire.Address) error {
 	}
 	s.Ban(a.ID, 0)
 	s.unpin(a.ID)
-	s.pins = append(s.pins, pin{Address: a})
+	s.pins = append(s.pins, newPin(a))
 	return nil
 }
 

@@ -22,6 +22,7 @@ type dial struct {
 	dialBack bool
 	// bootstrap says that the node is the root of its own lineage.
 	bootstrap bool
+	name      string // by which the operator gave the bootstrap, if any
 	// introducer is set for a hole punch. Its address is of use only now, so the
 	// book never hears of it.
 	introducer *conn
@@ -142,7 +143,7 @@ func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
 	switch c.purpose {
 	case wire.ForRandom:
 		s.saving.urgent = s.saving.urgent || s.held(wire.ForRandom) < anchorCount
-		return s.held(wire.ForRandom) < RandomSlots
+		return s.held(wire.ForRandom) < s.slots.random
 	case wire.ForNear:
 		return s.claimNearSlot(now, c)
 	case wire.ForHistory:
@@ -162,7 +163,7 @@ func (s *Set) fill(now time.Time) {
 	}
 	// Half of the slots wait for the book to grow. Otherwise the first nodes of
 	// a network would be everyone's peers.
-	want := min(RandomSlots/2+int(now.Sub(s.started)/time.Second), RandomSlots)
+	want := min(s.slots.random/2+int(now.Sub(s.started)/time.Second), s.slots.random)
 	for n := s.held(wire.ForRandom) + s.pending(now, wire.ForRandom); n < want && s.dialRandom(now); n++ {
 	}
 	s.searchNear(now)
@@ -248,14 +249,15 @@ func (s *Set) review(now time.Time) {
 	s.reviewHistory(now)
 	s.reviewNear(now)
 	random := s.holders(wire.ForRandom)
-	if len(random) <= tenuredSlots || !s.spoiltForChoice() {
+	if len(random) <= s.slots.tenured || !s.spoiltForChoice() {
 		return
 	}
-	if worst := s.worst(random[tenuredSlots:]); s.failing(worst) {
+	if worst := s.worst(random[s.slots.tenured:]); s.failing(worst) {
 		s.drop(worst, wire.ByeReplaced)
 	} else if now.After(s.rotateAt) && !s.tip.stale(now) {
 		s.rotateAt = now.Add(s.jitter(rotateEvery))
-		if c := random[anchorCount+s.env.Rand().IntN(len(random)-anchorCount)]; !s.mainstay(c) {
+		younger := random[min(anchorCount, s.slots.tenured):]
+		if c := younger[s.env.Rand().IntN(len(younger))]; !s.mainstay(c) {
 			s.drop(c, wire.ByeReplaced)
 		}
 	}
@@ -265,7 +267,7 @@ func (s *Set) review(now time.Time) {
 // small network a poor peer is better than none.
 func (s *Set) spoiltForChoice() bool {
 	untried, tried := s.book.Len()
-	return untried+tried > s.unpunched()+RandomSlots
+	return untried+tried > s.unpunched()+s.slots.random
 }
 
 // unpunched counts the peers that may be in the book.

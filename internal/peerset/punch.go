@@ -104,7 +104,7 @@ func (p *puncher) askToListen(now time.Time, introducers []*conn) {
 
 func (p *puncher) askToDial(now time.Time, introducers []*conn) {
 	s := p.set
-	wanted := PunchedSlots - s.held(wire.ForPunch) - s.pending(now, wire.ForPunch)
+	wanted := s.slots.punched - s.held(wire.ForPunch) - s.pending(now, wire.ForPunch)
 	if wanted <= 0 || now.Before(p.askAt) {
 		return
 	}
@@ -193,7 +193,7 @@ func (p *puncher) failed(a wire.Address) {
 
 func (p *puncher) claimSlot() bool {
 	p.misses, p.askAt = 0, time.Time{}
-	return p.set.held(wire.ForPunch) < PunchedSlots
+	return p.set.held(wire.ForPunch) < p.set.slots.punched
 }
 
 // review drops punched peers that fail, and now and then one that has supplied nothing
@@ -217,7 +217,7 @@ func (p *puncher) inTheWay(now time.Time, c *conn) bool {
 	if c.hasServed() || now.Sub(c.since) < probation {
 		return false
 	}
-	if c.Outbound && p.set.held(wire.ForPunch) >= PunchedSlots {
+	if c.Outbound && p.set.held(wire.ForPunch) >= p.set.slots.punched {
 		return true
 	}
 	return len(p.introducedBy(c.introducedBy, c.Outbound)) >= perIntroducer

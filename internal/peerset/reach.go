@@ -26,16 +26,14 @@ const (
 
 // reach is what a node has learned about its own address.
 type reach struct {
-	self   netip.Addr // as most outbound peers see it
-	rival  netip.Addr // as the next most do: the truth, if those are lying
-	close  bool       // the vote between the two
-	called bool       // another node has dialled this one
-	// byBootstrap is what each bootstrap saw at its latest visit.
-	byBootstrap []netip.Addr
-	spared      wire.PeerID // until sparedAt+spareFor
-	sparedAt    time.Time
-	spares      int
-	asks        int // for a dial back
+	self     netip.Addr  // as most outbound peers see it
+	rival    netip.Addr  // as the next most do: the truth, if those are lying
+	close    bool        // the vote between the two
+	called   bool        // another node has dialled this one
+	spared   wire.PeerID // until sparedAt+spareFor
+	sparedAt time.Time
+	spares   int
+	asks     int // for a dial back
 }
 
 // sighting is what a listener said of us in its hello.
@@ -49,8 +47,10 @@ func (s *Set) sighted(now time.Time, c *conn, m *wire.Hello) {
 	if c.dial.dialBack {
 		s.reach.asks++
 	}
-	if i := slices.Index(s.cfg.Bootstraps, c.dial.to); i >= 0 {
-		s.reach.byBootstrap[i] = c.sighting.ip
+	for _, b := range s.bootstraps {
+		if slices.Contains(b.addresses.list, c.dial.to) {
+			b.sees = c.sighting.ip
+		}
 	}
 	if ip := c.sighting.ip; !s.reach.self.IsValid() {
 		s.reach.self, s.reach.rival = ip, ip
@@ -78,10 +78,11 @@ func (s *Set) countSightings() {
 			vote(c.sighting.ip, servingVotes)
 		}
 	}
-	for _, ip := range s.reach.byBootstrap {
+	for _, b := range s.bootstraps {
+		ip := b.sees
 		// If no peer agrees after a while, the address has changed since.
 		if s.ticked.Sub(s.started) < launch || s.count(func(c *conn) bool { return c.sighting.ip == ip }) > 0 {
-			vote(ip, bootstrapVotes/len(s.reach.byBootstrap))
+			vote(ip, bootstrapVotes/len(s.bootstraps))
 		}
 	}
 	if len(list) == 0 {
@@ -102,6 +103,9 @@ func (s *Set) likelySelf() netip.Addr {
 
 // affinity is a caller's lottery number, by whichever address serves it better.
 func (s *Set) affinity(c *conn) uint64 {
+	if s.cfg.Advertise.IsValid() {
+		return addrbook.Affinity(s.cfg.Advertise.Addr(), c.Remote.Addr())
+	}
 	return max(addrbook.Affinity(s.reach.self, c.Remote.Addr()), addrbook.Affinity(s.reach.rival, c.Remote.Addr()))
 }
 
@@ -142,6 +146,13 @@ func (s *Set) advertisedPort() uint16 {
 	if s.cfg.Hidden || s.reachability() == Unreachable {
 		return 0
 	}
+	return s.publicPort()
+}
+
+func (s *Set) publicPort() uint16 {
+	if s.cfg.Advertise.IsValid() {
+		return s.cfg.Advertise.Port()
+	}
 	return s.cfg.ListenPort
 }
 
@@ -149,13 +160,32 @@ func (s *Set) advertisedPort() uint16 {
 // notices when it is opened.
 func (s *Set) portFor(c *conn) uint16 {
 	if c.dial != nil && c.dial.dialBack {
-		return s.cfg.ListenPort
+		return s.publicPort()
 	}
 	return s.advertisedPort()
 }
 
-// dialBack visits a caller at the IP address that it called from, so it cannot
-// be used to aim dials at anyone else.
+// noteListener records where a caller says that it listens. Only the IP address that
+// it called from is proved. Any other is hearsay, until it has been dialled.
+func (s *Set) noteListener(now time.Time, c *conn, m *wire.Hello) {
+	from := c.Remote.Addr()
+	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != from
+	a, ok := s.Address(c.Peer)
+	if ok {
+		s.book.Met(a)
+	} else if c.elsewhere && !c.Punched {
+		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}
+		if ok = s.allowed(a) && plausible(a, from); ok {
+			s.book.Heard(a, from, addrbook.Callers)
+		}
+	}
+	if ok && m.DialBack {
+		s.dialBack(now, a)
+	}
+}
+
+// dialBack visits a caller where it says that it listens. If that is a third party's
+// address, the caller has paid a whole handshake for the start of one.
 func (s *Set) dialBack(now time.Time, a wire.Address) {
 	if s.dialBacks.Allow(now, dialBackLimit) {
 		s.env.After(dialBackDelay, func() { s.start(s.env.Now(), &dial{to: a}) })

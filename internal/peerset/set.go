@@ -20,7 +20,6 @@ package peerset
 import (
 	"context"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -38,6 +37,7 @@ type Set struct {
 	env    machine.Env
 	cfg    Config
 	part   machine.Part
+	slots  slots
 	book   *addrbook.Book
 	memory reputation.Memory
 
@@ -46,16 +46,17 @@ type Set struct {
 	peers    []*conn // that have joined and are not being closed, oldest first
 	dials    []*dial
 
-	pins      []pin
-	anchors   []wire.Address // still to be dialled
-	discovery discovery
-	near      nearSearch
-	puncher   puncher
-	tip       tipWatch
-	reach     reach
-	former    formerSuppliers
-	suspects  suspects
-	saving    saving
+	bootstraps []*bootstrap
+	pins       []pin
+	anchors    []wire.Address // still to be dialled
+	discovery  discovery
+	near       nearSearch
+	puncher    puncher
+	tip        tipWatch
+	reach      reach
+	former     formerSuppliers
+	suspects   suspects
+	saving     saving
 
 	started, ticked time.Time
 	failedAt        time.Time // when any peer last did
@@ -92,6 +93,7 @@ type conn struct {
 	mayDisplace bool         // it was admitted while the inbound slots were full
 	announced   bool         // the Part knows it
 	port        uint16       // where it says that it listens
+	elsewhere   bool         // it listens at another IP address than it dialled from
 	dial        *dial        // nil if inbound
 	heard       time.Time
 	messages    tokenbucket.Bucket
@@ -131,15 +133,20 @@ func New(env machine.Env, cfg Config) *Set {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Set{
-		env: env, cfg: cfg,
+		env: env, cfg: cfg, slots: slotsFor(cfg.MaxPeers),
 		book: addrbook.New(cfg.Groups, env.Rand()),
 		byID: make(map[wire.PeerID]*conn),
 	}
 	for _, a := range cfg.Pins {
-		s.pins = append(s.pins, pin{Address: a})
+		s.pins = append(s.pins, newPin(a))
+	}
+	for _, a := range cfg.Bootstraps {
+		s.bootstraps = append(s.bootstraps, &bootstrap{addresses: rotation{list: []wire.Address{a}}})
+	}
+	for _, name := range cfg.BootstrapNames {
+		s.bootstraps = append(s.bootstraps, &bootstrap{name: name})
 	}
 	s.puncher.set = s
-	s.reach.byBootstrap = make([]netip.Addr, len(cfg.Bootstraps))
 	s.load()
 	return s
 }
@@ -150,7 +157,7 @@ func (s *Set) Start(part machine.Part) {
 	s.part, s.running, s.started, s.ticked = part, true, now, now
 	s.tip.freshAt, s.tip.scoutAt = now, now.Add(s.jitter(feelEvery))
 	s.rotateAt, s.near.swapAt = now.Add(s.jitter(rotateEvery)), now.Add(s.jitter(idleSwapEvery))
-	s.discovery.bootstrap = s.env.Rand().IntN(max(len(s.cfg.Bootstraps), 1))
+	s.discovery.bootstrap = s.env.Rand().IntN(max(len(s.bootstraps), 1))
 	s.timer = s.env.After(0, s.tick)
 }
 

@@ -168,7 +168,7 @@
   new: 'false'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: The oldest random peers keep theirs whatever their score
-  old: 's.worst(random[tenuredSlots:])'
+  old: 's.worst(random[s.slots.tenured:])'
   new: 's.worst(random)'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: A host that has done badly is not drawn again
@@ -226,12 +226,19 @@
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
 - name: Bootstraps outvote peers about a node's own address
   file: internal/peerset/reach.go
-  old: 'bootstrapVotes/len(s.reach.byBootstrap)'
+  old: 'bootstrapVotes/len(s.bootstraps)'
   new: '0'
   test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
 - name: Dial-backs are rationed
   always: 's.dialBacks.Allow(now, dialBackLimit)'
   test: TestCallersCannotMakeANodeDialWithoutBound
+- name: A caller cannot advertise a private or forbidden address
+  always: 's.allowed(a) && plausible(a, from)'
+  test: TestACallerCannotAdvertiseAPrivateOrForbiddenAddress
+- name: An advertised address is hearsay until it answers
+  old: 's.book.Heard(a, from, addrbook.Callers)'
+  new: 's.book.Met(a)'
+  test: TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered
 - name: A hidden node's port is not passed on
   old: 's.cfg.Hidden || s.reachability()'
   new: 's.reachability()'
@@ -293,15 +300,15 @@
   new: 'return 0'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The oldest callers are protected
-  old: 'callers[protectOldest :'
-  new: 'callers[0 :'
+  old: 'callers[oldest :'
+  new: 'callers[0*oldest :'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The newest callers are protected
-  old: 'len(callers)-protectNewest]'
-  new: 'len(callers)]'
+  old: 'len(callers)-newest]'
+  new: 'len(callers)-0*newest]'
   test: TestANewcomerHasTimeToProveUseful
 - name: The most useful callers are protected
-  never: 'n < protectUseful'
+  never: 'n < useful'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: After a betrayal, whoever delivers is kept
   never: 'now.Sub(s.betrayedAt) < grudge'

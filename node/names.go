@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	ma "github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
+
+	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// A name that fails is looked up again after firstResolveRetry, and then ever less
+	// often, down to once in resolveEvery. One that works is too, since nodes move.
+	firstResolveRetry = time.Second
+	resolveEvery      = time.Minute
+	resolveTimeout    = 10 * time.Second
+	// A /dnsaddr record may name further names, and even itself.
+	maxLookups  = 32
+	maxResolved = 64
+)
+
+// Resolver looks up DNS names. A *net.Resolver is one.
+type Resolver interface {
+	LookupIPAddr(ctx context.Context, host string) ([]net.IPAddr, error)
+	LookupTXT(ctx context.Context, name string) ([]string, error)
+}
+
+// contact is a bootstrap or a pinned peer, as the operator wrote it.
+type contact struct {
+	// Address has no endpoint if there is a name, and no id if a /dnsaddr leaves it out.
+	wire.Address
+	name   ma.Multiaddr // nil for an IP address
+	pinned bool
+}
+
+// contacts puts the bootstraps and the pinned peers into the peer set's configuration,
+// and returns those that have names. It looks nothing up: a node that knows the network
+// must start at once, even if DNS is down or its bootstraps are long gone.
+func (c *Config) contacts(peers *peerset.Config) (named []contact, err error) {
+	for i, text := range slices.Concat(c.Bootstrap, c.Pinned) {
+		next, err := parseContact(text)
+		if err != nil {
+			return nil, err
+		}
+		next.pinned = i >= len(c.Bootstrap)
+		switch {
+		case next.pinned && next.ID == wire.PeerID{}:
+			return nil, fmt.Errorf("cannot pin %q: add /p2p/ and the peer's id", text)
+		case next.pinned:
+			peers.Pins = append(peers.Pins, next.Address)
+		case next.name != nil:
+			peers.BootstrapNames = append(peers.BootstrapNames, next.name.String())
+		default:
+			peers.Bootstraps = append(peers.Bootstraps, next.Address)
+		}
+		if next.name != nil {
+			named = append(named, next)
+		}
+	}
+	return named, nil
+}
+
+func parseContact(text string) (contact, error) {
+	m, err := ma.NewMultiaddr(text)
+	if err != nil || !madns.Matches(m) {
+		address, err := p2p.ParseAddress(context.Background(), text)
+		return contact{Address: address}, err
+	}
+	named := contact{name: m}
+	switch isList := m[0].Code() == ma.P_DNSADDR; {
+	case isList && len(m) == 1:
+	case isList && len(m) == 2 && m[1].Code() == ma.P_P2P:
+		named.ID, err = p2p.ParseID(m[1].Value())
+	case isList || madns.Matches(m[1:]) || !madns.Matches(m[:1]):
+		err = errors.New("misplaced name")
+	default:
+		// The rest must be what would follow an IP address.
+		var example wire.Address
+		example, err = p2p.ParseAddress(context.Background(), "/ip4/127.0.0.1"+m[1:].String())
+		named.ID = example.ID
+	}
+	if err != nil {
+		return contact{}, fmt.Errorf("bad peer address %q: write it like /dns/example.org/udp/7340/quic-v1/p2p/12D3KooW… or /dnsaddr/example.org", text)
+	}
+	return named, nil
+}
+
+// followNames keeps the peer set told where the named contacts are, until the node stops.
+func (n *Node) followNames(named []contact) {
+	var running sync.WaitGroup
+	n.onClose(running.Wait)
+	for _, c := range named {
+		tell := func(addresses []wire.Address) {
+			n.call(func() error {
+				if c.pinned {
+					n.core.Peers.MovePin(c.ID, addresses)
+				} else {
+					n.core.Peers.Resolved(c.name.String(), addresses)
+				}
+				return nil
+			})
+		}
+		running.Go(func() { followName(n.ctx, n.cfg.Seams.Resolver, c.name, n.cfg.Log, tell) })
+	}
+}
+
+// followName calls found with each answer, until ctx ends. It logs only a change
+// between working and failing.
+func followName(ctx context.Context, resolver Resolver, name ma.Multiaddr, log *slog.Logger, found func([]wire.Address)) {
+	var retry time.Duration // zero while the name works
+	for {
+		addresses, err := resolve(ctx, resolver, name)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil:
+			if retry > 0 {
+				log.Info("a peer's name now resolves", "address", name.String())
+			}
+			retry = 0
+			found(addresses)
+		case retry == 0:
+			log.Warn("a peer's name does not resolve: the node will keep trying", "address", name.String(), "err", err)
+			retry = firstResolveRetry
+		default:
+			retry = min(2*retry, resolveEvery)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(cmp.Or(retry, resolveEvery)):
+		}
+	}
+}
+
+// resolve lists the nodes behind a name, sorted. It fails only if it finds none.
+func resolve(ctx context.Context, resolver Resolver, name ma.Multiaddr) (addresses []wire.Address, err error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	dns, err := madns.NewResolver(madns.WithDefaultResolver(resolver))
+	if err != nil {
+		return nil, err
+	}
+	failure := errors.New("it lists no address of a node")
+	lookups := 0
+	for queue := []ma.Multiaddr{name}; len(queue) > 0 && len(addresses) < maxResolved; queue = queue[1:] {
+		next := queue[0]
+		if !madns.Matches(next) {
+			if a, err := p2p.ParseAddress(ctx, next.String()); err == nil {
+				addresses = append(addresses, a)
+			}
+		} else if lookups < maxLookups {
+			lookups++
+			answers, err := dns.Resolve(ctx, next)
+			if err != nil {
+				failure = err
+			}
+			queue = append(queue, answers...)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil, failure
+	}
+	slices.SortFunc(addresses, func(a, b wire.Address) int {
+		return cmp.Or(a.At.Compare(b.At), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	return slices.Compact(addresses), nil
+}
