@@ -107,8 +107,7 @@
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links. `thin-all` then meets its p99, but its last node reaches the tip after about 77 s, not 60. `heavy` on 300 nodes needs 20 s from cold.
 - `tip-crash` is worse than with the first relay: 671 ms against 525 to 550, with a limit of 600. The cause was not traced; a node now has three spare stripes.
-- A publisher cannot tell which roots swallow, and three quarters of its outbound peers can be hostile when 30% of nodes are. One with a wide uplink hedges with a third copy; one with a thin uplink cannot.
-  That change came after every run in `results/`. Before it, `sybil-30` on 4,000 nodes gave 717 ms against the first relay's 388. After it, a trial of 500 nodes went from 1,921 to 485 ms.
+- `sybil-30` on 4,000 nodes gave 717 ms at `221a70a` and 1,675 at `51f8d75`, against the first relay's 388. It has not been run at that size since [the causes](relay-attacks.md#leeches-had-the-uplinks) were removed.
 - **`sybil-nat` collapses** on 500 nodes, before and after that change: many nodes hold fewer than 32 stripes, and 20 to 58 are not live at the end. The first relay gave 511 ms on 300 nodes.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).

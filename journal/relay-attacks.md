@@ -65,3 +65,33 @@ What counts as starving took three tries. Any pull from a quarter of them set it
 cost 40% in worlds 9, 24 and 30. A pull 600 ms late, with an idle uplink, still cost in world 30. A pull a second late from a third of them does not.
 
 All the rules together cost this in calm worlds, as p99 in ms: world 9, 141 to 147; 23, 201 to 259; 30, 552 to 533; 54, 770 to 804. World 23's is not explained.
+
+Those extra roots are gone again; the next section says why.
+
+## Leeches had the uplinks
+
+`sybil-30` gave 717 ms on 4,000 nodes where the first relay gave 388, and `sybil-nat` collapsed. We blamed the publisher's roots, and dealt more of them, which gave 1,675.
+Then we printed, for every block, who held each node's grants and slots. Honest nodes granted 33 stripes to honest children, and 130 to Sybils. There were five causes.
+
+| Seen | The wrong assumption | Now |
+|---|---|---|
+| Sybils had 140 of the publisher's 200 stripes, and only 45 different ones reached honest nodes | That a publisher can choose well. Three quarters of its outbound peers were hostile, and they had the roots and the first tier. Each added root took a stripe from the subscribers, who alone know what they lack | One root for each stripe, and no first tier. The rest is for subscribers. The stand-ins and the third copy are gone |
+| An honest newcomer found no room, behind leeches that had each been given the same share | That a leech and a child look alike. A child asks only for what it was offered | Each stripe that is refused moves a child back |
+| In `sybil-nat` the median node had 22 stripes from honest parents, whose uplinks were idle most of the time | That a child which is refused can go elsewhere. One with four honest peers cannot | The bound on the queue spares each child's first 16 stripes |
+| A node that lost three stripes put nine slots on trial, all with Sybils, while proven parents had room | That trials are the only use for a slot once fewer than 32 are proven | Proven parents come first. Further trials go to any offer that is no worse than the worst route, by chance |
+| Honest parents that had delivered everything had scores of -0.8, and were dropped | That a lacking stripe is owed by its parent since the *oldest* overdue segment. Each new header made all stripes lacking | A stripe is judged on the oldest overdue segment that lacks it |
+
+When sleepers turned, a neighbour that had the block would give a stranger 16 chunks of the 128 that it needed, so a node needed eight such neighbours. Credit is now saved up to a whole block.
+
+| 400 or 500 nodes, seed 8, 6 or 10 blocks, p99 in ms | `sybil-30` | Leeches that ask for 4 stripes | `sybil-nat`, no hole punching |
+|---|---:|---:|---:|
+| As it was | 496 | | collapsed |
+| No bound on the queue, alone | 755 | | 2,299 |
+| Children served shortest request first, with the publisher's, the planner's and the credit's changes | 419 | 1,035 | 639 |
+| Refusals count in place of that, and the bound on the queue holds for all | | 415 | collapsed |
+| **The same, but the bound spares the first stripes** | 465 | 504 | 752 |
+
+Serving the shortest request first beat the greedy leech and lost badly to a modest one, since an honest child that wanted five stripes then waited behind every leech. So we added that leech to the lab (`modest-leech`).
+Counting refusals gains nothing against it, and costs nothing: a leech that asks only for what it is offered cannot be told from an honest child, and gets the same share.
+
+We did not give the publisher evidence of which roots pass their stripes on. Sybils can pass stripes among themselves and report that, exactly as honest peers do.

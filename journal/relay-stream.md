@@ -117,9 +117,8 @@ Sybils were what was left to dial. They were dealt most of the roots, and fewer 
 Three seeds gave 398 to 481 ms. Dealing all roots to any peer gave 328 to 357 ms, but lets a crowd that dials the publisher take them.
 
 That fitted the scenario and not the cause. On 500 nodes, seed 8, the publisher had its full 28 outbound peers, 21 of them hostile, and p99 was 1,921 ms. Capping each peer at an equal share changed nothing, since they had about that already.
-Now any wide uplink deals a third copy of each stripe to any peer, in place of most of what it granted to subscribers. That run then gave 485 ms over 8 blocks. The reference gave 333 against 342 ms on 150 nodes, and streaming 157 against 160.
-It has not been run on 4,000 nodes or on real machines, and it does not save `sybil-nat`.
-
+We then had any wide uplink deal a third copy of each stripe to any peer, in place of most of what it granted to subscribers. That run then gave 485 ms over 8 blocks. The reference gave 333 against 342 ms on 150 nodes, and streaming 157 against 160.
+But on 4,000 nodes (seed 7301, 20 blocks) it made p99 1,675 ms, against 717 without it, and it did not save `sybil-nat`. It is gone again: [the causes were others](relay-attacks.md#leeches-had-the-uplinks).
 
 ## Wrong guesses
 

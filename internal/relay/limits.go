@@ -109,6 +109,10 @@ const (
 	leastLongestQueue = 120 * time.Millisecond
 	// maxBurstBytes bounds the processor time that relaying takes: it is 16 copies of a full block.
 	maxBurstBytes = 18 << 20
+	// The tiers up to lastNeededTier may be all that a child with two or three honest peers can
+	// get. They are granted however long the queue is, up to maxNeededBytes.
+	lastNeededTier = 8
+	maxNeededBytes = 2 * maxBurstBytes
 	// A child has earnedPerSupplied stripes in the first tier for each that it supplies,
 	// and earnedByOutbound if this node chose it. Each later tier has stripesPerTier. One
 	// that has failed this node, and supplies nothing, starts failedTiers further back.
@@ -117,12 +121,14 @@ const (
 	stripesPerTier    = 2
 	failedTiers       = 2
 
-	// A peer may pull pullCreditPerShare chunks, and as many again for each stripe that it
-	// has earned. Its credit is restored while pullCreditSegments segments pass.
-	pullCreditPerShare = 16
-	pullCreditSegments = 64
-	// Peers that have earned nothing share maxPulledChunks of a segment.
-	maxPulledChunks = 96
+	// With each segment that passes, a peer saves pullCreditPerSegment chunks, and as many again
+	// for each stripe that it has earned, up to a full block's worth. So a neighbour that has a
+	// block can supply all of it, once. An outbound peer begins with that much.
+	pullCreditPerSegment = 0.5
+	maxPullCredit        = repairWindow * segment.Needed
+	// Any peer may borrow maxPullDebt chunks, and all together maxLentChunks of one segment.
+	maxPullDebt   = 16
+	maxLentChunks = 96
 	// A peer may have maxWaitingPulls that wait for chunks, each for keepPull.
 	maxWaitingPulls = 16
 	keepPull        = 3 * time.Second
@@ -130,26 +136,17 @@ const (
 
 // The publisher.
 const (
-	// It sends a burst to as many roots as its uplink serves in publishTime, within these bounds.
+	// It sends a burst to as many roots as its uplink serves in publishTime, and to leastRoots at least.
 	publishTime = 60 * time.Millisecond
 	leastRoots  = 38
-	maxRoots    = 160
 	// With its subscribers it sends publishedStripes, which is under 7 copies, or on a
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0
 	publishedRate    = 2.0e6
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
-	// A peer starves if it still pulls a segment starvingAfter after it was published. When
-	// over one in starvingShare of the outbound peers do, there are more roots for boostFor.
-	starvingAfter = time.Second
-	starvingShare = 3
-	boostFor      = 30 * time.Second
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
-	// Outbound peers are no fair sample, since honest nodes dial a publisher first. So they
-	// have two copies of each stripe for themselves, and a wide uplink deals a third to anyone.
-	hedgedRoots = 3 * segment.Chunks
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6

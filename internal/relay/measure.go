@@ -221,7 +221,7 @@ func (m *mesh) judgeParents(pt *part) {
 // judgeSilence takes the trust from each parent that owes some of the lacking stripes and
 // has sent nothing useful. In a backlog no segment is complete for seconds, and routes
 // are grafted after their segments were noticed, so judgeParents would blame nobody.
-func (m *mesh) judgeSilence(oldest *part, lacking segment.Set) {
+func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 	now := m.env.Now()
 	for _, s := range m.slots {
 		if s.parent == nil || !lacking.Has(s.stripe) {
@@ -229,10 +229,10 @@ func (m *mesh) judgeSilence(oldest *part, lacking segment.Set) {
 		}
 		p := &s.parent.parent
 		limit := judgeAfter + s.parent.RTT
-		if p.usefulAt.After(oldest.repair.startedAt.Add(-judgeAfter)) {
+		if p.usefulAt.After(pt.repair.startedAt.Add(-judgeAfter)) {
 			limit = patience // it is probably working through a queue
 		}
-		if now.Sub(later(later(s.since, p.usefulAt), oldest.noticedAt)) > limit {
+		if now.Sub(later(later(s.since, p.usefulAt), pt.noticedAt)) > limit {
 			p.window, m.urgent = 0, true
 			m.judge.Failed(s.parent.Peer, withheld)
 		}

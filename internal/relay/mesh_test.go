@@ -72,6 +72,43 @@ func TestFalseOffersWinTooFewStripesToDelayABlock(t *testing.T) {
 	}
 }
 
+func TestLostStripesGoToProvenParentsBeforeAnyBoldStranger(t *testing.T) {
+	n := newWorld(t).newNode()
+	honest := n.suppliers(12, 100*ms)
+	n.settle(honest...)
+	liars := n.suppliers(30, 0)
+	n.w.run(interval)
+	for _, p := range honest[:2] {
+		p.grant(0)
+		p.offer.Spare = 0
+	}
+	n.w.run(time.Second)
+	if held := stripesOf(liars...); held > 3 {
+		t.Errorf("strangers have %d stripes, and proven parents %d", held, stripesOf(honest...))
+	}
+}
+
+func TestAParentThatOwesOnlyTheNewestBlockIsNotBlamedForAnOlderOne(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(8, 20*ms)
+	n.settle(all...)
+	old := n.w.sign(large)
+	for _, p := range all[:4] {
+		p.ignoresPulls = true
+		p.relay(old)
+	}
+	n.link.DownBusy = true
+	n.w.run(time.Second)
+	n.link.DownBusy = false
+	next := n.w.sign(large)
+	n.w.run(100 * ms)
+	n.stranger().supply(next.segments[0], 0, 1)
+	n.w.run(270 * ms)
+	if slices.ContainsFunc(all[:4], func(p *puppet) bool { return p.record.Streak() > 0 }) {
+		t.Error("a parent that had pushed all of the older block has lost score")
+	}
+}
+
 // betrayal has a node rely on eight early parents, which then do their worst before
 // each of 30 blocks. It returns how long the slowest block took, and for how many of the
 // last 15 the node still depended on chunks that the traitors withheld.

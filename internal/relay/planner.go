@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/segment"
@@ -52,8 +53,6 @@ func (m *mesh) plan() {
 	if len(costs) > 0 {
 		p.trialCost = median(costs) - 2*p.threshold() - leastGain
 	}
-	// Only the spare slots are risked on trials, unless there is no better use for the others.
-	p.trials += max(segment.Needed-len(costs), 0)
 	for _, peer := range m.peers {
 		p.children |= peer.child.stripes
 	}
@@ -63,6 +62,25 @@ func (m *mesh) plan() {
 	// whoever made the best offer, but a broken route cannot wait.
 	for moves := 0; moves < movesPerPlan && p.improve(p.threshold()<<min(moves, 4)); moves++ {
 	}
+	// Only the spare slots are risked on trials, unless there is no better use for the others.
+	if lacking := segment.Needed - p.proven(); lacking > 0 {
+		p.trials += lacking
+		if len(costs) > 0 {
+			p.trialCost = slices.Max(costs) // any parent will do, so the boldest claim must not win
+		}
+		p.survey(segment.All)
+		p.replaceFailed()
+	}
+}
+
+// proven counts the stripes that will come from parents that have delivered.
+func (p *planner) proven() (count int) {
+	for peer, held := range p.held {
+		if peer.parent.proven() {
+			count += held
+		}
+	}
+	return count
 }
 
 // threshold is the least gain that is worth a move.

@@ -10,20 +10,17 @@ import (
 // publisher is the part of the uplink that serves a sequencer's own node.
 //
 // Nobody delivers to that node, so it cannot learn who is honest, and subscriptions
-// alone would go to whoever asked hardest. So it deals the first copies of each stripe
-// itself, to peers that it chose, and pushes those unasked. What its uplink has left
-// over is granted to subscribers as at any other node, and goes out after those.
+// alone would go to whoever asked hardest. So it deals the first copy of each stripe
+// itself, to peers that it chose, and pushes those unasked. Most of a wide uplink is
+// granted to subscribers as at any other node, and goes out after those. They know what
+// the publisher cannot: a stripe whose root swallows it is one that they lack, and ask for.
 type publisher struct {
 	*host
 	active   bool
 	newestMs uint64        // the time of the last segment that was published here
 	age      time.Duration // at which that was published
-	// roots[i] gets stripe i mod segment.Chunks. A tree grows from each, so few move at a time.
+	// roots[i] gets stripe i. A tree grows from each, so few move at a time.
 	roots []*peer
-	// prompt is how many of those are served first. Any others stand in for roots that swallow.
-	prompt int
-	// starvedAt is when many of the peers that this node chose were last starving.
-	starvedAt time.Time
 }
 
 func (pb *publisher) publish(m *segment.Manifest) {
@@ -44,45 +41,25 @@ func (pb *publisher) resign(m *segment.Manifest) {
 	}
 }
 
-// resize fits the number of roots to the uplink. It follows only large changes. While
-// its chosen peers starve, there are as many as half of the uplink can carry, so
-// pretending to starve gains no more than maxRoots.
+// resize fits the number of roots to the uplink. It follows only large changes.
 func (pb *publisher) resize() {
 	up := pb.env.Link().Up
 	byRate := maxUtilisation * up / max(pb.traffic.rate(), 1)
 	byTime := up * publishTime.Seconds() / max(pb.traffic.burstBytes, 1)
-	prompt := max(int(min(byRate, byTime, float64(maxRoots))), leastRoots)
-	if max(prompt-pb.prompt, pb.prompt-prompt) > pb.prompt/8 {
-		pb.prompt = prompt
+	count := max(int(min(byRate, byTime, segment.Chunks)), leastRoots)
+	if had := len(pb.roots); max(count-had, had-count) > had/8 {
+		pb.roots = append(pb.roots, make([]*peer, count)...)[:count]
 	}
-	count := pb.prompt
-	if count >= segment.Chunks && byRate/2 >= hedgedRoots {
-		count = max(count, hedgedRoots)
-	}
-	if pb.env.Now().Sub(pb.starvedAt) < boostFor {
-		count = max(count, int(min(byRate/2, float64(maxRoots)))&^7)
-	}
-	roots := make([]*peer, count)
-	copy(roots, pb.roots)
-	pb.roots = roots
 }
 
 // deal gives every place in the list of roots a peer.
 func (pb *publisher) deal() {
-	now := pb.env.Now()
-	chosen, starving := 0, 0
+	chosen := 0
 	for _, p := range pb.peers {
 		p.child.dealt = 0
-		if !p.Outbound {
-			continue
+		if p.Outbound {
+			chosen++
 		}
-		chosen++
-		if now.Sub(p.child.starvedAt) < patience {
-			starving++
-		}
-	}
-	if starving > chosen/starvingShare {
-		pb.starvedAt = now
 	}
 	pb.resize()
 	// Honest peers stop following when they fall behind, and hostile ones never do. So
@@ -91,21 +68,20 @@ func (pb *publisher) deal() {
 	if chosen >= leastChosenRoots {
 		most = min(2*len(pb.roots)/chosen+1, slotCount)
 	}
-	for i, root := range pb.roots {
+	for stripe, root := range pb.roots {
 		if root != nil && canBeRoot(root) {
-			root.child.dealt |= segment.Only(i % segment.Chunks)
+			root.child.dealt |= segment.Only(stripe)
 		} else {
-			pb.roots[i] = nil
+			pb.roots[stripe] = nil
 		}
 	}
+	eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || chosen < leastChosenRoots) }
 	moved := false
-	for _, i := range pb.env.Rand().Perm(len(pb.roots)) {
-		old, stripe := pb.roots[i], i%segment.Chunks
+	for _, stripe := range pb.env.Rand().Perm(len(pb.roots)) {
+		old := pb.roots[stripe]
 		if old != nil && moved {
 			continue
 		}
-		open := chosen < leastChosenRoots || i >= 2*segment.Chunks
-		eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || open) }
 		best, cost := pb.bestRoot(stripe, func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most })
 		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {
 			continue
@@ -114,7 +90,7 @@ func (pb *publisher) deal() {
 			old.child.dealt &^= segment.Only(stripe)
 			moved = true
 		}
-		pb.roots[i] = best
+		pb.roots[stripe] = best
 		best.child.dealt |= segment.Only(stripe)
 	}
 }
@@ -142,10 +118,8 @@ func (pb *publisher) rootCost(p *peer, more int) time.Duration {
 }
 
 func (pb *publisher) push(pt *part, m *wire.Chunk) {
-	for i := m.Chunk.Stripe(); i < len(pb.roots); i += segment.Chunks {
-		if pb.roots[i] != nil {
-			pb.host.push(pb.roots[i], m, priority(min(i/pb.prompt, 1), pt, i/segment.Chunks))
-		}
+	if stripe := m.Chunk.Stripe(); stripe < len(pb.roots) && pb.roots[stripe] != nil {
+		pb.host.push(pb.roots[stripe], m, priority(0, pt, 0))
 	}
 }
 
@@ -161,11 +135,6 @@ func (pb *publisher) fillOffer(offer *wire.Offer, p *peer) {
 			offer.Ready[stripe] = afterRoots
 		default:
 			offer.Ready[stripe] = wire.Never
-		}
-	}
-	for i := pb.prompt; i < len(pb.roots); i++ {
-		if pb.roots[i] == p {
-			offer.Ready[i%segment.Chunks] = wire.DelayOf(pb.traffic.burstTime(i, pb.env.Link().Up))
 		}
 	}
 	offer.Spare += uint8((p.child.dealt &^ p.child.stripes).Len())

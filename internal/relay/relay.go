@@ -147,6 +147,7 @@ func (r *Relay) tick() {
 // Joined starts relaying with a peer.
 func (r *Relay) Joined(mp *machine.Peer) {
 	p := &peer{Peer: mp}
+	r.uplink.joined(p)
 	r.peers = append(r.peers, p)
 	mp.Notes[machine.Relay] = p
 }

@@ -129,11 +129,14 @@ func (r *repair) tick() {
 	if r.env.Link().DownBusy || r.env.Now().Sub(r.progressAt) > judgeAfter {
 		return
 	}
-	var lacking segment.Set
+	// A stripe is judged on the oldest overdue segment that lacks it.
+	unjudged := segment.All
 	for _, pt := range r.watched {
-		lacking |= ^pt.held
+		if !pt.repair.startedAt.IsZero() {
+			r.mesh.judgeSilence(pt, unjudged&^pt.held)
+			unjudged &= pt.held
+		}
 	}
-	r.mesh.judgeSilence(r.watched[0], lacking)
 }
 
 // firstLacking is the oldest wanted segment that lacks a chunk on some stripes, or zero.

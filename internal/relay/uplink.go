@@ -16,7 +16,7 @@ import (
 // Children share the uplink by weighted fair queueing, in tiers. The first tier has
 // the stripes that a child has earned by supplying this node, and each later tier has
 // a few more of every child's. So a peer that only takes, however much, delays
-// nobody's earned stripes, and gets one share of the rest.
+// nobody's earned stripes, and gets one share of the rest. Asking for more only loses it that.
 type uplink struct {
 	*host
 	mesh       *mesh
@@ -31,13 +31,13 @@ type uplink struct {
 type child struct {
 	stripes segment.Set // granted
 	dealt   segment.Set // of which it is a root; these are outside the tiers
-	earned  int         // how many of those are in the first tier; negative if it has failed this node
+	earned  int         // by supplying this node; negative if it has failed this node
+	refused int         // stripes of its last Subscribe that were not granted
 
 	subscribeSerial uint32
 	grantSerial     uint32
-	starvedAt       time.Time // when it last pulled a segment that should long have reached it
-	pulls           int       // that wait
-	pullDebt        float64   // chunks that it has pulled, less what it has earned back
+	pulls           int     // that wait
+	pullCredit      float64 // chunks that it may still pull
 }
 
 type pull struct {
@@ -59,11 +59,15 @@ func (s *served) add(p *peer, stripe int) {
 
 // tier is that of a child's n-th chunk of a segment, counting from 0.
 func (c *child) tier(n int) int {
-	if n < c.earned {
+	if n < c.ahead() {
 		return 0
 	}
-	return 1 + (n-c.earned)/stripesPerTier
+	return 1 + (n-c.ahead())/stripesPerTier
 }
+
+// ahead is how many of a child's stripes are in the first tier. If it is negative, the
+// child starts further back. An honest one asks only for what it has been offered.
+func (c *child) ahead() int { return c.earned - c.refused }
 
 // queued is the stripes that are in the tiers.
 func (c *child) queued() segment.Set { return c.stripes &^ c.dealt }
@@ -74,15 +78,13 @@ func (c *child) tierOf(stripe int) int {
 
 // through counts a child's stripes in the tiers up to one.
 func (c *child) through(tier int) int {
-	return min(c.queued().Len(), max(c.earned+tier*stripesPerTier, 0))
+	return min(c.queued().Len(), max(c.ahead()+tier*stripesPerTier, 0))
 }
-
-func (c *child) pullCredit() float64 { return float64(pullCreditPerShare * (1 + max(c.earned, 0))) }
 
 // segmentPassed gives every child some credit for pulls.
 func (u *uplink) segmentPassed() {
 	for _, p := range u.peers {
-		p.child.pullDebt = max(p.child.pullDebt-p.child.pullCredit()/float64(pullCreditSegments), 0)
+		p.child.pullCredit = min(p.child.pullCredit+pullCreditPerSegment*float64(1+max(p.child.earned, 0)), maxPullCredit)
 	}
 }
 
@@ -112,13 +114,14 @@ func (u *uplink) tick() {
 		switch {
 		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
 			p.child.earned = -failedTiers * stripesPerTier
-		case p.Outbound && u.publishing():
-			p.child.earned = earnedPerSupplied * earnedByOutbound // nobody can supply a publisher
-		case p.Outbound:
+		case p.Outbound && !u.publishing(): // a publisher's have their roots
 			p.child.earned += earnedByOutbound
 		}
 	}
-	for q := u.quota(); q.granted > q.capacity+q.capacity/8+1; q = u.quota() {
+	for q := u.quota(); q.greediest != nil; q = u.quota() {
+		if c := q.capacity(q.greediest.child.lastTier()); q.granted <= c+c/8+1 {
+			break
+		}
 		u.evict(q.greediest)
 	}
 	// A child with a wide uplink has the most children of its own waiting.
@@ -128,6 +131,12 @@ func (u *uplink) tick() {
 	now := u.env.Now()
 	for id := range u.pulls {
 		u.forgetPulls(id, func(q *pull) bool { return now.After(q.until) })
+	}
+}
+
+func (u *uplink) joined(p *peer) {
+	if p.Outbound {
+		p.child.pullCredit = maxPullCredit
 	}
 }
 
@@ -142,9 +151,19 @@ func (u *uplink) granted() (count int) {
 
 // quota is how much of the uplink is in use, in stripes.
 type quota struct {
-	capacity, granted int
-	greediest         *peer // the child whose last stripe is in the highest tier
-	load              []int // by tier, with the tiers before it
+	granted int
+	// The uplink carries prompt stripes without a long queue, and needed ones at all.
+	prompt, needed int
+	greediest      *peer // the child whose last stripe is in the highest tier
+	load           []int // by tier, with the tiers before it
+}
+
+// capacity is how many stripes the tiers up to one may have.
+func (q *quota) capacity(tier int) int {
+	if tier <= lastNeededTier {
+		return q.needed
+	}
+	return q.prompt
 }
 
 func (u *uplink) quota() quota {
@@ -160,7 +179,11 @@ func (u *uplink) quota() quota {
 		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
 		byQueue = max(publishedStripes, publishedRate/rate)
 	}
-	q := quota{capacity: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
+	q := quota{prompt: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
+	q.needed = q.prompt
+	if !u.publishing() {
+		q.needed = int(min(byRate, maxNeededBytes/max(u.traffic.burstBytes, 1)))
+	}
 	for _, p := range u.peers {
 		held := p.child.queued().Len()
 		q.granted += held
@@ -189,10 +212,10 @@ func (u *uplink) loadThrough(q *quota, tier int) int {
 // still have those that push out stripes of higher tiers.
 func (u *uplink) spare(p *peer, q *quota) int {
 	held := p.child.queued().Len()
-	spare := max(q.capacity-q.granted, 0)
+	spare := max(q.prompt-q.granted, 0)
 	for held+spare < slotCount && spare < stripesPerTier+max(p.child.earned, 0) {
-		ahead := u.loadThrough(q, p.child.tier(held+spare)) + spare
-		if ahead >= q.capacity {
+		tier := p.child.tier(held + spare)
+		if u.loadThrough(q, tier)+spare >= q.capacity(tier) {
 			break
 		}
 		spare++
@@ -221,6 +244,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		return false
 	}
 	p.child.subscribeSerial = m.Serial
+	p.child.refused = 0
 	asked := m.Stripes &^ p.child.stripes
 	if pruned := p.child.stripes &^ m.Stripes; pruned != 0 {
 		u.setStripes(p, p.child.stripes&^pruned)
@@ -230,6 +254,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		return true
 	}
 	u.setStripes(p, p.child.stripes|u.admit(p, asked))
+	p.child.refused = (m.Stripes &^ p.child.stripes).Len()
 	u.sendGrant(p)
 	if asked&p.child.stripes != 0 {
 		for pt := range since {
@@ -247,10 +272,11 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 // in this way than it has stripes.
 func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
 	for stripe := range (stripes & pt.held &^ pt.served[p]).Stripes() {
-		if pt.served[p].Len() >= p.child.stripes.Len() {
+		if pt.backfilled[p].Len() >= p.child.stripes.Len() {
 			return
 		}
 		pt.served.add(p, stripe)
+		pt.backfilled.add(p, stripe)
 		u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tierOf(stripe), pt, 0))
 	}
 }
@@ -310,15 +336,11 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
-	now := u.env.Now()
-	if pt != nil && pt.complete() && now.Sub(pt.completeAt) > starvingAfter && u.env.Link().UpBacklog == 0 {
-		p.child.starvedAt = now
-	}
 	if p.child.pulls >= maxWaitingPulls {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}
-	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: now.Add(keepPull)}
+	q := &pull{peer: p, stripes: m.Stripes, count: int(m.Count), until: u.env.Now().Add(keepPull)}
 	if pt != nil {
 		// A random start keeps several peers from all sending the same chunks.
 		start := u.env.Rand().IntN(segment.Chunks)
@@ -344,17 +366,16 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	if q.count == 0 || !q.stripes.Has(stripe) || sent.Has(stripe) || p.gone {
 		return
 	}
-	// Credit is free to anyone who connects, so those who have earned nothing also share
-	// one allowance. Each may still have one chunk.
-	shares := p.child.earned <= 0 && sent != 0
-	if p.child.pullDebt >= p.child.pullCredit() || shares && pt.servedStrangers >= maxPulledChunks {
+	// Anyone who connects can borrow, so that has a limit for all. Each may still have one chunk.
+	borrows := p.child.pullCredit < 1 && sent != 0
+	if p.child.pullCredit <= -maxPullDebt || borrows && pt.lent >= maxLentChunks {
 		q.count = 0
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
 		return
 	}
-	p.child.pullDebt++
-	if shares {
-		pt.servedStrangers++
+	p.child.pullCredit--
+	if borrows {
+		pt.lent++
 	}
 	pt.served.add(p, stripe)
 	q.count--

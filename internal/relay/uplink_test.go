@@ -119,6 +119,29 @@ func TestAStrangerThatPullsEverySegmentGetsATrickle(t *testing.T) {
 	}
 }
 
+func TestAnOldNeighbourMayPullAWholeBlockThoughNewcomersHaveAskedFirst(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, old := n.stranger(), n.stranger()
+	for range 64 {
+		parent.hand(n.w.sign(tiny, tiny, tiny, tiny))
+	}
+	b := n.w.sign(large, large, large, large)
+	parent.hand(b)
+	for range 60 {
+		p := n.stranger()
+		for _, s := range b.segments {
+			p.pull(s.ID, 4)
+		}
+	}
+	for _, s := range b.segments {
+		old.pull(s.ID, segment.Needed)
+	}
+	n.w.run(3 * flight)
+	if got := len(heardOf[*wire.Chunk](old)); got != len(b.segments)*segment.Needed {
+		t.Errorf("it got %d chunks", got)
+	}
+}
+
 func TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer(t *testing.T) {
 	n := newWorld(t).newNode()
 	parent, friend, b := n.stranger(), n.chosen(), n.w.sign(large)
@@ -181,6 +204,19 @@ func TestANewcomerGetsItsShareOfAnUplinkThatLeechesHaveFilled(t *testing.T) {
 	}
 }
 
+func TestAChildWithFewHonestPeersGetsItsStripesFromAnUplinkWithALongQueue(t *testing.T) {
+	n, _ := relayOn(t, 50e6/8)
+	for i := range 40 {
+		p, want := n.stranger(), 12
+		for count := range want {
+			p.subscribe(2<<count - 1)
+		}
+		if got := p.grantedByNode().Len(); got != want {
+			t.Fatalf("child %d has %d stripes of %d", i, got, want)
+		}
+	}
+}
+
 func TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore(t *testing.T) {
 	n, parents := relayOn(t, 50e6/8)
 	var leeches []*puppet
@@ -223,43 +259,36 @@ func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *tes
 		n.w.run(interval)
 		dealt, taken := heardOf[*wire.Chunk](chosen...), heardOf[*wire.Chunk](crowd...)
 		uploaded := (len(dealt) + len(taken)) * dealt[0].Chunk.ChunkBytes()
-		if stripesIn(dealt) != segment.All || len(dealt) < 2*segment.Chunks || uploaded > 8*chain.MaxPayloadBytes {
+		if stripesIn(dealt) != segment.All || uploaded > 8*chain.MaxPayloadBytes {
 			t.Fatalf("chosen peers got %d chunks on %d stripes, and the others %d", len(dealt), stripesIn(dealt).Len(), len(taken))
 		}
 	}
 }
 
-func TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen(t *testing.T) {
+func TestAPublisherGrantsWhatSubscribersLackThoughLeechesAskedFirst(t *testing.T) {
 	n := newWorld(t).newNode()
-	n.link.Up = 10e6 / 8
-	chosen := n.suppliers(12, 20*ms)
-	publish := func(pullers ...*puppet) (dealt int) {
-		b := n.w.sign(large)
-		forget(chosen...)
-		n.publish(b)
-		n.w.run(interval * 3 / 4)
-		dealt = len(heardOf[*wire.Chunk](chosen...))
-		for _, p := range pullers {
-			p.pull(b.segments[0].ID, 1)
-		}
-		n.w.run(interval / 4)
-		return dealt
-	}
-	var crowd []*puppet
-	for range 30 {
-		crowd = append(crowd, n.stranger())
+	leeches := n.suppliers(28, 20*ms)
+	for range 60 {
+		leeches = append(leeches, n.stranger())
 	}
 	n.w.run(time.Second)
-	for range 10 {
-		publish(append(crowd, chosen[0])...)
+	n.publish(n.w.sign(large, large, large, large))
+	for _, p := range slices.Repeat(leeches, 2) {
+		p.subscribe(segment.All)
 	}
-	calm := publish(chosen[:6]...)
-	boosted := publish()
-	for range 30 {
-		publish()
+	var honest []*puppet
+	for i := range 8 {
+		p := n.stranger()
+		for count := range 8 {
+			p.subscribe(segment.Set(2<<count-1) << (8 * i))
+			n.w.run(250 * ms)
+		}
+		honest = append(honest, p)
 	}
-	if after := publish(); calm > segment.Chunks || boosted < 2*calm || boosted > 8*segment.Needed || after != calm {
-		t.Errorf("it dealt %d chunks at first, %d while its peers starved, and %d a minute later", calm, boosted, after)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	if got := stripesIn(heardOf[*wire.Chunk](honest...)); got != segment.All {
+		t.Errorf("eight honest peers got %d stripes between them", got.Len())
 	}
 }
 
@@ -282,29 +311,5 @@ func TestThePeersThatStillFollowDoNotInheritEveryRoot(t *testing.T) {
 	n.w.run(interval)
 	if got := len(heardOf[*wire.Chunk](chosen[:4]...)); got > before/2 {
 		t.Errorf("4 of 24 peers have %d of %d roots", got, before)
-	}
-}
-
-func TestAPublisherWithAWideUplinkAlsoDealsToPeersThatDialledIt(t *testing.T) {
-	for uplink, want := range map[float64]int{1e9 / 8: segment.Chunks, 10e6 / 8: 0} {
-		n := newWorld(t).newNode()
-		n.link.Up = uplink
-		n.suppliers(24, 20*ms)
-		var inbound []*puppet
-		for range 30 {
-			p := n.stranger()
-			p.offerAll(0)
-			p.sendOffer()
-			inbound = append(inbound, p)
-		}
-		n.w.run(time.Second)
-		for range 2 {
-			forget(inbound...)
-			n.publish(n.w.sign(large))
-			n.w.run(interval)
-		}
-		if got := len(heardOf[*wire.Chunk](inbound...)); got != want {
-			t.Errorf("on %.0f bytes a second, inbound peers were dealt %d chunks", uplink, got)
-		}
 	}
 }

@@ -67,10 +67,11 @@ type part struct {
 	completeAt time.Time        // when it had enough chunks
 	whole      *segment.Segment // nil until it is rebuilt
 
-	arrivals        arrivals // mesh
-	repair          repairState
-	served          served // uplink
-	servedStrangers int    // likewise
+	arrivals   arrivals // mesh
+	repair     repairState
+	served     served // uplink
+	backfilled served // likewise
+	lent       int    // likewise
 }
 
 func (pt *part) complete() bool { return !pt.completeAt.IsZero() }

@@ -3,6 +3,7 @@ package adversary
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (a *Adversary) falsify(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		if a.subscribesToAll() {
-			return everything(m.Serial)
+			return a.leechFrom(m.Serial)
 		}
 	case *wire.Offer:
 		return a.falseOffer(m)
@@ -132,9 +133,13 @@ func (a *Adversary) omitKey(m *wire.Snapshot) *wire.Snapshot {
 	return &wire.Snapshot{ID: m.ID, Block: m.Block, Chunk: chunk.Encode()}
 }
 
-// everything subscribes to every stripe of every segment.
-func everything(serial uint32) *wire.Subscribe {
-	return &wire.Subscribe{Serial: serial, Stripes: segment.All}
+// appetite is how many stripes a leech asks of each victim.
+func (a *Adversary) appetite() int { return cmp.Or(a.attack.Stripes, segment.Chunks) }
+
+// leechFrom subscribes to as many stripes as the attack wants.
+func (a *Adversary) leechFrom(serial uint32) *wire.Subscribe {
+	stripes := bits.RotateLeft64(uint64(segment.All)>>(segment.Chunks-a.appetite()), a.cfg.Index)
+	return &wire.Subscribe{Serial: serial, Stripes: segment.Set(stripes)}
 }
 
 func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {

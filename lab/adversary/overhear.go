@@ -59,7 +59,7 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 		}
 	case *wire.Offer:
 		if c.victim && a.subscribesToAll() && m.Spare > 0 {
-			a.env.Send(c.Peer, everything(c.subscribes.makeUp()))
+			a.env.Send(c.Peer, a.leechFrom(c.subscribes.makeUp()))
 		}
 	}
 }
@@ -81,7 +81,7 @@ func remember(latest *[]segment.ID, id segment.ID) bool {
 func (a *Adversary) pullFromAll(id segment.ID) {
 	for _, c := range a.joined {
 		if c.victim {
-			a.env.Send(c.Peer, &wire.Pull{Segment: id, Stripes: segment.All, Count: segment.Chunks})
+			a.env.Send(c.Peer, &wire.Pull{Segment: id, Stripes: segment.All, Count: uint8(a.appetite())})
 		}
 	}
 }

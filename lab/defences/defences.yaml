@@ -773,6 +773,10 @@
   old: 'trials: maxTrials,'
   new: 'trials: slotCount,'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
+- name: and lost stripes go to proven parents first
+  old: "\tp.survey(segment.All)\n\tp.replaceFailed()\n\t// Each"
+  new: "\tp.trials += segment.Needed - len(costs)\n\tp.survey(segment.All)\n\tp.replaceFailed()\n\t// Each"
+  test: TestLostStripesGoToProvenParentsBeforeAnyBoldStranger
 - name: Withholding costs stripes
   file: internal/relay/measure.go
   old: 'p.parent.shrink(came, own.Len())'
@@ -790,7 +794,7 @@
   new: '0 * supplied'
   test: TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore
 - name: Moving between stripes gains no more of a past segment
-  never: 'pt.served[p].Len() >= p.child.stripes.Len()'
+  never: 'pt.backfilled[p].Len() >= p.child.stripes.Len()'
   test: TestNewStripesBeginWithTheSegmentThatIsNamedButMovingGainsNoMore
 - name: Few pulls wait for one neighbour
   never: 'p.child.pulls >= maxWaitingPulls'
@@ -799,24 +803,33 @@
   never: 'sent.Has(stripe)'
   test: TestPullingAgainGetsNoChunkTwice
 - name: A peer that always pulls gets a trickle
-  never: 'p.child.pullDebt >= p.child.pullCredit()'
+  never: 'p.child.pullCredit <= -maxPullDebt'
   test: TestAStrangerThatPullsEverySegmentGetsATrickle
 - name: A crowd's pulls share one allowance
-  never: 'pt.servedStrangers >= maxPulledChunks'
+  never: 'pt.lent >= maxLentChunks'
   test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer
+- name: which does not bind a peer that has saved credit
+  always: 'p.child.pullCredit < 1'
+  test: TestAnOldNeighbourMayPullAWholeBlockThoughNewcomersHaveAskedFirst
+- name: Asking for more than is offered puts a child last
+  old: 'c.earned - c.refused'
+  new: 'c.earned'
+  test: TestAPublisherGrantsWhatSubscribersLackThoughLeechesAskedFirst
+- name: A long queue does not starve a child that has few honest peers
+  never: 'tier <= lastNeededTier'
+  test: TestAChildWithFewHonestPeersGetsItsStripesFromAnUplinkWithALongQueue
 - name: A publisher's roots are peers of its own choosing
   file: internal/relay/publisher.go
   always: 'chosen < leastChosenRoots'
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
-- name: Outbound peers do not get every root
-  never: 'i >= 2*segment.Chunks'
-  test: TestAPublisherWithAWideUplinkAlsoDealsToPeersThatDialledIt
-- name: Roots that swallow get stand-ins
-  never: 'starving > chosen/starvingShare'
-  test: TestAThinPublisherAddsRootsWhileItsChosenPeersStarveAndOnlyThen
 - name: Roots do not pass to the few peers that claim to follow
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: A parent is not blamed for an older segment than it owes
+  file: internal/relay/repair.go
+  old: 'r.mesh.judgeSilence(pt, '
+  new: 'r.mesh.judgeSilence(r.watched[0], '
+  test: TestAParentThatOwesOnlyTheNewestBlockIsNotBlamedForAnOlderOne
 - name: Silent parents are judged in a backlog
   file: internal/relay/relay.go
   old: '	r.repair.tick()'

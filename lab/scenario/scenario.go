@@ -146,6 +146,8 @@ type Attack struct {
 	Victims Target        `yaml:"victims"`
 	Delay   time.Duration `yaml:"delay"` // for delay and backdate
 	Rate    Rate          `yaml:"rate"`  // for drip and flood
+	// Stripes is how many a leech asks of each victim; by default, all.
+	Stripes int `yaml:"stripes"`
 }
 
 // Behaviour is one way of being hostile.

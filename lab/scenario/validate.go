@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
 )
 
 // faults collects everything that is wrong with a scenario, so that its author
@@ -145,6 +146,7 @@ func (f *faults) group(g *Group) {
 }
 
 func (f *faults) attack(a *Attack) {
+	f.need(a.Stripes >= 0 && a.Stripes <= segment.Chunks, "stripes must be from 0 to 64")
 	for _, b := range a.Behaviours {
 		oneOf(f, "behaviour", b, Behaviours...)
 	}
