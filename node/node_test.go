@@ -83,7 +83,7 @@ func TestAPowerCutJustAfterTheFirstStartKeepsTheIdentityAndTheHead(t *testing.T)
 	head := extend(t, first)
 	again := run(t, config(fs.CrashClone(vfs.CrashCloneCfg{})))
 	if again.network.Self().ID != first.network.Self().ID || again.head().Hash() != head.Hash() {
-		t.Fatalf("it came back as %s at %s", again.network.Self().ID.Short(), again.head().Ref())
+		t.Fatalf("it came back as %s at %s", again.network.Self().ID.String(), again.head().Ref())
 	}
 }
 

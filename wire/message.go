@@ -7,17 +7,21 @@
 package wire
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/netip"
+
+	"github.com/mr-tron/base58"
 )
 
 // PeerID is a node's Ed25519 public key.
 type PeerID [32]byte
 
-// Short is the prefix that stands for the id in logs.
-func (id PeerID) Short() string { return hex.EncodeToString(id[:4]) }
+// libp2pIDPrefix begins an identity multihash of an Ed25519 key in libp2p's encoding.
+const libp2pIDPrefix = "\x00\x24\x08\x01\x12\x20"
+
+// String is the id as libp2p writes it, 12D3KooW…, and as logs and commands do.
+func (id PeerID) String() string { return base58.Encode(append([]byte(libp2pIDPrefix), id[:]...)) }
 
 // Address says where a node listens: QUIC and TCP share the port.
 type Address struct {

@@ -210,7 +210,7 @@ func TestANetworkCanBeLaunchedFromNewKeysAndLookedAfter(t *testing.T) {
 	s.await("doctor --datadir b", "1 banned by the operator")
 	id, err := p2p.ParseID(first[strings.LastIndex(first, "/")+1:])
 	s.check(err)
-	s.expect("peers --datadir b unban "+id.Short(), "lifted") // as the log names a peer
+	s.expect("peers --datadir b unban "+id.String(), "lifted") // as the log names a peer
 	s.expect("peers --datadir b add "+first, "Connecting")
 	s.await("peers --datadir b", "pinned")
 	s.expect("peers --datadir b remove "+first[strings.LastIndex(first, "/")+1:], "Removed")

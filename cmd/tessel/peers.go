@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/units"
 )
 
@@ -83,7 +82,7 @@ func (a peersAdd) Run(ctx context.Context, c *peersCommand, from *sources, out i
 }
 
 type peerName struct {
-	Peer string `arg:"" help:"The peer's id, or a short form of it as the list or the log shows."`
+	Peer string `arg:"" help:"The peer's id as the log prints it, or its end as the list shows."`
 }
 
 type peersRemove struct{ peerName }
@@ -150,20 +149,11 @@ func wholeID(given string, r api.Report) (string, error) {
 	for _, ban := range r.Bans {
 		ids = append(ids, ban.ID)
 	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return !abbreviates(given, id) })
+	ids = slices.DeleteFunc(ids, func(id string) bool { return given == "" || !strings.HasSuffix(id, given) })
 	slices.Sort(ids)
 	ids = slices.Compact(ids) // a peer may be banned twice, by the node and by its operator
 	if len(ids) != 1 {
 		return "", fmt.Errorf("%d connected or banned peers match %q; `tessel peers` lists them", len(ids), given)
 	}
 	return ids[0], nil
-}
-
-// abbreviates reports whether given is an id as the list or the log shortens it.
-func abbreviates(given, id string) bool {
-	parsed, err := p2p.ParseID(id)
-	if err != nil || given == "" {
-		return false
-	}
-	return strings.HasSuffix(id, given) || given == parsed.Short()
 }

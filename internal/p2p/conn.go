@@ -131,7 +131,7 @@ func (c *conn) forget() {
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out
-	n.cfg.Log.Debug("connection ended", "peer", c.id.Short(), "remote", c.remote, "cause", context.Cause(c.ctx))
+	n.cfg.Log.Debug("connection ended", "peer", c.id.String(), "remote", c.remote, "cause", context.Cause(c.ctx))
 	c.peer.Dropped = c.offence()
 	n.machine.Disconnected(c.peer)
 }

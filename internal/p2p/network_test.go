@@ -236,6 +236,9 @@ func TestAddressesSurviveTheirTextAndBadOnesAreRefused(t *testing.T) {
 			}
 		}
 	}
+	if logged, libp2p := self.ID.String(), LibP2PID(self.ID).String(); logged != libp2p {
+		t.Errorf("the log names %s as %s", libp2p, logged)
+	}
 	id := "/p2p/" + LibP2PID(self.ID).String()
 	const rsa = "/p2p/QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N"
 	for _, text := range []string{"", "/", id, "127.0.0.1:9", "/ip4/127.0.0.1/tcp/9", "/ip4/127.0.0.1/udp/9" + id, "/ip4/127.0.0.1/tcp/0" + id, "/ip4/127.0.0.1/tcp/9" + rsa} {

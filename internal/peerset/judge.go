@@ -44,7 +44,7 @@ func (s *Set) ban(liar suspect) {
 		s.memory.Lied(now, liar.id, liar.remote.Addr(), liar.reason)
 		s.counters.Banned++
 		s.saving.urgent = true
-		s.log("banned a peer", "peer", liar.id.Short(), "address", liar.remote, "reason", liar.reason)
+		s.log("banned a peer", "peer", liar.id.String(), "address", liar.remote, "reason", liar.reason)
 		if s.cfg.OnBan != nil {
 			s.cfg.OnBan(liar.id, liar.reason)
 		}
@@ -60,7 +60,7 @@ func (s *Set) overLimit(c *conn, reason string) {
 	s.Failed(c.Peer, reason)
 	s.counters.Dropped++
 	s.lastDrop = Drop{c.Remote, reason, s.env.Now()}
-	s.log("dropped a peer", "peer", c.ID.Short(), "address", c.Remote, "reason", reason)
+	s.log("dropped a peer", "peer", c.ID.String(), "address", c.Remote, "reason", reason)
 }
 
 // banned reports whether an identity is refused, for a lie or on suspicion of one.

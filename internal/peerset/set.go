@@ -357,7 +357,7 @@ func (s *Set) jitter(d time.Duration) time.Duration {
 // trace is for debugging, and is not rationed.
 func (s *Set) trace(msg string, c *conn, why string) {
 	if s.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
-		s.cfg.Log.Debug(msg, "peer", c.ID.Short(), "address", c.Remote, "slot", s.slotName(c),
+		s.cfg.Log.Debug(msg, "peer", c.ID.String(), "address", c.Remote, "slot", s.slotName(c),
 			"why", why, "reasons", c.record.Reasons(s.ticked))
 	}
 }
