@@ -32,6 +32,7 @@ type Report struct {
 	Reachability   string `json:"reachability"` // "reachable", "unreachable" or "unknown"
 	KnownAddresses int    `json:"knownAddresses"`
 	Connections    []Peer `json:"connections"`
+	Banned         int    `json:"banned"`        // how many peers are being refused
 	Bans           []Ban  `json:"bans,omitzero"` // private
 
 	Reorgs []Reorg `json:"reorgs"` // the latest few, oldest first

@@ -40,6 +40,22 @@ func makeDir(fs vfs.FS, dir string) error {
 	return durable.SyncDir(fs, parent)
 }
 
+// sizeOf adds up the files under a path. Any that vanishes meanwhile counts for nothing.
+func sizeOf(fs vfs.FS, path string) (bytes uint64) {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return 0
+	}
+	if !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := fs.List(path)
+	for _, name := range names {
+		bytes += sizeOf(fs, fs.PathJoin(path, name))
+	}
+	return bytes
+}
+
 // file is a small private file that is replaced whole.
 type file struct {
 	fs        vfs.FS

@@ -28,6 +28,14 @@ import (
 // ErrStopped is the answer of a node that has been closed or has failed.
 var ErrStopped = errors.New("the node has stopped")
 
+// ErrConfig matches the errors of Start that come from a Config which cannot be used.
+var ErrConfig = errors.New("the configuration cannot be used")
+
+// configError makes an error match ErrConfig, and keeps its words.
+type configError struct{ error }
+
+func (e configError) Unwrap() []error { return []error{e.error, ErrConfig} }
+
 // Node is a running full node. Its methods are safe for concurrent use.
 type Node struct {
 	cfg      Config
@@ -56,7 +64,7 @@ type Node struct {
 // returns once the node listens. If it fails it leaves nothing open.
 func Start(cfg Config) (*Node, error) {
 	if err := cfg.setDefaults(); err != nil {
-		return nil, err
+		return nil, configError{err}
 	}
 	n := &Node{cfg: cfg, metrics: prometheus.NewRegistry()}
 	n.timeline = monitor.NewTimeline(n.metrics)
@@ -74,11 +82,11 @@ func (n *Node) open() error {
 	cfg := &n.cfg
 	listen, err := p2p.ParseListen(cfg.Listen)
 	if err != nil {
-		return err
+		return configError{err}
 	}
 	policies, err := cfg.policies()
 	if err != nil {
-		return err
+		return configError{err}
 	}
 	names, err := cfg.contacts(&policies.Peers)
 	if err != nil {
@@ -88,12 +96,12 @@ func (n *Node) open() error {
 		return err
 	}
 	if err := n.openPorts(); err != nil {
-		return err
+		return configError{err}
 	}
 	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
 		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
 	if err != nil {
-		return err
+		return configError{err}
 	}
 	n.onClose(n.network.Shutdown)
 	n.listened = cfg.multiaddrs(n.network.Self().ID, endpoints(n.network.Self().At)...)
@@ -119,7 +127,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 	cfg, fs := &n.cfg, n.cfg.Seams.FS
 	genesis := cfg.Genesis.Block().Header.Ref()
 	if err := makeDir(fs, cfg.DataDir); err != nil {
-		return fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)
+		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}
 	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log})
 	if err != nil {

@@ -43,7 +43,7 @@ func (n *Node) serve() error {
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)
 		if err != nil {
-			return fmt.Errorf("cannot make the admin socket (choose another path with --admin-socket): %w", err)
+			return configError{fmt.Errorf("cannot make the admin socket (choose another path with --admin-socket): %w", err)}
 		}
 		n.onClose(server.ServeAdmin(socket).Close)
 	}
@@ -71,6 +71,7 @@ func (n *Node) startMonitor() (err error) {
 		Archive:     n.cfg.History == AllHistory,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
+		DataBytes:   func() uint64 { return sizeOf(n.cfg.Seams.FS, n.cfg.DataDir) },
 		BufferBytes: n.network.ReceiveBufferBytes(),
 	}, n.timeline, n.sample, n.metrics, n.cfg.Log)
 	if err != nil {

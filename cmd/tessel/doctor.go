@@ -32,13 +32,14 @@ type diagnosis struct {
 	Healthy  bool          `json:"healthy"`
 	State    api.State     `json:"state"` // or "down"
 	Findings []api.Finding `json:"findings"`
+	Banned   int           `json:"banned"`
 	Bans     []api.Ban     `json:"bans,omitzero"` // on the admin socket only
 }
 
 func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
 	node, paint := c.find(ctx, from), painterFor(out)
 	r, err := node.report(ctx)
-	d, headline := diagnosis{State: r.State, Findings: r.Findings, Bans: r.Bans}, paint.headline(r)
+	d, headline := diagnosis{State: r.State, Findings: r.Findings, Banned: r.Banned, Bans: r.Bans}, paint.headline(r)
 	if errors.Is(err, errNoAnswer) {
 		d, headline = diagnosis{State: "down", Findings: c.whyDown(node, err)}, paint.in(red, "down")
 	} else if err != nil {
@@ -50,7 +51,7 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 	if c.JSON {
 		err = printJSON(out, d)
 	} else {
-		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability)+describeBans(d.Bans))
+		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability)+describeBans(r))
 	}
 	if err == nil && !d.Healthy {
 		return errReported
@@ -78,19 +79,22 @@ func (p painter) findings(findings []api.Finding, reachability string) (text str
 }
 
 // describeBans counts the bans for each reason. They are no fault in themselves.
-func describeBans(bans []api.Ban) string {
-	if len(bans) == 0 {
+func describeBans(r api.Report) string {
+	if r.Banned == 0 {
 		return ""
 	}
+	text := fmt.Sprintf("\nBanned peers: %d.\n", r.Banned)
+	if len(r.Bans) == 0 {
+		return text + "Who and why is on the admin socket only: name the node with --datadir.\n"
+	}
 	counts := map[string]int{}
-	for _, ban := range bans {
+	for _, ban := range r.Bans {
 		counts[ban.Reason]++
 	}
-	text := "\nBanned peers, which `tessel peers` lists:\n"
 	for _, reason := range slices.Sorted(maps.Keys(counts)) {
 		text += fmt.Sprintf("%8d %s\n", counts[reason], reason)
 	}
-	return text
+	return text + "Bans end by themselves. `tessel peers` lists them, and `tessel peers unban` lifts one.\n"
 }
 
 func problem(code, summary, advice string) api.Finding {

@@ -34,8 +34,6 @@ const (
 	// smallBufferBytes cannot hold a full block, since the kernel charges each
 	// packet about twice its size.
 	smallBufferBytes = 2 << 20
-	// So large a share of a catch-up, and so many blocks, show how fast it fills the disk.
-	leastForecast, leastForecastBlocks = 0.005, 2000
 )
 
 // evidence is all that a diagnosis rests on.
@@ -46,6 +44,8 @@ type evidence struct {
 	lag      *api.Lag
 	saveTime time.Duration
 	losing   *slowness // if the tip is the faster
+	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
+	diskLackingBytes float64
 }
 
 // diagnose lists what is wrong, causes before their effects.
@@ -103,37 +103,13 @@ func DiskSpace(d Disk) *api.Finding {
 }
 
 func diskSpace(e evidence) *api.Finding {
-	if f := DiskSpace(e.Disk); f != nil || e.Disk.TotalBytes == 0 {
-		return f
-	}
-	// A node that prunes fills its disk fastest at first, so only the state's own forecast holds for it.
-	lacking := float64(e.Chain.Window.Plan.LackingBytes)
-	if done, left := e.diskShares(); done > leastForecast*(done+left) {
-		used := minus(e.first.Disk.FreeBytes, e.Disk.FreeBytes)
-		if e.Chain.Snapshot { // the blocks above it come first, and only once
-			used = minus(used, e.Chain.Counters.PayloadBytesSaved)
-		}
-		lacking = max(lacking, float64(used)*left/done-float64(e.Disk.FreeBytes))
-	}
-	if lacking <= 0 {
-		return nil
+	lacking := max(float64(e.Chain.Window.Plan.LackingBytes), e.diskLackingBytes)
+	if lacking <= 0 || e.Disk.FreeBytes < fullDiskBytes {
+		return DiskSpace(e.Disk)
 	}
 	return finding(api.Warning, "disk-too-small",
 		fmt.Sprintf("At this rate the disk will fill before the node has caught up. It needs about %s more than the %s that is free.", units.Bytes(lacking), units.Bytes(e.Disk.FreeBytes)),
 		"Move the data directory to a larger disk, or keep fewer blocks with --history.")
-}
-
-// diskShares is how much has been done since the start, and how much is left, of
-// a catch-up that fills the disk evenly.
-func (e evidence) diskShares() (done, left float64) {
-	now, first := e.Chain, e.first.Chain
-	switch {
-	case now.Snapshot:
-		return now.SnapshotShare - first.SnapshotShare, 1 - now.SnapshotShare
-	case e.Archive && now.Base == first.Base && now.Saved.Diffs > first.Saved.Diffs+leastForecastBlocks:
-		return float64(now.Saved.Diffs - first.Saved.Diffs), float64(minus(now.Target.Height, now.Saved.Diffs))
-	}
-	return 0, 0
 }
 
 func clock(e evidence) *api.Finding {

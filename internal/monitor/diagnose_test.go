@@ -27,11 +27,6 @@ func (e *evidence) alone(c peerset.Counters) { e.Peers.Counters, e.Chain.Mode = 
 
 func (e *evidence) headIs(age time.Duration) { e.Chain.Head = headerAt(10_000, e.At.Add(-age)) }
 
-func (e *evidence) fills(bytes uint64) {
-	e.Disk.FreeBytes -= bytes
-	e.Chain.Saved.Diffs, e.Chain.Target.Height = 50_000, 9_000_000
-}
-
 var ailments = []struct {
 	code  string // empty if nothing is wrong
 	cause func(*evidence)
@@ -45,13 +40,9 @@ var ailments = []struct {
 	{"halted", func(e *evidence) { e.Chain.Mode = stages.Halted; e.headIs(time.Hour) }},
 	{"disk-full", func(e *evidence) { e.Disk.FreeBytes = 1 << 20 }},
 	{"disk-low", func(e *evidence) { e.Disk.FreeBytes = 1 << 30 }},
-	{"", func(e *evidence) { e.fills(5 << 30) }},
-	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Archive = true }},
-	{"disk-too-small", func(e *evidence) { e.fills(5 << 30); e.Chain.Snapshot, e.Chain.SnapshotShare = true, 0.02 }},
-	{"", func(e *evidence) {
-		e.fills(5 << 30)
-		e.Chain.Snapshot, e.Chain.SnapshotShare, e.Chain.Counters.PayloadBytesSaved = true, 0.02, 5<<30
-	}},
+	{"", func(e *evidence) { e.diskLackingBytes = -1 << 30 }},
+	{"disk-too-small", func(e *evidence) { e.Disk.FreeBytes, e.diskLackingBytes = 1<<30, 1<<30 }},
+	{"disk-too-small", func(e *evidence) { e.diskLackingBytes = 1 << 30 }},
 	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
 	{"falling-behind", func(e *evidence) { e.losing = &slowness{stage: 300_000, tip: 500_000} }},
 	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},

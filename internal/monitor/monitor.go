@@ -58,6 +58,8 @@ type Facts struct {
 	Archive     bool
 	MaxHeadAge  time.Duration
 	BufferBytes int // of the UDP socket; zero if not known
+	// DataBytes measures the data directory, which may take some milliseconds.
+	DataBytes func() uint64
 }
 
 // Monitor is safe for concurrent use.
@@ -71,6 +73,7 @@ type Monitor struct {
 	latest   Sample
 	seconds  []second
 	progress progress
+	disk     diskForecast
 	narrator narrator
 }
 
@@ -87,6 +90,7 @@ func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics
 		return nil, err
 	}
 	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, narrator: newNarrator(log, first.At)}
+	m.disk = diskForecast{archive: facts.Archive, measure: facts.DataBytes}
 	m.record(first)
 	return m, metrics.Register(collector{m})
 }
@@ -117,6 +121,7 @@ func (m *Monitor) tick() {
 func (m *Monitor) record(s Sample) {
 	m.latest = s
 	m.progress.follow(s)
+	m.disk.observe(s)
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
 		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
 }

@@ -84,7 +84,7 @@ func (n *narrator) tellFindings(now time.Time, findings []api.Finding) {
 	n.open = slices.DeleteFunc(n.open, func(code string) bool {
 		over := !slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Code == code })
 		if over {
-			n.log.Info("an earlier warning no longer applies", "finding", code)
+			n.log.Info("an earlier finding has ended, or given way to another", "finding", code)
 		}
 		return over
 	})

@@ -60,6 +60,7 @@ func (m *Monitor) report(private bool) api.Report {
 		Reachability:   string(s.Peers.Reachability),
 		KnownAddresses: s.Peers.NewAddresses + s.Peers.TriedAddresses,
 		Connections:    connections(s.Peers.Peers, private),
+		Banned:         len(s.Peers.Bans),
 		Reorgs:         m.timeline.recentReorgs(),
 	}
 	r.Stages, r.EtaMs = m.progress.stages(s)
@@ -74,7 +75,8 @@ func (m *Monitor) report(private bool) api.Report {
 		r.DiskFreeBytes = &s.Disk.FreeBytes
 	}
 
-	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing()})
+	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
+		diskLackingBytes: m.disk.lackingBytes()})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})
