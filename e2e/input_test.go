@@ -21,14 +21,14 @@ import (
 )
 
 // refused runs the program, which must fail with one line that has the phrase.
-func refused(t *testing.T, phrase string, args []string) {
+func refused(t *testing.T, code int, phrase string, args []string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
 	out, _ := command.CombinedOutput()
-	if text := strings.TrimSpace(string(out)); command.ProcessState.ExitCode() != 1 || strings.Contains(text, "\n") || !strings.Contains(text, phrase) {
-		t.Errorf("wanted one line with %q from %v; it exited with %d and said:\n%s", phrase, args[len(args)-2:], command.ProcessState.ExitCode(), out)
+	if text := strings.TrimSpace(string(out)); command.ProcessState.ExitCode() != code || strings.Contains(text, "\n") || !strings.Contains(text, phrase) {
+		t.Errorf("wanted code %d and one line with %q from %v; it exited with %d and said:\n%s", code, phrase, args[len(args)-2:], command.ProcessState.ExitCode(), out)
 	}
 }
 
@@ -49,11 +49,11 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)
-	refused(t, "locked", other.args("--datadir", home.datadir))
+	refused(t, exitInUse, "locked", other.args("--datadir", home.datadir))
 	for _, flag := range []string{"--rpc", "--submit", "--metrics"} {
-		refused(t, "in use", other.args(flag, home.rpc))
+		refused(t, exitInUse, "in use", other.args(flag, home.rpc))
 	}
-	refused(t, "in use", other.args("--listen", strings.Split(before.Addresses[0], "/p2p/")[0]))
+	refused(t, exitInUse, "in use", other.args("--listen", strings.Split(before.Addresses[0], "/p2p/")[0]))
 	survivesBadRequests(t, home)
 	if code := running.stop(syscall.SIGTERM); code != 0 {
 		t.Fatalf("it exited with %d", code)
@@ -68,6 +68,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	check(t, err)
 	defer taken.Close()
 	ip, port, _ := net.SplitHostPort(taken.Addr().String())
+	refused(t, exitInUse, "in use", home.args("--listen", "/ip4/"+ip+"/udp/"+port+"/quic-v1"))
 	for _, c := range [][3]string{
 		{"--genesis", writeGenesis(t, refchain.NewNetwork(2).Genesis), "chain"},
 		{"--genesis", file(`{"chainId": 1`), "malformed genesis"},
@@ -75,7 +76,6 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 		{"--genesis", "/no/such/file", "/no/such/file"},
 		{"--datadir", file(""), "not a directory"},
 		{"--listen", "127.0.0.1:9", "/ip4/"},
-		{"--listen", "/ip4/" + ip + "/udp/" + port + "/quic-v1", "in use"},
 		{"--bootstrap", "/ip4/127.0.0.1/udp/9/quic-v1", "/p2p/"},
 		{"--rpc", "nowhere", "rpc"},
 		{"--allow-net", "127.0.0.0/33", "allow-net"},
@@ -83,7 +83,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 		{"--history", "lots", "history"},
 		{"--no-such-flag", "1", "no-such-flag"},
 	} {
-		refused(t, c[2], home.args(c[0], c[1]))
+		refused(t, exitSettings, c[2], home.args(c[0], c[1]))
 	}
 
 	launch(t, home.args()...)

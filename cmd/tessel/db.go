@@ -37,11 +37,11 @@ type dataDir struct {
 func (d *dataDir) use(create bool, f func(*offline.Data) error) error {
 	genesis, err := readGenesis(d.Genesis)
 	if err != nil {
-		return err
+		return settingsError{err}
 	}
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
 	if _, err := os.Stat(blocks); err != nil && !create {
-		return fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)
+		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
 	}
 	const reportEvery = 5 * time.Second
 	reported := time.Now()

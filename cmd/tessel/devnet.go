@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -28,7 +30,8 @@ func (*devnetCommand) Help() string {
 		"and DIR/devnet.json has the command that starts it again."
 }
 
-func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
+// Validate is called by the parser.
+func (c *devnetCommand) Validate() error {
 	const leastBytes = chain.BodyOverheadBytes + chain.TransactionOverheadBytes
 	switch {
 	case c.Nodes < 1 || c.Nodes > devnet.MaxNodes:
@@ -38,9 +41,19 @@ func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 	case c.Interval < time.Millisecond:
 		return fmt.Errorf("--interval must be at least 1ms")
 	}
+	return nil
+}
+
+func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
+	}
+	// Its nodes outlive a closing terminal, so they must be stopped. Under nohup, all carry on.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	return devnet.Run(ctx, devnet.Config{
 		Nodes:       c.Nodes,

@@ -4,8 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -38,19 +36,14 @@ type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 }
 
-// errReported fails a command that has said why already.
-var errReported = errors.New("failed")
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // so that a second signal kills at once
 	// The library's warning would break a JSON log. The node gives its own.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
-	if err := run(ctx, asFlags(os.Args[1:]), os.Stdout); err != nil {
-		if !errors.Is(err, errReported) {
-			fmt.Fprintln(os.Stderr, "tessel:", err)
-		}
-		os.Exit(1)
+	args := asFlags(os.Args[1:])
+	if err := run(ctx, args, os.Stdout); err != nil {
+		os.Exit(reportFailure(err, args, os.Stderr))
 	}
 }
 
@@ -83,9 +76,9 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	)
 	command, err := parser.Parse(args)
 	if sources.err != nil {
-		return sources.err
+		return settingsError{sources.err}
 	} else if err != nil {
-		return sources.blame(err)
+		return settingsError{sources.blame(err)}
 	}
 	return command.Run()
 }

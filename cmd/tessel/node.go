@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/monitor"
@@ -16,13 +18,18 @@ type nodeCommand struct{ settings }
 
 func (*nodeCommand) Help() string {
 	return "Each flag is also a variable (--allow-net is TESSEL_ALLOW_NET) and a key of the settings file (allow-net). " +
-		"A flag wins over a variable, and a variable over the file. Ctrl-C or SIGTERM stops the node cleanly."
+		"A flag wins over a variable, and a variable over the file. Ctrl-C or SIGTERM stops the node cleanly. " +
+		"It exits with 78 for bad settings, 73 for a full disk, 74 for a failing disk, 75 if its port or directory is in use, and otherwise 1."
 }
 
 func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+
 	cfg, err := c.nodeConfig()
 	if err != nil {
-		return err
+		return settingsError{err}
 	}
 	cfg.TuneRuntime()
 	var screen *screen
@@ -37,7 +44,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	if n == nil {
 		return err
 	}
-	attend(ctx, n, screen)
+	attend(ctx, n, screen, hangups, cfg.Log)
 	if err := n.Close(); err != nil {
 		return fmt.Errorf("the node has stopped: %w", err)
 	}
@@ -68,8 +75,9 @@ func start(ctx context.Context, cfg node.Config) (*node.Node, error) {
 }
 
 // attend waits until the node must stop. On a terminal it keeps the node's
-// progress below the log meanwhile.
-func attend(ctx context.Context, n *node.Node, screen *screen) {
+// progress below the log meanwhile. Tools send SIGHUP to have settings read again
+// or logs reopened, and a closing terminal sends it too; none of them means "stop".
+func attend(ctx context.Context, n *node.Node, screen *screen, hangups <-chan os.Signal, log *slog.Logger) {
 	var redraw <-chan time.Time
 	if screen != nil {
 		redraw = time.Tick(redrawEvery)
@@ -81,6 +89,8 @@ func attend(ctx context.Context, n *node.Node, screen *screen) {
 			return
 		case <-n.Done():
 			return
+		case <-hangups:
+			log.Warn("ignoring SIGHUP: settings are read only at the start, so restart the node to change them; SIGTERM stops it")
 		case <-redraw:
 			screen.show(painterFor(os.Stderr).footer(n.Report()))
 		}

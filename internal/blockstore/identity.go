@@ -55,10 +55,10 @@ func decodeIdentity(data []byte) (i identity, ok bool) {
 
 func (i identity) check(genesis chain.Hash) error {
 	if i.format != Format {
-		return fmt.Errorf("it has format %d, and this version of Tessel reads format %d", i.format, Format)
+		return fmt.Errorf("%w: it has format %d, and this version of Tessel reads format %d; run the version that wrote it, or sync again into an empty --datadir", ErrIncompatible, i.format, Format)
 	}
 	if i.genesis != genesis.String() {
-		return fmt.Errorf("it belongs to another chain, whose block 0 is %s and not %s; check --genesis and --datadir", i.genesis, genesis)
+		return fmt.Errorf("%w: it belongs to another chain, whose block 0 is %s and not %s; check --genesis and --datadir", ErrIncompatible, i.genesis, genesis)
 	}
 	return nil
 }

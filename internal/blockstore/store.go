@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"slices"
@@ -41,7 +42,14 @@ const (
 	maxSegmentBytes = 1 << 30
 )
 
-var errClosed = errors.New("the block store is closed")
+var (
+	// ErrLocked means that another process has the store open.
+	ErrLocked = errors.New("is locked")
+	// ErrIncompatible means that a store is sound, but is another chain's or has another format.
+	ErrIncompatible = errors.New("this node cannot use it")
+
+	errClosed = errors.New("the block store is closed")
+)
 
 // Options configure a Store.
 type Options struct {
@@ -80,8 +88,10 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
 	lock, err := o.FS.Lock(d.join(lockName))
-	if err != nil {
-		return nil, fmt.Errorf("%s is locked: is another node using this data directory? (%w)", o.Dir, err)
+	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
+		return nil, fmt.Errorf("opening the block store: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s %w (%v): stop the node that is using this data directory, or choose another with --datadir", o.Dir, ErrLocked, err)
 	}
 	s := &Store{
 		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
@@ -192,7 +202,7 @@ func (s *Store) write(f func() error) error {
 	defer s.writing.Unlock()
 	if s.failed == nil {
 		if err := f(); err != nil {
-			s.failed = fmt.Errorf("%w; nothing that was reported as saved is lost: free space or check the disk, then restart", err)
+			s.failed = fmt.Errorf("%w; nothing that was reported as saved is lost", err)
 		}
 	}
 	return s.failed

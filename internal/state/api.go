@@ -17,6 +17,8 @@ var (
 	// cannot be repaired in place: Reset it, then replay or import. What
 	// is sound in it can be kept for that; see SetAside.
 	ErrCorrupt = errors.New("the state on disk is corrupt")
+	// ErrFormat means that the files are sound, but another version of Tessel wrote them.
+	ErrFormat = errors.New("the state was written in a format that this version cannot read; run the version that wrote it, or remove its directory to have it built again")
 	// ErrNotRetained means a height outside Oldest to Head.
 	ErrNotRetained = errors.New("no state is retained at that height")
 )

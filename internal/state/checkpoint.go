@@ -56,7 +56,7 @@ func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
 func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 	b, ours := bytes.CutPrefix(b, []byte(checkpointFormat))
 	if !ours {
-		return nil, 0, errors.New("the state was written in a format that this version cannot read")
+		return nil, 0, ErrFormat
 	}
 	c := &checkpoint{version: new(version)}
 	c.landmark, b = decodeLandmark(b), b[landmarkBytes:]

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/node"
+)
+
+// The exit codes let a supervisor choose between restarting and calling a person.
+// Those above 1 are from sysexits.h, whose names systemd knows.
+const (
+	exitFailure   = 1
+	exitDiskFull  = 73 // EX_CANTCREAT
+	exitDiskError = 74 // EX_IOERR
+	exitInUse     = 75 // EX_TEMPFAIL
+	exitSettings  = 78 // EX_CONFIG: trying again is of no use
+)
+
+// errReported fails a command that has said why already.
+var errReported = errors.New("failed")
+
+// settingsError is a fault in the flags, the variables or the files that they name.
+type settingsError struct{ error }
+
+func (e settingsError) Unwrap() error { return e.error }
+
+// exits is searched in order, since a port that is taken is also a setting that cannot be used.
+var exits = []struct {
+	causes []error
+	code   int
+	advice string // unless the errors bring their own
+}{
+	{[]error{syscall.ENOSPC, syscall.EDQUOT}, exitDiskFull, "Free some space, and start it again; --history keeps fewer blocks."},
+	{[]error{syscall.EIO, syscall.EROFS}, exitDiskError, "Check the disk and how it is mounted, and then run `tessel db check`."},
+	{[]error{syscall.EADDRINUSE, blockstore.ErrLocked}, exitInUse, ""},
+	{[]error{fs.ErrPermission}, exitSettings, "Check which user runs this, and who owns the files."},
+	{[]error{node.ErrConfig, blockstore.ErrIncompatible, state.ErrFormat}, exitSettings, ""},
+}
+
+func classify(err error) (code int, advice string) {
+	for _, exit := range exits {
+		if slices.ContainsFunc(exit.causes, func(cause error) bool { return errors.Is(err, cause) }) {
+			return exit.code, exit.advice
+		}
+	}
+	if _, ok := errors.AsType[settingsError](err); ok {
+		return exitSettings, ""
+	}
+	return exitFailure, ""
+}
+
+// reportFailure says why a command failed, and returns its exit code.
+func reportFailure(err error, args []string, to io.Writer) int {
+	code, advice := classify(err)
+	message := err.Error()
+	if advice != "" {
+		message += ". " + advice
+	}
+	switch {
+	case errors.Is(err, errReported):
+	case args[0] == "node" && logFormatOf(args) == "json":
+		slog.New(slog.NewJSONHandler(to, nil)).Error(message, "exitCode", code)
+	default:
+		fmt.Fprintln(to, "tessel:", message)
+	}
+	return code
+}
+
+// logFormatOf finds the one setting without the parser, which may have given up on another.
+func logFormatOf(args []string) string {
+	if format := flagOrVariable(args, "log-format"); format != "" {
+		return format
+	}
+	var file struct {
+		LogFormat string `toml:"log-format"`
+	}
+	// A file that cannot be read is the very failure to report, and then text must do.
+	text, _ := os.ReadFile(flagOrVariable(args, "config", "-c"))
+	_ = toml.Unmarshal(text, &file)
+	return file.LogFormat
+}
+
+func flagOrVariable(args []string, setting string, aliases ...string) string {
+	names := append(aliases, "--"+setting)
+	value := os.Getenv(variableFor(setting))
+	for i, arg := range args {
+		name, joined, isJoined := strings.Cut(arg, "=")
+		switch {
+		case !slices.Contains(names, name):
+		case isJoined:
+			value = joined
+		case i+1 < len(args):
+			value = args[i+1]
+		}
+	}
+	return value
+}

@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/refchain"
+)
+
+// The exit codes of docs/operating.md.
+const (
+	exitDiskFull = 73
+	exitInUse    = 75
+	exitSettings = 78
+)
+
+func anyStatus(api.Status) bool { return true }
+
+func (p *process) said(phrase string) bool { return strings.Contains(string(tail(p.log)), phrase) }
+
+func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
+	t.Parallel()
+	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
+	file := filepath.Join(t.TempDir(), "tessel.toml")
+	check(t, os.WriteFile(file, []byte(`log-format = "json"`), 0o644))
+	for _, c := range []struct {
+		variable, phrase string
+		args             []string
+	}{
+		{"", "no-such-flag", []string{"--no-such-flag", "--log-format", "json"}},
+		{"", "history", []string{"--history", "lots", "--log-format=json"}},
+		{"TESSEL_LOG_FORMAT=json", "/no/such/file", []string{"--genesis", "/no/such/file"}},
+		{"TESSEL_CONFIG=" + file, "no-such-flag", []string{"--no-such-flag"}},
+		{"", "/p2p/", []string{"-c", file, "--bootstrap", "/ip4/127.0.0.1/udp/9/quic-v1"}},
+	} {
+		command := exec.CommandContext(t.Context(), program, home.args(c.args...)...)
+		command.Env = append(os.Environ(), c.variable)
+		out, _ := command.CombinedOutput()
+		var line struct {
+			Level, Msg string
+			ExitCode   int
+		}
+		err := json.Unmarshal(out, &line)
+		if err != nil || line.Level != "ERROR" || !strings.Contains(line.Msg, c.phrase) || line.ExitCode != exitSettings {
+			t.Errorf("%s %v said: %s", c.variable, c.args, out)
+		}
+	}
+}
+
+func TestANodeOutlivesAHangupAndSaysWhatToDoInstead(t *testing.T) {
+	t.Parallel()
+	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
+	node := launch(t, home.args()...)
+	awaitStatus(t, home.Client, "the node", anyStatus)
+	check(t, node.Process.Signal(syscall.SIGHUP))
+	await(t, "the log to answer the signal", func() bool { return node.said("restart the node to change them") })
+	awaitStatus(t, home.Client, "the node", anyStatus)
+	if code := node.stop(syscall.SIGTERM); code != 0 {
+		t.Errorf("it exited with %d", code)
+	}
+}
+
+func TestTheMetricsPortServesNothingElse(t *testing.T) {
+	t.Parallel()
+	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
+	launch(t, home.args("--rpc", "off", "--metrics", home.rpc)...)
+	statusOf := func(path string) int {
+		response, err := http.Get("http://" + home.rpc + path)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	await(t, "the metrics", func() bool { return statusOf("/metrics") == http.StatusOK })
+	if live, ready, page := statusOf("/livez"), statusOf("/readyz"), statusOf("/"); live != 200 || ready != 503 || page != 404 {
+		t.Errorf("/livez gave %d, /readyz %d and the page %d", live, ready, page)
+	}
+	if _, err := home.Status(t.Context()); err == nil {
+		t.Error("it answered a call")
+	}
+}
+
+func TestAPeerCanBeBannedByTheIdInTheLogAndTheDoctorSaysSo(t *testing.T) {
+	t.Parallel()
+	genesis := writeGenesis(t, refchain.NewNetwork(1).Genesis)
+	home, away := newPlace(t, genesis), newPlace(t, genesis)
+	node := launch(t, home.args("--log-level", "debug")...)
+	address := awaitStatus(t, home.Client, "the node", anyStatus).Addresses[0]
+	peer := launch(t, away.args("--bootstrap", address)...)
+	awaitStatus(t, home.Client, "a peer", func(s api.Status) bool { return s.Peers != api.PeerCounts{} })
+	peer.stop(syscall.SIGTERM) // by the time that anyone reads a log, the peer has often left
+	awaitStatus(t, home.Client, "the peer to leave", func(s api.Status) bool { return s.Peers == api.PeerCounts{} })
+	log, err := os.ReadFile(node.log)
+	check(t, err)
+	logged := regexp.MustCompile(` peer=(\S+)`).FindSubmatch(log)
+	if logged == nil {
+		t.Fatal("the log names no peer")
+	}
+
+	for _, step := range []struct{ line, want string }{
+		{fmt.Sprintf("peers --datadir %s ban %s", home.datadir, logged[1]), "Banned until"},
+		{"doctor --datadir " + home.datadir, "1 banned by the operator"},
+		{"doctor --rpc " + home.rpc, "Banned peers: 1"},
+		{fmt.Sprintf("peers --datadir %s unban %s", home.datadir, logged[1]), "lifted"},
+		{"doctor --json --datadir " + home.datadir, `"banned": 0`},
+	} {
+		await(t, step.line+" to say "+step.want, func() bool {
+			out, _ := exec.Command(program, strings.Fields(step.line)...).CombinedOutput()
+			return strings.Contains(string(out), step.want)
+		})
+	}
+}
+
+// The disk is a small tmpfs that only the node's own mount namespace sees.
+func TestAFullDiskHasAnExitCodeOfItsOwn(t *testing.T) {
+	t.Parallel()
+	disk := t.TempDir()
+	onDisk := func(size string, command ...string) []string {
+		return append([]string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=` + size + ` none "$0" && exec "$@"`, disk}, command...)
+	}
+	if out, err := exec.Command("unshare", onDisk("1m", "true")...).CombinedOutput(); err != nil {
+		t.Skipf("this machine allows no private mounts: %v %s", err, out)
+	}
+	n := startDevnet(t, "--nodes", "1", "--history", "100")
+	for _, size := range []string{"4k", "3m"} { // too small to start, and too small to catch up
+		at := newPlace(t, n.Genesis)
+		node := launchWith(t, "unshare", onDisk(size, append([]string{program}, at.args("--datadir", disk, "--bootstrap", n.Bootstrap[0])...)...)...)
+		await(t, "the node to stop", func() bool { return node.said("tessel: ") })
+		<-node.exited
+		if code := node.ProcessState.ExitCode(); code != exitDiskFull || !node.said("no space left on device") || !node.said("Free some space") {
+			t.Errorf("on a disk of %s it exited with %d", size, code)
+		}
+	}
+}
