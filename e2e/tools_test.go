@@ -25,6 +25,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/refchain"
 )
 
 // prometheus is the URL of a running one.
@@ -114,18 +115,31 @@ func openBrowser(t *testing.T) context.Context {
 	return browser
 }
 
+// pageShows waits until a script is true of the page.
+func pageShows(t *testing.T, browser context.Context, what, script string) {
+	t.Helper()
+	await(t, "the page to show "+what, func() bool {
+		shown, err := chromedp.Run(browser, chromedp.Evaluate[bool](`{ const text = (id) => document.getElementById(id).textContent;
+			const all = (selector) => [...document.querySelectorAll(selector)]; `+script+` }`))
+		check(t, err)
+		return shown
+	})
+}
+
+func TestTheStatusPageOfANodeOnTheWrongChainShowsNoProgress(t *testing.T) {
+	n, browser := startDevnet(t, "--nodes", "1"), openBrowser(t)
+	astray := newPlace(t, writeGenesis(t, refchain.NewNetwork(99).Genesis))
+	launch(t, astray.args("--bootstrap", n.Bootstrap[0])...)
+	awaitStatus(t, astray.Client, "the node", anyStatus)
+	check(t, chromedp.Do(browser, chromedp.Navigate("http://"+astray.rpc)))
+	pageShows(t, browser, "the reason", `text("findings").includes("on another chain")`)
+	pageShows(t, browser, "no bars", `all("#stages .bar").length === 0 && text("stages").includes("No progress")`)
+}
+
 func TestTheStatusPageFollowsTheNodeWithoutAReload(t *testing.T) {
 	n, browser := startDevnet(t, "--nodes", "5", "--interval", "200ms", "--history", "50"), openBrowser(t)
 	check(t, chromedp.Do(browser, chromedp.Navigate(n.Nodes[4].RPC)))
-	shows := func(what, script string) {
-		t.Helper()
-		await(t, "the page to show "+what, func() bool {
-			shown, err := chromedp.Run(browser, chromedp.Evaluate[bool](`{ const text = (id) => document.getElementById(id).textContent;
-				const all = (selector) => [...document.querySelectorAll(selector)]; `+script+` }`))
-			check(t, err)
-			return shown
-		})
-	}
+	shows := func(what, script string) { t.Helper(); pageShows(t, browser, what, script) }
 	shows("that the node is live", `text("state") === "live"`)
 	shows("a block yet to be made", fmt.Sprintf(`Number(text("head").replaceAll(",", "")) > %d`, n.tip(t)+5))
 	shows("its charts", `all("#lag-chart rect").length > 8 && all("polyline").filter((line) => line.points.length > 1).length === 3`)
@@ -135,6 +149,12 @@ func TestTheStatusPageFollowsTheNodeWithoutAReload(t *testing.T) {
 
 	check(t, n.sequencer.Call(t.Context(), "dev_reorg", map[string]int{"depth": 20}, nil))
 	shows("the reorg", `/\d+ blocks replaced/.test(text("reorgs")) && all("#head-chart line.reorg").length > 0`)
+
+	for _, width := range []int64{320, 390, 768, 1024, 1280} {
+		check(t, chromedp.Do(browser, chromedp.EmulateViewport(width, 800)))
+		shows(fmt.Sprint("all of its tables at a width of ", width), fmt.Sprintf(
+			`innerWidth === %d && all("html, section").every((e) => e.scrollWidth <= e.clientWidth)`, width))
+	}
 
 	check(t, syscall.Kill(n.Nodes[4].PID, syscall.SIGKILL))
 	shows("that the node has gone", `text("state") === "no answer"`)

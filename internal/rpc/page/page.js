@@ -21,7 +21,10 @@ const html = (tag, className, ...children) => build(document.createElement(tag),
 const svg = (tag, attributes, ...children) =>
   build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 const row = (tag, ...cells) => html("tr", "", ...cells.map((cell) => html(tag, "", cell)));
-const key = (entries) => entries.flatMap(([className, name]) => [html("i", className, "■"), name]);
+// A narrow screen has no room for a table's head, so there each cell shows its own label.
+const labelledRow = (labels, cells) =>
+  html("tr", "", ...cells.map((cell, i) => build(html("td", "", cell), { "data-label": labels[i] }, [])));
+const key = (entries) => entries.map(([className, name]) => html("span", "", html("i", className, "■"), name));
 
 function bar(share, className, label) {
   const filled = html("span", "");
@@ -146,14 +149,22 @@ function drawFigures(r) {
   put("copies", r.copies?.toFixed(2) ?? "–");
 }
 
-function drawTables(r) {
+function drawStages(r) {
   put("eta", r.etaMs ? `about ${timeLeft(r.etaMs)} left` : "");
+  const atTip = r.state === "live" && !r.stale;
+  // Such a node has all that it knows of, which says nothing about how far the chain has come.
+  if (!atTip && r.stages.every((s) => s.done === s.total)) {
+    put("stages", row("td", html("span", "faint", "No progress to show: the node knows of no newer block that it could fetch.")));
+    return;
+  }
   put("stages", ...r.stages.map((s) => {
     const share = s.total ? s.done / s.total : 1, inBlocks = s.unit === "blocks";
     return row("td", s.name, bar(share, share < 1 ? "s1" : "s3", inBlocks ? `${count(s.done)} of ${count(s.total)}` : `${Math.floor(100 * share)}%`),
       s.perSecond && inBlocks ? `${s.perSecond < 9.95 ? s.perSecond.toFixed(1) : count(s.perSecond)}/s` : "", s.etaMs ? `~${timeLeft(s.etaMs)}` : "");
   }));
+}
 
+function drawTables(r) {
   const reorgs = r.reorgs.toReversed().slice(0, 4).map((e) => row("td", `${duration(r.time - e.time)} ago`, `${count(e.depth)} blocks replaced`,
     `${count(e.oldHead.height)} (${short(e.oldHead.hash)}) → ${count(e.newHead.height)} (${short(e.newHead.hash)})`));
   put("reorgs", ...(reorgs.length ? reorgs : [row("td", html("span", "faint", "None since the node started."))]));
@@ -161,9 +172,10 @@ function drawTables(r) {
   const peers = r.connections.toSorted((a, b) => a.group - b.group || b.score - a.score);
   const reach = { reachable: "others have connected to this node", unreachable: "others cannot connect to this node" }[r.reachability];
   put("reach", [`${new Set(peers.map((p) => p.group)).size} groups`, `${count(r.knownAddresses)} addresses known`, reach].filter(Boolean).join(" · "));
-  put("connections", row("th", "Group", "Direction", "Slot", "Round trip", "Connected for", "Score", "Why"), ...peers.map((p) =>
-    row("td", p.group, p.direction + (p.transport === "tcp" ? " (TCP)" : ""), p.slot, duration(p.rttMs), duration(p.ageMs),
-      bar(Math.abs(p.score), p.score < 0 ? "problem" : "s3", p.score.toFixed(2)), p.reasons.join("; "))));
+  const labels = ["Group", "Direction", "Slot", "Round trip", "Connected for", "Score", "Why"];
+  put("connections", row("th", ...labels), ...peers.map((p) =>
+    labelledRow(labels, [p.group, p.direction + (p.transport === "tcp" ? " (TCP)" : ""), p.slot, duration(p.rttMs), duration(p.ageMs),
+      bar(Math.abs(p.score), p.score < 0 ? "problem" : "s3", p.score.toFixed(2)), p.reasons.join("; ")])));
 }
 
 async function fetchReport() {
@@ -177,7 +189,7 @@ for (;;) {
   const report = await fetchReport().catch(() => null);
   document.body.classList.toggle("offline", !report);
   if (report) {
-    for (const draw of [drawState, drawFigures, drawLag, drawHistory, drawTables]) draw(report);
+    for (const draw of [drawState, drawFigures, drawLag, drawHistory, drawStages, drawTables]) draw(report);
   } else {
     showState("no answer", "problem", "The node is down or out of reach. This page keeps trying.");
     document.title = "no answer · Tessel";
