@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/blockstore", "internal/state", "internal/storage", "internal/p2p", "internal/jsonrpc"},
 	policies,
 	{"internal/monitor", "internal/feed", "internal/rpc", "internal/devseq", "client", "sequencer"},
-	{"node"},
+	{"node", "internal/seams"},
 	{"internal/", "cmd/tessel", "cmd/tessel/", "examples/"},
 	{"lab/", "cmd/tessel-lab", "scenarios", "e2e"},
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/devseq"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -153,15 +154,14 @@ func writeGenesis(t *testing.T, g *chain.Genesis) string {
 
 // startSource runs a node that holds a generated history, behind a ration.
 func startSource(t *testing.T, keys refchain.Network, r *ration) (*node.Node, *devseq.Sequencer) {
-	source, err := node.Start(node.Config{
+	source, err := node.Start(seams.With(node.Config{
 		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, Submit: randomLoopback() + ":0",
 		Listen: "/ip4/" + randomLoopback() + "/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-		Seams: node.Seams{Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
-			r.Env = env
-			r.Machine = honest(r)
-			return r
-		}},
-	})
+	}, seams.Seams{Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
+		r.Env = env
+		r.Machine = honest(r)
+		return r
+	}}))
 	check(t, err)
 	t.Cleanup(func() { check(t, source.Close()) })
 	cfg := devseq.Config{Network: keys, Seed: 1, BlockBytes: 1000, Interval: 2 * time.Second, FinalityLag: 50, FS: vfs.Default, Dir: t.TempDir()}

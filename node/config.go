@@ -14,11 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/jsonrpc"
-	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/seams"
 )
 
 // Defaults for the fields of Config that are left zero.
@@ -108,29 +105,12 @@ type Config struct {
 	// Key is the identity. Nil uses the one in DataDir, made on first start.
 	Key ed25519.PrivateKey
 
-	Seams Seams
-
+	hiddenSeams
 	ownsRuntime bool // see TuneRuntime
 }
 
-// Seams replace what the node takes from the world. The lab brings faults,
-// emulated links and adversaries in through them. A nil one changes nothing.
-type Seams struct {
-	// FS carries all disk access.
-	FS vfs.FS
-	// ListenUDP opens the one socket through which all QUIC packets pass.
-	ListenUDP func(at netip.AddrPort) (net.PacketConn, error)
-	// Machine makes the machine that the network drives. It may call honest,
-	// at most once, with env or a wrapper of it, and wrap what that returns.
-	Machine func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine
-	// Policies has the last word on the policies' settings, and so can replace
-	// propagation. One that is an io.Closer is closed when the node stops.
-	Policies func(*core.Config, *p2p.Network)
-	// Resolver looks up the DNS names of bootstraps and pinned peers.
-	Resolver Resolver
-	// Methods are served on the RPC port beside the node's own.
-	Methods jsonrpc.Methods
-}
+// hiddenSeams gives the embedded field an unexported name.
+type hiddenSeams = seams.Holder
 
 func (c *Config) setDefaults() error {
 	switch {
@@ -156,8 +136,9 @@ func (c *Config) setDefaults() error {
 	orDefault(&c.MemoryBytes, DefaultMemoryBytes)
 	orDefault(&c.Cores, runtime.GOMAXPROCS(0)) // now, before a catch-up adds threads
 	orDefault(&c.Log, slog.New(slog.DiscardHandler))
-	orDefault[vfs.FS](&c.Seams.FS, vfs.Default)
-	orDefault[Resolver](&c.Seams.Resolver, net.DefaultResolver)
+	world := seams.Of(&c.hiddenSeams)
+	orDefault[vfs.FS](&world.FS, vfs.Default)
+	orDefault[seams.Resolver](&world.Resolver, net.DefaultResolver)
 	return nil
 }
 

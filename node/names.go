@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -30,12 +30,6 @@ const (
 	maxLookups  = 32
 	maxResolved = 64
 )
-
-// Resolver looks up DNS names. A *net.Resolver is one.
-type Resolver interface {
-	LookupIPAddr(ctx context.Context, host string) ([]net.IPAddr, error)
-	LookupTXT(ctx context.Context, name string) ([]string, error)
-}
 
 // contact is a bootstrap or a pinned peer, as the operator wrote it.
 type contact struct {
@@ -112,13 +106,13 @@ func (n *Node) followNames(named []contact) {
 				return nil
 			})
 		}
-		running.Go(func() { followName(n.ctx, n.cfg.Seams.Resolver, c.name, n.cfg.Log, tell) })
+		running.Go(func() { followName(n.ctx, seams.Of(&n.cfg).Resolver, c.name, n.cfg.Log, tell) })
 	}
 }
 
 // followName calls found with each answer, until ctx ends. It logs only a change
 // between working and failing.
-func followName(ctx context.Context, resolver Resolver, name ma.Multiaddr, log *slog.Logger, found func([]wire.Address)) {
+func followName(ctx context.Context, resolver seams.Resolver, name ma.Multiaddr, log *slog.Logger, found func([]wire.Address)) {
 	var retry time.Duration // zero while the name works
 	for {
 		addresses, err := resolve(ctx, resolver, name)
@@ -146,7 +140,7 @@ func followName(ctx context.Context, resolver Resolver, name ma.Multiaddr, log *
 }
 
 // resolve lists the nodes behind a name, sorted. It fails only if it finds none.
-func resolve(ctx context.Context, resolver Resolver, name ma.Multiaddr) (addresses []wire.Address, err error) {
+func resolve(ctx context.Context, resolver seams.Resolver, name ma.Multiaddr) (addresses []wire.Address, err error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	dns, err := madns.NewResolver(madns.WithDefaultResolver(resolver))

@@ -19,6 +19,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 
 	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -75,7 +76,7 @@ func TestANodeFindsItsPeersOnceTheirNamesResolve(t *testing.T) {
 			case "pin":
 				cfg.Pinned, cfg.Hidden = []string{named}, true
 			}
-			cfg.Seams.Resolver = dns
+			seams.Of(&cfg).Resolver = dns
 			follower := run(t, cfg)
 			await(t, "a lookup that fails", func() bool { return dns.asked() > 0 })
 			dns.set("seed.test", "127.0.0.1")
@@ -146,7 +147,7 @@ func TestABadSettingForPeersIsOneClearError(t *testing.T) {
 		"cannot pin":                   func(c *Config) { c.Pinned = []string{"/dnsaddr/chain.test"} },
 	} {
 		cfg := config(vfs.NewMem())
-		cfg.Seams.Resolver = new(zone)
+		seams.Of(&cfg).Resolver = new(zone)
 		spoil(&cfg)
 		n, err := Start(cfg)
 		if err == nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/monitor"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -40,7 +41,7 @@ func (e configError) Unwrap() []error { return []error{e.error, ErrConfig} }
 type Node struct {
 	cfg      Config
 	network  *p2p.Network
-	core     *core.Core // touched only within network.Call; nil if Seams.Machine made none
+	core     *core.Core // touched only within network.Call; nil if the Machine seam made none
 	metrics  *prometheus.Registry
 	timeline *monitor.Timeline
 	monitor  *monitor.Monitor
@@ -99,7 +100,7 @@ func (n *Node) open() error {
 		return configError{err}
 	}
 	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
-		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: cfg.Seams.ListenUDP, Log: cfg.Log})
+		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log})
 	if err != nil {
 		return configError{err}
 	}
@@ -124,7 +125,7 @@ func (n *Node) open() error {
 // openDisk opens the block store first: it takes the lock, and checks that the
 // directory is this chain's.
 func (n *Node) openDisk(policies *core.Config) error {
-	cfg, fs := &n.cfg, n.cfg.Seams.FS
+	cfg, fs := &n.cfg, seams.Of(&n.cfg).FS
 	genesis := cfg.Genesis.Block().Header.Ref()
 	if err := makeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
@@ -157,7 +158,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
 	policies.Passed = n.passed
-	if adjust := n.cfg.Seams.Policies; adjust != nil {
+	if adjust := seams.Of(&n.cfg).Policies; adjust != nil {
 		adjust(&policies, n.network)
 	}
 	collector := newQuietCollector()
@@ -182,7 +183,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		return n.core
 	}
 	n.network.Start(func(env machine.Env) machine.Machine {
-		if wrap := n.cfg.Seams.Machine; wrap != nil {
+		if wrap := seams.Of(&n.cfg).Machine; wrap != nil {
 			return wrap(env, honest)
 		}
 		return honest(env)

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -34,7 +35,7 @@ var (
 )
 
 func config(fs vfs.FS) Config {
-	return Config{Genesis: keys.Genesis, DataDir: "/var/tessel", Listen: "/ip4/127.0.0.1/udp/0/quic-v1", RPC: "127.0.0.1:0", AllowNet: loopback, Seams: Seams{FS: fs}}
+	return seams.With(Config{Genesis: keys.Genesis, DataDir: "/var/tessel", Listen: "/ip4/127.0.0.1/udp/0/quic-v1", RPC: "127.0.0.1:0", AllowNet: loopback}, seams.Seams{FS: fs})
 }
 
 func run(t *testing.T, cfg Config) *Node {
@@ -241,7 +242,7 @@ func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
 	source, cfg, log := run(t, config(vfs.NewMem())), config(vfs.NewMem()), new(countingWriter)
 	cfg.Bootstrap, cfg.Log = source.Addresses()[:1], slog.New(slog.NewTextHandler(log, nil))
 	held := new(atomic.Int64)
-	cfg.Seams.Machine = func(env machine.Env, policies func(machine.Env) machine.Machine) machine.Machine {
+	seams.Of(&cfg).Machine = func(env machine.Env, policies func(machine.Env) machine.Machine) machine.Machine {
 		return census{policies(env), held}
 	}
 	victim := run(t, cfg)

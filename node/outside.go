@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/relay"
 	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/unixsock"
 	"github.com/tessel-network/tessel/internal/version"
@@ -31,7 +32,7 @@ func (n *Node) serve() error {
 		MemoryBytes: n.cfg.MemoryBytes,
 		Report:      n.monitor.Report,
 		WithPeers:   func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
-		More:        n.cfg.Seams.Methods,
+		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,
 		Metrics:     n.metrics,
 		Log:         n.cfg.Log,
@@ -71,7 +72,7 @@ func (n *Node) startMonitor() (err error) {
 		Archive:     n.cfg.History == AllHistory,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
-		DataBytes:   func() uint64 { return sizeOf(n.cfg.Seams.FS, n.cfg.DataDir) },
+		DataBytes:   func() uint64 { return sizeOf(seams.Of(&n.cfg).FS, n.cfg.DataDir) },
 		BufferBytes: n.network.ReceiveBufferBytes(),
 	}, n.timeline, n.sample, n.metrics, n.cfg.Log)
 	if err != nil {
@@ -97,7 +98,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		return nil
 	})
 	s.At, s.Traffic, s.Addresses = time.Now(), n.network.Traffic(), n.Addresses()
-	if usage, err := n.cfg.Seams.FS.GetDiskUsage(n.cfg.DataDir); err == nil {
+	if usage, err := seams.Of(&n.cfg).FS.GetDiskUsage(n.cfg.DataDir); err == nil {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}
 	return s, err

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
@@ -25,8 +26,8 @@ type codingCommand struct {
 }
 
 func (c *codingCommand) Run() error {
-	alone, err := node.Start(node.Config{Genesis: network.Genesis, DataDir: "/data", Submit: "127.0.0.1:0",
-		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{loopback}, Seams: node.Seams{FS: vfs.NewMem()}})
+	alone, err := node.Start(seams.With(node.Config{Genesis: network.Genesis, DataDir: "/data", Submit: "127.0.0.1:0",
+		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{loopback}}, seams.Seams{FS: vfs.NewMem()}))
 	if err != nil {
 		return err
 	}

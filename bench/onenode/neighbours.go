@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
@@ -56,20 +57,19 @@ func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 	go n.links.feedWatched(bursts)
 	start := model.Start{Head: n.headers[len(n.headers)-1], Certificate: finalBelow(n.headers), History: finalityLag}
 	for i := range count {
-		started, err := node.Start(node.Config{
+		started, err := node.Start(seams.With(node.Config{
 			Genesis: network.Genesis, DataDir: "/data", Listen: listenAt(address(i)), NoTCP: true,
 			Bootstrap: n.bootstraps(), AllowNet: []netip.Prefix{loopback},
-			Seams: node.Seams{
-				FS:        vfs.NewMem(),
-				ListenUDP: n.links.listen,
-				Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
-					return honest(inTurn{env})
-				},
-				Policies: func(cfg *core.Config, _ *p2p.Network) {
-					cfg.Store, cfg.State = n.shared.NewDisk(start)
-				},
+		}, seams.Seams{
+			FS:        vfs.NewMem(),
+			ListenUDP: n.links.listen,
+			Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
+				return honest(inTurn{env})
 			},
-		})
+			Policies: func(cfg *core.Config, _ *p2p.Network) {
+				cfg.Store, cfg.State = n.shared.NewDisk(start)
+			},
+		}))
 		if err != nil {
 			return nil, err
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/devseq"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/units"
 	"github.com/tessel-network/tessel/node"
 )
@@ -85,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 // free, only one gets the sequencer's.
 func (d *devnet) startOwnNode(log *os.File) (err error) {
 	for d.ports = range freePorts(d.Nodes) {
-		d.own, err = node.Start(node.Config{
+		d.own, err = node.Start(seams.With(node.Config{
 			Genesis:     d.network.Genesis,
 			DataDir:     d.dir.path("sequencer", "node"),
 			Listen:      d.ports.listen(sequencerIndex),
@@ -94,8 +95,7 @@ func (d *devnet) startOwnNode(log *os.File) (err error) {
 			AllowNet:    []netip.Prefix{netip.MustParsePrefix(loopback)},
 			History:     node.AllHistory,
 			Log:         slog.New(slog.NewTextHandler(log, nil)),
-			Seams:       node.Seams{Methods: devseq.Methods(d.current.Load)},
-		})
+		}, seams.Seams{Methods: devseq.Methods(d.current.Load)}))
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/devseq"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -36,12 +37,11 @@ type rig struct {
 
 func start(t testing.TB, change ...func(*node.Config)) *rig {
 	r := &rig{TB: t}
-	cfg := node.Config{
+	cfg := seams.With(node.Config{
 		Genesis: network.Genesis, DataDir: "data", History: node.AllHistory, MaxHeadAge: time.Hour,
 		Listen: "/ip4/127.0.0.1/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 		RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", AdminSocket: filepath.Join(t.TempDir(), "admin.sock"),
-		Seams: node.Seams{FS: vfs.NewMem(), Methods: devseq.Methods(func() *devseq.Sequencer { return r.sequencer })},
-	}
+	}, seams.Seams{FS: vfs.NewMem(), Methods: devseq.Methods(func() *devseq.Sequencer { return r.sequencer })})
 	for _, c := range change {
 		c(&cfg)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/node"
 )
@@ -97,7 +98,7 @@ func startSlow(t *testing.T, cores int) (*rig, *slowState) {
 	slow := new(slowState)
 	r := start(t, func(c *node.Config) {
 		c.Cores = cores
-		c.Seams.Policies = func(cfg *core.Config, _ *p2p.Network) { slow.State, cfg.State = cfg.State, slow }
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { slow.State, cfg.State = cfg.State, slow }
 	})
 	r.step(1)
 	return r, slow

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -40,7 +41,7 @@ func TestABlockThatIsAlreadyHeldIsNotPublishedAgain(t *testing.T) {
 	const blocks = 2 * finalityLag // so that some are final
 	var published atomic.Int64
 	r := start(t, func(c *node.Config) {
-		c.Seams.Policies = func(cfg *core.Config, _ *p2p.Network) {
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) {
 			cfg.Propagation = func(c *core.Core) core.Propagation { return countedPropagation{core.Relay(c), &published} }
 		}
 	})

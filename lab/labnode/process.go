@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/netem"
@@ -107,15 +108,14 @@ func (p *process) cutPower() error {
 func (p *process) config() node.Config {
 	g := p.self.Group
 	at := p.Layout.address(p.self, p.World.Moves[p.Index])
-	cfg := node.Config{
+	cfg := seams.With(node.Config{
 		Genesis: refchain.NewNetwork(p.Seed).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
 		Listen: fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", at.Addr(), at.Port()), NoTCP: true,
 		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", History: uint64(g.History),
 		UploadBytesPerSecond: int(g.UploadLimit / 8),
-		Seams:                node.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies},
-	}
+	}, seams.Seams{FS: p.disk, ListenUDP: p.listen, Machine: p.machine, Policies: p.policies})
 	if p.Layout.Bare != "" {
-		cfg.Seams.ListenUDP, cfg.NoTCP, cfg.NoUDP = nil, p.Layout.Bare == QUIC, p.Layout.Bare == TCP
+		seams.Of(&cfg).ListenUDP, cfg.NoTCP, cfg.NoUDP = nil, p.Layout.Bare == QUIC, p.Layout.Bare == TCP
 	}
 	level := map[bool]slog.Level{true: slog.LevelDebug, false: slog.LevelInfo}[p.Verbose]
 	cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/p2p"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -17,13 +18,12 @@ import (
 func TestFullBlocksCrossTheMesh(t *testing.T) {
 	keys, completed := refchain.NewNetwork(1), make(chan struct{}, 1)
 	start := func(passed func(core.Step, *chain.Header), bootstrap ...string) *node.Node {
-		n, err := node.Start(node.Config{
+		n, err := node.Start(seams.With(node.Config{
 			Genesis: keys.Genesis, DataDir: t.TempDir(), Listen: "/ip4/127.0.0.1/udp/0/quic-v1", Bootstrap: bootstrap,
 			AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-			Seams: node.Seams{Policies: func(cfg *core.Config, network *p2p.Network) {
-				cfg.Propagation, cfg.Passed = Over(network), passed
-			}},
-		})
+		}, seams.Seams{Policies: func(cfg *core.Config, network *p2p.Network) {
+			cfg.Propagation, cfg.Passed = Over(network), passed
+		}}))
 		if err != nil {
 			t.Fatal(err)
 		}
