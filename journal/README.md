@@ -56,6 +56,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [operators.md](operators.md) | Telling an operator what is wrong |
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
+| **The code** | |
+| [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |

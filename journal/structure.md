@@ -1,0 +1,31 @@
+# Code that a newcomer can change
+
+**The problem.** `Stages` was one type with 201 methods in 22 files, any of which could write any field. Its list of missing headers was a cache that a dozen places invalidated by hand,
+and the tests passed without most of those. Nobody could change when a node goes live, or how a block is saved, without reading all of it.
+
+## The stages
+
+| Option | For | Against |
+|---|---|---|
+| Several types in one package | little wiring | nothing but care stops one type from writing another's fields |
+| One interface for all stages, run in turn, as in reth and Erigon | one loop, and one suite of tests | our stages overlap: a block is applied while it is saved, and headers are linked from the top down. The interface would have described none of them |
+| **A package for each piece of state, importing only earlier ones** | the compiler keeps fields private, and refuses cycles | long constructors, and 14 packages |
+
+We took the last, and `Stages` has 34 methods left, most of one line. Four calls go against the order, and each is a function that `stages.New` passes in: three hooks of the loop, and the height of a snapshot, which the download window needs.
+The saved progress used to be one shared record. Now finality, the history and the scrubber each own their fields, and the record is put together for each commit.
+
+**The cache.** Finding the gaps can walk 65,536 heights, and the fetcher asks after every message, so we kept the result. It is now stored with its inputs, one of which is a version of the tree,
+and the search can see nothing else. A model test fails if any change to the tree leaves its version alone.
+
+**How we know that behaviour is the same** (fb2c16f against a6a1693):
+
+- The simulator's reports are equal, byte for byte, for 100 swarm seeds, 20 streamed ones and nine scenarios, some scaled down.
+- We logged every timer, job, status and list of gaps in the stages' own tests, with 64 fresh seeds: 1.4 million lines in 1,732 cases. 1,506 cases were equal.
+  61 are power cuts, about as many of which differ between two runs of the old code. One test goes through a map. The other 164 are failed disks,
+  and in the two that we read, the one difference is a message that we had reworded.
+
+## Token buckets
+
+The transport, the peer set, the relay and the server each had one. They now share `tokenbucket`, with equal reports on 60 swarm seeds and eight scenarios.
+`golang.org/x/time/rate` stays where goroutines block on it. It could not serve the policies well: its limit is a setting, where the transport's changes with every packet, and each holds a lock and takes four times the memory.
+Two tables of debt by host, in the server and before a handshake, work like buckets and remain.
