@@ -108,6 +108,11 @@ func saved(height uint64) func(*Status) {
 	return func(s *Status) { s.Headers, s.Bodies, s.Diffs = height, height, height }
 }
 
+// fetched has a status give other heights for the headers and the blocks.
+func fetched(headers, blocks uint64) func(*Status) {
+	return func(s *Status) { s.Headers, s.Bodies, s.Diffs = headers, blocks, blocks }
+}
+
 func TestStories(t *testing.T) {
 	const live, syncing = record.Live, record.Syncing
 	for _, c := range []struct {
@@ -125,6 +130,18 @@ func TestStories(t *testing.T) {
 			s.says(syncing, s.a[2], saved(8))
 			s.restarts(DiskKept)
 			s.says(syncing, s.a[2], saved(7))
+		}},
+		{"live while the saved blocks of a far chain fall", "", func(s *story) {
+			s.branch(s.a[3], 9)
+			s.says(live, s.a[2], fetched(10, 5))
+			s.says(live, s.a[2], fetched(12, 3))
+			s.says(live, s.a[2], fetched(12, 3))
+		}},
+		{"live while they fall and then rise", "3: live at", func(s *story) {
+			s.branch(s.a[3], 9)
+			s.says(live, s.a[2], fetched(10, 5))
+			s.says(live, s.a[2], fetched(12, 3))
+			s.says(live, s.a[2], fetched(12, 4))
 		}},
 		{"a restart on an old disk", "", func(s *story) {
 			s.says(live, s.a[8])
