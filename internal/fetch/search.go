@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -164,6 +165,16 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 		}
 	}
 	return holders
+}
+
+// Expects reports that the relay is about to deliver a block.
+func (f *Fetcher) Expects(block chain.Ref) bool {
+	h := f.ledger.Header(block)
+	if h == nil {
+		return false
+	}
+	body, diff := f.ledger.Needs(h)
+	return (body || diff) && f.config.Relay.Deliver(h)
 }
 
 // explain says why the download stands still, if it does.

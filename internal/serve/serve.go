@@ -36,6 +36,9 @@ const (
 	// busyAfter is the wait at the front of a peer's queue beyond which it is
 	// better off asking elsewhere, and the time after which it may ask again.
 	busyAfter = 2 * time.Second
+	// A request for a block that is on its way here waits for up to maxAwait. A header is
+	// quicker than its block, so a peer that fetches at the tip always asks too early.
+	maxAwait = 600 * time.Millisecond
 	// holdersGap bounds how often a peer can have the peer list searched.
 	holdersGap = 500 * time.Millisecond
 )
@@ -50,9 +53,11 @@ type Ledger interface {
 	ReadChunk(minHeight uint64, prefix proof.Prefix, done func(chain.Ref, *proof.Chunk))
 }
 
-// Directory knows what this node's peers hold. *fetch.Fetcher is one.
+// Directory knows what this node's peers hold, and what they are sending. *fetch.Fetcher is one.
 type Directory interface {
 	Holders(height uint64, asker *machine.Peer) []wire.Holder
+	// Expects reports that a block is not here yet, but on its way.
+	Expects(block chain.Ref) bool
 }
 
 // Config is what an operator decides.

@@ -32,6 +32,7 @@ type bench struct {
 	unread     []wire.Message
 	replies    map[*machine.Peer][]wire.Message
 	lastID     uint64
+	expected   uint64 // the height of a block that is on its way
 }
 
 type timer struct {
@@ -111,6 +112,8 @@ func (b *bench) Recall(p *machine.Peer, _ wire.Lane, match func(wire.Message) bo
 func (b *bench) Head() *chain.Header                         { return b.head }
 func (b *bench) Best() *chain.Header                         { return b.best }
 func (b *bench) Holders(uint64, *machine.Peer) []wire.Holder { return nil }
+
+func (b *bench) Expects(block chain.Ref) bool { return block.Height == b.expected }
 
 func (b *bench) Finalized() *chain.Header {
 	return &chain.Header{Fields: chain.Fields{Height: topHeight - 900}}
@@ -309,5 +312,25 @@ func TestOnlyAnAskerThatCanReadItGetsACompressedAnswer(t *testing.T) {
 		if size := wire.Size(b.replies[p][0]); b.answers(p) != 1 || (size < blockBytes) != compress {
 			t.Errorf("with compress %v, the reply has %d bytes", compress, size)
 		}
+	}
+}
+
+func TestARequestForABlockOnItsWayWaitsForItButNotForLong(t *testing.T) {
+	b, early, late := newBench(Config{}), &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
+	b.expected = topHeight
+	b.ask(early, topHeight, false)
+	b.run(maxAwait / 2)
+	if len(b.replies[early]) > 0 {
+		t.Fatalf("it replied before the block came: %v", b.replies[early])
+	}
+	b.expected = topHeight + 1 // which never comes
+	b.ask(late, topHeight+1, false)
+	b.run(maxAwait / 4)
+	if b.answers(early) != 1 || len(b.replies[late]) > 0 {
+		t.Fatalf("once the block had come it replied %v, and for the next one %v", b.replies[early], b.replies[late])
+	}
+	b.run(maxAwait)
+	if len(b.replies[late]) != 1 || b.replies[late][0].Kind() != wire.KindRefusal {
+		t.Errorf("for a block that never came it replied %v", b.replies[late])
 	}
 }

@@ -73,7 +73,7 @@ func (s *Server) next(now time.Time) *client {
 	yielding = yielding || fresh >= herdBytes
 	var best *client
 	for _, c := range s.clients {
-		if len(c.queue) == 0 {
+		if len(c.queue) == 0 || s.awaits(c.queue[0], now) {
 			continue
 		}
 		class := s.classOf(c.queue[0])
@@ -95,6 +95,12 @@ func (s *Server) next(now time.Time) *client {
 		}
 	}
 	return best
+}
+
+// awaits reports that a request is for a block that will be here in a moment.
+func (s *Server) awaits(j *job, now time.Time) bool {
+	m, ok := j.request.(*wire.GetPayloads)
+	return ok && len(m.Wants) > 0 && now.Sub(j.at) < maxAwait && s.directory.Expects(m.Wants[0].Block)
 }
 
 func (s *Server) classOf(j *job) class {
