@@ -43,12 +43,7 @@
 
 - `stream-thin-link` is missed, because of the block that is begun again, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
-- On a link too thin for the chunks of tiny segments, a node fetches by hash and tries the relay again every minute, which puts it some seconds behind each time. That failed 3 of 300 streamed swarm seeds
-  until a node that had to leave twice stayed away for longer. The same 300 now pass, but the cause is only made rarer.
-- About 1 seed in 100 of `tessel-lab swarm --stream` fails: 4 of the 400 from 70001 at `221a70a`, though 1 to 300 pass. All have a node with 1 Mbit/s for a chain of 0.16.
-  In 70273 and 70289 it hovers 3 or 4 blocks behind and is not live at the end. In 70259, among three peers that drip, it is over 50 blocks behind. Those break promise 5.
-  In 70123 the checker found it live while it fetches a far heavier chain, against promise 3; the checker was wrong, and took a fall in the saved blocks for new data. Its correction has no unit test yet.
-  That run also shows that data for a rival branch does not renew a refusal. The promise could be read as asking for that.
+- Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
@@ -132,4 +127,5 @@ See [congestion-collapse.md](congestion-collapse.md).
   The others' p99 misses its limit by a tenth at 100 nodes.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
-- A node whose downlink cannot carry the relay's stream tries it again every minute, and falls a few seconds behind each time.
+- On one and a half times the chain's rate a node can be 5 to 25 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
+  Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.

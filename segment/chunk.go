@@ -17,22 +17,23 @@ const (
 	Chunks = 1 << depth
 	// Needed is how many different chunks rebuild a segment.
 	Needed = Chunks / 2
+	// ChunkOverheadBytes is what every chunk carries beside its data, however little that is.
+	ChunkOverheadBytes = manifestBytes + 1 + proofBytes
 	// MaxChunkBytes bounds what Chunk.Encode returns.
-	MaxChunkBytes = chunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
+	MaxChunkBytes = ChunkOverheadBytes + (maxPackedBytes+Needed-1)/Needed
 
 	depth = 6
 	// nodeBytes is how much of each hash below the root is kept. Forging a chunk
 	// takes a second preimage. A collision could only help the sequencer to sign an
 	// inconsistent segment, which it can do anyway.
-	nodeBytes          = 20
-	proofBytes         = depth * nodeBytes
-	chunkOverheadBytes = manifestBytes + 1 + proofBytes
+	nodeBytes  = 20
+	proofBytes = depth * nodeBytes
 )
 
 func (m *Manifest) dataBytes() int { return (m.Bytes() + Needed - 1) / Needed }
 
 // ChunkBytes is the length of each chunk's encoding.
-func (m *Manifest) ChunkBytes() int { return chunkOverheadBytes + m.dataBytes() }
+func (m *Manifest) ChunkBytes() int { return ChunkOverheadBytes + m.dataBytes() }
 
 // Chunk is one coded piece of a segment. It is authentic if its manifest's
 // signature is, since the manifest's root is computed from the chunk's proof.

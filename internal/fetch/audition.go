@@ -68,7 +68,7 @@ func (r *round) crawling() bool {
 	if r.fills(auditionShare) || r.now.Before(r.nextAudition) {
 		return false
 	}
-	return slices.ContainsFunc(r.requests, func(q *request) bool { return q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })
+	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.cancelled && q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })
 }
 
 // judgeAudition withdraws a request whose peer is slower than the node's whole intake

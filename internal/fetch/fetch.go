@@ -181,6 +181,7 @@ func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
 	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
 	}
+	f.scheduler.forecast.add(h, f.config.Relay)
 	if f.ledger.Header(h.Ref()) == nil {
 		f.ledger.OfferHeaders(h)
 	}

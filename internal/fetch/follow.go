@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -14,11 +15,14 @@ type Relay interface {
 	Deliver(h *chain.Header) bool
 	// Rate is the bytes a second that following took when it was last on, or zero if unknown.
 	Rate() float64
+	// Cost is about the bytes that a block takes if it is pushed, and if it is fetched.
+	Cost(h *chain.Header) (pushed, fetched float64)
 }
 
 // scheduler decides between subscribing and fetching. The downlink goes to the oldest
 // data that the node needs: while the node is seconds behind and its link is full, new
-// blocks would only be in the way.
+// blocks would only be in the way. A node whose link is too thin for the relay's stream
+// stays at the tip by fetching, which takes little more than the chain's own rate.
 //
 // A backlog that is slow because of the peers never keeps the node from following.
 // Fetching is slower than the relay, so if many nodes left for that, they would keep
@@ -26,28 +30,64 @@ type Relay interface {
 type scheduler struct {
 	following bool
 	changedAt time.Time
+	forecast  forecast
 	// downlink is in bytes a second. Once the relay's stream has measured it, it does
 	// not fall while the node only fetches, since slow peers would pass for a thin link.
-	downlink float64
-	// relapsed says that the node had to leave again, so the stream's peaks do not fit.
-	relapsed bool
+	downlink  float64
+	estimates peak // the transport's, which dip whenever the peers' uplinks are full
+	// holdOff is how long the node stays away because it had to leave again, although
+	// the forecast said that the stream would fit. Headers do not show abandoned blocks.
+	holdOff time.Duration
+	fromTip bool // it last began to follow with no backlog
 	// stalled says that following let nothing through, so that the estimate was wrong,
 	// or the paths to all parents are thin.
 	stalled  bool
+	fullAt   time.Time // when the downlink was last seen to be no wider than its estimate
 	neededAt time.Time // when the backlog last had a use for the room that following takes
 }
 
-// decide reports whether following has changed. Fits says that the downlink can carry
-// the relay's stream, which for tiny blocks is many times the chain's own rate.
-func (s *scheduler) decide(now time.Time, behind, fits bool) bool {
+// peak is the greatest value of the last few seconds.
+type peak struct {
+	values [4]float64 // in each of them, the newest first
+	second int64
+}
+
+func (p *peak) add(now time.Time, value float64) float64 {
+	passed := int(min(max(now.Unix()-p.second, 0), int64(len(p.values))))
+	copy(p.values[passed:], p.values[:])
+	clear(p.values[:passed])
+	p.second, p.values[0] = now.Unix(), max(p.values[0], value)
+	return slices.Max(p.values[:])
+}
+
+// outlook is what a decision rests on.
+type outlook struct {
+	prospect
+	old     bool // the node lacks a block that is seconds old
+	large   bool // or more than its link carries in seconds
+	starved bool // fetching brings nothing
+}
+
+// decide reports whether following has changed.
+func (s *scheduler) decide(now time.Time, o outlook) bool {
+	behind, since := o.old || o.large, now.Sub(s.changedAt)
 	following := !behind || now.Sub(s.neededAt) > backlogTime
-	if !s.following && (!fits || s.relapsed && !behind) && now.Sub(s.changedAt) < retryAfter {
+	tooThin := !o.fits && now.Sub(later(s.changedAt, s.fullAt)) < maxHoldOff
+	heldOff := !behind && o.share > smallShare && since < s.holdOff
+	if !s.following && !o.starved && (tooThin || heldOff) {
 		following = false
 	}
 	if following == s.following {
 		return false
 	}
-	s.relapsed = !following && now.Sub(s.changedAt) < relapseTime
+	switch {
+	case following:
+		s.fromTip = !behind
+	case since > relapseTime || o.large:
+		s.holdOff = 0
+	case s.fromTip:
+		s.holdOff = min(max(2*s.holdOff, firstHoldOff), maxHoldOff)
+	}
 	s.following, s.changedAt = following, now
 	return true
 }
@@ -58,41 +98,56 @@ func (r *round) schedule() {
 		movedAt := later(later(r.search.progressAt, r.search.savedAt), s.changedAt)
 		s.stalled = link.DownBusy && r.now.Sub(movedAt) > backlogTime
 	}
-	if s.following || s.stalled || stream == 0 || s.downlink < link.Down {
-		s.downlink = link.Down
+	if link.DownBusy {
+		s.fullAt = r.now
+	}
+	lately := s.estimates.add(r.now, link.Down)
+	if s.following || s.stalled || stream == 0 || s.downlink < lately {
+		s.downlink = lately
 	}
 	_, state := r.ledger.MissingState()
 	long := len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload
-	fits := stream < s.downlink
-	old, large := r.backlog(fits)
+	prospect := s.forecast.on(s.downlink)
+	old, large := r.backlog(prospect)
 	intake := r.inflow.rate(r.now)
 	switch {
 	case r.ledger.Busy(),
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
-		s.following && stream > fullShare*s.downlink,
-		s.following && (s.stalled || large && link.DownBusy):
+		s.following && stream+intake > fullShare*s.downlink,
+		s.following && (s.stalled || link.DownBusy && (large || !prospect.fits)):
 		s.neededAt = r.now
 	}
-	if s.decide(r.now, long || old || large, fits) {
+	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
+	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved}) {
 		r.config.Relay.Follow(s.following)
 	}
 }
 
 // backlog reports whether the blocks that the node lacks are seconds old, and whether
 // they would take its downlink seconds. Gaps in old history do not count.
-func (r *round) backlog(fits bool) (old, large bool) {
-	maxAge, maxBytes := backlogTime, max(r.scheduler.downlink*backlogTime.Seconds(), leastBacklogBytes)
-	if !r.scheduler.following || !fits {
-		maxAge, maxBytes = maxAge/2, maxBytes/2
+func (r *round) backlog(p prospect) (old, large bool) {
+	s := &r.scheduler
+	maxAge, maxBytes := backlogTime, max(s.downlink*backlogTime.Seconds(), leastBacklogBytes)
+	switch {
+	case !s.following:
+		// Answers yield to chunks, so once the node follows they get only what the stream leaves.
+		maxAge, maxBytes = shortBacklogTime, p.spare*shortBacklogTime.Seconds()
+	case !p.fits:
+		maxAge, maxBytes = shortBacklogTime, maxBytes/2
 	}
-	bytes, count, newestMs := 0, 0, r.ledger.Best().TimeMs
+	// A heavier chain is not the ledger's best until its headers are linked.
+	newest := r.ledger.Best()
+	if h := s.forecast.newest; h != nil && h.TimeMs > newest.TimeMs && h.Ref() == r.status.Target {
+		newest = h
+	}
+	bytes, count := 0, 0
 	for need := range r.ledger.MissingPayloads() {
 		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) || count > longDownload {
 			break
 		}
-		age := time.Duration(newestMs-min(need.Header.TimeMs, newestMs)) * time.Millisecond
-		if count == 0 && age < relayedBacklogTime && r.relayedWell(need.Header) {
+		age := signedAfter(newest, need.Header)
+		if count == 0 && p.fits && age < relayedBacklogTime && r.relayedWell(need.Header) {
 			return false, false
 		}
 		count++
@@ -111,16 +166,22 @@ func (r *round) relayedWell(h *chain.Header) bool {
 	return r.scheduler.following && int(h.BodyLen+h.DiffLen) >= int(h.Segments)*leanSegmentBytes && r.config.Relay.Deliver(h)
 }
 
-// fills reports that answers take a share of a downlink that was measured by the relay's stream,
-// and so cannot be slow peers passing for one.
+// fills reports that answers take a share of the downlink, and that there is no need to
+// test whether slow peers are passing for one. Either the relay's stream has measured the
+// link, or what it carries will soon have the node at the tip.
 func (r *round) fills(share float64) bool {
-	return r.config.Relay.Rate() > 0 && r.inflow.rate(r.now) > share*r.scheduler.downlink
+	s := &r.scheduler
+	_, chainRate := s.forecast.rates()
+	closing := chainRate > 0 && s.downlink > widening*chainRate && r.status.Target.Height <= r.status.Head.Height+shortDownload
+	return (r.config.Relay.Rate() > 0 || closing) && r.inflow.rate(r.now) > share*s.downlink
 }
 
 // Subscribing or fetching.
 const (
-	// A node stops following the tip when it is backlogTime behind, and follows again at half of that.
-	backlogTime = 5 * time.Second
+	// A node stops following the tip when it is backlogTime behind, or shortBacklogTime if
+	// the stream does not fit. That is before it would refuse queries. It follows again below that.
+	backlogTime      = 5 * time.Second
+	shortBacklogTime = backlogTime / 2
 	// While the relay is delivering its oldest block, it waits for relayedBacklogTime. New
 	// trees over thin links are that deep, and they only improve if the nodes stay in them.
 	relayedBacklogTime = 15 * time.Second
@@ -130,10 +191,15 @@ const (
 	leastBacklogBytes = 5 * chain.MaxPayloadBytes
 	// A link is full if the download or the stream takes fullShare of it.
 	fullShare = 0.7
+	// A stream that takes less than smallShare of the link is not why a node falls behind.
+	smallShare = 0.25
+	// A node that is shortDownload blocks behind gains little by a search for faster peers.
+	shortDownload = 32
 	// A download that fills less than one part in idleShare of the link leaves room for the tip.
 	idleShare = 8
-	// A stream that did not fit the downlink is tried again after retryAfter.
-	// So is one that had to be left again within relapseTime.
-	retryAfter  = time.Minute
-	relapseTime = time.Minute
+	// A node that has to leave again within relapseTime stays away for firstHoldOff, and then
+	// twice as long each time. A link that has not been full for maxHoldOff may have grown, and is tried.
+	relapseTime  = 4 * time.Minute
+	firstHoldOff = time.Minute
+	maxHoldOff   = 16 * time.Minute
 )

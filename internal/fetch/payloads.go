@@ -191,6 +191,7 @@ func (r *round) idleFit(h *chain.Header) func(*source) fit {
 // must also be one that will be outstanding long after all the others.
 func (r *round) hedge(waiting []stages.Need) {
 	flowing := r.flowing(r.now)
+	outpaced := len(waiting) > 0 && slices.ContainsFunc(r.sources, r.outpaces)
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
 		// Strangers come in any number, and could otherwise pass the most urgent
@@ -199,17 +200,25 @@ func (r *round) hedge(waiting []stages.Need) {
 		if doubted && r.askedOfProven(need) {
 			continue
 		}
-		if !doubted && (a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < hedgeAfter) {
+		wait := hedgeAfter
+		if a.latest.flows(r.now) {
+			wait += 2 * r.inflow.drain(bytes) // the dearer a copy is, the longer it has to show its pace
+		}
+		if !doubted && (a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < wait) {
 			continue
 		}
 		remaining := a.latest.source.remaining(a.latest, r.now)
 		if r.holdsUpTip(need, a.latest, flowing) {
 			remaining = silence
 		}
-		if remaining < 2*r.inflow.drain(flowing)+hedgeAfter || !r.available() {
+		excused := remaining < 2*r.inflow.drain(flowing)+hedgeAfter
+		if (excused && !outpaced) || !r.available() {
 			continue
 		}
 		s := r.choose(bytes, func(s *source) fit {
+			if excused && !r.outpaces(s) {
+				return unfit
+			}
 			if s.asked(need) || doubted && !s.proven() || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
 				return unfit
 			}

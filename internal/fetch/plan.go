@@ -20,6 +20,7 @@ type round struct {
 	widest    load // or more, where the peers are slow and the link seems to have room
 	proven    load // open at peers that have delivered before
 	all       load // and at strangers too
+	widen     bool // one more peer may be put to work, whatever the budget
 	exploring bool // a request to a peer drawn at random is open
 
 	copies int // further copies that the most urgent request may have
@@ -69,8 +70,8 @@ func (r *round) available() bool {
 	r.listed = true
 	r.budget = int(r.inflow.rate(r.now) * budgetTime.Seconds())
 	r.widest = r.inflow.widest()
-	// On a link that is full with less than a block, one more would only delay the oldest.
-	r.exploring = r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2
+	r.exploring = r.tooFullToExplore()
+	r.widen = r.underused()
 	for _, q := range r.requests {
 		if !q.overdue || q.flows(r.now) && r.inflow.inUse() {
 			r.count(q)
@@ -83,6 +84,34 @@ func (r *round) available() bool {
 	}
 	r.dropSpent()
 	return len(r.ready) > 0
+}
+
+// tooFullToExplore reports that the link is full with a block or a few. One more answer
+// would then delay the oldest, and a peer drawn at random may be slow with it.
+func (r *round) tooFullToExplore() bool {
+	if r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2 {
+		return true
+	}
+	return r.budget < firstPeers*chain.MaxPayloadBytes && r.fills(0.5)
+}
+
+// underused reports that the few peers at work have had time to fill the link, and have
+// not. On a thin link one peer's pipeline is the whole budget.
+func (r *round) underused() bool {
+	peers := 0
+	for _, q := range r.requests {
+		s := q.source
+		if q != s.requests[0] || q.cancelled {
+			continue
+		}
+		if r.now.Sub(s.busySince) < budgetTime+2*s.peer.RTT {
+			return false
+		}
+		if !q.overdue || q.flows(r.now) {
+			peers++
+		}
+	}
+	return peers > 0 && peers < firstPeers && r.budget < firstPeers*chain.MaxPayloadBytes && r.inflow.rate(r.now) < usableShare*r.inflow.link.Down
 }
 
 // load is some open requests.
@@ -109,10 +138,22 @@ func (r *round) count(q *request) {
 // affords keeps strangers within what proven peers leave of the budget, and
 // never the other way round: sitting on requests cannot starve a good peer.
 func (r *round) affords(s *source) bool {
+	if (len(s.requests) == 0 && r.widen && !s.ignoresCancel) || r.outpaces(s) {
+		return true
+	}
 	if s.proven() {
 		return r.hasRoom(r.proven)
 	}
 	return r.hasRoom(r.all)
+}
+
+// outpaces reports that an idle peer has just delivered at twice the pace of all others
+// together. They are then not filling the link, whatever they hold of the budget.
+func (r *round) outpaces(s *source) bool {
+	if len(s.requests) > 0 || !s.proven() || s.strikes > 0 || r.now.Sub(s.repliedAt) > budgetTime {
+		return false
+	}
+	return s.rate() > 2*(r.inflow.rate(r.now)-s.inflow.rate(r.now))
 }
 
 func (r *round) hasRoom(l load) bool {
@@ -136,6 +177,7 @@ func (r *round) dropSpent() {
 // assign opens a request, which the caller then sends.
 func (r *round) assign(q *request) {
 	q.exploring = !r.affords(q.source)
+	r.widen = r.widen && len(q.source.requests) > 0
 	r.open(q)
 	r.count(q)
 	if !q.source.ready(r.now) {
@@ -170,6 +212,9 @@ func (r *round) choose(bytes int, fits func(*source) fit) *source {
 			continue
 		}
 		if !r.affords(s) {
+			if s.ignoresCancel {
+				continue
+			}
 			if others++; r.env.Rand().IntN(others) == 0 {
 				drawn = s
 			}
@@ -186,7 +231,12 @@ func (r *round) choose(bytes int, fits func(*source) fit) *source {
 // cost is the expected time in seconds, stretched by every reason to prefer
 // another peer, and by chance, so that equal nodes do not all pick the same one.
 func (r *round) cost(s *source, bytes int, fit fit) float64 {
-	cost := s.expected(bytes).Seconds() * (1 + 0.25*r.env.Rand().Float64())
+	expected := s.expected(bytes)
+	if !s.proven() {
+		// Peers are measured while they share the link, so on a thin one a stranger would beat them all.
+		expected = max(expected, idleShare*r.inflow.drain(bytes))
+	}
+	cost := expected.Seconds() * (1 + 0.25*r.env.Rand().Float64())
 	cost *= float64(1+s.strikes) * (1 - 0.5*r.peers.Score(s.peer))
 	switch fit {
 	case doubtful:

@@ -23,13 +23,14 @@ type request struct {
 	needs   []stages.Need
 	prefix  *proof.Prefix
 
-	sentAt    time.Time
-	dueAt     time.Time
-	toBeat    float64 // in an audition, the pace that it must show
-	exploring bool    // its peer was drawn at random
-	overdue   bool    // its work is open to others
-	cancelled bool
-	answered  bool // and the answer is being checked
+	sentAt      time.Time
+	dueAt       time.Time
+	cancelledAt time.Time
+	toBeat      float64 // in an audition, the pace that it must show
+	exploring   bool    // its peer was drawn at random
+	overdue     bool    // its work is open to others
+	cancelled   bool
+	answered    bool // and the answer is being checked
 }
 
 // asking is the state of one block that has been asked for.
@@ -48,6 +49,9 @@ func (f *Fetcher) open(r *request) {
 	f.lastID++
 	r.id, r.sentAt = f.lastID, now
 	r.dueAt = now.Add(min(minOverdue+overdueFactor*s.expected(r.bytes), limit+2*s.peer.RTT))
+	if len(s.requests) == 0 {
+		s.busySince = now
+	}
 	s.requests = append(s.requests, r)
 	s.answersLeft++
 	s.openBytes += r.bytes
@@ -112,6 +116,7 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	s, now := r.source, f.env.Now()
 	f.listen(s, now)
 	r.answered, s.whole = true, s.arrived
+	s.ignoresCancel = r.cancelled && now.Sub(r.cancelledAt) > crowdedQuiet
 	if !s.proven() {
 		f.strangersFailed /= 2
 	}
@@ -181,7 +186,7 @@ func (f *Fetcher) review(now time.Time) {
 	for _, r := range f.requests {
 		if r == r.source.requests[0] {
 			f.listen(r.source, now)
-			if now.Sub(r.sentAt) > budgetTime {
+			if now.Sub(r.sentAt) > budgetTime || f.inflow.fastest > 0 {
 				f.inflow.fastest = max(f.inflow.fastest, r.source.inflow.rate(now))
 			}
 		}
@@ -221,7 +226,7 @@ func (f *Fetcher) cancel(r *request) {
 	if r.cancelled {
 		return
 	}
-	r.cancelled = true
+	r.cancelled, r.cancelledAt = true, f.env.Now()
 	f.counters.Cancels++
 	f.env.Send(r.source.peer, &wire.Cancel{ID: r.id})
 }

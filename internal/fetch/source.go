@@ -37,26 +37,28 @@ type source struct {
 	polledAt    time.Time
 
 	// How it serves.
-	requests     []*request // oldest first
-	answersLeft  int        // requests ever sent, less the payloads that have come
-	openBytes    int
-	awaited      int     // bytes that may yet count as coming in answer to those
-	bytes        float64 // delivered in seconds; both decay
-	seconds      float64
-	repliedAt    time.Time
-	arrived      int64 // bytes of answers, as last seen
-	whole        int64 // of those, the ones before the answer that is arriving
-	heardAt      time.Time
-	inflow       meter
-	strikes      int // failures in a row
-	auditionedAt time.Time
-	restUntil    time.Time
-	lacked       chain.Hash // the block that it last said it did not have
-	misses       []miss     // at most one for each gap
-	sharedAt     time.Time  // when it last refused what it had shared, below fresh
-	fresh        uint64
-	lot          float64 // in the latest draw
-	searchID     uint64  // of the open GetHolders
+	requests      []*request // oldest first
+	answersLeft   int        // requests ever sent, less the payloads that have come
+	openBytes     int
+	awaited       int     // bytes that may yet count as coming in answer to those
+	bytes         float64 // delivered in seconds; both decay
+	seconds       float64
+	busySince     time.Time // when it was last given work after having none
+	repliedAt     time.Time
+	arrived       int64 // bytes of answers, as last seen
+	whole         int64 // of those, the ones before the answer that is arriving
+	heardAt       time.Time
+	inflow        meter
+	strikes       int  // failures in a row
+	ignoresCancel bool // its last answer came long after it was withdrawn, and so only took the link
+	auditionedAt  time.Time
+	restUntil     time.Time
+	lacked        chain.Hash // the block that it last said it did not have
+	misses        []miss     // at most one for each gap
+	sharedAt      time.Time  // when it last refused what it had shared, below fresh
+	fresh         uint64
+	lot           float64 // in the latest draw
+	searchID      uint64  // of the open GetHolders
 }
 
 // nextBlock is the lowest height from the given one up that s claims whole.

@@ -103,6 +103,7 @@ type node struct {
 	tamper   func(m wire.Message, send func(wire.Message))
 	estimate *machine.Link // if set, in place of the transport's
 	stream   float64       // the rate that following takes
+	copies   float64       // of a block that following takes
 	relaying bool
 	pruned   bool       // the fetcher has told the relay not to follow the tip
 	replayed chain.Hash // a block that the relay is receiving in any case
@@ -145,8 +146,12 @@ func (n *node) boot() {
 	n.w.run(time.Millisecond)
 }
 
-// Rate, Follow and Deliver make the node its own fetch.Relay.
+// Rate, Cost, Follow and Deliver make the node its own fetch.Relay.
 func (n *node) Rate() float64 { return n.stream }
+
+func (n *node) Cost(h *chain.Header) (pushed, fetched float64) {
+	return n.copies * float64(h.PayloadBytes()), float64(h.PayloadBytes())
+}
 
 func (n *node) Follow(on bool) { n.pruned = !on }
 

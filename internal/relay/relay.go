@@ -226,6 +226,10 @@ func (r *Relay) Deliver(h *chain.Header) bool { return r.window.deliver(h) }
 // Rate is the bytes a second that following takes, or took when it was last on.
 func (r *Relay) Rate() float64 { return slotCount * r.traffic.rate() }
 
+// Cost is about the bytes that a block takes on the downlink if the node follows, and if
+// it fetches. It needs only the header, so a node that does not follow can tell too.
+func (r *Relay) Cost(h *chain.Header) (pushed, fetched float64) { return r.traffic.cost(h) }
+
 // Saved tells the relay that the chain has a block, by whatever way.
 func (r *Relay) Saved(h *chain.Header) { r.window.Saved(h) }
 

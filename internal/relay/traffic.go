@@ -11,6 +11,10 @@ import (
 // fullBlockStripeBytes is about what one stripe of a full block takes on a link.
 const fullBlockStripeBytes = chain.MaxPayloadBytes / segment.Needed * (1 + 2*packetOverhead)
 
+// emptyChunkBytes is what a chunk takes on a link beside its data: its manifest, its
+// proof and the headers of one packet.
+const emptyChunkBytes = segment.ChunkOverheadBytes + 64
+
 // traffic describes the stream by what one stripe of it asks of a link. Block sizes
 // and intervals enter the policy nowhere else.
 type traffic struct {
@@ -22,6 +26,9 @@ type traffic struct {
 
 	periodBytes [3]float64 // of the current period, and the two before it
 	periodAge   time.Duration
+
+	// saved is the share of recent blocks' bytes that compression has taken off.
+	saved float64
 }
 
 // add notes a segment when its manifest is first seen.
@@ -63,4 +70,21 @@ func (t *traffic) chunkBytes() float64 { return min(t.burstBytes, segment.CutByt
 // burstTime is how long a link takes for one burst on some stripes.
 func (t *traffic) burstTime(stripes int, bytesPerSecond float64) time.Duration {
 	return seconds(float64(stripes) * t.burstBytes / bytesPerSecond)
+}
+
+// assembled notes how well a block's segments were compressed.
+func (t *traffic) assembled(h *chain.Header, segments []*segment.Segment) {
+	saved := 0
+	for _, s := range segments {
+		saved += s.Len() - s.Bytes()
+	}
+	// Each block moves the mean by its part of a full block.
+	t.saved += (float64(saved) - t.saved*float64(h.PayloadBytes())) / chain.MaxPayloadBytes
+	t.saved = min(max(t.saved, 0), 1)
+}
+
+// cost is about what a block takes on a downlink as chunks, and as one answer.
+func (t *traffic) cost(h *chain.Header) (pushed, fetched float64) {
+	fetched = float64(h.PayloadBytes()) * (1 - t.saved) * (1 + packetOverhead)
+	return slotCount * (fetched/segment.Needed + float64(h.Segments)*emptyChunkBytes), fetched
 }

@@ -342,6 +342,7 @@ func (w *window) assemble(a *attempt) {
 	for i := range segments {
 		segments[i] = a.parts[i].whole
 	}
+	w.traffic.assembled(a.header, segments)
 	var block *chain.Block
 	var err error
 	// Joining and hashing takes about a third as long as decoding.

@@ -160,6 +160,9 @@ func (m *Mesh) copyScores() {
 // Rate is not measured.
 func (m *Mesh) Rate() float64 { return 0 }
 
+// Cost is unknown too.
+func (m *Mesh) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
+
 // Follow does nothing: the router stays subscribed.
 func (m *Mesh) Follow(bool) {}
 

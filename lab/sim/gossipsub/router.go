@@ -94,6 +94,9 @@ func (r *Router) Left(p *machine.Peer) {
 // Rate is not measured.
 func (r *Router) Rate() float64 { return 0 }
 
+// Cost is unknown too.
+func (r *Router) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
+
 // Follow does nothing: the router stays subscribed.
 func (r *Router) Follow(bool) {}
 
