@@ -30,7 +30,7 @@ const (
 var (
 	// ErrMismatch means that bytes are not the ones that were signed. Whoever
 	// supplied them is at fault, and nothing is learnt about the block.
-	ErrMismatch = errors.New("not what was signed")
+	ErrMismatch = errors.New("it does not match its signature")
 	// ErrInvalid means that what was signed breaks a rule. The signer is at
 	// fault, never a relay.
 	ErrInvalid = errors.New("invalid block")

@@ -140,7 +140,7 @@ func (g *Genesis) KeysHash() Hash {
 // signed it for this network. Block 0 is not signed and never passes.
 func (g *Genesis) VerifyHeader(h *Header) error {
 	if h.Network != g.Network() || h.Height == 0 || !signedBy(&g.sequencerAt(h.Height).PublicKey, h.hash, h.signature[:], &h.signer) {
-		return fmt.Errorf("header %s: %w", h.Ref(), ErrMismatch)
+		return fmt.Errorf("header %s is forged, or is signed with a key that this genesis does not list for its height: %w", h.Ref(), ErrMismatch)
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (g *Genesis) VerifyHeader(h *Header) error {
 // this network.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
 	if c.Network != g.Network() || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
-		return fmt.Errorf("certificate for %s: %w", c.Block, ErrMismatch)
+		return fmt.Errorf("certificate for %s is forged, or is not signed with this genesis's finality key: %w", c.Block, ErrMismatch)
 	}
 	return nil
 }

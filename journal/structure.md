@@ -24,6 +24,8 @@ and the search can see nothing else. A model test fails if any change to the tre
   61 are power cuts, about as many of which differ between two runs of the old code. One test goes through a map. The other 164 are failed disks,
   and in the two that we read, the one difference is a message that we had reworded.
 
+`BenchmarkCatchUp` takes 12.0 to 14.0 µs a block before and 12.8 to 13.6 after (three runs each of 200,000 blocks, on a busy machine).
+
 ## Token buckets
 
 The transport, the peer set, the relay and the server each had one. They now share `tokenbucket`, with equal reports on 60 swarm seeds and eight scenarios.

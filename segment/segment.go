@@ -115,7 +115,7 @@ func (m *Manifest) Verify(g *chain.Genesis) error {
 		return nil
 	}
 	if !ed25519.Verify(g.SequencerKey(m.Parent.Height+1), m.digest(g.Network()), m.signature[:]) {
-		return fmt.Errorf("segment %d of a child of block %s: %w", m.Index, m.Parent, chain.ErrMismatch)
+		return fmt.Errorf("segment %d of a child of block %s is forged, or is signed with a key that this genesis does not list: %w", m.Index, m.Parent, chain.ErrMismatch)
 	}
 	m.verified.Store(g)
 	return nil

@@ -118,7 +118,7 @@ type index struct {
 	generations map[uint64]uint64
 	pages       map[uint64]*page
 	clock       uint64
-	// prints are four bytes of each slot's id, for the pages that have been
+	// prints are fingerprints, of four bytes of each slot's id, for the pages that have been
 	// searched by hash. A map by hash would cost a random write for each block.
 	prints map[uint64][]uint32
 }

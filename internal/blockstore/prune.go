@@ -101,8 +101,8 @@ func (s *Store) due(keep Retention) (due []segment) {
 	return due
 }
 
-// evacuate leaves nothing in a segment that the index refers to. What is needed
-// for ever goes where it will never be moved again.
+// evacuate moves out of a segment the records that are still needed, so that it can be
+// deleted. Those that are never pruned go to a file of kept records, and so move only once.
 func (s *Store) evacuate(seg segment, keep Retention) error {
 	var forever, forNow []record
 	err := s.logs.scan(seg, func(r record, _ bool) error {

@@ -155,7 +155,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 	return s.roll(nil)
 }
 
-// adopt starts from what a manifest says.
+// adopt sets the index and the list of segments to what a manifest says.
 func (s *Store) adopt(m manifest) {
 	s.index.numbers = slices.Sorted(maps.Keys(m.Pages))
 	s.index.generations, s.keptFiles = map[uint64]uint64{}, map[segment]keptExtent{}

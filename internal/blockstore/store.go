@@ -270,7 +270,7 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 	}
 }
 
-// report logs damage: the first finds all, and then less often the more there are.
+// report counts and logs damage. After the first few cases it logs only when the count has doubled.
 func (s *Store) report(err error) {
 	const alwaysLogged = 16
 	if n := s.damaged.Add(1); n <= alwaysLogged || n&(n-1) == 0 {

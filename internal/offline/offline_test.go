@@ -88,11 +88,11 @@ func TestExportsInPartsRebuildANode(t *testing.T) {
 
 func TestAnImportStopsAtWhatWasNotSigned(t *testing.T) {
 	_, _, file := synced(t)
-	wantImport(t, open(t, vfs.NewMem()), bytes.Replace(file, []byte("value30."), []byte("value99."), 1), 30, "not what was signed")
+	wantImport(t, open(t, vfs.NewMem()), bytes.Replace(file, []byte("value30."), []byte("value99."), 1), 30, "does not match its signature")
 	wantImport(t, open(t, vfs.NewMem()), file[:len(file)-1], 49, "cut short")
 	wantImport(t, open(t, vfs.NewMem()), file[1:], 0, "not a file")
 	file[(&archive{}).headerOffset(10)-1]++ // in a signature
-	wantImport(t, open(t, vfs.NewMem()), file, 0, "not what was signed")
+	wantImport(t, open(t, vfs.NewMem()), file, 0, "does not match its signature")
 }
 
 func TestUnwindGoesAsFarAsFinalityAndTheBlocksCanComeBack(t *testing.T) {

@@ -210,7 +210,7 @@ func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 func (t *Tracker) haltWith(reason string) {
 	if t.halt == "" {
 		t.halt = reason
-		t.loop.Log.Error("halted", "reason", reason)
+		t.loop.Log.Error("the node has halted, and refuses queries", "reason", reason)
 	}
 }
 
