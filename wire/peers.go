@@ -46,7 +46,7 @@ const (
 	ForRandom                 // drawn by chance
 	ForNear                   // stays if the round trip is short
 	ForHistory                // stays while it needs saved data
-	ForScout                  // its tip is stale, and it stays if ours is better
+	ForFeeler                 // its tip is stale, and it stays if ours is better
 	ForPin                    // its operator said so
 	ForPunch                  // both are behind NAT, and a peer has introduced them
 )

@@ -41,8 +41,8 @@ const (
 	// network inside one subnet still finds all of itself.
 	MaxPerGroup = 32
 	roomyBelow  = 256
-	// MaxPerHost then holds for callers too, or a few hosts could call from
-	// enough ports to push every other caller out of a bootstrap's book.
+	// MaxPerHost then holds for inbound peers too, or a few hosts could dial from
+	// enough ports to push every other one out of a bootstrap's book.
 	MaxPerHost = 2
 	// GroupWeight is how many members of a group count.
 	GroupWeight = 8
@@ -52,8 +52,8 @@ const (
 // bootstrap said itself and what was learned from there on are two lineages.
 type Lineage uint8
 
-// Callers is the lineage of nodes that dialled this one.
-const Callers Lineage = 0
+// Inbound is the lineage of nodes that dialled this one.
+const Inbound Lineage = 0
 
 // Onward is the lineage of what a node of lineage l says.
 func (l Lineage) Onward() Lineage { return l &^ 1 }
@@ -128,12 +128,12 @@ func (b *Book) LineageFromName(name string) Lineage { return b.rootLineage(hashN
 
 func (b *Book) rootLineage(hash uint64) Lineage { return Lineage(mix(b.key^hash)%127+1)<<1 | 1 }
 
-// LineageOf is the lineage of a, or Callers if a is unknown.
+// LineageOf is the lineage of a, or Inbound if a is unknown.
 func (b *Book) LineageOf(a wire.Address) Lineage {
 	if e := b.find(a); e != nil {
 		return e.lineage
 	}
-	return Callers
+	return Inbound
 }
 
 // Heard records an address that the node at from passed on.
@@ -157,7 +157,7 @@ func (b *Book) Heard(a wire.Address, from netip.Addr, l Lineage) {
 func (b *Book) Met(a wire.Address) {
 	b.forgetOthersAt(a)
 	if e := b.find(a); e == nil {
-		b.add(a, b.groupOf(a.At.Addr()), Callers, met)
+		b.add(a, b.groupOf(a.At.Addr()), Inbound, met)
 	} else {
 		e.standing = max(e.standing, met)
 	}

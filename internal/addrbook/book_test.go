@@ -303,7 +303,7 @@ func TestAboutHalfOfASampleIsLuckyForTheAsker(t *testing.T) {
 	}
 }
 
-func TestABootstrapsOwnWordOutweighsGossipAndCallers(t *testing.T) {
+func TestABootstrapsOwnWordOutweighsGossipAndInboundPeers(t *testing.T) {
 	gossip, callers := newBook(), newBook()
 	fillHonest(gossip, 64, 3)
 	fillHonest(callers, 64, 2)

@@ -13,8 +13,8 @@ import (
 const (
 	// lineageWeight is how many members of a lineage count: one full answer.
 	lineageWeight = wire.MaxAddresses
-	// callerWeight discounts nodes that chose us, as attackers do at will.
-	callerWeight = 0.25
+	// inboundWeight discounts nodes that chose us, as attackers do at will.
+	inboundWeight = 0.25
 	// directWeight favours what a bootstrap said itself. Every node visits it,
 	// so its sample is fair, while each further hop is through a hostile node
 	// that names only its allies as often as through an honest one.
@@ -104,8 +104,8 @@ func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Addr
 
 func (l Lineage) weight() float32 {
 	switch {
-	case l == Callers:
-		return callerWeight
+	case l == Inbound:
+		return inboundWeight
 	case l != l.Onward():
 		return directWeight
 	}

@@ -1,13 +1,39 @@
 package peerset
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/wire"
 )
+
+const (
+	// bootstrapGap separates the first visits, one to each bootstrap.
+	bootstrapGap = time.Second
+	// bootstrapWhenStale is how long a stale node leaves the bootstraps alone.
+	// When the chain halts, every node is stale at once.
+	bootstrapWhenStale = 20 * time.Second
+	// bootstrapWhenAlone is the longest that a node with no peers waits between
+	// visits. 16,000 of them then cost three bootstraps 15 Mbit/s each.
+	bootstrapWhenAlone = 30 * time.Second
+)
+
+// bootstraps visits each bootstrap once, and again, ever less often, for as long as
+// the node has few peers or a stale tip.
+type bootstraps struct {
+	*base
+	table  *table
+	dialer *dialer
+	reach  *reachability
+
+	list          []*bootstrap
+	next          int
+	visits        int
+	starvedVisits int // which go to all the bootstraps together
+	visitAt       time.Time
+	needySince    time.Time // zero while the node needs no bootstrap
+}
 
 // bootstrap is one entry of the operator's list. A DNS name counts as one, however
 // many nodes it lists, since they may all be one owner's.
@@ -17,51 +43,102 @@ type bootstrap struct {
 	sees      netip.Addr // this node's address, at the latest visit
 }
 
-// Resolved gives the present addresses of one of Config.BootstrapNames. The list must
-// keep its order while the name's records stay the same.
-func (s *Set) Resolved(name string, addresses []wire.Address) {
-	for _, b := range s.bootstraps {
-		if b.name != name {
-			continue
-		}
-		changed := b.addresses.replace(s.dialable(addresses), s.env.Rand())
-		if changed && !b.sees.IsValid() {
-			s.visit(s.env.Now(), b, wire.ForVisit)
+func newBootstraps(b *base, t *table, d *dialer, r *reachability) *bootstraps {
+	bs := &bootstraps{base: b, table: t, dialer: d, reach: r}
+	for _, a := range b.cfg.Bootstraps {
+		bs.list = append(bs.list, &bootstrap{addresses: rotation{list: []wire.Address{a}}})
+	}
+	for _, name := range b.cfg.BootstrapNames {
+		bs.list = append(bs.list, &bootstrap{name: name})
+	}
+	return bs
+}
+
+func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1)) }
+
+func (bs *bootstraps) tick(now time.Time) {
+	lonely := bs.table.unpunched() < bs.slots.random/2
+	// A node that has started into an eclipse is alone in that, and need not wait.
+	startedEclipsed := bs.tip.stale(now) && !bs.tip.everFresh
+	starved := bs.tip.staleFor(now) > bootstrapWhenStale || startedEclipsed
+	visitedAll := bs.visits >= len(bs.list)
+	if !lonely && !starved && visitedAll {
+		bs.needySince = time.Time{}
+		return
+	}
+	if bs.needySince.IsZero() {
+		bs.needySince, bs.visitAt = now, now
+		if visitedAll && !lonely && bs.tip.everFresh {
+			bs.visitAt = now.Add(bs.jitter(bootstrapWhenStale))
 		}
 	}
+	if len(bs.list) == 0 || now.Before(bs.visitAt) {
+		return
+	}
+	purpose := wire.ForVisit
+	if starved {
+		purpose = wire.ForFeeler
+		bs.starvedVisits++
+	}
+	bs.visit(now, bs.list[bs.next%len(bs.list)], purpose)
+	bs.next++
+	bs.visits++
+	bs.visitAt = now.Add(bs.jitter(bs.gap(now, lonely, starved)))
+}
+
+// gap is the time until the next visit.
+func (bs *bootstraps) gap(now time.Time, lonely, starved bool) time.Duration {
+	wait := bootstrapGap
+	switch needy := now.Sub(bs.needySince); {
+	case bs.visits < len(bs.list):
+	case len(bs.table.peers) == 0:
+		// Thousands may be dialling, and then their dials are why nobody answers.
+		wait = min(max(wait, needy), bootstrapWhenAlone)
+	case starved && bs.starvedVisits%len(bs.list) != 0:
+	case lonely:
+		wait = min(max(wait, needy/4), patience)
+	default:
+		wait = min(max(bootstrapWhenStale/2, needy), patience)
+	}
+	return wait
 }
 
 // visit asks a bootstrap for addresses.
-func (s *Set) visit(now time.Time, b *bootstrap, purpose wire.Purpose) {
-	s.start(now, &dial{to: b.addresses.current(), purpose: purpose, ask: true, bootstrap: true, name: b.name, dialBack: !s.reach.called})
+func (bs *bootstraps) visit(now time.Time, b *bootstrap, purpose wire.Purpose) {
+	bs.dialer.start(now, &dial{
+		to: b.addresses.current(), purpose: purpose, name: b.name,
+		configured: true, askForAddresses: true, dialBack: !bs.reach.proved,
+	})
 	b.addresses.advance()
 }
 
-func (s *Set) dialable(addresses []wire.Address) []wire.Address {
-	return slices.DeleteFunc(slices.Clone(addresses), func(a wire.Address) bool { return !s.allowed(a) })
-}
-
-// rotation takes turns among the addresses of one name.
-type rotation struct {
-	list []wire.Address
-	turn int
-}
-
-// current is the zero address, which is never dialled, if there is none.
-func (r *rotation) current() wire.Address {
-	if len(r.list) == 0 {
-		return wire.Address{}
+// resolved visits a bootstrap at once if it has new addresses and has never answered.
+func (bs *bootstraps) resolved(name string, addresses []wire.Address) {
+	for _, b := range bs.list {
+		if b.name != name {
+			continue
+		}
+		changed := b.addresses.replace(bs.cfg.onlyAllowed(addresses), bs.env.Rand())
+		if changed && !b.sees.IsValid() {
+			bs.visit(bs.env.Now(), b, wire.ForVisit)
+		}
 	}
-	return r.list[r.turn%len(r.list)]
 }
 
-func (r *rotation) advance() { r.turn++ }
-
-// replace reports whether the list is new. Nodes then start at different places in it.
-func (r *rotation) replace(list []wire.Address, random *rand.Rand) bool {
-	if len(list) == 0 || slices.Equal(list, r.list) {
-		return false
+// answered hears of every node that answers a dial, since any may be a bootstrap.
+func (bs *bootstraps) answered(c *conn) {
+	for _, b := range bs.list {
+		if slices.Contains(b.addresses.list, c.dial.to) {
+			b.sees = c.observation.ip
+		}
 	}
-	r.list, r.turn = list, random.IntN(len(list))
-	return true
+}
+
+// reports lists this node's address as each bootstrap last saw it.
+func (bs *bootstraps) reports() []netip.Addr {
+	seen := make([]netip.Addr, len(bs.list))
+	for i, b := range bs.list {
+		seen[i] = b.sees
+	}
+	return seen
 }

@@ -26,8 +26,7 @@ type formerSupplier struct {
 
 func (f *formerSuppliers) add(a wire.Address, now time.Time) {
 	f.remove(a.ID)
-	f.list = append(f.list, formerSupplier{a, now})
-	f.list = f.list[max(len(f.list)-maxFormerSuppliers, 0):]
+	f.list = appendRecent(f.list, formerSupplier{a, now}, maxFormerSuppliers)
 }
 
 func (f *formerSuppliers) remove(id wire.PeerID) {

@@ -62,16 +62,16 @@ func playScript(t *testing.T, script []byte, largestCrowd int) {
 		for i := range count {
 			play(r, crowd[first+byte(i)], op, arg)
 		}
-		if len(r.callers()) > InboundSlots || len(r.dials) > maxDials+len(r.pins)+8 ||
-			r.held(wire.ForRandom) > RandomSlots || r.held(wire.ForNear) > NearSlots ||
-			r.held(wire.ForPunch) > PunchedSlots || r.held(wire.ForHistory) > HistorySlots || r.held(wire.ForScout) > scoutSlots {
+		if len(r.inbound.holders()) > InboundSlots || len(r.dialer.dials) > maxDials+len(r.pins.list)+8 ||
+			r.table.held(wire.ForRandom) > RandomSlots || r.table.held(wire.ForNear) > NearSlots ||
+			r.table.held(wire.ForPunch) > PunchedSlots || r.table.held(wire.ForHistory) > HistorySlots || r.table.held(wire.ForFeeler) > feelerSlots {
 			t.Fatalf("a limit was passed: %+v", r.Counters())
 		}
 	}
 	r.Status()
 	r.Stop(nil)
-	if r.run(time.Minute); len(r.byID)+len(r.peers)+len(r.greeting)+len(r.dials)+len(r.admitted) > 0 {
-		t.Fatalf("left over: %d connections, %d dials", len(r.byID), len(r.dials))
+	if r.run(time.Minute); len(r.table.byID)+len(r.table.peers)+len(r.table.opening)+len(r.dialer.dials)+len(r.admitted) > 0 {
+		t.Fatalf("left over: %d connections, %d dials", len(r.table.byID), len(r.dialer.dials))
 	}
 }
 

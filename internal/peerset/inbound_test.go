@@ -194,7 +194,7 @@ func TestFloodsStayBounded(t *testing.T) {
 
 func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	r, _ := settled(t)
-	for _, x := range r.crowd(3*maxGreeting, 100, near) {
+	for _, x := range r.crowd(3*maxOpening, 100, near) {
 		r.connect(x, false)
 	}
 	oneHost := r.crowd(100, 1, near)
@@ -206,14 +206,14 @@ func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	r.Received(r.connect(big, false), &wire.Snapshot{Chunk: make([]byte, maxEarlyBytes)})
 	r.run(0)
 	open := slices.DeleteFunc(oneHost, func(x *remote) bool { return x.peer == nil })
-	if slices.ContainsFunc(r.greeting, func(c *conn) bool { return !c.Stranger }) {
+	if slices.ContainsFunc(r.table.opening, func(c *conn) bool { return !c.Stranger }) {
 		t.Error("the transport was not told to keep little for them")
 	}
-	if len(r.greeting) > maxGreeting || len(open) > maxGreetingPerHost || big.peer != nil {
-		t.Errorf("%d are waiting, %d from one host", len(r.greeting), len(open))
+	if len(r.table.opening) > maxOpening || len(open) > maxOpeningPerHost || big.peer != nil {
+		t.Errorf("%d are waiting, %d from one host", len(r.table.opening), len(open))
 	}
-	if r.run(helloTimeout + time.Second); len(r.greeting) > 1 {
-		t.Errorf("%d connections remain", len(r.greeting))
+	if r.run(helloTimeout + time.Second); len(r.table.opening) > 1 {
+		t.Errorf("%d connections remain", len(r.table.opening))
 	}
 }
 
@@ -279,7 +279,7 @@ func TestIdlersCannotKeepOutThoseWhoComeForNearness(t *testing.T) {
 	}
 }
 
-func TestCallersCannotMakeANodeDialWithoutBound(t *testing.T) {
+func TestInboundPeersCannotMakeANodeDialWithoutBound(t *testing.T) {
 	r, _ := settled(t)
 	callers := r.crowd(100, 100, near)
 	for _, x := range callers {

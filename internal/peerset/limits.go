@@ -23,8 +23,8 @@ const (
 	NearSlots = 12
 	// HistorySlots go to holders of saved data, for as long as they serve it.
 	HistorySlots = 8
-	// scoutSlots hold peers on trial while the tip is stale.
-	scoutSlots = 24
+	// feelerSlots hold peers on trial while the tip is stale.
+	feelerSlots = 24
 	// InboundSlots leaves room to spare when half of all nodes are behind NAT,
 	// and the rest take twice RandomSlots+NearSlots on average.
 	InboundSlots = 96
@@ -39,26 +39,12 @@ const (
 	anchorCount = 4
 )
 
-// What protects an inbound peer from eviction. More than half of InboundSlots
-// remain, to be decided by Affinity.
-const (
-	protectUseful = 16
-	protectOldest = 8
-	protectNewest = 8
-	// A newcomer with no better claim than any peer displaces one at this rate,
-	// which gives it protectNewest seconds to prove useful.
-	displacementsPerSecond = 1
-	displacementBurst      = 32
-	// crowdedGroup is how many inbound peers a group has before it pays first.
-	crowdedGroup = 4
-)
-
 // What peers can make a node hold, compute, send or log.
 const (
-	// maxGreeting bounds connections that have not joined. It lets a bootstrap
+	// maxOpening bounds connections that have not joined. It lets a bootstrap
 	// take a thousand visits a second.
-	maxGreeting        = 512
-	maxGreetingPerHost = 16
+	maxOpening        = 512
+	maxOpeningPerHost = 16
 	// maxEarlyBytes and maxEarly bound what overtakes the end of a hello.
 	maxEarlyBytes = 256 << 10
 	maxEarly      = 64
@@ -101,35 +87,15 @@ const (
 	// handshake with the far side of the world, so haste wins no slot.
 	hedgeAfter   = 1500 * time.Millisecond
 	helloTimeout = 10 * time.Second
-	// pongTimeout, plus four round trips, is how long a silent peer has.
-	pongTimeout = 3 * time.Second
-	// starvedTimeout replaces both while the tip is stale, when a very slow
-	// peer may be the only honest one.
+	// starvedTimeout replaces it while the tip is stale, when a very slow peer may
+	// be the only honest one.
 	starvedTimeout = 30 * time.Second
-	measureEvery   = 90 * time.Second
-	historyIdle    = time.Minute
-	// rotateEvery is the mean time between redraws of one random slot, by which
-	// new nodes get inbound peers and old ones lose their excess.
-	rotateEvery = 10 * time.Minute
-	saveEvery   = 2 * time.Minute
-	// A node that is crowded out waits yieldUnit times the cube of its outbound
-	// suppliers: a quarter of a second with 4, and 16 s with 16.
-	yieldUnit = 4 * time.Millisecond
-	maxYield  = 30 * time.Second
+	// probation is how long a new peer has to become useful.
+	probation = 20 * time.Second
 	// An address that fails waits at most this long to be drawn again.
 	patience        = 5 * time.Minute
 	starvedPatience = 4 * time.Second
 )
-
-// poorScore is where a peer starts to lose its slot: after about two failures
-// with little service between them.
-const poorScore = -0.4
-
-// betrayers is how many peers must fail together for it to look planned.
-const betrayers = 6
-
-// grudge is how long a betrayal makes service count for more than luck.
-const grudge = 2 * time.Minute
 
 // The token buckets that those rates and bursts make.
 var (

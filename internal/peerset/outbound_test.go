@@ -194,7 +194,7 @@ func TestAHiddenNodeTalksOnlyToItsPins(t *testing.T) {
 	r.Seek(crowd[3].Address)
 	r.run(time.Minute)
 	if r.call(crowd[2], wire.ForRandom) || len(r.dialled) != 1 || !r.has(crowd[1]) {
-		t.Errorf("dialled %v, with %d peers", r.dialled, len(r.peers))
+		t.Errorf("dialled %v, with %d peers", r.dialled, len(r.table.peers))
 	}
 	if hello := sent[*wire.Hello](crowd[1])[0]; hello.ListenPort != 0 || len(sent[*wire.Hello](crowd[2])) > 0 {
 		t.Error("the node gave itself away")

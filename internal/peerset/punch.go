@@ -40,7 +40,12 @@ const (
 //     those on probation.
 //   - Punched peers have slots of their own, and their addresses never enter the book.
 type puncher struct {
-	set      *Set
+	*base
+	table  *table
+	judge  *judge
+	dialer *dialer
+	reach  *reachability
+
 	expected []expectation
 	failures []wire.Address // oldest first
 	misses   int            // requests to dial since one last led to a peer
@@ -51,25 +56,27 @@ type puncher struct {
 // expectation is a hole that this node has opened.
 type expectation struct {
 	id         wire.PeerID
-	introducer *conn
+	introducer *machine.Peer
 	until      time.Time
 }
 
-// introducerState is what this node has asked of a peer as an introducer.
-type introducerState struct {
+// punchState is what the puncher knows of one peer.
+type punchState struct {
+	introducedBy *machine.Peer // if the peer is punched
+
+	// What this node has asked of the peer as an introducer.
 	askedToDial, askedToListen time.Time
 	mayDial, mayListen         bool // the request is unused
 }
 
 func (p *puncher) tick(now time.Time) {
-	s := p.set
 	p.expected = slices.DeleteFunc(p.expected, func(e expectation) bool { return now.After(e.until) })
 	p.review(now)
-	if s.reach.called || now.Sub(s.started) < punchAfter {
+	if p.reach.proved || now.Sub(p.started) < punchAfter {
 		return
 	}
 	introducers := p.introducers()
-	if s.cfg.ListenPort != 0 {
+	if p.cfg.ListenPort != 0 {
 		p.askToListen(now, introducers)
 	}
 	p.askToDial(now, introducers)
@@ -78,46 +85,42 @@ func (p *puncher) tick(now time.Time) {
 // introducers lists the peers that may be asked, nearest first. Until any has supplied
 // the node, all that it has chosen are alike.
 func (p *puncher) introducers() []*conn {
-	s := p.set
-	list := s.peersThat(func(c *conn) bool {
+	list := p.table.that(func(c *conn) bool {
 		chosen := c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
-		return chosen && !c.TCP && c.record.Streak() == 0 && s.score(c) >= 0
+		return chosen && !c.TCP && c.record.Streak() == 0 && p.judge.score(c) >= 0
 	})
-	if slices.ContainsFunc(s.peers, (*conn).hasServed) {
+	if slices.ContainsFunc(p.table.peers, (*conn).hasServed) {
 		list = slices.DeleteFunc(list, func(c *conn) bool { return !c.hasServed() })
 	}
 	slices.SortStableFunc(list, byRTT)
 	return list
 }
 
-func (c *conn) hasServed() bool { return c.record.Total() > 0 }
-
 func (p *puncher) askToListen(now time.Time, introducers []*conn) {
 	for _, c := range introducers {
-		asked := &c.asIntroducer
-		if !asked.mayListen && now.Sub(asked.askedToListen) >= introductionGap && p.hasRoom(now, c, false) {
+		asked := &c.punch
+		if !asked.mayListen && now.Sub(asked.askedToListen) >= introductionGap && p.hasRoom(now, c.Peer, false) {
 			asked.mayListen, asked.askedToListen = true, now
-			p.set.env.Send(c.Peer, &wire.GetIntroduction{Listen: true})
+			p.env.Send(c.Peer, &wire.GetIntroduction{Listen: true})
 		}
 	}
 }
 
 func (p *puncher) askToDial(now time.Time, introducers []*conn) {
-	s := p.set
-	wanted := s.slots.punched - s.held(wire.ForPunch) - s.pending(now, wire.ForPunch)
+	wanted := p.slots.punched - p.dialer.taken(now, wire.ForPunch)
 	if wanted <= 0 || now.Before(p.askAt) {
 		return
 	}
 	// Those that have waited longest go first, and the nearest among those never asked.
 	slices.SortStableFunc(introducers, func(a, b *conn) int {
-		return a.asIntroducer.askedToDial.Compare(b.asIntroducer.askedToDial)
+		return a.punch.askedToDial.Compare(b.punch.askedToDial)
 	})
 	wanted = min(wanted, requestsPerTick)
 	for _, c := range introducers {
-		asked := &c.asIntroducer
-		if wanted > 0 && now.Sub(asked.askedToDial) >= introductionGap && p.hasRoom(now, c, true) {
+		asked := &c.punch
+		if wanted > 0 && now.Sub(asked.askedToDial) >= introductionGap && p.hasRoom(now, c.Peer, true) {
 			asked.mayDial, asked.askedToDial = true, now
-			s.env.Send(c.Peer, &wire.GetIntroduction{})
+			p.env.Send(c.Peer, &wire.GetIntroduction{})
 			p.misses++
 			wanted--
 		}
@@ -127,88 +130,80 @@ func (p *puncher) askToDial(now time.Time, introducers []*conn) {
 }
 
 // introducedBy lists the peers that an introducer has brought, in one direction.
-func (p *puncher) introducedBy(introducer *conn, outbound bool) []*conn {
-	return p.set.peersThat(func(c *conn) bool {
-		return c.Punched && c.introducedBy == introducer && c.Outbound == outbound
+func (p *puncher) introducedBy(introducer *machine.Peer, outbound bool) []*conn {
+	return p.table.that(func(c *conn) bool {
+		return c.Punched && c.punch.introducedBy == introducer && c.Outbound == outbound
 	})
 }
 
 // hasRoom reports whether an introducer may bring another peer, in one direction.
-func (p *puncher) hasRoom(now time.Time, introducer *conn, outbound bool) bool {
+func (p *puncher) hasRoom(now time.Time, introducer *machine.Peer, outbound bool) bool {
 	brought := p.introducedBy(introducer, outbound)
 	onProbation := func(c *conn) bool { return !c.hasServed() && now.Sub(c.since) < probation }
 	if len(brought) >= perIntroducer || slices.ContainsFunc(brought, onProbation) {
 		return false
 	}
 	if outbound {
-		return !slices.ContainsFunc(p.set.dials, func(d *dial) bool { return d.introducer == introducer })
+		return !slices.ContainsFunc(p.dialer.dials, func(d *dial) bool { return d.introducer == introducer })
 	}
 	return !slices.ContainsFunc(p.expected, func(e expectation) bool { return e.introducer == introducer })
 }
 
 func (p *puncher) onIntroduction(now time.Time, from *conn, m *wire.Introduction) {
-	s := p.set
-	unused := &from.asIntroducer.mayDial
+	unused := &from.punch.mayDial
 	if m.Listen {
-		unused = &from.asIntroducer.mayListen
+		unused = &from.punch.mayListen
 	}
 	if !*unused {
 		return
 	}
 	*unused = false
-	if !s.free(now, m.Peer) || !plausible(m.Peer, from.Remote.Addr()) || s.doubted(now, m.Peer) {
+	if !p.dialer.free(now, m.Peer) || !plausible(m.Peer, from.Remote.Addr()) || p.judge.doubted(now, m.Peer) {
 		return
 	}
 	if m.Listen {
-		p.expected = append(p.expected, expectation{m.Peer.ID, from, now.Add(machine.PunchWindow)})
-		s.env.ExpectPunch(m.Peer, from.Peer)
+		p.expected = append(p.expected, expectation{m.Peer.ID, from.Peer, now.Add(machine.PunchWindow)})
+		p.env.ExpectPunch(m.Peer, from.Peer)
 	} else if !slices.Contains(p.failures, m.Peer) {
-		s.start(now, &dial{to: m.Peer, purpose: wire.ForPunch, introducer: from})
+		p.dialer.start(now, &dial{to: m.Peer, purpose: wire.ForPunch, introducer: from.Peer, unreached: func() { p.failed(m.Peer) }})
 	}
 }
 
-// introducerOf finds who brought a connection that has just been punched.
-func (p *puncher) introducerOf(peer *machine.Peer) *conn {
-	if peer.Outbound {
-		for _, d := range p.set.dials {
-			if d.to.ID == peer.ID {
-				return d.introducer
-			}
-		}
+// connected notes who brought a connection that has just been punched.
+func (p *puncher) connected(c *conn) {
+	if d := p.dialer.dialTo(c.ID); d != nil && c.Outbound {
+		c.punch.introducedBy = d.introducer
+		return
 	}
-	for i, e := range p.expected {
-		if e.id == peer.ID {
-			p.expected = slices.Delete(p.expected, i, i+1)
-			return e.introducer
-		}
+	if i := slices.IndexFunc(p.expected, func(e expectation) bool { return e.id == c.ID }); i >= 0 {
+		c.punch.introducedBy = p.expected[i].introducer
+		p.expected = slices.Delete(p.expected, i, i+1)
 	}
-	return nil
 }
 
 // failed remembers the endpoint too, or an introducer could rule out an honest node by
 // giving a wrong one.
 func (p *puncher) failed(a wire.Address) {
-	p.failures = append(p.failures[max(len(p.failures)+1-rememberedFailures, 0):], a)
+	p.failures = appendRecent(p.failures, a, rememberedFailures)
 }
 
-func (p *puncher) claimSlot() bool {
+func (p *puncher) claim() bool {
 	p.misses, p.askAt = 0, time.Time{}
-	return p.set.held(wire.ForPunch) < p.set.slots.punched
+	return p.table.held(wire.ForPunch) < p.slots.punched
 }
 
 // review drops punched peers that fail, and now and then one that has supplied nothing
 // and keeps another out.
 func (p *puncher) review(now time.Time) {
-	s := p.set
-	if s.tip.stale(now) {
+	if p.tip.stale(now) {
 		return // any of them may be the last honest peer
 	}
-	for _, c := range s.peersThat(func(c *conn) bool { return c.Punched && !s.pinned(c.ID) }) {
+	for _, c := range p.table.that(func(c *conn) bool { return c.Punched && !p.pins.has(c.ID) }) {
 		switch {
-		case s.failing(c):
-			s.drop(c, wire.ByeReplaced)
+		case p.judge.failing(c):
+			p.table.drop(c, wire.ByeReplaced)
 		case p.inTheWay(now, c) && p.swaps.Allow(now, punchedSwapLimit):
-			s.drop(c, wire.ByeReplaced)
+			p.table.drop(c, wire.ByeReplaced)
 		}
 	}
 }
@@ -217,8 +212,8 @@ func (p *puncher) inTheWay(now time.Time, c *conn) bool {
 	if c.hasServed() || now.Sub(c.since) < probation {
 		return false
 	}
-	if c.Outbound && p.set.held(wire.ForPunch) >= p.set.slots.punched {
+	if c.Outbound && p.table.held(wire.ForPunch) >= p.slots.punched {
 		return true
 	}
-	return len(p.introducedBy(c.introducedBy, c.Outbound)) >= perIntroducer
+	return len(p.introducedBy(c.punch.introducedBy, c.Outbound)) >= perIntroducer
 }

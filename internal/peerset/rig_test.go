@@ -161,7 +161,7 @@ func (r *rig) has(x *remote) bool {
 }
 
 func (r *rig) inSlot(p wire.Purpose) (list []*remote) {
-	for _, c := range r.holders(p) {
+	for _, c := range r.table.holders(p) {
 		list = append(list, r.byPeer[c.Peer])
 	}
 	return list

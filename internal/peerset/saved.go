@@ -15,10 +15,19 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// saveGap is the least time between saves, so that peers cannot wear the disk.
-const saveGap = 5 * time.Second
+const (
+	saveEvery = 2 * time.Minute
+	// saveGap is the least time between saves, so that peers cannot wear the disk.
+	saveGap = 5 * time.Second
+)
 
-type saving struct {
+// saver keeps the book, the anchors and the bans across restarts.
+type saver struct {
+	*base
+	table   *table
+	judge   *judge
+	feelers *feelers
+
 	at      time.Time
 	urgent  bool           // an anchor or a ban has changed
 	anchors []wire.Address // as last saved
@@ -32,27 +41,30 @@ type saved struct {
 	Keys    chain.Hash // under which the bans were given
 }
 
-func (s *Set) saveIfDue(now time.Time) {
+// hurry has the next save come as soon as saveGap allows.
+func (s *saver) hurry() { s.urgent = true }
+
+func (s *saver) tick(now time.Time) {
 	// A young book changes fast.
 	every := min(max(now.Sub(s.started)/2, saveGap), saveEvery)
-	if since := now.Sub(s.saving.at); since >= every && len(s.peers) > 0 || since >= saveGap && s.saving.urgent {
+	since := now.Sub(s.at)
+	routine := since >= every && len(s.table.peers) > 0
+	urgent := since >= saveGap && s.urgent
+	if routine || urgent {
 		s.save(nil)
 	}
 }
 
-func (s *Set) save(done func()) {
+func (s *saver) save(done func()) {
 	now := s.env.Now()
-	s.saving.at, s.saving.urgent = now, false
+	s.at, s.urgent = now, false
 	if s.cfg.Store == nil {
 		if done != nil {
 			s.env.After(0, done)
 		}
 		return
 	}
-	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Keys: s.cfg.Keys}
-	for id, b := range s.memory.Bans(now) {
-		state.Bans = append(state.Bans, Ban{id, b.Reason, b.Until})
-	}
+	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys}
 	var err error
 	store := s.cfg.Store
 	s.env.Do(machine.Job{
@@ -71,19 +83,19 @@ func (s *Set) save(done func()) {
 
 // chooseAnchors takes the oldest random peers, those in good standing first.
 // A node that is cut off or eclipsed keeps the anchors that it had before.
-func (s *Set) chooseAnchors() []wire.Address {
-	random := s.holders(wire.ForRandom)
-	if len(random) == 0 || s.tip.searching && len(s.saving.anchors) > 0 {
-		return s.saving.anchors
+func (s *saver) chooseAnchors() []wire.Address {
+	random := s.table.holders(wire.ForRandom)
+	if len(random) == 0 || (s.feelers.searching && len(s.anchors) > 0) {
+		return s.anchors
 	}
 	slices.SortStableFunc(random, func(a, b *conn) int {
-		return cmp.Compare(cmp.Compare(s.score(b), 0), cmp.Compare(s.score(a), 0))
+		return cmp.Compare(cmp.Compare(s.judge.score(b), 0), cmp.Compare(s.judge.score(a), 0))
 	})
-	s.saving.anchors = nil
+	s.anchors = nil
 	for _, c := range random[:min(len(random), anchorCount)] {
-		s.saving.anchors = append(s.saving.anchors, c.dial.to)
+		s.anchors = append(s.anchors, c.dial.to)
 	}
-	return s.saving.anchors
+	return s.anchors
 }
 
 func (state *saved) writeTo(store Store) error {
@@ -107,10 +119,11 @@ func (state *saved) readFrom(store Store) error {
 	return gob.NewDecoder(bytes.NewReader(data[:n])).Decode(state)
 }
 
-// load carries on without a damaged book, which the network can replace.
-func (s *Set) load() {
+// load restores the book and the bans, and returns the anchors. It carries on without
+// a damaged book, which the network can replace.
+func (s *saver) load() (anchors []wire.Address) {
 	if s.cfg.Store == nil {
-		return
+		return nil
 	}
 	var state saved
 	err := state.readFrom(s.cfg.Store)
@@ -119,13 +132,14 @@ func (s *Set) load() {
 	}
 	if err != nil {
 		s.cfg.Log.Warn("the saved address book is unusable: starting from the bootstraps", "error", err)
-		return
+		return nil
 	}
-	s.anchors, s.saving.anchors = state.Anchors, state.Anchors
+	s.anchors = state.Anchors
 	for _, b := range state.Bans {
 		// What was a lie under other keys may be the truth under these.
 		if state.Keys == s.cfg.Keys || b.Reason == reputation.ByOperator {
-			s.memory.Restore(b.ID, reputation.Ban{Reason: b.Reason, Until: b.Until})
+			s.judge.restore(b)
 		}
 	}
+	return state.Anchors
 }

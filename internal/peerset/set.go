@@ -2,31 +2,40 @@
 //
 // Peers can cost a node time but never truth, so the aim is that at least one
 // honest peer is always connected, and that enough are close and useful for
-// blocks to arrive fast. Each kind of slot serves one of those aims:
+// blocks to arrive fast. Each kind of slot serves one of those aims, and has one
+// type that fills and empties it:
 //
-//   - Random slots (outbound.go) are drawn from the address book, one for each
-//     network group. Nothing a peer does can win it one.
-//   - Near slots (near.go) go to short round trips and good service. An attacker
-//     that is fast and close can win them all, and gains only speed to take away.
-//   - Scouts (escape.go) are drawn while the tip is stale, and stay if they
-//     deliver. They displace nobody otherwise, so a halted chain moves no slot.
-//   - Inbound slots (inbound.go) always admit a newcomer. Whom it displaces is
-//     decided by a lottery that dialling more often does not improve.
-//   - Punched slots (punch.go) join nodes behind NAT to each other. They come on top
-//     of the rest, so an attacker that wins them all takes no other peer away.
-//   - History slots and pins are chosen by the download and by the operator.
+//   - [randomSlots] are drawn from the address book, one for each network group.
+//     Nothing a peer does can win it one.
+//   - [nearSlots] go to short round trips and good service. An attacker that is fast
+//     and close can win them all, and gains only speed to take away.
+//   - [feelers] are drawn while the tip is stale, and stay if they deliver. They
+//     displace nobody otherwise, so a halted chain moves no slot.
+//   - [inboundSlots] always admit a newcomer. Whom it displaces is decided by a
+//     lottery that dialling more often does not improve.
+//   - [puncher] joins nodes behind NAT to each other, through an [introducer]. Its slots
+//     come on top of the rest, so an attacker that wins them all takes no other peer away.
+//   - [historySlots] and [pins] are chosen by the download and by the operator.
+//
+// Those types stand on a few others, which call upwards only through the hooks that New sets:
+//
+//	table         the connections, and their phases
+//	judge         scores and bans
+//	tipWatch      whether the head is keeping up
+//	ownAddress    this node's IP address, as others see it
+//	dialer        the dials in progress, and their limits
+//	reachability  whether this node can be dialled
+//
+// [discovery] and [bootstraps] fill the address book, and [saver] keeps it. [handshake]
+// takes a connection to its slot, and [keepalive] notices when it is dead. [Set] only
+// joins all these up, and hands each event to its owner.
 package peerset
 
 import (
-	"context"
-	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/addrbook"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/reputation"
-	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -34,180 +43,148 @@ import (
 // on to one machine.Part the peers that it admits and their messages. It is
 // also the machine.Judge.
 type Set struct {
-	env    machine.Env
-	cfg    Config
-	part   machine.Part
-	slots  slots
-	book   *addrbook.Book
-	memory reputation.Memory
+	*base
+	table      *table
+	judge      *judge
+	own        *ownAddress
+	dialer     *dialer
+	reach      *reachability
+	bootstraps *bootstraps
+	discovery  *discovery
+	random     *randomSlots
+	near       *nearSlots
+	history    *historySlots
+	feelers    *feelers
+	puncher    *puncher
+	introducer *introducer
+	inbound    *inboundSlots
+	handshake  *handshake
+	keepalive  *keepalive
+	saver      *saver
 
-	byID     map[wire.PeerID]*conn
-	greeting []*conn // oldest first
-	peers    []*conn // that have joined and are not being closed, oldest first
-	dials    []*dial
-
-	bootstraps []*bootstrap
-	pins       []pin
-	anchors    []wire.Address // still to be dialled
-	discovery  discovery
-	near       nearSearch
-	puncher    puncher
-	tip        tipWatch
-	reach      reach
-	former     formerSuppliers
-	suspects   suspects
-	saving     saving
-
-	started, ticked time.Time
-	failedAt        time.Time // when any peer last did
-	betrayedAt      time.Time
-	crowdedOutAt    time.Time // when a random peer last had no room for this node
-	reviewAt        time.Time
-	rotateAt        time.Time
-	timer           machine.Timer
-	ticks           int
-	running         bool
-
-	dialling, dialBacks, displacing, lines tokenbucket.Bucket
-	unanswered                             int // dials in a row
-	counters                               Counters
-	lastFailure                            string
-	lastDrop                               Drop
+	timer    machine.Timer
+	ticks    int
+	reviewAt time.Time
 }
-
-type phase uint8
-
-const (
-	awaitHello phase = iota
-	awaitPong        // the listener has answered
-	visiting         // the dialler only waits for addresses
-	joined
-	closing
-)
-
-// conn is the set's side of a machine.Peer.
-type conn struct {
-	*machine.Peer
-	phase       phase
-	purpose     wire.Purpose // the dialler's
-	mayDisplace bool         // it was admitted while the inbound slots were full
-	announced   bool         // the Part knows it
-	port        uint16       // where it says that it listens
-	elsewhere   bool         // it listens at another IP address than it dialled from
-	dial        *dial        // nil if inbound
-	heard       time.Time
-	messages    tokenbucket.Bucket
-	record      reputation.Record
-
-	since    time.Time // of the phase
-	sighting sighting
-
-	nonce     uint64 // awaiting its echo, or 0
-	pinged    time.Time
-	measureAt time.Time
-	trips     [8]time.Duration // the latest round trips
-
-	early      []wire.Message
-	earlyBytes int
-
-	askedFar, askedNear bool // and not yet answered
-	askedLeads          bool // the far addresses are to be scouted
-	hintedAt            time.Time
-
-	chatter, answers tokenbucket.Bucket
-
-	asIntroducer introducerState // the puncher's
-	asApplicant  applicantState  // the introducer's
-	introducedBy *conn           // nil unless it is punched
-}
-
-// connOf is nil unless p is connected.
-func connOf(p *machine.Peer) *conn { return machine.Note[conn](p, machine.PeerSet) }
-
-// holds reports whether c was dialled for a slot of this kind.
-func (c *conn) holds(p wire.Purpose) bool { return c.dial != nil && c.purpose == p }
 
 // New loads the saved book. The set does nothing until Start.
 func New(env machine.Env, cfg Config) *Set {
-	if cfg.Log == nil {
-		cfg.Log = slog.New(slog.DiscardHandler)
-	}
-	s := &Set{
-		env: env, cfg: cfg, slots: slotsFor(cfg.MaxPeers),
-		book: addrbook.New(cfg.Groups, env.Rand()),
-		byID: make(map[wire.PeerID]*conn),
-	}
-	for _, a := range cfg.Pins {
-		s.pins = append(s.pins, newPin(a))
-	}
-	for _, a := range cfg.Bootstraps {
-		s.bootstraps = append(s.bootstraps, &bootstrap{addresses: rotation{list: []wire.Address{a}}})
-	}
-	for _, name := range cfg.BootstrapNames {
-		s.bootstraps = append(s.bootstraps, &bootstrap{name: name})
-	}
-	s.puncher.set = s
-	s.load()
+	b := newBase(env, cfg)
+	s := &Set{base: b}
+	s.table = &table{base: b, byID: make(map[wire.PeerID]*conn)}
+	s.judge = &judge{base: b, table: s.table}
+	s.own = &ownAddress{base: b, table: s.table, judge: s.judge}
+	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
+	s.reach = &reachability{base: b, table: s.table, judge: s.judge, dialer: s.dialer}
+	s.bootstraps = newBootstraps(b, s.table, s.dialer, s.reach)
+	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
+	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
+	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
+	s.history = &historySlots{base: b, table: s.table, dialer: s.dialer, own: s.own}
+	s.feelers = &feelers{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own,
+		reach: s.reach, near: s.near, discovery: s.discovery}
+	s.puncher = &puncher{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach}
+	s.introducer = &introducer{base: b, table: s.table, judge: s.judge}
+	s.inbound = &inboundSlots{base: b, table: s.table, judge: s.judge, own: s.own}
+	s.keepalive = &keepalive{base: b, table: s.table}
+	s.handshake = &handshake{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach,
+		inbound: s.inbound, keepalive: s.keepalive}
+	s.saver = &saver{base: b, table: s.table, judge: s.judge, feelers: s.feelers}
+
+	s.table.unanswered = func(d *dial) { s.dialer.fail(d, "no hello") }
+	s.judge.onBan = s.saver.hurry
+	s.dialer.connected = s.dialled
+	s.random.anchors = s.saver.load()
 	return s
 }
 
 // Start begins dialling. Admitted peers and their messages go to part.
 func (s *Set) Start(part machine.Part) {
 	now := s.env.Now()
-	s.part, s.running, s.started, s.ticked = part, true, now, now
-	s.tip.freshAt, s.tip.scoutAt = now, now.Add(s.jitter(feelEvery))
-	s.rotateAt, s.near.swapAt = now.Add(s.jitter(rotateEvery)), now.Add(s.jitter(idleSwapEvery))
-	s.discovery.bootstrap = s.env.Rand().IntN(max(len(s.bootstraps), 1))
+	s.table.part = part
+	s.running, s.started, s.ticked = true, now, now
+	s.tip.excuse(now)
+	s.feelers.start(now)
+	s.random.start(now)
+	s.near.start(now)
+	s.bootstraps.start()
 	s.timer = s.env.After(0, s.tick)
 }
 
 // Stop saves the book and says goodbye. Done, if not nil, follows the save.
 func (s *Set) Stop(done func()) {
-	s.save(done)
+	s.saver.save(done)
 	if s.running {
 		s.running = false
 		s.timer.Stop()
 	}
-	for _, c := range slices.Concat(s.greeting, s.peers) {
-		s.drop(c, wire.ByeStopping)
-	}
+	s.table.dropAll(wire.ByeStopping)
 }
 
 func (s *Set) tick() {
 	now := s.env.Now()
 	paused := now.Sub(s.ticked) > 4*tickEvery
 	s.ticked = now
+	s.ticks++
 	s.timer = s.env.After(tickEvery, s.tick)
-	s.expireGreetings(now)
-	if s.ticks++; paused || s.ticks%2 == 0 {
-		s.checkPulses(now, paused)
+	s.handshake.expire(now)
+	if paused || s.ticks%2 == 0 {
+		s.keepalive.check(now, paused)
 	}
-	s.dialPins(now)
+	s.pins.connect(now, s.table, s.dialer)
 	if !s.cfg.Hidden {
-		s.discover(now)
-		s.scout(now)
+		s.bootstraps.tick(now)
+		s.discovery.tick(now)
+		s.feelers.tick(now)
 		s.review(now)
 		s.fill(now)
 		s.puncher.tick(now)
 	}
-	s.saveIfDue(now)
+	s.saver.tick(now)
+}
+
+// review frees the outbound slots whose holders should not keep them.
+func (s *Set) review(now time.Time) {
+	if now.Before(s.reviewAt) {
+		return
+	}
+	s.reviewAt = now.Add(time.Second)
+	s.judge.review(now)
+	s.own.countVotes(s.bootstraps.reports())
+	s.reach.review(now)
+	s.history.review(now)
+	s.near.review(now)
+	s.random.review(now)
+}
+
+// fill dials for the slots that are empty.
+func (s *Set) fill(now time.Time) {
+	if s.cfg.Hidden || s.random.backsOff(now) {
+		return
+	}
+	s.random.fill(now)
+	s.near.search(now)
 }
 
 // Connected implements machine.Machine.
 func (s *Set) Connected(p *machine.Peer) {
 	now := s.env.Now()
-	p.Group, p.Stranger = s.cfg.Groups.Of(p.Remote.Addr()), true
-	c := &conn{Peer: p, since: now, heard: now, record: s.memory.Open(now, p.Remote.Addr())}
-	p.Notes[machine.PeerSet], s.byID[p.ID] = c, c
-	s.greeting = append(s.greeting, c)
+	c := s.table.add(now, p, s.judge.open(now, p))
 	if p.Punched {
-		c.introducedBy = s.puncher.introducerOf(p)
+		s.puncher.connected(c)
 	}
-	if why, refused := s.refuses(now, c); refused {
-		s.counters.Refusals++
-		s.drop(c, why)
-	} else if !p.Outbound {
-		s.boundGreetings(c)
+	s.handshake.begin(now, c)
+}
+
+// dialled opens a connection that this node has made.
+func (s *Set) dialled(c *conn) {
+	purpose := c.purpose
+	if purpose == wire.ForNear {
+		purpose = s.near.statedPurpose(c.dial)
+	}
+	s.handshake.sendHello(s.env.Now(), c, purpose, 0)
+	if c.dial.askForAddresses {
+		s.discovery.ask(c)
 	}
 }
 
@@ -218,26 +195,17 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 		return
 	}
 	// The time of the last tick is exact enough, and this is the hot path.
-	c.heard = s.ticked
-	own := m.Kind() < 16
+	c.pulse.heard = s.ticked
+	own := m.Kind() < wire.KindAnnounce
 	switch {
 	case own && !c.chatter.Allow(s.ticked, chatterLimit),
-		!c.messages.Allow(s.ticked, messageLimit) && !s.pinned(c.ID):
-		s.overLimit(c, "sent too many messages")
-		s.drop(c, wire.ByeFlooding)
+		!c.messages.Allow(s.ticked, messageLimit) && !s.pins.has(c.ID):
+		s.judge.overLimit(c, "sent too many messages")
+		s.table.drop(c, wire.ByeFlooding)
 	case own:
 		s.handle(c, m)
-	case c.phase == joined:
-		s.part.Received(p, m)
-	case m.Kind().Lane() == wire.Bulk:
-		// Nothing has been asked for yet, and an answer can pin a megabyte of
-		// padding that its size does not show.
-		s.drop(c, wire.ByeFlooding)
 	default:
-		c.early = append(c.early, m)
-		if c.earlyBytes += wire.Size(m); c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly {
-			s.drop(c, wire.ByeFlooding)
-		}
+		s.table.deliver(c, m)
 	}
 }
 
@@ -245,24 +213,80 @@ func (s *Set) handle(c *conn, m wire.Message) {
 	now := s.env.Now()
 	switch m := m.(type) {
 	case *wire.Hello:
-		s.onHello(now, c, m)
+		if s.handshake.onHello(now, c, m) {
+			s.answered(now, c, m)
+		}
 	case *wire.Ping:
 		if c.phase == joined {
-			s.env.Send(c.Peer, &wire.Pong{Echo: m.Nonce, ListenPort: s.advertisedPort()})
+			s.handshake.sendPong(c, m.Nonce)
 		}
 	case *wire.Pong:
-		s.onPong(now, c, m)
+		s.handshake.onPong(now, c, m)
 	case *wire.GetAddresses:
-		s.onGetAddresses(now, c, m)
+		s.discovery.onGetAddresses(now, c, m, s.near.hintsFor)
 	case *wire.Addresses:
 		s.onAddresses(now, c, m)
 	case *wire.GetIntroduction:
-		s.onGetIntroduction(now, c, m)
+		s.introducer.onRequest(now, c, m)
 	case *wire.Introduction:
 		s.puncher.onIntroduction(now, c, m)
 	case *wire.Goodbye:
-		s.onGoodbye(c, m)
+		if m.Reason == wire.ByeFull && c.holds(wire.ForRandom) {
+			s.random.crowdedOut(now)
+		}
+		s.handshake.onGoodbye(c, m)
 	}
+}
+
+// answered decides whether to stay with a node that has answered a dial.
+func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
+	s.own.observe(now, c, m)
+	s.reach.answered(c.dial)
+	s.bootstraps.answered(c)
+	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) {
+		s.handshake.stay(now, c, m)
+	} else if !c.exchange.asked {
+		s.table.drop(c, wire.ByeDone)
+	}
+	s.fill(now)
+}
+
+// claimSlot reports whether c gets the slot for which it was dialled.
+func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
+	switch c.purpose {
+	case wire.ForRandom:
+		if s.table.held(wire.ForRandom) < anchorCount {
+			s.saver.hurry()
+		}
+		return s.random.claim()
+	case wire.ForNear:
+		return s.near.claim(now, c)
+	case wire.ForHistory:
+		return s.history.claim()
+	case wire.ForPunch:
+		return s.puncher.claim()
+	case wire.ForFeeler:
+		return s.feelers.claim(now, m)
+	}
+	return c.purpose == wire.ForPin && s.pins.has(c.ID)
+}
+
+func (s *Set) onAddresses(now time.Time, c *conn, m *wire.Addresses) {
+	switch {
+	case c.phase == awaitHello:
+		return
+	case m.Near && c.hints.asked:
+		s.near.onHints(c, m.List)
+	case !m.Near && c.exchange.asked:
+		s.discovery.learn(c, m.List)
+		s.feelers.onAddresses(c, m.List)
+		if c.phase == visiting {
+			s.table.drop(c, wire.ByeDone)
+		}
+	default:
+		return
+	}
+	s.fill(now)
 }
 
 // Garbled implements machine.Machine.
@@ -275,96 +299,60 @@ func (s *Set) Disconnected(p *machine.Peer) {
 		return
 	}
 	if p.Dropped != "" {
-		s.overLimit(c, p.Dropped)
+		s.judge.overLimit(c, p.Dropped)
 	}
-	s.retire(c)
-	s.noteFormerSupplier(c)
-	if c.announced {
-		s.counters.Leaves++
-		s.part.Left(p)
-	}
-	s.memory.Close(s.env.Now(), p.Remote.Addr(), &c.record)
-	p.Notes[machine.PeerSet] = nil
-	if s.byID[p.ID] == c {
-		delete(s.byID, p.ID)
-	}
+	s.feelers.left(c)
+	s.table.remove(c)
+	s.judge.close(c)
 }
 
-// drop closes a connection. The Part hears of it when the Env confirms, so
-// that no call into the set ever calls back.
-func (s *Set) drop(c *conn, why wire.Farewell) {
-	if c.phase != closing {
-		s.trace("closing", c, why.String())
-		s.env.Send(c.Peer, &wire.Goodbye{Reason: why})
-		s.hangUp(c)
+// Served implements machine.Judge.
+func (s *Set) Served(p *machine.Peer, bytes int) {
+	if c := connOf(p); c != nil {
+		s.judge.served(c, bytes)
+		c.messages.Refund(excusedPerServed)
 	}
 }
 
-func (s *Set) hangUp(c *conn) {
-	s.retire(c)
-	s.env.Close(c.Peer)
-}
-
-// retire frees whatever slot c holds.
-func (s *Set) retire(c *conn) {
-	if c.dial != nil && c.phase == awaitHello {
-		s.dialFailed(c.dial, "no hello")
-	}
-	s.greeting, s.peers = without(s.greeting, c), without(s.peers, c)
-	c.phase, c.early, c.introducedBy = closing, nil, nil
-}
-
-func without[T comparable](list []T, v T) []T {
-	if i := slices.Index(list, v); i >= 0 {
-		return slices.Delete(list, i, i+1)
-	}
-	return list
-}
-
-// holders lists the peers in one kind of outbound slot, oldest first.
-func (s *Set) holders(p wire.Purpose) []*conn {
-	return s.peersThat(func(c *conn) bool { return c.holds(p) })
-}
-
-func (s *Set) peersThat(match func(*conn) bool) []*conn {
-	list := make([]*conn, 0, len(s.peers))
-	for _, c := range s.peers {
-		if match(c) {
-			list = append(list, c)
-		}
-	}
-	return list
-}
-
-func (s *Set) count(match func(*conn) bool) (n int) {
-	for _, c := range s.peers {
-		if match(c) {
-			n++
-		}
-	}
-	return n
-}
-
-func (s *Set) held(p wire.Purpose) int {
-	return s.count(func(c *conn) bool { return c.holds(p) })
-}
-
-// jitter spreads d by half either way, so that nodes do not act in step.
-func (s *Set) jitter(d time.Duration) time.Duration {
-	return d/2 + time.Duration(s.env.Rand().Int64N(int64(d)+1))
-}
-
-// trace is for debugging, and is not rationed.
-func (s *Set) trace(msg string, c *conn, why string) {
-	if s.cfg.Log.Enabled(context.Background(), slog.LevelDebug) {
-		s.cfg.Log.Debug(msg, "peer", c.ID.String(), "address", c.Remote, "slot", s.slotName(c),
-			"why", why, "reasons", c.record.Reasons(s.ticked))
+// Failed implements machine.Judge.
+func (s *Set) Failed(p *machine.Peer, reason string) {
+	if c := connOf(p); c != nil {
+		s.judge.failed(c, reason)
 	}
 }
 
-// log is for events that peers can cause, and so is rationed.
-func (s *Set) log(msg string, args ...any) {
-	if s.lines.Allow(s.ticked, lineLimit) {
-		s.cfg.Log.Info(msg, args...)
+// Lied implements machine.Judge. It holds even if p has left, or a liar would
+// escape by leaving before its bytes were checked.
+func (s *Set) Lied(p *machine.Peer, reason string) { s.judge.lied(p, reason) }
+
+// Score implements machine.Judge.
+func (s *Set) Score(p *machine.Peer) float64 {
+	if c := connOf(p); c != nil {
+		return s.judge.score(c)
 	}
+	return 0
+}
+
+// HeadChanged reports the applied head: once at the start, then at each change.
+func (s *Set) HeadChanged(h *chain.Header) {
+	signed := time.UnixMilli(int64(h.TimeMs))
+	s.tip.advance(s.env.Now(), h, s.running && signed.After(s.started))
+	s.judge.convict(signed)
+}
+
+// Seek connects to a holder of saved data, which arrives through Part.Joined.
+// If the history slots are full, it replaces the one that has been idle longest.
+func (s *Set) Seek(a wire.Address) { s.history.seek(s.env.Now(), a) }
+
+// Starved reports that the node is looking for peers and has next to no suppliers.
+func (s *Set) Starved() bool {
+	return s.feelers.searching && s.judge.suppliers(s.ticked) < enoughSuppliers/2
+}
+
+// Address is where others may dial p, if they may.
+func (s *Set) Address(p *machine.Peer) (wire.Address, bool) {
+	if c := connOf(p); c != nil {
+		return s.cfg.addressOf(c)
+	}
+	return wire.Address{}, false
 }

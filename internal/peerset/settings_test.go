@@ -12,13 +12,13 @@ import (
 func TestOutboundSlotsLeaveRoomWithinAnyMaxPeers(t *testing.T) {
 	for limit := MinMaxPeers; limit < 200; limit++ {
 		s := slotsFor(limit)
-		if s.random+s.near+s.punched+s.history+s.scouts >= limit || min(s.tenured, s.near, s.history, s.scouts) < 1 {
+		if s.random+s.near+s.punched+s.history+s.feelers >= limit || min(s.tenured, s.near, s.history, s.feelers) < 1 {
 			t.Errorf("%d peers are shared out as %+v", limit, s)
 		}
 	}
 }
 
-func TestMaxPeersHoldsAndCallersCannotTakeTheRandomSlots(t *testing.T) {
+func TestMaxPeersHoldsAndInboundPeersCannotTakeTheRandomSlots(t *testing.T) {
 	for _, limit := range []int{MinMaxPeers, 25, 60} {
 		r := newRig(t)
 		crowd, callers := r.crowd(300, 300, far), r.crowd(200, 200, time.Millisecond)
@@ -29,8 +29,8 @@ func TestMaxPeersHoldsAndCallersCannotTakeTheRandomSlots(t *testing.T) {
 				r.Seek(crowd[i].Address)
 				r.run(200 * time.Millisecond)
 			}
-			if len(r.peers) > limit {
-				t.Fatalf("%d peers with a limit of %d", len(r.peers), limit)
+			if len(r.table.peers) > limit {
+				t.Fatalf("%d peers with a limit of %d", len(r.table.peers), limit)
 			}
 		}
 		if random := len(r.inSlot(wire.ForRandom)); random != min(limit/2, RandomSlots) || r.Counters().Inbound == 0 {
@@ -73,7 +73,7 @@ func TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered(t *testing.T) {
 	}
 }
 
-func TestACallerCannotAdvertiseAPrivateOrForbiddenAddress(t *testing.T) {
+func TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress(t *testing.T) {
 	r := newRig(t)
 	r.boot(Config{AllowNets: []netip.Prefix{netip.MustParsePrefix("20.0.0.0/8"), netip.MustParsePrefix("10.0.0.0/8")}})
 	callers := r.crowd(2, 2, near)

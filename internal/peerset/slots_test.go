@@ -67,7 +67,7 @@ func TestDialsAreRationedHoweverOftenPeersHangUp(t *testing.T) {
 	r.run(20 * time.Second)
 	r.dialled = nil
 	for range 100 {
-		for _, c := range slices.Clone(r.peers) {
+		for _, c := range slices.Clone(r.table.peers) {
 			r.Close(c.Peer)
 		}
 		r.run(100 * time.Millisecond)
@@ -85,7 +85,7 @@ func TestADeadBookKeepsFewDialsInFlight(t *testing.T) {
 	r.halted = true
 	r.run(time.Minute)
 	r.each(20*time.Second, func() {
-		if n := len(r.dials); n > maxHopelessDials+1 {
+		if n := len(r.dialer.dials); n > maxHopelessDials+1 {
 			t.Fatalf("%d dials are in flight", n)
 		}
 	})
@@ -108,7 +108,7 @@ func TestNearPeersThatFailTogetherGoAtOnce(t *testing.T) {
 		r := newRig(t)
 		r.boot(Config{}, r.crowd(400, 400, near)[0])
 		r.run(15 * time.Second)
-		for _, c := range r.peers {
+		for _, c := range r.table.peers {
 			r.Served(c.Peer, 1<<20)
 		}
 		failing := r.inSlot(wire.ForNear)[:failures]

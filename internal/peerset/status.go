@@ -52,7 +52,7 @@ type Counters struct {
 	Evictions, Refusals uint64
 	Introductions       uint64 // of two peers to each other
 	OtherNetwork        uint64 // hellos that named a different genesis
-	Scouts              uint64 // nodes tried because the tip was stale
+	Feelers             uint64 // nodes tried because the tip was stale
 	Banned              uint64
 	Dropped             uint64 // for what they cost
 	OtherKeys           uint64 // peers set aside, and not banned, because their genesis lists other keys
@@ -64,7 +64,7 @@ type PeerStatus struct {
 	Remote      netip.AddrPort
 	Outbound    bool
 	TCP         bool
-	Slot        string // random, near, history, scout, pinned, punched or inbound
+	Slot        string // random, near, history, feeler, pinned, punched or inbound
 	Group       string
 	RTT         time.Duration
 	Age         time.Duration

@@ -32,8 +32,7 @@ type suspect struct {
 
 func (s *suspects) add(new suspect) {
 	s.list = slices.DeleteFunc(s.list, func(old suspect) bool { return old.id == new.id })
-	s.list = append(s.list, new)
-	s.list = s.list[max(len(s.list)-maxSuspects, 0):]
+	s.list = appendRecent(s.list, new, maxSuspects)
 }
 
 func (s *suspects) refuses(now time.Time, id wire.PeerID) bool {

@@ -82,11 +82,11 @@
 - name: A bootstrap's own word outweighs gossip
   old: 'return directWeight'
   new: 'return 1'
-  test: TestABootstrapsOwnWordOutweighsGossipAndCallers
-- name: Callers weigh little
-  old: 'return callerWeight'
+  test: TestABootstrapsOwnWordOutweighsGossipAndInboundPeers
+- name: Inbound peers weigh little
+  old: 'return inboundWeight'
   new: 'return 1'
-  test: TestABootstrapsOwnWordOutweighsGossipAndCallers
+  test: TestABootstrapsOwnWordOutweighsGossipAndInboundPeers
 - name: A host weighs as one node
   old: 'limitSum(leaves[host:next], weight)'
   test: TestAHostWeighsAsOneHoweverManyPortsItHas
@@ -145,114 +145,120 @@
 
 # Outbound slots.
 - name: Random peers are in different groups
-  file: internal/peerset/outbound.go
-  old: '!slices.Contains(groups, s.cfg.Groups.Of(a.At.Addr()))'
-  new: 'true'
+  file: internal/peerset/random.go
+  never: 'slices.Contains(groups, r.cfg.Groups.Of(a.At.Addr()))'
   test: TestRandomPeersAreInDifferentGroups
 - name: Speed wins no random slot
-  old: 's.pending(now, wire.ForRandom); n < want'
-  new: 's.pending(now, wire.ForRandom)/4; n < want'
+  old: 'r.dialer.taken(now, wire.ForRandom)'
+  new: 'r.table.held(wire.ForRandom) - r.dialer.pending(now, wire.ForRandom)/4'
   test: TestFastNodesWinNoMoreRandomSlotsThanTheirShare
 - name: Most random peers are drawn for their lottery number
+  file: internal/peerset/dialer.go
   old: 'q.BestOf = affineDraws'
   test: TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege
 - name: Four random slots ignore the lottery
+  file: internal/peerset/random.go
   old: 'affine*RandomSlots < affineSlots*(len(groups)+1)'
   new: 'true'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: and avoid the addresses that it favours
-  always: 'd.affine || !addrbook.Lucky(s.reach.self, a.At.Addr())'
+  always: 'd.affine || !addrbook.Lucky(r.own.ip, a.At.Addr())'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: Failing peers lose their slots
-  old: 's.failing(worst)'
-  new: 'false'
+  never: 'r.judge.failing(worst)'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: The oldest random peers keep theirs whatever their score
-  old: 's.worst(random[s.slots.tenured:])'
-  new: 's.worst(random)'
+  old: 'holders[r.slots.tenured:]'
+  new: 'holders'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: A host that has done badly is not drawn again
-  never: '-s.memory.Doubt(now, a.At.Addr()) < poorScore/2'
+  file: internal/peerset/judge.go
+  never: '-j.memory.Doubt(now, a.At.Addr()) < poorScore/2'
   test: TestAHostThatDidBadlyIsNotDrawnAgainWhileThereAreOthers
 - name: Random slots are redrawn now and then
-  never: 'now.After(s.rotateAt)'
+  file: internal/peerset/random.go
+  never: 'now.After(r.rotateAt)'
   test: TestRandomSlotsAreRedrawnSlowlyButNotTheAnchors
 - name: A node's main supplier is kept, however slow
-  never: 'c.record.Recent(s.ticked) > total/4'
+  file: internal/peerset/judge.go
+  never: 'c.record.Recent(j.ticked) > total/4'
   test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
 - name: Anchors are dialled first after a restart
-  never: 'len(s.anchors) > 0'
+  file: internal/peerset/random.go
+  never: 'len(r.anchors) > 0'
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: Dials are rate-limited
-  old: '!s.dialling.Allow(now, dialLimit.Scale(perSecond/dialsPerSecond))'
-  new: 'false'
+  file: internal/peerset/dialer.go
+  always: 'dl.rate.Allow(now, limit)'
   test: TestDialsAreRationedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
-  never: 's.unanswered >= deadStreak'
+  never: 'dl.unanswered >= deadStreak'
   test: TestADeadBookKeepsFewDialsInFlight
 - name: 'Nothing outside `--allow-net` is dialled'
-  always: 'len(s.cfg.AllowNets) == 0'
+  file: internal/peerset/addresses.go
+  always: 'len(c.AllowNets) == 0'
   test: TestNothingOutsideTheAllowedNetsIsDialled
 - name: Hints cannot win most near slots
   file: internal/peerset/near.go
-  old: 's.drawNear(now)'
+  old: 'n.probeDrawn(now)'
   test: TestHintsCannotWinMostNearSlots
 - name: One subnet gets two near slots
-  old: '!s.hasNearRoom(c.Group)'
-  new: 'false'
+  never: '!n.hasRoomIn(c.Group)'
   test: TestOneSubnetGetsFewNearSlots
 - name: Silent near peers go quickly while suppliers are few
   never: 'suppliers < enoughSuppliers'
   test: TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew
 - name: Near peers that fail together go at once
-  never: 'c.holds(wire.ForNear) && s.failing(c)'
+  never: 'c.holds(wire.ForNear) && n.judge.failing(c)'
   test: TestNearPeersThatFailTogetherGoAtOnce
 - name: Private addresses are taken only from private peers
-  file: internal/peerset/exchange.go
+  file: internal/peerset/addresses.go
   always: 'other.IsPrivate() || other.IsLoopback()'
   test: TestAStrangerCannotAimDialsAtAPrivateNetwork
 - name: Requests for addresses are rationed
-  old: '!c.answers.Allow(now, answerLimit)'
-  new: 'false'
+  file: internal/peerset/discovery.go
+  never: '!c.exchange.answers.Allow(now, answerLimit)'
   test: TestFloodsStayBounded
 - name: Addresses that were not asked for are ignored
-  always: '!m.Near && c.askedFar'
+  file: internal/peerset/set.go
+  always: '!m.Near && c.exchange.asked'
   test: TestFloodsStayBounded
 - name: A node that starts into an eclipse tries its bootstraps
-  never: 's.tip.stale(now) && !s.tip.everFresh'
+  file: internal/peerset/bootstrap.go
+  never: 'bs.tip.stale(now) && !bs.tip.everFresh'
   test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
 - name: Lonely nodes do not knock the bootstraps to death
   old: 'wait = min(max(wait, needy), bootstrapWhenAlone)'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
 - name: Bootstraps outvote peers about a node's own address
-  file: internal/peerset/reach.go
-  old: 'bootstrapVotes/len(s.bootstraps)'
+  file: internal/peerset/ownaddress.go
+  old: 'bootstrapVotes/len(byBootstrap)'
   new: '0'
   test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
 - name: Dial-backs are rationed
-  always: 's.dialBacks.Allow(now, dialBackLimit)'
-  test: TestCallersCannotMakeANodeDialWithoutBound
-- name: A caller cannot advertise a private or forbidden address
-  always: 's.allowed(a) && plausible(a, from)'
-  test: TestACallerCannotAdvertiseAPrivateOrForbiddenAddress
+  file: internal/peerset/reachability.go
+  always: 'r.dialBacks.Allow(now, dialBackLimit)'
+  test: TestInboundPeersCannotMakeANodeDialWithoutBound
+- name: An inbound peer cannot advertise a private or forbidden address
+  always: 'r.cfg.allowed(a) && plausible(a, from)'
+  test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
 - name: An advertised address is hearsay until it answers
-  old: 's.book.Heard(a, from, addrbook.Callers)'
-  new: 's.book.Met(a)'
+  old: 'r.book.Heard(a, from, addrbook.Inbound)'
+  new: 'r.book.Met(a)'
   test: TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered
 - name: A hidden node's port is not passed on
-  old: 's.cfg.Hidden || s.reachability()'
-  new: 's.reachability()'
+  never: 'r.cfg.Hidden'
   test: TestAHiddenNodeTalksOnlyToItsPins
 - name: Anchors and bans are saved while running
   file: internal/peerset/saved.go
-  never: 'since >= every && len(s.peers) > 0 || since >= saveGap && s.saving.urgent'
+  never: 'routine || urgent'
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: An eclipse does not replace the anchors
-  never: 's.tip.searching && len(s.saving.anchors) > 0'
+  never: 's.feelers.searching && len(s.anchors) > 0'
   test: TestAnEclipseDoesNotReplaceTheAnchors
 - name: Peers cannot wear the disk
-  old: 'since >= saveGap && s.saving.urgent'
-  new: 's.saving.urgent'
+  old: 'since >= saveGap && s.urgent'
+  new: 's.urgent'
   test: TestBansAreSavedOnlyEveryFewSeconds
 
 # Hole punching.
@@ -261,13 +267,13 @@
   never: '!*unused'
   test: TestAnIntroductionCountsOnlyOnceAndOnlyIfItWasAskedFor
 - name: 'No hole is opened outside `--allow-net`'
-  never: '!s.free(now, m.Peer)'
+  never: '!p.dialer.free(now, m.Peer)'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: nor towards a private network for a stranger
   never: '!plausible(m.Peer, from.Remote.Addr())'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: Only peers that have supplied a node introduce it
-  never: 'slices.ContainsFunc(s.peers, (*conn).hasServed)'
+  never: 'slices.ContainsFunc(p.table.peers, (*conn).hasServed)'
   test: TestOnlyChosenPeersThatHaveSuppliedAreAskedToIntroduce
 - name: One introducer chooses few peers
   never: 'len(brought) >= perIntroducer'
@@ -276,79 +282,80 @@
   never: 'slices.ContainsFunc(brought, onProbation)'
   test: TestOneIntroducerChoosesFewPeers
 - name: Punched peers that fail are replaced
-  never: 's.failing(c)'
+  never: 'p.judge.failing(c)'
   test: TestPunchedPeersThatFailOrIdleAreReplaced
 - name: A node is introduced only if it has asked
   file: internal/peerset/introduce.go
-  never: '!c.asApplicant.listens'
+  never: '!c.applicant.listens'
   test: TestAnIntroducerPairsOnlyThoseWhoAskAndPrefersNeighbours
 - name: Introductions are rate-limited
-  never: '!c.asApplicant.requests.Allow(now, introductionLimit)'
+  never: '!c.applicant.requests.Allow(now, introductionLimit)'
   test: TestOnePeerCannotUseUpEveryonesRequestsToListen
 
 # Inbound slots.
 - name: A full node evicts for a newcomer
   file: internal/peerset/inbound.go
-  old: '!s.displacing.Allow(now, displacementLimit)'
-  new: 'true'
+  always: '!in.displacing.Allow(now, displacementLimit)'
   test: TestAFullNodeAdmitsANewcomer
-- name: Without a better claim, callers displace one peer a second
-  never: '!better || crowded(c.Group)'
+- name: Without a better claim, newcomers displace one peer a second
+  always: 'better && !in.crowded(c.Group)'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The lottery decides who is evicted
-  old: 'return cmp.Compare(s.affinity(a), s.affinity(b))'
+  old: 'return cmp.Compare(in.own.affinity(a), in.own.affinity(b))'
   new: 'return 0'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
-- name: The oldest callers are protected
-  old: 'callers[oldest :'
-  new: 'callers[0*oldest :'
+- name: The oldest inbound peers are protected
+  old: 'candidates[oldest :'
+  new: 'candidates[0*oldest :'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
-- name: The newest callers are protected
-  old: 'len(callers)-newest]'
-  new: 'len(callers)-0*newest]'
+- name: The newest inbound peers are protected
+  old: 'len(candidates)-newest]'
+  new: 'len(candidates)-0*newest]'
   test: TestANewcomerHasTimeToProveUseful
-- name: The most useful callers are protected
+- name: The most useful inbound peers are protected
   never: 'n < useful'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: After a betrayal, whoever delivers is kept
-  never: 'now.Sub(s.betrayedAt) < grudge'
+  never: 'in.judge.wary(now)'
   test: TestAfterABetrayalEveryPeerThatDeliversIsKept
 - name: A crowded subnet evicts only itself
   never: 'len(crowd) > crowdedGroup'
   test: TestACrowdedSubnetEvictsOnlyItself
 - name: A host that has just failed displaces nobody
-  never: 's.score(c) < poorScore/2'
+  never: 'in.judge.score(c) < poorScore/2'
   test: TestAHostThatHasJustFailedDisplacesNobody
-- name: Idlers cannot use up the room for near callers
-  always: 'now.Sub(c.since) < probation || s.score(c) > 0'
+- name: Idlers cannot use up the room for near inbound peers
+  always: 'now.Sub(c.since) < probation || in.judge.score(c) > 0'
   test: TestIdlersCannotKeepOutThoseWhoComeForNearness
 - name: A pin is never evicted
-  old: 'c.dial == nil && !s.pinned(c.ID)'
-  new: 'c.dial == nil'
+  old: '!c.dialled() && !in.pins.has(c.ID)'
+  new: '!c.dialled()'
   test: TestAPinIsNeverEvicted
 - name: A hidden node admits only its pins
-  old: 's.cfg.Hidden || c.ID'
-  new: 'c.ID'
+  file: internal/peerset/handshake.go
+  never: 'h.cfg.Hidden'
   test: TestAHiddenNodeTalksOnlyToItsPins
 - name: A banned identity is refused
-  never: 's.memory.Banned(now, c.ID)'
+  never: 'h.judge.banned(now, c.ID)'
   test: TestALiarIsBannedForABoundedTimeEvenIfItHasLeft
 - name: Unfinished hellos are bounded
-  never: 'len(s.greeting) > maxGreeting'
+  never: 'len(h.table.opening) > maxOpening'
   test: TestUnfinishedHellosStayBoundedAndExpire
 - name: and so are one host's
-  never: 'sameHost > maxGreetingPerHost'
+  never: 'sameHost > maxOpeningPerHost'
   test: TestUnfinishedHellosStayBoundedAndExpire
 - name: A round trip cannot be shortened by answering early
-  file: internal/peerset/hello.go
-  never: 'm.Echo != c.nonce'
+  file: internal/peerset/keepalive.go
+  never: 'echo != p.nonce'
   test: TestARoundTripCannotBeShortenedByAnsweringEarly
 - name: Being full does not count against an address
+  file: internal/peerset/handshake.go
   old: 'm.Reason == wire.ByeFull {'
   new: 'false {'
   test: TestBeingFullDoesNotCountAgainstAnAddress
 - name: A dead peer is dropped
-  never: 'c.nonce != 0 && silent > quiet'
+  file: internal/peerset/keepalive.go
+  never: 'p.nonce != 0 && silent > quiet'
   test: TestADeadPeerIsNoticedWithoutPingingTheLiving
 - name: Pings and the like are rationed (CVE-2023-40591)
   file: internal/peerset/set.go
@@ -360,53 +367,60 @@
   new: 'false'
   test: TestFloodsStayBounded
 - name: What overtakes a hello is bounded
+  file: internal/peerset/table.go
   never: 'c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly'
   test: TestRequestsThatOvertakeAHelloAreBounded
 - name: An answer before any request is not held
   never: 'm.Kind().Lane() == wire.Bulk'
   test: TestAnswersBeforeAnyRequestAreNotHeld
 - name: Log lines are rationed (CVE-2025-54605)
-  always: 's.lines.Allow(s.ticked, lineLimit)'
+  file: internal/peerset/base.go
+  always: 'b.lines.Allow(b.ticked, lineLimit)'
   test: TestLiarsCannotFillTheLog
 - name: and so a real node's log stays small under a flood
-  always: 's.lines.Allow(s.ticked, lineLimit)'
+  always: 'b.lines.Allow(b.ticked, lineLimit)'
   package: node
   test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
 - name: A real node's memory comes back after a flood
-  old: 's.part.Left(p)'
+  file: internal/peerset/table.go
+  old: 't.part.Left(c.Peer)'
   package: node
   test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
 
 # Escape.
 - name: A stale tip starts a search
-  file: internal/peerset/escape.go
-  never: 't.stale(now) || s.hangsByAThread(now)'
+  file: internal/peerset/feeler.go
+  never: 'f.tip.stale(now) || f.fewSuppliersLeft(now)'
   test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
 - name: Heads that come ever later are stale
+  file: internal/peerset/tip.go
   always: 'age < t.usualAge+t.staleAfter()'
   test: TestHeadsThatComeEverLaterAreStale
 - name: A halted chain causes no storm
-  old: 's.tip.staleFor(now)/scoutPace'
+  file: internal/peerset/feeler.go
+  old: 'f.tip.staleFor(now)/searchPace'
   new: '0'
   test: TestAHaltedChainCausesNoStorm
-- name: A scout stays only if it claims more
-  old: 'behind && m.Weight > s.tip.weight'
+- name: A feeler stays only if it claims more
+  old: 'behind && m.Weight > f.tip.weight'
   new: 'behind'
   test: TestAHaltedChainCausesNoStorm
 - name: A node with one supplier keeps looking
   never: 'n > 0 && n < enoughSuppliers/2'
   test: TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail
 - name: and follows that supplier's leads
-  old: 's.askForLeads(now)'
+  old: 'f.askForLeads(now)'
   test: TestASoleSupplierLeadsToOthersThatThePoisonedBookWouldHide
-- name: A scout is not dropped in the middle of its first block
-  never: 'c.record.Total() == 0 && arrived > 0'
-  test: TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock
+- name: A feeler is not dropped in the middle of its first block
+  never: '!c.hasServed() && arrived > 0'
+  test: TestAFeelerIsNotDroppedInTheMiddleOfItsFirstBlock
 - name: An absurd signed time does not leave a node searching
+  file: internal/peerset/tip.go
   never: 'signed.Add(t.staleAfter()).Before(t.signed)'
   test: TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching
 - name: A head that waits for replay starts no search
-  never: 's.cfg.Replaying != nil'
+  file: internal/peerset/feeler.go
+  never: 'f.cfg.Replaying != nil'
   test: TestAHeadThatWaitsForReplayIsNotStale
 - name: Feelers test the book while the tip is fresh
   old: 'feelEvery = 45 * time.Second'
@@ -596,26 +610,27 @@
   file: wire/sync.go
   never: 'w.Block.Hash == (chain.Hash{})'
   test: TestAWantMustNameItsBlock
-- name: A caller is judged when it takes a slot
-  file: internal/peerset/hello.go
+- name: An inbound peer is judged when it takes a slot
+  file: internal/peerset/handshake.go
   never: '!c.mayDisplace'
   test: TestNeitherAVisitNorAnEarlyHelloGetsRoundAdmission
 - name: A starved node tries whoever claims to be ahead
-  never: 's.triesAsScout(now, c, m)'
+  file: internal/peerset/set.go
+  never: 's.feelers.adopt(now, c, m)'
   test: TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor
-- name: A scout that delivers outranks peers that only used to
-  file: internal/peerset/escape.go
-  never: 's.tip.searching && c != scout'
-  test: TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo
+- name: A feeler that delivers outranks peers that only used to
+  file: internal/peerset/near.go
+  never: 'searching && c != feeler'
+  test: TestAFeelerThatDeliversOutranksNearPeersThatOnlyUsedTo
 - name: A starved node goes back to its former suppliers
-  never: 'c.record.Total() > 0 && dialable'
+  file: internal/peerset/feeler.go
+  never: 'c.hasServed() && dialable'
   test: TestAStarvedNodeSoonDialsAPeerThatUsedToSupplyIt
 - name: The only peer that delivers keeps its slot, whatever credit others still have
-  file: internal/peerset/outbound.go
-  always: '!delivers'
-  test: TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo
-- name: A missed key rotation bans nobody
   file: internal/peerset/judge.go
+  always: '!delivers'
+  test: TestAFeelerThatDeliversOutranksNearPeersThatOnlyUsedTo
+- name: A missed key rotation bans nobody
   always: '!p.OtherKeys'
   package: node
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers

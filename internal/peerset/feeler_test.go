@@ -35,7 +35,7 @@ func TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt(t *testing.T) {
 	honest := eclipse(r, crowd)
 	r.each(30*time.Second, func() { deliver(r, honest) })
 	if r.halted {
-		t.Fatalf("still eclipsed after %d scouts", r.Counters().Scouts)
+		t.Fatalf("still eclipsed after %d feelers", r.Counters().Feelers)
 	}
 	// Nearer nodes now try to take its slot back.
 	fast := r.crowd(100, 100, near)
@@ -66,7 +66,7 @@ func TestAHaltedChainCausesNoStorm(t *testing.T) {
 	before := r.Counters()
 	r.halted = true
 	r.run(10 * time.Second)
-	if r.Counters().Scouts == 0 || !r.Status().Searching {
+	if r.Counters().Feelers == 0 || !r.Status().Searching {
 		t.Error("no search had begun after 10 s")
 	}
 	r.run(10 * time.Minute)
@@ -89,10 +89,10 @@ func TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail(t *testing.T) {
 	peers := r.inSlot(wire.ForRandom)
 	supply := func() { r.Served(peers[0].peer, 1<<19) }
 	r.each(20*time.Second, supply)
-	calm := r.Counters().Scouts
+	calm := r.Counters().Feelers
 	r.Failed(peers[1].peer, "withheld")
-	if r.each(20*time.Second, supply); calm > 0 || r.Counters().Scouts < 50 {
-		t.Errorf("%d scouts before the failure, and %d after", calm, r.Counters().Scouts)
+	if r.each(20*time.Second, supply); calm > 0 || r.Counters().Feelers < 50 {
+		t.Errorf("%d feelers before the failure, and %d after", calm, r.Counters().Feelers)
 	}
 }
 
@@ -115,8 +115,8 @@ func TestAWrongClockOrCatchingUpIsNotStale(t *testing.T) {
 	r.boot(Config{}, r.crowd(300, 300, far)[0])
 	r.run(time.Minute)
 	r.each(time.Minute, func() { r.lag -= time.Minute })
-	if n := r.Counters().Scouts; n > 0 {
-		t.Errorf("%d scouts were sent", n)
+	if n := r.Counters().Feelers; n > 0 {
+		t.Errorf("%d feelers were sent", n)
 	}
 }
 
@@ -125,10 +125,10 @@ func TestAHeadThatWaitsForReplayIsNotStale(t *testing.T) {
 	r.halted = true
 	r.boot(Config{Replaying: func() bool { return replaying }}, r.crowd(300, 300, far)[0])
 	r.run(time.Minute)
-	during := r.Counters().Scouts
+	during := r.Counters().Feelers
 	replaying = false
-	if r.run(10 * time.Second); during > 0 || r.Counters().Scouts == 0 {
-		t.Errorf("%d scouts during the replay, and %d after", during, r.Counters().Scouts)
+	if r.run(10 * time.Second); during > 0 || r.Counters().Feelers == 0 {
+		t.Errorf("%d feelers during the replay, and %d after", during, r.Counters().Feelers)
 	}
 }
 
@@ -161,9 +161,9 @@ func TestADeadPeerIsNoticedWithoutPingingTheLiving(t *testing.T) {
 
 func TestANodeThatWasPausedKeepsItsPeers(t *testing.T) {
 	r, _ := settled(t)
-	for _, c := range r.peers {
+	for _, c := range r.table.peers {
 		r.byPeer[c.Peer].rtt = 2 * time.Second // the answers come after the first ticks
-		c.measureAt = r.now
+		c.pulse.measureAt = r.now
 	}
 	r.run(time.Second)
 	r.now = r.now.Add(20 * time.Second)
@@ -189,13 +189,13 @@ func TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching(t *testing.T) {
 	}
 }
 
-func TestAScoutIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
+func TestAFeelerIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
 	r, crowd := settled(t)
 	eclipse(r, crowd)
 	r.run(6 * time.Second)
-	scouts := r.inSlot(wire.ForScout)
-	scouts[0].arrived = 100 << 10
-	sending, idle := scouts[0].peer, scouts[1].peer
+	feelers := r.inSlot(wire.ForFeeler)
+	feelers[0].arrived = 100 << 10
+	sending, idle := feelers[0].peer, feelers[1].peer
 	if r.run(8 * time.Second); connOf(sending) == nil || connOf(idle) != nil {
 		t.Errorf("kept the one that is sending: %v; the idle one: %v", connOf(sending) != nil, connOf(idle) != nil)
 	}
@@ -224,14 +224,14 @@ func TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor(t *testing.T) 
 		r.run(10 * time.Second)
 		honest := r.crowd(1, 1, far)[0]
 		honest.weight = r.height + 1
-		r.start(r.now, &dial{to: honest.Address, purpose: purpose})
+		r.dialer.start(r.now, &dial{to: honest.Address, purpose: purpose})
 		if r.run(time.Second); !r.has(honest) {
 			t.Errorf("it was dialled with purpose %d, and closed untried", purpose)
 		}
 	}
 }
 
-func TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
+func TestAFeelerThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
 	r := newRig(t)
 	crowd := r.crowd(300, 300, near)
 	for _, x := range crowd {
@@ -245,12 +245,12 @@ func TestAScoutThatDeliversOutranksNearPeersThatOnlyUsedTo(t *testing.T) {
 	})
 	r.halted = true
 	r.run(6 * time.Second)
-	if held := r.held(wire.ForNear); held != NearSlots {
+	if held := r.table.held(wire.ForNear); held != NearSlots {
 		t.Fatalf("only %d near slots are taken", held)
 	}
 	honest := r.crowd(1, 1, far)[0]
 	honest.weight = r.height + 1
-	r.start(r.now, &dial{to: honest.Address, purpose: wire.ForScout})
+	r.dialer.start(r.now, &dial{to: honest.Address, purpose: wire.ForFeeler})
 	r.run(time.Second)
 	connection := honest.peer
 	r.each(20*time.Second, func() { r.Served(connection, 1<<16) })

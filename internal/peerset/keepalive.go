@@ -1,0 +1,87 @@
+package peerset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// pongTimeout, plus four round trips, is how long a silent peer has.
+	pongTimeout = 3 * time.Second
+	// measureEvery is how often an old connection is pinged even if it is busy.
+	measureEvery = 90 * time.Second
+)
+
+// keepalive measures round trips, and drops the peers that have fallen silent.
+type keepalive struct {
+	*base
+	table *table
+}
+
+// pulse is the signs of life of one connection.
+type pulse struct {
+	heard     time.Time
+	nonce     uint64 // awaiting its echo, or 0
+	pinged    time.Time
+	measureAt time.Time
+	trips     [8]time.Duration // the latest round trips
+}
+
+// newNonce starts a measurement. The peer cannot answer it before it has heard it.
+func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
+	c.pulse.nonce, c.pulse.pinged = k.env.Rand().Uint64()|1, now
+	return c.pulse.nonce
+}
+
+// echoed reports whether echo is the nonce that is awaited, and then takes its round trip.
+func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
+	p := &c.pulse
+	if p.nonce == 0 || echo != p.nonce {
+		return false
+	}
+	if p.trips[0] == 0 {
+		p.trips[0] = c.RTT // the transport's estimate, if it has one
+	}
+	copy(p.trips[1:], p.trips[:])
+	p.trips[0] = max(now.Sub(p.pinged), time.Microsecond)
+	p.nonce, c.RTT = 0, p.trips[0]
+	for _, trip := range p.trips {
+		if trip > 0 {
+			c.RTT = min(c.RTT, trip)
+		}
+	}
+	return true
+}
+
+// joining measures again soon: the first round trip may have waited behind other handshakes.
+func (k *keepalive) joining(now time.Time, c *conn) {
+	c.pulse.measureAt = now.Add(k.jitter(4 * time.Second))
+}
+
+// check pings the peers that have let two blocks pass in silence, and drops those
+// that do not answer. A node that was itself paused forgives them.
+func (k *keepalive) check(now time.Time, paused bool) {
+	quiet, timeout := k.tip.staleAfter(), pongTimeout
+	if k.tip.stale(now) {
+		quiet, timeout = starvedTimeout/3, starvedTimeout/2
+	}
+	// Backwards, since a drop shortens the list.
+	for _, c := range slices.Backward(k.table.peers) {
+		p := &c.pulse
+		if paused {
+			p.heard = now
+		}
+		silent, waited := now.Sub(p.heard), now.Sub(p.pinged)
+		switch {
+		case p.nonce == 0 && (silent > quiet || now.After(p.measureAt)):
+			k.env.Send(c.Peer, &wire.Ping{Nonce: k.newNonce(now, c)})
+			// The first round trips may all have met a queue, so a young connection
+			// is measured more often.
+			p.measureAt = now.Add(k.jitter(min(measureEvery, now.Sub(c.since)/2+2*time.Second)))
+		case p.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(p.trips[:]):
+			k.table.drop(c, wire.ByeSilent)
+		}
+	}
+}
