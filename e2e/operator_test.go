@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,7 +14,10 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // The exit codes of docs/operating.md.
@@ -141,4 +145,29 @@ func TestAFullDiskHasAnExitCodeOfItsOwn(t *testing.T) {
 			t.Errorf("on a disk of %s it exited with %d", size, code)
 		}
 	}
+}
+
+func TestANodeOnIPv6FollowsTheChain(t *testing.T) {
+	t.Parallel()
+	probe, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skipf("this machine has no IPv6: %v", err)
+	}
+	probe.Close()
+	keys := refchain.NewNetwork(1)
+	genesis := writeGenesis(t, keys.Genesis)
+	onIPv6 := []string{"--listen", "/ip6/::1/udp/0/quic-v1", "--allow-net", "::1/128"}
+	first, second := newPlace(t, genesis), newPlace(t, genesis)
+	launch(t, first.args(onIPv6...)...)
+	address := awaitStatus(t, first.Client, "the first node", anyStatus).Addresses[0]
+	launch(t, second.args(append(onIPv6, "--bootstrap", address)...)...)
+	awaitStatus(t, second.Client, "the second node", anyStatus)
+
+	diff := chain.NewDiff(nil)
+	block, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: keys.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff})
+	check(t, err)
+	admin := client.NewAdmin(filepath.Join(first.datadir, "admin.sock"))
+	defer admin.Close()
+	check(t, block.SubmitTo(t.Context(), admin))
+	awaitStatus(t, second.Client, "the block", liveAt(1))
 }
