@@ -46,18 +46,22 @@ type scheduler struct {
 	neededAt time.Time // when the backlog last had a use for the room that following takes
 }
 
-// peak is the greatest value of the last few seconds.
+// peak is the mean of some samples in the best of the last few seconds.
 type peak struct {
-	values [4]float64 // in each of them, the newest first
-	second int64
+	means   [4]float64 // the newest first
+	second  int64
+	samples float64 // in that second
 }
 
 func (p *peak) add(now time.Time, value float64) float64 {
-	passed := int(min(max(now.Unix()-p.second, 0), int64(len(p.values))))
-	copy(p.values[passed:], p.values[:])
-	clear(p.values[:passed])
-	p.second, p.values[0] = now.Unix(), max(p.values[0], value)
-	return slices.Max(p.values[:])
+	if passed := int(min(max(now.Unix()-p.second, 0), int64(len(p.means)))); passed > 0 {
+		copy(p.means[passed:], p.means[:])
+		clear(p.means[:passed])
+		p.samples = 0
+	}
+	p.second, p.samples = now.Unix(), p.samples+1
+	p.means[0] += (value - p.means[0]) / p.samples
+	return slices.Max(p.means[:])
 }
 
 // outlook is what a decision rests on.
@@ -115,7 +119,7 @@ func (r *round) schedule() {
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream+intake > fullShare*s.downlink,
-		s.following && (s.stalled || link.DownBusy && (large || !prospect.fits)):
+		s.following && (s.stalled || link.DownBusy && (large || prospect.presses())):
 		s.neededAt = r.now
 	}
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
@@ -132,9 +136,9 @@ func (r *round) backlog(p prospect) (old, large bool) {
 	switch {
 	case !s.following:
 		// Answers yield to chunks, so once the node follows they get only what the stream leaves.
-		maxAge, maxBytes = shortBacklogTime, p.spare*shortBacklogTime.Seconds()
-	case !p.fits:
-		maxAge, maxBytes = shortBacklogTime, maxBytes/2
+		maxAge, maxBytes = shortBacklogTime/2, p.spare*shortBacklogTime.Seconds()
+	case p.presses():
+		maxAge = shortBacklogTime
 	}
 	// A heavier chain is not the ledger's best until its headers are linked.
 	newest := r.ledger.Best()
@@ -179,7 +183,7 @@ func (r *round) fills(share float64) bool {
 // Subscribing or fetching.
 const (
 	// A node stops following the tip when it is backlogTime behind, or shortBacklogTime if
-	// the stream does not fit. That is before it would refuse queries. It follows again below that.
+	// the stream takes much of its link. That is before it would refuse queries. It follows again at half of that.
 	backlogTime      = 5 * time.Second
 	shortBacklogTime = backlogTime / 2
 	// While the relay is delivering its oldest block, it waits for relayedBacklogTime. New

@@ -82,6 +82,9 @@ type prospect struct {
 	share float64 // of the downlink, likewise
 }
 
+// presses reports that answers would often have to wait for the stream.
+func (p prospect) presses() bool { return !p.fits || p.share > smallShare }
+
 func (f *forecast) on(downlink float64) prospect {
 	mean, _ := f.rates()
 	rate := usableShare * downlink
