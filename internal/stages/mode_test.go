@@ -238,3 +238,20 @@ func TestASyncingNodeSaysWhyItsDownloadIsStuck(t *testing.T) {
 		t.Errorf("the reason is still %q", n.Status().Reason)
 	}
 }
+
+func TestFinalHeadersBeyondTheWindowKeepANodeSyncing(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{WindowHeaders: 12})
+	burst := w.grow(w.genesis, 30, signedAt(time.Second))
+	tip := w.grow(burst, 20, signedAt(time.Minute))
+	n.OfferCertificate(tip.certificate())
+	for len(n.MissingHeaders()) > 0 {
+		n.serveHeaders(n.MissingHeaders()[0], tip)
+		n.pass(time.Millisecond)
+	}
+	n.push(burst.at(12).after(0)...)
+	if n.Status().Head.Height == 0 {
+		t.Fatal("it has applied nothing")
+	}
+	n.wantMode(stages.Syncing)
+}

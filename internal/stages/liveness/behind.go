@@ -74,6 +74,10 @@ func (m *Monitor) isBehind() bool {
 		return true
 	}
 	top, inTree := m.headers.Heaviest(), m.tree.Heaviest()
+	// Final headers beyond the window are only on disk, so when they were signed is not known.
+	if m.finality.Top().Height > max(inTree.Height, m.head.Height()+blocktree.TipBlocks) {
+		return true
+	}
 	if top != inTree.Header && isFar(top, m.head.Node().Header) {
 		return true
 	}
