@@ -18,13 +18,13 @@ const (
 )
 
 // refer refuses a request for final blocks that this archive has just sent to
-// another peer, and reports whether it did.
+// another peer, and reports whether it did. Blocks of the tip are always sent, final or not.
 func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
 	if !s.config.Archive || len(m.Wants) == 0 {
 		return false
 	}
 	first, last := m.Wants[0].Block.Height, m.Wants[len(m.Wants)-1].Block.Height
-	if first > last || last > s.ledger.Finalized().Height {
+	if first > last || last > s.ledger.Finalized().Height || first+liveBlocks > s.ledger.Best().Height {
 		return false
 	}
 	s.sent.age(s.env.Now(), shareTime)

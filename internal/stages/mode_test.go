@@ -255,3 +255,16 @@ func TestFinalHeadersBeyondTheWindowKeepANodeSyncing(t *testing.T) {
 	}
 	n.wantMode(stages.Syncing)
 }
+
+func TestFinalBlocksAtTheTipAreNotKeptWaitingForABatch(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{})
+	tip := w.grow(w.genesis, 6, everyTwoSeconds)
+	n.OfferCertificate(tip.certificate())
+	for _, b := range tip.after(0) {
+		n.OfferHeaders(b.Header)
+	}
+	n.push(tip.at(4).after(0)...)
+	n.wantHead(tip.at(4))
+	n.wantMode(stages.Live)
+}

@@ -81,8 +81,9 @@ func (a *Applier) replay(target *node) {
 // isFull reports whether waiting could add little to a batch that ends in a block.
 func (a *Applier) isFull(end *node) bool {
 	at := a.head.Applied()
-	nothingFollows := end.Height == a.saver.FinalRun().Last || end == a.tree.Best()
-	return nothingFollows ||
+	// Where finality keeps up with the tip, the last few final blocks are always on their way.
+	littleFollows := end.Height+blocktree.TipBlocks >= a.saver.FinalRun().Last || end == a.tree.Best()
+	return littleFollows ||
 		end.Height-at.Height >= uint64(a.window.Headers()/2) ||
 		end.BytesSince(at) >= min(2*a.window.ReplayBytes(), a.window.Bytes()/2)
 }
