@@ -49,6 +49,10 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	before := awaitStatus(t, home.Client, "a block", func(s api.Status) bool { return s.Head.Height == 1 })
 
 	other := newPlace(t, home.genesis)
+	// A lock that cannot be opened, as when it is another user's, is not one that another node holds.
+	unopenable := t.TempDir()
+	check(t, os.MkdirAll(filepath.Join(unopenable, "blocks", "LOCK"), 0o755))
+	refused(t, 1, "opening the block store", other.args("--datadir", unopenable))
 	refused(t, exitInUse, "locked", other.args("--datadir", home.datadir))
 	for _, flag := range []string{"--rpc", "--submit", "--metrics"} {
 		refused(t, exitInUse, "in use", other.args(flag, home.rpc))

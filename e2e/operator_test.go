@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -22,9 +23,10 @@ import (
 
 // The exit codes of docs/operating.md.
 const (
-	exitDiskFull = 73
-	exitInUse    = 75
-	exitSettings = 78
+	exitDiskFull  = 73
+	exitDiskError = 74
+	exitInUse     = 75
+	exitSettings  = 78
 )
 
 func anyStatus(api.Status) bool { return true }
@@ -125,25 +127,46 @@ func TestAPeerCanBeBannedByTheIdInTheLogAndTheDoctorSaysSo(t *testing.T) {
 	}
 }
 
-// The disk is a small tmpfs that only the node's own mount namespace sees.
-func TestAFullDiskHasAnExitCodeOfItsOwn(t *testing.T) {
+// The disk is a tmpfs that only the node's own mount namespace sees.
+func TestAFullDiskAndABadOneHaveExitCodesOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir()
-	onDisk := func(size string, command ...string) []string {
-		return append([]string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=` + size + ` none "$0" && exec "$@"`, disk}, command...)
+	onDisk := func(options string, command ...string) []string {
+		return append([]string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o ` + options + ` none "$0" && exec "$@"`, disk}, command...)
 	}
-	if out, err := exec.Command("unshare", onDisk("1m", "true")...).CombinedOutput(); err != nil {
+	if out, err := exec.Command("unshare", onDisk("ro", "true")...).CombinedOutput(); err != nil {
 		t.Skipf("this machine allows no private mounts: %v %s", err, out)
 	}
 	n := startDevnet(t, "--nodes", "1", "--history", "100")
-	for _, size := range []string{"4k", "3m"} { // too small to start, and too small to catch up
-		at := newPlace(t, n.Genesis)
-		node := launchWith(t, "unshare", onDisk(size, append([]string{program}, at.args("--datadir", disk, "--bootstrap", n.Bootstrap[0])...)...)...)
+	for _, c := range []struct {
+		options, reason, wayOut string
+		code                    int
+	}{
+		{"size=4k", "no space left on device", "Free some space", exitDiskFull}, // too small to start
+		{"size=3m", "no space left on device", "Free some space", exitDiskFull}, // too small to catch up
+		{"ro", "read-only file system", "Check the disk", exitDiskError},
+	} {
+		args := newPlace(t, n.Genesis).args("--datadir", disk, "--bootstrap", n.Bootstrap[0])
+		node := launchWith(t, "unshare", onDisk(c.options, append([]string{program}, args...)...)...)
 		await(t, "the node to stop", func() bool { return node.said("tessel: ") })
 		<-node.exited
-		if code := node.ProcessState.ExitCode(); code != exitDiskFull || !node.said("no space left on device") || !node.said("Free some space") {
-			t.Errorf("on a disk of %s it exited with %d", size, code)
+		if code := node.ProcessState.ExitCode(); code != c.code || !node.said(c.reason) || !node.said(c.wayOut) {
+			t.Errorf("on a disk with %s it exited with %d", c.options, code)
 		}
+	}
+}
+
+func TestADevnetStopsItsNodesWhenItsTerminalCloses(t *testing.T) {
+	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("under nohup a devnet carries on")
+	}
+	n := startDevnet(t, "--nodes", "1")
+	if code := n.process.stop(syscall.SIGHUP); code != 0 {
+		t.Errorf("it exited with %d", code)
+	}
+	if syscall.Kill(n.Nodes[0].PID, 0) == nil {
+		t.Error("its node is still running")
 	}
 }
 

@@ -55,6 +55,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
 | [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
 | [operators.md](operators.md) | Telling an operator what is wrong |
+| [ethereum.md](ethereum.md) | go-ethereum as the engine of a chain on Tessel, and what its tracing hook does not say |
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |

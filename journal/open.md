@@ -129,3 +129,11 @@ See [congestion-collapse.md](congestion-collapse.md).
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 25 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
+
+## Operations
+
+- The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
+- No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".
+- `SECURITY.md` names no address of its own, and relies on the host's private reporting being switched on.
+- The systemd unit has never been run by systemd, nor the Dockerfile by Docker. IPv6 has been tried on loopback only.
+- go-ethereum from 1.17.11 cannot be linked into one program with package `node` ([ethereum.md](ethereum.md)).

@@ -38,6 +38,22 @@ A third pass, through every command of the guide at 6651584, found them all to w
 | A 20-block reorg made the usual lag 243 ms where it was 17 | its blocks are left out |
 | `--rpc-origin example.org` was accepted and never matched; a bad variable was blamed on a flag | an error; the source is named |
 
+A fourth pass looked at what goes wrong after the first hour. Each fix has a test on real processes that fails on `fb2c16f`, but for the disk's, which has a unit test and the runs below.
+
+| Found | Now | Not chosen |
+|---|---|---|
+| The log's short peer id could be banned only while that peer was connected | the log prints the whole id | one short form everywhere: a peer that has left still could not be named |
+| The doctor said nothing of bans without the admin socket | every report counts them | listing them in public would tell an attacker which of its nodes are burnt |
+| Every failure exited 1, in text even in a JSON log | four codes from `sysexits.h`, and the chosen format even if parsing failed | codes from 2 up: Go exits with 2 on a panic |
+| SIGHUP killed the node | it is logged and ignored; a devnet stops cleanly | reloading: nearly every setting is fixed when the ports and stores open |
+| A data directory that belonged to another user was said to be locked by another node | the real error, and 78 | |
+| A node on the wrong chain showed four full bars | no bars unless the node is at the tip or knows of blocks ahead | |
+| The disk warning went by free space | it goes by the size of the data directory, per byte of blocks | bytes written by the process, which count compaction many times over |
+
+An archive caught up on 13,000 blocks (1.8 GB on disk) in a 12 GiB tmpfs, while another program took 4 GiB. `fb2c16f` asked for 5.9 GB more, and the new code said nothing.
+On 1.4 GiB it warned after 9 s, and stopped with 73 after 16. It asked for 57 MB, where about 400 were lacking: the state grows after its blocks have come, so the forecast starts low.
+These were real processes on a busy machine, one run each.
+
 The time left has [a page of its own](time-left.md).
 
 ## Readiness
