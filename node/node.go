@@ -91,7 +91,7 @@ func (n *Node) open() error {
 	}
 	names, err := cfg.contacts(&policies.Peers)
 	if err != nil {
-		return err
+		return configError{err}
 	}
 	if err := n.openDisk(&policies); err != nil {
 		return err
