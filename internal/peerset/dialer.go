@@ -10,6 +10,9 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
+// maxAvoided bounds the nodes that are left undialled for a while.
+const maxAvoided = 16
+
 // dial is one attempt to connect, from the dial to the listener's hello.
 type dial struct {
 	to      wire.Address
@@ -47,13 +50,21 @@ type dialer struct {
 	rate        tokenbucket.Bucket
 	unanswered  int // dials in a row
 	lastFailure string
+	avoided     []avoidance
+}
 
-	avoided      wire.PeerID
-	avoidedUntil time.Time
+type avoidance struct {
+	id    wire.PeerID
+	until time.Time
 }
 
 // free reports whether an address may be dialled now.
 func (dl *dialer) free(now time.Time, a wire.Address) bool {
+	return dl.acceptable(now, a) && dl.dialTo(a.ID) == nil
+}
+
+// acceptable reports whether the node at an address could become a peer now.
+func (dl *dialer) acceptable(now time.Time, a wire.Address) bool {
 	if dl.table.connected(a.ID) || !dl.cfg.allowed(a) {
 		return false
 	}
@@ -61,10 +72,7 @@ func (dl *dialer) free(now time.Time, a wire.Address) bool {
 		return false
 	}
 	// A shunned host may also be the home of the last honest node.
-	if dl.judge.shunned(now, a.At.Addr()) && !dl.tip.stale(now) && !dl.pins.has(a.ID) {
-		return false
-	}
-	return dl.dialTo(a.ID) == nil
+	return !dl.judge.shunned(now, a.At.Addr()) || dl.tip.stale(now) || dl.pins.has(a.ID)
 }
 
 // dialTo is nil unless id is being dialled.
@@ -77,13 +85,21 @@ func (dl *dialer) dialTo(id wire.PeerID) *dial {
 	return nil
 }
 
-// avoid leaves one node unconnected for a while, except to ask it to dial back.
-func (dl *dialer) avoid(id wire.PeerID, until time.Time) { dl.avoided, dl.avoidedUntil = id, until }
+// avoid leaves a node undialled for a while, except by a hole punch or to ask it to dial back.
+func (dl *dialer) avoid(id wire.PeerID, d time.Duration) {
+	dl.avoided = appendRecent(dl.avoided, avoidance{id, dl.env.Now().Add(d)}, maxAvoided)
+}
+
+func (dl *dialer) avoids(now time.Time, id wire.PeerID) bool {
+	return slices.ContainsFunc(dl.avoided, func(a avoidance) bool { return a.id == id && now.Before(a.until) })
+}
 
 // draw picks an acceptable address that may be dialled now.
 func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) bool) (wire.Address, bool) {
 	q := addrbook.Query{Now: now, Patience: patience, Self: dl.own.likely()}
-	q.Accept = func(a wire.Address) bool { return dl.free(now, a) && !dl.pins.has(a.ID) && accept(a) }
+	q.Accept = func(a wire.Address) bool {
+		return dl.free(now, a) && !dl.avoids(now, a.ID) && !dl.pins.has(a.ID) && accept(a)
+	}
 	if affine {
 		q.BestOf = affineDraws
 	}
@@ -125,7 +141,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 		return false
 	case dl.cfg.Hidden && d.purpose != wire.ForPin:
 		return false
-	case d.to.ID == dl.avoided && now.Before(dl.avoidedUntil) && !d.dialBack:
+	case dl.avoids(now, d.to.ID) && !d.dialBack && d.introducer == nil:
 		return false
 	}
 	most := maxDials

@@ -109,3 +109,14 @@ func TestANetworkOfNodesWithFewPeersHoldsTogether(t *testing.T) {
 		}
 	}
 }
+
+// Each is given the other's closed port by the introducer, and keeps dialling that.
+func TestTwoNodesBehindNATMeetThroughTheirOnlyPeer(t *testing.T) {
+	w := newWorld(t, "network: {punchable: 1}\nnodes: [{role: sequencer, bootstraps: 1}, {name: closed, count: 2, nat: 1}]", nil)
+	w.run(30 * time.Second)
+	for _, n := range w.group("closed") {
+		if len(n.peers) != 2 {
+			t.Errorf("node %d has %d peers, after %+v", n.host.Node.Index, len(n.peers), n.Counters())
+		}
+	}
+}

@@ -158,8 +158,13 @@ func (p *puncher) onIntroduction(now time.Time, from *conn, m *wire.Introduction
 		return
 	}
 	*unused = false
-	if !p.dialer.free(now, m.Peer) || !plausible(m.Peer, from.Remote.Addr()) || p.judge.doubted(now, m.Peer) {
+	if !p.dialer.acceptable(now, m.Peer) || !plausible(m.Peer, from.Remote.Addr()) || p.judge.doubted(now, m.Peer) {
 		return
+	}
+	// The book may hold the closed port of the same node, and a dial to that keeps a punch
+	// out. Only its failure stops further ones, so an introducer cannot hide an open port.
+	if d := p.dialer.dialTo(m.Peer.ID); d != nil && d.introducer == nil && !d.configured {
+		d.unreached = func() { p.dialer.avoid(d.to.ID, 3*reintroduceAfter) }
 	}
 	if m.Listen {
 		p.expected = append(p.expected, expectation{m.Peer.ID, from.Peer, now.Add(machine.PunchWindow)})

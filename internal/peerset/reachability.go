@@ -73,7 +73,7 @@ func (r *reachability) review(now time.Time) {
 	r.table.drop(c, wire.ByeDone)
 	r.releases++
 	r.releasedAt = now
-	r.dialer.avoid(c.ID, now.Add(releaseFor))
+	r.dialer.avoid(c.ID, releaseFor)
 	r.dialer.startAfter(time.Second, &dial{to: c.dial.to, dialBack: true})
 }
 

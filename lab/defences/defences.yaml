@@ -158,8 +158,7 @@
   test: TestMostRandomPeersAreOnesThatWouldKeepUsUnderSiege
 - name: Four random slots ignore the lottery
   file: internal/peerset/random.go
-  old: 'affine*RandomSlots < affineSlots*(len(groups)+1)'
-  new: 'true'
+  always: 'affine*RandomSlots < affineSlots*(len(groups)+1)'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: and avoid the addresses that it favours
   always: 'd.affine || !addrbook.Lucky(r.own.ip, a.At.Addr())'
@@ -244,7 +243,7 @@
   test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
 - name: An advertised address is hearsay until it answers
   old: 'r.book.Heard(a, from, addrbook.Inbound)'
-  new: 'r.book.Met(a)'
+  new: 'r.book.Met(a); _ = addrbook.Inbound'
   test: TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered
 - name: A hidden node's port is not passed on
   never: 'r.cfg.Hidden'
@@ -267,7 +266,7 @@
   never: '!*unused'
   test: TestAnIntroductionCountsOnlyOnceAndOnlyIfItWasAskedFor
 - name: 'No hole is opened outside `--allow-net`'
-  never: '!p.dialer.free(now, m.Peer)'
+  never: '!p.dialer.acceptable(now, m.Peer)'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: nor towards a private network for a stranger
   never: '!plausible(m.Peer, from.Remote.Addr())'
