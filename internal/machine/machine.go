@@ -132,7 +132,7 @@ type Link struct {
 	// Up and Down estimate what is available, in bytes a second at the IP layer. They
 	// are never zero, and are a moderate guess until they have been measured.
 	Up, Down float64
-	// DownBusy says that the downlink is full, or that credit is what holds the
+	// DownBusy says that the downlink is full, or that credit is what holds most
 	// parents back. Late chunks are then no parent's fault, and asking others cannot help.
 	DownBusy bool
 	// UpBacklog is how long the uplink needs for what has been pushed and not sent.

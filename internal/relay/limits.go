@@ -76,6 +76,9 @@ const (
 	// By as much as a parent misses its offers beyond wildLateness, it is also distrusted.
 	// Otherwise a lie would cost nothing, since it is only corrected for.
 	wildLateness = time.Second
+	// A parent that has pushed only a few of its chunks gets no more stripes for skimpingPause.
+	// Otherwise each of many could win a second stripe, and withhold it, in every other block.
+	skimpingPause = 30 * time.Second
 	// clockStep is more than any route takes, so a change that large is a clock's.
 	clockStep = 10 * time.Second
 
@@ -115,11 +118,13 @@ const (
 	maxNeededBytes = 2 * maxBurstBytes
 	// A child has earnedPerSupplied stripes in the first tier for each that it supplies,
 	// and earnedByOutbound if this node chose it. Each later tier has stripesPerTier. One
-	// that has failed this node, and supplies nothing, starts failedTiers further back.
+	// that has failed this node, and supplies nothing, starts after lastNeededTier.
 	earnedPerSupplied = 3
 	earnedByOutbound  = 2
 	stripesPerTier    = 2
-	failedTiers       = 2
+	// An honest child asks only for what it was offered. One that is refused more than
+	// maxRefused stripes at once gets nothing, until it asks for fewer.
+	maxRefused = slotCount / 2
 
 	// With each segment that passes, a peer saves pullCreditPerSegment chunks, and as many again
 	// for each stripe that it has earned, up to a full block's worth. So a neighbour that has a

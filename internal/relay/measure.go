@@ -128,18 +128,20 @@ func median(list []time.Duration) time.Duration {
 	return list[len(list)/2]
 }
 
-// completed learns from a segment once its stragglers have had time to come. It calls
-// first before the routes' times are changed.
-func (m *mesh) completed(pt *part, first func(*part)) {
+// completed learns from a segment once its stragglers have had time to come.
+func (m *mesh) completed(pt *part) {
 	// A parent that is still sending is working through a queue, of which this segment is
-	// now a waste. A silent one is left to show whether it withholds.
+	// now a waste. A silent one is left to show whether it withholds, unless the downlink is
+	// needed for other segments. It is then judged on the last of those.
 	now, link := m.env.Now(), m.env.Link()
-	if link.DownBusy || !pt.repair.startedAt.IsZero() {
+	if late := !pt.repair.startedAt.IsZero() || m.repair.hasBacklog(); late && m.repair.wanting() {
+		m.cancel(pt, everyPeer)
+	} else if late || link.DownBusy {
 		quiet := 2*leastMargin + seconds(slotCount*wireBytes(pt.manifest)/link.Down)
 		m.cancel(pt, func(p *peer) bool { return now.Sub(p.parent.heardAt) < quiet })
 	}
 	m.env.After(judgeAfter, func() {
-		first(pt)
+		m.repair.learn(pt)
 		m.measure(pt)
 		m.judgeParents(pt)
 		m.cancel(pt, everyPeer)
@@ -148,11 +150,11 @@ func (m *mesh) completed(pt *part, first func(*part)) {
 
 func everyPeer(*peer) bool { return true }
 
-// cancel tells some of the parents that still owe chunks of a segment not to send them.
+// cancel tells some of the parents that have yet to send chunks of a segment not to send them.
 func (m *mesh) cancel(pt *part, which func(*peer) bool) {
 	a := &pt.arrivals
-	for s := range m.owing(pt) {
-		if !(a.came | a.cancelled).Has(s.stripe) && which(s.parent) {
+	for _, s := range m.slots {
+		if s.parent != nil && !(a.came | a.cancelled).Has(s.stripe) && which(s.parent) {
 			a.cancelled |= s.parent.parent.stripes &^ a.came
 			m.env.Send(s.parent.Peer, &wire.Done{Segment: pt.id})
 		}
@@ -163,6 +165,9 @@ func (m *mesh) measure(pt *part) {
 	weight := m.weights.add(wireBytes(pt.manifest), m.traffic.burstBytes+m.traffic.rate()*meanOver.Seconds(), m.env.Now())
 	complete := age(pt.manifest, pt.completeAt)
 	m.whole = follow(m.whole, complete, weight)
+	for _, p := range m.peers {
+		p.parent.forgive(m.whole)
+	}
 	for s := range m.owing(pt) {
 		sample, gain := pt.arrivals.age[s.stripe], weight
 		switch {
@@ -204,12 +209,12 @@ func (m *mesh) judgeParents(pt *part) {
 		came := (own & pt.arrivals.came).Len()
 		switch {
 		case came == own.Len():
-			p.parent.grow(came)
+			p.parent.grow(came, m.env.Now())
 		case 2*came > own.Len():
 			p.parent.window = max(p.parent.window, 1)
 		case own&pt.arrivals.cancelled == 0:
 			m.urgent = true
-			p.parent.shrink(came, own.Len())
+			p.parent.shrink(came, own.Len(), m.env.Now())
 			// A segment of which nothing has come from anyone may never have been published.
 			if pt.manifest != nil {
 				m.judge.Failed(p.Peer, withheld)

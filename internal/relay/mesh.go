@@ -16,7 +16,7 @@ import (
 // been granted.
 type mesh struct {
 	*host
-	firstLacking func(segment.Set) segment.ID // see repair.firstLacking
+	repair *repair // knows which segments are still wanted
 
 	following bool
 	slots     [slotCount]slot
@@ -226,7 +226,7 @@ func (m *mesh) subscribe(p *peer, noHeaders bool) {
 			}
 		}
 	}
-	msg.Since = m.firstLacking(msg.Stripes &^ p.parent.stripes)
+	msg.Since = m.repair.firstLacking(msg.Stripes &^ p.parent.stripes)
 	p.parent.stripes = msg.Stripes
 	m.allot(p)
 	m.env.Send(p.Peer, msg)

@@ -109,6 +109,50 @@ func TestAParentThatOwesOnlyTheNewestBlockIsNotBlamedForAnOlderOne(t *testing.T)
 	}
 }
 
+func TestParentsThatWereLateWhenAllWereAreSoonUsedAgain(t *testing.T) {
+	n := newWorld(t).newNode()
+	best, others := n.suppliers(8, 20*ms), n.suppliers(8, 120*ms)
+	all := slices.Concat(best, others)
+	n.settle(all...)
+	for _, p := range all {
+		p.ready += 1000 * ms
+	}
+	for _, p := range best {
+		p.ready += 250 * ms
+	}
+	for range 6 {
+		n.serve(large, all...)
+	}
+	during := stripesOf(best...)
+	for _, p := range all {
+		p.ready = time.Duration(p.offer.BaseMs) * ms
+	}
+	for range 10 {
+		n.serve(large, all...)
+	}
+	if after := stripesOf(best...); during > segment.Needed/2 || after < segment.Needed {
+		t.Errorf("the best parents had %d stripes while they were late, and have %d now", during, after)
+	}
+}
+
+func TestAParentThatSkimpsIsSeldomGivenMore(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := slices.Concat(n.suppliers(10, 10*ms), n.suppliers(40, 600*ms))
+	n.w.run(interval)
+	withheld := 0
+	for range 30 {
+		for _, p := range all[:10] {
+			withheld += max(p.granted.Len()-1, 0)
+			sent := 0
+			p.passes = func(*segment.Chunk) bool { sent++; return sent == 1 }
+		}
+		n.serve(large, all...)
+	}
+	if withheld > 30 {
+		t.Errorf("parents that push one chunk of each segment were trusted with %d more", withheld)
+	}
+}
+
 // betrayal has a node rely on eight early parents, which then do their worst before
 // each of 30 blocks. It returns how long the slowest block took, and for how many of the
 // last 15 the node still depended on chunks that the traitors withheld.

@@ -38,11 +38,14 @@ type parent struct {
 	skews [4]time.Duration
 	// lateness is by how much its chunks miss its offers, compared with other parents.
 	lateness time.Duration
+	// wholeThen is mesh.whole when it was last a parent, or the least since.
+	wholeThen time.Duration
 	// window is how many stripes it is trusted with. As in slow start, it is a little more
 	// than it has just delivered, and falls to that when chunks are withheld.
-	window   int
-	heardAt  time.Time // when a chunk that it owed last came
-	usefulAt time.Time // when a chunk that was needed last came from it
+	window    int
+	skimpedAt time.Time // when it last pushed only a few of its chunks
+	heardAt   time.Time // when a chunk that it owed last came
+	usefulAt  time.Time // when a chunk that was needed last came from it
 
 	serial      uint32      // of the last Subscribe
 	stripes     segment.Set // in the last Subscribe
@@ -85,11 +88,30 @@ func (p *parent) useful(now time.Time, backlog bool) {
 	}
 }
 
+// forgive lowers a former parent's lateness by as much as segments now come sooner. When
+// the whole network is in turmoil, offers lag behind, and honest parents miss them by seconds.
+func (p *parent) forgive(whole time.Duration) {
+	switch {
+	case p.stripes != 0 || p.lateness <= 0:
+		p.wholeThen = whole
+	case whole < p.wholeThen:
+		p.lateness, p.wholeThen = max(p.lateness-(p.wholeThen-whole), 0), whole
+	}
+}
+
 // grow follows a segment of which all the owed chunks came.
-func (p *parent) grow(came int) { p.window = came + 1 + came/4 }
+func (p *parent) grow(came int, now time.Time) {
+	p.window = came
+	if now.Sub(p.skimpedAt) > skimpingPause {
+		p.window += 1 + came/4
+	}
+}
 
 // shrink follows a segment of which only some of the owed chunks came.
-func (p *parent) shrink(came, owed int) {
+func (p *parent) shrink(came, owed int, now time.Time) {
+	if came > 0 {
+		p.skimpedAt = now
+	}
 	p.window = came
 	p.lateness = max(p.lateness, scale(judgeAfter, float64(owed-came)/float64(2*owed)))
 }

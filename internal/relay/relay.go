@@ -124,7 +124,7 @@ func New(env machine.Env, judge machine.Judge, c Chain, log *slog.Logger, config
 	r := &Relay{host: h, headers: newHeaders(h), mesh: &mesh{host: h, following: true, whole: never}}
 	r.uplink = newUplink(h, r.mesh)
 	r.repair = &repair{host: h, mesh: r.mesh, margin: newMargin()}
-	r.mesh.firstLacking = r.repair.firstLacking
+	r.mesh.repair = r.repair
 	r.window = newWindow(h, r.mesh, r.repair, r.uplink)
 	r.offers = &offers{host: h, mesh: r.mesh, uplink: r.uplink, headers: r.headers}
 	env.Link()
@@ -192,7 +192,7 @@ func (r *Relay) Received(mp *machine.Peer, m wire.Message) {
 	case *wire.Pull:
 		r.window.takePull(p, m)
 	case *wire.Done:
-		r.uplink.takeDone(p, m.Segment)
+		r.uplink.takeDone(p, m.Segment, r.window.find(m.Segment))
 	case *wire.Decline:
 		if part := r.window.find(m.Segment); part != nil {
 			r.repair.declined(p, part)

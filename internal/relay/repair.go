@@ -117,6 +117,8 @@ func (r *repair) suspend(a *attempt) {
 	}
 }
 
+func (r *repair) wanting() bool { return len(r.watched) > 0 }
+
 // hasBacklog reports that more than two full blocks are wanted at once.
 func (r *repair) hasBacklog() bool { return len(r.watched) > 2*repairWindow }
 

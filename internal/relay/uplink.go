@@ -16,7 +16,7 @@ import (
 // Children share the uplink by weighted fair queueing, in tiers. The first tier has
 // the stripes that a child has earned by supplying this node, and each later tier has
 // a few more of every child's. So a peer that only takes, however much, delays
-// nobody's earned stripes, and gets one share of the rest. Asking for more only loses it that.
+// nobody's earned stripes, and gets one share of the rest.
 type uplink struct {
 	*host
 	mesh       *mesh
@@ -31,8 +31,8 @@ type uplink struct {
 type child struct {
 	stripes segment.Set // granted
 	dealt   segment.Set // of which it is a root; these are outside the tiers
-	earned  int         // by supplying this node; negative if it has failed this node
-	refused int         // stripes of its last Subscribe that were not granted
+	earned  int         // how many of those are in the first tier; negative if it has failed this node
+	greedy  bool        // its last Subscribe asked for far more than was offered
 
 	subscribeSerial uint32
 	grantSerial     uint32
@@ -47,27 +47,23 @@ type pull struct {
 	until   time.Time
 }
 
-// served is what has been sent of one segment on request.
+// served is some stripes of one segment, for each peer.
 type served map[*peer]segment.Set
 
-func (s *served) add(p *peer, stripe int) {
+func (s *served) add(p *peer, stripes segment.Set) {
 	if *s == nil {
 		*s = make(served)
 	}
-	(*s)[p] |= segment.Only(stripe)
+	(*s)[p] |= stripes
 }
 
 // tier is that of a child's n-th chunk of a segment, counting from 0.
 func (c *child) tier(n int) int {
-	if n < c.ahead() {
+	if n < c.earned {
 		return 0
 	}
-	return 1 + (n-c.ahead())/stripesPerTier
+	return 1 + (n-c.earned)/stripesPerTier
 }
-
-// ahead is how many of a child's stripes are in the first tier. If it is negative, the
-// child starts further back. An honest one asks only for what it has been offered.
-func (c *child) ahead() int { return c.earned - c.refused }
 
 // queued is the stripes that are in the tiers.
 func (c *child) queued() segment.Set { return c.stripes &^ c.dealt }
@@ -78,13 +74,15 @@ func (c *child) tierOf(stripe int) int {
 
 // through counts a child's stripes in the tiers up to one.
 func (c *child) through(tier int) int {
-	return min(c.queued().Len(), max(c.ahead()+tier*stripesPerTier, 0))
+	return min(c.queued().Len(), max(c.earned+tier*stripesPerTier, 0))
 }
 
 // segmentPassed gives every child some credit for pulls.
 func (u *uplink) segmentPassed() {
 	for _, p := range u.peers {
-		p.child.pullCredit = min(p.child.pullCredit+pullCreditPerSegment*float64(1+max(p.child.earned, 0)), maxPullCredit)
+		if c := &p.child; !c.greedy {
+			c.pullCredit = min(c.pullCredit+pullCreditPerSegment*float64(1+max(c.earned, 0)), maxPullCredit)
+		}
 	}
 }
 
@@ -113,7 +111,7 @@ func (u *uplink) tick() {
 		p.child.earned = earnedPerSupplied * supplied
 		switch {
 		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
-			p.child.earned = -failedTiers * stripesPerTier
+			p.child.earned = -lastNeededTier * stripesPerTier
 		case p.Outbound && !u.publishing(): // a publisher's have their roots
 			p.child.earned += earnedByOutbound
 		}
@@ -211,6 +209,9 @@ func (u *uplink) loadThrough(q *quota, tier int) int {
 // spare is how many more stripes a peer may have. When the uplink is full, it may
 // still have those that push out stripes of higher tiers.
 func (u *uplink) spare(p *peer, q *quota) int {
+	if p.child.greedy {
+		return 0
+	}
 	held := p.child.queued().Len()
 	spare := max(q.prompt-q.granted, 0)
 	for held+spare < slotCount && spare < stripesPerTier+max(p.child.earned, 0) {
@@ -244,7 +245,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		return false
 	}
 	p.child.subscribeSerial = m.Serial
-	p.child.refused = 0
+	p.child.greedy = false
 	asked := m.Stripes &^ p.child.stripes
 	if pruned := p.child.stripes &^ m.Stripes; pruned != 0 {
 		u.setStripes(p, p.child.stripes&^pruned)
@@ -254,7 +255,10 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		return true
 	}
 	u.setStripes(p, p.child.stripes|u.admit(p, asked))
-	p.child.refused = (m.Stripes &^ p.child.stripes).Len()
+	if (m.Stripes &^ p.child.stripes).Len() > maxRefused {
+		p.child.greedy = true
+		u.setStripes(p, 0)
+	}
 	u.sendGrant(p)
 	if asked&p.child.stripes != 0 {
 		for pt := range since {
@@ -271,12 +275,12 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 // that a move leaves no gap. However often a child moves, it gets no more of a segment
 // in this way than it has stripes.
 func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
-	for stripe := range (stripes & pt.held &^ pt.served[p]).Stripes() {
+	for stripe := range (stripes & pt.held &^ pt.served[p] &^ pt.done[p]).Stripes() {
 		if pt.backfilled[p].Len() >= p.child.stripes.Len() {
 			return
 		}
-		pt.served.add(p, stripe)
-		pt.backfilled.add(p, stripe)
+		pt.served.add(p, segment.Only(stripe))
+		pt.backfilled.add(p, segment.Only(stripe))
 		u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tierOf(stripe), pt, 0))
 	}
 }
@@ -313,7 +317,7 @@ func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
 	stripe := m.Chunk.Stripe()
 	u.publisher.push(pt, m)
 	for i, p := range u.children[stripe] {
-		if p != from && !p.Stalled && !p.child.dealt.Has(stripe) {
+		if p != from && !p.Stalled && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
 			u.push(p, m, priority(1+p.child.tierOf(stripe), pt, i))
 		}
 	}
@@ -377,12 +381,16 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	if borrows {
 		pt.lent++
 	}
-	pt.served.add(p, stripe)
+	pt.served.add(p, segment.Only(stripe))
 	q.count--
 	u.push(p, &wire.Chunk{Chunk: pt.chunks[stripe]}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
 }
 
-func (u *uplink) takeDone(p *peer, id segment.ID) {
+// takeDone stops the pushing of a segment, which may be nil. The peer may still pull it.
+func (u *uplink) takeDone(p *peer, id segment.ID, pt *part) {
+	if pt != nil {
+		pt.done.add(p, segment.All)
+	}
 	u.forgetPulls(id, func(q *pull) bool { return q.peer == p })
 	u.recall(p, func(c *segment.Chunk) bool { return c.ID == id })
 }

@@ -80,6 +80,18 @@ func TestAPullThatIsAheadOfItsSegmentWaitsUnlessItIsWithdrawn(t *testing.T) {
 	}
 }
 
+func TestASegmentIsNotPushedToAChildThatIsDoneWithIt(t *testing.T) {
+	n := newWorld(t).newNode()
+	parent, child, b := n.stranger(), n.stranger(), n.w.sign(large, large)
+	child.subscribe(segment.Only(3))
+	parent.supply(b.segments[0], 0, 1)
+	child.say(&wire.Done{Segment: b.segments[0].ID})
+	parent.hand(b)
+	if got := heardOf[*wire.Chunk](child); len(got) != 1 || got[0].Chunk.ID != b.segments[1].ID {
+		t.Errorf("it got %d chunks, and wanted one of the second segment", len(got))
+	}
+}
+
 func TestFewPullsWaitForOneNeighbour(t *testing.T) {
 	n := newWorld(t).newNode()
 	p := n.stranger()
@@ -176,7 +188,7 @@ func TestLeechesCannotBookMoreThanTheUplinkCarries(t *testing.T) {
 	var leeches []*puppet
 	for range 60 {
 		p := n.stranger()
-		p.subscribe(segment.All)
+		p.subscribe(1<<16 - 1)
 		leeches = append(leeches, p)
 	}
 	n.serve(large, parents...)
@@ -185,10 +197,10 @@ func TestLeechesCannotBookMoreThanTheUplinkCarries(t *testing.T) {
 	}
 }
 
-// insist asks for some stripes again and again, and counts those that it ends up with.
+// insist asks for a few more stripes again and again, up to some number, and counts those that it ends up with.
 func (p *puppet) insist(count int) (granted int) {
 	for range count {
-		granted = p.subscribe(1<<count - 1).Len()
+		granted = p.subscribe(1<<min(granted+8, count) - 1).Len()
 	}
 	return granted
 }

@@ -71,6 +71,7 @@ type part struct {
 	repair     repairState
 	served     served // uplink
 	backfilled served // likewise
+	done       served // likewise
 	lent       int    // likewise
 }
 
@@ -280,7 +281,7 @@ func (w *window) deliver(h *chain.Header) bool {
 func (w *window) rebuild(pt *part) {
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
-	w.mesh.completed(pt, w.repair.learn)
+	w.mesh.completed(pt)
 	chunks := *pt.chunks
 	var whole *segment.Segment
 	var err error

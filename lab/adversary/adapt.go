@@ -33,6 +33,8 @@ type dealings struct {
 
 	offer     *wire.Offer // the core's latest
 	granted   segment.Set // by the core
+	taken     segment.Set // from the peer, or asked of it
+	spare     int         // how many more it has offered
 	subscribe uint32      // the serial of the victim's latest
 	ambushed  uint64      // the attempt
 	revoked   bool        // the victim knows less than the core has granted

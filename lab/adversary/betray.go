@@ -3,7 +3,6 @@ package adversary
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -34,7 +33,7 @@ func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) 
 	if a.withholds(c, m) {
 		return
 	}
-	m = a.falsify(m)
+	m = a.falsify(c, m)
 	var wait time.Duration
 	if a.does(scenario.Delay) && (carriesData(m) || m.Kind() == wire.KindAnnounce) {
 		wait = cmp.Or(a.attack.Delay, defaultDelay)
@@ -89,11 +88,11 @@ func (a *Adversary) announcing(c *contact, h *chain.Header) {
 }
 
 // falsify returns a changed copy of m, or m itself.
-func (a *Adversary) falsify(m wire.Message) wire.Message {
+func (a *Adversary) falsify(c *contact, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		if a.subscribesToAll() {
-			return a.leechFrom(m.Serial)
+			return a.leechFrom(c, m.Serial)
 		}
 	case *wire.Offer:
 		return a.falseOffer(m)
@@ -136,10 +135,19 @@ func (a *Adversary) omitKey(m *wire.Snapshot) *wire.Snapshot {
 // appetite is how many stripes a leech asks of each victim.
 func (a *Adversary) appetite() int { return cmp.Or(a.attack.Stripes, segment.Chunks) }
 
-// leechFrom subscribes to as many stripes as the attack wants.
-func (a *Adversary) leechFrom(serial uint32) *wire.Subscribe {
-	stripes := bits.RotateLeft64(uint64(segment.All)>>(segment.Chunks-a.appetite()), a.cfg.Index)
-	return &wire.Subscribe{Serial: serial, Stripes: segment.Set(stripes)}
+// leechFrom subscribes to every stripe. If the attack names a number, the leech passes
+// for an honest child instead: it works up to that many by asking only for what is offered.
+func (a *Adversary) leechFrom(c *contact, serial uint32) *wire.Subscribe {
+	if a.attack.Stripes == 0 {
+		return &wire.Subscribe{Serial: serial, Stripes: segment.All}
+	}
+	for i := a.cfg.Index; c.spare > 0 && c.taken.Len() < a.attack.Stripes; i++ {
+		if stripe := i % segment.Chunks; !c.taken.Has(stripe) {
+			c.taken |= segment.Only(stripe)
+			c.spare--
+		}
+	}
+	return &wire.Subscribe{Serial: serial, Stripes: c.taken}
 }
 
 func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {

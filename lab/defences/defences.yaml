@@ -515,6 +515,10 @@
   file: internal/net/datagram/recovery.go
   never: '!s.reads.Take(now, readRate)'
   test: TestAFloodOfReportsIsReadAtABoundedRate
+- name: One parent cannot make a downlink look full
+  file: internal/net/datagram/downlink.go
+  always: 'shares >= mostOfLink'
+  test: TestOneParentThatCreditHoldsBackDoesNotMakeTheDownlinkLookFull
 - name: Polls cannot fill the uplink with reports
   file: internal/net/datagram/receive.go
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
@@ -825,9 +829,8 @@
 - name: which does not bind a peer that has saved credit
   always: 'p.child.pullCredit < 1'
   test: TestAnOldNeighbourMayPullAWholeBlockThoughNewcomersHaveAskedFirst
-- name: Asking for more than is offered puts a child last
-  old: 'c.earned - c.refused'
-  new: 'c.earned'
+- name: Asking for far more than is offered gets a child nothing
+  never: '(m.Stripes &^ p.child.stripes).Len() > maxRefused'
   test: TestAPublisherGrantsWhatSubscribersLackThoughLeechesAskedFirst
 - name: A long queue does not starve a child that has few honest peers
   never: 'tier <= lastNeededTier'
@@ -839,6 +842,15 @@
 - name: Roots do not pass to the few peers that claim to follow
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: A parent that skimps is seldom given more
+  file: internal/relay/parent.go
+  always: 'now.Sub(p.skimpedAt) > skimpingPause'
+  test: TestAParentThatSkimpsIsSeldomGivenMore
+- name: Turmoil does not keep honest parents out of use
+  file: internal/relay/measure.go
+  old: 'p.parent.forgive(m.whole)'
+  new: '_ = p'
+  test: TestParentsThatWereLateWhenAllWereAreSoonUsedAgain
 - name: A parent is not blamed for an older segment than it owes
   file: internal/relay/repair.go
   old: 'r.mesh.judgeSilence(pt, '

@@ -146,7 +146,7 @@ type Attack struct {
 	Victims Target        `yaml:"victims"`
 	Delay   time.Duration `yaml:"delay"` // for delay and backdate
 	Rate    Rate          `yaml:"rate"`  // for drip and flood
-	// Stripes is how many a leech asks of each victim; by default, all.
+	// Stripes has a leech ask each victim only for what is offered, up to so many. By default it asks for all.
 	Stripes int `yaml:"stripes"`
 }
 

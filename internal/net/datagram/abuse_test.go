@@ -300,3 +300,26 @@ func checkInvariants(t *testing.T, l *Link) {
 		t.Fatalf("measured %+v", m)
 	}
 }
+
+func TestOneParentThatCreditHoldsBackDoesNotMakeTheDownlinkLookFull(t *testing.T) {
+	for share, want := range map[float64]bool{0.1: false, 0.9: true} {
+		w := newWorld(t)
+		node := w.newNode()
+		parent, toParent := w.connect(w.newNode(), node, true)
+		_, toSilent := w.connect(w.newNode(), node, true)
+		toParent.Allot(share)
+		toSilent.Allot(1 - share)
+		w.run(time.Second)
+		for number := range uint64(200) {
+			parent.send(Tip, number, chunkBytes)
+		}
+		busy := false
+		for range 100 {
+			w.run(2 * time.Millisecond)
+			busy = busy || node.Measured(w.now).DownBusy
+		}
+		if busy != want {
+			t.Errorf("with a backlog at a parent that has %v of the link, it is busy: %v", share, busy)
+		}
+	}
+}

@@ -31,7 +31,22 @@ func newDownlink(now time.Duration) downlink {
 }
 
 func (d *downlink) busy(now time.Duration) bool {
-	return d.Busy(now) || d.throughput.Full(now) || now-d.heldAt < reportDelay
+	return d.Busy(now) || d.throughput.Full(now) || d.held(now)
+}
+
+// held reports that credit holds back the parents that have most of the link. A few of
+// them, with a backlog or a lie, say nothing of why the others are late.
+func (d *downlink) held(now time.Duration) bool {
+	if now-d.heldAt >= reportDelay {
+		return false
+	}
+	shares := 0.0
+	for _, l := range d.parents {
+		if now-l.in.heldAt < heldDelay {
+			shares += l.in.share
+		}
+	}
+	return shares >= mostOfLink
 }
 
 func (d *downlink) allot(l *Link, share float64) {
