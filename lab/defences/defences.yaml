@@ -797,7 +797,7 @@
   test: TestLostStripesGoToProvenParentsBeforeAnyBoldStranger
 - name: Withholding costs stripes
   file: internal/relay/measure.go
-  old: 'p.parent.shrink(came, own.Len())'
+  old: 'p.parent.shrink(came, own.Len(), m.env.Now())'
   test: TestParentsAreJudgedOnABlockThatHadToBeFetched
 - name: and lowers the one score that a peer has
   old: 'm.judge.Failed(p.Peer, withheld)'
