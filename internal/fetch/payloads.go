@@ -113,7 +113,7 @@ func (r *round) fitFor(s *source, h *chain.Header) fit {
 	switch {
 	case r.offers(s, h.Height) != h.Height, s.justLacked(h, r.now):
 		return unfit
-	case !s.shown(h):
+	case !s.shown(h) && !s.awaits(h):
 		return doubtful
 	case s.archive:
 		return spare

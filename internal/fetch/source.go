@@ -92,6 +92,12 @@ func (s *source) claimsHeader(height uint64) bool {
 // not, it may be behind or on another branch, whatever it claims.
 func (s *source) shown(h *chain.Header) bool { return s.best != nil && !h.Beats(s.best) }
 
+// awaits reports that h is the next block for a peer at the tip, which will have it in a
+// moment. Otherwise whoever announced a block first would be asked for it, however slow.
+func (s *source) awaits(h *chain.Header) bool {
+	return s.following && s.best != nil && s.best.Hash() == h.Parent
+}
+
 func (s *source) proven() bool { return s.bytes >= minRequestBytes/2 }
 
 // rate is in bytes a second.
