@@ -253,7 +253,11 @@ func TestFinalHeadersBeyondTheWindowKeepANodeSyncing(t *testing.T) {
 	if n.Status().Head.Height == 0 {
 		t.Fatal("it has applied nothing")
 	}
-	n.wantMode(stages.Syncing)
+	for height := uint64(13); height < 18; height++ {
+		n.wantMode(stages.Syncing)
+		n.pass(4 * time.Second)
+		n.push(burst.at(height)) // which renews the refusal
+	}
 }
 
 func TestFinalBlocksAtTheTipAreNotKeptWaitingForABatch(t *testing.T) {

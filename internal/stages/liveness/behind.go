@@ -52,6 +52,13 @@ func (m *Monitor) distant(tip *blocktree.Node) bool {
 	return tip.Beats(m.head.Node().Header) && isFar(tip.Header, m.latestFork(tip))
 }
 
+// bestIsDistant also counts the final headers that continue the best chain beyond the
+// window. They are only on disk, so when they were signed is not known.
+func (m *Monitor) bestIsDistant() bool {
+	best := m.tree.Best()
+	return m.distant(best) || m.finality.Runs()[0].Last > max(best.Height, m.head.Height()+blocktree.TipBlocks)
+}
+
 // unlinkedBlocks is how far above the head there is a certificate from which no
 // headers lead down to it yet.
 func (m *Monitor) unlinkedBlocks() uint64 {
@@ -74,20 +81,16 @@ func (m *Monitor) isBehind() bool {
 		return true
 	}
 	top, inTree := m.headers.Heaviest(), m.tree.Heaviest()
-	// Final headers beyond the window are only on disk, so when they were signed is not known.
-	if m.finality.Top().Height > max(inTree.Height, m.head.Height()+blocktree.TipBlocks) {
-		return true
-	}
 	if top != inTree.Header && isFar(top, m.head.Node().Header) {
 		return true
 	}
-	return m.distant(inTree) || m.distant(m.tree.Best())
+	return m.distant(inTree) || m.bestIsDistant()
 }
 
 // DataArrived notes a verified body or diff. It renews a refusal only if it belongs
 // to a chain that is the cause of one.
 func (m *Monitor) DataArrived(n *blocktree.Node) {
-	onAwaitedChain := m.tree.OnBest(n) && (m.distant(m.tree.Best()) || m.inDoubt())
+	onAwaitedChain := m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt())
 	if !onAwaitedChain && !isFar(n.Header, m.head.Node().Header) {
 		return
 	}
