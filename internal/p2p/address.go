@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
 	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessel-network/tessel/wire"
 )
@@ -53,7 +54,22 @@ func idOfKey(key crypto.PubKey) (wire.PeerID, error) {
 // Multiaddrs writes an address as its QUIC multiaddr and its TCP one.
 func Multiaddrs(a wire.Address) (quic, tcp string) {
 	suffix := "/p2p/" + LibP2PID(a.ID).String()
-	return fmt.Sprintf("%s/udp/%d/quic-v1%s", ipPart(a.At), a.At.Port(), suffix), tcpPart(a.At) + suffix
+	return quicPart(a.At) + suffix, tcpPart(a.At) + suffix
+}
+
+func quicMultiaddr(at netip.AddrPort) ma.Multiaddr { return ma.StringCast(quicPart(at)) }
+func tcpMultiaddr(at netip.AddrPort) ma.Multiaddr  { return ma.StringCast(tcpPart(at)) }
+
+func isQUIC(m ma.Multiaddr) bool { return m[len(m)-1].Code() == ma.P_QUIC_V1 }
+
+// endpointOf reads a multiaddr that begins with an IP address and a port.
+func endpointOf(m ma.Multiaddr) netip.AddrPort {
+	a, _ := manet.ToNetAddr(m[:min(len(m), 2)])
+	return addrPortOf(a)
+}
+
+func quicPart(at netip.AddrPort) string {
+	return fmt.Sprintf("%s/udp/%d/quic-v1", ipPart(at), at.Port())
 }
 
 func tcpPart(at netip.AddrPort) string { return fmt.Sprintf("%s/tcp/%d", ipPart(at), at.Port()) }
@@ -124,5 +140,9 @@ func addrPortOf(a net.Addr) netip.AddrPort {
 	if a, ok := a.(interface{ AddrPort() netip.AddrPort }); ok {
 		at = a.AddrPort()
 	}
+	return unmapped(at)
+}
+
+func unmapped(at netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(at.Addr().Unmap(), at.Port())
 }

@@ -9,7 +9,7 @@ func (n *Network) ReceiveBufferBytes() (bytes int) {
 	if n.quic == nil {
 		return 0
 	}
-	socket, ok := n.quic.socket.(udpSocket)
+	socket, ok := n.quic.listening.socket.(udpSocket)
 	if !ok {
 		return 0
 	}

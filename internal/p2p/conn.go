@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -37,34 +39,54 @@ var (
 	errLaneTwice = errors.New("a lane was opened twice")
 )
 
-func (n *Network) accept(s *session) { n.adopt(s, false, func(*machine.Peer, error) {}) }
-
-// adopt hands a session to the machine, or closes it.
-func (n *Network) adopt(s *session, outbound bool, done func(*machine.Peer, error)) {
-	adopted := false
-	n.Call(func() {
-		old := n.byID[s.id]
-		switch {
-		case s.id == n.self.ID:
-			done(nil, errSelf)
-			return
-		case old != nil && old.outranks(outbound):
-			done(nil, machine.ErrConnected)
-			return
-		case old != nil:
-			old.cancel(errReplaced)
-			old.forget()
+// connected is called by the host, which serves no stream of c until it returns.
+func (n *Network) connected(_ network.Network, c network.Conn) {
+	s := sessionOf(c)
+	s.hosted = c
+	if s.dial != nil {
+		s.dial.connected(s)
+		return
+	}
+	defer s.leaveGate()
+	select {
+	case <-n.started:
+	case <-n.ctx.Done():
+	}
+	n.adoptOrClose(s, func() {
+		punched := s.quic != nil && n.quic.expected.has(s)
+		if punched || s.quic == nil || s.port == n.quic.listening {
+			n.adopt(s, punched)
 		}
-		adopted = true
-		c := n.newConn(s, outbound)
-		if n.machine.Connected(c.peer); c.peer.Stranger {
-			n.watchStranger(c)
-		}
-		done(c.peer, nil)
 	})
-	if !adopted {
+}
+
+// adoptOrClose runs a turn, and closes s unless it was adopted in that.
+func (n *Network) adoptOrClose(s *session, turn func()) {
+	n.Call(turn)
+	if s.adopted.Load() == nil {
+		s.forgotten.Store(true)
 		s.close()
 	}
+}
+
+// adopt hands a session to the machine.
+func (n *Network) adopt(s *session, punched bool) (*machine.Peer, error) {
+	old := n.byID[s.id]
+	switch {
+	case s.id == n.self.ID:
+		return nil, errSelf
+	case old != nil && old.outranks(s.dial != nil):
+		return nil, machine.ErrConnected
+	case old != nil:
+		old.cancel(errReplaced)
+		old.forget()
+	}
+	c := n.newConn(s, punched)
+	n.machine.Connected(c.peer)
+	if c.peer.Stranger {
+		n.watchStranger(c)
+	}
+	return c.peer, nil
 }
 
 // outranks decides between c and a new connection to the same peer, in a way
@@ -78,11 +100,11 @@ func (c *conn) outranks(newIsOutbound bool) bool {
 	return c.peer.Outbound == selfIsLower
 }
 
-func (n *Network) newConn(s *session, outbound bool) *conn {
+func (n *Network) newConn(s *session, punched bool) *conn {
 	c := &conn{
 		session: s,
 		network: n,
-		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: outbound, TCP: s.tcp, RTT: s.rtt},
+		peer:    &machine.Peer{ID: s.id, Remote: s.remote, Outbound: s.dial != nil, TCP: s.quic == nil, Punched: punched, RTT: s.rtt},
 		since:   time.Now(),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
@@ -98,7 +120,7 @@ func (n *Network) newConn(s *session, outbound bool) *conn {
 			}
 		})
 	}
-	n.routines.Go(c.acceptStreams)
+	s.adopted.Store(c)
 	n.routines.Go(c.reap)
 	return c
 }
@@ -125,6 +147,7 @@ func (c *conn) forget() {
 	}
 	n := c.network
 	c.closing, c.gone = true, true
+	c.forgotten.Store(true)
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
 	c.carrier.close()

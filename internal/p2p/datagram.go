@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -71,15 +70,15 @@ func newCarrier(c *conn) *carrier {
 		controlRate: rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
 		historyRate: rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10),
 	}
-	if m, ok := c.muxer.(quicMuxer); ok && !n.cfg.NoDatagrams {
-		k.drawKeys(m)
+	if c.quic != nil && !n.cfg.NoDatagrams {
+		k.drawKeys()
 	}
 	k.link = n.transport.NewLink(transportTime(), k, c.peer, k.quic != nil)
 	return k
 }
 
-func (k *carrier) drawKeys(m quicMuxer) {
-	state := m.conn.ConnectionState().TLS
+func (k *carrier) drawKeys() {
+	state := k.conn.quic.ConnectionState().TLS
 	secrets, err := state.ExportKeyingMaterial(datagram.ExporterLabel, nil, 2*datagram.SecretBytes)
 	if err != nil {
 		return
@@ -89,9 +88,9 @@ func (k *carrier) drawKeys(m quicMuxer) {
 		in, out = out, in
 	}
 	k.opener, k.sealer = datagram.NewOpener(in), datagram.NewSealer(out)
-	_, taken := m.transport.carriers.LoadOrStore(k.opener.ID(), k)
+	_, taken := k.conn.network.quic.carriers.LoadOrStore(k.opener.ID(), k)
 	if !taken {
-		k.quic = m.conn
+		k.quic = k.conn.quic
 	}
 }
 
@@ -211,13 +210,7 @@ func (k *carrier) countSent(first wire.Message, r *datagram.Run) {
 // write sends to the address that QUIC has validated, from the port that it uses.
 func (k *carrier) write(datagrams []byte, each int) bool {
 	c := k.conn
-	socket, to := c.network.quic.socketFor(c.peer.Outbound), k.quic.RemoteAddr().(*net.UDPAddr)
-	eager, ok := socket.(eagerSocket)
-	if !ok {
-		for one := range slices.Chunk(datagrams, each) {
-			socket.WriteTo(one, to) // a failure is one more loss
-		}
-	} else if !eager.offer(datagrams, each, to) {
+	if !c.port.send(datagrams, each, k.quic.RemoteAddr().(*net.UDPAddr)) {
 		return false
 	}
 	k.sent += uint64(len(datagrams)) + uint64(len(datagrams)/each)*headerBytes(c.remote)
@@ -234,12 +227,6 @@ func (k *carrier) Stream(m wire.Message) {
 // TunnelBacklog implements datagram.Carrier.
 func (k *carrier) TunnelBacklog() int { return k.conn.lanes[wire.Live].queued() }
 
-// eagerSocket sends a run of equal datagrams without ever waiting. It reports
-// false if it had room for none of them; any other failure is a loss.
-type eagerSocket interface {
-	offer(datagrams []byte, each int, to *net.UDPAddr) bool
-}
-
 // wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {
 	in, out = c.session.wireBytes()
@@ -247,20 +234,20 @@ func (c *conn) wireBytes() (in, out uint64) {
 }
 
 // divert takes the datagrams out of what a socket's reader has for QUIC.
-func (t *quicTransport) divert(packet []byte) bool {
+func (q *quicPorts) divert(packet []byte) bool {
 	if len(packet) == 0 || packet[0] != datagram.Mark {
 		return false
 	}
-	t.divertDatagram(packet)
+	q.divertDatagram(packet)
 	return true
 }
 
-func (t *quicTransport) divertDatagram(packet []byte) {
+func (q *quicPorts) divertDatagram(packet []byte) {
 	id, ok := datagram.KeyID(packet)
 	if !ok {
 		return
 	}
-	if k, ok := t.carriers.Load(id); ok {
+	if k, ok := q.carriers.Load(id); ok {
 		k.(*carrier).receive(packet)
 	}
 }

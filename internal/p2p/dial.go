@@ -5,6 +5,15 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	ma "github.com/multiformats/go-multiaddr"
+	"github.com/quic-go/quic-go"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
@@ -16,31 +25,79 @@ var (
 	errSelf       = errors.New("the address is this node's own")
 )
 
+// dial is one attempt to reach a node at one address.
+type dial struct {
+	to        wire.Address
+	punchFrom *udpPort // nil unless it punches a hole
+	// connected takes the session, before any of its streams is served.
+	connected func(*session)
+
+	tcpRTT time.Duration
+	over   chan struct{}
+}
+
+// dialKey finds the dial in the context that a transport is given.
+type dialKey struct{}
+
+// dials holds the one dial to each node that is under way. The host would merge two,
+// and answer both with the fate of either address.
+type dials struct{ byID sync.Map }
+
+func (ds *dials) find(id peer.ID) *dial {
+	found, _ := ds.byID.Load(id)
+	d, _ := found.(*dial)
+	return d
+}
+
+// begin waits for other dials to the same node.
+func (ds *dials) begin(id peer.ID, d *dial) (end func()) {
+	d.over = make(chan struct{})
+	for {
+		other, busy := ds.byID.LoadOrStore(id, d)
+		if !busy {
+			break
+		}
+		<-other.(*dial).over
+	}
+	return func() {
+		ds.byID.Delete(id)
+		close(d.over)
+	}
+}
+
 // Dial implements machine.Env.
 func (n *Network) Dial(to wire.Address, done func(*machine.Peer, error)) {
-	to.At = netip.AddrPortFrom(to.At.Addr().Unmap(), to.At.Port())
-	if err := n.mayDial(to); err != nil {
+	n.startDial(&dial{to: to}, done)
+}
+
+func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
+	d.to.At = unmapped(d.to.At)
+	if err := n.mayDial(d.to); err != nil {
 		n.After(0, func() { done(nil, err) })
 		return
 	}
-	n.routines.Go(func() {
-		s, err := n.connect(to)
-		if err != nil {
-			n.Call(func() { done(nil, err) })
-			return
+	answered := false // belongs to the turn
+	answer := func(p *machine.Peer, err error) {
+		if !answered {
+			answered = true
+			done(p, err)
 		}
-		n.adopt(s, true, done)
+	}
+	d.connected = func(s *session) {
+		n.adoptOrClose(s, func() {
+			if !answered { // or it has come just after the dial was given up
+				answer(n.adopt(s, d.punchFrom != nil))
+			}
+		})
+	}
+	n.routines.Go(func() {
+		err := n.connect(d)
+		if err == nil { // if the connection was the dial's own, it has been answered
+			err = machine.ErrConnected
+		}
+		n.Call(func() { answer(nil, err) })
 	})
 }
-
-// Punch implements machine.Env. Dials leave from a socket that accepts nothing, so
-// there is no hole to punch through.
-func (n *Network) Punch(_ wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
-	n.After(0, func() { done(nil, errNoRoute) })
-}
-
-// ExpectPunch implements machine.Env. See Punch.
-func (n *Network) ExpectPunch(wire.Address, *machine.Peer) {}
 
 func (n *Network) mayDial(to wire.Address) error {
 	ip := to.At.Addr()
@@ -57,25 +114,69 @@ func (n *Network) mayDial(to wire.Address) error {
 	return nil
 }
 
-// connect tries QUIC and then TCP. A race between them would now and then
-// leave each end keeping the connection that the other drops.
-func (n *Network) connect(to wire.Address) (s *session, err error) {
+// reachable reports whether a socket bound to from can send to to.
+func reachable(from, to netip.Addr) bool { return from.IsUnspecified() || from.Is4() == to.Is4() }
+
+// connect tries QUIC and then TCP, and succeeds once the host has any connection to the
+// node. A race between the two would now and then leave each end keeping the connection
+// that the other drops.
+func (n *Network) connect(d *dial) error {
+	id := LibP2PID(d.to.ID)
+	defer n.dials.begin(id, d)()
+	n.awaitLingering(id)
+	if d.punchFrom != nil {
+		return n.dialAddress(id, quicMultiaddr(d.to.At), machine.PunchWindow)
+	}
 	if n.quic != nil {
 		patience := quicPatience
 		if n.udpMisses.Load() >= udpMissLimit {
 			patience = quicImpatience
 		}
-		ctx, cancel := context.WithTimeout(n.ctx, patience)
-		defer cancel()
-		if s, err = n.quic.dial(ctx, to); err == nil {
+		err := n.dialAddress(id, quicMultiaddr(d.to.At), patience)
+		if err == nil {
 			n.udpMisses.Store(0)
 		}
 		if err == nil || answered(err) || n.tcp == nil {
-			return s, err
+			return err
 		}
 	}
-	if s, err = n.tcp.dial(n.ctx, to); err == nil {
+	err := n.dialAddress(id, tcpMultiaddr(d.to.At), quicPatience+handshakeTimeout)
+	if err == nil {
 		n.udpMisses.Add(1)
 	}
-	return s, err
+	return err
+}
+
+// awaitLingering outwaits the connections that the machine has closed. The host would
+// answer a dial with one of those.
+func (n *Network) awaitLingering(id peer.ID) {
+	for _, c := range n.host.Network().ConnsToPeer(id) {
+		if s := sessionOf(c); s.forgotten.Load() {
+			<-s.account.ended.Done()
+			c.Close()
+		}
+	}
+}
+
+// dialAddress has the host dial one address. When to try again is the peer set's
+// business, so the host is left no memory of it.
+func (n *Network) dialAddress(id peer.ID, at ma.Multiaddr, patience time.Duration) error {
+	connections := n.host.Network().(*swarm.Swarm)
+	connections.Peerstore().AddAddr(id, at, peerstore.TempAddrTTL)
+	defer connections.Peerstore().ClearAddrs(id)
+	defer connections.Backoff().Clear(id)
+	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(n.ctx, "no backoff"), patience)
+	defer cancel()
+	_, err := connections.DialPeer(ctx, id)
+	if failed, ok := errors.AsType[*swarm.DialError](err); ok && len(failed.DialErrors) > 0 {
+		return failed.DialErrors[0].Cause
+	}
+	return err
+}
+
+// answered reports whether a dial failed on something that the other end said,
+// which TCP would not change.
+func answered(err error) bool {
+	_, ok := errors.AsType[*quic.TransportError](err)
+	return ok
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/wire"
@@ -17,7 +19,8 @@ import (
 
 // intrude connects to the victim with no machine or lanes behind the session.
 func intrude(t *testing.T, cfg Config, victim *host) *conn {
-	s, err := start(t, cfg).connect(victim.Self())
+	var s *session
+	err := start(t, cfg).connect(&dial{to: victim.Self(), connected: func(made *session) { s = made }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -221,7 +224,7 @@ func TestAFloodOfStreamsHoldsFewGoroutines(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
 		for range 500 {
-			if s, err := c.open(ctx, wire.Control); err == nil {
+			if s, err := c.hosted.NewStream(context.WithValue(ctx, laneKey{}, wire.Control)); err == nil {
 				s.Write([]byte{20}) // the start of a proposal that never ends
 			}
 		}
@@ -273,13 +276,20 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 			return len(victim.conns)+len(victim.byID) == 0 && victim.gate.connections.Load() == 0 &&
 				runtime.NumGoroutine() <= goroutines+2 && descriptors(t) <= files
 		})
+		victim.await("the resource manager to count nothing", func() (empty bool) {
+			victim.host.Network().ResourceManager().ViewSystem(func(s network.ResourceScope) error {
+				empty = s.Stat() == network.ScopeStat{}
+				return nil
+			})
+			return empty
+		})
 		victim.gate.mu.Lock()
 		defer victim.gate.mu.Unlock()
-		if q := victim.quic; q != nil && (q.handshakes != places{} || q.windows.spent.Load() != 0) {
-			t.Errorf("QUIC still counts %d handshakes and %d bytes", q.handshakes, q.windows.spent.Load())
+		if q := victim.quic; q != nil && q.handshakes != (places{}) {
+			t.Errorf("QUIC still counts %d handshakes", q.handshakes)
 		}
-		if tcp := victim.tcp; tcp != nil && (tcp.handshakes != places{} || tcp.windows.spent.Load() != 0) {
-			t.Errorf("TCP still counts %d handshakes and %d bytes", tcp.handshakes, tcp.windows.spent.Load())
+		if tcp := victim.tcp; tcp != nil && tcp.handshakes != (places{}) {
+			t.Errorf("TCP still counts %d handshakes", tcp.handshakes)
 		}
 	})
 }

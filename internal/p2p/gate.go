@@ -172,17 +172,3 @@ func sourceOf(ip netip.Addr) netip.Prefix {
 }
 
 func providerOf(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip, 32).Masked() }
-
-// budget is the memory by which a transport's receive windows may still grow.
-type budget struct{ spent, refusals atomic.Int64 }
-
-func (b *budget) take(bytes, most int64) bool {
-	if b.spent.Add(bytes) > most {
-		b.spent.Add(-bytes)
-		b.refusals.Add(1)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(bytes int64) { b.spent.Add(-bytes) }

@@ -12,8 +12,7 @@ import (
 // connections that the machine keeps. Handle runs on a goroutine of the
 // network's, outside any turn, and must return once the stream fails.
 func (n *Network) Host(protocol string, handle func(*machine.Peer, Stream)) {
-	n.guests.Store(protocol, handle)
-	n.protocols.AddHandler(protocol, nil)
+	n.handle(protocol, func(c *conn, s Stream) { handle(c.peer, meteredStream{s, &n.traffic}) })
 }
 
 // OpenStream starts a hosted protocol with p. It blocks, so it is not for use
@@ -33,11 +32,6 @@ func (n *Network) OpenStream(p *machine.Peer, protocol string) (Stream, error) {
 		return nil, errors.New("the peer does not speak " + protocol)
 	}
 	return meteredStream{s, &n.traffic}, nil
-}
-
-func (c *conn) serveGuest(protocol string, s Stream) {
-	handle, _ := c.network.guests.Load(protocol)
-	handle.(func(*machine.Peer, Stream))(c.peer, meteredStream{s, &c.network.traffic})
 }
 
 type meteredStream struct {

@@ -29,10 +29,12 @@ const (
 
 // What one connection can make the node hold or do.
 const (
-	// maxStreams leaves room beside the lanes for what other libp2p clients
-	// open unasked, such as identify and ping, which are declined.
+	// maxStreams leaves room beside the lanes for identify and ping.
 	maxStreams       = 8
 	streamsPerSecond = 4
+	// maxBriefBytes is read of a stream that is not a lane, and of a handshake on TCP.
+	// It holds a few proposals, and a ping a second for as long as libp2p answers them.
+	maxBriefBytes = 2 << 10
 	// laneMessagesPerSecond is above a gigabit of chunks. A flood of tiny
 	// messages is read no faster, so it cannot crowd others out of their turns.
 	laneMessagesPerSecond = 10_000
@@ -52,7 +54,7 @@ const (
 	initialConnectionWindow = 1536 << 10
 	// maxWindow fills a gigabit at 100 ms, with room to double.
 	maxWindow = 24 << 20
-	// windowBudget bounds the growth of all windows of a transport together.
+	// windowBudget bounds the growth of all windows together.
 	windowBudget = 128 << 20
 
 	// A connection is probed only after keepAlive without a packet, which is

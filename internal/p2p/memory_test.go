@@ -59,7 +59,7 @@ func TestASuddenCrowdCannotHaveQuietPeersEnded(t *testing.T) {
 }
 
 func newTestMeter() *quicMeter {
-	transport := &quicTransport{memory: newMemoryBudget(0)}
+	transport := &quicPorts{memory: newMemoryBudget(0)}
 	return transport.newMeter(context.Background(), false, qlog.ConnectionID{}).(*quicMeter)
 }
 
@@ -160,7 +160,8 @@ func TestASourceThatWasDroppedForTinyFramesCannotDialStraightBack(t *testing.T) 
 	victim.Call(func() { victim.conns[p].account.chargeFrames(unpaidFrameBurst + 1) })
 	began := time.Now()
 	victim.await("the end", func() bool { return victim.dropped == errFragmenting.Error() })
-	_, err := flooder.connect(victim.Self())
+	flooder.await("the end", func() bool { return flooder.left == 1 })
+	_, err := flooder.dial(victim.Self())
 	if err == nil && time.Since(began) < 5*time.Second {
 		t.Error("it was let in")
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"net"
+	"sync/atomic"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 type yamuxMeter struct {
 	net.Conn
 	*unread
+	in, out atomic.Uint64
 
 	header    [yamuxHeaderBytes]byte
 	filled    int // of header
@@ -33,6 +35,7 @@ func (m *yamuxMeter) Read(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	n, err := m.Conn.Read(b)
+	m.in.Add(uint64(n))
 	if n < min(len(b), paidFrameBytes) { // a tiny message of Noise costs what a tiny frame does
 		m.account.chargeFrames(1)
 	}
@@ -70,6 +73,7 @@ func (m *yamuxMeter) beginFrame() {
 // Write releases what yamuxStream.Write charged. yamux writes one frame at a time.
 func (m *yamuxMeter) Write(frame []byte) (int, error) {
 	n, err := m.Conn.Write(frame)
+	m.out.Add(uint64(n))
 	m.account.charge(yamuxHeaderBytes - len(frame))
 	return n, err
 }

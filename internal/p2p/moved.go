@@ -18,8 +18,7 @@ var errMoved = errors.New("moved its connection to another address")
 func (n *Network) endMovedConnections() {
 	n.After(addressCheckEvery, n.endMovedConnections)
 	for _, c := range n.conns {
-		m, overQUIC := c.muxer.(quicMuxer)
-		if overQUIC && sourceOf(addrPortOf(m.conn.RemoteAddr()).Addr()) != sourceOf(c.remote.Addr()) {
+		if c.quic != nil && sourceOf(addrPortOf(c.quic.RemoteAddr()).Addr()) != sourceOf(c.remote.Addr()) {
 			c.cancel(errMoved)
 		}
 	}

@@ -1,9 +1,9 @@
 // Package p2p is the machine.Env of a real node: sockets, timers and workers.
 //
-// It speaks libp2p on the wire (QUIC with the libp2p TLS handshake, or TCP with
-// Noise and yamux) but uses no libp2p host. Whom to dial, keep and drop is the
-// peer set's business, so there is no dial backoff, connection manager or
-// identify exchange here that could overrule it.
+// Its connections are those of a go-libp2p host, over QUIC or TCP, and our datagrams
+// share the host's UDP sockets. Whom to dial, keep and drop is the peer set's business,
+// so the host has no connection manager and remembers no addresses. What a peer may
+// cost is limited below the host, in the sockets and sessions that it is given.
 //
 // The machine has no goroutine of its own. Whichever goroutine has an event
 // for it, a lane's reader, the clock or a worker, takes a turn under one lock.
@@ -17,6 +17,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -26,8 +27,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/multiformats/go-multistream"
+	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -39,6 +39,8 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Listen is taken for both UDP and TCP, and dials leave from its address.
 	Listen netip.AddrPort
+	// Advertise, if valid, is another endpoint that identify announces.
+	Advertise netip.AddrPort
 	// Allow, unless empty, is the only addresses that may be dialled.
 	Allow        []netip.Prefix
 	NoUDP, NoTCP bool
@@ -58,17 +60,19 @@ type Config struct {
 type Network struct {
 	cfg       Config
 	self      wire.Address
-	quic      *quicTransport // nil without UDP
-	tcp       *tcpTransport  // nil without TCP
+	host      *basichost.BasicHost
+	closers   []io.Closer    // of what the host stands on
+	quic      *quicPorts     // nil without UDP
+	tcp       *gatedUpgrader // nil without TCP
+	dials     dials
 	gate      *gate
 	memory    *memoryBudget
 	surplus   *rate.Limiter // of control messages beyond each peer's own rate
-	protocols *multistream.MultistreamMuxer[string]
-	guests    sync.Map // protocol name to its handler
 	traffic   meter
 	mapped    atomic.Pointer[netip.AddrPort]
 	udpMisses atomic.Int32 // connections in a row that only TCP could make
 
+	started  chan struct{}
 	ctx      context.Context
 	stop     context.CancelFunc
 	routines sync.WaitGroup
@@ -94,26 +98,10 @@ func Listen(cfg Config) (*Network, error) {
 	if cfg.NoUDP && cfg.NoTCP {
 		return nil, errors.New("UDP and TCP cannot both be turned off")
 	}
-	var seed [32]byte
-	crand.Read(seed[:])
-	n := &Network{
-		cfg:       cfg,
-		self:      wire.Address{ID: IDOf(cfg.Key)},
-		gate:      newGate(),
-		memory:    newMemoryBudget(cfg.MemoryBytes),
-		surplus:   rate.NewLimiter(surplusMessagesPerSecond, surplusMessagesPerSecond),
-		protocols: multistream.NewMultistreamMuxer[string](),
-		rand:      rand.New(rand.NewChaCha8(seed)),
-		conns:     map[*machine.Peer]*conn{},
-		byID:      map[wire.PeerID]*conn{},
-	}
-	for _, name := range laneProtocols {
-		n.protocols.AddHandler(name, nil)
-	}
-	err := n.bind()
+	n, err := bind(cfg)
 	// A port that the kernel picked for UDP may be taken for TCP.
 	for try := 0; try < 16 && cfg.Listen.Port() == 0 && errors.Is(err, syscall.EADDRINUSE); try++ {
-		err = n.bind()
+		n, err = bind(cfg)
 	}
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
@@ -123,33 +111,32 @@ func Listen(cfg Config) (*Network, error) {
 	case err != nil:
 		return nil, fmt.Errorf("cannot listen on %s: %w", cfg.Listen, err)
 	}
-	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.clock.alarm = time.NewTimer(time.Hour)
 	n.startTransport()
 	n.startWorkers()
 	return n, nil
 }
 
-func (n *Network) bind() error {
-	key, err := crypto.UnmarshalEd25519PrivateKey(n.cfg.Key)
-	if err != nil {
-		return err
+func bind(cfg Config) (*Network, error) {
+	var seed [32]byte
+	crand.Read(seed[:])
+	n := &Network{
+		cfg:     cfg,
+		self:    wire.Address{ID: IDOf(cfg.Key), At: cfg.Listen},
+		gate:    newGate(),
+		memory:  newMemoryBudget(cfg.MemoryBytes),
+		surplus: rate.NewLimiter(surplusMessagesPerSecond, surplusMessagesPerSecond),
+		started: make(chan struct{}),
+		rand:    rand.New(rand.NewChaCha8(seed)),
+		conns:   map[*machine.Peer]*conn{},
+		byID:    map[wire.PeerID]*conn{},
 	}
-	n.self.At = n.cfg.Listen
-	if !n.cfg.NoUDP {
-		if n.quic, err = listenQUIC(n.cfg, key, n.gate, n.memory); err != nil {
-			return err
-		}
-		n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(n.quic.socket.LocalAddr()).Port())
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	if err := n.openHost(); err != nil {
+		n.Shutdown()
+		return nil, err
 	}
-	if !n.cfg.NoTCP {
-		if n.tcp, err = listenTCP(n.self.At, key, n.gate, n.memory); err != nil {
-			n.quic.close()
-			return err
-		}
-		n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(n.tcp.listener.Addr()).Port())
-	}
-	return nil
+	return n, nil
 }
 
 // Start makes the machine, in a turn of its own, and begins to accept peers.
@@ -158,11 +145,8 @@ func (n *Network) Start(build func(machine.Env) machine.Machine) {
 	n.routines.Go(n.runClock)
 	if n.quic != nil {
 		n.Call(n.endMovedConnections)
-		n.routines.Go(func() { n.quic.serve(n.ctx, n.accept) })
 	}
-	if n.tcp != nil {
-		n.routines.Go(func() { n.tcp.serve(n.ctx, n.accept) })
-	}
+	close(n.started)
 	if n.cfg.PortMapping {
 		n.routines.Go(n.mapPort)
 	}
@@ -195,6 +179,10 @@ func (n *Network) Call(f func()) bool {
 	return true
 }
 
+// spawn starts a goroutine that Shutdown waits for, unless that has begun. It must not
+// be used from within a turn.
+func (n *Network) spawn(f func()) { n.Call(func() { n.routines.Go(f) }) }
+
 // Shutdown gives the machine no more turns, closes every connection, finishes
 // the writes to disk that were asked for, and waits for all goroutines.
 func (n *Network) Shutdown() {
@@ -206,12 +194,11 @@ func (n *Network) Shutdown() {
 		return
 	}
 	n.stop()
-	n.tcp.close()
 	for q := range n.workers {
 		n.workers[q].close()
 	}
 	n.routines.Wait()
-	n.quic.close() // last, so that peers are told
+	n.closeHost()
 }
 
 // Now implements machine.Env.

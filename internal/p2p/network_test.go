@@ -163,8 +163,8 @@ func TestANodeThatCrashedEndsItsOldConnectionsAtTheirFirstPacket(t *testing.T) {
 	crashing, caller, callee := start(t, Config{}), start(t, Config{}), start(t, Config{})
 	fromCaller, _ := connect(caller, crashing)
 	_, fromCallee := connect(crashing, callee)
-	crashing.quic.transport.Conn.Close() // so that it says nothing as it goes
-	crashing.quic.dialer.Conn.Close()
+	crashing.quic.listening.socket.Close() // so that it says nothing as it goes
+	crashing.quic.dialling.socket.Close()
 	crashing.Shutdown()
 	start(t, Config{Key: crashing.cfg.Key, Listen: crashing.Self().At})
 	for h, p := range map[*host]*machine.Peer{caller: fromCaller, callee: fromCallee} {
@@ -256,7 +256,7 @@ func TestAddressesSurviveTheirTextAndBadOnesAreRefused(t *testing.T) {
 func TestTheReceiveBufferIsReportedAsTheSystemGrantedIt(t *testing.T) {
 	const asked = 50_000 // Linux grants twice as much
 	h := start(t, Config{})
-	if err := h.quic.socket.(udpSocket).SetReadBuffer(asked); err != nil {
+	if err := h.quic.listening.socket.(udpSocket).SetReadBuffer(asked); err != nil {
 		t.Fatal(err)
 	}
 	if got := h.ReceiveBufferBytes(); got < asked || got > 2*asked {

@@ -8,110 +8,155 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/qlog"
 	"github.com/quic-go/quic-go/qlogwriter"
-
-	"github.com/tessel-network/tessel/wire"
 )
 
-// quicTransport is libp2p's QUIC, set up here because libp2p's own transport
-// fixes the windows and hides stream priorities.
-type quicTransport struct {
-	socket     net.PacketConn
-	dialSocket net.PacketConn
-	transport  *quic.Transport
-	dialer     *quic.Transport
-	listener   *quic.Listener
-	identity   *libp2ptls.Identity
-	config     *quic.Config
+// quicPorts is what libp2p's QUIC transport is lent in place of sockets of its own.
+// That is how its connections get the gate, our windows and a meter, and how
+// datagrams are taken off below it.
+type quicPorts struct {
+	// Dials have a port of their own. From the listening port each would open a hole
+	// in any firewall or NAT, the peer could call back through it, and the node would
+	// take itself for reachable. The two are the same if Config.ListenUDP is set.
+	listening, dialling *udpPort
+
+	gate       *gate
 	handshakes places
-	windows    budget
 	memory     *memoryBudget
+	expected   expectedPunches
+	carriers   sync.Map // from the id of its key to a *carrier
+}
 
-	carriers sync.Map // from the id of its key to a *carrier
+// udpPort is a socket, and the QUIC connections on it.
+type udpPort struct {
+	socket    net.PacketConn
+	transport *quic.Transport
+}
 
-	mu    sync.Mutex
-	grown map[*quic.Conn]int64 // what each session has taken from windows
+// lentAddress is where libp2p takes the ports to be. It borrows only wildcard sockets.
+var lentAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 1)
+
+type wildcardSocket struct{ net.PacketConn }
+
+func (wildcardSocket) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(lentAddress) }
+
+func (n *Network) listenQUIC(connections *swarm.Swarm, key crypto.PrivKey) error {
+	q := &quicPorts{gate: n.gate, memory: n.memory}
+	n.quic = q
+	n.onClose(q)
+	if err := q.open(n.cfg); err != nil {
+		return err
+	}
+	n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(q.listening.socket.LocalAddr()).Port())
+	manager, err := quicreuse.NewConnManager(quic.StatelessResetKey{}, quic.TokenGeneratorKey{}) // for sockets of its own
+	if err != nil {
+		return err
+	}
+	n.onClose(manager)
+	for _, family := range []string{"udp4", "udp6"} {
+		if _, err := manager.LendTransport(family, q, wildcardSocket{}); err != nil {
+			return err
+		}
+		// It gives back what has no user for ten seconds, so this one stays.
+		if _, err := manager.TransportForDial(family, nil); err != nil {
+			return err
+		}
+	}
+	t, err := libp2pquic.NewTransport(key, manager, nil, nil, connections.ResourceManager())
+	if err != nil {
+		return err
+	}
+	if err := n.addTransport(connections, t); err != nil {
+		return err
+	}
+	return connections.AddListenAddr(quicMultiaddr(n.self.At))
+}
+
+func (q *quicPorts) open(cfg Config) error {
+	// With a lasting key, a node that has crashed can end its old connections
+	// at their first packet, and peers need not wait for a timeout.
+	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
+	anyone := func(netip.Addr) bool { return true }
+	if cfg.ListenUDP != nil {
+		socket, err := cfg.ListenUDP(cfg.Listen)
+		if err == nil {
+			q.listening = q.newPort(socket, &resetKey, anyone)
+			q.dialling = q.listening
+		}
+		return err
+	}
+	socket, err := listenUDP(net.UDPAddrFromAddrPort(cfg.Listen))
+	if err != nil {
+		return err
+	}
+	q.listening = q.newPort(socket, &resetKey, anyone)
+	socket, err = openDialSocket(cfg)
+	if err != nil {
+		return err
+	}
+	q.dialling = q.newPort(socket, &resetKey, q.expected.hasSource)
+	return nil
+}
+
+// openDialSocket takes a port above those that systems hand out. If it is free it is
+// the same after a restart, so that the old connections can be reset.
+func openDialSocket(cfg Config) (udpSocket, error) {
+	const first, count = 61_000, 4_500
+	id := IDOf(cfg.Key)
+	at := &net.UDPAddr{IP: cfg.Listen.Addr().AsSlice(), Port: first + int(binary.BigEndian.Uint32(id[:])%count)}
+	if socket, err := listenUDP(at); err == nil {
+		return socket, nil
+	}
+	at.Port = 0
+	return listenUDP(at)
 }
 
 // leaveKey finds, in a connection's context, its way out of the gate.
 type leaveKey struct{}
 
-func listenQUIC(cfg Config, key crypto.PrivKey, g *gate, memory *memoryBudget) (*quicTransport, error) {
-	identity, err := libp2ptls.NewIdentity(key)
-	if err != nil {
-		return nil, err
-	}
-	t := &quicTransport{identity: identity, memory: memory, grown: map[*quic.Conn]int64{}}
-	if cfg.ListenUDP != nil {
-		t.socket, err = cfg.ListenUDP(cfg.Listen)
-	} else {
-		t.socket, err = listenUDP(net.UDPAddrFromAddrPort(cfg.Listen))
-	}
-	if err != nil {
-		return nil, err
-	}
-	// With a lasting key, a node that has crashed can end its old connections
-	// at their first packet, and peers need not wait for a timeout.
-	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
-	t.transport = &quic.Transport{
-		Conn:                polite(t.socket, t.divert),
-		StatelessResetKey:   &resetKey,
-		VerifySourceAddress: func(net.Addr) bool { return g.mustVerify(&t.handshakes) },
+func (q *quicPorts) newPort(socket net.PacketConn, resetKey *quic.StatelessResetKey, welcome func(netip.Addr) bool) *udpPort {
+	return &udpPort{socket, &quic.Transport{
+		Conn:                polite(socket, q.divert),
+		StatelessResetKey:   resetKey,
+		VerifySourceAddress: func(net.Addr) bool { return q.gate.mustVerify(&q.handshakes) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-			leave, ok := g.enter(addrPortOf(client.RemoteAddr).Addr(), client.AddrVerified, &t.handshakes)
+			from := addrPortOf(client.RemoteAddr).Addr()
+			if !welcome(from) {
+				return nil, errUnexpected
+			}
+			leave, ok := q.gate.enter(from, client.AddrVerified, &q.handshakes)
 			if !ok {
 				return nil, errors.New("too many handshakes")
 			}
 			context.AfterFunc(ctx, leave)
 			return context.WithValue(ctx, leaveKey{}, leave), nil
 		},
-	}
-	t.config, t.dialer, t.dialSocket = t.newConfig(), t.transport, t.socket
-	t.listener, err = t.transport.Listen(t.serverTLS(), t.config)
-	if err == nil && cfg.ListenUDP == nil {
-		err = t.openDialer(cfg)
-	}
-	if err != nil {
-		t.close()
-		return nil, err
-	}
-	return t, nil
+	}}
 }
 
-// openDialer gives dials a port of their own. From the listening port each
-// would open a hole in any firewall or NAT, the peer could call back through
-// it, and the node would take itself for reachable.
-//
-// The port is above those that systems hand out and, if it is free, the same
-// after a restart, so that the old connections can be reset.
-func (t *quicTransport) openDialer(cfg Config) error {
-	const first, count = 61_000, 4_500
-	id := IDOf(cfg.Key)
-	at := &net.UDPAddr{IP: cfg.Listen.Addr().AsSlice(), Port: first + int(binary.BigEndian.Uint32(id[:])%count)}
-	socket, err := listenUDP(at)
-	if err != nil {
-		at.Port = 0
-		if socket, err = listenUDP(at); err != nil {
-			return err
-		}
+// all returns each port that is open, once.
+func (q *quicPorts) all() (ports []*udpPort) {
+	if q.listening != nil {
+		ports = append(ports, q.listening)
 	}
-	t.dialSocket = socket
-	t.dialer = &quic.Transport{Conn: polite(socket, t.divert), StatelessResetKey: t.transport.StatelessResetKey}
-	// A transport reads its socket, and so sends resets, only once it has been used.
-	done, cancel := context.WithCancel(context.Background())
-	cancel()
-	t.dialer.ReadNonQUICPacket(done, nil)
-	return nil
+	if q.dialling != nil && q.dialling != q.listening {
+		ports = append(ports, q.dialling)
+	}
+	return ports
 }
 
-func (t *quicTransport) newConfig() *quic.Config {
+// configure keeps only one of libp2p's settings, by which the resource manager
+// decides whether a window may grow.
+func (q *quicPorts) configure(theirs *quic.Config) *quic.Config {
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
 		HandshakeIdleTimeout:           handshakeTimeout / 2, // the whole may take twice this
@@ -123,117 +168,121 @@ func (t *quicTransport) newConfig() *quic.Config {
 		InitialConnectionReceiveWindow: initialConnectionWindow,
 		MaxStreamReceiveWindow:         maxWindow,
 		MaxConnectionReceiveWindow:     maxWindow + initialConnectionWindow,
-		AllowConnectionWindowIncrease:  t.grow,
-		Tracer:                         t.newMeter,
+		AllowConnectionWindowIncrease:  theirs.AllowConnectionWindowIncrease,
+		Tracer:                         q.newMeter,
 	}
 }
 
-func (t *quicTransport) newMeter(_ context.Context, dialled bool, _ quic.ConnectionID) qlogwriter.Trace {
-	return &quicMeter{unread: newUnread(t.memory.open(dialled)), unacked: unackedBytes{ends: map[qlog.StreamID]int64{}}}
+func (q *quicPorts) newMeter(_ context.Context, dialled bool, _ quic.ConnectionID) qlogwriter.Trace {
+	return &quicMeter{unread: newUnread(q.memory.open(dialled)), unacked: unackedBytes{ends: map[qlog.StreamID]int64{}}}
 }
 
-func (t *quicTransport) serverTLS() *tls.Config {
-	return &tls.Config{
-		SessionTicketsDisabled: true,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			config, _ := t.identity.ConfigForPeer("") // good for one handshake only
-			return config, nil
-		},
+// describe completes a session whose connection is of QUIC.
+func (q *quicPorts) describe(s *session) {
+	s.unread = s.quic.QlogTrace().(*quicMeter).unread
+	s.remote, s.rtt = addrPortOf(s.quic.RemoteAddr()), s.quic.ConnectionStats().MinRTT
+	s.leaveGate, _ = s.quic.Context().Value(leaveKey{}).(func())
+	s.port = q.listening
+	if addrPortOf(s.quic.LocalAddr()).Port() == addrPortOf(q.dialling.socket.LocalAddr()).Port() {
+		s.port = q.dialling
 	}
 }
 
-func (t *quicTransport) grow(c *quic.Conn, bytes uint64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if _, open := t.grown[c]; !open || !t.windows.take(int64(bytes), windowBudget) {
-		return false
+// Dial implements quicreuse.QUICTransport.
+func (q *quicPorts) Dial(ctx context.Context, to net.Addr, security *tls.Config, config *quic.Config) (*quic.Conn, error) {
+	from := ctx.Value(dialKey{}).(*dial).punchFrom
+	if from == nil {
+		from = q.dialling
 	}
-	t.grown[c] += int64(bytes)
-	return true
+	return from.transport.Dial(ctx, to, security, q.configure(config))
 }
 
-func (t *quicTransport) serve(ctx context.Context, accept func(*session)) {
+// Listen implements quicreuse.QUICTransport.
+func (q *quicPorts) Listen(security *tls.Config, config *quic.Config) (quicreuse.QUICListener, error) {
+	l := &quicListener{accepted: make(chan *quic.Conn)}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	for _, port := range q.all() {
+		listener, err := port.transport.Listen(security, q.configure(config))
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+		l.running.Go(func() { l.forward(listener) })
+	}
+	return l, nil
+}
+
+// WriteTo implements quicreuse.QUICTransport. The host sends no packets of its own.
+func (q *quicPorts) WriteTo([]byte, net.Addr) (int, error) { return 0, errors.ErrUnsupported }
+
+// ReadNonQUICPacket implements quicreuse.QUICTransport, which needs it only for WebRTC.
+func (q *quicPorts) ReadNonQUICPacket(context.Context, []byte) (int, net.Addr, error) {
+	return 0, nil, errors.ErrUnsupported
+}
+
+// Close implements quicreuse.QUICTransport.
+func (q *quicPorts) Close() error {
+	for _, port := range q.all() {
+		port.transport.Close()
+		port.socket.Close()
+	}
+	return nil
+}
+
+// quicListener accepts the connections of both ports.
+type quicListener struct {
+	accepted chan *quic.Conn
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+func (l *quicListener) forward(from *quic.Listener) {
+	defer from.Close()
 	for {
-		c, err := t.listener.Accept(ctx)
+		c, err := from.Accept(l.ctx)
 		if err != nil {
 			return
 		}
-		c.Context().Value(leaveKey{}).(func())()
-		if s, err := t.session(c); err == nil {
-			accept(s)
+		select {
+		case l.accepted <- c:
+		case <-l.ctx.Done():
+			c.CloseWithError(0, "")
 		}
 	}
 }
 
-func (t *quicTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
-	config, _ := t.identity.ConfigForPeer(LibP2PID(to.ID))
-	c, err := t.dialer.Dial(ctx, net.UDPAddrFromAddrPort(to.At), config, t.config)
-	if err != nil {
-		return nil, err
-	}
-	return t.session(c)
-}
-
-// answered reports whether a dial failed on something that the other end said,
-// which TCP would not change.
-func answered(err error) bool {
-	_, ok := errors.AsType[*quic.TransportError](err)
-	return ok
-}
-
-func (t *quicTransport) session(c *quic.Conn) (*session, error) {
-	meter := c.QlogTrace().(*quicMeter)
-	s := &session{muxer: quicMuxer{c, t, meter.unread}, account: meter.account, remote: addrPortOf(c.RemoteAddr()), rtt: c.ConnectionStats().MinRTT}
-	key, err := libp2ptls.PubKeyFromCertChain(c.ConnectionState().TLS.PeerCertificates)
-	if err == nil {
-		s.id, err = idOfKey(key)
-	}
-	if err != nil {
-		s.close()
-		return nil, err
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.grown[c] = 0
-	return s, nil
-}
-
-// socketFor is the socket of the connections in one direction.
-func (t *quicTransport) socketFor(outbound bool) net.PacketConn {
-	if outbound {
-		return t.dialSocket
-	}
-	return t.socket
-}
-
-func (t *quicTransport) close() {
-	if t == nil {
-		return
-	}
-	for _, transport := range slices.Compact([]*quic.Transport{t.transport, t.dialer}) {
-		transport.Close()
-		transport.Conn.Close()
+func (l *quicListener) Accept(context.Context) (*quic.Conn, error) {
+	select {
+	case c := <-l.accepted:
+		return c, nil
+	case <-l.ctx.Done():
+		return nil, quic.ErrServerClosed
 	}
 }
 
-type quicMuxer struct {
-	conn      *quic.Conn
-	transport *quicTransport
-	unread    *unread
+func (l *quicListener) Addr() net.Addr { return wildcardSocket{}.LocalAddr() }
+
+func (l *quicListener) Close() error {
+	l.stop()
+	l.running.Wait()
+	return nil
 }
 
-func (m quicMuxer) open(ctx context.Context, lane wire.Lane) (Stream, error) {
-	s, err := m.conn.OpenStreamSync(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s.SetPriority(int8(lane), false)
-	return quicStream{s, m.unread}, nil
+// quicStreamControls are the methods of quic.Stream that libp2p's streams inherit.
+type quicStreamControls interface {
+	StreamID() quic.StreamID
+	SetPriority(urgency int8, incremental bool)
 }
 
-func (m quicMuxer) accept() (Stream, error) {
-	s, err := m.conn.AcceptStream(context.Background())
-	return quicStream{s, m.unread}, err
+type quicStream struct {
+	network.MuxedStream
+	unread *unread
+}
+
+func (s quicStream) Read(b []byte) (int, error) {
+	n, err := s.MuxedStream.Read(b)
+	s.unread.consumed(int64(s.MuxedStream.(quicStreamControls).StreamID()), n)
+	return n, err
 }
 
 // headerBytes is what IP and UDP add to a packet.
@@ -243,40 +292,3 @@ func headerBytes(remote netip.AddrPort) uint64 {
 	}
 	return 20 + 8
 }
-
-func (m quicMuxer) wireBytes() (in, out uint64) {
-	headers := headerBytes(addrPortOf(m.conn.RemoteAddr()))
-	s := m.conn.ConnectionStats()
-	return s.BytesReceived + headers*s.PacketsReceived, s.BytesSent + headers*s.PacketsSent
-}
-
-func (m quicMuxer) close() {
-	m.conn.CloseWithError(0, "")
-	t := m.transport
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.windows.give(t.grown[m.conn])
-	delete(t.grown, m.conn)
-}
-
-type quicStream struct {
-	*quic.Stream
-	unread *unread
-}
-
-func (s quicStream) Read(b []byte) (int, error) {
-	n, err := s.Stream.Read(b)
-	s.unread.consumed(int64(s.StreamID()), n)
-	return n, err
-}
-
-func (s quicStream) CloseWrite() error { return s.Close() }
-
-func (s quicStream) Reset() error {
-	s.CancelRead(0)
-	s.CancelWrite(0)
-	return nil
-}
-
-// reachable reports whether a socket bound to from can send to to.
-func reachable(from, to netip.Addr) bool { return from.IsUnspecified() || from.Is4() == to.Is4() }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,33 +25,6 @@ const paceBatch = 100
 // garbled marks bytes that are not a message, as opposed to a failed stream.
 type garbled struct{ error }
 
-func (c *conn) acceptStreams() {
-	pace := rate.NewLimiter(streamsPerSecond, maxStreams)
-	for pace.Wait(c.ctx) == nil {
-		s, err := c.accept()
-		if err != nil {
-			c.cancel(err)
-			return
-		}
-		c.network.routines.Go(func() { c.serveStream(s) })
-	}
-}
-
-func (c *conn) serveStream(s Stream) {
-	s.SetDeadline(time.Now().Add(idleTimeout))
-	protocol, _, err := c.network.protocols.Negotiate(brief{resettable{s}, io.LimitReader(s, maxProposalBytes)})
-	if err != nil {
-		s.Reset()
-		return
-	}
-	s.SetDeadline(time.Time{})
-	if i := slices.Index(laneProtocols[:], protocol); i >= 0 {
-		c.serveLane(wire.Lane(i), s)
-	} else {
-		c.serveGuest(protocol, s)
-	}
-}
-
 func (c *conn) serveLane(lane wire.Lane, s Stream) {
 	var err error = garbled{errLaneTwice}
 	if l := &c.lanes[lane]; !l.reading.Swap(true) {
@@ -70,15 +42,6 @@ func (c *conn) serveLane(lane wire.Lane, s Stream) {
 	} else if lane == wire.Control {
 		c.cancel(errGoodbye)
 	}
-}
-
-// maxProposalBytes cuts off a peer that proposes one protocol after another.
-const maxProposalBytes = 1 << 10
-
-// brief is a stream of which only so much is read.
-type brief struct {
-	io.WriteCloser
-	io.Reader
 }
 
 // counted is a stream that adds up what is read from it.

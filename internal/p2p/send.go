@@ -241,11 +241,11 @@ func (n *Network) writeFrames(s Stream, batch []outgoing) error {
 }
 
 // openStream proposes a protocol and does not wait for the answer, which would
-// cost a round trip. A peer that declines resets the stream.
+// cost a round trip, as it does in the host's NewStream. A peer that declines resets the stream.
 func (c *conn) openStream(priority wire.Lane, protocol string) (Stream, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	s, err := c.open(ctx, priority)
+	s, err := c.hosted.NewStream(context.WithValue(ctx, laneKey{}, priority))
 	if err != nil {
 		return nil, err
 	}

@@ -2,32 +2,42 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/netip"
+	"sync/atomic"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
+	ma "github.com/multiformats/go-multiaddr"
+	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/wire"
 )
 
-// session is an authenticated connection of either transport.
+// session is an authenticated connection of either transport. It lies between the
+// transport and the host, so that all streams are accounted for, the host's own too.
 type session struct {
-	muxer
+	libp2ptransport.CapableConn
+	*unread
 	id      wire.PeerID
 	remote  netip.AddrPort
-	tcp     bool
 	rtt     time.Duration // of the handshake; zero if unknown
-	account *account
-}
+	streams *rate.Limiter // that the peer opens
 
-type muxer interface {
-	// open starts a stream. Where the transport has priorities, those of a
-	// lower lane go first.
-	open(ctx context.Context, lane wire.Lane) (Stream, error)
-	accept() (Stream, error)
-	// wireBytes counts what has crossed the network, as near to the IP layer as
-	// the transport can tell.
-	wireBytes() (in, out uint64)
-	close()
+	quic  *quic.Conn // nil over TCP
+	port  *udpPort
+	yamux *yamuxMeter // nil over QUIC
+
+	dial      *dial  // nil if the peer dialled
+	leaveGate func() // nil unless it did
+
+	hosted    network.Conn // the same connection, as the host has it
+	adopted   atomic.Pointer[conn]
+	forgotten atomic.Bool // the machine has been told that it has gone
 }
 
 // Stream is one stream of a connection.
@@ -39,7 +49,137 @@ type Stream interface {
 	SetWriteDeadline(time.Time) error
 }
 
-// resettable lets code that wants an io.Closer abandon a stream.
-type resettable struct{ Stream }
+// newSession closes c if it fails. The dial is nil if c is inbound.
+func (n *Network) newSession(c libp2ptransport.CapableConn, d *dial) (*session, error) {
+	id, err := idOfKey(c.RemotePublicKey())
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	s := &session{CapableConn: c, id: id, dial: d, streams: rate.NewLimiter(streamsPerSecond, maxStreams)}
+	if c.As(&s.quic) {
+		n.quic.describe(s)
+	} else {
+		describeTCP(s)
+	}
+	return s, nil
+}
 
-func (s resettable) Close() error { return s.Reset() }
+func sessionOf(c network.Conn) (s *session) {
+	c.As(&s)
+	return s
+}
+
+// As lets sessionOf reach through the host's connection.
+func (s *session) As(target any) bool {
+	if found, ok := target.(**session); ok {
+		*found = s
+		return true
+	}
+	return s.CapableConn.As(target)
+}
+
+// laneKey finds, in the context of a new stream, the lane whose priority it has.
+type laneKey struct{}
+
+var errNoQuestions = errors.New("this node does not ask peers to identify themselves")
+
+// OpenStream refuses the host's own streams, which are those of identify. The hello
+// says all that the node needs, and the host would keep whatever a stranger answered.
+func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
+	lane, ours := ctx.Value(laneKey{}).(wire.Lane)
+	if !ours {
+		return nil, errNoQuestions
+	}
+	opened, err := s.CapableConn.OpenStream(ctx)
+	if err != nil || s.quic == nil {
+		return opened, err
+	}
+	opened.(quicStreamControls).SetPriority(int8(lane), false)
+	return quicStream{opened, s.unread}, nil
+}
+
+func (s *session) AcceptStream() (network.MuxedStream, error) {
+	if err := s.streams.Wait(s.account.ended); err != nil {
+		return nil, err
+	}
+	accepted, err := s.CapableConn.AcceptStream()
+	if err != nil {
+		s.account.close(err)
+		return nil, err
+	}
+	if s.quic != nil {
+		accepted = quicStream{accepted, s.unread}
+	}
+	return accepted, nil
+}
+
+func (s *session) close() { s.hosted.Close() }
+
+// wireBytes counts what has crossed the network, as near to the IP layer as the
+// transport can tell.
+func (s *session) wireBytes() (in, out uint64) {
+	if s.quic == nil {
+		return s.yamux.in.Load(), s.yamux.out.Load()
+	}
+	headers, stats := headerBytes(s.remote), s.quic.ConnectionStats()
+	return stats.BytesReceived + headers*stats.PacketsReceived, stats.BytesSent + headers*stats.PacketsSent
+}
+
+// sessionTransport is one of libp2p's transports, whose connections it makes sessions.
+type sessionTransport struct {
+	libp2ptransport.Transport
+	network *Network
+}
+
+var errUnasked = errors.New("the node has not asked for this dial")
+
+// Dial is the only way out of the host. It makes no dial but those that Network.mayDial
+// has passed, whatever a service of the host may want.
+func (t sessionTransport) Dial(ctx context.Context, to ma.Multiaddr, id peer.ID) (libp2ptransport.CapableConn, error) {
+	d := t.network.dials.find(id)
+	if d == nil || endpointOf(to) != d.to.At {
+		return nil, errUnasked
+	}
+	c, err := t.Transport.Dial(context.WithValue(ctx, dialKey{}, d), to, id)
+	if err != nil {
+		return nil, err
+	}
+	s, err := t.network.newSession(c, d)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (t sessionTransport) Listen(at ma.Multiaddr) (libp2ptransport.Listener, error) {
+	if !isQUIC(at) {
+		listener, err := t.Transport.Listen(at)
+		if err != nil {
+			return nil, err
+		}
+		return &sessionListener{listener, t.network, listener.Multiaddr()}, nil
+	}
+	listener, err := t.Transport.Listen(quicMultiaddr(lentAddress))
+	return &sessionListener{listener, t.network, at}, err
+}
+
+type sessionListener struct {
+	libp2ptransport.Listener
+	network *Network
+	at      ma.Multiaddr
+}
+
+func (l *sessionListener) Multiaddr() ma.Multiaddr { return l.at }
+
+func (l *sessionListener) Accept() (libp2ptransport.CapableConn, error) {
+	for {
+		c, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if s, err := l.network.newSession(c, nil); err == nil {
+			return s, nil
+		}
+	}
+}

@@ -3,6 +3,7 @@ package p2p
 import (
 	"net"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/quic-go/quic-go"
@@ -100,4 +101,21 @@ type tunable interface {
 type politeOther struct {
 	tunable
 	politePlain
+}
+
+// eagerSocket sends a run of equal datagrams without ever waiting. It reports
+// false if it had room for none of them; any other failure is a loss.
+type eagerSocket interface {
+	offer(datagrams []byte, each int, to *net.UDPAddr) bool
+}
+
+// send is eagerSocket.offer for any socket.
+func (p *udpPort) send(datagrams []byte, each int, to *net.UDPAddr) bool {
+	if eager, ok := p.socket.(eagerSocket); ok {
+		return eager.offer(datagrams, each, to)
+	}
+	for one := range slices.Chunk(datagrams, each) {
+		p.socket.WriteTo(one, to) // a failure is one more loss
+	}
+	return true
 }

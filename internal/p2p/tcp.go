@@ -2,61 +2,75 @@ package p2p
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/sec"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
-	"github.com/multiformats/go-multistream"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 	"golang.org/x/sys/unix"
-
-	"github.com/tessel-network/tessel/wire"
 )
 
 // unsentBytes is how much the kernel may hold back unsent. What it holds can be
 // neither recalled nor overtaken by a more urgent lane.
 const unsentBytes = 32 << 10
 
-// tcpTransport is libp2p's TCP with Noise, for where UDP is blocked.
-type tcpTransport struct {
-	listener   *net.TCPListener
-	dialer     net.Dialer
-	noise      *noise.Transport
-	gate       *gate
-	handshakes places
-	windows    budget
-	memory     *memoryBudget
-}
-
-// secured is a TCP connection after the Noise handshake.
-type secured struct {
-	sec.SecureConn
-	socket *countedConn
-	id     wire.PeerID
-}
-
-func listenTCP(at netip.AddrPort, key crypto.PrivKey, g *gate, memory *memoryBudget) (*tcpTransport, error) {
-	security, err := noise.New(noise.ID, key, []upgrader.StreamMuxer{{ID: yamuxProtocol}})
+// listenTCP adds libp2p's TCP with Noise and yamux, for where UDP is blocked.
+func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error {
+	resources := connections.ResourceManager()
+	muxers := []upgrader.StreamMuxer{{ID: yamuxProtocol, Muxer: yamuxMuxer{n.memory}}}
+	security, err := noise.New(noise.ID, key, muxers)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t := &tcpTransport{noise: security, gate: g, memory: memory}
-	if t.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at)); err != nil {
-		return nil, err
+	stock, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, resources, nil, upgrader.WithAcceptTimeout(handshakeTimeout))
+	if err != nil {
+		return err
 	}
-	tune(t.listener)
-	if !at.Addr().IsUnspecified() {
-		t.dialer.LocalAddr = &net.TCPAddr{IP: at.Addr().AsSlice()}
+	n.tcp = &gatedUpgrader{Upgrader: stock, gate: n.gate}
+	dialer := func(ma.Multiaddr) (tcp.ContextDialer, error) { return tcpDialer{n.cfg.Listen.Addr()}, nil }
+	t, err := tcp.NewTCPTransport(n.tcp, resources, nil,
+		tcp.DisableReuseport(), tcp.WithConnectionTimeout(quicPatience), tcp.WithDialerForAddr(dialer))
+	if err != nil {
+		return err
 	}
-	return t, nil
+	if err := n.addTransport(connections, t); err != nil {
+		return err
+	}
+	if err := connections.AddListenAddr(tcpMultiaddr(n.self.At)); err != nil {
+		return err
+	}
+	n.self.At = netip.AddrPortFrom(n.self.At.Addr(), endpointOf(connections.ListenAddresses()[0]).Port())
+	if ip := n.self.At.Addr(); ip.IsUnspecified() {
+		// Either wildcard stands for both families, as it does for UDP, if the machine has both.
+		other := netip.IPv6Unspecified()
+		if ip.Is6() {
+			other = netip.IPv4Unspecified()
+		}
+		_ = connections.AddListenAddr(tcpMultiaddr(netip.AddrPortFrom(other, n.self.At.Port())))
+	}
+	return nil
+}
+
+// describeTCP completes a session whose connection is of TCP.
+func describeTCP(s *session) {
+	s.CapableConn.As(&s.yamux)
+	s.unread, s.remote = s.yamux.unread, endpointOf(s.RemoteMultiaddr())
+	if s.dial != nil {
+		s.rtt = s.dial.tcpRTT
+	} else {
+		s.leaveGate = s.Scope().(gatedScope).leave
+	}
 }
 
 // tune sets what options the system has, BBR among them.
@@ -70,113 +84,96 @@ func tune(socket syscall.Conn) {
 	}
 }
 
-func (t *tcpTransport) serve(ctx context.Context, accept func(*session)) {
-	var handshakes sync.WaitGroup
-	defer handshakes.Wait()
+// tcpDialer dials from the address that the node listens on.
+type tcpDialer struct{ from netip.Addr }
+
+func (t tcpDialer) DialContext(ctx context.Context, family, to string) (net.Conn, error) {
+	var dialer net.Dialer
+	if !t.from.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: t.from.AsSlice()}
+	}
+	start := time.Now()
+	c, err := dialer.DialContext(ctx, family, to)
+	if err != nil {
+		return nil, err
+	}
+	ctx.Value(dialKey{}).(*dial).tcpRTT = time.Since(start)
+	tune(c.(syscall.Conn))
+	return c, nil
+}
+
+// gatedUpgrader puts the gate before libp2p's handshakes on TCP.
+type gatedUpgrader struct {
+	libp2ptransport.Upgrader
+	gate       *gate
+	handshakes places
+}
+
+func (u *gatedUpgrader) GateMaListener(l manet.Listener) libp2ptransport.GatedMaListener {
+	return gatedListener{u.Upgrader.GateMaListener(l), u}
+}
+
+type gatedListener struct {
+	libp2ptransport.GatedMaListener
+	upgrader *gatedUpgrader
+}
+
+func (l gatedListener) Accept() (manet.Conn, network.ConnManagementScope, error) {
 	for {
-		c, err := t.listener.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil { // out of descriptors, most likely
-			time.Sleep(100 * time.Millisecond)
-			continue
+		c, scope, err := l.GatedMaListener.Accept()
+		if err != nil {
+			return nil, nil, err
 		}
-		leave, ok := t.gate.enter(addrPortOf(c.RemoteAddr()).Addr(), true, &t.handshakes)
+		leave, ok := l.upgrader.gate.enter(addrPortOf(c.RemoteAddr()).Addr(), true, &l.upgrader.handshakes)
 		if !ok {
 			c.Close()
+			scope.Done()
 			continue
 		}
-		handshakes.Go(func() {
-			defer leave()
-			if s, err := t.secure(ctx, c, nil); err != nil {
-				return
-			} else if session, err := t.multiplex(s, false); err == nil {
-				accept(session)
-			}
+		gated := &gatedSocket{tcpSocket: c.(tcpSocket), left: make(chan struct{})}
+		gated.leave = sync.OnceFunc(func() {
+			leave()
+			close(gated.left)
 		})
+		tune(gated)
+		return gated, gatedScope{scope, gated.leave}, nil
 	}
 }
 
-func (t *tcpTransport) dial(ctx context.Context, to wire.Address) (*session, error) {
-	connecting, cancel := context.WithTimeout(ctx, quicPatience)
-	defer cancel()
-	start := time.Now()
-	c, err := t.dialer.DialContext(connecting, "tcp", to.At.String())
-	if err != nil {
-		return nil, err
-	}
-	rtt := time.Since(start)
-	s, err := t.secure(ctx, c.(*net.TCPConn), &to.ID)
-	if err != nil {
-		return nil, err
-	}
-	session, err := t.multiplex(s, true)
-	if err == nil {
-		session.rtt = rtt
-	}
-	return session, err
+// gatedScope carries a connection's way out of the gate through the handshake.
+type gatedScope struct {
+	network.ConnManagementScope
+	leave func()
 }
 
-// secure shakes hands on c, or closes it. Dialled is nil if c is inbound.
-func (t *tcpTransport) secure(ctx context.Context, c *net.TCPConn, dialled *wire.PeerID) (s *secured, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { c.Close() })()
-	defer func() {
-		if err != nil {
-			c.Close()
-		}
-	}()
-	tune(c)
-	s = &secured{socket: &countedConn{Conn: c}}
-	if err = agree(s.socket, dialled != nil, noise.ID); err != nil {
-		return nil, err
-	}
-	if dialled == nil {
-		s.SecureConn, err = t.noise.SecureInbound(ctx, s.socket, "")
-	} else {
-		s.SecureConn, err = t.noise.SecureOutbound(ctx, s.socket, LibP2PID(*dialled))
-	}
-	if err == nil && s.ConnState().StreamMultiplexer == "" { // not settled within Noise
-		err = agree(s, dialled != nil, yamuxProtocol)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.id, err = idOfKey(s.RemotePublicKey())
-	return s, err
+// tcpSocket has the methods by which libp2p and tune set options.
+type tcpSocket interface {
+	manet.Conn
+	syscall.Conn
+	SetKeepAlive(bool) error
+	SetKeepAlivePeriod(time.Duration) error
 }
 
-// agree runs multistream-select, proposing a protocol or accepting it.
-func agree(c io.ReadWriteCloser, propose bool, protocol string) error {
-	if propose {
-		return multistream.SelectProtoOrFail(protocol, c)
+// gatedSocket is an inbound socket. Little of it is read until it has left the gate,
+// since libp2p would answer any number of proposals.
+type gatedSocket struct {
+	tcpSocket
+	leave func()
+	left  chan struct{}
+	read  int
+}
+
+func (s *gatedSocket) Read(b []byte) (int, error) {
+	if s.read >= maxBriefBytes {
+		<-s.left
+		return s.tcpSocket.Read(b)
 	}
-	offer := multistream.NewMultistreamMuxer[string]()
-	offer.AddHandler(protocol, nil)
-	_, _, err := offer.Negotiate(brief{c, io.LimitReader(c, maxProposalBytes)})
-	return err
-}
-
-func (t *tcpTransport) close() {
-	if t != nil {
-		t.listener.Close()
-	}
-}
-
-type countedConn struct {
-	net.Conn
-	in, out atomic.Uint64
-}
-
-func (c *countedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	c.in.Add(uint64(n))
+	n, err := s.tcpSocket.Read(b)
+	s.read += n
 	return n, err
 }
 
-func (c *countedConn) Write(b []byte) (int, error) {
-	n, err := c.Conn.Write(b)
-	c.out.Add(uint64(n))
-	return n, err
+func (s *gatedSocket) Close() error {
+	defer s.leave()
+	return s.tcpSocket.Close()
 }

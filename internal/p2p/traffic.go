@@ -13,7 +13,7 @@ const otherKind wire.Kind = 0
 // Traffic is all that has been exchanged with peers since the start.
 type Traffic struct {
 	// WireIn and WireOut count QUIC's packets whole, with their IP headers, and
-	// TCP's payload.
+	// on TCP what is inside the encryption.
 	WireIn, WireOut uint64
 	// Received and Sent are by the name of the kind, or "other".
 	Received, Sent map[string]Count

@@ -2,13 +2,11 @@ package p2p
 
 import (
 	"context"
-	"errors"
 	"io"
-	"sync"
+	"net"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-yamux/v5"
-
-	"github.com/tessel-network/tessel/wire"
 )
 
 const (
@@ -25,8 +23,11 @@ const (
 	yamuxReadBytes = 16 << 10
 )
 
-// multiplex makes a session of s, or closes it.
-func (t *tcpTransport) multiplex(s *secured, dialled bool) (*session, error) {
+// yamuxMuxer is libp2p's multiplexer with a meter under it. The stock one hides the
+// ids of its streams, which the meter needs.
+type yamuxMuxer struct{ memory *memoryBudget }
+
+func (m yamuxMuxer) NewConn(secured net.Conn, isServer bool, scope network.PeerScope) (network.MuxedConn, error) {
 	c := yamux.DefaultConfig()
 	c.AcceptBacklog, c.MaxIncomingStreams = maxStreams, maxStreams
 	c.MaxStreamWindowSize = yamuxMaxWindow
@@ -35,42 +36,51 @@ func (t *tcpTransport) multiplex(s *secured, dialled bool) (*session, error) {
 	c.ConnectionWriteTimeout = idleTimeout - keepAlive // also how long a probe may go unanswered
 	c.ReadBufSize = 0                                  // Noise buffers already
 	c.LogOutput = io.Discard
-	start := yamux.Server
-	if dialled {
-		start = yamux.Client
+	start := yamux.Client
+	if isServer {
+		start = yamux.Server
 	}
-	meter := &yamuxMeter{Conn: s, unread: newUnread(t.memory.open(dialled))}
-	muxed, err := start(meter, c, func() (yamux.MemoryManager, error) { return &window{budget: &t.windows}, nil })
+	meter := &yamuxMeter{Conn: secured, unread: newUnread(m.memory.open(!isServer))}
+	muxed, err := start(meter, c, func() (yamux.MemoryManager, error) {
+		span, err := scope.BeginSpan()
+		return windowGrowth{span}, err
+	})
 	if err != nil {
-		s.Close()
 		return nil, err
 	}
-	return &session{muxer: tcpMuxer{s.socket, muxed, meter.unread}, account: meter.account, id: s.id, remote: addrPortOf(s.RemoteAddr()), tcp: true}, nil
+	return yamuxConn{muxed, meter}, nil
 }
 
-type tcpMuxer struct {
-	socket  *countedConn
-	session *yamux.Session
-	unread  *unread
+type yamuxConn struct {
+	*yamux.Session
+	meter *yamuxMeter
 }
 
-func (m tcpMuxer) open(ctx context.Context, _ wire.Lane) (Stream, error) {
-	s, err := m.session.OpenStream(ctx)
-	return yamuxStream{s, m.unread}, err
+func (c yamuxConn) As(target any) bool {
+	found, ok := target.(**yamuxMeter)
+	if ok {
+		*found = c.meter
+	}
+	return ok
 }
 
-func (m tcpMuxer) accept() (Stream, error) {
-	s, err := m.session.AcceptStream()
-	return yamuxStream{s, m.unread}, err
+func (c yamuxConn) OpenStream(ctx context.Context) (network.MuxedStream, error) {
+	s, err := c.Session.OpenStream(ctx)
+	return yamuxStream{s, c.meter.unread}, err
 }
 
-func (m tcpMuxer) wireBytes() (in, out uint64) { return m.socket.in.Load(), m.socket.out.Load() }
-
-func (m tcpMuxer) close() {
-	m.socket.Close() // first, or yamux waits for a peer that does not read
-	m.session.Close()
-	m.unread.account.close(errClosed)
+func (c yamuxConn) AcceptStream() (network.MuxedStream, error) {
+	s, err := c.Session.AcceptStream()
+	return yamuxStream{s, c.meter.unread}, err
 }
+
+func (c yamuxConn) Close() error {
+	defer c.meter.account.close(errClosed)
+	c.meter.Conn.Close() // first, or yamux waits for a peer that does not read
+	return c.Session.Close()
+}
+
+func (c yamuxConn) CloseWithError(network.ConnErrorCode) error { return c.Close() }
 
 type yamuxStream struct {
 	*yamux.Stream
@@ -91,32 +101,17 @@ func (s yamuxStream) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// window charges the growth of one stream's window to the budget.
-type window struct {
-	budget *budget
-	mu     sync.Mutex
-	taken  int64
-	done   bool
+func (s yamuxStream) ResetWithError(code network.StreamErrorCode) error {
+	return s.Stream.ResetWithError(uint32(code))
 }
 
-func (w *window) ReserveMemory(bytes int, priority uint8) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if priority == 255 { // a stream's first window, which maxStreams bounds
+// windowGrowth asks the resource manager only when a window grows. The first windows,
+// which maxStreams bounds, would take all of the budget at a hundred connections.
+type windowGrowth struct{ network.ResourceScopeSpan }
+
+func (w windowGrowth) ReserveMemory(bytes int, priority uint8) error {
+	if priority == network.ReservationPriorityAlways {
 		return nil
 	}
-	if w.done || !w.budget.take(int64(bytes), windowBudget) {
-		return errors.New("receive windows are at their budget")
-	}
-	w.taken += int64(bytes)
-	return nil
-}
-
-func (w *window) ReleaseMemory(int) {} // windows never shrink
-
-func (w *window) Done() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.budget.give(w.taken)
-	w.taken, w.done = 0, true
+	return w.ResourceScopeSpan.ReserveMemory(bytes, priority)
 }
