@@ -1,3 +1,5 @@
+//go:build !batched
+
 package p2p
 
 import (
