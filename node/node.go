@@ -99,7 +99,7 @@ func (n *Node) open() error {
 	if err := n.openPorts(); err != nil {
 		return configError{err}
 	}
-	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
+	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
 		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log})
 	if err != nil {
 		return configError{err}

@@ -5,12 +5,14 @@ package main
 import (
 	"context"
 	"io"
+	"log/slog"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/libp2p/go-libp2p/gologshim"
 
 	"github.com/tessel-network/tessel/internal/version"
 )
@@ -41,6 +43,9 @@ func main() {
 	context.AfterFunc(ctx, stop) // so that a second signal kills at once
 	// The library's warning would break a JSON log. The node gives its own.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
+	if os.Getenv("GOLOG_LOG_LEVEL") == "" { // and so would libp2p's log
+		gologshim.SetDefaultHandler(slog.DiscardHandler)
+	}
 	args := asFlags(os.Args[1:])
 	if err := run(ctx, args, os.Stdout); err != nil {
 		os.Exit(reportFailure(err, args, os.Stderr))

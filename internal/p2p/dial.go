@@ -125,7 +125,7 @@ func (n *Network) connect(d *dial) error {
 	defer n.dials.begin(id, d)()
 	n.awaitLingering(id)
 	if d.punchFrom != nil {
-		return n.dialAddress(id, quicMultiaddr(d.to.At), machine.PunchWindow)
+		return n.punch(id, d.to.At)
 	}
 	if n.quic != nil {
 		patience := quicPatience

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
@@ -260,6 +261,22 @@ func TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut(t *testing
 	if held := descriptors(t) - before - sockets; held > maxSourceHandshakes+4 {
 		t.Fatalf("the victim holds %d descriptors", held)
 	}
+}
+
+// The budget counts a connection's memory as free from the moment that it ends.
+func TestNothingKeepsAConnectionThatHasEnded(t *testing.T) {
+	overBoth(t, func(t *testing.T, cfg Config) {
+		victim, visitor := start(t, cfg), start(t, cfg)
+		connect(visitor, victim)
+		var frames weak.Pointer[unread] // which the transport's connection points to
+		victim.Call(func() {
+			for _, c := range victim.conns {
+				frames = weak.Make(c.unread)
+				c.account.close(errOverBudget)
+			}
+		})
+		victim.await("it to be collected", func() bool { runtime.GC(); return frames.Value() == nil })
+	})
 }
 
 func TestChurnLeavesNothingBehind(t *testing.T) {

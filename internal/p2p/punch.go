@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -18,6 +20,9 @@ import (
 
 // openingTimes are when the end that is dialled sends. One packet would do, if none were lost.
 var openingTimes = []time.Duration{0, 50 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond, 1400 * time.Millisecond}
+
+// introductionSkew is how much later one end may hear from the introducer than the other.
+const introductionSkew = 500 * time.Millisecond
 
 // opening is neither a packet of QUIC nor a datagram of ours, so it gets no reply.
 var opening = []byte{0}
@@ -32,6 +37,20 @@ func (n *Network) Punch(to wire.Address, introducer *machine.Peer, done func(*ma
 		return
 	}
 	n.startDial(&dial{to: to, punchFrom: port}, done)
+}
+
+// punch dials again if it is refused. Where no NAT drops it, a handshake can arrive before
+// the introduction that makes the other end expect it.
+func (n *Network) punch(id peer.ID, at netip.AddrPort) error {
+	err := n.dialAddress(id, quicMultiaddr(at), quicPatience)
+	if !answered(err) {
+		return err
+	}
+	select {
+	case <-time.After(introductionSkew):
+	case <-n.ctx.Done():
+	}
+	return n.dialAddress(id, quicMultiaddr(at), quicPatience)
 }
 
 // ExpectPunch implements machine.Env.

@@ -63,6 +63,15 @@ func TestAPunchJoinsThePortsThatTheIntroducerSeesAndCarriesDatagrams(t *testing.
 	}
 }
 
+func TestAPunchMayBeginBeforeItIsExpected(t *testing.T) {
+	introducer := start(t, Config{})
+	a, b := introduce(start(t, Config{}), introducer, true), introduce(start(t, Config{}), introducer, true)
+	b.Call(func() { b.After(introductionSkew/5, func() { b.ExpectPunch(a.seen, b.introducer) }) })
+	if _, err := a.punch(b.seen); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestTheDiallingPortAcceptsOnlyTheNodeThatIsExpected(t *testing.T) {
 	introducer := start(t, Config{})
 	a, b := introduce(start(t, Config{}), introducer, true), introduce(start(t, Config{}), introducer, true)

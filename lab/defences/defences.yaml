@@ -540,6 +540,32 @@
   file: internal/p2p/dial.go
   never: 'len(n.cfg.Allow) > 0'
   test: TestADialFailsUnlessTheAddressIsAllowedAndTheIdentityRight
+- name: Nor does it punch a hole there
+  file: internal/p2p/punch.go
+  never: 'n.mayDial(from) != nil'
+  test: TestPunchesSendLittleAndNothingOutsideTheAllowedNetworks
+- name: The libp2p host dials nothing that the node has not asked for
+  file: internal/p2p/session.go
+  old: 'return nil, errUnasked'
+  new: 'd = new(dial); d.connected = func(*session) {}'
+  test: TestTheHostDialsNothingOfItsOwnAccord
+- name: It keeps nothing that a peer says about itself (CVE-2023-40583)
+  old: 'if !ours {'
+  new: 'if !ours && false {'
+  test: TestTheHostKeepsNothingThatAPeerSaysAboutItself
+- name: It reads little of a stream that is not a lane
+  file: internal/p2p/host.go
+  old: 'io.LimitReader(s, maxBriefBytes)'
+  new: 's'
+  test: TestAFloodOfPingsIsCutShort
+- name: and of a handshake on TCP
+  file: internal/p2p/tcp.go
+  never: 's.read >= maxBriefBytes'
+  test: TestEndlessProposalsBeforeAHandshakeAreNotAnswered
+- name: The port that dials accepts only a node that has been introduced
+  file: internal/p2p/conn.go
+  always: 's.port == n.quic.listening'
+  test: TestTheDiallingPortAcceptsOnlyTheNodeThatIsExpected
 
 # What peers cost.
 - name: Connections share one budget of memory
