@@ -265,10 +265,10 @@ func TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded(t *testing.T) {
 		t.Fatalf("the flood did not arrive: %d pings", pings)
 	}
 	// It goes on dialling the addresses that they left, to fill its empty slots.
-	const mostDials, goroutinesPerDial = 64, 4
+	const mostDials, goroutinesPerDial = 64, 6 // ours, two of the host, and three of QUIC
 	stacks := make([]byte, 1<<20)
 	await(t, "its goroutines to end", func() bool {
-		dials := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("(*quicTransport).dial("))
+		dials := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("(*quicPorts).Dial("))
 		return runtime.NumGoroutine() < goroutines+20+min(dials, mostDials)*goroutinesPerDial
 	})
 	await(t, "its memory to be freed", func() bool { return heapBytes() < heap+8<<20 })
