@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +52,7 @@ func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 		return nil, err
 	}
 	go n.links.feedWatched(bursts)
-	start := model.Start{Head: n.headers[len(n.headers)-1], Certificate: finalBelow(n.headers), History: finalityLag}
+	start := model.Start{Head: n.head(), Certificate: finalBelow(n.headers), History: finalityLag}
 	for i := range count {
 		started, err := node.Start(seams.With(node.Config{
 			Genesis: network.Genesis, DataDir: "/data", Listen: listenAt(address(i)), NoTCP: true,
@@ -80,9 +77,8 @@ func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 
 func listenAt(a netip.Addr) string { return fmt.Sprintf("/ip4/%s/udp/7340/quic-v1", a) }
 
-func (n *neighbours) load(dir string) error {
-	encoded, err := os.ReadFile(filepath.Join(dir, planFile))
-	if err := errors.Join(err, json.Unmarshal(encoded, &n.plan)); err != nil {
+func (n *neighbours) load(dir string) (err error) {
+	if n.plan, err = readPlan(dir); err != nil {
 		return err
 	}
 	store, err := openBlocks(dir)
@@ -125,26 +121,45 @@ func (e inTurn) Do(job machine.Job, done func()) {
 	})
 }
 
-// publish signs the next block at a time, and returns once the network has
-// finished with it.
-func (n *neighbours) publish(at time.Time) error {
+func (n *neighbours) head() *chain.Header { return n.headers[len(n.headers)-1] }
+
+// publish signs the next block at a time. It returns once the network has finished
+// with a whole block, or at once after a streamed one, since the next begins then.
+func (n *neighbours) publish(at time.Time, streamed bool) error {
 	if len(n.Roots) == 0 {
 		return fmt.Errorf("a run has at most %d blocks", futureBlocks)
 	}
-	draft := seal.Draft{Parent: n.headers[len(n.headers)-1], StateRoot: n.Roots[0]}
+	publish := n.publishWhole
+	if streamed {
+		publish = n.publishStreamed
+	}
+	err := publish(at)
+	if err == nil {
+		err = n.nodes[0].SubmitCertificate(context.Background(), finalBelow(n.headers))
+	}
+	if err != nil {
+		return errors.Join(err, n.nodes[0].Close()) // which says why it stopped
+	}
+	if !streamed {
+		time.Sleep(time.Until(at.Add(interval * 3 / 4)))
+	}
+	return nil
+}
+
+func (n *neighbours) publishWhole(at time.Time) error {
+	draft := seal.Draft{Parent: n.head(), StateRoot: n.Roots[0]}
 	draft.Body, draft.Diff = n.Workload.Next(refchain.Full)
 	b, err := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return at }}.Seal(draft)
 	if err != nil {
 		return err
 	}
-	n.shared.Add(b.Block)
-	n.Roots, n.headers = n.Roots[1:], append(n.headers, b.Header)
+	n.add(b.Block)
 	time.Sleep(time.Until(at))
-	ctx := context.Background()
-	err = errors.Join(b.SubmitTo(ctx, n.nodes[0]), n.nodes[0].SubmitCertificate(ctx, finalBelow(n.headers)))
-	if err != nil {
-		return errors.Join(err, n.nodes[0].Close()) // which says why it stopped
-	}
-	time.Sleep(time.Until(at.Add(interval * 3 / 4)))
-	return nil
+	return b.SubmitTo(context.Background(), n.nodes[0])
+}
+
+// add makes a block the head.
+func (n *neighbours) add(b *chain.Block) {
+	n.shared.Add(b)
+	n.Roots, n.headers = n.Roots[1:], append(n.headers, b.Header)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -40,9 +39,8 @@ func (c *partsCommand) Run() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	var p plan
-	encoded, err := os.ReadFile(filepath.Join(c.Dir, planFile))
-	err = errors.Join(err, json.Unmarshal(encoded, &p), copyDir(filepath.Join(dir, node.StateDir), filepath.Join(c.Dir, node.StateDir)))
+	p, err := readPlan(c.Dir)
+	err = errors.Join(err, copyDir(filepath.Join(dir, node.StateDir), filepath.Join(c.Dir, node.StateDir)))
 	if err != nil {
 		return err
 	}
@@ -50,7 +48,7 @@ func (c *partsCommand) Run() error {
 	debug.SetGCPercent(-1)
 	hugepages.Prefer(320 << 20)
 	wall, cpu := map[[2]int][]time.Duration{}, map[[2]int][]time.Duration{}
-	err = withState(dir, func(tree *state.Store) (err error) {
+	err = withState(dir, defaultStateMB<<20, func(tree *state.Store) (err error) {
 		for i := 0; i < min(c.Rounds*len(splits), len(p.Roots)) && err == nil; i++ {
 			_, diff := p.Workload.Next(refchain.Full)
 			b := state.Block{Ref: chain.Ref{Height: p.Workload.Height}, Root: p.Roots[i], Diff: chain.DiffOf(diff.Bytes())}

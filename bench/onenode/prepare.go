@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,6 +23,9 @@ import (
 
 const (
 	finalityLag = 900
+	keptBlocks  = 1000
+	// defaultStateMB is the state's share of the default budget.
+	defaultStateMB = 640
 	// futureBlocks is more than any run takes.
 	futureBlocks = 500
 	planFile     = "plan.json"
@@ -39,39 +44,100 @@ type plan struct {
 }
 
 type prepareCommand struct {
-	Dir     string `arg:""`
+	Dir     string `arg:"" help:"If it has been prepared before, it only gets more full blocks."`
 	History int    `default:"90000" help:"Blocks of the reference history."`
 	Full    int    `default:"1000" help:"Full blocks after those, which bring the state's upkeep to its steady pace."`
+
+	StateMB int `name:"state-mb" default:"640" help:"The state's memory during the full blocks, which decides the pages that a node finds in its checkpoint."`
 
 	workload refchain.Workload
 	headers  []*chain.Header
 }
 
 func (c *prepareCommand) Run() error {
-	c.workload, c.headers = refchain.New(1, refchain.Reference), []*chain.Header{network.Genesis.Block().Header}
 	store, err := openBlocks(c.Dir)
 	if err != nil {
 		return err
 	}
-	err = withState(c.Dir, func(tree *state.Store) (err error) {
-		const batch = 5000
+	err = c.resume(store)
+	if err == nil && c.workload.Height == 0 {
+		err = c.addHistory(store)
+	}
+	if err == nil {
+		err = c.addFullBlocks(store)
+	}
+	if err := errors.Join(err, store.Close()); err != nil {
+		return err
+	}
+	return c.writePlan()
+}
+
+// resume finds where an earlier call left the directory, if there was one.
+func (c *prepareCommand) resume(store *blockstore.Store) (err error) {
+	p, err := readPlan(c.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		p.Workload = refchain.New(1, refchain.Reference)
+	} else if err != nil {
+		return err
+	}
+	c.workload = p.Workload
+	c.headers, err = readHeaders(store)
+	return err
+}
+
+func readPlan(dir string) (p plan, _ error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, planFile))
+	if err != nil {
+		return p, err
+	}
+	return p, json.Unmarshal(encoded, &p)
+}
+
+func readHeaders(store *blockstore.Store) ([]*chain.Header, error) {
+	entries, err := store.Entries(1, math.MaxUint64)
+	headers := []*chain.Header{network.Genesis.Block().Header}
+	for _, e := range entries {
+		headers = append(headers, e.Header)
+	}
+	return headers, err
+}
+
+// addHistory keeps only the headers. Its windows grow with the state, as a node's
+// do, but stay in memory.
+func (c *prepareCommand) addHistory(store *blockstore.Store) error {
+	const stateBytesPerBlock = 200 << 10 // of a window, with room to spare
+	batch := max(5000, c.History/24)
+	return withState(c.Dir, batch*stateBytesPerBlock, func(tree *state.Store) (err error) {
 		tree.Finalize(uint64(c.History))
 		for done := 0; done < c.History && err == nil; done += batch {
 			err = c.extend(store, tree, oldBlocks, min(batch, c.History-done), blockstore.Header)
+			err = errors.Join(err, tree.Flush())
 		}
+		return err
+	})
+}
+
+func (c *prepareCommand) addFullBlocks(store *blockstore.Store) error {
+	// Only the last blocks are kept whole.
+	keptFrom := c.workload.Height + uint64(max(0, c.Full-keptBlocks)) + 1
+	err := withState(c.Dir, c.StateMB<<20, func(tree *state.Store) (err error) {
 		for done := 0; done < c.Full && err == nil; done++ {
-			err = c.extend(store, tree, refchain.Full, 1, blockstore.Whole)
+			parts := blockstore.Whole
+			if c.workload.Height+1 < keptFrom {
+				parts = blockstore.Header
+			}
+			err = c.extend(store, tree, refchain.Full, 1, parts)
 			tree.Finalize(finalBelow(c.headers).Block.Height)
 		}
+		stats := tree.Stats()
+		fmt.Printf("height=%d keys=%d live_mb=%d disk_mb=%d undo_mb=%d written_mb=%d pages_mb=%d\n", c.workload.Height, c.workload.Keys,
+			stats.LiveBytes/1e6, stats.DiskBytes/1e6, stats.UndoBytes/1e6, stats.WrittenBytes/1e6, stats.MemoryBytes/1e6)
 		return err
 	})
 	final := finalBelow(c.headers)
 	progress := &blockstore.Progress{Certificate: final, Final: []blockstore.Run{{Last: final.Block.Height, Hash: final.Block.Hash}},
-		Kept: blockstore.Retention{From: uint64(c.History) + 1}}
-	if err := errors.Join(err, store.Commit(&blockstore.Batch{Progress: progress}), store.Close()); err != nil {
-		return err
-	}
-	return c.writePlan()
+		Kept: blockstore.Retention{From: keptFrom}}
+	return errors.Join(err, store.Commit(&blockstore.Batch{Progress: progress}), store.Tidy(progress.Kept))
 }
 
 func finalBelow(headers []*chain.Header) *chain.Certificate {
@@ -82,9 +148,9 @@ func openBlocks(dir string) (*blockstore.Store, error) {
 	return blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.BlocksDir), Genesis: network.Genesis.Block().Header.Hash()})
 }
 
-func withState(dir string, f func(*state.Store) error) error {
+func withState(dir string, memoryBytes int, f func(*state.Store) error) error {
 	tree, err := state.Open(state.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.StateDir),
-		Genesis: network.Genesis.Block().Header.Ref(), MemoryBytes: node.DefaultMemoryBytes / 2})
+		Genesis: network.Genesis.Block().Header.Ref(), MemoryBytes: memoryBytes})
 	if err != nil {
 		return err
 	}
@@ -129,7 +195,7 @@ func (c *prepareCommand) writePlan() error {
 		return err
 	}
 	_, diffs := generate(&c.workload, refchain.Full, futureBlocks)
-	err := withState(scratch, func(tree *state.Store) error {
+	err := withState(scratch, 4<<30, func(tree *state.Store) error {
 		tree.Finalize(c.workload.Height)
 		return tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 			p.Roots = append(p.Roots, root)

@@ -27,19 +27,24 @@ type runCommand struct {
 	Neighbours int      `default:"55"`
 	Warmup     int      `default:"20" help:"Blocks in which the nodes connect and learn their routes."`
 	Idle       int      `default:"60" help:"Blocks without queries. Fewer than 50 may miss the state's checkpoint."`
+	Streamed   int      `help:"Streamed blocks without queries, after those."`
 	Loaded     int      `default:"30" help:"Blocks with queries."`
 	Rate       int      `default:"30000" help:"Queries a second."`
 
+	Cold       bool          `help:"Start with none of the data in the page cache, and report the use of the disk. Put limited.sh in the command."`
+	Profile    string        `help:"Write a CPU profile of each phase to this path, followed by the phase's name."`
 	Bursts     bool          `help:"Let packets reach the node in bursts, which spares a core."`
 	LoadPrefix string        `help:"What starts a load's process, such as: taskset -c 8-15"`
 	Offset     time.Duration `help:"Of the blocks from even seconds, so that two runs can share a machine."`
 
-	others *neighbours
-	node   *client.Client
-	admin  *client.Client
-	rpc    string
-	pid    int
-	next   time.Time // of the next block
+	others      *neighbours
+	node        *client.Client
+	admin       *client.Client
+	adminSocket string
+	rpc         string
+	pid         int
+	next        time.Time // of the next block
+	streaming   bool
 }
 
 func (c *runCommand) Run() error { return c.withNode(c.idleThenLoaded) }
@@ -60,11 +65,19 @@ func (c *runCommand) withNode(measure func() error) error {
 	if c.others, err = startNeighbours(dir, c.Neighbours, c.Bursts); err != nil {
 		return err
 	}
+	if c.Cold {
+		if err := dropCache(dir); err != nil {
+			return err
+		}
+	}
 	stop, err := c.startNode(dir)
 	if err != nil {
 		return err
 	}
 	defer stop()
+	if err := c.awaitNode(); err != nil {
+		return err
+	}
 	c.next = time.Now().Add(2 * interval).Truncate(interval).Add(c.Offset)
 	if err := c.publish(c.Warmup); err != nil {
 		return err
@@ -73,7 +86,10 @@ func (c *runCommand) withNode(measure func() error) error {
 }
 
 func (c *runCommand) idleThenLoaded() error {
-	if err := c.phase("idle", c.Idle); err != nil || c.Loaded == 0 {
+	if err := c.phase("idle", c.Idle); err != nil {
+		return err
+	}
+	if err := c.streamedPhase(); err != nil || c.Loaded == 0 {
 		return err
 	}
 	load, err := c.startLoad("ask", c.rpc, "--rate", fmt.Sprint(c.Rate), "--keys", fmt.Sprint(c.others.Workload.Keys),
@@ -82,6 +98,36 @@ func (c *runCommand) idleThenLoaded() error {
 		return err
 	}
 	return errors.Join(c.phase("loaded", c.Loaded), load.Wait())
+}
+
+func (c *runCommand) streamedPhase() error {
+	if c.Streamed == 0 {
+		return nil
+	}
+	c.streaming = true
+	defer func() { c.streaming = false }()
+	c.next = c.next.Add(interval) // the last block's interval is nearly over
+	return c.phase("streamed", c.Streamed)
+}
+
+// awaitNode waits for the node to open its data directory.
+func (c *runCommand) awaitNode() (err error) {
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if _, err = c.node.Status(context.Background()); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// profile runs beside a phase.
+func (c *runCommand) profile(name string, blocks int) {
+	if c.Profile != "" {
+		url := fmt.Sprintf("http://node/debug/pprof/profile?seconds=%.0f", float64(blocks-1)*interval.Seconds())
+		if err := child("curl", "-s", "--unix-socket", c.adminSocket, "-o", c.Profile+name, url).Run(); err != nil {
+			fmt.Println("no profile:", err)
+		}
+	}
 }
 
 // startLoad runs one of this program's hidden commands. In this process a load would
@@ -115,26 +161,34 @@ func (c *runCommand) startNode(dir string) (stop func(), _ error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	c.admin = client.NewAdmin(filepath.Join(dir, "admin.sock"))
+	c.adminSocket = filepath.Join(dir, "admin.sock")
+	c.admin = client.NewAdmin(c.adminSocket)
 	c.rpc, c.node, c.pid = rpc, client.New(rpc), cmd.Process.Pid
 	return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, nil
 }
 
 func (c *runCommand) publish(blocks int) (err error) {
 	for i := 0; i < blocks && err == nil; i++ {
-		err, c.next = c.others.publish(c.next), c.next.Add(interval)
+		err, c.next = c.others.publish(c.next, c.streaming), c.next.Add(interval)
 	}
 	return err
 }
 
 // phase prints times as median/p99/worst, in milliseconds.
 func (c *runCommand) phase(name string, blocks int) error {
+	if blocks == 0 {
+		return nil
+	}
+	go c.profile(name, blocks)
 	from := c.others.Workload.Height
-	cpuBefore := c.cpu()
+	cpuBefore, diskBefore := c.cpu(), diskUseOf(c.pid)
 	link := c.others.links.of[c.others.links.watched]
 	inBefore, outBefore := link.in.Load(), link.out.Load()
 	err := c.publish(blocks)
-	cpu := c.cpu() - cpuBefore
+	if c.streaming {
+		time.Sleep(interval / 2) // for the last block to arrive
+	}
+	cpu, disk := c.cpu()-cpuBefore, diskUseOf(c.pid)
 	in, out := link.in.Load(), link.out.Load()
 	var r api.Report
 	if err := errors.Join(err, c.node.Call(context.Background(), "tessel_report", map[string]bool{"history": true}, &r)); err != nil {
@@ -153,6 +207,9 @@ func (c *runCommand) phase(name string, blocks int) error {
 	fmt.Printf("%s blocks=%d/%d peers=%d copies_in=%.2f copies_out=%.2f save=%s save_and_root=%s lag=%s cpu_ms_per_block=%.1f peak_rss_mb=%d\n",
 		name, len(lag), blocks, r.Status.Peers.Inbound+r.Status.Peers.Outbound, copies(in-inBefore), copies(out-outBefore),
 		quantiles(saving), quantiles(applying), quantiles(lag), cpu.Seconds()*1000/float64(blocks), c.peakResidentBytes()/1e6)
+	if c.Cold {
+		fmt.Println(" ", disk.since(diskBefore, blocks))
+	}
 	return nil
 }
 
