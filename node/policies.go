@@ -13,11 +13,11 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// The state gets half of the memory budget, as a larger window makes replay
-// faster, and the blocks on their way to it an eighth. Connections may hold
-// another, which they reach only under attack. The rest is for garbage that awaits
-// collection.
-func (c *Config) stateBytes() int   { return c.MemoryBytes / 2 }
+// The state gets five eighths of the memory budget, as its pages save a read for each
+// write and a larger window makes replay faster. The blocks on their way to it get an
+// eighth. Connections may hold another, which they reach only under attack. The rest
+// is for garbage that awaits collection.
+func (c *Config) stateBytes() int   { return c.MemoryBytes / 8 * 5 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
 func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 

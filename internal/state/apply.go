@@ -21,18 +21,6 @@ const (
 	gatheringShare = 0.15
 )
 
-// Half of the memory budget is for pages, and half for a window.
-func (s *Store) pageBudgetBytes() int { return s.options.MemoryBytes / 2 }
-
-// WindowBytes is how many bytes of final diffs one Apply should be given, if
-// that many are saved. It does not hold on to them.
-func (s *Store) WindowBytes() int {
-	head, _, _ := s.current()
-	// Pages take twice their size while a window replaces them.
-	pages := min(int(head.buckets)*refMemoryBytes, s.pageBudgetBytes())
-	return max(s.options.MemoryBytes-2*pages, s.options.MemoryBytes/2) * 3 / 4
-}
-
 // Work is the bytes of diffs that have been applied in memory, which rises while
 // a window is under way, and the size of the live data.
 func (s *Store) Work() (diffBytes, liveBytes int64) {
@@ -81,7 +69,7 @@ func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, appl
 		}
 		s.workedBytes.Add(int64(gatheringShare * float64(len(b.Diff.Bytes()))))
 		window, diffBytes, writes = append(window, b), diffBytes+len(b.Diff.Bytes()), writes+b.Diff.Len()
-		if b.Ref.Height == final || b.Ref.Height > final && len(window) >= maxUndoBlocks || s.windowFull(len(window), writes, diffBytes) {
+		if b.Ref.Height == final || b.Ref.Height > final && s.undoWindowFull(len(window), writes) || s.windowFull(len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
 				return err
 			}
@@ -94,6 +82,13 @@ func (s *Store) windowFull(blocks, writes, diffBytes int) bool {
 	head, _, _ := s.current()
 	return blocks >= maxWindowBlocks || int64(writes) >= (head.buckets+16)*windowWritesPerBucket ||
 		diffBytes+writes*windowBytesPerWrite+blocks*windowBytesPerBlock >= s.WindowBytes()*3/2
+}
+
+// undoWindowFull ends a window above finality before it would push pages out of
+// memory, since the tip is near and will need them.
+func (s *Store) undoWindowFull(blocks, writes int) bool {
+	head, _, _ := s.current()
+	return blocks >= maxUndoBlocks || !s.fewWrites(head, 2*writes)
 }
 
 // checked returns the version after the last block of a window whose root, and
@@ -167,11 +162,10 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 
 // pass is extend for encoded writes, once any landmark has been planted.
 func (s *Store) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
-	u := s.newUpdate(v)
-	u.keepUndo = keepUndo
+	window, handles := newWindow(diffs, counts, s.workers)
+	u := s.newUpdate(v, len(handles)+int(cleanBytes/movedBytesPerWrite))
+	u.window, u.keepUndo = window, keepUndo
 	u.clean(v, cleanBytes)
-	var handles []handle
-	u.window, handles = newWindow(diffs, counts, u.workers)
 	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
 	if u.readAheadIfDense(v, len(handles)); u.cleansInAdvance() {
 		s.cleanInAdvance(u, v, int64(u.window.bytes))
@@ -179,12 +173,9 @@ func (s *Store) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cl
 	return s.derive(v, u, handles)
 }
 
-func (s *Store) newUpdate(v *version) *update {
-	u := &update{disk: &s.disk, window: new(window), totals: new(totals), resident: residencyFor(v.buckets, s.pageBudgetBytes())}
-	if v.importing != nil {
-		u.resident = importResidency
-	}
-	return u
+// newUpdate prepares an update of a version that copies as many pages as so many writes do.
+func (s *Store) newUpdate(v *version, writes int) *update {
+	return &update{disk: &s.disk, window: new(window), totals: new(totals), writes: writes, resident: s.residencyAfter(v, writes), cold: s.isCold(v)}
 }
 
 // sweep prepares the update to read about so many bytes of a tree, besides what
@@ -217,6 +208,7 @@ func (s *Store) derive(v *version, u *update, handles []handle) (*version, []has
 func (s *Store) successor(v *version, u *update, root ref) *version {
 	next := *v
 	next.root, next.treeEnd, next.undoEnd = root, s.tree.end.Load(), s.undo.end.Load()
+	next.unpublishedWrites += u.writes
 	next.buckets += u.buckets.Load()
 	next.liveBytes += u.liveBytes.Load()
 	return &next
@@ -261,11 +253,12 @@ func (s *Store) moveHead(prepare func() error, step func(*version, int64) (*vers
 		err = prepare()
 	}
 	if err == nil {
-		if v, err = step(v, s.overdueBytes(diffBytes)); v != nil {
+		if v, err = step(v, s.overdueBytes(v, diffBytes)); v != nil {
 			s.publish(v)
 		}
 	}
 	s.dropSpeculation()
+	s.carriedBytes = s.debtBytes
 	s.writing.Unlock()
 	s.keepUp()
 	return err

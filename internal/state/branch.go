@@ -43,10 +43,10 @@ func (s *Store) rewound(v *version, height uint64) (*version, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := s.newUpdate(v)
+	undoBytes := int64(v.undoEnd - mark.from)
+	u := s.newUpdate(v, int(undoBytes/undoneBytesPerWrite))
 	u.rewindTo = &mark
 	// Undoing a write reads a bucket, which is many times its undo record.
-	undoBytes := int64(v.undoEnd - mark.from)
 	u.sweep(max(v.liveBytes, undoBytes), 16*undoBytes)
 	next, _, err := s.derive(v, u, nil)
 	if err != nil {
@@ -105,6 +105,7 @@ func (b *Branch) Commit() error {
 			return nil, fmt.Errorf("%w: the branch forks at %d, below %d", ErrNotRetained, b.ancestor, oldest)
 		}
 		next := *b.last
+		next.unpublishedWrites = 0
 		next.oldest = max(next.oldest, head.oldest)
 		s.switchTo(&next, b.pin)
 		return nil, nil

@@ -15,6 +15,9 @@ const (
 	// missTime is longer than a read from the page cache and shorter than one
 	// from a disk. A wrong guess costs only some hints to the kernel.
 	missTime = 30 * time.Microsecond
+	// missesToHint slow reads show that the rest are on the disk too. One alone is
+	// usually an interrupt.
+	missesToHint = 3
 )
 
 // fetcher reads the records of many buckets in the order of the log. Neighbours
@@ -24,6 +27,7 @@ type fetcher struct {
 	buckets []bucketRecords
 	wanted  []wantedRecord
 	scan    *readAhead // may be nil
+	cold    bool       // the records are unlikely to be in the page cache
 }
 
 // bucketRecords are the contents of a bucket's records, newest first.
@@ -86,7 +90,11 @@ func readBuckets(tree *log, newest []address, space *scratch) ([]bucketRecords, 
 }
 
 func (f *fetcher) round(tree *log, space *scratch, age int) error {
-	start, last, hinted := time.Now(), time.Duration(0), false
+	start, last, misses := time.Now(), time.Duration(0), 0
+	if f.cold {
+		misses = missesToHint
+		prefetch(tree, f.wanted)
+	}
 	for rest := f.wanted; len(rest) > 0; {
 		n, size := span(rest, readGapBytes)
 		first := rest[0].at.offset()
@@ -101,11 +109,15 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 		if rest = rest[n:]; err != nil {
 			return err
 		}
-		if !hinted {
-			now := time.Since(start)
-			if hinted, last = now-last > missTime+time.Duration(size/2), now; hinted {
-				prefetch(tree, rest)
-			}
+		if misses == missesToHint {
+			continue
+		}
+		now := time.Since(start)
+		if now-last > missTime+time.Duration(size/2) {
+			misses++
+		}
+		if last = now; misses == missesToHint {
+			prefetch(tree, rest)
 		}
 	}
 	return nil

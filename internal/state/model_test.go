@@ -351,6 +351,7 @@ func agreesWithModel(t *rapid.T) {
 		m.limits.bucketEntries, m.limits.bucketBytes = defaultLimits.bucketEntries, defaultLimits.bucketBytes
 	}
 	m.limits.taskBytes = rapid.SampledFrom([]int{defaultLimits.taskBytes, defaultLimits.taskBytes, 16 << 10, 2 << 10}).Draw(t, "task bytes")
+	m.limits.recentBytes = rapid.SampledFrom([]uint64{0, defaultLimits.recentBytes}).Draw(t, "recent bytes")
 	m.open(t)
 	t.Repeat(map[string]func(*rapid.T){
 		"": m.check, "apply": m.apply, "apply again": m.apply, "wrong root": m.applyWrongRoot, "finalize": m.finalize,

@@ -19,9 +19,6 @@ const (
 	refBytes       = 3 + 32 + 8 + 8 + 4 // on disk
 	refMemoryBytes = 64
 
-	// pageOverhead is for the quarters and the allocator.
-	pageOverhead = 1.17
-
 	noEra = math.MaxUint32
 )
 
@@ -70,26 +67,6 @@ type page []ref
 func (r *ref) held() page { return unsafe.Slice(r.first, r.count&^hasQuarters) }
 
 func (r *ref) hold(p page) { r.first, r.count = unsafe.SliceData(p), uint8(len(p)) }
-
-// newPage makes an empty page with room for n refs. Nearly all pages hold no
-// others, and so never a pointer. Allocating those as plain words spares the
-// garbage collector from reading the whole tree every few blocks.
-func newPage(n int, holdsPages bool) page {
-	if holdsPages {
-		return make(page, 0, n)
-	}
-	words := make([]uint64, n*int(unsafe.Sizeof(ref{}))/8)
-	return unsafe.Slice((*ref)(unsafe.Pointer(unsafe.SliceData(words))), n)[:0]
-}
-
-func (p page) holdsPages() bool {
-	for i := range p {
-		if p[i].first != nil {
-			return true
-		}
-	}
-	return false
-}
 
 // slots is how many of a page's slots a ref covers.
 func (r *ref) slots() int { return 1 << (-r.depth % pageBits) }
@@ -146,11 +123,7 @@ func (p page) encode(out *records) address {
 }
 
 func decodePage(b []byte) page {
-	holdsPages := false
-	for at := 0; at < len(b); at += refBytes {
-		holdsPages = holdsPages || b[at+2] == 1
-	}
-	p := newPage(len(b)/refBytes, holdsPages)
+	p := make(page, 0, len(b)/refBytes)
 	for ; len(b) > 0; b = b[refBytes:] {
 		p = append(p, decodeRef(b))
 	}
@@ -190,32 +163,4 @@ func (p position) holds(path *chain.Hash) bool {
 // its end, short of a near collision in SHA-256.
 func bitsAt(path *chain.Hash, depth, n int) int {
 	return int(binary.BigEndian.Uint16(path[depth>>3:])<<(depth&7)) >> (16 - n)
-}
-
-// residency says which pages are held in memory: all above a depth, and a share
-// of those at it. Hashed keys make all pages of a level equally hot, so there
-// is nothing for a cache to learn.
-type residency struct {
-	depth int
-	share float64
-}
-
-// residencyFor fills a budget from the top of a tree with so many buckets.
-func residencyFor(buckets int64, budgetBytes int) residency {
-	left := float64(budgetBytes)
-	for depth := 0; ; depth += pageBits {
-		pages := math.Ldexp(1, depth)
-		// Half of a level's pages exist when it has 1.5 buckets for each.
-		refs := min(pages*pageSlots, float64(buckets), 2*max(0, float64(buckets)-pages))
-		cost := refs * refMemoryBytes * pageOverhead
-		if cost > left || refs == 0 {
-			return residency{depth, min(1, left/max(cost, 1))}
-		}
-		left -= cost
-	}
-}
-
-func (r residency) holds(p position) bool {
-	return p.depth < r.depth ||
-		p.depth == r.depth && float64(binary.BigEndian.Uint32(p.path[:])) < r.share*(1<<32)
 }

@@ -47,7 +47,8 @@ func (p *pool) take(u *update) (t *task) {
 		t = new(task)
 		t.reset()
 	}
-	t.update, t.ahead.scan, t.waited = u, u.scan, false
+	t.update, t.waited = u, false
+	t.ahead.scan, t.ahead.cold = u.scan, u.cold && u.keepUndo
 	return t
 }
 

@@ -21,13 +21,8 @@ type fullPage struct {
 	quarters [4]chain.Hash
 }
 
-// newFullPage is newPage with room for the quarters.
-func newFullPage(holdsPages bool) page {
-	if holdsPages {
-		return new(fullPage).refs[:0]
-	}
-	return (*fullPage)(unsafe.Pointer(new([unsafe.Sizeof(fullPage{}) / 8]uint64))).refs[:0]
-}
+// newFullPage makes an empty page with room for all refs and the quarters.
+func newFullPage() page { return new(fullPage).refs[:0] }
 
 // quarters returns those of the ref's page, or nil if it keeps none.
 func (r *ref) quarters() *[4]chain.Hash {
@@ -42,11 +37,7 @@ func (r *ref) holdWithQuarters(p page) {
 	if r.hold(p); len(p) < pageSlots {
 		return
 	}
-	holdsPages := false
-	for i := range p {
-		holdsPages = holdsPages || p[i].isPage
-	}
-	r.hold(append(newFullPage(holdsPages), p...))
+	r.hold(append(newFullPage(), p...))
 	r.count |= hasQuarters
 	for q := range r.quarters() {
 		r.quarters()[q], _ = hashOfEquals(p[q*quarterSlots:][:quarterSlots])

@@ -30,6 +30,15 @@ func (u *update) readAheadIfDense(v *version, writes int) {
 	}
 }
 
+// load brings some whole extents of a log into the page cache, and waits for them.
+func (l *log) load(from uint64, bytes int) {
+	to := from + uint64(bytes)
+	for at := from; at < to; at += 1 << extentBits {
+		l.prefetch(at, 1<<extentBits)
+	}
+	_, _, _ = l.readBytes(to-1, make([]byte, 1)) // whoever needs the bytes will meet any error
+}
+
 // reach says that a record is about to be read. It does nothing on nil.
 func (r *readAhead) reach(at address) {
 	if r == nil {

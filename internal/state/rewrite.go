@@ -277,7 +277,7 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 	case stays && patchBytes == 0:
 	case r.count == 0:
 		d.at, d.era = 0, noEra
-	case patchable && t.keepUndo && t.limits.patches > 0 && solePatchShare*(patchBytes+r.old.patchBytes()) < r.size:
+	case patchable && t.keepUndo && t.limits.patches > 0 && t.solePatchShare(d.at)*(patchBytes+r.old.patchBytes()) < r.size:
 		h.older, h.deletions = cmp.Or(r.old.base, d.at), deletions
 		d.at, d.pending = t.encodeBucket(h, solePatch, r, &revised), d.pending|needsAddress
 	case patchable && !t.keepUndo && r.old.records <= t.limits.patches && 2*patchBytes < r.size:
@@ -304,9 +304,23 @@ const (
 	solePatch
 )
 
-// solePatchShare is the part of a bucket at which rewriting it whole costs no
-// more than rewriting the patch again and again.
-const solePatchShare = 3
+const (
+	// cachedPatchShare is the part of a bucket at which rewriting it whole costs no
+	// more than rewriting the patch again and again.
+	cachedPatchShare = 3
+	// coldPatchShare is for a patch that will cost a read from the disk. It allows
+	// about one write in four to make one, and those that save most writing.
+	coldPatchShare = 48
+)
+
+// solePatchShare says how many times smaller than a bucket its patch must be, given
+// its newest record.
+func (u *update) solePatchShare(newest address) int {
+	if u.cold && newest.offset()+u.limits.recentBytes < u.tree.end.Load() {
+		return coldPatchShare
+	}
+	return cachedPatchShare
+}
 
 // encodeBucket encodes a patch to an older record, or else the whole bucket.
 func (t *task) encodeBucket(h bucketHeader, f form, r *revision, revised *[groups]revisedGroup) address {

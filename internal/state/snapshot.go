@@ -108,7 +108,7 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 			v = emptyVersion(s.options.Genesis)
 			v.importing = &Progress{[]proof.Prefix{{}}, chunks[0].Height, chunks[0].Height}
 		}
-		u := s.newUpdate(v)
+		u := s.newUpdate(v, 0)
 		u.importing = true
 		var handles []handle
 		u.window, handles = newWindow(entries, counts, s.workers)

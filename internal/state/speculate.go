@@ -113,11 +113,16 @@ func (s *Store) extendDrafts(v *version, diffs []*chain.Diff, keepUndo bool, cle
 // record notes runs of encoded writes, and returns each key's last as a diff. A
 // run ends at its first malformed write.
 func (sp *speculation) record(runs [][]byte) (diff []byte, count int) {
-	var all []chain.Write
-	size := 0
+	size, writes := 0, 0
+	for _, run := range runs {
+		size += len(run)
+		for range chain.WritesOf(run) {
+			writes++
+		}
+	}
+	all := make([]chain.Write, 0, writes)
 	for _, run := range runs {
 		all = slices.AppendSeq(all, chain.WritesOf(run))
-		size += len(run)
 	}
 	diff = make([]byte, 0, size)
 	seen := make(map[string]bool, len(all))

@@ -71,7 +71,7 @@ type spilledWindow struct {
 }
 
 func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version, error) {
-	stopped, err := w.fill(w.store.newUpdate(v), blocks, v.block.Height, last)
+	stopped, err := w.fill(w.store.newUpdate(v, 0), blocks, v.block.Height, last)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 
 // pass makes the version after the window's blocks, and the root after each.
 func (w *spilledWindow) pass(v *version) (*version, []hashedMoment, error) {
-	s, u := w.store, w.store.newUpdate(v)
+	s, u := w.store, w.store.newUpdate(v, w.writes)
 	u.readAheadIfDense(v, w.writes)
 	s.cleanInAdvance(u, v, w.size.Load())
 	w.done = 0

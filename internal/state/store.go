@@ -37,11 +37,17 @@ type limits struct {
 	// spareBytes of garbage are never cleaned, and checkpoints are at least
 	// checkpointBytes of writing apart, so that a small state is left in peace.
 	spareBytes, checkpointBytes int64
+	// recentBytes of the log are a few blocks. A bucket that they have written to is
+	// likely to be written to again while it is in the page cache.
+	recentBytes uint64
+	// minCopiesBytes are the pages that a full block and its cleaning copy.
+	minCopiesBytes int
 }
 
 var defaultLimits = limits{
-	bucketEntries: 32, bucketBytes: 16 << 10, patches: maxPatches, taskBytes: 2 * maxTaskBytes,
+	bucketEntries: 48, bucketBytes: 16 << 10, patches: maxPatches, taskBytes: 2 * maxTaskBytes,
 	segmentBytes: 8<<20 - 256<<10, spareBytes: 16 << 20, checkpointBytes: 32 << 20,
+	recentBytes: 64 << 20, minCopiesBytes: 16 << 20,
 }
 
 func (l *limits) overfull(b load) bool {
@@ -68,6 +74,8 @@ type version struct {
 	oldest             uint64 // undo reaches no lower
 	buckets, liveBytes int64
 	importing          *Progress
+	// unpublishedWrites have made this version since the last that was the head.
+	unpublishedWrites int
 	// The ends of the logs when the version was made. It needs nothing beyond
 	// them, and its descendants write nothing before them.
 	treeEnd, undoEnd uint64
@@ -82,9 +90,10 @@ type Store struct {
 	options Options
 
 	// writing is held while a new head is made, by the caller or the cleaner.
-	writing     sync.Mutex
-	debtBytes   int64        // how much of the log is due for cleaning
-	speculation *speculation // may be nil
+	writing      sync.Mutex
+	debtBytes    int64        // how much of the log is due for cleaning
+	carriedBytes int64        // of that, what was due when the head last moved
+	speculation  *speculation // may be nil
 
 	// saving is held during a checkpoint.
 	saving sync.Mutex
@@ -235,9 +244,11 @@ func (s *Store) current() (head *version, final uint64, err error) {
 }
 
 func (s *Store) publish(v *version) {
+	head := *v
+	head.unpublishedWrites = 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.head = v
+	s.head = &head
 }
 
 // Head is the last block applied.

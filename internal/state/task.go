@@ -279,16 +279,15 @@ func (t *task) addDraft(d draft, at position) {
 
 // place gives drafts their lasting place in memory.
 func (t *task) place(drafts []draft, withQuarters bool) []ref {
-	n, holdsPages := 0, false
-	for i := range drafts {
-		d := &drafts[i]
-		n, holdsPages = n+max(1, len(d.kept)), holdsPages || d.first != nil || d.kept.holdsPages()
-	}
 	var refs page
 	if withQuarters {
-		refs = newFullPage(holdsPages)
+		refs = newFullPage()
 	} else {
-		refs = newPage(n, holdsPages)
+		n := 0
+		for i := range drafts {
+			n += max(1, len(drafts[i].kept))
+		}
+		refs = make(page, 0, n)
 	}
 	for i := range drafts {
 		d := &drafts[i]

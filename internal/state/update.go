@@ -12,6 +12,8 @@ const (
 	maxTaskWrites = 160
 	// minTaskWrites are worth waking a core for.
 	minTaskWrites = 32
+	// maxTaskMoves of buckets by the cleaner are one task, however scattered they are.
+	maxTaskMoves = 64
 	// maxTaskBytes is what a task is planned to hold before it writes; see divide.go.
 	maxTaskBytes = 1 << 20
 )
@@ -23,7 +25,9 @@ type update struct {
 	*disk
 	window   *window
 	resident residency
+	writes   int // that would copy as many pages
 
+	cold       bool   // see Store.isCold
 	keepUndo   bool   // write undo records
 	importing  bool   // the window is chunks of a snapshot
 	alone      bool   // leave the other cores to queries
@@ -106,7 +110,33 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 	if len(refs) == 1 && !refs[0].isPage { // which a chunk is sure to split
 		return u.importing && refs[0].keys == none && writes > max(u.taskWrites, u.limits.bucketEntries)
 	}
-	return writes > u.taskWrites || depth < u.sweepDepth && u.sweepsAny(refs)
+	if writes > u.taskWrites {
+		return true
+	}
+	if depth >= u.sweepDepth {
+		return false
+	}
+	if u.rewindTo != nil {
+		return u.sweepsAny(refs)
+	}
+	return u.countToClean(refs, maxTaskMoves) >= maxTaskMoves
+}
+
+// countToClean counts the buckets of a subtree that cleaning moves, and stops at a
+// limit. A page that is not in memory might have any number.
+func (u *update) countToClean(refs []ref, limit int) (n int) {
+	for i := 0; i < len(refs) && n < limit; i++ {
+		switch r := &refs[i]; {
+		case r.era >= u.cleanBelow:
+		case !r.isPage:
+			n++
+		case r.first == nil:
+			return limit
+		default:
+			n += u.countToClean(r.held(), limit-n)
+		}
+	}
+	return n
 }
 
 // promise waits for an outcome.

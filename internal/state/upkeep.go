@@ -16,10 +16,13 @@ const (
 	maxPace    = 8
 	// cleanStepBytes is the most that a block can find itself waiting for.
 	// Smaller steps would copy the upper pages more often.
-	cleanStepBytes = 4 << eraBits
+	cleanStepBytes = 2 << eraBits
 	// graceBytes of cleaning may wait for a quiet moment. Beyond that the
 	// blocks are coming back to back, and must do it as they go.
 	graceBytes = 32 << 20
+	// About so much of the log is written for each byte of a diff; see solePatchShare.
+	cachedWrittenPerDiffByte = 4
+	coldWrittenPerDiffByte   = 32
 
 	// A checkpoint is due after checkpointRatio times its own size has been
 	// written, so it is a small share of the writing. A block counts as
@@ -97,12 +100,18 @@ func (s *Store) pace(v *version) float64 {
 	return min(max(ratio-cleanFrom, 0)*cleanSlope, maxPace)
 }
 
-// overdueBytes takes the part of the debt that a window must pay itself.
-func (s *Store) overdueBytes(diffBytes int) int64 {
-	if s.debtBytes < graceBytes {
+// overdueBytes takes the part of the debt that a window must pay itself. What a
+// speculation has just added is not overdue, as the cleaner has had no chance yet.
+func (s *Store) overdueBytes(v *version, diffBytes int) int64 {
+	overdue := min(s.debtBytes, s.carriedBytes)
+	if overdue < graceBytes {
 		return 0
 	}
-	n := min(s.debtBytes, int64(diffBytes)*4*maxPace) >> eraBits << eraBits
+	written := int64(diffBytes) * cachedWrittenPerDiffByte
+	if s.isCold(v) {
+		written = int64(diffBytes) * coldWrittenPerDiffByte
+	}
+	n := min(overdue, written*maxPace) >> eraBits << eraBits
 	s.debtBytes -= n
 	return n
 }
@@ -137,6 +146,7 @@ func (s *Store) cleanAndWake() error {
 // clean pays the debt in steps, between which a block can be applied.
 func (s *Store) clean() error {
 	for {
+		s.readStepAhead()
 		if done, err := s.cleanStep(); done || err != nil {
 			return err
 		}
@@ -148,18 +158,35 @@ func (s *Store) clean() error {
 	}
 }
 
+// readStepAhead has the kernel fetch the oldest bytes of the log in a few long
+// requests, before the cleaner holds up blocks to read them record by record.
+func (s *Store) readStepAhead() {
+	s.writing.Lock()
+	v, _ := s.toClean()
+	due := s.debtBytes >= cleanStepBytes && s.isCold(v)
+	s.writing.Unlock()
+	if due {
+		s.tree.load(v.treeFloor(), cleanStepBytes)
+	}
+}
+
+// toClean returns the version to clean, and the speculation if it is that one's. A
+// new head would waste a speculation, and on a streamed chain there is nearly always
+// one. So that is what gets cleaned, and the next block brings it in. The caller
+// holds writing.
+func (s *Store) toClean() (*version, *speculation) {
+	head, _, _ := s.current()
+	if sp := s.speculation; sp != nil && sp.head == head {
+		return sp.next, sp
+	}
+	return head, nil
+}
+
 func (s *Store) cleanStep() (done bool, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	v, _, failed := s.current()
-	// A new head would waste a speculation, and on a streamed chain there is nearly
-	// always one. So that is what gets cleaned, and the next block brings it in.
-	sp := s.speculation
-	if sp != nil && sp.head == v {
-		v = sp.next
-	} else {
-		sp = nil
-	}
+	_, _, failed := s.current()
+	v, sp := s.toClean()
 	if s.pace(v) == 0 {
 		s.debtBytes = 0
 	}
@@ -167,7 +194,8 @@ func (s *Store) cleanStep() (done bool, err error) {
 		return true, nil
 	}
 	s.debtBytes -= cleanStepBytes
-	u := s.newUpdate(v)
+	s.carriedBytes -= cleanStepBytes
+	u := s.newUpdate(v, cleanStepBytes/movedBytesPerWrite)
 	u.alone = true
 	u.clean(v, cleanStepBytes)
 	v, _, err = s.derive(v, u, nil)

@@ -19,17 +19,27 @@ func (t *task) warm(refs []ref, depth int, writes []write) {
 		held := level[:0]
 		for _, w := range level {
 			if w.first != nil {
-				if held = append(held, w); w.ref != last {
-					t.touched += w.touchPage()
-				}
-				last = w.ref
+				held = append(held, w)
 			}
+			if w.ref != last {
+				t.request(w.ref)
+			}
+			last = w.ref
 		}
 		level = held
 		for i := range level {
 			w := &level[i]
 			w.ref = refAlong(w.held(), int(w.depth), w.path)
 		}
+	}
+}
+
+// request starts fetching a ref's page, if it has one, from memory or from the disk.
+func (t *task) request(r *ref) {
+	if r.first != nil {
+		t.touched += r.touchPage()
+	} else if r.isPage && t.cold {
+		t.tree.prefetch(r.at.offset(), r.at.sizeHint())
 	}
 }
 

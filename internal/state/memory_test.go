@@ -1,0 +1,91 @@
+package state
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const coldKeys = 100_000
+
+// openFilled returns a store of coldKeys final keys, to which nothing is recent.
+func openFilled(t *testing.T, o Options) *Store {
+	l := defaultLimits
+	l.recentBytes, l.minCopiesBytes, l.spareBytes = 0, 0, 0
+	o.FS, o.Dir = vfs.NewMem(), "state"
+	s, err := open(o, l)
+	must(t, err)
+	t.Cleanup(func() { s.Close() })
+	s.Finalize(coldKeys / 5000)
+	for first := 0; first < coldKeys; first += 5000 {
+		produce(t, s, puts(first, 5000, func(int) []byte { return make([]byte, 100) }))
+	}
+	return s
+}
+
+func overwrites(random *rand.Rand, n int) *chain.Diff {
+	return puts(random.IntN(coldKeys-n), n, func(int) []byte { return le.AppendUint64(make([]byte, 92), random.Uint64()) })
+}
+
+func heldBytes(r *ref) (bytes int) {
+	for i := range r.held() {
+		bytes += refMemoryBytes + heldBytes(&r.held()[i])
+	}
+	return bytes
+}
+
+func TestPagesFillTheBudgetAtTheTipAndMakeRoomForALongWindow(t *testing.T) {
+	const budget = 256 << 10 // a little less than all the pages need
+	s, random := openFilled(t, Options{MemoryBytes: budget, Inline: true}), rand.New(rand.NewPCG(1, 1))
+	s.limits.spareBytes = 1 << 40 // a step of cleaning is too large for so small a budget
+	for range 300 {
+		produce(t, s, overwrites(random, 10))
+	}
+	atTip := heldBytes(&s.head.root)
+	if atTip < budget*5/8 || atTip > budget*7/8 {
+		t.Errorf("at the tip, pages take %d bytes of %d", atTip, budget)
+	}
+	s.Finalize(s.Head().Height + 1)
+	produce(t, s, overwrites(random, 5000))
+	if copied := heldBytes(&s.head.root); atTip+copied > budget {
+		t.Errorf("a window kept %d bytes of pages beside the head's %d", copied, atTip)
+	}
+}
+
+func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
+	patchedShare := func(memoryBytes int) float64 {
+		s, random := openFilled(t, Options{MemoryBytes: memoryBytes, Inline: true}), rand.New(rand.NewPCG(1, 1))
+		for range 20 {
+			produce(t, s, overwrites(random, 1000))
+		}
+		patched := 0
+		eachRef(t, s, &s.head.root, func(r *ref) {
+			if r.isPage {
+				return
+			}
+			records, err := readBuckets(s.tree, []address{r.at}, new(scratch))
+			must(t, err)
+			if records[0][1] != nil {
+				patched++
+			}
+		})
+		return float64(patched) / float64(s.head.buckets)
+	}
+	if cold, cached := patchedShare(512<<10), patchedShare(64<<20); cold > 0.3 || cached < 0.6 {
+		t.Errorf("%.2f of a cold state's buckets take a second read, and %.2f of a cached one's", cold, cached)
+	}
+}
+
+func TestBlocksThatLeaveTheCleanerNoTimeCleanAColdStateThemselves(t *testing.T) {
+	s, random := openFilled(t, Options{MemoryBytes: 512 << 10}), rand.New(rand.NewPCG(1, 1))
+	s.stopUpkeep()
+	for range 150 {
+		produce(t, s, overwrites(random, 500))
+	}
+	if bytes := int64(s.head.treeEnd - s.head.treeFloor()); bytes > 2*s.head.liveBytes+graceBytes {
+		t.Errorf("the log has %d bytes, for %d that are live", bytes, s.head.liveBytes)
+	}
+}
