@@ -106,8 +106,9 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 
 func (n *Node) passed(step core.Step, h *chain.Header) {
 	n.timeline.Passed(step, h)
-	if step == core.Complete && n.server != nil && h.Parent == n.core.Stages.Head().Hash() {
-		n.server.BlockComplete()
+	coming := step == core.HeaderSeen || step == core.Complete
+	if coming && n.server != nil && h.Parent == n.core.Stages.Head().Hash() {
+		n.server.BlockComing()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -17,14 +18,29 @@ const (
 	// indexedWriteBytes is what an indexedDiff adds to each write, and cachedDiffBytes
 	// what the cache adds to each diff.
 	indexedWriteBytes = 72
-	cachedDiffBytes   = 256
+	cachedDiffBytes   = 256 + keyBitCount/8
 )
 
 // indexedDiff is a diff that many filters can search. It never changes.
 type indexedDiff struct {
 	writes []api.Write
 	byKey  []indexEntry
+	// written has the bit of every key in writes. Most keys of most filters are not
+	// among them, and it says so without a look at the key.
+	written keyBits
 }
+
+// keyBits is a Bloom filter of one hash. A full block sets a sixteenth of it.
+type keyBits [keyBitCount / 64]uint64
+
+const keyBitCount = 1 << 16
+
+var keyBitSeed = maphash.MakeSeed()
+
+func bitOf(key []byte) uint16 { return uint16(maphash.Bytes(keyBitSeed, key)) }
+
+func (b *keyBits) add(bit uint16)      { b[bit/64] |= 1 << (bit % 64) }
+func (b *keyBits) has(bit uint16) bool { return b[bit/64]>>(bit%64)&1 == 1 }
 
 // indexEntry has the first bytes of a key beside its place, so that a search
 // seldom has to follow a pointer.
@@ -40,8 +56,9 @@ func startOf(key []byte) uint64 {
 }
 
 func index(diff *chain.Diff) *indexedDiff {
-	d := &indexedDiff{make([]api.Write, 0, diff.Len()), make([]indexEntry, 0, diff.Len())}
+	d := &indexedDiff{writes: make([]api.Write, 0, diff.Len()), byKey: make([]indexEntry, 0, diff.Len())}
 	for w := range diff.Writes() {
+		d.written.add(bitOf(w.Key))
 		d.byKey = append(d.byKey, indexEntry{startOf(w.Key), len(d.writes)})
 		d.writes = append(d.writes, api.Write{Key: w.Key, Value: api.OrNull(w.Value)})
 	}

@@ -20,6 +20,7 @@ const (
 // matches in a diff are never more than its writes.
 type filter struct {
 	keys     [][]byte
+	keyBits  []uint16 // of each key
 	prefixes [][]byte
 }
 
@@ -42,6 +43,7 @@ func newFilter(given api.Filter) (filter, error) {
 		}
 		if !f.hasPrefixOf(key) {
 			f.keys = append(f.keys, key)
+			f.keyBits = append(f.keyBits, bitOf(key))
 		}
 	}
 	return f, nil
@@ -75,9 +77,12 @@ func (f filter) match(diff *indexedDiff) []api.Write {
 	if len(f.keys)+len(f.prefixes) == 0 {
 		return diff.writes
 	}
-	var places []int
-	for _, key := range f.keys {
-		if from, found := diff.from(key); found {
+	places := make([]int, 0, 16)
+	for i, bit := range f.keyBits {
+		if !diff.written.has(bit) {
+			continue
+		}
+		if from, found := diff.from(f.keys[i]); found {
 			places = append(places, from[0].place)
 		}
 	}

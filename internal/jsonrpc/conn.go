@@ -32,7 +32,8 @@ type conn struct {
 	server *Server
 	caller *caller
 	entry  entry
-	task   task // of the goroutine that reads
+	task   task       // of the goroutine that reads
+	heads  knownHeads // belongs to that goroutine too
 
 	ctx    context.Context // ends when the connection is aborted
 	cancel context.CancelFunc
@@ -72,6 +73,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if c.task.readBytes > freeBytes { // such as WebSocket pings without end
+		c.task.account = c.task.heavy
+	}
 	if c.task.account == c.task.light {
 		b = b[:min(len(b), lightReadBytes)]
 	}
@@ -79,6 +83,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err != nil {
 		return n, err // all that follows is to let go of the connection's memory
 	}
+	c.task.readBytes += n
 	waited := c.task.enter()
 	c.activeAt.Store(c.task.since.UnixNano())
 	if waited >= hangUpCheckAfter && c.hungUp() {

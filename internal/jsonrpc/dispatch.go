@@ -5,7 +5,8 @@
 // parsing a header to encoding a reply, is done by a few workers, which a scheduler
 // shares fairly between addresses by the time that they really take. A callerTable
 // does the same for memory and connections. The most that any number of callers
-// gain is Config.Workers cores, budgetBytes, and MaxConnections idle connections.
+// gain is one core more than Config.Workers, budgetBytes, and MaxConnections idle
+// connections.
 package jsonrpc
 
 import (
@@ -191,7 +192,7 @@ func writeReply(out *bytes.Buffer, id jsontext.Value, result any, err error) {
 	out.Write(id)
 	if start := out.Len(); err == nil {
 		out.WriteString(`,"result":`)
-		if err = json.MarshalWrite(out, result, jsontext.AllowInvalidUTF8(true)); err != nil {
+		if err = encode(out, result); err != nil {
 			out.Truncate(start)
 		}
 	}
@@ -200,6 +201,18 @@ func writeReply(out *bytes.Buffer, id jsontext.Value, result any, err error) {
 		_ = json.MarshalWrite(out, ErrorOf(err), jsontext.AllowInvalidUTF8(true)) // a number and a string always encode
 	}
 	out.WriteByte('}')
+}
+
+// Appender is a result or a notification that can encode itself.
+type Appender interface{ AppendJSON([]byte) []byte }
+
+func encode(out *bytes.Buffer, value any) error {
+	own, ok := value.(Appender)
+	if !ok {
+		return json.MarshalWrite(out, value, jsontext.AllowInvalidUTF8(true))
+	}
+	out.Write(own.AppendJSON(out.AvailableBuffer()))
+	return nil
 }
 
 // ErrorOf returns a method's error as its caller will see it.

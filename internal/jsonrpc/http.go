@@ -32,8 +32,8 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration)
 	if in.Buffered() > 0 { // a caller that pipelines is after throughput, and can wait
 		c.task.demote()
 	}
-	headBytes, err := awaitHead(c, in, patience)
-	w := &response{conn: c, in: in, header: http.Header{}, body: borrow(), status: http.StatusOK, last: true}
+	head, err := awaitHead(c, in, patience)
+	w := &response{conn: c, in: in, body: borrow(), status: http.StatusOK, last: true}
 	defer giveBack(w.body)
 	if err == bufio.ErrBufferFull || err == errTooLarge {
 		http.Error(w, "the request's headers are too long", http.StatusRequestHeaderFieldsTooLarge)
@@ -42,7 +42,33 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration)
 	if err != nil {
 		return false
 	}
-	r, err := http.ReadRequest(in)
+	if bodyBytes, known := c.heads.bodyBytesAfter(head); known {
+		_, _ = in.Discard(len(head)) // it is all in the buffer
+		return s.serveKnown(w, bodyBytes)
+	}
+	return s.serveUnknown(w, head)
+}
+
+// serveKnown is serveRequest for a plain call, once its head has been read.
+func (s *Server) serveKnown(w *response, bodyBytes int) bool {
+	body := new(bytes.Buffer)
+	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, body)
+	if err != nil || body.Len() < bodyBytes {
+		return w.refuse(err)
+	}
+	w.last = false
+	w.conn.task.beginMessage()
+	s.serveCall(w, body.Bytes())
+	return w.send()
+}
+
+// serveUnknown is serveRequest once a head is in the buffer.
+func (s *Server) serveUnknown(w *response, head []byte) bool {
+	c, headBytes, kept := w.conn, len(head), ""
+	if headBytes <= maxKeptHeadBytes {
+		kept = string(head)
+	}
+	r, err := http.ReadRequest(w.in)
 	if err != nil || !wellFormed(r) {
 		http.Error(w, "this is not a valid HTTP/1 request", http.StatusBadRequest)
 		return w.send()
@@ -51,46 +77,55 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration)
 
 	body := new(bytes.Buffer)
 	err = s.readBody(c, r, headBytes, body)
-	if status, refused := refusalStatus[err]; refused {
-		w.header.Set("Content-Type", "application/json")
-		w.status = status
-		writeReply(w.body, nil, nil, err)
-		return w.send()
-	}
 	if err != nil {
-		return false
+		return w.refuse(err)
 	}
-	w.last = r.Close || !r.ProtoAtLeast(1, 1)
+	w.last = isLast(r)
 	c.task.beginMessage()
 	if s.origins.admit(w, r) {
+		if kept != "" {
+			c.heads.learn(kept, r)
+		}
 		s.route(w, r, body.Bytes())
 	}
 	return !w.hijacked && w.send()
 }
 
+// refuse is send for a request whose body could not be read.
+func (w *response) refuse(err error) bool {
+	status, refused := refusalStatus[err]
+	if !refused {
+		return false
+	}
+	w.status, w.isJSON = status, true
+	writeReply(w.body, nil, nil, err)
+	return w.send()
+}
+
 var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge, errNoMemory: http.StatusTooManyRequests}
 
-// awaitHead returns once a request's line and headers are all in the buffer, so that
-// nothing is parsed, and so multiplied in memory, for a caller that then stalls.
-func awaitHead(c *conn, in *bufio.Reader, patience time.Duration) (size int, _ error) {
+// awaitHead returns a request's line and headers once they are all in the buffer, so that
+// nothing is parsed, and so multiplied in memory, for a caller that then stalls. They
+// are valid until the next read.
+func awaitHead(c *conn, in *bufio.Reader, patience time.Duration) ([]byte, error) {
 	c.expectWithin(patience)
-	for lines := 0; lines <= maxHeaders; {
+	for size, lines := 0, 0; lines <= maxHeaders; {
 		held, _ := in.Peek(in.Buffered())
 		line, _, whole := bytes.Cut(held[size:], []byte("\n"))
 		if !whole {
 			_, err := in.Peek(len(held) + 1)
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
 			continue
 		}
 		size += len(line) + 1
 		lines++
 		if len(line) == 0 || string(line) == "\r" {
-			return size, nil
+			return held[:size], nil
 		}
 	}
-	return 0, errTooLarge
+	return nil, errTooLarge
 }
 
 // wellFormed makes the checks that http.Server adds to http.ReadRequest. A proxy that
@@ -130,12 +165,8 @@ func (s *Server) readBody(c *conn, r *http.Request, headBytes int, into *bytes.B
 func (s *Server) route(w *response, r *http.Request, body []byte) {
 	c := w.conn
 	switch {
-	case r.Method == http.MethodPost && r.URL.Path == "/":
-		w.header.Set("Content-Type", "application/json")
-		s.answer(c.ctx, w.body, body)
-		if w.body.Len() > 0 {
-			w.body.WriteByte('\n')
-		}
+	case isCall(r):
+		s.serveCall(w, body)
 	case r.Method == http.MethodGet && len(body) == 0 && r.Header.Get("Sec-Websocket-Key") != "":
 		s.serveWebSocket(w, r)
 	default:
@@ -150,19 +181,34 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 	}
 }
 
+func (s *Server) serveCall(w *response, call []byte) {
+	w.isJSON = true
+	s.answer(w.conn.ctx, w.body, call)
+	if w.body.Len() > 0 {
+		w.body.WriteByte('\n')
+	}
+}
+
 // response is an http.ResponseWriter that keeps the whole reply until it is sent.
 type response struct {
 	conn     *conn
 	in       *bufio.Reader
 	status   int
-	header   http.Header
+	header   http.Header // nil until it is asked for
+	isJSON   bool
 	body     *bytes.Buffer
 	headOnly bool
 	last     bool // on this connection
 	hijacked bool
 }
 
-func (w *response) Header() http.Header         { return w.header }
+func (w *response) Header() http.Header {
+	if w.header == nil {
+		w.header = http.Header{}
+	}
+	return w.header
+}
+
 func (w *response) WriteHeader(status int)      { w.status = status }
 func (w *response) Write(b []byte) (int, error) { return w.body.Write(b) }
 
@@ -208,10 +254,14 @@ func (w *response) writeHead(out *bytes.Buffer) {
 	if w.last {
 		head = append(head, "\r\nConnection: close"...)
 	}
-	out.Write(append(head, "\r\n"...))
-	if w.body.Len() > 0 && w.header["Content-Type"] == nil {
-		w.header.Set("Content-Type", http.DetectContentType(w.body.Bytes()))
+	if w.isJSON {
+		head = append(head, "\r\nContent-Type: application/json"...)
+	} else if w.body.Len() > 0 && w.header["Content-Type"] == nil {
+		w.Header().Set("Content-Type", http.DetectContentType(w.body.Bytes()))
 	}
-	_ = w.header.Write(out) // a buffer takes everything
+	out.Write(append(head, "\r\n"...))
+	if w.header != nil {
+		_ = w.header.Write(out) // a buffer takes everything
+	}
 	out.WriteString("\r\n")
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -90,5 +91,34 @@ func TestAConnectionEndsAfterARequestThatIsOddOrTheLast(t *testing.T) {
 		if reply.StatusCode != want || !reply.Close || len(rest) > 0 {
 			t.Errorf("%.100q got %s, then %q", request, reply.Status, rest)
 		}
+	}
+}
+
+func TestARequestThatIsRepeatedIsTreatedAsItWasAtFirst(t *testing.T) {
+	f := serve(t)
+	conn := f.connectFrom(1)
+	for _, request := range []string{
+		rawPost("", repeat(1)), rawPost("", repeat(2)), rawPost("", repeat(10)), rawPost("", unanswered),
+		rawPost("Origin: http://localhost\r\n", repeat(1)),
+		rawPost("Origin: http://example.com\r\n", repeat(1)),
+		strings.Replace(rawPost("", repeat(1)), "localhost", "example.com", 1),
+		strings.Replace(rawPost("", repeat(1)), "POST /", "POST /other", 1),
+	} {
+		first, firstBody := f.exchange(conn, request)
+		again, body := f.exchange(conn, request)
+		first.Header.Del("Date")
+		again.Header.Del("Date")
+		if first.Status != again.Status || firstBody != body || !reflect.DeepEqual(first.Header, again.Header) {
+			t.Errorf("%q got %s %v %s, and then %s %v %s", request, first.Status, first.Header, firstBody, again.Status, again.Header, body)
+		}
+	}
+
+	// A body that is cut short is not a call, though what came of it would parse.
+	padded := rawPost("", repeat(1)+"  ")
+	f.exchange(conn, padded)
+	_, _ = io.WriteString(conn, strings.TrimSpace(padded))
+	_ = conn.(*net.TCPConn).CloseWrite()
+	if rest, _ := io.ReadAll(conn); len(rest) > 0 {
+		t.Errorf("a truncated request got %q", rest)
 	}
 }

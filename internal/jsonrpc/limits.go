@@ -31,6 +31,9 @@ const (
 	// quantum is how long a task keeps a worker while others wait. It is some tens
 	// of ordinary queries, so that changing tasks costs little.
 	quantum = time.Millisecond
+	// heavyWhileYielding is the costly work that is done each time that the node has
+	// urgent work. A few honest callers never use it up, and so never wait.
+	heavyWhileYielding = 10 * time.Millisecond
 	// lightTurn is about what an ordinary query takes.
 	lightTurn = 50 * time.Microsecond
 	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all

@@ -14,15 +14,20 @@ import (
 //
 // Time is shared first between three classes of work, then between callers, and then
 // between a caller's tasks. Heavy work never has the last worker, so that an ordinary
-// query need not wait for a long step or a slow disk.
+// query need not wait for a long step or a slow disk. Notifications have one more of
+// their own: they all come due at once, when a block has just left the cores idle.
 //
 // Invariant: a task waits only while its class is not admitted.
 type scheduler struct {
-	mu           sync.Mutex
-	workers      int
-	running      int
-	runningHeavy int
-	sleeping     map[<-chan struct{}]*sleepers
+	mu                   sync.Mutex
+	workers              int
+	running              int
+	runningHeavy         int
+	runningNotifications int
+	// While the node is yielding, heavy work has used heavyUsed of heavyWhileYielding.
+	yielding  bool
+	heavyUsed time.Duration
+	sleeping  map[<-chan struct{}]*sleepers
 
 	root                        account
 	light, heavy, notifications account
@@ -60,17 +65,31 @@ func (a *account) class() *account {
 }
 
 func (s *scheduler) admits(class *account) bool {
-	if class == &s.heavy && s.runningHeavy >= max(1, s.workers-1) {
+	if class == &s.heavy && !s.admitsHeavy() {
 		return false
 	}
-	return s.running < s.workers
+	workers := s.workers
+	if !s.yielding && (class == &s.notifications || s.runningNotifications > 0) {
+		workers++
+	}
+	return s.running < workers
+}
+
+func (s *scheduler) admitsHeavy() bool {
+	if s.yielding && s.heavyUsed >= heavyWhileYielding {
+		return false
+	}
+	return s.runningHeavy < max(1, s.workers-1)
 }
 
 // count adds to the tasks that are running.
 func (s *scheduler) count(class *account, tasks int) {
 	s.running += tasks
-	if class == &s.heavy {
+	switch class {
+	case &s.heavy:
 		s.runningHeavy += tasks
+	case &s.notifications:
+		s.runningNotifications += tasks
 	}
 }
 
@@ -168,6 +187,9 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	class := leaf.class()
+	if class == &s.heavy {
+		s.heavyUsed += held
+	}
 	for a := leaf; a.parent != nil; a = a.parent {
 		// Light turns are all short, unless the collector or the kernel has paused one. Its
 		// caller would then wait until every other had used as much, so they count alike.
@@ -187,11 +209,11 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.dispatch()
 }
 
-// setWorkers takes effect as the turns in progress end.
-func (s *scheduler) setWorkers(workers int) {
+// setYielding takes effect as the turns in progress end.
+func (s *scheduler) setYielding(yielding bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.workers = workers
+	s.yielding, s.heavyUsed = yielding, 0
 	s.dispatch()
 }
 

@@ -35,7 +35,7 @@ func sum(had chan time.Duration) (total time.Duration) {
 
 func TestCallersGetEqualTimeWhateverTheirConnectionsAndTheLengthOfTheirTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScheduler(2)
+		s := newScheduler(1) // and the one that notifications have of their own
 		until := time.Now().Add(10 * time.Second)
 		greedy := busy(s, &account{parent: &s.notifications}, 200, 12*time.Millisecond, until)
 		modest := busy(s, &account{parent: &s.notifications}, 4, time.Millisecond, until)
@@ -150,6 +150,37 @@ func TestEverySleeperGetsOneTurnWhetherItsChannelOrItsContextEndsFirst(t *testin
 		sleeping.Wait()
 		if s.running != 0 || len(s.sleeping) != 0 {
 			t.Errorf("%d workers are taken, and %d channels watched", s.running, len(s.sleeping))
+		}
+	})
+}
+
+func TestWhileTheNodeHasUrgentWorkHeavyWorkSoonStopsAndLightWorkGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(2)
+		s.setYielding(true)
+		until := time.Now().Add(time.Second)
+		time.AfterFunc(time.Second, func() { s.setYielding(false) })
+		heavy, light := busy(s, &s.heavy, 10, time.Millisecond, until), busy(s, &s.light, 10, time.Millisecond, until)
+		if had := sum(heavy); had != 10*time.Millisecond {
+			t.Errorf("heavy work had %v", had)
+		}
+		if had := sum(light); had != 1990*time.Millisecond {
+			t.Errorf("light work had %v", had)
+		}
+	})
+}
+
+func TestNotificationsHaveOneMoreWorkerAndStillShareTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(3)
+		until := time.Now().Add(time.Second)
+		notifications := busy(s, &s.notifications, 10, time.Millisecond, until)
+		synctest.Wait()
+		light := busy(s, &s.light, 10, time.Millisecond, until)
+		for _, had := range []time.Duration{sum(notifications), sum(light)} {
+			if had < 1900*time.Millisecond || had > 2100*time.Millisecond {
+				t.Errorf("a class had %v of four workers' second", had)
+			}
 		}
 	})
 }

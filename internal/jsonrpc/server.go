@@ -28,7 +28,8 @@ type Config struct {
 	// Origins are the web origins that may call, besides the server's own.
 	// "*" admits all.
 	Origins []string
-	// Workers is how many goroutines may work for callers at once. Zero is no limit.
+	// Workers is how many goroutines may work for callers at once, and one more may
+	// send notifications. Zero is no limit.
 	Workers int
 	// MemoryBytes is the node's, of which callers get a share. Zero is FullMemoryBytes.
 	MemoryBytes int
@@ -134,8 +135,10 @@ func (s *Server) survivePanic(c *conn) {
 	}
 }
 
-// SetWorkers changes Config.Workers. It never waits.
-func (s *Server) SetWorkers(workers int) { s.scheduler.setWorkers(workers) }
+// SetYielding says whether the node has urgent work. While it has, costly calls soon
+// wait, so that neither they nor the collecting of their garbage compete with it.
+// Ordinary queries go on. It never waits.
+func (s *Server) SetYielding(yielding bool) { s.scheduler.setYielding(yielding) }
 
 // Usage reports what callers hold now.
 func (s *Server) Usage() Usage { return s.callers.usage() }

@@ -36,6 +36,8 @@ type task struct {
 	waited time.Duration // for this message
 	held   int           // bytes, until this message has been sent
 	kept   int           // bytes, until the task ends
+
+	readBytes int // since the last message ended
 }
 
 type taskKey struct{}
@@ -85,7 +87,7 @@ func (t *task) beginMessage() { t.worked, t.waited = 0, 0 }
 func (t *task) endMessage(ctx context.Context) error {
 	_ = t.resize(&t.held, 0) // shrinking never fails
 	t.leave()
-	t.account = t.light
+	t.account, t.readBytes = t.light, 0
 	return t.conn.awaitSent(ctx)
 }
 

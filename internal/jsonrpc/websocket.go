@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/coder/websocket"
-	"github.com/go-json-experiment/json"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -33,7 +32,7 @@ type Source func(context.Context) (any, error)
 
 type subscription struct {
 	id      uint64
-	method  string
+	opening string // of each notification, up to the name of its last member
 	source  Source
 	bytes   int // charged to the connection for as long as it lasts
 	stop    context.CancelFunc
@@ -130,7 +129,8 @@ func Subscribe(ctx context.Context, method string, bytes int, source Source) (ui
 		return 0, api.ErrLimit.With("this address's subscriptions hold too much memory")
 	}
 	sock.lastID++
-	sub := &subscription{id: sock.lastID, method: method, source: source, bytes: bytes}
+	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":"%s","params":{"subscription":%d,"`, method, sock.lastID)
+	sub := &subscription{id: sock.lastID, opening: opening, source: source, bytes: bytes}
 	sock.subscriptions[sub.id] = sub
 	sock.unstarted = append(sock.unstarted, sub)
 	return sub.id, nil
@@ -218,8 +218,10 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 func (sock *socket) notify(sub *subscription, member string, value any) error {
 	out := borrow()
 	defer giveBack(out)
-	fmt.Fprintf(out, `{"jsonrpc":"2.0","method":"%s","params":{"subscription":%d,"%s":`, sub.method, sub.id, member)
-	err := json.MarshalWrite(out, value)
+	out.WriteString(sub.opening)
+	out.WriteString(member)
+	out.WriteString(`":`)
+	err := encode(out, value)
 	if err != nil {
 		return err
 	}

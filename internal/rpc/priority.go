@@ -8,48 +8,55 @@ import (
 // longestPriority ends the priority of a block that is slow, or turns out invalid.
 const longestPriority = 500 * time.Millisecond
 
-// usualWorkers leaves a core for relaying and serving, which cannot be foreseen.
-func usualWorkers(cores int) int { return max(1, cores-1) }
+// publicWorkers leaves a core for relaying and serving, which cannot be foreseen.
+func publicWorkers(cores int) int { return max(1, cores-1) }
 
-// workersDuringBlock keeps queries flowing, and leaves the block at least half of the
-// machine. So no load can do worse than double the time that it takes.
-func workersDuringBlock(cores int) int { return max(1, cores/2) }
-
-// blockPriority takes workers from the public port while a new block is applied.
+// blockPriority makes the public port yield from when a new block is announced until
+// it is the head. The serving of history to peers yields for the same time.
+//
+// Invariant: each priority is followed by a rest as long, so that callers have their
+// usual share for half of the time, however fast the chain or false the announcements.
 type blockPriority struct {
-	mu    sync.Mutex
-	port  interface{ SetWorkers(int) } // nil if there is none
-	cores int
-	timer *time.Timer // runs while a block has priority
+	mu   sync.Mutex
+	port yielder // nil if there is none
+
+	timer     *time.Timer // runs while a block has priority
+	since     time.Time
+	restUntil time.Time
 }
 
-func (p *blockPriority) attach(port interface{ SetWorkers(int) }, cores int) {
+type yielder interface{ SetYielding(bool) }
+
+func (p *blockPriority) attach(port yielder) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.port, p.cores = port, cores
+	p.port = port
 }
 
 func (p *blockPriority) begin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.port != nil && p.timer == nil {
-		p.port.SetWorkers(workersDuringBlock(p.cores))
-		p.timer = time.AfterFunc(longestPriority, p.end)
+	now := time.Now()
+	if p.port == nil || p.timer != nil || now.Before(p.restUntil) {
+		return
 	}
+	p.port.SetYielding(true)
+	p.since, p.timer = now, time.AfterFunc(longestPriority, p.end)
 }
 
 func (p *blockPriority) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.timer != nil {
-		p.timer.Stop()
-		p.timer = nil
-		p.port.SetWorkers(usualWorkers(p.cores))
+	if p.timer == nil {
+		return
 	}
+	p.timer.Stop()
+	p.timer, p.restUntil = nil, time.Now().Add(time.Since(p.since))
+	p.port.SetYielding(false)
 }
 
-// BlockComplete tells the server that a new block is about to be applied.
-func (s *Server) BlockComplete() { s.priority.begin() }
+// BlockComing tells the server that the head's child has been announced, or has arrived.
+func (s *Server) BlockComing() { s.priority.begin() }
 
 // HeadMoved tells the server that the block has been applied.
 func (s *Server) HeadMoved() { s.priority.end() }

@@ -7,28 +7,32 @@ import (
 	"time"
 )
 
-type fakePort struct{ workers atomic.Int64 }
+type fakePort struct{ yielding atomic.Bool }
 
-func (p *fakePort) SetWorkers(n int) { p.workers.Store(int64(n)) }
+func (p *fakePort) SetYielding(yielding bool) { p.yielding.Store(yielding) }
 
-func TestANewBlockHasHalfOfTheCoresUntilItIsAppliedOrGivenUp(t *testing.T) {
+func TestANewBlockHasPriorityUntilItIsAppliedOrGivenUpAndForHalfOfTheTimeAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var priority blockPriority
 		var port fakePort
-		priority.attach(&port, 8)
+		priority.attach(&port)
 		for _, step := range []struct {
 			what string
 			do   func()
-			want int64
+			want bool
 		}{
-			{"a block", priority.begin, 4},
-			{"its head", priority.end, 7},
-			{"an invalid block", priority.begin, 4},
-			{"waiting in vain", func() { time.Sleep(2 * longestPriority) }, 7},
+			{"a block", priority.begin, true},
+			{"its head", priority.end, false},
+			{"an invalid block", priority.begin, true},
+			{"waiting in vain", func() { time.Sleep(longestPriority * 3 / 2) }, false},
+			{"its announcement again", priority.begin, false},
+			{"a rest", func() { time.Sleep(longestPriority / 2) }, false},
+			{"another block", priority.begin, true},
+			{"its head", priority.end, false},
 		} {
 			step.do()
-			if got := port.workers.Load(); got != step.want {
-				t.Errorf("after %s callers have %d workers, not %d", step.what, got, step.want)
+			if got := port.yielding.Load(); got != step.want {
+				t.Errorf("after %s, that callers yield is %v", step.what, got)
 			}
 		}
 	})

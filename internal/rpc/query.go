@@ -36,7 +36,7 @@ const (
 	maxWait     = 30 * time.Second
 )
 
-func (s *Server) getState(ctx context.Context, q api.Query) (*api.Answer, error) {
+func (s *Server) getState(ctx context.Context, q api.Query) (*answer, error) {
 	keys, err := checkedKeys(q.Keys)
 	if err != nil {
 		return nil, err
@@ -184,14 +184,14 @@ func checkedKeys(given []chain.Bytes) ([][]byte, error) {
 	return keys, nil
 }
 
-func answerOf(found stages.Answer) *api.Answer {
+func answerOf(found stages.Answer) *answer {
 	h := found.Header
-	answer := &api.Answer{Height: h.Height, Hash: h.Hash(), StateRoot: h.StateRoot, Stale: found.Stale}
+	a := &answer{Height: h.Height, Hash: h.Hash(), StateRoot: h.StateRoot, Stale: found.Stale}
 	for _, value := range found.Values {
-		answer.Values = append(answer.Values, api.OrNull(value))
+		a.Values = append(a.Values, api.OrNull(value))
 	}
 	for _, proof := range found.Proofs {
-		answer.Proofs = append(answer.Proofs, proof)
+		a.Proofs = append(a.Proofs, proof)
 	}
-	return answer
+	return a
 }

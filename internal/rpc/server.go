@@ -49,7 +49,7 @@ type Config struct {
 	Chain   Chain
 	Backend Backend
 	Feed    *feed.Feed
-	// Cores is how many the node has, of which the public port never takes all.
+	// Cores is how many the node has, of which the public port leaves one to each new block.
 	Cores int
 	// MemoryBytes is the node's budget, with which the public port's shrinks.
 	MemoryBytes int
@@ -89,13 +89,13 @@ func New(cfg Config) *Server {
 func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 	server := jsonrpc.Serve(listener, jsonrpc.Config{
 		Methods:     s.public,
-		Workers:     usualWorkers(s.cfg.Cores),
+		Workers:     publicWorkers(s.cfg.Cores),
 		MemoryBytes: s.cfg.MemoryBytes,
 		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
 		Origins:     s.cfg.Origins,
 		Log:         s.cfg.Log,
 	})
-	s.priority.attach(server, s.cfg.Cores)
+	s.priority.attach(server)
 	measureUsage(server, s.cfg.Metrics)
 	return server
 }

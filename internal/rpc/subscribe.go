@@ -22,7 +22,10 @@ func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, err
 		if err != nil {
 			return 0, err
 		}
-		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) { return changes.Next(ctx) })
+		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) {
+			event, err := changes.Next(ctx)
+			return (*changeEvent)(&event), err
+		})
 	}
 	return 0, api.ErrInvalidParams.With(`the topics are "heads" and "changes"`)
 }
