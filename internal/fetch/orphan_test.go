@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +116,39 @@ func TestAPeerThatWakesIsNotAskedFirstForTheBlockThatItLastLacked(t *testing.T) 
 		n.host.Call(func() { n.stages.OfferHeaders(held[0].Header, held[1].Header) }) // as the relay would
 		head = tip(held)
 		t.Log(w.reach(head, longestRest+time.Second, n))
+	}
+}
+
+// The audit found this with two: each rest of the peer's ended in a toss between them and the block that it had.
+func TestSeveralBlocksThatNobodyHasDoNotHideOneThatAPeerHas(t *testing.T) {
+	const stall, longestRest, rounds, rivals = 2 * time.Second, 8 * time.Second, 12, 4
+	w := newWorld(t, 2)
+	head := tip(w.grow(nil, 1, kb))
+	n, honest := w.holder(head), w.holder(head)
+	n.dial(honest)
+	for round := range time.Duration(rounds) {
+		var siblings []*chain.Block
+		for range rivals + 1 {
+			siblings = append(siblings, w.grow(head, 1, kb)...)
+		}
+		slices.SortFunc(siblings, func(a, b *chain.Block) int {
+			if b.Header.Beats(a.Header) {
+				return -1
+			}
+			return 1
+		})
+		held := siblings[:1] // which all the others beat
+		for _, withheld := range siblings[1:] {
+			n.host.Call(func() { n.stages.OfferHeaders(withheld.Header) })
+		}
+		w.run(time.Minute + round*time.Second) // the peer's rests grow to their longest
+		honest.publish(held)
+		n.host.Call(func() { n.stages.OfferHeaders(tip(held)) })
+		t.Log(w.reach(tip(held), stall+longestRest+time.Second, n))
+
+		next := w.grow(tip(held), 1, kb) // which outweighs the rivals
+		honest.publish(next, n)
+		head = tip(next)
+		w.reach(head, time.Minute, n)
 	}
 }

@@ -172,12 +172,18 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 		f.poll(s)
 	default:
 		if len(r.needs) > 0 {
-			s.lacked = r.needs[0].Header.Hash()
+			s.noteLacked(r.needs[0].Header, f.wants)
 		}
 		s.strike(now)
 		f.poll(s) // its claim was out of date
 	}
 	f.wake()
+}
+
+// wants reports that the ledger lacks a part of a block.
+func (f *Fetcher) wants(h *chain.Header) bool {
+	body, diff := f.ledger.Needs(h)
+	return body || diff
 }
 
 // review releases the requests that are overdue, withdraws those whose work is

@@ -53,9 +53,9 @@ type source struct {
 	ignoresCancel bool // its last answer came long after it was withdrawn, and so only took the link
 	auditionedAt  time.Time
 	restUntil     time.Time
-	lacked        chain.Hash // the block that it last said it did not have
-	misses        []miss     // at most one for each gap
-	sharedAt      time.Time  // when it last refused what it had shared, below fresh
+	lacked        []*chain.Header // wanted blocks that it has said it does not have, the latest refusal last
+	misses        []miss          // at most one for each gap
+	sharedAt      time.Time       // when it last refused what it had shared, below fresh
 	fresh         uint64
 	lot           float64 // in the latest draw
 	searchID      uint64  // of the open GetHolders
@@ -176,12 +176,27 @@ func (s *source) strike(now time.Time) {
 	s.strikes++
 }
 
-// justLacked reports that s has only now ended a long rest, which refusing this block
-// earned it. Other work has the first turn. Otherwise a block that nobody has could
-// be asked for first each time, and send the peer straight back to rest.
+// maxLacked is how many blocks that nobody has are told apart. Only the sequencer can make
+// them. With more, the one that a peer does have is found by chance, and so later.
+const maxLacked = 8
+
+// noteLacked records that s has refused a block, and forgets those that are no longer wanted.
+func (s *source) noteLacked(h *chain.Header, wanted func(*chain.Header) bool) {
+	s.lacked = slices.DeleteFunc(s.lacked, func(old *chain.Header) bool { return old.Hash() == h.Hash() || !wanted(old) })
+	s.lacked = append(s.lacked[max(0, len(s.lacked)+1-maxLacked):], h)
+}
+
+// justLacked reports that s has only now ended a long rest, and that it is not yet the turn
+// of this block, which it has refused. Other work goes first, and then the block that it
+// refused longest ago. Otherwise blocks that nobody has could be asked for first each time,
+// and send the peer straight back to rest.
 func (s *source) justLacked(h *chain.Header, now time.Time) bool {
+	if s.strikes < 2 {
+		return false
+	}
 	turn := 2 * (planTick + s.peer.RTT)
-	return s.strikes >= 2 && h.Hash() == s.lacked && now.Before(s.restUntil.Add(turn))
+	place := 1 + slices.IndexFunc(s.lacked, func(old *chain.Header) bool { return old.Hash() == h.Hash() })
+	return place > 0 && now.Before(s.restUntil.Add(time.Duration(place)*turn))
 }
 
 // miss is a gap of headers that a peer has failed to fill.
