@@ -38,6 +38,10 @@ That limit has a cliff in it. The reorg lands about 10 s after the herd starts a
 
 **Found by the swarm, not by us:** a signed header whose parent nobody has took every rested peer's turn for ever (`orphan_test.go`).
 
+**Found by the audit** (`703807f`, `--seed 3 --bad-signer --amid`): a node stayed a block behind for 20 s, because two heavier rivals of that block existed as headers only.
+A peer that ended its rest was spared only the block that it had last refused, so each 8 s ended in a toss between the other rival and the real block. We first modelled one rival,
+which never took over 11 s in 3,000 trials; the node's own block log then showed the second. A peer's last eight refusals are now remembered. With four rivals the block comes within 8.1 s (simulated, 12 rounds).
+
 ## Options not taken
 
 - *A locator to find the common ancestor.* It was in the protocol for ten minutes. A locator describes one chain, so a node that holds a third branch would ask again for saved headers.
