@@ -107,6 +107,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	archive := cfg.Stages.History == 0
 	c.Fetcher = fetch.New(env, c.Stages, c.Peers, c.Log, fetch.Config{
 		Genesis:     c.Genesis,
+		Self:        cfg.Peers.Self,
 		Archive:     archive,
 		MemoryBytes: cfg.Stages.MemoryBytes,
 		Relay:       c.Propagation,

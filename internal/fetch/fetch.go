@@ -17,8 +17,8 @@
 //   - Slow is not withheld. What is open follows what arrives, and each second
 //     request for an answer that is on its way makes the next less likely. Peers
 //     that drip in concert can pass for a thin link until others are auditioned.
-//   - No request is given up, but for a copy in an audition. An answer is used
-//     however late it comes, so the slowest honest peer is still enough.
+//   - No request is given up, but for a copy in an audition and when a site is jammed.
+//     An answer is used however late it comes, so the slowest honest peer is still enough.
 //   - Only bytes that contradict a signature are a lie. "Not here", "busy",
 //     silence and another branch never lead to a ban.
 package fetch
@@ -70,6 +70,8 @@ type Peers interface {
 // Config is what a Fetcher is told. Only Genesis and Relay are required.
 type Config struct {
 	Genesis *chain.Genesis
+	// Self is the node's own id.
+	Self wire.PeerID
 	// Archive says that this node keeps all history.
 	Archive bool
 	// MemoryBytes is how much the ledger holds unsaved. No more is asked for at
@@ -107,6 +109,7 @@ type Fetcher struct {
 	slivers    sliverAllowance
 
 	scheduler scheduler
+	site      site
 	telling   telling
 	finality  finality
 	search    search

@@ -69,6 +69,7 @@ type outlook struct {
 	prospect
 	old     bool // the node lacks a block that is seconds old
 	large   bool // or more than its link carries in seconds
+	jammed  bool // see site
 	starved bool // fetching brings nothing
 }
 
@@ -81,6 +82,7 @@ func (s *scheduler) decide(now time.Time, o outlook) bool {
 	if !s.following && !o.starved && (tooThin || heldOff) {
 		following = false
 	}
+	following = following && !o.jammed
 	if following == s.following {
 		return false
 	}
@@ -122,8 +124,9 @@ func (r *round) schedule() {
 		s.following && (s.stalled || link.DownBusy && (large || prospect.presses())):
 		s.neededAt = r.now
 	}
+	r.reviewSite(old)
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
-	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved}) {
+	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved, jammed: r.site.jammed}) {
 		r.config.Relay.Follow(s.following)
 	}
 }

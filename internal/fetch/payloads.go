@@ -111,7 +111,7 @@ func (r *round) beyondHerd(height uint64) uint64 {
 
 func (r *round) fitFor(s *source, h *chain.Header) fit {
 	switch {
-	case r.offers(s, h.Height) != h.Height, s.justLacked(h, r.now):
+	case r.site.deferring && !s.mate, r.offers(s, h.Height) != h.Height, s.justLacked(h, r.now):
 		return unfit
 	case !s.shown(h) && !s.awaits(h):
 		return doubtful

@@ -70,7 +70,7 @@ func (r *round) seek() {
 	stalled := r.now.Sub(s.progressAt) > patience
 	long := r.status.Target.Height > r.status.Head.Height+longDownload
 	hungry := long && r.waiting > 0 && r.listed && r.hasRoom(r.all)
-	if r.now.Before(s.nextAt) {
+	if r.now.Before(s.nextAt) || r.site.deferring {
 		return
 	}
 	switch {

@@ -14,6 +14,7 @@ import (
 type source struct {
 	peer *machine.Peer
 	gone bool
+	mate bool // it is at this node's site, and has been behind with it
 
 	// What it has shown and claimed.
 	best      *chain.Header // verified
