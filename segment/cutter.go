@@ -47,6 +47,8 @@ type Cutter struct {
 	pace     Pace
 	deadline time.Time
 	lastCut  time.Time
+	began    time.Time
+	hurried  bool
 	uncut    Content
 
 	count, cutBytes int            // of the contents that have been returned
@@ -57,8 +59,12 @@ type Cutter struct {
 // NewCutter begins a block that is expected to be signed at a deadline, or at any
 // moment if that is zero. A wrong deadline costs only time or bandwidth.
 func NewCutter(pace Pace, now, deadline time.Time) *Cutter {
-	return &Cutter{pace: pace, deadline: deadline, lastCut: now, payloadBytes: chain.BodyOverheadBytes, writeBytes: map[string]int{}}
+	return &Cutter{pace: pace, deadline: deadline, began: now, lastCut: now, payloadBytes: chain.BodyOverheadBytes, writeBytes: map[string]int{}}
 }
+
+// Hurry is for a block that replaces an abandoned one, and so has less time to cross a thin
+// link. Its first cut comes after half a period, and each later one by twice the age of the last.
+func (c *Cutter) Hurry() { c.hurried = true }
 
 // Append copies transactions and writes into the block: all of them, or with an
 // error none. A write replaces any earlier one of its key.
@@ -117,6 +123,9 @@ func (c *Cutter) Due() (time.Time, bool) {
 		return c.lastCut, true
 	default:
 		wait := max(c.pace.Period, c.deadline.Sub(c.lastCut)/2)
+		if c.hurried {
+			wait = min(wait, max(c.lastCut.Sub(c.began), c.pace.Period/2))
+		}
 		return c.lastCut.Add(wait), c.uncut.Len() >= max(c.pace.MinBytes, 1)
 	}
 }

@@ -56,6 +56,23 @@ func TestCutsComeCloserAsTheDeadlineNears(t *testing.T) {
 	}
 }
 
+func TestAHurriedBlockBeginsWithSmallCuts(t *testing.T) {
+	c := segment.NewCutter(segment.Pace{Period: 100 * time.Millisecond}, time.UnixMilli(0), time.UnixMilli(1000))
+	c.Hurry()
+	var cuts []int64
+	for ms := range int64(1000) {
+		if err := c.Append([][]byte{nil}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if c.Cut(time.UnixMilli(ms)) != nil {
+			cuts = append(cuts, ms)
+		}
+	}
+	if want := []int64{50, 100, 200, 400, 700, 850, 950}; !slices.Equal(cuts, want) {
+		t.Fatalf("cut at %v ms, not at %v", cuts, want)
+	}
+}
+
 func TestWhatWasCutJoinsToWhatWasAppendedWithinEveryLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		now := time.UnixMilli(0)

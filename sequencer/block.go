@@ -48,6 +48,10 @@ func (s *Sequencer) Begin(ctx context.Context, sealBy time.Time) *Block {
 		writes:    make(chan []byte, segment.MaxPerAttempt),
 		cutter:    segment.NewCutter(s.cfg.Pace, time.Now(), sealBy),
 	}
+	if s.begunOn == s.head {
+		b.cutter.Hurry()
+	}
+	s.begunOn = s.head
 	if s.cfg.Stream {
 		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt)
 	}

@@ -66,6 +66,8 @@ type Sequencer struct {
 	state *state.Store
 	head  *chain.Header // the block that the state is at
 	open  *Block        // nil unless a block is being built
+	// begunOn is the parent of the last block that was begun. While that is the head, the block was not sealed.
+	begunOn *chain.Header
 }
 
 // Open carries on from the node's head. Blocks that were signed above that are

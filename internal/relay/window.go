@@ -215,7 +215,7 @@ func (w *window) attempt(id uint64, parent chain.Ref, timeMs uint64) *attempt {
 	}
 	for _, old := range w.attempts {
 		if old.header == nil && old.parent.Height >= parent.Height && old.timeMs < timeMs {
-			w.repair.suspend(old) // the sequencer has probably given it up
+			w.supersede(old)
 		}
 	}
 	w.sequence++
@@ -226,6 +226,17 @@ func (w *window) attempt(id uint64, parent chain.Ref, timeMs uint64) *attempt {
 	w.attempts = append(w.attempts, a)
 	w.byID[id] = a
 	return a
+}
+
+// supersede stops the work on an attempt that the sequencer has probably given up. On a
+// thin link its chunks would be in front of the next one's.
+func (w *window) supersede(a *attempt) {
+	w.repair.suspend(a)
+	for _, pt := range a.parts {
+		if !pt.complete() {
+			w.mesh.cancel(pt, everyPeer)
+		}
+	}
 }
 
 // extend notes that an attempt has at least so many segments.

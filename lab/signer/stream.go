@@ -35,15 +35,16 @@ func (s *Signer) begin(from time.Duration) []Early {
 	size := c.BlockSize(number, s.rand.Float64())
 	workload := s.tip.after
 	var early []Early
-	if c.AbandonEvery > 0 && number%c.AbandonEvery == c.AbandonEvery/2 {
+	again := c.AbandonEvery > 0 && number%c.AbandonEvery == c.AbandonEvery/2
+	if again {
 		halfway := (from + until) / 2
-		early = before(s.build(workload, size, from, until).early, halfway)
+		early = before(s.build(workload, size, from, until, false).early, halfway)
 		workload = s.fork(workload)
 		from = halfway
 	}
-	s.open = s.build(workload, size, from, until)
+	s.open = s.build(workload, size, from, until, again)
 	if s.rand.Float64() < c.StreamFaults {
-		rival := s.build(s.fork(workload), size, from, until)
+		rival := s.build(s.fork(workload), size, from, until, again)
 		early = append(early, s.misbehave(rival, from, until)...)
 	} else {
 		early = append(early, s.open.early...)
@@ -62,8 +63,8 @@ func before(early []Early, at time.Duration) []Early {
 }
 
 // build makes an attempt on the tip, which learns its steps evenly until it signs,
-// and the late share of them only then.
-func (s *Signer) build(w refchain.Workload, size scenario.Size, from, until time.Duration) *attempt {
+// and the late share of them only then. Again says that it replaces one that was abandoned.
+func (s *Signer) build(w refchain.Workload, size scenario.Size, from, until time.Duration, again bool) *attempt {
 	c := &s.plan.Chain
 	steps := s.nextSteps(&w, size)
 	a := &attempt{id: s.newAttempt(), parent: s.tip, after: w}
@@ -72,6 +73,9 @@ func (s *Signer) build(w refchain.Workload, size scenario.Size, from, until time
 		deadline = s.zero.Add(until - c.Jitter) // the earliest, as jitter takes the sequencer by surprise too
 	}
 	cutter := segment.NewCutter(segment.Pace{Period: c.SegmentPeriod, MinBytes: int(c.SegmentMinBytes)}, s.zero.Add(from), deadline)
+	if again {
+		cutter.Hurry()
+	}
 	now := from
 	// cutBy makes the cut that falls due by a time, unless that is at signing.
 	cutBy := func(by time.Duration) {
