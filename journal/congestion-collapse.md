@@ -70,3 +70,21 @@ each plan, and near peers beyond its budget. At its full size world 13 still end
 of the chain for each of them, and they keep over a hundred flows in it, some of which do not move for 50 s.
 
 We had guessed that this would leave fewer constants. It removed three absolute rates and sizes and added more than that, most of them for auditions.
+
+## Sharing a site's bottleneck, the second time
+
+The first try drew a chance in each plan, and with fifty plans a second that held nobody back. Now the choice is fixed (`site.go`). A node that has not gained for 4 s
+on an idle link, while its nearest peers are behind and the others are not, calls those its mates. All leave the relay and cancel their far requests. Only those with
+no mate of a greater id ask far peers. A node that has not gained after 30 s asks everyone again, for as long and then longer.
+
+| World, at its full size | Before | After |
+|---|---|---|
+| 13 | 12 nodes not live at the end, over 2,000 missing pairs | all live, none missing, p99 8 s; in other runs two were not live at the end |
+| 5091 | 8 not live, 6 of them never | all live, none missing; the worst lag is 67 s |
+| 5100 | 30 to 34 not live | **the same** |
+| 5067, whose bottleneck is wide | p99 3.0 s | 3.7 s |
+
+- Without asking whether equally near peers had kept up, a slow start in world 5067 passed for a jam, and its p99 was 19 s. Asking that most peers within half of the median round trip be behind lost the gain in 13 and 5091.
+- Waiting 10 s before calling it a jam lost most of the gain too. So did a patience of 15 s, which ran out before the queues had drained.
+- In world 5100, 34 nodes share 1.1 MB/s. With hardly any of them subscribing, handshakes and their retries alone offer it 2 to 4 MB/s. With handshakes made nearly free, it is still offered twice its rate, by
+  streams, the transport's own signals and answers. No rule about blocks can empty that queue.

@@ -19,7 +19,7 @@ we wrote nine scenarios with exactly one and a half: tiny segments, whole blocks
 | With full blocks, half of the bytes were second copies. An answer that shared the link with two others looked slow after a second. | An answer that is arriving has twice its time on the link before it is judged. |
 | Peers were measured while they shared the link, so a stranger's assumed rate beat them all, and most blocks went to a new connection or a dripper. | A stranger is assumed to fill at most an eighth of the link. No peer is drawn at random while the link is full with a few blocks, nor one that ignored its last `Cancel`. |
 | A near peer was asked as soon as the header came, refused, and was passed over from then on. | A node that is about to get a block holds such a request for up to 600 ms. |
-| Two blocks queued at one peer were the whole budget, however slow that peer became. | Another peer is put to work if those at work have not filled the link in 2 s. |
+| Two blocks queued at one peer were the whole budget, however slow that peer became. | Another peer is put to work if those at work have not filled 0.7 of the link in 2 s. |
 | A fast peer sat idle while slow ones held the budget. | One that has just delivered at twice the pace of all the others always gets more, their blocks included. |
 
 The worst lag from 110 s on, in seconds, over four seeds; before, it is that of the whole run, over three. A node refuses queries beyond about 6.
@@ -44,3 +44,16 @@ and each return cost 15 s. Leaving as soon as the lag exceeded the forecast queu
 against 1.24. So a stream fits only if it takes at most 0.7 of the link. A node beyond that still follows until it is first 2.5 s behind.
 
 **Not built: a least size for segments.** The default is already 48 KiB. A sequencer may choose otherwise, and a node has to keep up with any.
+
+## What a thousand more seeds found
+
+With all of that, 6 of the streamed seeds from 81001 to 82000 failed.
+
+- **Two answers waited behind the stream's bursts** (81088, 81994). The stream fitted, but a block had to be fetched, and answers yield to chunks. A node whose stream takes over a quarter of its link now leaves at 2.5 s behind.
+- **A node went live far behind**, against promise 3 (81277, 81608, 81900). Final headers beyond the window are only on disk, and those in memory had been signed in one burst. It takes the swarm's window of 16 headers.
+- **Instant finality held up the tip** (81629). The archive referred the node elsewhere for a final block, and the node then waited 5 s to apply a batch.
+
+## Overload
+
+Slow nodes use 0.70 to 0.71 of their link (100 nodes, two seeds), where 0.8 is wanted. They lose the first 4 s to the relay. After that one answer at a time brings 0.78 of the link's rate, and more at once bring no more and finish out of order.
+Adding a peer whenever under 0.85 of the link was in use kept four answers open, and gave 0.58. Where the other 0.22 goes was not traced.

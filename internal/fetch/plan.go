@@ -89,7 +89,12 @@ func (r *round) available() bool {
 // tooFullToExplore reports that the link is full with a block or a few. One more answer
 // would then delay the oldest, and a peer drawn at random may be slow with it.
 func (r *round) tooFullToExplore() bool {
-	if r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.link.Down/2 {
+	link := r.inflow.link
+	thin := link.Down*budgetTime.Seconds() < chain.MaxPayloadBytes
+	if thin && link.DownBusy {
+		return true
+	}
+	if r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > link.Down/2 {
 		return true
 	}
 	return r.budget < firstPeers*chain.MaxPayloadBytes && r.fills(0.5)
@@ -111,7 +116,7 @@ func (r *round) underused() bool {
 			peers++
 		}
 	}
-	return peers > 0 && peers < firstPeers && r.budget < firstPeers*chain.MaxPayloadBytes && r.inflow.rate(r.now) < usableShare*r.inflow.link.Down
+	return peers > 0 && peers < firstPeers && r.budget < firstPeers*chain.MaxPayloadBytes && r.inflow.rate(r.now) < fullShare*r.inflow.link.Down
 }
 
 // load is some open requests.

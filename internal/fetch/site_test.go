@@ -28,13 +28,16 @@ func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
 	}
 	w.run(500 * time.Millisecond)
 	for _, p := range n.peers {
-		p.RTT = 100 * time.Millisecond
+		p.RTT = 300 * time.Millisecond
 	}
 	for range 2 {
 		near := w.holder(nil)
 		near.tamper = func(m wire.Message, send sender) {
-			if status, ok := m.(*wire.Status); ok {
-				status.Following = false
+			switch said := m.(type) {
+			case *wire.Status:
+				said.Following = false
+			case *wire.Payloads:
+				m = &wire.Refusal{ID: said.ID}
 			}
 			send(m)
 		}
