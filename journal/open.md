@@ -41,7 +41,7 @@
 
 ## Streaming
 
-- `stream-thin-link` is missed, because of the block that is begun again, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
+- `stream-thin-link` is met narrowly, in one run, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
@@ -119,12 +119,12 @@
 
 See [congestion-collapse.md](congestion-collapse.md).
 
-- **World 13 at its full size leaves 12 nodes behind.** Once they have fallen behind their shared bottleneck, they advance but do not catch up. They need to fetch one copy
-  between them. Each also keeps at least four flows open, and an answer that is all in fragments cannot be cut short.
-  The relay is as much to blame: one such node took 31 of its 32 stripes from across the bottleneck. Its neighbours are as late as it is, so no node gains by moving first. A toll for distance three or ten times as high left the same 12 behind.
-- A node that does leave the tip in `thin-all` catches up very slowly: two in three of its requests are refused or cancelled, and nearly half of what it receives is not payload. The cause was not traced.
-- In `overload` the slow nodes use 0.66 to 0.79 of their link, and 0.8 is wanted. They lose 4 s before they stop following, and the two answers that are under way at the end.
-  The others' p99 misses its limit by a tenth at 100 nodes.
+- **World 5100 leaves a site of 34 nodes behind for good.** Handshakes and the transport's own traffic keep its bottleneck full. In worlds 13 and 5091 the site now catches up, but is up to a minute behind first,
+  and may jam again when it returns to the relay.
+- Two near peers that claim to be behind can make a node that is already falling behind wait 30 s for them, and again at growing intervals. No adversary does this yet.
+- When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
+- In `overload` the slow nodes use 0.70 of their link, and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). The others' p99 is within 1% of its limit, on either side, at 100 nodes.
+- A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 25 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).

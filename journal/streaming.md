@@ -64,10 +64,20 @@ Simulated, 300 nodes, seed 11, one run each, at 0a9e2be or a few commits later.
 
 Real, 8 processes on shaped links on one machine that was short of CPU, 15 blocks: p99 was 152 ms streamed and 318 whole, at 1.70 and 1.39 copies, and 196 and 137 ms of CPU a block.
 
-**Thin links miss their 600 ms by the abandoned block alone.** Without it their p99 is 336 ms, and with it 817 (200 nodes). One block in fifty is more than 1% of pairs, so it sets the p99.
+**Thin links missed their 600 ms by the abandoned block alone.** Without it their p99 is 336 ms, and with it 817 (200 nodes). One block in fifty is more than 1% of pairs, so it sets the p99.
 We read "begun again" as another full block, learnt in the half interval that is left. At 1.35 copies that is 1.4 s of an 8 Mbit/s link, of which only one second lies before signing.
 Two things were tried on 30 blocks, where the figure was 844 ms. Cutting the first segments sooner (100, 200, 400 ms) gave 771, for 0.02 more copies of every block.
-Recalling the abandoned attempt's queued chunks as well gave 772, as they have nearly all left by then. Neither was kept. Only fewer copies would get there.
+Recalling the abandoned attempt's queued chunks as well gave 772, as they have nearly all left by then. Neither was kept, and we concluded that only fewer copies would get there.
+
+That was wrong. The link stood idle while the new attempt filled its first segment, and 100 ms was still too late. Only a block that is begun again is now cut early, at 50, 100, 200 and 400 ms,
+so other blocks pay nothing. And it is the receiver that knows which abandoned chunks it still waits for, so it tells its parents to drop them.
+
+| 100 nodes, 40 blocks, seed 1 | Before | Early cuts | And dropping | And one spare stripe instead of three (not kept) |
+|---|---|---|---|---|
+| p99 of the thin nodes, ms | 767 | 645 | 599 | 510 |
+| Copies | 1.31 | 1.31 | 1.31 | 1.24 |
+
+At its full size `stream-thin-link` then gave **561 ms** at 1.30 copies (simulated, seed 21).
 
 ## Signing schemes
 
