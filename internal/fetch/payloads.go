@@ -243,11 +243,12 @@ func (r *round) hedge(waiting []stages.Need) {
 
 // holdsUpTip reports that a node at the tip has waited long for its next block. Bytes
 // cannot be checked until the last has come, so an answer that looks nearly done
-// may be junk, and one more copy is cheap beside the lag.
+// may be junk, and one more copy is cheap beside the lag. On a thin link it is not,
+// and an honest peer across the world may well take three times as long as the link would.
 func (r *round) holdsUpTip(need stages.Need, q *request, flowing int) bool {
 	head := r.status.Head.Height
 	return need.Header.Height == head+1 && r.status.Target.Height <= head+followingSlack &&
-		r.now.Sub(q.sentAt) >= max(hedgeAfter, 2*r.inflow.drain(flowing))+2*q.source.peer.RTT
+		r.now.Sub(q.sentAt) >= max(hedgeAfter, 4*r.inflow.drain(flowing))+2*q.source.peer.RTT
 }
 
 func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
