@@ -9,7 +9,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-stream.md](relay-stream.md) | The relay as a stream of segments with one mode: why its times are measured, and what each rule is worth |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
-| [transport.md](transport.md) | libp2p on the wire without its host; QUIC or TCP; paths that lose packets |
+| [host.md](host.md) | The libp2p host against our own connections; hole punching on real sockets; `x/net` against the raw socket |
+| [transport.md](transport.md) | The first layer, without a libp2p host; QUIC or TCP; paths that lose packets |
 | **The first relay and its transports**, which those replaced | |
 | [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
 | [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |

@@ -77,6 +77,13 @@
 - A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served. One that is evicted for memory is told no reason.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
+## The libp2p host
+
+- It made `internal/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
+- AutoNAT and DCUtR are not used, and were not measured against the peer set's own dial-back and introductions.
+- Frames of 128 bytes take a node about 60 MiB higher than before, though still within its limit. The cause is not known.
+- Two dials to one id run one after the other, so a hole punch behind a dial to a dead address is too late. Holes are punched only over QUIC, and were tried only through Linux's NAT with no delay.
+
 ## The datagram transport
 
 - History is too meek beside a flow that keeps a queue: one sender gets 0.6 to 1.4 of 20 Mbit/s, which is below the chain's rate, and four get 2.4 to 5.8. The detour had Reno's share.

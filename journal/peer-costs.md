@@ -28,8 +28,7 @@ All figures here are from real processes on one machine, which was shared and bu
 The hook has a price. In `BenchmarkBlock`, 1.3 MB over QUIC streams took 26.8, 28.8 and 31.6 ms of CPU at both ends before, and 30.0, 34.2 and 38.8 after, in alternate runs.
 TCP did not change beyond the noise. Chunks in datagrams do not pass through it.
 
-It does not depend on the windows' size. On a stock libp2p host, `quicreuse.ConnManager.LendTransport` can add the tracer to each `Listen` and `Dial`, and the yamux meter wraps the
-connection that the muxer is given. That has not been tried. Reads of the host's own streams, such as identify, would have to be reported too, or their few bytes stay charged.
+It does not depend on the windows' size. It has since been [carried over to the libp2p host](host.md).
 
 **Whom to drop.** A limit for each connection would be the budget over 350, which is less than one answer. Dropping the largest holder drops the honest peer that delivers at a gigabit.
 So it is bytes times their mean age. That alone would drop the one honest peer on a slow path, which looks just like an attacker that drips, so dialled connections have a reserve of one answer.

@@ -15,7 +15,7 @@ identify adds traffic and a peer store to bound. Each could be worked around, an
 
 So the node takes libp2p's TLS handshake, Noise, yamux and multistream-select as libraries, and holds the connections itself. To another client it is an
 ordinary libp2p peer. The cost is that GossipSub wants a host, and gets a 170-line stand-in (`lab/stock`), and that there is no hole punching or relaying.
-We did not build the other way, so there are no numbers for this choice.
+We did not build the other way, so there are no numbers for this choice. It has since been built and measured, and [the host won](host.md).
 
 The policies have no goroutine: whoever has an event takes a lock and a turn. That saves a hand-over for each chunk, and gives backpressure for nothing.
 All turns together take 3 ms for a full block (24 nodes, loaded).

@@ -1,5 +1,3 @@
-//go:build !batched
-
 package p2p
 
 import (
