@@ -116,7 +116,7 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
 		n.routines.Go(func() {
 			if err := l.write(); err != nil {
-				c.cancel(err)
+				c.fail(err)
 			}
 		})
 	}
@@ -125,13 +125,26 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 	return c
 }
 
+// fail ends c for an error of one of its parts. If QUIC has ended the connection, its
+// reason is the true one: the host then resets every stream.
+func (c *conn) fail(err error) {
+	if c.quic != nil && c.quic.Context().Err() != nil {
+		err = context.Cause(c.quic.Context())
+	}
+	c.cancel(err)
+}
+
 func (c *conn) reap() {
 	select {
 	case <-c.ctx.Done():
 	case <-c.account.ended.Done():
 	}
 	c.close()
-	c.cancel(context.Cause(c.account.ended))
+	if cause := context.Cause(c.account.ended); cause == errClosed {
+		c.fail(cause)
+	} else {
+		c.cancel(cause)
+	}
 	n := c.network
 	if context.Cause(c.account.ended) == errFragmenting {
 		n.gate.holdOff(c.remote.Addr())

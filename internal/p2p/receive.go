@@ -38,7 +38,7 @@ func (c *conn) serveLane(lane wire.Lane, s Stream) {
 			}
 		})
 	} else if err != io.EOF {
-		c.cancel(err)
+		c.fail(err)
 	} else if lane == wire.Control {
 		c.cancel(errGoodbye)
 	}
