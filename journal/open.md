@@ -134,7 +134,7 @@ See [congestion-collapse.md](congestion-collapse.md).
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
-- On one and a half times the chain's rate a node can be 5 to 25 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
+- On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
 
 ## Operations

@@ -16,7 +16,7 @@ we wrote nine scenarios with exactly one and a half: tiny segments, whole blocks
 | The only way to learn whether the stream fits was to try it, every minute. Each try cost 10 s of lag. | A header gives a block's size and its number of segments, and headers come anyway. From the last minute's the node works out what following would take, and what queue it would leave (`forecast.go`). |
 | A node subscribed again with two answers on their way. Answers yield to chunks, so they stood still, and it had to leave again. | It returns only once what it lacks fits in what the stream leaves of the link. |
 | The age of a backlog was reckoned from the best *linked* header. After a reorg the heavier chain's headers waited behind the starved answers, so the backlog never looked old (seed 70259). | It is reckoned from the heaviest header. |
-| With full blocks, half of the bytes were second copies. An answer that shared the link with two others looked slow after a second. | An answer that is arriving has twice its time on the link before it is judged. |
+| With full blocks, half of the bytes were second copies. An answer that shared the link with two others looked slow after a second. | An answer that is arriving has twice its time on the link before it is judged, and four times before it is doubted at the tip. A second peer is reckoned to need the time of a whole block, and not of its usual request. |
 | Peers were measured while they shared the link, so a stranger's assumed rate beat them all, and most blocks went to a new connection or a dripper. | A stranger is assumed to fill at most an eighth of the link. No peer is drawn at random while the link is full with a few blocks, nor one that ignored its last `Cancel`. |
 | A near peer was asked as soon as the header came, refused, and was passed over from then on. | A node that is about to get a block holds such a request for up to 600 ms. |
 | Two blocks queued at one peer were the whole budget, however slow that peer became. | Another peer is put to work if those at work have not filled 0.7 of the link in 2 s. |
@@ -26,13 +26,13 @@ The worst lag from 110 s on, in seconds, over four seeds; before, it is that of 
 
 | Chain and link | Before | After | Among drippers: before | After |
 |---|---|---|---|---|
-| 166 KB in tiny segments, 1 Mbit/s | 17 | 2.2 | 24 | 1.8 |
-| 166 KB whole, 1 Mbit/s | 13 | 2.3 | 12 | 2.2 |
-| Full blocks, 6.3 Mbit/s | 14 | 2.0 | never | 2.0 |
+| 166 KB in tiny segments, 1 Mbit/s | 17 | 2.4 | 24 | 5.4 |
+| 166 KB whole, 1 Mbit/s | 13 | 1.9 | 12 | 1.7 |
+| Full blocks, 6.3 Mbit/s | 14 | 2.4 | never | 2.1 |
 | Full blocks in tiny segments, 6.3 Mbit/s | 21 | 2.1 | | |
-| 16 KB every 200 ms, 1 Mbit/s | 11 | 0.9 | | |
+| 16 KB every 200 ms, 1 Mbit/s | 11 | 1.1 | | |
 
-These nodes start with the chain, and the first minute still has lags of 5 to 12 s, once 25, while they learn their link and their peers.
+These nodes start with the chain, and the first minute still has lags of 5 to 15 s while they learn their link and their peers.
 
 ## What failed
 

@@ -219,7 +219,8 @@ func (r *round) hedge(waiting []stages.Need) {
 			if excused && !r.outpaces(s) {
 				return unfit
 			}
-			if s.asked(need) || doubted && !s.proven() || remaining < 2*s.expected(min(a.latest.bytes, s.requestBytes()))+hedgeAfter {
+			run := max(bytes, min(a.latest.bytes, s.requestBytes())) // a request is never less than a block
+			if s.asked(need) || doubted && !s.proven() || remaining < 2*s.expected(run)+hedgeAfter {
 				return unfit
 			}
 			return r.fitFor(s, need.Header)
