@@ -139,6 +139,9 @@ type Link struct {
 	UpBacklog time.Duration
 }
 
+// Yielding is the least priority of Push that leaves some of a full uplink to history.
+const Yielding = 1 << 56
+
 // ErrConnected is how a dial fails when there is a connection to that id
 // already, perhaps because the peer dialled at the same moment. It says nothing
 // against the address.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -89,7 +90,7 @@ func (u *uplink) segmentPassed() {
 // priority orders chunks by tier, with a publisher's roots before the first, then oldest segment first, and then so that one
 // copy of every stripe leaves before a second copy of any.
 func priority(tier int, pt *part, copyNumber int) uint64 {
-	return uint64(tier)<<56 | pt.order()<<8 | uint64(min(copyNumber, 255))
+	return uint64(tier)*machine.Yielding | pt.order()<<8 | uint64(min(copyNumber, 255))
 }
 
 func newUplink(h *host, m *mesh) *uplink {

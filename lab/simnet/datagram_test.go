@@ -300,6 +300,25 @@ func TestHistoryYieldsToTheTip(t *testing.T) {
 	}
 }
 
+func TestATipThatNeverDrainsLeavesSomeOfTheUplinkToHistory(t *testing.T) {
+	f := newFan(t, 8, "down: 10Mbit", "loss: 0", Options{})
+	f.hub.pour(wire.Bulk)
+	var push func()
+	push = func() { // 12 Mbit/s, for all but the peer that is catching up
+		for _, peer := range f.hub.peers[1:] {
+			f.hub.env.Push(peer, &note{1, filler[:chunkBytes]}, machine.Yielding)
+		}
+		f.hub.env.After(40*time.Millisecond, push)
+	}
+	f.hub.host.Call(push)
+	f.RunUntil(f.Now() + 3*time.Second)
+	reader := slices.IndexFunc(f.spokes, func(p *probe) bool { return p.host.Node.ID() == f.hub.peers[0].ID })
+	// It takes less than its share, since its window sees the tip's queue.
+	if history, _ := rates(f.Network, f.spokes[reader], 4*time.Second); history < 0.25 || history > 3 {
+		t.Errorf("history has %.1f of 10 Mbit/s", history)
+	}
+}
+
 func TestAnOutageIsNotTakenForAThinLink(t *testing.T) {
 	f := newFan(t, 18, "down: 50Mbit", "loss: 0", Options{})
 	everyone := slices.Repeat([]bool{true}, len(f.Hosts))

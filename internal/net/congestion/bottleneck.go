@@ -45,6 +45,8 @@ const (
 	overflowLoss = 0.1
 	policedShare = 0.85
 	policedLoss  = 0.3
+	// Losses that are learnt of late lower the estimate by maxCorrection at most.
+	maxCorrection = 0.25
 	// A sample may grow to maxLossSample while too few peers have reported theirs.
 	maxLossSample = 8 * lossSample
 
@@ -118,6 +120,7 @@ type Bottleneck struct {
 	allowance, maxAllowance time.Duration
 	overflowedAt            time.Duration
 	overflows               uint64
+	correctedAt             time.Duration // for losses that were learnt of late
 
 	last   point // the latest sample
 	queued point // the latest round's verdict
@@ -155,6 +158,7 @@ type round struct {
 
 type losses struct {
 	packets, lost int
+	late          int     // of the lost, those whose bytes had been counted as delivered
 	peers         PeerSet // that lost any
 	senders       PeerSet
 	queue         time.Duration
@@ -169,7 +173,7 @@ func NewBottleneck(now time.Duration, guess float64, allowance time.Duration) Bo
 	long := point{left: now - time.Hour}
 	return Bottleneck{
 		rate: guess, probe: guess, calm: probeRamp, settledAt: long.left,
-		allowance: allowance, maxAllowance: allowance, overflowedAt: long.left,
+		allowance: allowance, maxAllowance: allowance, overflowedAt: long.left, correctedAt: long.left,
 		last: long, queued: long,
 	}
 }
@@ -257,7 +261,9 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 
 // AddLate takes in the loss of packets that a sample had counted as delivered.
 func (b *Bottleneck) AddLate(peer uint32, lost int) {
+	before := b.losses.lost
 	b.losses.add(Sample{Peer: peer, Lost: lost})
+	b.losses.late += b.losses.lost - before
 }
 
 func (r *round) complete(now point, voters int) bool {
@@ -405,6 +411,7 @@ func (b *Bottleneck) overflowed(queued bool) {
 	if !queued && b.Overflowing(now) {
 		return
 	}
+	rate = b.correct(rate)
 	if !queued {
 		rate, allowance = max(rate, b.rate/2), b.allowanceAt(now)/2
 	}
@@ -415,6 +422,25 @@ func (b *Bottleneck) overflowed(queued bool) {
 	b.allowance = min(max(allowance, b.allowance), b.maxAllowance)
 	b.overflowedAt = now
 	b.settle(rate)
+}
+
+// correct lowers a rate by the losses that it leaves out. A peer whose whole run was
+// dropped reports nothing until it is polled, so an uplink that overflows seems to
+// deliver all that it is given. Such news lags, so one cut must show before the next.
+func (b *Bottleneck) correct(rate float64) float64 {
+	now := b.last.left
+	switch {
+	case now-b.overflowedAt > 2*horizon, min(rate, b.rate) < minGain*b.probe:
+		// The overflow is new, or the limit falls anyway, and that may be enough.
+		b.correctedAt = now
+	case b.losses.late > 0 && now-b.correctedAt >= 2*horizon:
+		b.correctedAt = now
+		rate = min(rate, b.rate) * (1 - min(float64(b.losses.late)/float64(b.losses.packets), maxCorrection))
+	}
+	if b.losses.late > 0 {
+		return min(rate, b.rate)
+	}
+	return rate
 }
 
 // settle takes in the rate of the link when it was full.

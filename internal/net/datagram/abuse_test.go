@@ -278,7 +278,7 @@ func FuzzALinkSurvivesAnyPeer(f *testing.F) {
 			checkInvariants(t, b.Link)
 		}
 		b.Close()
-		if b.node.backlog != 0 || b.node.ready.len()+b.node.timers.len() != 0 {
+		if b.node.backlog != 0 || b.node.tip.len()+b.node.history.len()+b.node.timers.len() != 0 {
 			t.Error("the link has left something behind")
 		}
 	})

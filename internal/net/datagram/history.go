@@ -2,15 +2,11 @@ package datagram
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/wire"
 )
-
-// historyPriority is after that of every pushed message.
-const historyPriority = math.MaxUint64
 
 // historySender cuts the bulk lane's messages into fragments, which are numbered
 // in a row and never dropped.
@@ -22,6 +18,9 @@ type historySender struct {
 	fragments fifo[*message] // with unsent pieces, by number
 	next      uint16
 	limit     uint16 // the first number that the receiver has no room for
+	// turn ranks the message that is being cut. Links share the uplink by self-clocked fair
+	// queueing of whole messages, since a peer can pass on nothing of half a block.
+	turn uint64
 
 	window congestion.Window
 	credit congestion.Bucket
@@ -77,7 +76,7 @@ func (h *historySender) recall(match func(wire.Message) bool) {
 }
 
 func (l *Link) nextHistory(now time.Duration) (*message, time.Duration) {
-	n, s, h := l.node, &l.out, l.out.history
+	s, h := &l.out, l.out.history
 	if h.fragments.len() == 0 && !l.cutFragment(now) {
 		return nil, never
 	}
@@ -91,10 +90,6 @@ func (l *Link) nextHistory(now time.Duration) (*message, time.Duration) {
 	if wait > 0 {
 		h.window.Held()
 		return nil, now + max(wait, paceTick)
-	}
-	if m.rank.order == 0 || m.flying > 0 {
-		n.pushes++ // links take turns
-		m.rank = rank{historyPriority, n.pushes}
 	}
 	return m, never
 }
@@ -115,7 +110,10 @@ func (l *Link) cutFragment(now time.Duration) bool {
 	if rest-bytes == recallMark {
 		bytes--
 	}
-	m := &message{class: History, body: body, offset: h.offset, Shape: cut(bytes, l.route.size()), number: h.next, begun: true}
+	if h.offset == 0 {
+		h.turn = max(h.turn, l.node.historyTurn) + uint64(body.Size)
+	}
+	m := &message{class: History, rank: rank{priority: h.turn}, body: body, offset: h.offset, Shape: cut(bytes, l.route.size()), number: h.next, begun: true}
 	h.next++
 	h.bytes -= bytes
 	h.offset += bytes

@@ -133,6 +133,9 @@ const (
 	refreshTicks = 128
 	// A peer that is silent for outage has not just been slow to repeat what was lost.
 	outage = 500 * time.Millisecond
+	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.
+	longestBurst = time.Second
+	historyShare = 0.2
 	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
 	paceTick = time.Millisecond
 )

@@ -57,7 +57,8 @@ func (l *Link) Close() {
 	l.closed = true
 	n.down.allot(l, 0)
 	n.backlog -= l.out.tipBytes
-	n.ready.remove(l)
+	n.tip.remove(l)
+	n.history.remove(l)
 	n.timers.remove(l)
 	l.in, l.out = receiver{}, sender{}
 }
@@ -115,13 +116,11 @@ func (l *Link) serve(now time.Duration) {
 // schedule puts the link in the node's queues.
 func (l *Link) schedule(now time.Duration) {
 	n := l.node
-	next, creditAt := l.next(now)
-	if next != nil {
-		n.ready.set(l, next.rank)
-	} else {
-		n.ready.remove(l)
-	}
-	if at := min(creditAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt, l.out.expireBy()); at != never {
+	tip, tipAt := l.next(now, Tip)
+	n.tip.offer(l, tip)
+	history, historyAt := l.next(now, History)
+	n.history.offer(l, history)
+	if at := min(tipAt, historyAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt, l.out.expireBy()); at != never {
 		n.timers.set(l, rankAt(at))
 	} else {
 		n.timers.remove(l)

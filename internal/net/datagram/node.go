@@ -65,10 +65,16 @@ type Node struct {
 	down downlink
 
 	touched []*Link   // in this turn
-	ready   linkQueue // those that only wait for the uplink
+	tip     linkQueue // those whose tip only waits for the uplink
+	history linkQueue // likewise
 	timers  linkQueue // by their next deadline
 	paceAt  time.Duration
-	run     Run // the one that is being sent
+
+	tipDrainedAt  time.Duration     // when no link's tip last waited for the uplink
+	historyTurn   uint64            // the latest that has been served
+	historyCredit congestion.Bucket // for going ahead of the tip
+
+	run Run // the one that is being sent
 }
 
 // NewNode makes a node's transport. It calls wakeAt to ask for a call of Flush at a
@@ -77,7 +83,8 @@ func NewNode(now time.Duration, r *rand.Rand, wakeAt func(time.Duration)) *Node 
 	return &Node{
 		rand: r, wakeAt: wakeAt, alarm: never, paceAt: never,
 		up: newUplink(now), down: newDownlink(now),
-		ready: linkQueue{slot: readySlot}, timers: linkQueue{slot: timerSlot},
+		tipDrainedAt: now,
+		tip:          linkQueue{slot: tipSlot}, history: linkQueue{slot: historySlot}, timers: linkQueue{slot: timerSlot},
 	}
 }
 
@@ -115,6 +122,9 @@ func (n *Node) Flush(now time.Duration) {
 		n.timers.remove(l)
 		l.touch()
 	}
+	if n.tip.len() == 0 {
+		n.tipDrainedAt = now
+	}
 	for _, l := range n.touched {
 		l.touched = false
 		l.serve(now)
@@ -128,19 +138,36 @@ func (n *Node) Flush(now time.Duration) {
 // pump sends the most urgent pieces, as far as the uplink's pace allows.
 func (n *Node) pump(now time.Duration) {
 	n.paceAt = never
-	for n.ready.len() > 0 {
+	for n.tip.len()+n.history.len() > 0 {
 		room, wait := n.up.room(now)
 		if room == 0 {
 			n.paceAt = now + max(wait, paceTick)
 			return
 		}
-		l := n.ready.first().link
-		if !l.sendPieces(now, room) {
+		class, queue := Tip, &n.tip
+		if n.tip.len() == 0 || n.historyIsStarved(now) {
+			class, queue = History, &n.history
+		}
+		l := queue.first().link
+		if !l.sendPieces(now, class, room) {
 			n.paceAt = now + paceTick
 			return
 		}
 		l.schedule(now)
 	}
+}
+
+// historyIsStarved reports whether history may go ahead of the tip. A node that lacks an
+// old block has no use for new ones, so a tip that never drains must leave some room.
+func (n *Node) historyIsStarved(now time.Duration) bool {
+	if n.history.len() == 0 || now-n.tipDrainedAt < longestBurst || n.tip.first().rank.priority < machine.Yielding {
+		return false
+	}
+	return n.historyCredit.Available(now, n.historyLimit()) > 0
+}
+
+func (n *Node) historyLimit() congestion.Limit {
+	return congestion.Limit{Rate: historyShare * n.up.Rate(), Burst: congestion.PacketBytes}
 }
 
 // arm keeps the alarm at or before the next deadline, which mostly moves later.

@@ -19,9 +19,10 @@ func (r rank) time() time.Duration { return time.Duration(r.priority ^ 1<<63) }
 
 func (r rank) due(now time.Duration) bool { return r.time() <= now }
 
-// A link has a place in each of the node's two queues.
+// A link has a place in each of the node's three queues.
 const (
-	readySlot = iota
+	tipSlot = iota
+	historySlot
 	timerSlot
 	slots
 )
@@ -41,6 +42,15 @@ type linkQueue struct {
 func (q *linkQueue) len() int { return len(q.heap) }
 
 func (q *linkQueue) first() rankedLink { return q.heap[0] }
+
+// offer ranks a link by its next message, or removes it if that is nil.
+func (q *linkQueue) offer(l *Link, next *message) {
+	if next == nil {
+		q.remove(l)
+	} else {
+		q.set(l, next.rank)
+	}
+}
 
 // set adds a link or moves it.
 func (q *linkQueue) set(l *Link, r rank) {

@@ -103,7 +103,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	n.pushes++
 	s.expireAt = min(s.expireAt, now+MaxAge)
 	m := &message{class: Tip, since: now, body: &Body{Message: pushed, Size: size}}
-	m.rank = rank{min(priority, historyPriority-1), n.pushes}
+	m.rank = rank{priority, n.pushes}
 	m.Shape = cut(size, l.route.size())
 	pieces := m.data()
 	if s.parity && m.Count >= minForParity && l.route.direct() {
@@ -252,12 +252,15 @@ func (l *Link) Queued(lane wire.Lane) int {
 	}
 }
 
-// next returns the message that only the uplink holds back, if there is one, and
-// when credit will let out one more urgent.
-func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
+// next returns the message of a class that only the uplink holds back. If there is none,
+// it says when credit will let one out.
+func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.Duration) {
 	s := &l.out
-	if s.tip.len() == 0 && s.history == nil {
+	if class == Tip && s.tip.len() == 0 {
 		s.held = false
+		return nil, never
+	}
+	if class == History && s.history == nil {
 		return nil, never
 	}
 	if !l.route.direct() && l.carrier.TunnelBacklog() > maxTunnelBacklog {
@@ -266,12 +269,10 @@ func (l *Link) next(now time.Duration) (m *message, creditAt time.Duration) {
 		return nil, now + min(paceTick+(now-s.cloggedAt)/2, heldDelay)
 	}
 	s.cloggedAt = never
-	m, creditAt = l.nextTip(now)
-	if m != nil || s.history == nil {
-		return m, creditAt
+	if class == History {
+		return l.nextHistory(now)
 	}
-	m, historyAt := l.nextHistory(now)
-	return m, min(creditAt, historyAt)
+	return l.nextTip(now)
 }
 
 // tipLimit always has room for one datagram, and for a timer that fires a little late.
@@ -283,10 +284,6 @@ func (s *sender) tipLimit() congestion.Limit {
 
 func (l *Link) nextTip(now time.Duration) (*message, time.Duration) {
 	s := &l.out
-	if s.tip.len() == 0 {
-		s.held = false
-		return nil, never
-	}
 	limit := s.tipLimit()
 	// Credit is renewed by time alone, so a peer that has fallen silent needs this bound.
 	mayFly := limit.Burst + maxTipBytes + 2*limit.Rate*(l.peer.RTT+heldDelay).Seconds()
@@ -329,9 +326,9 @@ func runBytes(m *message, limit congestion.Limit) float64 {
 
 // sendPieces sends one run of about room bytes at most. It reports false if the
 // host could not take it.
-func (l *Link) sendPieces(now time.Duration, room float64) bool {
-	s := &l.out
-	m, _ := l.next(now)
+func (l *Link) sendPieces(now time.Duration, class Class, room float64) bool {
+	n, s := l.node, &l.out
+	m, _ := l.next(now, class)
 	if m == nil {
 		return true
 	}
@@ -344,7 +341,14 @@ func (l *Link) sendPieces(now time.Duration, room float64) bool {
 	if !l.launch(now, m, pieces) {
 		return false
 	}
-	credit.Spend(float64(pieces.Len() * m.datagramBytes()))
+	bytes := float64(pieces.Len() * m.datagramBytes())
+	credit.Spend(bytes)
+	if class == History {
+		n.historyTurn = max(n.historyTurn, m.rank.priority)
+	}
+	if class == History && n.tip.len() > 0 {
+		n.historyCredit.Spend(bytes)
+	}
 	switch {
 	case m.unsent != 0:
 	case m == *queue.front():

@@ -86,6 +86,9 @@ func (u *uplink) followBurst(r *record) {
 // The run itself is left out, as its own time may be part of the least delay.
 // Where there are several peers, two must agree.
 func (u *uplink) prove(r *record) {
+	if u.Overflowing(r.at) {
+		return // runs that have not been reported may not have crossed
+	}
 	margin := clockError
 	if u.Measured(r.at) {
 		margin = jitterError / 4
