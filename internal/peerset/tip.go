@@ -10,6 +10,8 @@ const (
 	// A tip is stale once minStaleAfter and two and a half block intervals have both passed.
 	minStaleAfter = 4 * time.Second
 	maxInterval   = 30 * time.Second
+	// A pause in the chain is remembered for pauseMemory blocks.
+	pauseMemory = 32
 	// oldHead is an age that no ordinary delay or clock error explains.
 	oldHead = 15 * time.Second
 	// maxAge keeps sums of ages from overflowing, whatever time is signed.
@@ -23,13 +25,28 @@ type tipWatch struct {
 	weight, height uint64
 	signed         time.Time     // the head
 	interval       time.Duration // between blocks, as signed
+	pauses         [2]pause      // the last two intervals that were longer than minStaleAfter
 	usualAge       time.Duration // the least recent age of a head on arrival
 	changedAt      time.Time
 	freshAt        time.Time
 	everFresh      bool // it has had a head that was signed since the start
 }
 
-func (t *tipWatch) staleAfter() time.Duration { return max(minStaleAfter, t.interval*5/2) }
+// pause is a long interval, and the height of the block that ended it.
+type pause struct {
+	length time.Duration
+	height uint64
+}
+
+// staleAfter allows for a chain that comes in clumps. One pause is an outage, but two
+// close together are its habit.
+func (t *tipWatch) staleAfter() time.Duration {
+	after := max(minStaleAfter, t.interval*5/2)
+	if t.height-t.pauses[0].height < pauseMemory {
+		after = max(after, min(t.pauses[0].length, t.pauses[1].length, maxInterval)*5/4)
+	}
+	return after
+}
 
 func (t *tipWatch) staleFor(now time.Time) time.Duration {
 	return now.Sub(t.freshAt) - t.staleAfter()
@@ -49,6 +66,9 @@ func (t *tipWatch) advance(now time.Time, h *chain.Header, signedSinceStart bool
 	} else if h.Height == t.height+1 && t.height > 0 {
 		gap := min(max(signed.Sub(t.signed), 0), maxInterval, 2*t.staleAfter())
 		t.interval += (gap - t.interval) / 8
+		if length := signed.Sub(t.signed); length > minStaleAfter {
+			t.pauses = [2]pause{t.pauses[1], {length, h.Height}}
+		}
 	}
 	// The usual age creeps up, so that a clock that was stepped is forgiven.
 	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
