@@ -44,6 +44,9 @@ const (
 	// distanceToll of the round trip, for bursts of a full block, keeps copies off long
 	// paths, whose bottleneck nearby nodes are likely to share.
 	distanceToll = 0.3
+	// A stripe from afar also pays importToll of the time that the stream queues for the
+	// downlink. That queue may be at a bottleneck which the whole site shares.
+	importToll = 0.7
 	// crowdingToll for each stripe from one parent spreads the risk over many.
 	crowdingToll = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
@@ -63,6 +66,8 @@ const (
 	// Times are means over the bytes of about meanOver. An early sample counts earlyWeight times.
 	meanOver    = 3000 * time.Millisecond
 	earlyWeight = 2.0
+	// The forecast for a new route counts for forecastWeight of those bytes.
+	forecastWeight = 0.3
 	// A chunk that has not come judgeAfter after its segment was complete is missing, and
 	// moves its route's time by at least leastMissGain, however small the segment.
 	judgeAfter    = 300 * time.Millisecond
@@ -87,6 +92,8 @@ const (
 	// trees through thin uplinks.
 	burstMs       = 50
 	burstHalfLife = 2 * time.Minute
+	// A queue of more than maxQueueBlocks full blocks is a backlog, and not the chain's habit.
+	maxQueueBlocks = 3
 	// ratePeriod spans a clump of blocks and the gap after it.
 	ratePeriod = 6 * time.Second
 	// packetOverhead is what packet headers add to a chunk.
@@ -168,7 +175,7 @@ const (
 	repairWindow = 4
 	// A segment is overdue by a margin of marginDeviations deviations above the mean, plus
 	// leastMargin, and at the latest longestWait after it was noticed.
-	marginDeviations = 3.0
+	marginDeviations = 1.0
 	leastMargin      = 20 * time.Millisecond
 	maxMargin        = 600 * time.Millisecond
 	longestWait      = 1500 * time.Millisecond

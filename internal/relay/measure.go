@@ -19,6 +19,24 @@ type arrivals struct {
 	came      segment.Set
 	age       [segment.Chunks]time.Duration
 	cancelled segment.Set // its parent has been told not to send it
+	dealt     stripeAges  // came first from a publisher, unasked
+}
+
+// stripeAges has an age for each of some stripes.
+type stripeAges struct {
+	stripes segment.Set
+	age     [segment.Chunks]time.Duration
+}
+
+// follow moves each mean towards its sample, and forgets the stripes that have none.
+func (a *stripeAges) follow(samples *stripeAges, weight float64) {
+	for stripe := range samples.stripes.Stripes() {
+		if !a.stripes.Has(stripe) {
+			a.age[stripe] = samples.age[stripe]
+		}
+		a.age[stripe] = follow(a.age[stripe], samples.age[stripe], weight)
+	}
+	a.stripes = samples.stripes
 }
 
 // weights gives each segment its part in a mean over the last few seconds' bytes.
@@ -38,6 +56,10 @@ func (w *weights) add(bytes, limit float64, now time.Time) float64 {
 }
 
 func (m *mesh) arrived(p *peer, pt *part, stripe int) {
+	if p.parent.deals(stripe) && !pt.held.Has(stripe) {
+		pt.arrivals.dealt.stripes |= segment.Only(stripe)
+		pt.arrivals.dealt.age[stripe] = age(pt.manifest, m.env.Now())
+	}
 	if m.parents[stripe] == p && !pt.arrivals.came.Has(stripe) {
 		p.parent.heardAt = m.env.Now()
 		pt.arrivals.came |= segment.Only(stripe)
@@ -48,28 +70,34 @@ func (m *mesh) arrived(p *peer, pt *part, stripe int) {
 // forecast is the age at which a stripe would come by a new route. Until that is
 // measured, it is believed to be no earlier than the node's other routes.
 func (m *mesh) forecast(r route) time.Duration {
-	return min(max(m.claimed(r)+m.correction(r.parent), m.firstArrival()), m.whole+longestWait)
+	claim := m.claimed(r)
+	return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival()), m.whole+longestWait)
 }
 
-// firstArrival is that of the earliest route, or very low if none has been measured.
+// firstArrival is that of the earliest route that has been measured, or very low if no segment has.
 func (m *mesh) firstArrival() time.Duration {
 	if m.whole == never {
 		return -never
 	}
 	first := m.whole
 	for _, s := range m.slots {
-		if s.parent != nil {
+		if s.parent != nil && s.measured > 0 {
 			first = min(first, s.arrival)
 		}
 	}
-	// Routes that were grafted before anything was measured still have their parents' word.
-	return max(first, m.whole-judgeAfter-m.traffic.burstTime(slotCount, m.env.Link().Down))
+	return first
 }
 
 // correction is what experience adds to a parent's offers. It may cancel the guess at
 // its queue, but no more: a chunk cannot come before its parent has it.
 func (m *mesh) correction(p *peer) time.Duration {
 	return max(m.shared+p.parent.lateness, -scale(m.queue(p, 0), queueWait))
+}
+
+// drained is the part of the shared delay that a stripe escapes by coming later than the
+// others. Behind a queue, a chunk comes at the later of two times, and not at their sum.
+func (m *mesh) drained(claim time.Duration) time.Duration {
+	return max(min(claim-m.usualClaim, m.shared), 0)
 }
 
 // expected is the age at which a slot's next chunk will come. A parent's bad news is
@@ -168,14 +196,17 @@ func (m *mesh) measure(pt *part) {
 	for _, p := range m.peers {
 		p.parent.forgive(m.whole)
 	}
+	m.dealt.follow(&pt.arrivals.dealt, weight)
 	for s := range m.owing(pt) {
-		sample, gain := pt.arrivals.age[s.stripe], weight
+		s.measured += weight * (1 - s.measured)
+		sample := pt.arrivals.age[s.stripe]
+		gain := weight / (s.measured + forecastWeight*(1-s.measured))
 		switch {
 		case pt.arrivals.came.Has(s.stripe):
 		case pt.arrivals.cancelled.Has(s.stripe):
 			sample = complete + s.parent.RTT + leastGain
 		default:
-			sample, gain = complete+judgeAfter, max(weight, leastMissGain)
+			sample, gain = complete+judgeAfter, max(gain, leastMissGain)
 		}
 		s.arrival = follow(s.arrival, sample, gain)
 	}
@@ -248,21 +279,23 @@ func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 // against the other parents on the same segments, so it holds in a backlog too. But
 // only so much is excused, or parents that were all late together would look punctual.
 func (m *mesh) compareParents() {
-	var misses []time.Duration
+	var misses, claims []time.Duration
 	byParent := make(map[*peer][]time.Duration)
 	for i := range m.slots {
 		s := &m.slots[i]
 		if s.parent == nil || m.expected(s) >= never/2 || !s.since.Before(m.weights.at) {
 			continue
 		}
-		miss := m.expected(s) - m.claimed(s.route)
-		misses = append(misses, miss)
-		byParent[s.parent] = append(byParent[s.parent], miss)
+		claim := m.claimed(s.route)
+		miss := m.expected(s) - claim
+		misses, claims = append(misses, miss), append(claims, claim)
+		byParent[s.parent] = append(byParent[s.parent], miss+m.drained(claim))
 	}
 	if len(misses) == 0 {
 		return
 	}
-	m.shared = min(median(misses), m.traffic.burstTime(slotCount, m.env.Link().Down)+maxExcuse)
+	m.shared = min(median(misses), m.traffic.queueTime(m.env.Link().Down)+maxExcuse)
+	m.usualClaim = median(claims)
 	for p, own := range byParent {
 		var lateness time.Duration
 		for _, miss := range own {

@@ -25,7 +25,11 @@ type mesh struct {
 	// whole is the mean age at which a segment has been complete, or never.
 	whole time.Duration
 	// shared is by how much all parents miss their offers, as they do behind a full downlink.
-	shared  time.Duration
+	shared time.Duration
+	// usualClaim is the median of the ages that the parents claim for their stripes.
+	usualClaim time.Duration
+	// dealt is the mean age of each stripe that the publisher pushes here unasked.
+	dealt   stripeAges
 	weights weights
 
 	plannedAt time.Time
@@ -44,6 +48,8 @@ type slot struct {
 	since time.Time
 	// arrival is the mean age at which its chunks have come. It starts as the forecast.
 	arrival time.Duration
+	// measured is the share of the bytes in a mean that have passed since the graft.
+	measured float64
 
 	next        route // grafted, and not granted yet
 	askedAt     time.Time
@@ -148,7 +154,7 @@ func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
 			if old != nil {
 				m.prune(s)
 			}
-			s.arrival = m.forecast(s.next)
+			s.arrival, s.measured = m.forecast(s.next), 0
 			s.route, s.next, s.since = s.next, route{}, m.env.Now()
 			if old != nil {
 				m.subscribe(old, old.parent.noHeaders)

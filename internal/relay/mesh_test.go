@@ -32,6 +32,48 @@ func TestANodeTakesEachStripeFromOneParentAndPrefersTheEarly(t *testing.T) {
 	}
 }
 
+func TestARootOffersAStripeThatItIsDealtThoughItHasNotSubscribed(t *testing.T) {
+	n := newWorld(t).newNode()
+	others, publisher := n.suppliers(8, 300*ms), n.stranger()
+	dealing := wire.Offer{UploadKbps: 100_000}
+	for stripe := range dealing.Ready {
+		dealing.Ready[stripe] = wire.Never
+	}
+	const stripe = 7
+	dealing.Ready[stripe] = 0
+	publisher.offer = &dealing // with nothing spare, so the node cannot subscribe
+	publisher.sendOffer()
+	publisher.heartbeat()
+	publisher.ignoresPulls = true
+	n.w.run(interval)
+	for range 10 {
+		publisher.granted = segment.Only(stripe)
+		n.serve(large, append(others, publisher)...)
+	}
+	offers := heardOf[*wire.Offer](others[0])
+	last := offers[len(offers)-1]
+	if lead := last.Whole.Duration() - last.Ready[stripe].Duration(); lead < 250*ms {
+		t.Errorf("it offers the stripe only %v before the whole segment", lead)
+	}
+}
+
+func TestBehindAQueueANodeTakesItsStripesFromItsOwnSiteThoughThatIsALittleLater(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Down = 5e6 / 8
+	far, near := n.suppliers(8, 20*ms), n.suppliers(8, 120*ms)
+	for _, p := range far {
+		p.peer.RTT = 40 * ms
+	}
+	for _, p := range near {
+		p.peer.RTT = 4 * ms
+		p.offer.Whole = wire.DelayOf(100 * ms) // so that its stripes are not merely rebuilt
+	}
+	n.settle(slices.Concat(far, near)...)
+	if stripesOf(far...) > 2 {
+		t.Errorf("it takes %d stripes from afar and %d from nearby", stripesOf(far...), stripesOf(near...))
+	}
+}
+
 func TestOneNeighbourIsEnoughToSubscribeTo(t *testing.T) {
 	n := newWorld(t).newNode()
 	only := n.suppliers(1, 20*ms)

@@ -67,6 +67,10 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 			ages[s.stripe] = min(o.mesh.expected(s), whole)
 		}
 	}
+	// A root need not have subscribed, and nobody else can start its stripe's tree.
+	for stripe := range o.mesh.dealt.stripes.Stripes() {
+		ages[stripe] = min(ages[stripe], o.mesh.dealt.age[stripe])
+	}
 	base := slices.Min(ages[:]).Truncate(time.Millisecond)
 	delay := func(age time.Duration) wire.Delay {
 		if age >= never/2 {

@@ -77,6 +77,11 @@ func (p *parent) uplink() float64 {
 	return max(float64(p.offer.UploadKbps), 1) * 1000 / 8
 }
 
+// deals reports whether it claims to be the publisher, and to push a stripe unasked.
+func (p *parent) deals(stripe int) bool {
+	return p.offer != nil && !p.offer.Following && p.offer.Ready[stripe] == 0
+}
+
 func (p *parent) proven() bool { return p.window > 0 }
 
 // useful follows a chunk that was needed. In a backlog a parent would wait seconds for

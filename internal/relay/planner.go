@@ -23,6 +23,10 @@ type planner struct {
 	// trialCost. So a wild claim wins no more than any good one.
 	leastCost, trialCost time.Duration
 	best                 [segment.Chunks]candidate
+
+	nearest    time.Duration                 // the least round trip to any peer
+	fullImport time.Duration                 // the toll on a stripe from far away
+	arrival    [segment.Chunks]time.Duration // expected, of each stripe that has a slot
 }
 
 type candidate struct {
@@ -33,8 +37,13 @@ type candidate struct {
 func (m *mesh) plan() {
 	m.compareParents()
 	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
+	p.nearest, p.fullImport = never, scale(m.traffic.queueTime(m.env.Link().Down), importToll)
+	for _, peer := range m.peers {
+		p.nearest = min(p.nearest, max(peer.RTT, time.Millisecond))
+	}
 	for _, s := range m.slots {
 		if s.parent != nil {
+			p.arrival[s.stripe] = m.expected(&s)
 			p.taken |= segment.Only(s.stripe)
 		}
 		if s.next.parent != nil {
@@ -111,7 +120,19 @@ func (p *planner) toll(peer *peer, n, more int) time.Duration {
 }
 
 func (p *planner) cost(s *slot) time.Duration {
-	return p.expected(s) + p.toll(s.parent, p.held[s.parent], 0) + p.distrust(s.parent)
+	return p.expected(s) + p.toll(s.parent, p.held[s.parent], 0) + p.distrust(s.parent) + p.imported(s.route)
+}
+
+// imported is the toll that makes the nodes of one site share what they take from outside
+// it. None of them would be quicker for moving alone. A stripe that its parent only
+// rebuilds pays in full, or every node would leave the importing to the others.
+func (p *planner) imported(r route) time.Duration {
+	offer := r.parent.parent.offer
+	if offer.Ready[r.stripe] >= offer.Whole {
+		return p.fullImport
+	}
+	nearness := float64(p.nearest) / float64(max(r.parent.RTT, p.nearest))
+	return scale(p.fullImport, 1-nearness)
 }
 
 // survey finds the best new parent for some stripes.
@@ -124,7 +145,8 @@ func (p *planner) survey(stripes segment.Set) {
 		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || !parent.proven() && p.trials <= 0 {
 			continue
 		}
-		base := p.earliest(peer) + p.correction(peer) + p.toll(peer, held+1, 1)
+		earliest := p.earliest(peer)
+		base := earliest + p.correction(peer) + p.toll(peer, held+1, 1)
 		least, spread := p.leastCost, hopTime
 		if !parent.proven() {
 			least, spread = p.trialCost, leastGain
@@ -137,7 +159,11 @@ func (p *planner) survey(stripes segment.Set) {
 			if ready == wire.Never || p.parents[stripe] == peer {
 				continue
 			}
-			cost := max(base+ready.Duration(), least) + extra
+			claim, toll := earliest+ready.Duration(), p.imported(route{peer, stripe})
+			if p.parents[stripe] != nil && claim > p.arrival[stripe] {
+				toll = p.fullImport // its copy is later than this node's, and may come from here
+			}
+			cost := max(base+ready.Duration()-p.drained(claim)+toll, least) + extra
 			if cost < p.best[stripe].cost {
 				p.best[stripe] = candidate{peer, cost}
 			}
@@ -169,7 +195,7 @@ func (p *planner) bestFor(s *slot, free int) (stripe int, cost time.Duration) {
 	}
 	swap := p.best[free].cost
 	if s.parent != nil && p.children.Has(s.stripe) {
-		swap += childLoyalty // they would have to wait for the segment to be rebuilt
+		swap += childLoyalty + p.imported(s.route) // they would have to wait for the segment to be rebuilt
 	}
 	if swap < cost {
 		return free, swap

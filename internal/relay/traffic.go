@@ -24,6 +24,12 @@ type traffic struct {
 	runBytes   float64 // of the burst that began at runStartMs
 	runStartMs uint64
 
+	// queueBytes is what would wait for this node's downlink as of queuedAtMs, if every
+	// segment came the moment that it was signed. peakBytes is the most that lately has.
+	queueBytes, peakBytes float64
+	queuedAtMs            uint64
+
+	periods     int        // that have ended
 	periodBytes [3]float64 // of the current period, and the two before it
 	periodAge   time.Duration
 
@@ -32,8 +38,13 @@ type traffic struct {
 }
 
 // add notes a segment when its manifest is first seen.
-func (t *traffic) add(m *segment.Manifest) {
+func (t *traffic) add(m *segment.Manifest, downlink float64) {
 	bytes := wireBytes(m)
+	passedMs := m.TimeMs - min(t.queuedAtMs, m.TimeMs)
+	left := max(t.queueBytes-float64(passedMs)/1000*downlink/slotCount, 0)
+	t.queueBytes, t.queuedAtMs = min(left+bytes, maxQueueBlocks*fullBlockStripeBytes), m.TimeMs
+	t.peakBytes = max(t.peakBytes, t.queueBytes)
+
 	if max(m.TimeMs, t.runStartMs)-min(m.TimeMs, t.runStartMs) > burstMs {
 		t.runBytes, t.runStartMs = 0, m.TimeMs
 	}
@@ -56,16 +67,28 @@ func (t *traffic) tick() {
 	t.periodBytes = [3]float64{0, t.periodBytes[0], t.periodBytes[1]}
 	fade := math.Exp2(-ratePeriod.Seconds() / burstHalfLife.Seconds())
 	t.burstBytes *= fade
+	t.peakBytes *= fade
+	t.periods++
 }
 
 // rate is a stripe's bytes a second. It is the lower of two periods, so that one
-// reorg is not taken for a faster chain.
+// reorg is not taken for a faster chain. Until two have ended, it is the mean so far.
 func (t *traffic) rate() float64 {
+	if t.periods < 2 {
+		seen := max(time.Duration(t.periods)*ratePeriod+t.periodAge, ratePeriod/3)
+		return (t.periodBytes[0] + t.periodBytes[1]) / seen.Seconds()
+	}
 	return min(t.periodBytes[1], t.periodBytes[2]) / ratePeriod.Seconds()
 }
 
 // chunkBytes is about what one chunk of the largest recent segments takes on a link.
 func (t *traffic) chunkBytes() float64 { return min(t.burstBytes, segment.CutBytes/segment.Needed) }
+
+// queueTime is the longest that the stream has lately needed to cross a downlink. Unlike
+// a burst, that includes a clump of blocks that come faster than the link carries them.
+func (t *traffic) queueTime(downlink float64) time.Duration {
+	return seconds(slotCount * t.peakBytes / downlink)
+}
 
 // burstTime is how long a link takes for one burst on some stripes.
 func (t *traffic) burstTime(stripes int, bytesPerSecond float64) time.Duration {

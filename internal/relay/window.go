@@ -181,7 +181,7 @@ func (w *window) open(m *segment.Manifest) *part {
 	pt.chunks = new([segment.Chunks]*segment.Chunk)
 	a.contentBytes += m.Bytes()
 	w.charge(a, 3*segment.Chunks*m.ChunkBytes()/2)
-	w.traffic.add(m)
+	w.traffic.add(m, w.env.Link().Down)
 	w.uplink.segmentPassed()
 	return pt
 }
