@@ -1,6 +1,5 @@
 about: As sybil-nat, but no hole punch works, so the few dialable honest nodes must carry all the others.
 network: {punchable: 0}
-network: {punchable: 0.7}
 nodes:
   - {name: honest, count: 2799, nat: 0.85}
   - name: sybils
