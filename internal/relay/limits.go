@@ -173,6 +173,8 @@ const (
 const (
 	// repairWindow segments, a full block's worth, are repaired at a time.
 	repairWindow = 4
+	// With over longBacklog of them wanted, which no steady chain causes, only the oldest is.
+	longBacklog = 6 * repairWindow
 	// A segment is overdue by a margin of marginDeviations deviations above the mean, plus
 	// leastMargin, and at the latest longestWait after it was noticed.
 	marginDeviations = 1.0
@@ -184,6 +186,9 @@ const (
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
 	pullGrowth = 8
+	// All are first asked for maxFirstPulled. If more are lacking, the neighbours probably lack them
+	// too, and will answer just as the parents push what they owe.
+	maxFirstPulled = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
 	// unprovenToll counts against asking a peer, for each sign that it may not answer.

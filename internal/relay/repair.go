@@ -298,6 +298,12 @@ func (r *repair) pull(pt *part, now time.Time) (next time.Time) {
 	if expired {
 		s.rounds++
 	}
+	switch {
+	case len(r.watched) > longBacklog && pt != r.watched[0]:
+		lacking = 0 // new parents fill the gaps, and pulls would mostly come on top of that
+	case len(s.requests) == 0:
+		lacking = min(lacking, maxFirstPulled-1)
+	}
 	if lacking > 0 {
 		r.ask(pt, lacking+1, free, now)
 	}

@@ -111,10 +111,11 @@ func TestErasRepeat(t *testing.T) {
 
 func TestEveryShippedScenarioLoads(t *testing.T) {
 	paths, _ := filepath.Glob("../../scenarios/*.yaml")
-	if len(paths) == 0 {
+	attacks, _ := filepath.Glob("../../scenarios/attacks/*.yaml")
+	if len(paths) == 0 || len(attacks) == 0 {
 		t.Fatal("no scenarios were found")
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, attacks...) {
 		if _, err := Load(path); err != nil {
 			t.Error(err)
 		}
