@@ -103,24 +103,24 @@
 ## The relay
 
 - **The target on random worlds is missed by far** ([results](../results/worlds.md)), and only 140 of the 200 were run to their end. Of those 48 were close and 43 failed, and in two no node ever went live. No failure has been traced.
-- With 500 simulated nodes `sybil-nat` collapses and `sybil-30` has a p99 of 1.9 s ([results](../results/relay.md)). Neither has been run to its end at full size. `small` takes up to 1.8 copies, and `tip-bursty`'s first full block 631 ms.
+- `small` takes up to 1.8 copies, and `tip-bursty`'s first full block 631 ms ([results](../results/relay.md)).
 - It has 85 constants in 3,100 lines, and the transport under it 116 in 4,000. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links. `thin-all` then meets its p99, but its last node reaches the tip after about 77 s, not 60. `heavy` on 300 nodes needs 20 s from cold.
-- `tip-crash` is worse than with the first relay: 671 ms against 525 to 550, with a limit of 600. The cause was not traced; a node now has three spare stripes.
-- `sybil-30` on 4,000 nodes gave 717 ms at `221a70a` and 1,675 at `51f8d75`, against the first relay's 388. It has not been run at that size since [the causes](relay-attacks.md#leeches-had-the-uplinks) were removed.
-- **`sybil-nat` collapses** on 500 nodes, before and after that change: many nodes hold fewer than 32 stripes, and 20 to 58 are not live at the end. The first relay gave 511 ms on 300 nodes.
+- `tip-crash` gives about 550 ms on 1,000 nodes, against a limit of 600, and single runs differ by 100. It has not been run at full size since it gave 671. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
 
 ## The relay under attack
 
-- `betrayal-in-reorg` takes 23 s against its limit of 10, and the first block of `sybil-sleeper` 5 s against 2. `revoke`, `rotating` and `betrayal-in-herd` miss theirs by a tenth or a fifth.
-- Callers can fetch every new block from the sequencer's node by hash: 60 copies in `starve`. Only `--upload-limit` bounds that.
-- A new connection has fresh credit for pulls, and may again subscribe from the oldest segment that is held.
+- `betrayal-in-reorg` takes 10 to 12 s on 500 nodes, against its limit of 10. Nearly all nodes need under 9 s, and a few stragglers the rest.
+- A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
+- Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
+- A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
+- No test fails without the limit on the first round of pulls, the rule for pulls in a long backlog, or the longer keeping of rebuilt segments. The last changed nothing in the runs that were made.
 - No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
-- The attacks have been run on 500 simulated nodes at most, and never on real ones.
+- Only `sybil-30` has been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
 
 ## The download
 

@@ -76,7 +76,7 @@ Then we printed, for every block, who held each node's grants and slots. Honest 
 | Seen | The wrong assumption | Now |
 |---|---|---|
 | Sybils had 140 of the publisher's 200 stripes, and only 45 different ones reached honest nodes | That a publisher can choose well. Three quarters of its outbound peers were hostile, and they had the roots and the first tier. Each added root took a stripe from the subscribers, who alone know what they lack | One root for each stripe, and no first tier. The rest is for subscribers. The stand-ins and the third copy are gone |
-| An honest newcomer found no room, behind leeches that had each been given the same share | That a leech and a child look alike. A child asks only for what it was offered | Each stripe that is refused moves a child back |
+| An honest newcomer found no room, behind leeches that had each been given the same share | That a leech and a child look alike. A child asks only for what it was offered | A child that is refused over 17 stripes at once gets nothing |
 | In `sybil-nat` the median node had 22 stripes from honest parents, whose uplinks were idle most of the time | That a child which is refused can go elsewhere. One with four honest peers cannot | The bound on the queue spares each child's first 16 stripes |
 | A node that lost three stripes put nine slots on trial, all with Sybils, while proven parents had room | That trials are the only use for a slot once fewer than 32 are proven | Proven parents come first. Further trials go to any offer that is no worse than the worst route, by chance |
 | Honest parents that had delivered everything had scores of -0.8, and were dropped | That a lacking stripe is owed by its parent since the *oldest* overdue segment. Each new header made all stripes lacking | A stripe is judged on the oldest overdue segment that lacks it |
@@ -89,9 +89,42 @@ When sleepers turned, a neighbour that had the block would give a stranger 16 ch
 | No bound on the queue, alone | 755 | | 2,299 |
 | Children served shortest request first, with the publisher's, the planner's and the credit's changes | 419 | 1,035 | 639 |
 | Refusals count in place of that, and the bound on the queue holds for all | | 415 | collapsed |
-| **The same, but the bound spares the first stripes** | 465 | 504 | 752 |
+| The same, but the bound spares the first stripes | 465 | 504 | 752 |
 
 Serving the shortest request first beat the greedy leech and lost badly to a modest one, since an honest child that wanted five stripes then waited behind every leech. So we added that leech to the lab (`modest-leech`).
 Counting refusals gains nothing against it, and costs nothing: a leech that asks only for what it is offered cannot be told from an honest child, and gets the same share.
 
+That leech was still too kind. One that works up to 35 stripes by asking only for what is offered gave 1,034 ms, since it fills every tier that the bound spares. With the bound on all tiers it gave 549, but
+`sybil-nat` collapses so. Starting peers that have failed a node *behind* the spared tiers gave 672, and was kept: we prefer a slower worst case to a collapse.
+Greedy leeches cost 20 ms at the median even in the last tier, probably through the queue that a full uplink keeps. So they now get nothing. That rule stops only a leech that does not adapt.
+
 We did not give the publisher evidence of which roots pass their stripes on. Sybils can pass stripes among themselves and report that, exactly as honest peers do.
+
+## When parents fail together
+
+| Seen | The wrong assumption | Now |
+|---|---|---|
+| In `betrayal-in-reorg` some nodes received 5 of their 50 Mbit/s for ten seconds, pulled nothing, and kept Sybils as parents | That a downlink is full if credit holds back *a* parent. One honest parent with a backlog was always held, and a liar could have been | Parents with half of the shares must be held. 22 s became 7.8 (300 nodes, 24 s of warm-up) |
+| Parents pushed segments that the child had completed seconds before | That `Done` need only empty a queue. In a backlog a parent gets the chunk later | A parent remembers it. 8.6 s against 7.8, and 1.90 copies against 1.72 |
+| Long after a start under Sybils, a node used 8 of its 31 honest peers | That lateness is a parent's own. While the whole network is slow, offers lag by seconds, and that was remembered for a minute | A former parent is forgiven as much as segments now come sooner. 15 are used, and `sybil-30` went from about 410 to 363 ms (600 nodes) |
+| Sybils that send one chunk of each segment won a second stripe again and again | That one full delivery earns more trust, whatever came before | No more stripes for 30 s after skimping. `token` went from 933 to 524 ms, 30 s after a cold start |
+| With full credit for pulls, a reorg took 9 s in place of 7, and thin downlinks were full of duplicates | That pulls help in a backlog. New parents fill the same gaps | Only the oldest segment is pulled in a long backlog: 8.1 s. With that rule from 8 segments on, `heavy` went from 223 to 262 ms, so it begins at 24 |
+
+After a crash of the busiest relays a whole region lacks the same 25 stripes. Neighbours cannot answer each other's pulls, and then all answer at once, just as the parents push what they owe.
+
+| `tip-crash`, 500 nodes, p99 in ms | Seeds 1 to 4 |
+|---|---|
+| As it was | 545, 481, 691, 609 |
+| **The first round asks for 8 chunks at most** | 549, 552, 582, 583 |
+| Rounds that end together count as one | 477, 656, 742, 646 |
+
+That is weak evidence, since runs differ so much. On another seed, probes for different stripes gave 596 against 560, and probes to random peers 700.
+
+Three more things lost. A cap of 100 ms on a proven parent's lateness gained as much as forgiving it, but took `backdate` to 563 ms against 341. Not measuring the segments of a backlog gained nothing once lateness was forgiven.
+Pulling nothing in a backlog while chunks still came left p99 at 1.5 to 1.9 s afterwards.
+
+## What the sequencer uploads
+
+In `starve` each of the sequencer's hostile peers fetches every block by hash, which is 49 copies, at the lowest priority. We left that. An honest node whose only honest peer is the sequencer's node
+asks for exactly the same, and promise 5 says that it keeps up. So every peer must be able to have one copy. A rule that refused only the newest blocks would pass the scenario, and an attacker would ask a minute later.
+An operator who pays for upload can choose otherwise, with `--upload-limit` or `--hidden`. A limit of 4 Mbit/s gave 13.5 copies, and the same lag.
