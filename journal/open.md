@@ -139,7 +139,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 ## Operations
 
-- `audit --seed 3 --for 2m --floods 4 --largest-value 2000` once saw a state query refused with `-32005`, which it counts as a violation (`703807f`, on two overloaded cores). It was not traced.
 - A peer's rest still grows to 8 s for refusing blocks that nobody has, and the block that it does have waits for that. A withheld *chain* of over eight blocks can still take each turn by chance.
 - The forecast of disk for an archive's catch-up starts low, because the state grows after its blocks have been saved. It has been tried only on 1.8 GB, and for a snapshot only in a unit test.
 - No release has spoken two protocol versions, so [the rules for an overlap](../docs/upgrading.md#versions) are untried. A node that meets a header of a later version bans its sender, and no finding says "upgrade".

@@ -54,6 +54,7 @@ type Server struct {
 
 	scheduler *scheduler
 	callers   *callerTable
+	pauses    pauseMeter
 
 	accepting     context.Context
 	stopAccepting context.CancelFunc

@@ -32,6 +32,7 @@ type task struct {
 	patient bool
 
 	since  time.Time     // when it got its worker; zero without one
+	paused time.Duration // the server's pauses until then
 	worked time.Duration // for this message, less the turn in progress
 	waited time.Duration // for this message
 	held   int           // bytes, until this message has been sent
@@ -49,13 +50,20 @@ func taskOf(ctx context.Context) *task {
 
 // enter takes a worker, and returns how long that took.
 func (t *task) enter() (waited time.Duration) {
-	t.since = time.Now()
+	t.lap()
 	if t.conn.server.scheduler.acquire(t.account) {
-		waited = time.Since(t.since)
-		t.since = t.since.Add(waited)
+		waited = t.lap()
 		t.waited += waited
 	}
 	return waited
+}
+
+// lap sets since to now, and returns for how long the process has run since the last lap.
+func (t *task) lap() time.Duration {
+	now, paused := t.conn.server.pauses.read()
+	ran := now.Sub(t.since) - (paused - t.paused)
+	t.since, t.paused = now, paused
+	return ran
 }
 
 // leave gives up the worker, if the task has one.
@@ -63,7 +71,7 @@ func (t *task) leave() {
 	if t.since.IsZero() {
 		return
 	}
-	turn := time.Since(t.since)
+	turn := t.lap()
 	t.since = time.Time{}
 	t.worked += turn
 	t.conn.server.scheduler.release(t.account, turn)
@@ -203,7 +211,7 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 		t.account = t.light
 	}
 	err := t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
-	t.since = time.Now()
+	t.lap()
 	return err
 }
 
