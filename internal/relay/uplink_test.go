@@ -262,8 +262,12 @@ func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *tes
 	}
 	n.w.run(time.Second)
 	for range 3 {
-		for _, p := range crowd {
+		// Asking for everything at once gets nothing, so most ask as an honest child would.
+		for _, p := range crowd[:10] {
 			p.subscribe(segment.All)
+		}
+		for _, p := range crowd[10:] {
+			p.insist(segment.Chunks - 1)
 		}
 		forget(chosen...)
 		forget(crowd...)
@@ -271,7 +275,7 @@ func TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk(t *tes
 		n.w.run(interval)
 		dealt, taken := heardOf[*wire.Chunk](chosen...), heardOf[*wire.Chunk](crowd...)
 		uploaded := (len(dealt) + len(taken)) * dealt[0].Chunk.ChunkBytes()
-		if stripesIn(dealt) != segment.All || uploaded > 8*chain.MaxPayloadBytes {
+		if stripesIn(dealt) != segment.All || len(taken) == 0 || uploaded > 8*chain.MaxPayloadBytes {
 			t.Fatalf("chosen peers got %d chunks on %d stripes, and the others %d", len(dealt), stripesIn(dealt).Len(), len(taken))
 		}
 	}
