@@ -25,7 +25,7 @@ const (
 	movesPerPlan = 10
 	// A move must gain leastGain, plus leastGainShare of the downlink's time for a burst.
 	leastGain      = 8 * time.Millisecond
-	leastGainShare = 0.04
+	leastGainShare = 0.1
 	// headerSuppliers peers announce every header, randomHeaderSuppliers of them from the
 	// slots that only chance can win.
 	headerSuppliers       = 6
@@ -41,10 +41,7 @@ const (
 	// queueWait. A child also pays queueToll, for making the other children wait.
 	queueWait = 0.15
 	queueToll = 0.4
-	// distanceToll of the round trip, for bursts of a full block, keeps copies off long
-	// paths, whose bottleneck nearby nodes are likely to share.
-	distanceToll = 0.3
-	// A stripe from afar also pays importToll of the time that the stream queues for the
+	// A stripe from afar pays importToll of the time that the stream queues for the
 	// downlink. That queue may be at a bottleneck which the whole site shares.
 	importToll = 0.7
 	// crowdingToll for each stripe from one parent spreads the risk over many.
@@ -77,7 +74,7 @@ const (
 	// A parent that has improved keeps latenessKept of its lateness at each plan. One that
 	// is not in use is forgiven by half in latenessHalfLife, and so is tried again.
 	latenessKept     = 0.95
-	latenessHalfLife = 30 * time.Second
+	latenessHalfLife = 10 * time.Second
 	// By as much as a parent misses its offers beyond wildLateness, it is also distrusted.
 	// Otherwise a lie would cost nothing, since it is only corrected for.
 	wildLateness = time.Second

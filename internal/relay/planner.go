@@ -115,8 +115,7 @@ func (p *planner) limit(peer *peer) int {
 
 // toll is for the n-th stripe from a parent, which would then have some more.
 func (p *planner) toll(peer *peer, n, more int) time.Duration {
-	distance := scale(peer.RTT, distanceToll*p.traffic.burstBytes/fullBlockStripeBytes)
-	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*p.crowding(peer) + distance
+	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*p.crowding(peer)
 }
 
 func (p *planner) cost(s *slot) time.Duration {
