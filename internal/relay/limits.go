@@ -110,6 +110,8 @@ const (
 const (
 	// maxUtilisation leaves room for repair and for errors in the estimate.
 	maxUtilisation = 0.85
+	// upkeepPerPeer bytes a second are set aside for offers, subscriptions and reports.
+	upkeepPerPeer = 1500.0
 	// A node grants no more than makes its queue goingQueueFactor times as long as its
 	// own parents', plus leastLongestQueue.
 	goingQueueFactor  = 2.0

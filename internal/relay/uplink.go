@@ -171,7 +171,7 @@ func (u *uplink) quota() quota {
 	longestQueue := scale(u.goingQueue, goingQueueFactor) + leastLongestQueue
 	up := u.env.Link().Up
 	byQueue := up * longestQueue.Seconds() / max(u.traffic.burstBytes, 1)
-	byRate := up * maxUtilisation / max(u.traffic.rate(), 1)
+	byRate := max(up*maxUtilisation-upkeepPerPeer*float64(len(u.peers)), 0) / max(u.traffic.rate(), 1)
 	byBytes := maxBurstBytes / max(u.traffic.burstBytes, 1)
 	if u.publishing() {
 		// It has no parents, and its subscribers are the last resort if its roots fail.
