@@ -114,7 +114,8 @@
 
 ## The relay under attack
 
-- `betrayal-in-reorg` takes 10 to 12 s on 500 nodes, against its limit of 10. Nearly all nodes need under 9 s, and a few stragglers the rest.
+- `betrayal-in-reorg` takes 10 to 12 s on 500 nodes, against its limit of 10. Nearly all nodes need under 9 s.
+  The one straggler that was traced took half of its stripes from two near parents whose estimates of their own uplinks had halved, while far parents on a gigabit had room. A route is priced for one block, not for a backlog.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
