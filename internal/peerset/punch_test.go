@@ -77,6 +77,16 @@ func TestANodeThatCanBeDialledDoesNotPunch(t *testing.T) {
 	}
 }
 
+func TestANeighbourBehindTheSameRouterDoesNotStopTheHolePunching(t *testing.T) {
+	r, _, _ := behindNAT(t, 8)
+	neighbour := r.crowd(1, 1, time.Millisecond)[0]
+	neighbour.At = netip.MustParseAddrPort("192.168.1.2:7400")
+	r.call(neighbour, wire.ForPin)
+	if r.each(time.Minute, r.punchedPeersServe); len(r.inSlot(wire.ForPunch)) != PunchedSlots {
+		t.Errorf("it has %d punched peers", len(r.inSlot(wire.ForPunch)))
+	}
+}
+
 func TestAnIntroductionCountsOnlyOnceAndOnlyIfItWasAskedFor(t *testing.T) {
 	r, introducers, strangers := behindNAT(t, 1)
 	pushy := introducers[0]

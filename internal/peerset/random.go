@@ -48,7 +48,8 @@ func (r *randomSlots) backsOff(now time.Time) bool {
 	if since > maxBackoff || r.tip.stale(now) || r.judge.wary(now) {
 		return false
 	}
-	n := r.table.count(func(c *conn) bool { return c.dialled() && r.judge.supplying(c) })
+	// Punched peers do not count, or whoever chose them could keep these slots empty.
+	n := r.table.count(func(c *conn) bool { return c.dialled() && !c.Punched && r.judge.supplying(c) })
 	return since < time.Duration(n*n*n)*backoffUnit
 }
 

@@ -27,12 +27,15 @@ type reachability struct {
 	table  *table
 	judge  *judge
 	dialer *dialer
+	own    *ownAddress
 
-	proved     bool // another node has dialled this one
-	asks       int  // for a dial back
-	releases   int  // see review
-	releasedAt time.Time
-	dialBacks  tokenbucket.Bucket
+	proved bool // another node has dialled this one
+	// provedOutside says that one did so from beyond this node's private network, if it is in one.
+	provedOutside bool
+	asks          int // for a dial back
+	releases      int // see review
+	releasedAt    time.Time
+	dialBacks     tokenbucket.Bucket
 }
 
 func (r *reachability) verdict() Reachability {
@@ -109,6 +112,9 @@ func (r *reachability) onInbound(now time.Time, c *conn, m *wire.Hello) {
 	}
 	r.proved = true
 	from := c.Remote.Addr()
+	if !from.IsPrivate() || r.own.ip.IsPrivate() {
+		r.provedOutside = true
+	}
 	a, ok := r.cfg.addressOf(c)
 	if c.elsewhere {
 		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}

@@ -75,7 +75,7 @@ func New(env machine.Env, cfg Config) *Set {
 	s.judge = &judge{base: b, table: s.table}
 	s.own = &ownAddress{base: b, table: s.table, judge: s.judge}
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
-	s.reach = &reachability{base: b, table: s.table, judge: s.judge, dialer: s.dialer}
+	s.reach = &reachability{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.bootstraps = newBootstraps(b, s.table, s.dialer, s.reach)
 	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
 	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
