@@ -7,8 +7,16 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// historyIdle is how long a holder of history may serve nothing and keep its slot.
-const historyIdle = time.Minute
+const (
+	// historyIdle is how long a holder of history may serve nothing and keep its slot.
+	historyIdle = time.Minute
+	// A holder that is sought again has refused, evicted or failed this node. When it is
+	// the only one, every node is doing the same, and their handshakes alone can fill its
+	// uplink. So the wait doubles from firstSeekWait to lastSeekWait.
+	firstSeekWait = 8 * time.Second
+	lastSeekWait  = time.Minute
+	maxSought     = 64
+)
 
 // historySlots holds the nodes that the download has asked for, while they serve it.
 type historySlots struct {
@@ -16,12 +24,34 @@ type historySlots struct {
 	table  *table
 	dialer *dialer
 	own    *ownAddress
+
+	sought []sought // the latest last
+}
+
+// sought is the latest dial of a holder.
+type sought struct {
+	wire.Address
+	at   time.Time
+	wait time.Duration
 }
 
 func (h *historySlots) seek(now time.Time, a wire.Address) {
-	if h.dialer.pending(now, wire.ForHistory) < h.slots.history && plausible(a, h.own.ip) {
-		h.dialer.start(now, &dial{to: a, purpose: wire.ForHistory})
+	if h.dialer.pending(now, wire.ForHistory) >= h.slots.history || !plausible(a, h.own.ip) {
+		return
 	}
+	var last sought
+	if i := slices.IndexFunc(h.sought, func(s sought) bool { return s.Address == a }); i >= 0 {
+		last = h.sought[i]
+	}
+	since := now.Sub(last.at)
+	if since < last.wait || !h.dialer.start(now, &dial{to: a, purpose: wire.ForHistory}) {
+		return
+	}
+	wait := firstSeekWait
+	if since < 2*lastSeekWait {
+		wait = min(2*last.wait, lastSeekWait)
+	}
+	h.sought = appendRecent(without(h.sought, last), sought{a, now, wait}, maxSought)
 }
 
 // claim always succeeds, if need be at the cost of the peer that has been idle longest.

@@ -187,3 +187,21 @@ func TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers(t *testing.T) {
 		t.Errorf("%.1f random peers are honest", float64(kept)/10)
 	}
 }
+
+func TestAHolderThatKeepsRefusingIsSoughtEverLessOften(t *testing.T) {
+	r, _ := settled(t)
+	holder := r.crowd(1, 1, near)[0]
+	dialsIn := func(d time.Duration) int {
+		holder.heard = nil
+		r.each(d, func() { r.Seek(holder.Address) })
+		return len(sent[*wire.Hello](holder))
+	}
+	holder.full = true
+	if first, later := dialsIn(time.Minute), dialsIn(5*time.Minute); first != 4 || later > 5 {
+		t.Errorf("%d dials in the first minute, and %d in the next five", first, later)
+	}
+	holder.full = false
+	if dialsIn(lastSeekWait); !r.has(holder) {
+		t.Error("it was not found once it had room")
+	}
+}
