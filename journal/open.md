@@ -25,6 +25,16 @@
 - In a world with long runs of large blocks, a thin node could be over 6 s behind at the very end, be right to refuse queries, and still fail the world.
 - The policies cost the same 5 µs for every call, which was measured on the first relay.
 
+## The peer set
+
+- A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
+- Introducers pass on the listening address of a node behind NAT until it has learned that it is unreachable, and the book keeps it. Where most nodes are behind NAT, many dials probably go to such addresses: a node in world 7358 makes two random dials a second.
+- When all peers are late because the publisher is, a node blames them, and leaves near and punched slots empty for as long as the doubt lasts.
+- Sybils that have supplied a node behind NAT can give it tens of inbound peers ([hole-punching.md](hole-punching.md)). A node that has once been dialled from outside never punches again until it restarts.
+- `--max-peers` has been tried only in small tests, and what few peers cost in lag has not been measured. `--advertise` takes no DNS name, and has not met a real router.
+- `--asmap` decides network groups, but the lottery for inbound slots still gives tickets to each /16, since every node must compute the same numbers.
+- Splitting `Set` into owning types took the package from 3,200 lines to 3,900. Its tests still drive the whole `Set`.
+
 ## What peers cost
 
 - `TestASiege` fails its limit of 50 ms of added lag on four quiet cores ([figures](../docs/threat-model.md)). Callers alone add about 20 ms at p50 but 110 to 220 ms at worst, and with peers 110 to 200 ms at p50.

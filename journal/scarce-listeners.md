@@ -24,7 +24,7 @@ Simulated, 800 nodes on the reference network, 8 blocks after 60 s, seed 1, on t
 The wait counts only outbound peers that have just delivered, and ends when the tip is stale or many peers fail together, so a false "full" cannot slow an escape.
 A source keeps 96 slots whatever its link: its upload is the first thing to run out.
 
-Hole punching would bring in the uplinks of the other 85%, which are nearly idle. It was not built. Our simulator could only repeat whatever rate of success we assumed.
+Hole punching would bring in the uplinks of the other 85%, which are nearly idle. It [was built later](hole-punching.md).
 
 ## What it costs
 

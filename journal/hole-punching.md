@@ -1,0 +1,64 @@
+# Hole punching
+
+**Decision.** A node that nobody dials opens eight connections to others like it, on top of its other slots. Peers that have supplied it make the introductions.
+[The protocol](../docs/protocol/peers.md#hole-punching) has the messages, and [host.md](host.md) the sockets' side.
+
+Every figure here is simulated, with 70% of pairs able to punch, and is a trial: the rows have 1,000 or 4,000 nodes. "Without" is the same commit with the puncher switched off.
+
+## The problem
+
+With 85% of the nodes behind NAT, the other 15% sent every byte while most of the network's uplink lay idle. [More slots](scarce-listeners.md) had only softened that.
+Among Sybils it is worse, since they can all be dialled: a node behind NAT had about 4 honest random peers of 16, and 5 near ones of 12.
+
+## The design
+
+Three ways to find a partner were weighed, and only the last was built.
+
+| | Against it |
+|---|---|
+| Relayed addresses in the book, as in libp2p | They die with the relay's connection, cannot be tested cheaply, and would be a second kind of entry to poison |
+| The dialler names whom it wants | It needs lists of nodes behind NAT, and the target must agree before it sends anything, which takes a round trip and a third message |
+| **Both ends ask, and the introducer pairs them** | The introducer chooses, so it must be trusted little |
+
+Since every introduction answers a request, nobody can make a node send a packet unasked, and the introducer tells both ends at once, which is the timing that NATs need.
+It pairs peers whose round trips to it are alike, so about three punched peers in four are in the node's own region without any search.
+
+## What it gains
+
+`91badd3`, 60 blocks. Tip lag p50 / p99 in ms, the worst node's p99, and copies.
+
+| | Nodes, seed | Without | With |
+|---|---|---|---|
+| `tip-nat` | 400, 11 | 363 / 492, 990, 1.25 | 197 / 335, 380, 1.23 |
+| `tip-home` | 400, 11 | 268 / 347, 409, 1.21 | 267 / 350, 449, 1.21 |
+| `sybil-nat` | 500, 11 | 365 / 577, 1,641, 1.26 | 222 / 357, 399, 1.28 |
+| | 500, 12 and 13 | | 236 / 341, 492, 1.29 and 228 / 356, 438, 1.29 |
+| `sybil-nat` with Sybils that only fill slots, poison, withhold and leech (20 blocks) | 300, 11 | 373 / 849, 7,287, 1.27 | 201 / 342, 352, 1.26 |
+
+No pair was missing in any of these, and with punching no node went over 2.3 s without a fresh head. The Sybils introduce only allies, and pose as nodes behind NAT at honest introducers.
+In the last row, where nothing marks them as failing until they are tried, they held 2 of a node's 8 punched slots.
+
+At `3e92dc6` the relay still collapsed without punching. 300 nodes, 20 blocks, seed 2, p99 in ms:
+
+| Punched slots | 0 | 4 | **8** | 16 |
+|---|---:|---:|---:|---:|
+| `tip-nat` | 9,754 | 333 | 327 | 330 |
+| `sybil-nat` | 30,992 | 447 | 435 | 451 |
+
+So the number hardly matters, and 8 leaves room for some to be hostile. There `sybil-sleeper` also went from 1,283 to 946 ms over all its blocks, and its longest eclipse from 7.6 to 3.3 s.
+
+Nine light worlds with over half of their nodes behind NAT (7300, 7309, 7312, 7320, 7322, 7338, 7349, 7355 and 7358, at `4e01075`) gained little: p99 fell by 0 to 22% in eight.
+The ninth collapses in some takes and not in others, with punching or without.
+
+## What it costs
+
+- **Sybils can now reach nodes behind NAT.** In `sybil-30` such a node has 34 hostile inbound peers where it had none, because a Sybil that has supplied anything may introduce four.
+  They get only spare upload. On 300 nodes, seeds 11 and 12, p99 was 342 and 334 ms against 335 and 336, and copies 1.33 against 1.31. With the relay of `3e92dc6`, seed 2, p99 was 420 against 377.
+- **Punched peers do not excuse a node from filling its random slots.** At first they counted as suppliers when it backed off from a full listener, and in `tip-nat` one node was left with 2 random peers.
+  Leaving them out made that 6, for 1.6 times the dials and 1.28 copies in place of 1.23, at the same lag. We took the safer side. The first table is from before this change.
+
+## Wrong guesses
+
+- That a pair need be introduced only once. Through real NAT, two nodes with one introducer never met: each was still dialling the other's closed port when the introduction came.
+  The simulator showed the same as soon as it was given three nodes in place of 300.
+- That an asmap leaves out what nobody announces. A real one gives such space to a neighbour, `127.0.0.1` and `10.0.0.1` included, so private addresses now bypass the map.
