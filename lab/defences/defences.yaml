@@ -830,8 +830,8 @@
   test: TestFalseOffersWinTooFewStripesToDelayABlock
 - name: Grants are kept within the uplink
   file: internal/relay/uplink.go
-  old: 'int(min(byQueue, byRate, byBytes))'
-  new: 'int(max(byQueue, byRate, byBytes))'
+  old: 'int(min(byRate, maxNeededBytes'
+  new: 'int(max(byRate, maxNeededBytes'
   test: TestLeechesCannotBookMoreThanTheUplinkCarries
 - name: Peers that supply are served before those that only take
   old: 'earnedPerSupplied * supplied'
