@@ -146,6 +146,15 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"block-asked", "the head for the finalized block", func(r *record) { target(r, false).Ask.Params.Block = encode("finalized") }},
 		{"max-age", "an answer that is too old", func(r *record) { ask := &target(r, false).Ask; ask.Params.MaxAgeMs, ask.Sent = 1, ask.Sent+5 }},
 		{"max-age", "a young block refused", refused("tessel_getState", -32003, 60_000)},
+		{"min-height", "an answer from too low", func(r *record) { target(r, false).Ask.Params.MinHeight = 1 << 40 }},
+		{"min-height", "a height that was there refused", func(r *record) {
+			ask := &target(r, false).Ask
+			ask.Result, ask.Code, ask.Params.MinHeight = nil, -32002, 1
+		}},
+		{"saved", "a head that falls while live on a damaged disk", func(r *record) {
+			lived(func(l *life) { l.Damaged = true })(r)
+			reported(func(r *record, s *status) { s.Head = back(r, s.Head, 2) })(r)
+		}},
 		{"available", "a needless refusal", refused("tessel_getState", -32001, 0)},
 		{"available", "needless syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
 		{"available", "no reply", func(r *record) { target(r, false).Ask.Failure = "reset" }},

@@ -52,6 +52,9 @@ func check(r *record) *checker {
 	for _, s := range r.Streams {
 		c.stream(s)
 	}
+	for _, f := range r.Feeds {
+		c.feed(f)
+	}
 	for _, l := range r.Lives {
 		c.exits(l)
 	}
@@ -205,6 +208,9 @@ func (c *checker) report(w io.Writer) error {
 		if l.Checkpoint != nil {
 			faults["with checkpoint"]++
 		}
+	}
+	if c.FilesDamaged > 0 {
+		faults["files damaged"] = c.FilesDamaged
 	}
 	for _, o := range c.Orders {
 		faults[o.Method]++

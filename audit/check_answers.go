@@ -113,7 +113,9 @@ func (c *checker) probe(p probe) {
 	case !ask.ok():
 		c.refusal(b, ask)
 	case l != nil:
-		c.hold("block-asked", c.meant(b, ask.Params.Block, l) || c.meantBetween(b, ask.Params.Block, l), "%s at %s named %v, with the head at %v then %v",
+		// While a damaged state is built again, the head and the finalized block fall back.
+		fellBack := ask.Method != "tessel_getState" && (b.rebuilding(b.before) || b.rebuilding(b.after)) && !namesOneBlock(ask.Params.Block)
+		c.hold("block-asked", fellBack || c.meant(b, ask.Params.Block, l) || c.meantBetween(b, ask.Params.Block, l), "%s at %s named %v, with the head at %v then %v",
 			ask.Method, ask.Params.Block, l.ref, b.before.Head, b.after.Head)
 		if ask.Method == "tessel_getState" {
 			c.timely(b, ask, l)
@@ -164,6 +166,9 @@ func (c *checker) values(ask call) *link {
 			c.hold("proofs", proves(a.Proofs[i], l.StateRoot, key, want), "the proof of %v at %v fails", key, a.ref)
 		}
 	}
+	if least := ask.Params.MinHeight; least > 0 {
+		c.hold("min-height", a.Height >= least, "answered at %v, below %d", a.ref, least)
+	}
 	if limit := ask.Params.MaxAgeMs; limit > 0 {
 		c.hold("max-age", ask.Sent-l.Time <= limit, "answered at a block %d ms old, over %d", ask.Sent-l.Time, limit)
 	}
@@ -203,10 +208,14 @@ func (c *checker) refusal(b bracket, ask call) {
 	l, state := c.fixed(b, ask.Params.Block), ask.Method == "tessel_getState"
 	switch {
 	case ask.Code == -32001 && state:
-		need := !b.before.live() || c.fellBehind(b.life, b.before, ask.Got) || c.mayBeRuledOut(b.before.head, ask.Got)
+		need := !b.before.live() || b.damaged(ask.Got) || c.fellBehind(b.life, b.before, ask.Got) || c.mayBeRuledOut(b.before.head, ask.Got)
 		c.hold("available", need, "refused at %v: %s", b.before.Head, ask.Message)
 	case ask.Code == -32003 && state && ask.Params.MaxAgeMs > 0:
 		c.hold("max-age", l == nil || ask.Got+1-l.Time > ask.Params.MaxAgeMs, "refused a young block: %s", ask.Message)
+	case ask.Code == -32002 && ask.Params.MinHeight > 0:
+		waited, reached := ask.Got+1-ask.Sent >= ask.Params.WaitMs, b.still() && b.before.head.Height >= ask.Params.MinHeight
+		c.hold("min-height", waited && !reached, "refused %d after %d ms, at %v: %s", ask.Params.MinHeight, ask.Got-ask.Sent, b.before.Head, ask.Message)
+	case ask.notHeld() && !state && b.damaged(ask.Got) && strings.Contains(ask.Message, "damaged"):
 	case ask.notHeld():
 		c.hold("codes", rightReason(b, ask, l), "%s at %s gave %d with %v final", ask.Method, ask.Params.Block, ask.Code, b.after.Finalized)
 		c.hold("retained", !c.mustHave(b, ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
@@ -232,10 +241,14 @@ func rightReason(b bracket, ask call, l *link) bool {
 	return !byHeight || ask.Method != "tessel_getState" || l.Height >= b.before.Finalized.Height
 }
 
+// namesOneBlock reports whether a parameter is a height or a hash.
+func namesOneBlock(param json.RawMessage) bool {
+	return param != nil && string(param) != `"latest"` && string(param) != `"finalized"`
+}
+
 // mustHave reports whether the documents oblige the node to hold what was asked for.
 func (c *checker) mustHave(b bracket, ask call, l *link) bool {
-	param := string(ask.Params.Block)
-	if ask.Method != "tessel_getBlock" && (param == "" || param == `"latest"` || param == `"finalized"`) {
+	if ask.Method != "tessel_getBlock" && !namesOneBlock(ask.Params.Block) {
 		return true
 	}
 	if l == nil || !b.before.head.contains(l) || !b.after.head.contains(l) {
@@ -262,7 +275,7 @@ func (c *checker) peak(b bracket) int64 {
 		if l.Node != b.Node || l.Start > b.Start {
 			continue
 		}
-		onDisk = map[string]int64{"kept": onDisk, "old": ever}[l.Disk]
+		onDisk = map[string]int64{"kept": onDisk, "old": ever, "damaged": onDisk}[l.Disk]
 		for _, v := range c.heads[l] {
 			if v.Sent <= b.after.Got {
 				ever, onDisk = max(ever, v.Head.Height), max(onDisk, v.Head.Height)
@@ -274,7 +287,7 @@ func (c *checker) peak(b bracket) int64 {
 
 // mustRemember reports whether the call was for a removed block that the node must still serve.
 func (c *checker) mustRemember(b bracket, ask call, l *link) bool {
-	return l != nil && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
+	return l != nil && !b.rebuilding(b.after) && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
 		l.Height > b.after.Finalized.Height && c.tip.fork(l).Height > b.after.Finalized.Height && l.contains(b.after.final) &&
 		slices.ContainsFunc(c.heads[b.life], func(v *view) bool { return v.Got < ask.Sent && v.head.contains(l) })
 }

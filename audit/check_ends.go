@@ -70,7 +70,7 @@ func (c *checker) survival() {
 		if heads := c.heads[l]; len(heads) > 0 {
 			c.node, c.when = l.Node, heads[0].Got
 			for _, claimed := range owed[l.Node] {
-				c.hold("survives", c.mayFollow(claimed, heads[0].head, heads[0].Got), "it had shown %v, and came back at %v", claimed.ref, heads[0].Head)
+				c.hold("survives", l.rebuilding(heads[0]) || c.mayFollow(claimed, heads[0].head, heads[0].Got), "it had shown %v, and came back at %v", claimed.ref, heads[0].Head)
 			}
 			owed[l.Node] = nil
 		}

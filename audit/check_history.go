@@ -103,6 +103,9 @@ func (c *checker) history(node int) {
 			}
 			c.status(l, v)
 			c.liveness(l, v, lastLive)
+			if l.rebuilding(v) {
+				continue // once it is live again, it is held to what it showed before
+			}
 			for _, earlier := range slices.Backward(onDisk) {
 				if earlier.Got < v.Sent {
 					c.progress(earlier, v)
@@ -156,7 +159,7 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start, "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
 	}
 	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
-		need := c.fellBehind(l, lastLive, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
+		need := l.rebuilding(v) || c.fellBehind(l, lastLive, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
 		c.hold("available", need, "%s after being live at %v: %s", v.State, lastLive.Head, v.Reason)
 	}
 	if calm < c.catchUpMs() {
@@ -169,7 +172,8 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		c.hold("available", busy || !fresh, "still %s %d ms after its last fault: %s", v.State, calm, v.Reason)
 	}
 	missed := c.signed(func(b *link) bool { return b.seen < v.Sent-followMs && b.beats(v.head) })
-	c.hold("tip", !missed || c.justUnwound(l, v), "%s at %v, over %d ms behind: %s", v.State, v.Head, followMs, v.Reason)
+	justDamaged := l.rebuilding(v) && lastLive != nil && v.Sent-lastLive.Got < followMs
+	c.hold("tip", !missed || justDamaged || c.justUnwound(l, v), "%s at %v, over %d ms behind: %s", v.State, v.Head, followMs, v.Reason)
 	c.hold("final", !v.live() || !c.signed(func(b *link) bool { return b.seen < v.Sent-followMs && b.Height > v.Finalized.Height+c.FinalityLag+1 }),
 		"finality is stuck at %v", v.Finalized)
 }
@@ -200,14 +204,18 @@ func (c *checker) stream(s *stream) {
 		c.when = max(c.when, next.seen)
 		if head != nil {
 			fork := head.fork(next)
+			l := c.lifeOf(s.Node, s.Open.From, s.Open.From)
 			if fork == head {
 				step := next.Height - head.Height
 				// A node with a checkpoint leaps to its base.
-				l := c.lifeOf(s.Node, s.Open.From, s.Open.From)
-				leap := step > 64 || step > 0 && l != nil && l.Checkpoint != nil && head.Height < l.Checkpoint.Height
+				leap := step > 64 || c.fetchedAnew(l, fork, next) != nil || step > 0 && l != nil && l.Checkpoint != nil && head.Height < l.Checkpoint.Height
 				c.hold("heads", n.Type == "head" && (step == 1 || leap), "%s %v follows %v", n.Type, n.ref, head.ref)
 			} else {
-				exact := slices.Equal(n.Removed, head.above(fork)) && slices.Equal(n.Added, next.above(fork))
+				added := next.above(fork)
+				if base := c.fetchedAnew(l, fork, next); base != nil && len(n.Added) < len(added) {
+					added = next.above(base.parent)
+				}
+				exact := slices.Equal(n.Removed, head.above(fork)) && slices.Equal(n.Added, added)
 				c.hold("heads", n.Type == "reorg" && exact, "from %v to %v, a %s removed %v and added %v", head.ref, n.ref, n.Type, n.Removed, n.Added)
 			}
 		}
@@ -232,7 +240,7 @@ func (c *checker) complete(s *stream, told map[*link]bool) {
 	for _, p := range c.Probes {
 		if p.Node == s.Node && p.Before.Sent > s.Open.From && p.After.Got < quiet {
 			c.when = p.After.Got
-			if was, is := c.view(p.Before), c.view(p.After); was != nil && is != nil && was.head != is.head {
+			if was, is := c.view(p.Before), c.view(p.After); was != nil && is != nil && was.head != is.head && !l.rebuilding(is) {
 				c.hold("heads", told[is.head], "no notification of %v", is.Head)
 			}
 		}

@@ -45,8 +45,14 @@ func (v *victim) torment(ctx context.Context) error {
 	}
 	for fault := v.nextFault(ctx); ctx.Err() == nil; fault = v.nextFault(ctx) {
 		down := pick(v.rng, between(v.rng, 0.1, 1), between(v.rng, 1, 4), between(v.rng, 4, 12))
-		if v.powerCuts || v.spilling() {
+		if v.powerCuts || v.damages || v.spilling() {
 			down /= 4 // so that there is time for many faults
+		}
+		if fault == damageRunning {
+			if err := v.damageUnderfoot(ctx); err != nil || ctx.Err() != nil {
+				return err
+			}
+			fault = pick(v.rng, "kill", "stop")
 		}
 		if fault != "pause" {
 			if err := v.restart(ctx, fault, down); err != nil {
@@ -71,7 +77,7 @@ func (v *victim) nextFault(ctx context.Context) string {
 	faults := []string{"pause", "pause", "kill", "kill", "stop", "wipe", "old", "old", "checkpoint", "checkpoint", "add-checkpoint"}
 	if v.spillAt == "" {
 		wait := pick(v.rng, between(v.rng, 0.05, 1), between(v.rng, 1, 6), between(v.rng, 6, 25))
-		if v.powerCuts {
+		if v.powerCuts || v.damages {
 			wait /= 4 // a missing fsync shows only if a cut finds the right instant, so there must be many
 		}
 		sleep(ctx, wait)
@@ -84,6 +90,9 @@ func (v *victim) nextFault(ctx context.Context) string {
 	}
 	if v.powerCuts {
 		faults = append(faults, powerCut, powerCut, powerCut, powerCut, powerCut, diskFails, diskFills)
+	}
+	if v.damages {
+		faults = append(faults, slices.Repeat([]string{damageStopped, damageStopped, damageRunning}, 3)...)
 	}
 	return pick(v.rng, faults...)
 }
@@ -110,6 +119,8 @@ func (v *victim) datadir() string {
 	}
 	return v.net.Nodes[v.index].Datadir
 }
+
+func (v *victim) backupDir() string { return v.net.Nodes[v.index].Datadir + ".old" }
 
 // strike ends the process, and leaves its disk as the fault would.
 func (v *victim) strike(fault string) (err error) {
@@ -148,11 +159,16 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		}
 	}
 	next := &life{Node: v.index, Disk: "kept", settings: v.life.settings}
-	dir, backup := v.datadir(), v.net.Nodes[v.index].Datadir+".old"
+	if v.life.DamagedAt != 0 || fault == damageStopped {
+		next.Disk, next.Damaged = "damaged", true
+	}
+	dir, backup := v.datadir(), v.backupDir()
 	_, tip := statusOf(v.net.Sequencer.RPC)
 	history := pick[int64](v.rng, 0, defaultHistory, 1, 8)
 	var err error
 	switch {
+	case fault == damageStopped:
+		err = v.damage()
 	case fault == "add-checkpoint":
 		next.Checkpoint = &tip.Finalized
 	case fault == "wipe" || fault == "checkpoint":
@@ -165,7 +181,8 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		next.Disk, next.settings = "old", *v.backup
 		err = copyDir(backup, dir)
 	case v.backup == nil || fault == "stop":
-		v.backup = &v.life.settings
+		saved := next.settings
+		v.backup = &saved
 		err = copyDir(dir, backup)
 	}
 	if err == nil && v.disk != "" && next.Disk != "kept" {

@@ -23,10 +23,11 @@ import (
 
 type options struct {
 	keep, badSigner, powerCuts, amid, stream bool
+	damages                                  bool
 	tessel, dir, saved, spillAt              string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
-	largestValue, floods                     int
+	largestValue, floods, followers          int
 	faults, interval, gap, catchUp           time.Duration
 }
 
@@ -65,6 +66,8 @@ func main() {
 	flag.DurationVar(&o.faults, "for", 45*time.Second, "how long faults go on")
 	flag.DurationVar(&o.catchUp, "catch-up", catchUpMs*time.Millisecond, "how long a node has to reach the tip, for a long --history; clients go on for that long after the faults")
 	flag.IntVar(&o.floods, "floods", 0, "further clients, which send batches and pipelined queries as fast as they can")
+	flag.IntVar(&o.followers, "followers", 0, "further clients, which move between nodes, resume a subscription to changes and query with minHeight")
+	flag.BoolVar(&o.damages, "damage", false, "also delete, cut short, corrupt and replace the files of nodes, both stopped and running")
 	flag.BoolVar(&o.powerCuts, "power-cuts", false, "put nodes on disks that lose power, fail and fill (needs Linux and root)")
 	flag.StringVar(&o.spillAt, "spill-at", "", "give nodes this --memory, and aim faults at the windows that they spill to disk; needs a long --history")
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
@@ -192,6 +195,11 @@ func (r *run) drive(ctx context.Context, started int64) error {
 	for range r.floods {
 		rng := dice()
 		group.Go(func() { r.flood(loaded, rng) })
+	}
+	for range r.followers {
+		moves, asks := dice(), dice()
+		group.Go(func() { r.followChanges(loaded, moves) })
+		group.Go(func() { r.queryAhead(loaded, asks) })
 	}
 	<-loaded.Done()
 	ended := now()

@@ -22,10 +22,12 @@ type record struct {
 	Orders      []call // to the sequencer
 	Probes      []probe
 	Streams     []*stream
+	Feeds       []*feed
 
 	History       int64 // blocks signed before the nodes started
 	CatchUpMs     int64 // if a long history needs more than catchUpMs
 	AimedAtSpills bool
+	FilesDamaged  int
 	FloodAnswers  int // of which Probes has the distinct ones
 }
 
@@ -51,7 +53,8 @@ type life struct {
 	Node       int
 	Start, End int64 // End is when it was signalled, or its disk was broken
 	Pauses     []span
-	Disk       string // what it found: kept, wiped or old
+	Disk       string // what it found: kept, wiped, old or damaged
+	DamagedAt  int64  // when its files were damaged while it ran, if they were
 	settings
 
 	Fault    string // what ended it
@@ -67,6 +70,7 @@ type settings struct {
 	History         int64 // 0 for an archive
 	MaxHeadAge      int64
 	AllowStaleStart bool
+	Damaged         bool // some file has been, since the disk was last wiped
 }
 
 type span struct{ From, To int64 }
@@ -95,6 +99,10 @@ type params struct {
 	Keys        []blob          `json:"keys,omitempty"`
 	Proof       bool            `json:"proof,omitempty"`
 	MaxAgeMs    int64           `json:"maxAgeMs,omitempty"`
+	MinHeight   int64           `json:"minHeight,omitempty"`
+	WaitMs      int64           `json:"waitMs,omitempty"`
+	Topic       string          `json:"topic,omitempty"`
+	After       []blob          `json:"after,omitempty"`
 	Key         blob            `json:"key,omitempty"`
 	Value       json.RawMessage `json:"value,omitempty"`
 	Depth       int64           `json:"depth,omitempty"`

@@ -87,6 +87,7 @@ type link struct {
 	parent *link
 	far    *link // the nearest ancestor at a multiple of stride, if known
 	state  *tree
+	diff   []write
 	seen   int64
 }
 
@@ -205,7 +206,7 @@ func (g genesis) extend(parent *link, b block) (*link, error) {
 	if state.root() != h.StateRoot {
 		return nil, errors.New("its state root is wrong")
 	}
-	l := &link{header: h, parent: parent, far: parent.far, state: state}
+	l := &link{header: h, parent: parent, far: parent.far, state: state, diff: b.Diff}
 	if parent.Height%stride == 0 {
 		l.far = parent
 	}
