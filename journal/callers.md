@@ -59,3 +59,17 @@ We did not run the two against each other on a quiet machine.
 The target is 30,000 a second at a p99 of 10 ms, on four cores. It could not be tested: the node and the client had three busy cores between them, and together reached 15,000 a second.
 At 10,000 the p99 was 47 ms, and a query cost the node 86 µs. At that cost 30,000 need 2.6 cores, so the target is doubtful while a block leaves callers two.
 In the alternating runs above the p99 was 52 to 68 ms, against 16 and 56 before: a worker whose thread the kernel has paused holds up those behind it.
+
+## The tip first
+
+Later, on four cores of a quiet machine ([results](../results/one-node.md)). Callers had stood back only once a block was complete, but by then a node has decoded it and applied most of it.
+Serving history already waits from a block's announcement. Now costly calls do too, after 10 ms of them, so a few honest ones never notice. A rest as long follows each wait.
+With every load at once, lag went from 50 ms to 54, and the worst block from 79 to 76. Before, callers had added 110 to 220 ms to the worst, on other machines.
+
+We first also held ordinary queries to two workers for that time. At 30,000 a second they need about two, and their p99 was 67 ms. They now keep all three.
+
+**Callers and hostile peers together still miss**: 132 ms, and 886 at worst. Peers alone take 2.7 cores in the transport, where nothing can make them wait, and the heap is at its limit,
+so the collector probably never stops. Neither has been profiled.
+
+A query cost 90 µs there, of which `http.ReadRequest` took 8.5 and encoding 4. We kept that parser and wrote none of our own. A connection remembers its last few plain heads, and one that is
+repeated byte for byte is not parsed again. A proxy that adds a request id to each gains nothing from that. With answers that encode themselves, a query now costs about 80 µs, a fifth of it the write to the socket.

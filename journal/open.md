@@ -37,8 +37,8 @@
 
 ## What peers cost
 
-- `TestASiege` fails its limit of 50 ms of added lag on four quiet cores ([figures](../docs/threat-model.md)). Callers alone add about 20 ms at p50 but 110 to 220 ms at worst, and with peers 110 to 200 ms at p50.
-  Callers and peers need one budget of processor time between them. Memory holds, though the siege has not run on a state that fills its share.
+- `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block ([figures](../results/one-node.md#the-siege)). Callers alone now add next to nothing.
+  Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
 - The intruder never has the node send it datagrams directly, so false reports over UDP have only unit tests. Nothing attacks a node while it catches up, or floods one with sealed datagrams at the link's rate.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
 - A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
@@ -55,7 +55,6 @@
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
-- Speculation has not been timed on a state that is larger than memory.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
 - Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
@@ -63,6 +62,9 @@
 
 ## The state
 
+- A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
+- A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
+- After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A damaged state is [salvaged](state-salvage.md) only by a node that would otherwise fetch it. One that holds all its blocks still replays them all: that takes no download, but as long as its first replay.
 - Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
 - Nothing is salvaged if `checkpoint` is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
@@ -78,10 +80,11 @@
 
 ## The RPC
 
-- The rows for queries, subscribers and lag under callers have only been tried on three shared cores, where none was shown to be met ([callers.md](callers.md), [changes.md](changes.md)).
+- Queries have a p99 of 9 to 28 ms against 10, and subscribers 127 to 165 ms against 100 ([figures](../results/one-node.md)). In one run queries also added 170 ms to the worst block.
+- A flood of ordinary queries that are not pipelined keeps three cores of four while a block is applied. No load in `lab/callers` does that.
 - With thousands of subscriptions, an honest query now and then takes 200 to 500 ms. The cause is not known.
 - With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
-- A worker waits for the disk, so on a cold state three workers bound the rate of queries. That has not been measured.
+- A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - Batches of whole blocks from one address can hold its memory between them until they time out.
 - Callers behind a proxy share one address. `X-Forwarded-For` is not read.
 - A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served. One that is evicted for memory is told no reason.

@@ -97,6 +97,7 @@ The median was left alone. A trace shows all four workers busy from the first mi
 hashing 10%, copying pages 9% and Reed-Solomon 5%.
 
 [one-node.md](one-node.md) has what was done later for the tip: a single patch to a bucket, and the hashes of a page's quarters.
+[cold-state.md](cold-state.md) has larger buckets, fewer patches on a cold state, and the end of pages as plain words.
 
 ## Wrong guesses
 
