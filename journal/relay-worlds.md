@@ -11,7 +11,7 @@ Of 140 worlds, 43 had failed, and no failure had been traced. We printed a timel
 
 | Seen | The wrong assumption | Now |
 |---|---|---|
-| In world 5000, 13 nodes behind 19.5 Mbit/s took 13 copies across it | That a node gains by choosing what is earliest. Each copy from outside is earlier than a neighbour's, and delays all the others | A stripe from afar pays 0.7 of the time that the stream queues for the downlink. Between 2 and 6 copies crossed, and p99 fell from 1,659 to about 400 ms |
+| In world 5000, 13 nodes behind 19.5 Mbit/s took 13 copies across it | That a node gains by choosing what is earliest. Each copy from outside is earlier than a neighbour's, and delays all the others | A stripe from afar pays 0.7 of the time that the stream queues for the downlink. p99 fell from about 2,000 to between 300 and 550 ms. With a toll of 1, between 2 and 6 copies crossed |
 | In world 5146, roots were dealt eight stripes each and subscribed to one. The other trees never grew, and every node pulled every segment | That a root will subscribe to a good offer. After a hard start it distrusts the publisher | A node offers a stripe for the time at which the publisher pushes it, subscribed or not |
 | Trees took a minute to recover from a bad start | That a new route's forecast is as good as 3 s of measurement, and that no route is more than 300 ms earlier than the whole segment | The forecast counts for a third as much, and the bound comes from routes that were measured. An idle parent is forgiven in 10 s, not 30 |
 | The tail was mostly the wait for one late stripe | That a pull is as dear as a TCP retransmission, and needs three deviations of margin | One deviation |
@@ -74,6 +74,9 @@ None of these is in the history, since none ever ran outside an experiment.
 - **Letting history pass the roots.** World 5146 then collapsed: everyone fetched from a publisher on 2.2 Mbit/s, and so nobody got the new blocks either.
 - **Remembering a downlink's queue until its losses show.** In world 5079 a node on 14 Mbit/s believed in 50, so we blamed that. An oracle changed nothing. The cause is cross traffic that leaves it 0.12 Mbit/s *up*:
   its reports are lost, and parents stop pushing to a child that seems to have stalled. That is not mended.
+- **Keeping the nodes of world 5179 in the relay.** There the whole network falls behind a chain of 20 Mbit/s in its first seconds, nine nodes in ten leave to fetch, and fetching brings a third of the chain's rate.
+  We made nodes return whenever fetching was losing ground, and took away the rules for thin links and for jammed sites. Nothing changed. A node on 110 Mbit/s believed in 13 to 39, probably because all its parents' uplinks were full,
+  and a node that believes that leaves again at once. The publisher also sends each missed block to many peers, since only archives refer later askers to earlier ones. Neither is mended.
 
 ## Wrong guesses
 
