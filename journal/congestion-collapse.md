@@ -79,8 +79,8 @@ no mate of a greater id ask far peers. A node that has not gained after 30 s ask
 
 | World, at its full size | Before | After |
 |---|---|---|
-| 13 | 12 nodes not live at the end, over 2,000 missing pairs | all live, none missing, p99 8 s; in other runs two were not live at the end |
-| 5091 | 8 not live, 6 of them never | all live, none missing; the worst lag is 67 s |
+| 13 | 12 nodes not live at the end, over 2,000 missing pairs | 0 to 36 missing pairs and a p99 of 8 to 14 s; 0, 2 and 12 not live at the end of three runs |
+| 5091 | 8 not live, 6 of them never | all have been live; 0 to 8 missing pairs, and 0 or 1 not live at the end |
 | 5100 | 30 to 34 not live | **the same** |
 | 5067, whose bottleneck is wide | p99 3.0 s | 3.7 s |
 

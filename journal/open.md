@@ -51,7 +51,7 @@
 
 ## Streaming
 
-- `stream-thin-link` is met narrowly, in one run, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
+- `stream-thin-link` is met narrowly, in two runs, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
@@ -141,10 +141,12 @@
 See [congestion-collapse.md](congestion-collapse.md).
 
 - **World 5100 leaves a site of 34 nodes behind for good.** Handshakes and the transport's own traffic keep its bottleneck full. In worlds 13 and 5091 the site now catches up, but is up to a minute behind first,
-  and may jam again when it returns to the relay.
+  and falls behind again: over the last runs 0 to 12 nodes were not live at the end.
+- **`thin-all` collapses on seed 31**: after three minutes 186 of 299 nodes are not live. The first block is not relayed in time, every node leaves the relay by 12 s, and fetching from each other they do not catch up.
+  After one minute fb2c16f is as far behind. Staying for 15 s while most peers are behind too did not help, nor did switching off the sharing within a site or the early leaving.
 - Two near peers that claim to be behind can make a node that is already falling behind wait 30 s for them, and again at growing intervals. No adversary does this yet.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
-- In `overload` the slow nodes use 0.70 of their link, and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). The others' p99 is within 1% of its limit, on either side, at 100 nodes.
+- In `overload` the slow nodes use 0.70 of their link, and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.

@@ -77,7 +77,7 @@ so other blocks pay nothing. And it is the receiver that knows which abandoned c
 | p99 of the thin nodes, ms | 767 | 645 | 599 | 510 |
 | Copies | 1.31 | 1.31 | 1.31 | 1.24 |
 
-At its full size `stream-thin-link` then gave **561 ms** at 1.30 copies (simulated, seed 21).
+At its full size `stream-thin-link` then gave **561 ms** at 1.30 copies (simulated, seeds 21 and 31).
 
 ## Signing schemes
 

@@ -53,6 +53,8 @@ With all of that, 6 of the streamed seeds from 81001 to 82000 failed.
 - **A node went live far behind**, against promise 3 (81277, 81608, 81900). Final headers beyond the window are only on disk, and those in memory had been signed in one burst. It takes the swarm's window of 16 headers.
 - **Instant finality held up the tip** (81629). The archive referred the node elsewhere for a final block, and the node then waited 5 s to apply a batch.
 
+After these fixes the streamed seeds 91001 to 92050 and the whole ones 93001 to 93500 all passed.
+
 ## Overload
 
 Slow nodes use 0.70 to 0.71 of their link (100 nodes, two seeds), where 0.8 is wanted. They lose the first 4 s to the relay. After that one answer at a time brings 0.78 of the link's rate, and more at once bring no more and finish out of order.
