@@ -287,7 +287,7 @@ func (c *checker) peak(b bracket) int64 {
 
 // mustRemember reports whether the call was for a removed block that the node must still serve.
 func (c *checker) mustRemember(b bracket, ask call, l *link) bool {
-	return l != nil && !b.rebuilding(b.after) && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
+	return l != nil && !b.damaged(ask.Got) && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
 		l.Height > b.after.Finalized.Height && c.tip.fork(l).Height > b.after.Finalized.Height && l.contains(b.after.final) &&
 		slices.ContainsFunc(c.heads[b.life], func(v *view) bool { return v.Got < ask.Sent && v.head.contains(l) })
 }
