@@ -111,7 +111,7 @@
 - Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
 - It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
-- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` need real storage, and were not run on it.
+- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` were no slower on it at a sixth of their size, on three cores, and have not been run at full size.
 
 ## The relay
 
