@@ -13,10 +13,10 @@ All are from real processes, with the two builds run alternately. Cells with sev
 
 | | Our layer | The host |
 |---|---|---|
-| 8 nodes on 3 shared cores, 30 full blocks, seeds 7201 to 7203: lag p50, ms | 185, 169, 169 | 189, 180, 168 |
-| p99 | 295, 260, 328 | 338, 259, 333 |
-| CPU for a block, ms | 91, 86, 92 | 89, 84, 93 |
-| most resident, MB | 116, 116, 116 | 120, 120, 118 |
+| 8 nodes on 3 shared cores, 30 full blocks, seeds 7201 to 7206: lag p50, ms | 185, 169, 169, 186, 183, 175 | 189, 180, 168, 171, 188, 171 |
+| p99 | 295, 260, 328, 567, 238, 408 | 338, 259, 333, 384, 236, 338 |
+| CPU for a block, ms | 91, 86, 92, 103, 83, 96 | 89, 84, 93, 116, 85, 104 |
+| most resident, MB | 116, 116, 116, 118, 115, 117 | 120, 120, 118, 123, 117, 119 |
 | `tip-48`, seeds 7101 to 7103, on a machine that had 17 to 39% of its time stolen: p50, ms | 708, 458, 424 | 703, 368, 388 |
 | p99 | 1,353, 684, 636 | 1,416, 601, 897 |
 | The siege's 130 peers for 30 s, `--memory 256MiB`, two shared cores: lag p50, ms | 129, 138, 123 | 119, 114, 117 |
@@ -27,6 +27,7 @@ All are from real processes, with the two builds run alternately. Cells with sev
 | The program, MB | 38.9 | 44.2 |
 | Lines in `internal/p2p`, without tests | 3,797 | 4,305 |
 
+No quiet machine was to be had. The runs show no cost in lag at the median, but their p99 varies by far more than 5%, so they cannot rule out that much there.
 Little difference was to be expected, since chunks travel in datagrams and never pass through the host. The 128-byte frames are the one figure that is clearly worse. Connections that
 have ended are collected at once (there is a test), and the cause was not found.
 
