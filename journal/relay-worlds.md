@@ -77,6 +77,8 @@ None of these is in the history, since none ever ran outside an experiment.
 - **Keeping the nodes of world 5179 in the relay.** There the whole network falls behind a chain of 20 Mbit/s in its first seconds, nine nodes in ten leave to fetch, and fetching brings a third of the chain's rate.
   We made nodes return whenever fetching was losing ground, and took away the rules for thin links and for jammed sites. Nothing changed. A node on 110 Mbit/s believed in 13 to 39, probably because all its parents' uplinks were full,
   and a node that believes that leaves again at once. The publisher also sends each missed block to many peers, since only archives refer later askers to earlier ones. Neither is mended.
+- **Never leaving while under a quarter of a node's peers are at the tip.** That is the most promising lead. In world 5179 the median node came within 10 blocks after 50 s, but the slowest stayed 290 behind.
+  `thin-all` on seed 31 settled with a third of the nodes following and the median 7 blocks behind. Peers that lie about being behind could also hold a thin node in the relay, so it was not kept.
 
 ## Wrong guesses
 
