@@ -187,7 +187,8 @@ func (b Block) Decode() (*chain.Block, error) {
 		transactions[i] = tx
 	}
 	for i, w := range b.Diff {
-		if writes[i].Key = w.Key; w.Value != nil {
+		writes[i].Key = w.Key
+		if w.Value != nil {
 			writes[i].Value = *w.Value
 		}
 	}

@@ -117,7 +117,8 @@ func TestALaterReorgDoesNotExcuseDownloadsLostInCatchUp(t *testing.T) {
 	is := view{head: c.tip.at(0), final: c.tip.at(0)}
 	was := is
 	was.Saved.Headers = c.tip.Height
-	if c.progress(&was, &is); len(c.broken["saved"]) == 0 {
+	c.progress(&was, &is)
+	if len(c.broken["saved"]) == 0 {
 		t.Error("all saved headers were lost, and no rule minded")
 	}
 }

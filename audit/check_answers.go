@@ -29,7 +29,8 @@ func (c *checker) view(s call) *view {
 	if !c.hold("shape", s.ok(), "status failed: %s", s.Message) || !c.shaped("status", s.Result, &v.status) {
 		return nil
 	}
-	if v.head, v.final, v.base = c.named(v.Head), c.named(v.Finalized), c.named(v.Base); v.head == nil || v.final == nil || v.base == nil {
+	v.head, v.final, v.base = c.named(v.Head), c.named(v.Finalized), c.named(v.Base)
+	if v.head == nil || v.final == nil || v.base == nil {
 		return nil
 	}
 	c.views[string(s.Result)] = v
@@ -82,7 +83,7 @@ func (c *checker) meant(b bracket, param json.RawMessage, l *link) bool {
 // meantBetween reports whether "latest" or a height meant the block at a head that the node announced meanwhile.
 func (c *checker) meantBetween(b bracket, param json.RawMessage, l *link) bool {
 	return slices.ContainsFunc(c.between(b.Node, b.before, b.after), func(head *link) bool {
-		return head == l && (param == nil || string(param) == `"latest"`) || head.contains(l) && string(param) == string(encode(l.Height))
+		return (head == l && (param == nil || string(param) == `"latest"`)) || (head.contains(l) && string(param) == string(encode(l.Height)))
 	})
 }
 
@@ -201,7 +202,7 @@ func (c *checker) timely(b bracket, ask call, l *link) {
 
 func (c *checker) staleness(l *life, during call, head *link, stale bool) {
 	must, may := during.Sent-head.Time > l.MaxHeadAge, during.Got+1-head.Time > l.MaxHeadAge
-	c.hold("stale", stale && may || !stale && !must, "stale is %v with a head %d ms old", stale, during.Got-head.Time)
+	c.hold("stale", (stale && may) || (!stale && !must), "stale is %v with a head %d ms old", stale, during.Got-head.Time)
 }
 
 func (c *checker) refusal(b bracket, ask call) {
@@ -293,7 +294,7 @@ func (c *checker) mustRemember(b bracket, ask call, l *link) bool {
 }
 
 func (c *checker) readiness(b bracket, ask call) {
-	c.hold("ready", ask.Code == 200 || ask.Code == 503 && ask.Message != "", "/readyz gave %d", ask.Code)
+	c.hold("ready", ask.Code == 200 || (ask.Code == 503 && ask.Message != ""), "/readyz gave %d", ask.Code)
 	if !b.still() {
 		return
 	}

@@ -18,7 +18,7 @@ func (c *checker) exits(l *life) {
 	last := lines[len(lines)-1]
 	c.hold("exits", !crashed.MatchString(l.Output), "it crashed: %.300s", l.Output)
 	if l.Fault == diskFails || l.Fault == diskFills {
-		c.hold("exits", !l.Quit || l.ExitCode > 0 && namesDisk.MatchString(last), "when the %s it exited with %d: %s", l.Fault, l.ExitCode, last)
+		c.hold("exits", !l.Quit || (l.ExitCode > 0 && namesDisk.MatchString(last)), "when the %s it exited with %d: %s", l.Fault, l.ExitCode, last)
 	} else {
 		c.hold("exits", !l.Quit, "it ended by itself: %s", last)
 	}

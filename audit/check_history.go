@@ -16,7 +16,7 @@ func (c *checker) farBehind(head *link, by int64) bool {
 		}
 		fork := l.fork(head)
 		blocks := l.Height - fork.Height
-		return blocks > 64 || blocks > 3 && l.Time-fork.Time > 6_000
+		return blocks > 64 || (blocks > 3 && l.Time-fork.Time > 6_000)
 	})
 }
 
@@ -112,7 +112,8 @@ func (c *checker) history(node int) {
 					break
 				}
 			}
-			if onDisk = append(onDisk, v); v.live() && (lastLive == nil || v.Sent >= lastLive.Sent) {
+			onDisk = append(onDisk, v)
+			if v.live() && (lastLive == nil || v.Sent >= lastLive.Sent) {
 				lastLive = v
 			}
 		}
@@ -159,7 +160,7 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start, "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
 	}
 	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
-		need := l.rebuilding(v) || c.fellBehind(l, lastLive, v.Got) || v.State == "unwinding" && !c.tip.contains(lastLive.head)
+		need := l.rebuilding(v) || c.fellBehind(l, lastLive, v.Got) || (v.State == "unwinding" && !c.tip.contains(lastLive.head))
 		c.hold("available", need, "%s after being live at %v: %s", v.State, lastLive.Head, v.Reason)
 	}
 	if calm < c.catchUpMs() {
@@ -208,7 +209,7 @@ func (c *checker) stream(s *stream) {
 			if fork == head {
 				step := next.Height - head.Height
 				// A node with a checkpoint leaps to its base.
-				leap := step > 64 || c.fetchedAnew(l, fork, next) != nil || step > 0 && l != nil && l.Checkpoint != nil && head.Height < l.Checkpoint.Height
+				leap := step > 64 || c.fetchedAnew(l, fork, next) != nil || (step > 0 && l != nil && l.Checkpoint != nil && head.Height < l.Checkpoint.Height)
 				c.hold("heads", n.Type == "head" && (step == 1 || leap), "%s %v follows %v", n.Type, n.ref, head.ref)
 			} else {
 				added := next.above(fork)

@@ -139,7 +139,7 @@ func (r *run) query(ctx context.Context, node int, rng *rand.Rand) {
 	url := r.net.Nodes[node].RPC
 	before, s := statusOf(url)
 	for sleep(ctx, time.Duration(rng.Int64N(int64(2*r.gap)+1))) {
-		if s.State != "live" && rng.IntN(2) == 0 || now()-before.Got > 200 {
+		if (s.State != "live" && rng.IntN(2) == 0) || now()-before.Got > 200 {
 			before, s = statusOf(url)
 		}
 		p := probe{Node: node, Before: before, Ask: send(url, r.draw(rng, s))}

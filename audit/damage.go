@@ -102,7 +102,7 @@ func overwrite(path, from string) error {
 }
 
 // damaged reports whether the process can have met a damaged file by some time.
-func (l *life) damaged(by int64) bool { return l.Damaged || l.DamagedAt != 0 && l.DamagedAt <= by }
+func (l *life) damaged(by int64) bool { return l.Damaged || (l.DamagedAt != 0 && l.DamagedAt <= by) }
 
 // rebuilding reports whether a status may be that of a node which is building its damaged state again.
 func (l *life) rebuilding(v *view) bool { return l.damaged(v.Got) && v.State == "syncing" }

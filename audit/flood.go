@@ -66,7 +66,8 @@ func burst(url string, calls []call, carry carrier) {
 	err := carry(url, ids.Add(int64(len(calls)))-int64(len(calls))+1, calls)
 	for i := range calls {
 		c := &calls[i]
-		if c.Sent, c.Got = sent, now(); err != nil && (c.Result == nil && c.Code == 0 || garbled(err.Error())) {
+		c.Sent, c.Got = sent, now()
+		if err != nil && ((c.Result == nil && c.Code == 0) || garbled(err.Error())) {
 			c.Failure = err.Error()
 		}
 	}

@@ -112,7 +112,7 @@ func (c *checker) feed(f *feed) {
 		if e.Type == "undo" {
 			from, to = to, from
 		}
-		follows := from == at || at == nil && (f.After == nil || slices.Contains(f.After, from.Hash))
+		follows := from == at || (at == nil && (f.After == nil || slices.Contains(f.After, from.Hash)))
 		c.hold("changes", follows && e.Parent == block.Parent && (e.Type == "apply" || e.Type == "undo"), "%s of %v does not follow the last event", e.Type, e.ref)
 		final := c.links[e.Finalized.Hash]
 		c.hold("changes", to.contains(final) && c.tip.contains(final), "%s of %v has %v as final", e.Type, e.ref, e.Finalized)
@@ -133,7 +133,8 @@ func (c *checker) feed(f *feed) {
 func exactChanges(e event, block *link) bool {
 	want := map[blob]blob{}
 	for _, w := range block.diff {
-		if want[w.Key] = orEmpty(w.Value); e.Type == "undo" {
+		want[w.Key] = orEmpty(w.Value)
+		if e.Type == "undo" {
 			want[w.Key] = block.parent.state.get(w.Key)
 		}
 	}

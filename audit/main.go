@@ -149,7 +149,8 @@ func (o options) record(ctx context.Context) (*record, error) {
 		return nil, err
 	}
 	_, tip := statusOf(r.net.Sequencer.RPC)
-	if r.witness(tip.Head.Hash, r.net.Sequencer.RPC); len(r.rec.Blocks) == 0 {
+	r.witness(tip.Head.Hash, r.net.Sequencer.RPC)
+	if len(r.rec.Blocks) == 0 {
 		return nil, errors.New("the sequencer serves no block")
 	}
 	return &r.rec, errors.Join(r.drive(ctx, started), ctx.Err())
@@ -183,7 +184,8 @@ func (r *run) drive(ctx context.Context, started int64) error {
 		v := &victim{run: r, index: i, rng: dice()}
 		v.process, _ = os.FindProcess(node.Pid) // cannot fail on Unix
 		v.begin(&life{Node: i, Start: started, Disk: "wiped", settings: settings{History: int64(min(i, 1)) * defaultHistory, MaxHeadAge: defaultHeadAge}})
-		if victims[i] = v; i < r.nodes-1 {
+		victims[i] = v
+		if i < r.nodes-1 {
 			group.Go(func() { errs[i] = v.torment(faulty) })
 		}
 		group.Go(func() { follow(i, node.RPC, func() {}) })
@@ -211,7 +213,8 @@ func (r *run) drive(ctx context.Context, started int64) error {
 	}
 	for _, v := range victims {
 		errs = append(errs, v.strike("stop"))
-		if v.life.End = min(v.life.End, ended); v.disk != "" {
+		v.life.End = min(v.life.End, ended)
+		if v.disk != "" {
 			errs = append(errs, v.disk.unmount())
 		}
 	}

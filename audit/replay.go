@@ -126,7 +126,7 @@ func (l *link) above(ancestor *link) []ref {
 }
 
 func (l *link) beats(other *link) bool {
-	return l.Weight > other.Weight || l.Weight == other.Weight && l.Hash < other.Hash
+	return l.Weight > other.Weight || (l.Weight == other.Weight && l.Hash < other.Hash)
 }
 
 // networkAt is the chain id and block 0's hash, as a header of the height has them.
@@ -152,7 +152,7 @@ func (g genesis) wellFormed(b block) error {
 	written := map[blob]bool{}
 	for _, w := range b.Diff {
 		value := orEmpty(w.Value)
-		if written[w.Key] || w.Key == "" || len(w.Key) > 256 || len(value) > 1<<16 || w.Value != nil && value == "" {
+		if written[w.Key] || w.Key == "" || len(w.Key) > 256 || len(value) > 1<<16 || (w.Value != nil && value == "") {
 			return errors.New("a write breaks the rules")
 		}
 		written[w.Key] = true

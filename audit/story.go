@@ -129,7 +129,8 @@ func (s *story) grow(from *link, weight int64, defects ...string) (branch []*dra
 		s.mu.Lock()
 		s.signed = append(s.signed, parent)
 		s.mu.Unlock()
-		if branch = append(branch, parent); parent.valid {
+		branch = append(branch, parent)
+		if parent.valid {
 			s.valid = append(s.valid, parent)
 		}
 	}
@@ -140,7 +141,7 @@ func (s *story) grow(from *link, weight int64, defects ...string) (branch []*dra
 func (s *story) submit(branch []*draft) error {
 	for _, d := range branch {
 		c := send(s.net.Nodes[0].Submit, call{Method: "tessel_submitBlock", Params: params{Block: encode(d.joined)}})
-		if !c.ok() && (c.Code != -32000 || d.valid && d.contains(s.final.link)) {
+		if !c.ok() && (c.Code != -32000 || (d.valid && d.contains(s.final.link))) {
 			return fmt.Errorf("submitting %v: %d %s%s", d.ref, c.Code, c.Message, c.Failure)
 		}
 	}

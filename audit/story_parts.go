@@ -184,7 +184,7 @@ func (s *story) crash(ctx context.Context, node int) error {
 		return err
 	}
 	old, back := s.validDraft(was.Head.Hash), s.validDraft(is.Head.Hash)
-	if old == nil || back == nil || old.contains(s.final.link) && old.beats(back.link) || is.Finalized.Height < was.Finalized.Height {
+	if old == nil || back == nil || (old.contains(s.final.link) && old.beats(back.link)) || is.Finalized.Height < was.Finalized.Height {
 		return fmt.Errorf("node %d had shown %v with %v final, and came back at %v with %v", node, was.Head, was.Finalized, is.Head, is.Finalized)
 	}
 	return nil

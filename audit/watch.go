@@ -75,7 +75,7 @@ func (s *story) judge(before status, ask call, after status) error {
 	}
 	for i, key := range ask.Params.Keys {
 		want := d.state.get(key)
-		if i >= len(a.Values) || orEmpty(a.Values[i]) != want || ask.Params.Proof && (i >= len(a.Proofs) || !proves(a.Proofs[i], d.StateRoot, key, want)) {
+		if i >= len(a.Values) || orEmpty(a.Values[i]) != want || (ask.Params.Proof && (i >= len(a.Proofs) || !proves(a.Proofs[i], d.StateRoot, key, want))) {
 			return fmt.Errorf("it gave a wrong value or proof for %v at %v", key, a.ref)
 		}
 	}

@@ -116,7 +116,8 @@ func WritesOf(raw []byte) iter.Seq[Write] {
 			if valueLen > 0 {
 				w.Value = rest[keyLen:end:end]
 			}
-			if rest = rest[end:]; !yield(w) {
+			rest = rest[end:]
+			if !yield(w) {
 				return
 			}
 		}

@@ -55,7 +55,8 @@ func TestEveryByteOfAHeaderAndACertificateIsSigned(t *testing.T) {
 		}
 		for i := range c.encoded {
 			changed := slices.Clone(c.encoded)
-			if changed[i] ^= 1; c.passes(changed) {
+			changed[i] ^= 1
+			if c.passes(changed) {
 				t.Errorf("byte %d of a %s can be changed", i, name)
 			}
 		}

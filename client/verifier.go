@@ -55,7 +55,7 @@ func (v Verifier) Block(ctx context.Context, at api.BlockID) (*chain.Block, erro
 }
 
 func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
-	if at.Height != nil && *at.Height != h.Height || at.Hash != nil && *at.Hash != h.Hash() {
+	if (at.Height != nil && *at.Height != h.Height) || (at.Hash != nil && *at.Hash != h.Hash()) {
 		return fmt.Errorf("%w: asked for block %s and got %s", ErrUnverified, at, h.Ref())
 	}
 	if h.Height == 0 && h.Hash() == v.Genesis.Block().Header.Hash() {

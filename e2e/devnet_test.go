@@ -135,7 +135,8 @@ func (n *network) isExactAfterAReorg(t *testing.T) {
 	n.eachBlock(t, tip, old.Height-depth+1, func(w chain.Write) { keys = append(keys, w.Key) })
 	replay := map[string][]byte{}
 	n.eachBlock(t, tip, 1, func(w chain.Write) {
-		if replay[string(w.Key)] = w.Value; w.Value == nil {
+		replay[string(w.Key)] = w.Value
+		if w.Value == nil {
 			delete(replay, string(w.Key))
 		}
 	})
@@ -149,7 +150,7 @@ func (n *network) isExactAfterAReorg(t *testing.T) {
 				t.Fatalf("node %d is at %s with root %s; the replay of %s has %s", i, answer.Hash, answer.StateRoot, tip, root)
 			}
 			for k, got := range answer.Values {
-				if want := replay[string(some[k])]; (got == nil) != (want == nil) || got != nil && !bytes.Equal(*got, want) {
+				if want := replay[string(some[k])]; (got == nil) != (want == nil) || (got != nil && !bytes.Equal(*got, want)) {
 					t.Fatalf("node %d has %x at key %x, and the replay %x", i, got, some[k], want)
 				}
 			}

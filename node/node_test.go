@@ -172,7 +172,7 @@ func (v vandal) Received(p *machine.Peer, m wire.Message) {
 	if ok {
 		v.Send(p, &wire.Pong{Echo: hello.Nonce})
 	}
-	if ok && v.patient || !ok && (!v.patient || m.Kind() != wire.KindStatus) {
+	if (ok && v.patient) || (!ok && (!v.patient || m.Kind() != wire.KindStatus)) {
 		return
 	}
 	for sent := 0; sent < 500; {

@@ -25,7 +25,8 @@ func TestTidyingWaitsOnlyInALiveNodeThatIsRunning(t *testing.T) {
 	}{{true, false, tidyDelay}, {false, false, 0}, {true, true, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			store, stopped, live := new(tidyCounter), make(chan struct{}), new(atomic.Bool)
-			if live.Store(c.live); c.stopped {
+			live.Store(c.live)
+			if c.stopped {
 				close(stopped)
 			}
 			start := time.Now()

@@ -25,7 +25,8 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	for {
 		var busy bool
 		err := n.call(func() error {
-			if busy = n.core.Stages.Busy(); busy {
+			busy = n.core.Stages.Busy()
+			if busy {
 				return nil
 			}
 			return n.core.SubmitBlock(b)

@@ -60,7 +60,7 @@ func (c *Chunk) Verify(root chain.Hash) error {
 		leaves = append(leaves, leaf)
 		size += chain.WriteOverheadBytes + len(w.Key) + len(w.Value)
 	}
-	if size != len(c.Entries) || subtree != c.Prefix && len(leaves) > 1 {
+	if size != len(c.Entries) || (subtree != c.Prefix && len(leaves) > 1) {
 		return fail("malformed entries")
 	}
 	hash, path := SubtreeHash(leaves, len(c.Siblings)), c.Prefix.First()
@@ -104,7 +104,8 @@ func DecodeChunk(b []byte) (*Chunk, error) {
 	for i := range c.Siblings {
 		c.Siblings[i], b = chain.Hash(b), b[32:]
 	}
-	if c.Entries = b; !c.Prefix.Valid() || len(b) > MaxChunkBytes {
+	c.Entries = b
+	if !c.Prefix.Valid() || len(b) > MaxChunkBytes {
 		return nil, errors.New("malformed snapshot chunk")
 	}
 	return c, nil

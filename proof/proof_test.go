@@ -132,7 +132,8 @@ func TestAChunkWithAKeyLeftOutAddedOrMovedFails(t *testing.T) {
 		"short path":     func(c *Chunk) { c.Siblings = c.Siblings[:1] },
 	} {
 		c := s.chunk(p)
-		if spoil(c); !errors.Is(c.Verify(root), ErrUnproved) {
+		spoil(c)
+		if !errors.Is(c.Verify(root), ErrUnproved) {
 			t.Errorf("%s: accepted", name)
 		}
 	}

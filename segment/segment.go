@@ -125,7 +125,7 @@ func (m *Manifest) Verify(g *chain.Genesis) error {
 // has been verified, the other need not be.
 func (m *Manifest) Equal(other *Manifest) bool {
 	return m == other ||
-		m.Fields == other.Fields && m.packedBytes == other.packedBytes && m.root == other.root && m.signature == other.signature
+		(m.Fields == other.Fields && m.packedBytes == other.packedBytes && m.root == other.root && m.signature == other.signature)
 }
 
 // Bytes is the segment's length after compression.

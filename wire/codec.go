@@ -103,7 +103,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, n Number, v *T) {
 			return
 		}
 		x, used := protowire.ConsumeVarint(c.buf)
-		if *v = T(x); c.advance(used) && uint64(*v) != x {
+		*v = T(x)
+		if c.advance(used) && uint64(*v) != x {
 			c.Fail(fmt.Errorf("field %d is out of range", n))
 		}
 	case *v == 0:
@@ -120,7 +121,8 @@ func (c *Codec) Bool(n Number, v *bool) {
 	if *v {
 		x = 1
 	}
-	if Uint(c, n, &x); c.mode == decoding {
+	Uint(c, n, &x)
+	if c.mode == decoding {
 		*v = x != 0
 	}
 }
@@ -221,7 +223,8 @@ func Optional[T comparable](c *Codec, n Number, v *T, f Format[T]) {
 
 // Required is a field without which the message is rejected.
 func Required[T any](c *Codec, n Number, v **T, f Format[*T]) {
-	if Optional(c, n, v, f); c.mode == decoding && *v == nil {
+	Optional(c, n, v, f)
+	if c.mode == decoding && *v == nil {
 		c.Fail(fmt.Errorf("field %d is missing", n))
 	}
 }

@@ -30,7 +30,8 @@ func schema(t testing.TB) map[Kind]protoreflect.MessageDescriptor {
 			continue
 		}
 		name := reflect.TypeOf(spec.New()).Elem().Name()
-		if messages[Kind(kind)] = files[0].Messages().ByName(protoreflect.Name(name)); messages[Kind(kind)] == nil {
+		messages[Kind(kind)] = files[0].Messages().ByName(protoreflect.Name(name))
+		if messages[Kind(kind)] == nil {
 			t.Fatalf("%s lacks the message %s", schemaPath, name)
 		}
 	}

@@ -45,7 +45,8 @@ func (c *askCommand) Run() error {
 				q := workload.Query(random)
 				a, err := node.State(context.Background(), api.Query{Keys: []chain.Bytes{q.Key}, Proof: q.Proof})
 				mu.Lock()
-				if times = append(times, time.Since(at)); err != nil {
+				times = append(times, time.Since(at))
+				if err != nil {
 					failed++
 				} else if a.Values[0] != nil {
 					found++

@@ -81,7 +81,8 @@ func (l *links) send(p packet) {
 	p.at = time.Now()
 	passed := p.pass(&from.up, &from.out)
 	from.mu.Unlock()
-	if p.at = p.at.Add(shortestDelay + time.Duration(min(apart, -apart))*60*time.Millisecond/128); passed {
+	p.at = p.at.Add(shortestDelay + time.Duration(min(apart, -apart))*60*time.Millisecond/128)
+	if passed {
 		to.mu.Lock()
 		heap.Push(&to.coming, p)
 		to.mu.Unlock()

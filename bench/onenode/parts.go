@@ -77,7 +77,8 @@ func passes(tree *state.Store, b state.Block, split []int) (work []func() error)
 	var chunks [][]byte
 	from, to := 0, 0
 	for w := range b.Diff.Writes() {
-		if to += w.EncodedBytes(); to-from >= runBytes {
+		to += w.EncodedBytes()
+		if to-from >= runBytes {
 			chunks, from = append(chunks, b.Diff.Bytes()[from:to]), to
 		}
 	}

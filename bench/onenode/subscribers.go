@@ -65,7 +65,8 @@ func (c *subscribeCommand) Run() error {
 		subscribers.Go(func() {
 			events, err := node.Changes(ctx, filter)
 			<-dialling
-			if failures[i] = err; err == nil {
+			failures[i] = err
+			if err == nil {
 				context.AfterFunc(ctx, events.Close) // only at the end, or closing would delay the last block's events
 				told[i], matches[i], failures[i] = c.listen(ctx, events)
 			}

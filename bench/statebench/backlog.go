@@ -35,7 +35,8 @@ func (c *backlogCommand) Run() error {
 		return chain.Ref{Height: head + 1 + uint64(i)}, nil
 	})
 	report("backlog", slices.Concat([]any{"blocks", c.Blocks}, start.since(), sizes(s))...)
-	if start = used(); err == nil {
+	start = used()
+	if err == nil {
 		err = s.Unwind(s.Head().Height - 1)
 		report("unwind", append([]any{"blocks", 1}, start.since()...)...)
 	}

@@ -47,7 +47,8 @@ func (c *gethCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		if blocks++; time.Since(start.at) > c.For {
+		blocks++
+		if time.Since(start.at) > c.For {
 			break
 		} else if blocks%10_000 == 0 {
 			progress()

@@ -90,7 +90,8 @@ func readHistory(path string, blocks uint64, writes *int) state.Blocks {
 				_, err = io.ReadFull(in, raw)
 			}
 			b := state.Block{Ref: chain.Ref{Height: height}, Root: chain.Hash(head[:]), Diff: chain.DiffOf(raw)}
-			if *writes += b.Diff.Len(); !yield(b, err) || err != nil {
+			*writes += b.Diff.Len()
+			if !yield(b, err) || err != nil {
 				return
 			}
 		}

@@ -72,7 +72,8 @@ func (c *replayCommand) replay(s *state.Store, blocks state.Blocks, summary func
 			continue
 		}
 		last := min(head+plan.SpillBlocks, c.Blocks)
-		if err = s.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {}); c.Windows {
+		err = s.ApplySpilled(context.Background(), upTo(last, plan.SpillBytes), last, func(float64) {})
+		if c.Windows {
 			summary("window")
 		}
 	}

@@ -107,7 +107,8 @@ func (c *importCommand) Run() error {
 			}
 		})
 	}
-	if chunks.Wait(); len(errs) > 0 {
+	chunks.Wait()
+	if len(errs) > 0 {
 		err = <-errs
 	} else if err == io.EOF {
 		err = s.FinishImport(context.Background(), state.Each(), base, root)

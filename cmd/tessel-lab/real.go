@@ -46,7 +46,8 @@ func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.
 	}
 	opts.Command = []string{program, "node"}
 	if len(c.Hosts) > 0 {
-		if opts.CarrierMTU = c.CarrierMTU; c.Record == "" {
+		opts.CarrierMTU = c.CarrierMTU
+		if c.Record == "" {
 			return nil, errors.New("each host must write its share with --record, for tessel-lab report to merge")
 		}
 	}

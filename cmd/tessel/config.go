@@ -83,7 +83,8 @@ func (s *sources) load(ctx *kong.Context) error {
 			}
 		}
 	}
-	if s.path, _ = ctx.FlagValue(ctx.Flags()[at]).(string); s.path == "" {
+	s.path, _ = ctx.FlagValue(ctx.Flags()[at]).(string)
+	if s.path == "" {
 		s.path = os.Getenv(variableFor("config"))
 	}
 	if s.path == "" {

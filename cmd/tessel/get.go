@@ -35,7 +35,8 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	}
 	keys := make([][]byte, len(c.Keys))
 	for i, text := range c.Keys {
-		if keys[i] = []byte(text); strings.HasPrefix(text, "0x") {
+		keys[i] = []byte(text)
+		if strings.HasPrefix(text, "0x") {
 			if err := (*chain.Bytes)(&keys[i]).UnmarshalText([]byte(text)); err != nil {
 				return fmt.Errorf("key %s: %w", text, err)
 			}

@@ -33,7 +33,8 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	}
 	cfg.TuneRuntime()
 	var screen *screen
-	if cfg.Log = c.logger(os.Stderr); c.LogFormat == "text" && isTerminal(os.Stderr) {
+	cfg.Log = c.logger(os.Stderr)
+	if c.LogFormat == "text" && isTerminal(os.Stderr) {
 		screen = newScreen(os.Stderr)
 		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
 	}

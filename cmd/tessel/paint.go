@@ -60,7 +60,7 @@ func (p painter) headline(r api.Report) string {
 // bars has a line for each stage, or none at the tip.
 func (p painter) bars(r api.Report) string {
 	const width = 24
-	if r.State == api.Halted || r.Target.Height <= r.Head.Height || r.State == api.Live && r.Target.Height == r.Head.Height+1 {
+	if r.State == api.Halted || r.Target.Height <= r.Head.Height || (r.State == api.Live && r.Target.Height == r.Head.Height+1) {
 		return ""
 	}
 	var b strings.Builder

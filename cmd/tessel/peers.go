@@ -62,7 +62,8 @@ func printPeers(out io.Writer, peers []api.Peer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PEER\tADDRESS\tDIR\tSLOT\tGROUP\tRTT\tAGE\tSCORE\tWHY")
 	for _, p := range peers {
-		if p.Address = cmp.Or(p.Address, "-"); p.Transport == "tcp" {
+		p.Address = cmp.Or(p.Address, "-")
+		if p.Transport == "tcp" {
 			p.Address += " (TCP)"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%+.2f\t%s\n", cmp.Or(shortID(p.ID), "-"), p.Address, strings.TrimSuffix(p.Direction, "bound"),

@@ -197,7 +197,8 @@ func (c *cidr) UnmarshalText(text []byte) (err error) {
 type origin struct{ text string }
 
 func (o *origin) UnmarshalText(text []byte) error {
-	if o.text = strings.ToLower(strings.TrimSuffix(string(text), "/")); o.text == "*" {
+	o.text = strings.ToLower(strings.TrimSuffix(string(text), "/"))
+	if o.text == "*" {
 		return nil
 	}
 	u, err := url.Parse(o.text)
@@ -221,7 +222,8 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 	for _, unit := range sizeUnits {
 		number, ok := strings.CutSuffix(strings.ToLower(string(text)), strings.ToLower(unit.name))
 		size, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-		if size *= float64(unit.bytes); ok && err == nil && size >= 0 && size < math.MaxInt {
+		size *= float64(unit.bytes)
+		if ok && err == nil && size >= 0 && size < math.MaxInt {
 			*b = byteSize(size)
 			return nil
 		}

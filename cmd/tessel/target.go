@@ -47,7 +47,7 @@ func (t *target) find(ctx context.Context, from *sources) link {
 	socket, named := adminSocket(t.AdminSocket, t.datadir()), t.Datadir != "" || t.AdminSocket != ""
 	byRPC := t.RPC != "" && t.RPC != "off"
 	viaSocket := link{client.NewAdmin(socket), socket, true}
-	if !byRPC || named && from.origin["rpc"] != "" {
+	if !byRPC || (named && from.origin["rpc"] != "") {
 		if conn, err := unixsock.Dial(ctx, socket); err == nil {
 			conn.Close()
 			return viaSocket

@@ -300,7 +300,8 @@ func (b *Book) count(e *entry, by int) {
 		b.tried += by
 	}
 	s := b.sources[e.source]
-	if s.entries += uint16(by); s.entries == 0 {
+	s.entries += uint16(by)
+	if s.entries == 0 {
 		delete(b.sources, e.source)
 	} else {
 		b.sources[e.source] = s

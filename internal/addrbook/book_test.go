@@ -151,13 +151,15 @@ func TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed(t *testing.T) {
 			b.Heard(address(hostile, 7, 2+i), ip(1000+i, 1), 4)
 		}
 	}
-	if crowd(); b.find(good) == nil {
+	crowd()
+	if b.find(good) == nil {
 		t.Fatal("a working address was displaced")
 	}
 	for range 3 {
 		b.Failed(good)
 	}
-	if crowd(); b.find(good) != nil {
+	crowd()
+	if b.find(good) != nil {
 		t.Error("a dead address holds its place")
 	}
 }
@@ -183,11 +185,13 @@ func TestATriedAddressGivesUpItsPlaceOnlyOnceItHasFailed(t *testing.T) {
 		b.Answered(address(honest, i, 1))
 	}
 	b.Met(newcomer)
-	if b.Answered(newcomer); b.find(newcomer).standing == tried {
+	b.Answered(newcomer)
+	if b.find(newcomer).standing == tried {
 		t.Fatal("it took the place of one that works")
 	}
 	b.Failed(address(honest, 7, 1))
-	if b.Answered(newcomer); b.find(newcomer).standing != tried || b.find(address(honest, 7, 1)).standing == tried {
+	b.Answered(newcomer)
+	if b.find(newcomer).standing != tried || b.find(address(honest, 7, 1)).standing == tried {
 		t.Error("it did not take the place of the one that failed")
 	}
 }
@@ -246,7 +250,8 @@ func TestAnOutageDelaysAddressesButLosesNone(t *testing.T) {
 func TestAGroupHoldsOnlyEightTickets(t *testing.T) {
 	numbers := map[uint64]bool{}
 	for host := range 5000 {
-		if numbers[Affinity(ip(1, 1), ip(2, host))] = true; Affinity(ip(1, 1), ip(2, host)) != Affinity(ip(2, host), ip(1, 1)) {
+		numbers[Affinity(ip(1, 1), ip(2, host))] = true
+		if Affinity(ip(1, 1), ip(2, host)) != Affinity(ip(2, host), ip(1, 1)) {
 			t.Fatal("the two sides disagree")
 		}
 	}

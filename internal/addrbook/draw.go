@@ -141,7 +141,8 @@ func (b *Book) fillUrn(weigh, favour func(*entry) float32) *urn {
 		leaves[i] = float64(weigh(&b.entries[i]))
 	}
 	for first, end := 0, 0; first < n; first = end {
-		if end = b.endOfGroup(first, b.entries[first].group); end == first+1 {
+		end = b.endOfGroup(first, b.entries[first].group)
+		if end == first+1 {
 			continue
 		}
 		heaviest := 0.0
@@ -181,7 +182,8 @@ func (u *urn) take(x float64) (int, bool) {
 		return 0, false
 	}
 	for x *= u.sums[1]; i < n; {
-		if i *= 2; x >= u.sums[i] && u.sums[i+1] > 0 {
+		i *= 2
+		if x >= u.sums[i] && u.sums[i+1] > 0 {
 			x -= u.sums[i]
 			i++
 		}

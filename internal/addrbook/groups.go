@@ -79,7 +79,8 @@ func (g *Groups) Name(ip netip.Addr) string {
 	if name, ok := g.listed(ip); ok {
 		return name
 	}
-	if ip = embedded(ip); ip.Is4() {
+	ip = embedded(ip)
+	if ip.Is4() {
 		return netip.PrefixFrom(ip, 16).Masked().String()
 	}
 	return netip.PrefixFrom(ip, 32).Masked().String()
@@ -95,7 +96,8 @@ func (g *Groups) listed(ip netip.Addr) (string, bool) {
 		}
 	}
 	// To save space, a map gives the addresses that nobody announces to any neighbour.
-	if ip = embedded(ip); !ip.IsGlobalUnicast() || ip.IsPrivate() {
+	ip = embedded(ip)
+	if !ip.IsGlobalUnicast() || ip.IsPrivate() {
 		return "", false
 	}
 	if number := g.asmap.lookup(ip); number != 0 {

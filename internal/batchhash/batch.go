@@ -78,7 +78,8 @@ func (q *queue) pad(length, blocks int) {
 
 func (q *queue) push(digest *[32]byte, blocks int) {
 	q.digests[q.n] = digest
-	if q.n++; q.n == lanes {
+	q.n++
+	if q.n == lanes {
 		q.flush(blocks)
 	}
 }

@@ -25,7 +25,8 @@ func TestDigestsEqualTheStandardLibrarys(t *testing.T) {
 			want[i] = sha256.Sum256(message)
 			clear(message)
 		}
-		if b.Flush(); !slices.Equal(got, want) {
+		b.Flush()
+		if !slices.Equal(got, want) {
 			t.Fatalf("a batch of %d has a wrong digest", count)
 		}
 	}

@@ -145,7 +145,7 @@ func TestSpansNeverLoseAHeightAndStayFew(t *testing.T) {
 			}
 		}
 		for height, want := range model {
-			if got := spans.Has(height); got != want && (want || heights < maxSpans) || len(spans) > maxSpans {
+			if got := spans.Has(height); (got != want && (want || heights < maxSpans)) || len(spans) > maxSpans {
 				t.Fatalf("height %d: %t among %d spans", height, got, len(spans))
 			}
 		}

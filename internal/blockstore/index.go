@@ -128,7 +128,8 @@ func (x *index) page(number uint64, create bool) (*page, error) {
 	p := x.pages[number]
 	if p == nil {
 		var err error
-		if p, err = x.load(number, create); p == nil {
+		p, err = x.load(number, create)
+		if p == nil {
 			return nil, err
 		}
 		x.evict()
@@ -165,7 +166,8 @@ func (x *index) evict() {
 		clean, oldest := 0, uint64(0)
 		for number, p := range x.pages {
 			if !p.dirty {
-				if clean++; clean == 1 || p.usedAt < x.pages[oldest].usedAt {
+				clean++
+				if clean == 1 || p.usedAt < x.pages[oldest].usedAt {
 					oldest = number
 				}
 			}
@@ -264,7 +266,8 @@ func (x *index) search(number uint64, block id) (height uint64, found bool, err 
 	}
 	prints = make([]uint32, len(p.slots))
 	for i, s := range p.slots {
-		if prints[i] = binary.BigEndian.Uint32(s.id[:]); s.id == block && s.parts().Has(Header) {
+		prints[i] = binary.BigEndian.Uint32(s.id[:])
+		if s.id == block && s.parts().Has(Header) {
 			height, found = number*pageHeights+uint64(s.offset), true
 		}
 	}

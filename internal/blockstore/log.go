@@ -270,7 +270,8 @@ func (a *appender) write(records []record) error {
 		r := &records[i]
 		r.place = place{a.segment, a.size, uint32(len(r.data))}
 		a.size = r.place.end()
-		if b = append(a.logs.appendFrame(b, r), r.data...); len(b) >= bufferBytes || i == len(records)-1 {
+		b = append(a.logs.appendFrame(b, r), r.data...)
+		if len(b) >= bufferBytes || i == len(records)-1 {
 			if _, err := a.file.Write(b); err != nil {
 				return err
 			}

@@ -210,7 +210,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 		}
 		if r.kind < kindInvalid {
 			slot, err := s.index.slot(r.height, r.id)
-			if source := slot.places[r.kind].segment; err != nil || source != seg && slices.Contains(present, source) {
+			if source := slot.places[r.kind].segment; err != nil || (source != seg && slices.Contains(present, source)) {
 				return err
 			}
 			extent.Needed = r.place.end()

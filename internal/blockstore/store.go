@@ -322,7 +322,8 @@ func (s *Store) appendEntries(entries []Entry, base uint64, slots []slot) ([]Ent
 		r := record{kind: kindHeader, height: base + uint64(slot.offset), id: slot.id, place: slot.places[kindHeader]}
 		data, ok := s.logs.parse(b[min(int(r.place.offset-start.offset), len(b)):], r)
 		if !ok {
-			if data, err = s.read(r.height, r.id, kindHeader); errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
+			data, err = s.read(r.height, r.id, kindHeader)
+			if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
 				continue
 			} else if err != nil {
 				return nil, err

@@ -122,7 +122,8 @@ func TestATornBatchNeverKeepsItsProgressWithoutItsBlocks(t *testing.T) {
 	for _, fs := range cuts {
 		s := open(t, fs)
 		progressed := s.Progress().Base.Height == 2
-		if outcomes[progressed]++; progressed && (held(t, s, puts[0]) != Whole || held(t, s, puts[1]) != Whole) {
+		outcomes[progressed]++
+		if progressed && (held(t, s, puts[0]) != Whole || held(t, s, puts[1]) != Whole) {
 			t.Fatal("progress outran its blocks")
 		}
 		if stats, _ := s.Stats(); stats.Damaged > 0 {
@@ -184,7 +185,7 @@ func TestPruningBoundsTheDiskEvenWithTipBlocksAmongHistory(t *testing.T) {
 	})
 	for _, p := range append(puts, tips...) {
 		height := p.Header.Height
-		if parts := held(t, s, p); (height > 580 || slice.Has(height)) && parts != Whole || height < 530 && !slice.Has(height) && parts != Header {
+		if parts := held(t, s, p); ((height > 580 || slice.Has(height)) && parts != Whole) || (height < 530 && !slice.Has(height) && parts != Header) {
 			t.Fatalf("block %d has parts %b", height, parts)
 		}
 	}

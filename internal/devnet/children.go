@@ -46,7 +46,8 @@ func (d *devnet) startChildren(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if d.children = append(d.children, c); i < bootstrapNodes {
+		d.children = append(d.children, c)
+		if i < bootstrapNodes {
 			if err := c.awaitListening(ctx); err != nil {
 				return err
 			}

@@ -72,7 +72,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := d.startOwnNode(log); err != nil {
 		return fmt.Errorf("starting the sequencer's node: %w", err)
 	}
-	if err = d.sequence(ctx); ctx.Err() != nil {
+	err = d.sequence(ctx)
+	if ctx.Err() != nil {
 		err = nil // whatever was under way was cut short on request
 	}
 	err = errors.Join(d.own.Close(), err)

@@ -82,7 +82,7 @@ func (d *devnet) summary(head chain.Ref, statuses []*api.Status) string {
 			continue
 		}
 		peers = append(peers, s.Peers.Inbound+s.Peers.Outbound)
-		if s.State != api.Live || s.Head != head && s.Head.Height <= head.Height {
+		if s.State != api.Live || (s.Head != head && s.Head.Height <= head.Height) {
 			others = append(others, fmt.Sprintf("%s %s at %s", d.children[i].name, s.State, units.Count(s.Head.Height)))
 		}
 	}

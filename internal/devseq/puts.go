@@ -21,7 +21,7 @@ func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	if len(key) == 0 || len(key) > chain.MaxKeyBytes {
 		return 0, api.ErrInvalidParams.With("a key has 1 to %d bytes", chain.MaxKeyBytes)
 	}
-	if value != nil && len(value) == 0 || len(value) > chain.MaxValueBytes {
+	if (value != nil && len(value) == 0) || len(value) > chain.MaxValueBytes {
 		return 0, api.ErrInvalidParams.With("a value has 1 to %d bytes, or is null to delete", chain.MaxValueBytes)
 	}
 	s.mu.Lock()

@@ -62,7 +62,7 @@ func sortedCopy(given []chain.Bytes) [][]byte {
 // hasPrefixOf relies on the prefixes being sorted, with none a prefix of another.
 func (f filter) hasPrefixOf(key []byte) bool {
 	i, equal := slices.BinarySearchFunc(f.prefixes, key, bytes.Compare)
-	return equal || i > 0 && bytes.HasPrefix(key, f.prefixes[i-1])
+	return equal || (i > 0 && bytes.HasPrefix(key, f.prefixes[i-1]))
 }
 
 func (f filter) bytes() (total int) {

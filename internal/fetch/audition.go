@@ -39,7 +39,7 @@ func (r *round) audition() {
 	// Those that this node dialled come first: anyone can be a caller, many times over.
 	for _, outbound := range []bool{true, false} {
 		for _, s := range slices.Backward(r.sources) {
-			if room <= 0 || len(needs) == 0 || !outbound && room <= places/2 {
+			if room <= 0 || len(needs) == 0 || (!outbound && room <= places/2) {
 				return
 			}
 			need := needs[r.env.Rand().IntN(len(needs))]

@@ -76,7 +76,8 @@ func TestABlockIsLeftToTheRelayUntilItGivesUp(t *testing.T) {
 	n.relaying = true
 	next := w.grow(tip(blocks), 1, kb)
 	source.publish(next, n)
-	if w.run(3 * time.Second); n.sent(wire.KindGetPayloads) > 0 {
+	w.run(3 * time.Second)
+	if n.sent(wire.KindGetPayloads) > 0 {
 		t.Fatal("asked for a block that the relay was still receiving")
 	}
 	n.relaying = false
@@ -220,7 +221,8 @@ func TestABacklogThatTheRelayIsBringingIsNotCalledStuck(t *testing.T) {
 	source.publish(backlog, n)
 	for i := range backlog {
 		n.publish(backlog[i : i+1])
-		if w.run(time.Second); n.fetcher.Status().Stuck != "" {
+		w.run(time.Second)
+		if n.fetcher.Status().Stuck != "" {
 			t.Fatalf("after %d blocks: %s", i+1, n.fetcher.Status().Stuck)
 		}
 	}

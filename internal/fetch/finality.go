@@ -21,7 +21,7 @@ func (f *Fetcher) takeCertificate(s *source, c *chain.Certificate) {
 	// A lower certificate is checked too unless the block that it names is
 	// known: it may be the proof that the finality key has contradicted itself.
 	if have := f.ledger.Certificate(); have != nil && (c.Block == have.Block ||
-		c.Block.Height < have.Block.Height && c.Block.Height < f.ledger.Status().Finalized.Height && f.ledger.Header(c.Block) != nil) {
+		(c.Block.Height < have.Block.Height && c.Block.Height < f.ledger.Status().Finalized.Height && f.ledger.Header(c.Block) != nil)) {
 		return
 	}
 	s.unverifiedCertificate = c
@@ -44,7 +44,8 @@ func (f *Fetcher) spreadCertificate() {
 		behind := 0
 		for _, s := range f.sources {
 			if s.certified < c.Block.Height {
-				if behind++; f.env.Rand().IntN(behind) == 0 {
+				behind++
+				if f.env.Rand().IntN(behind) == 0 {
 					drawn = s
 				}
 			}

@@ -121,7 +121,7 @@ func (r *round) schedule() {
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream+intake > fullShare*s.downlink,
-		s.following && (s.stalled || link.DownBusy && (large || prospect.presses())):
+		s.following && (s.stalled || (link.DownBusy && (large || prospect.presses()))):
 		s.neededAt = r.now
 	}
 	r.reviewSite(old)

@@ -111,7 +111,8 @@ func (r *round) unasked(gap stages.Gap) (wire.Span, bool) {
 	next := gap.First
 	for _, span := range append(open, wire.Span{First: gap.Last + 1, Last: gap.Last + 1}) {
 		if span.First > next {
-			if found = (wire.Span{First: next, Last: span.First - 1}); gap.Rising {
+			found = (wire.Span{First: next, Last: span.First - 1})
+			if gap.Rising {
 				break
 			}
 		}
@@ -159,7 +160,7 @@ func answers(headers []*chain.Header, span wire.Span) bool {
 		return false
 	}
 	for i, h := range headers {
-		if h.Height != span.First+uint64(i) || i > 0 && h.Parent != headers[i-1].Hash() {
+		if h.Height != span.First+uint64(i) || (i > 0 && h.Parent != headers[i-1].Hash()) {
 			return false
 		}
 	}
@@ -177,7 +178,8 @@ func (f *Fetcher) verifyHeaders(headers []*chain.Header, done func(signed bool))
 			forged = slices.ContainsFunc(batch, func(h *chain.Header) bool { return genesis.VerifyHeader(h) != nil })
 		}}, func() {
 			signed = signed && !forged
-			if jobs--; jobs == 0 {
+			jobs--
+			if jobs == 0 {
 				done(signed)
 			}
 		})

@@ -238,7 +238,8 @@ func streamOfStrangers(t *testing.T, count, after int) {
 				send(m)
 			}
 		}
-		if hostile.dial(n); i == after {
+		hostile.dial(n)
+		if i == after {
 			n.dial(honest)
 		}
 		w.run(100 * time.Millisecond)

@@ -55,23 +55,27 @@ func (r *round) planPayloads() {
 			r.hedge(waiting) // what holds up the window comes before new work
 			waiting = waiting[:0]
 		}
-		if hedged = true; run != nil && r.extend(run, need) {
+		hedged = true
+		if run != nil && r.extend(run, need) {
 			continue
 		}
 		r.askPayloads(run)
-		if run = nil; !barren.Has(h.Height) {
+		run = nil
+		if !barren.Has(h.Height) {
 			if r.available() {
 				run = r.start(need)
 			}
 			if run != nil {
 				continue
 			}
-			if r.noteUnheld(h); len(r.ready) == 0 {
+			r.noteUnheld(h)
+			if len(r.ready) == 0 {
 				return
 			}
 			barren = r.barrenFrom(h.Height)
 		}
-		if skipped++; skipped > maxSkipped {
+		skipped++
+		if skipped > maxSkipped {
 			if !survey {
 				break
 			}
@@ -220,7 +224,7 @@ func (r *round) hedge(waiting []stages.Need) {
 				return unfit
 			}
 			run := max(bytes, min(a.latest.bytes, s.requestBytes())) // a request is never less than a block
-			if s.asked(need) || doubted && !s.proven() || remaining < 2*s.expected(run)+hedgeAfter {
+			if s.asked(need) || (doubted && !s.proven()) || remaining < 2*s.expected(run)+hedgeAfter {
 				return unfit
 			}
 			return r.fitFor(s, need.Header)
@@ -268,7 +272,7 @@ func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
 	bodies, diffs := m.Bodies, m.Diffs
 	count, bytes, kept := 0, 0, 0
 	for _, need := range r.needs {
-		if need.Body && len(bodies) == 0 || need.Diff && len(diffs) == 0 {
+		if (need.Body && len(bodies) == 0) || (need.Diff && len(diffs) == 0) {
 			break
 		}
 		var body *chain.Body
@@ -293,7 +297,8 @@ func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
 		f.lied(s, "sent payloads that were not asked for")
 		return
 	}
-	if f.arrived(r, bytes); kept > 0 {
+	f.arrived(r, bytes)
+	if kept > 0 {
 		f.credit(s, kept)
 	}
 }

@@ -73,7 +73,7 @@ func (r *round) available() bool {
 	r.exploring = r.tooFullToExplore()
 	r.widen = r.underused()
 	for _, q := range r.requests {
-		if !q.overdue || q.flows(r.now) && r.inflow.inUse() {
+		if !q.overdue || (q.flows(r.now) && r.inflow.inUse()) {
 			r.count(q)
 		}
 	}
@@ -220,7 +220,8 @@ func (r *round) choose(bytes int, fits func(*source) fit) *source {
 			if s.ignoresCancel {
 				continue
 			}
-			if others++; r.env.Rand().IntN(others) == 0 {
+			others++
+			if r.env.Rand().IntN(others) == 0 {
 				drawn = s
 			}
 		} else if cost := r.cost(s, bytes, fit); best == nil || cost < bestCost {

@@ -95,7 +95,8 @@ func (f *Fetcher) retire(r *request) {
 	s.openBytes -= r.bytes
 	s.awaited = min(s.awaited, awaitedFactor*s.openBytes)
 	i = slices.Index(f.requests, r)
-	if f.requests = slices.Delete(f.requests, i, i+1); len(f.requests) == 0 {
+	f.requests = slices.Delete(f.requests, i, i+1)
+	if len(f.requests) == 0 {
 		f.asked = nil // a map never shrinks
 	}
 }
@@ -216,7 +217,8 @@ func (f *Fetcher) review(now time.Time) {
 				f.inflow.doubt()
 			}
 			f.counters.Timeouts++
-			if f.letdowns++; !s.proven() {
+			f.letdowns++
+			if !s.proven() {
 				f.strangersFailed = min(f.strangersFailed+1, 4*strangersDoubted)
 			}
 			if !now.Before(s.restUntil) {
@@ -289,7 +291,7 @@ func (f *Fetcher) useless(r *request) bool {
 		return r.overdue && !f.missesHeaders(r.headers)
 	}
 	for _, need := range r.needs {
-		if body, diff := f.ledger.Needs(need.Header); body && need.Body || diff && need.Diff {
+		if body, diff := f.ledger.Needs(need.Header); (body && need.Body) || (diff && need.Diff) {
 			return false
 		}
 	}

@@ -76,7 +76,7 @@ func (r *round) seek() {
 	switch {
 	case hungry && r.holdersOf(r.waiting) < enoughHolders && (r.unheld.height == 0 || r.counters.Searches%3 > 0):
 		r.askForHolders(r.waiting, searchFanout, true)
-	case r.unheld.height > 0 && (stalled || !r.telling.following && r.holdersOf(r.waiting) < enoughHolders):
+	case r.unheld.height > 0 && (stalled || (!r.telling.following && r.holdersOf(r.waiting) < enoughHolders)):
 		r.askForHolders(r.unheld.height, searchFanout, true)
 	case r.unheld.height > 0 && long:
 		r.askForHolders(r.unheld.height, nearFanout, true)
@@ -105,7 +105,7 @@ func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
 	r.counters.Searches++
 	for i, s := range r.drawn(!r.search.wide) {
 		// An archive knows best who has what it has shared.
-		if i < fanout || r.search.wide && r.now.Sub(s.sharedAt) < patience {
+		if i < fanout || (r.search.wide && r.now.Sub(s.sharedAt) < patience) {
 			r.lastID++
 			s.searchID = r.lastID
 			r.env.Send(s.peer, &wire.GetHolders{ID: r.lastID, Height: height})
@@ -117,7 +117,8 @@ func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
 func (f *Fetcher) drawn(near bool) []*source {
 	order := slices.Clone(f.sources)
 	for _, s := range order {
-		if s.lot = f.env.Rand().ExpFloat64(); near {
+		s.lot = f.env.Rand().ExpFloat64()
+		if near {
 			s.lot *= math.Pow(s.peer.RTT.Seconds()+0.01, 3)
 		}
 	}
@@ -141,7 +142,8 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 			connected := func(s *source) bool { return s.peer.ID == h.Address.ID }
 			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.sources, connected) {
 				f.peers.Seek(h.Address)
-				if f.search.dials--; f.search.wide {
+				f.search.dials--
+				if f.search.wide {
 					f.search.gap = searchGap // there may be more where this came from
 				}
 				return
@@ -159,7 +161,8 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 			continue
 		}
 		if address, ok := f.peers.Address(s.peer); ok {
-			if holders = append(holders, wire.Holder{Address: address, Archive: s.archive}); len(holders) == wire.MaxHolders {
+			holders = append(holders, wire.Holder{Address: address, Archive: s.archive})
+			if len(holders) == wire.MaxHolders {
 				break
 			}
 		}

@@ -28,7 +28,8 @@ func (r *round) planState() {
 			depth := math.Ceil(math.Log2(max(1, r.stateBytes/(0.8*float64(s.requestBytes())))))
 			part, _ := r.uncovered(prefix, uint8(min(depth, proof.MaxPrefixBits)))
 			q := &request{source: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
-			if r.assign(q); r.stateAt.IsZero() {
+			r.assign(q)
+			if r.stateAt.IsZero() {
 				r.stateAt = r.now
 			}
 			r.env.Send(s.peer, &wire.GetSnapshot{ID: q.id, MinHeight: minHeight, Path: part.Bits, Len: part.Len})

@@ -84,7 +84,7 @@ func (s *source) holds(height uint64) bool { return s.nextBlock(height) == heigh
 // claimsHeader also counts what s has announced, whose ancestors it should have.
 func (s *source) claimsHeader(height uint64) bool {
 	if height > s.headers.Last {
-		return s.following || s.best != nil && s.best.Height >= height
+		return s.following || (s.best != nil && s.best.Height >= height)
 	}
 	return s.headers.Has(height)
 }

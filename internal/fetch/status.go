@@ -58,7 +58,7 @@ func (f *Fetcher) tell() {
 			gap = followerGap
 			news = news && !s.shown(t.best)
 		}
-		if wait := gap - now.Sub(s.toldAt); t.flipped || (news || s.owed) && wait <= 0 {
+		if wait := gap - now.Sub(s.toldAt); t.flipped || ((news || s.owed) && wait <= 0) {
 			// On leaving the tip, what peers could be assumed to hold is no
 			// longer enough, so they are asked.
 			f.sendStatus(s, holdings, t.flipped && !t.following)
@@ -112,7 +112,7 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 		}
 		last = span.Last
 	}
-	if m.Poll || s.following && !m.Following && !f.telling.following {
+	if m.Poll || (s.following && !m.Following && !f.telling.following) {
 		s.owed = true
 		f.telling.alarm.within(max(0, statusGap-f.env.Now().Sub(s.toldAt)))
 	}
@@ -138,7 +138,7 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 // A peer causes one such job in verifyGap, however many it sends.
 func (f *Fetcher) verifyClaims(s *source) {
 	h, c := s.unverifiedBest, s.unverifiedCertificate
-	if s.verifying || s.gone || h == nil && c == nil {
+	if s.verifying || s.gone || (h == nil && c == nil) {
 		return
 	}
 	s.verifying = true
@@ -156,7 +156,7 @@ func (f *Fetcher) verifyClaims(s *source) {
 	}
 	genesis, forged := f.config.Genesis, false
 	f.env.Do(machine.Job{Queue: machine.Compute, Cost: cost, Run: func() {
-		forged = h != nil && genesis.VerifyHeader(h) != nil || c != nil && genesis.VerifyCertificate(c) != nil
+		forged = (h != nil && genesis.VerifyHeader(h) != nil) || (c != nil && genesis.VerifyCertificate(c) != nil)
 	}}, func() {
 		if forged {
 			f.lied(s, "sent a header or certificate with a bad signature")
@@ -167,7 +167,8 @@ func (f *Fetcher) verifyClaims(s *source) {
 		}
 		if h != nil {
 			// It may be lighter than the best, and still the best that can be had.
-			if s.best = h; h.Beats(f.ledger.Status().Head) {
+			s.best = h
+			if h.Beats(f.ledger.Status().Head) {
 				f.ledger.OfferHeaders(h)
 			}
 		}

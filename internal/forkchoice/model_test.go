@@ -69,7 +69,7 @@ func (m *model) check(t *rapid.T, tree *Tree[int]) {
 	heaviest, best, bestReady, bottoms := m.root, m.root, m.root, 0
 	for _, h := range m.held {
 		attached, ready, dead := m.facts(h)
-		if n := tree.Get(h.Ref()); n.Dead() != dead || n.Ready() != ready || !dead && n.Attached() != attached {
+		if n := tree.Get(h.Ref()); n.Dead() != dead || n.Ready() != ready || (!dead && n.Attached() != attached) {
 			t.Fatalf("%s is %+v, not attached %t, ready %t, dead %t", h.Ref(), n, attached, ready, dead)
 		}
 		for winner, runs := range map[**chain.Header]bool{&heaviest: !dead, &best: attached && !dead, &bestReady: ready} {

@@ -188,7 +188,8 @@ func (t *Tree[T]) Exclude(final chain.Ref) {
 func (t *Tree[T]) Remove(n *Node[T]) {
 	for c := range t.At(n.Height + 1) {
 		if c.parent == n {
-			if c.parent = nil; !c.dead {
+			c.parent = nil
+			if !c.dead {
 				t.bottoms = append(t.bottoms, c)
 			}
 			t.flow(c)
@@ -270,7 +271,7 @@ func (t *Tree[T]) flow(n *Node[T]) {
 		n, stack = stack[len(stack)-1], stack[:len(stack)-1]
 		t.inherit(n)
 		for c := t.heights[n.Height+1]; c != nil; c = c.rival {
-			if c.parent == n && (n.dead && !c.dead || c.attached != n.attached || c.ready != (n.ready && c.whole && !c.dead)) {
+			if c.parent == n && ((n.dead && !c.dead) || c.attached != n.attached || c.ready != (n.ready && c.whole && !c.dead)) {
 				stack = append(stack, c)
 			}
 		}
@@ -306,7 +307,8 @@ func (t *Tree[T]) retip(n *Node[T]) {
 	if tip == n.tip {
 		return
 	}
-	if n.tip, t.top = tip, nil; tip {
+	n.tip, t.top = tip, nil
+	if tip {
 		t.tips = append(t.tips, n)
 	} else {
 		t.tips = without(t.tips, n)

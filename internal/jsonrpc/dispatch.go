@@ -157,7 +157,7 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 		}
 		return
 	}
-	if call.ID != nil && !strings.ContainsRune(`"0n`, rune(call.ID.Kind())) || len(call.ID) > maxIDBytes {
+	if (call.ID != nil && !strings.ContainsRune(`"0n`, rune(call.ID.Kind()))) || len(call.ID) > maxIDBytes {
 		writeReply(out, nil, nil, api.ErrInvalidRequest.With("an id is a number or a short string"))
 		return
 	}

@@ -49,7 +49,7 @@ func (p originPolicy) allowsHost(host string) bool {
 	}
 	return slices.ContainsFunc(p.origins, func(origin string) bool {
 		u, err := url.Parse(origin)
-		return origin == "*" || err == nil && strings.EqualFold(u.Hostname(), name)
+		return origin == "*" || (err == nil && strings.EqualFold(u.Hostname(), name))
 	})
 }
 

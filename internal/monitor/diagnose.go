@@ -214,7 +214,7 @@ func noNewBlocks(e evidence) *api.Finding {
 		return nil
 	}
 	age, waiting := e.headAge(), e.waiting()
-	if age < settleTime || !waiting && age < e.MaxHeadAge {
+	if age < settleTime || (!waiting && age < e.MaxHeadAge) {
 		return nil
 	}
 	advice := "The sequencer has probably stopped. If it has not, this node is cut off, and is searching for better peers."
@@ -235,7 +235,7 @@ func neverFresh(e evidence) *api.Finding {
 }
 
 func invalidBlock(e evidence) *api.Finding {
-	if e.Chain.Counters.BlocksInvalid == 0 || e.Chain.Mode == stages.Live && !e.Chain.Stale {
+	if e.Chain.Counters.BlocksInvalid == 0 || (e.Chain.Mode == stages.Live && !e.Chain.Stale) {
 		return nil
 	}
 	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
@@ -244,7 +244,7 @@ func invalidBlock(e evidence) *api.Finding {
 }
 
 func slowDisk(e evidence) *api.Finding {
-	if e.saveTime < slowSave || e.Chain.Mode != stages.Live && e.saveTime < slowSaveSyncing {
+	if e.saveTime < slowSave || (e.Chain.Mode != stages.Live && e.saveTime < slowSaveSyncing) {
 		return nil
 	}
 	return finding(api.Warning, "slow-disk", fmt.Sprintf("The disk is slow: saving takes %s.", units.Duration(e.saveTime)),

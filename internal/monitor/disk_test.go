@@ -50,7 +50,8 @@ func TestTheDiskForecastGoesByTheNodesOwnFiles(t *testing.T) {
 		}
 
 		s.Chain = stages.Status{Mode: stages.Live, Head: headerAt(1_000_000, epoch)}
-		if f.observe(s); f.needBytes != 0 {
+		f.observe(s)
+		if f.needBytes != 0 {
 			t.Errorf("%s still needs %.3g bytes at the tip", c.name, f.needBytes)
 		}
 	}

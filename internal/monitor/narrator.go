@@ -41,7 +41,8 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 	n.tellFindings(now, r.Findings)
 	peers := r.Peers.Inbound + r.Peers.Outbound
 	wasLive := n.live
-	if n.live = r.State == api.Live; n.live && !wasLive {
+	n.live = r.State == api.Live
+	if n.live && !wasLive {
 		n.log.Info("live, and answering queries", "head", r.Head.Height, "peers", peers)
 	}
 	if r.State != api.Syncing || r.Target.Height <= r.Head.Height {
@@ -92,7 +93,8 @@ func (n *narrator) tellFindings(now time.Time, findings []api.Finding) {
 		if now.Sub(n.told[f.Code]) < remindEvery {
 			continue
 		}
-		if n.told[f.Code] = now; !slices.Contains(n.open, f.Code) {
+		n.told[f.Code] = now
+		if !slices.Contains(n.open, f.Code) {
 			n.open = append(n.open, f.Code)
 		}
 		attrs := []any{"finding", f.Code, "advice", f.Advice}

@@ -93,7 +93,8 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 	tip, err := a.open(r)
 	for fed := err == nil; fed; {
 		d.Progress("import", min(r.Head().Height, a.Last), a.Last)
-		if fed, err = a.feed(ctx, r); !fed && err == nil {
+		fed, err = a.feed(ctx, r)
+		if !fed && err == nil {
 			before := r.Head()
 			r.OfferHeaders(tip)
 			err = r.settle(ctx)
@@ -208,7 +209,8 @@ func (a *archive) block(height uint64) (*chain.Block, error) {
 		if err := h.CheckLimits(); err != nil {
 			return nil, fmt.Errorf("block %d: %w", a.next, err)
 		}
-		if a.next, a.offset = a.next+1, offset+int64(h.PayloadBytes()); a.next > height {
+		a.next, a.offset = a.next+1, offset+int64(h.PayloadBytes())
+		if a.next > height {
 			payload, err := a.read(offset, h.PayloadBytes())
 			if err != nil {
 				return nil, err

@@ -68,13 +68,14 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 			} else {
 				parent = nil
 			}
-			if !sound || !whole && height <= applied && isPromised(p, height) {
+			if !sound || (!whole && height <= applied && isPromised(p, height)) {
 				r.damaged(height)
 			}
 		}
 	}
 	r.Keys, err = d.checkState(ctx)
-	if r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved); r.DamagedState {
+	r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
+	if r.DamagedState {
 		err = nil
 	}
 	return r, err
@@ -84,7 +85,8 @@ func (r *Report) count(e blockstore.Entry, err error) {
 	if err != nil {
 		return
 	}
-	if r.Headers++; e.Parts.Has(blockstore.Payload) {
+	r.Headers++
+	if e.Parts.Has(blockstore.Payload) {
 		r.Blocks++
 	}
 	if e.Parts.Has(blockstore.Invalid) {

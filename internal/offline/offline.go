@@ -140,7 +140,8 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		for _, e := range entries {
 			batch.Discards = append(batch.Discards, e.Header.Ref())
 		}
-		if removed += len(entries); len(entries) > 0 {
+		removed += len(entries)
+		if len(entries) > 0 {
 			if err := errors.Join(d.store.Commit(&batch), d.store.Tidy(blockstore.Retention{})); err != nil {
 				return removed, err
 			}

@@ -50,7 +50,8 @@ func syncedTo(t testing.TB, height int) (d *Data, head chain.Ref, file []byte) {
 		must(t, err)
 		_, err = r.OfferBlock(b.Block)
 		must(t, err)
-		if parent = b.Header; parent.Height == uint64(height)-10 {
+		parent = b.Header
+		if parent.Height == uint64(height)-10 {
 			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), parent.Ref(), network.FinalityKey))
 		}
 		must(t, r.settle(t.Context()))
@@ -68,7 +69,7 @@ func export(t testing.TB, d *Data, first, last uint64) []byte {
 func wantImport(t *testing.T, d *Data, file []byte, height uint64, reason string) {
 	t.Helper()
 	head, err := d.Import(t.Context(), bytes.NewReader(file))
-	if head.Height != height || (err == nil) != (reason == "") || err != nil && !strings.Contains(err.Error(), reason) {
+	if head.Height != height || (err == nil) != (reason == "") || (err != nil && !strings.Contains(err.Error(), reason)) {
 		t.Fatalf("reached %s: %v", head, err)
 	}
 }
@@ -128,12 +129,14 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 	report.DamagedState = false // first the blocks alone, which nothing else would read
 	must(t, d.Repair(report))
 	wantImport(t, d, file, 50, "")
-	if report, _ = d.Check(t.Context()); report.DamagedBlocks > 0 {
+	report, _ = d.Check(t.Context())
+	if report.DamagedBlocks > 0 {
 		t.Fatalf("%+v", report)
 	}
 	must(t, d.Repair(report))
 	wantImport(t, d, file, 50, "")
-	if report, _ = d.Check(t.Context()); !report.Sound() || report.Keys != 50 {
+	report, _ = d.Check(t.Context())
+	if !report.Sound() || report.Keys != 50 {
 		t.Fatalf("%+v", report)
 	}
 }

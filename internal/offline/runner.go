@@ -67,7 +67,8 @@ func (e *env) After(d time.Duration, f func()) machine.Timer {
 
 func (e *env) Do(job machine.Job, done func()) {
 	e.After(0, func() {
-		if job.Run(); done != nil {
+		job.Run()
+		if done != nil {
 			done()
 		}
 	})

@@ -127,7 +127,7 @@ func splitMultiaddr(s string) (host *ma.Component, port uint16, id string, err e
 	}
 	isTCP := len(m) == 2 && m[1].Code() == ma.P_TCP
 	isQUIC := len(m) == 3 && m[1].Code() == ma.P_UDP && m[2].Code() == ma.P_QUIC_V1
-	if !isTCP && !isQUIC || ipNetworks[m[0].Code()] == "" {
+	if (!isTCP && !isQUIC) || ipNetworks[m[0].Code()] == "" {
 		return nil, 0, "", errors.New("neither QUIC nor TCP")
 	}
 	n, err := strconv.ParseUint(m[1].Value(), 10, 16)

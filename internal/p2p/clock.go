@@ -31,7 +31,8 @@ func (n *Network) After(d time.Duration, f func()) machine.Timer {
 	c := &n.clock
 	c.made++
 	t := &timer{clock: c, due: time.Now().Add(d), order: c.made, f: f}
-	if heap.Push(c, t); t.index == 0 {
+	heap.Push(c, t)
+	if t.index == 0 {
 		c.alarm.Reset(d)
 	}
 	return t
@@ -70,7 +71,7 @@ func (c *clock) Len() int { return len(c.timers) }
 
 func (c *clock) Less(i, j int) bool {
 	a, b := c.timers[i], c.timers[j]
-	return a.due.Before(b.due) || a.due.Equal(b.due) && a.order < b.order
+	return a.due.Before(b.due) || (a.due.Equal(b.due) && a.order < b.order)
 }
 
 func (c *clock) Swap(i, j int) {

@@ -92,22 +92,25 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 	now, s := time.Now(), &source{}
 	g.sweep(now)
 	open := taken.open < openHandshakes
-	if g.connections.Load() >= maxConnections || !open && (!verified || taken.reserved >= reservedHandshakes) {
+	if g.connections.Load() >= maxConnections || (!open && (!verified || taken.reserved >= reservedHandshakes)) {
 		return nil, false
 	}
 	if verified {
-		if s = g.admit(from, open, now); s == nil {
+		s = g.admit(from, open, now)
+		if s == nil {
 			return nil, false
 		}
 	}
 	count := func(change int) {
-		if s.handshakes += change; open {
+		s.handshakes += change
+		if open {
 			taken.open += change
 			return
 		}
 		taken.reserved += change
 		if provider := providerOf(from); from.Is6() {
-			if g.providers[provider] += change; g.providers[provider] == 0 {
+			g.providers[provider] += change
+			if g.providers[provider] == 0 {
 				delete(g.providers, provider)
 			}
 		}
@@ -133,7 +136,7 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	switch {
 	case !open && !light, !open && g.providers[providerOf(from)] >= maxProviderHandshakes:
 		return nil
-	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow() || !light && !g.heavy.Allow():
+	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow() || (!light && !g.heavy.Allow()):
 		return nil
 	case remembered:
 		g.sources[key] = s

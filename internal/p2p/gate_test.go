@@ -174,7 +174,8 @@ func TestTheGateRemembersBoundedlyAndForgets(t *testing.T) {
 		}
 		most := len(g.sources)
 		time.Sleep(time.Minute)
-		if call(0); most > maxSources || len(g.sources) != 1 {
+		call(0)
+		if most > maxSources || len(g.sources) != 1 {
 			t.Errorf("it knew %d sources, and a minute later %d", most, len(g.sources))
 		}
 	})

@@ -19,7 +19,8 @@ func (n *Network) Host(protocol string, handle func(*machine.Peer, Stream)) {
 // within a turn.
 func (n *Network) OpenStream(p *machine.Peer, protocol string) (Stream, error) {
 	var c *conn
-	if n.Call(func() { c = n.open(p) }); c == nil {
+	n.Call(func() { c = n.open(p) })
+	if c == nil {
 		return nil, errors.New("the peer has gone")
 	}
 	s, err := c.openStream(wire.Live, protocol)

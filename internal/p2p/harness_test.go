@@ -141,7 +141,8 @@ func (h *host) await(what string, condition func() bool) {
 	h.t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 		met := false
-		if h.Call(func() { met = condition() }); met {
+		h.Call(func() { met = condition() })
+		if met {
 			return
 		}
 	}

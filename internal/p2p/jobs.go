@@ -67,7 +67,7 @@ func (q *jobQueue) next() (job, bool) {
 	for len(q.waiting) == 0 && !q.closed {
 		q.ready.Wait()
 	}
-	if len(q.waiting) == 0 || q.closed && !q.drains {
+	if len(q.waiting) == 0 || (q.closed && !q.drains) {
 		return job{}, false
 	}
 	j := q.waiting[0]

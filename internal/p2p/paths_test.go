@@ -42,7 +42,8 @@ func pour(from, to *host, p *machine.Peer, count, size int) {
 			if m.lane != wire.Bulk {
 				return
 			}
-			if got++; int(m.Number) != got || !bytes.Equal(m.Data, data) {
+			got++
+			if int(m.Number) != got || !bytes.Equal(m.Data, data) {
 				to.t.Errorf("note %d came in place of %d", m.Number, got)
 			}
 		}

@@ -203,7 +203,8 @@ func readLength(r io.ByteReader) (size int, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if size |= int(b&0x7f) << shift; b < 0x80 && size > 0 {
+		size |= int(b&0x7f) << shift
+		if b < 0x80 && size > 0 {
 			return size, nil
 		} else if b < 0x80 {
 			break

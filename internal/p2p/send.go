@@ -175,7 +175,8 @@ func (l *lane) write() error {
 	var batch []outgoing
 	for {
 		var finished bool
-		if batch, finished = l.next(batch); len(batch) > 0 {
+		batch, finished = l.next(batch)
+		if len(batch) > 0 {
 			if err := c.network.writeFrames(s, batch); err != nil {
 				return err
 			}

@@ -22,7 +22,8 @@ const yieldPackets = 32
 type manners struct{ packets int }
 
 func (y *manners) count(packets int) {
-	if y.packets += packets; y.packets >= yieldPackets {
+	y.packets += packets
+	if y.packets >= yieldPackets {
 		y.packets = 0
 		runtime.Gosched()
 	}

@@ -33,10 +33,12 @@ type strangers struct {
 // watchStranger counts c among the strangers until it is admitted or has ended.
 func (n *Network) watchStranger(c *conn) {
 	s := &n.strangers
-	if s.prune(); slices.Contains(s.conns, c) {
+	s.prune()
+	if slices.Contains(s.conns, c) {
 		return
 	}
-	if s.conns = append(s.conns, c); len(s.conns) > maxStrangers {
+	s.conns = append(s.conns, c)
+	if len(s.conns) > maxStrangers {
 		i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.closing })
 		if i < 0 {
 			i = max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.peer.Outbound }), 0)
@@ -50,7 +52,7 @@ func (n *Network) watchStranger(c *conn) {
 }
 
 func (s *strangers) prune() {
-	s.conns = slices.DeleteFunc(s.conns, func(c *conn) bool { return !c.peer.Stranger && !c.closing || c.ctx.Err() != nil })
+	s.conns = slices.DeleteFunc(s.conns, func(c *conn) bool { return (!c.peer.Stranger && !c.closing) || c.ctx.Err() != nil })
 }
 
 // weighStrangers ends the connections that have been sent the most, until the
@@ -58,7 +60,8 @@ func (s *strangers) prune() {
 func (n *Network) weighStrangers() {
 	s := &n.strangers
 	s.prune()
-	if s.weighing = len(s.conns) > 0; s.weighing {
+	s.weighing = len(s.conns) > 0
+	if s.weighing {
 		n.After(weighEvery, n.weighStrangers)
 	}
 	received, total := make([]uint64, len(s.conns)), uint64(0)

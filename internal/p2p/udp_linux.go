@@ -100,7 +100,8 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 		if !s.emptied || pause == 0 {
 			n, err = s.receive(messages)
 		}
-		if s.emptied = n > 0 && n < len(messages); n > 0 {
+		s.emptied = n > 0 && n < len(messages)
+		if n > 0 {
 			s.received(now, n)
 		} else if err == nil {
 			err = s.arm(int(gate), pause)
@@ -117,7 +118,8 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 func (s *moderatedUDP) arm(gate int, at time.Duration) (err error) {
 	if wanted := at == 0; wanted != s.armed {
 		change := unix.EPOLL_CTL_DEL
-		if s.armed = wanted; wanted {
+		s.armed = wanted
+		if wanted {
 			change = unix.EPOLL_CTL_ADD
 		}
 		err = unix.EpollCtl(gate, change, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN})

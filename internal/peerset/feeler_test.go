@@ -15,7 +15,8 @@ import (
 func eclipse(r *rig, crowd []*remote) (honest []*remote) {
 	r.halted = true
 	for i, x := range crowd {
-		if x.weight = math.MaxUint64; i%10 == 5 && !r.has(x) {
+		x.weight = math.MaxUint64
+		if i%10 == 5 && !r.has(x) {
 			x.weight, honest = r.height+1, append(honest, x)
 		}
 	}
@@ -25,7 +26,8 @@ func eclipse(r *rig, crowd []*remote) (honest []*remote) {
 // deliver lets a connected honest node supply the blocks.
 func deliver(r *rig, honest []*remote) {
 	i := slices.IndexFunc(honest, r.has)
-	if r.halted = i < 0; i >= 0 {
+	r.halted = i < 0
+	if i >= 0 {
 		r.Served(honest[i].peer, 1<<19)
 	}
 }
@@ -43,7 +45,8 @@ func TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt(t *testing.T) {
 		x.hints = fast
 	}
 	r.each(10*time.Minute, func() {
-		if deliver(r, honest); r.halted {
+		deliver(r, honest)
+		if r.halted {
 			t.Fatal("the only honest peer was dropped")
 		}
 	})
@@ -91,7 +94,8 @@ func TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail(t *testing.T) {
 	r.each(20*time.Second, supply)
 	calm := r.Counters().Feelers
 	r.Failed(peers[1].peer, "withheld")
-	if r.each(20*time.Second, supply); calm > 0 || r.Counters().Feelers < 50 {
+	r.each(20*time.Second, supply)
+	if calm > 0 || r.Counters().Feelers < 50 {
 		t.Errorf("%d feelers before the failure, and %d after", calm, r.Counters().Feelers)
 	}
 }
@@ -127,7 +131,8 @@ func TestAHeadThatWaitsForReplayIsNotStale(t *testing.T) {
 	r.run(time.Minute)
 	during := r.Counters().Feelers
 	replaying = false
-	if r.run(10 * time.Second); during > 0 || r.Counters().Feelers == 0 {
+	r.run(10 * time.Second)
+	if during > 0 || r.Counters().Feelers == 0 {
 		t.Errorf("%d feelers during the replay, and %d after", during, r.Counters().Feelers)
 	}
 }
@@ -139,7 +144,8 @@ func TestAVerySlowPeerIsKeptWhenThereIsNoOther(t *testing.T) {
 	r.boot(Config{}, slow)
 	r.run(2 * time.Minute)
 	joins := r.Counters().Joins
-	if r.run(5 * time.Minute); !r.has(slow) || r.Counters().Joins != joins {
+	r.run(5 * time.Minute)
+	if !r.has(slow) || r.Counters().Joins != joins {
 		t.Errorf("connected: %v, after %d joins", r.has(slow), r.Counters().Joins)
 	}
 }
@@ -168,7 +174,8 @@ func TestANodeThatWasPausedKeepsItsPeers(t *testing.T) {
 	r.run(time.Second)
 	r.now = r.now.Add(20 * time.Second)
 	// The tick is due before the answers that were waiting are read.
-	if r.run(5 * time.Second); r.Counters().Leaves > 0 {
+	r.run(5 * time.Second)
+	if r.Counters().Leaves > 0 {
 		t.Errorf("%d peers were dropped", r.Counters().Leaves)
 	}
 }
@@ -183,7 +190,8 @@ func TestABlockWithAnAbsurdTimeDoesNotLeaveANodeSearching(t *testing.T) {
 		r.height++
 		odd := &chain.Header{Fields: chain.Fields{Height: r.height, Weight: r.height, TimeMs: timeMs(uint64(r.now.UnixMilli()))}}
 		r.HeadChanged(odd)
-		if r.run(20 * time.Second); r.Status().Searching {
+		r.run(20 * time.Second)
+		if r.Status().Searching {
 			t.Errorf("after time %d, no head counts as fresh", odd.TimeMs)
 		}
 	}
@@ -196,7 +204,8 @@ func TestAFeelerIsNotDroppedInTheMiddleOfItsFirstBlock(t *testing.T) {
 	feelers := r.inSlot(wire.ForFeeler)
 	feelers[0].arrived = 100 << 10
 	sending, idle := feelers[0].peer, feelers[1].peer
-	if r.run(8 * time.Second); connOf(sending) == nil || connOf(idle) != nil {
+	r.run(8 * time.Second)
+	if connOf(sending) == nil || connOf(idle) != nil {
 		t.Errorf("kept the one that is sending: %v; the idle one: %v", connOf(sending) != nil, connOf(idle) != nil)
 	}
 }
@@ -208,11 +217,13 @@ func TestANodeWithNoPeersDoesNotHammerItsBootstraps(t *testing.T) {
 		b.silent = true
 	}
 	r.boot(Config{}, bootstraps...)
-	if r.run(time.Minute); r.Counters().Dials > 12 {
+	r.run(time.Minute)
+	if r.Counters().Dials > 12 {
 		t.Errorf("%d dials in the first minute", r.Counters().Dials)
 	}
 	bootstraps[0].silent = false
-	if r.run(5 * bootstrapWhenAlone); !r.has(bootstraps[0]) {
+	r.run(5 * bootstrapWhenAlone)
+	if !r.has(bootstraps[0]) {
 		t.Error("it did not find the bootstrap that came back")
 	}
 }
@@ -225,7 +236,8 @@ func TestAStarvedNodeKeepsAPeerThatIsAheadWhateverItWasDialledFor(t *testing.T) 
 		honest := r.crowd(1, 1, far)[0]
 		honest.weight = r.height + 1
 		r.dialer.start(r.now, &dial{to: honest.Address, purpose: purpose})
-		if r.run(time.Second); !r.has(honest) {
+		r.run(time.Second)
+		if !r.has(honest) {
 			t.Errorf("it was dialled with purpose %d, and closed untried", purpose)
 		}
 	}

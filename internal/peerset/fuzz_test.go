@@ -70,7 +70,8 @@ func playScript(t *testing.T, script []byte, largestCrowd int) {
 	}
 	r.Status()
 	r.Stop(nil)
-	if r.run(time.Minute); len(r.table.byID)+len(r.table.peers)+len(r.table.opening)+len(r.dialer.dials)+len(r.admitted) > 0 {
+	r.run(time.Minute)
+	if len(r.table.byID)+len(r.table.peers)+len(r.table.opening)+len(r.dialer.dials)+len(r.admitted) > 0 {
 		t.Fatalf("left over: %d connections, %d dials", len(r.table.byID), len(r.dialer.dials))
 	}
 }

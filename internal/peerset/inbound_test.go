@@ -48,7 +48,8 @@ func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
 	r.call(lucky, wire.ForRandom)
 	r.besiege(attackers)
 	before := r.Counters().Evictions
-	if r.besiege(attackers); r.Counters().Evictions-before > 20 {
+	r.besiege(attackers)
+	if r.Counters().Evictions-before > 20 {
 		t.Errorf("a second wave of the same attackers evicted %d", r.Counters().Evictions-before)
 	}
 	if !r.has(old) || !r.has(useful) || !r.has(lucky) {
@@ -96,7 +97,8 @@ func TestAPinIsNeverEvicted(t *testing.T) {
 	}
 	r.call(callers[0], wire.ForRandom)
 	pinned := callers[0].peer
-	if r.besiege(callers[1:]); callers[0].peer != pinned {
+	r.besiege(callers[1:])
+	if callers[0].peer != pinned {
 		t.Error("the pin was evicted")
 	}
 }
@@ -109,7 +111,8 @@ func TestMessagesThatOvertakeTheHelloAreKeptInOrder(t *testing.T) {
 	first, second := &wire.Cancel{ID: 1}, &wire.Cancel{ID: 2}
 	r.Received(p, first)
 	r.Received(p, second)
-	if r.run(near); !slices.Equal(r.admitted[p], []wire.Message{first, second}) {
+	r.run(near)
+	if !slices.Equal(r.admitted[p], []wire.Message{first, second}) {
 		t.Errorf("the part got %v", r.admitted[p])
 	}
 }
@@ -118,7 +121,8 @@ func TestAnotherGenesisIsRefusedAndNotBanned(t *testing.T) {
 	r, _ := settled(t)
 	x := r.crowd(1, 1, near)[0]
 	r.Received(r.connect(x, false), &wire.Hello{})
-	if r.run(time.Second); r.has(x) || r.Counters().OtherNetwork != 1 || !r.call(x, wire.ForRandom) {
+	r.run(time.Second)
+	if r.has(x) || r.Counters().OtherNetwork != 1 || !r.call(x, wire.ForRandom) {
 		t.Errorf("%+v", r.Counters())
 	}
 }
@@ -129,7 +133,8 @@ func TestARoundTripCannotBeShortenedByAnsweringEarly(t *testing.T) {
 	p := r.connect(x, false)
 	r.Received(p, &wire.Hello{Network: testNetwork})
 	r.Received(p, &wire.Pong{Echo: 1})
-	if r.run(far); p.RTT != far {
+	r.run(far)
+	if p.RTT != far {
 		t.Errorf("the round trip is %v", p.RTT)
 	}
 }
@@ -159,13 +164,15 @@ func TestANewIdentityDoesNotWashARecordClean(t *testing.T) {
 	r.Close(x.peer)
 	r.run(0)
 	for range 3 {
-		if x.ID[9]++; !r.call(x, wire.ForRandom) || r.Score(x.peer) > poorScore {
+		x.ID[9]++
+		if !r.call(x, wire.ForRandom) || r.Score(x.peer) > poorScore {
 			t.Fatalf("admitted: %v, with a score of %.2f", r.has(x), r.Score(x.peer))
 		}
 		r.Lied(x.peer, "lied")
 		r.run(0)
 	}
-	if x.ID[9]++; r.call(x, wire.ForRandom) {
+	x.ID[9]++
+	if r.call(x, wire.ForRandom) {
 		t.Error("a host that lied three times got a fourth chance")
 	}
 }
@@ -212,7 +219,8 @@ func TestUnfinishedHellosStayBoundedAndExpire(t *testing.T) {
 	if len(r.table.opening) > maxOpening || len(open) > maxOpeningPerHost || big.peer != nil {
 		t.Errorf("%d are waiting, %d from one host", len(r.table.opening), len(open))
 	}
-	if r.run(helloTimeout + time.Second); len(r.table.opening) > 1 {
+	r.run(helloTimeout + time.Second)
+	if len(r.table.opening) > 1 {
 		t.Errorf("%d connections remain", len(r.table.opening))
 	}
 }
@@ -227,7 +235,8 @@ func TestAnswersBeforeAnyRequestAreNotHeld(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.Received(r.connect(x, false), padded)
-	if r.run(0); x.peer != nil {
+	r.run(0)
+	if x.peer != nil {
 		t.Errorf("a megabyte is held for a stranger, and counted as %d bytes", wire.Size(padded))
 	}
 }
@@ -239,7 +248,8 @@ func TestRequestsThatOvertakeAHelloAreBounded(t *testing.T) {
 	for range maxEarly / 2 {
 		r.Received(p, &wire.GetPayloads{Wants: slices.Repeat([]wire.Want{{Body: true, Diff: true}}, wire.MaxWants)})
 	}
-	if r.run(0); x.peer != nil {
+	r.run(0)
+	if x.peer != nil {
 		t.Error("they are all held")
 	}
 }
@@ -261,7 +271,8 @@ func TestAHostThatHasJustFailedDisplacesNobody(t *testing.T) {
 	r.call(failed, wire.ForRandom)
 	r.Failed(failed.peer, "withheld")
 	r.Close(failed.peer)
-	if r.besiege(callers[:InboundSlots]); r.call(failed, wire.ForRandom) {
+	r.besiege(callers[:InboundSlots])
+	if r.call(failed, wire.ForRandom) {
 		t.Error("it was admitted to a full node")
 	}
 }
@@ -320,14 +331,17 @@ func TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs(t *testing.T)
 	r.halted = true
 	r.callWithKeys(x, chain.Hash{9})
 	r.Lied(x.peer, "sent a bad signature")
-	if r.run(time.Second); r.callWithKeys(x, chain.Hash{9}) {
+	r.run(time.Second)
+	if r.callWithKeys(x, chain.Hash{9}) {
 		t.Error("it came straight back")
 	}
-	if r.run(10 * time.Minute); len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
+	r.run(10 * time.Minute)
+	if len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
 		t.Errorf("with the head standing still: %+v", r.Status())
 	}
 	r.halted = false
-	if r.run(5 * time.Second); len(r.Status().Bans) != 1 || r.Status().Suspects > 0 {
+	r.run(5 * time.Second)
+	if len(r.Status().Bans) != 1 || r.Status().Suspects > 0 {
 		t.Errorf("with new blocks: %+v", r.Status())
 	}
 }

@@ -45,7 +45,8 @@ func TestANetworkFormsQuicklyAndThenRests(t *testing.T) {
 			t.Fatalf("a node has %d random peers", got)
 		}
 	}
-	if slices.Sort(neighbours); neighbours[len(neighbours)/50] < 10 {
+	slices.Sort(neighbours)
+	if neighbours[len(neighbours)/50] < 10 {
 		t.Errorf("the worst nodes have this many peers in their region: %v", neighbours[:20])
 	}
 	leaves := func(c peerset.Counters) uint64 { return c.Leaves }

@@ -167,7 +167,8 @@ func TestADamagedBookIsReportedAndReplaced(t *testing.T) {
 	if n := r.Counters(); n.NewAddresses+n.TriedAddresses > 0 || r.logged.Len() == 0 {
 		t.Errorf("%+v; logged %q", n, r.logged.String())
 	}
-	if r.run(20 * time.Second); len(r.inSlot(wire.ForRandom)) != RandomSlots {
+	r.run(20 * time.Second)
+	if len(r.inSlot(wire.ForRandom)) != RandomSlots {
 		t.Error("the node did not recover")
 	}
 }
@@ -182,7 +183,8 @@ func TestHistorySlotsGoToThoseThatServe(t *testing.T) {
 	if got := r.inSlot(wire.ForHistory); len(got) != HistorySlots || !r.has(holders[0]) {
 		t.Errorf("%d history peers; the useful one stayed: %v", len(got), r.has(holders[0]))
 	}
-	if r.run(2 * historyIdle); len(r.inSlot(wire.ForHistory)) > 0 {
+	r.run(2 * historyIdle)
+	if len(r.inSlot(wire.ForHistory)) > 0 {
 		t.Error("idle history peers were kept")
 	}
 }
@@ -200,7 +202,8 @@ func TestAHiddenNodeTalksOnlyToItsPins(t *testing.T) {
 		t.Error("the node gave itself away")
 	}
 	r.Close(crowd[1].peer)
-	if r.run(5 * time.Second); !r.has(crowd[1]) {
+	r.run(5 * time.Second)
+	if !r.has(crowd[1]) {
 		t.Error("the pin was not dialled again")
 	}
 }
@@ -235,7 +238,7 @@ func TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew(t *testing.T) {
 			}
 		})
 		kept := among(r.inSlot(wire.ForNear), before)
-		if len(before) < drawnNearSlots || suppliers == 1 && kept > 3 || suppliers > 1 && kept < len(before)-1 {
+		if len(before) < drawnNearSlots || (suppliers == 1 && kept > 3) || (suppliers > 1 && kept < len(before)-1) {
 			t.Errorf("with %d suppliers, %d of %d silent peers were kept", suppliers, kept, len(before))
 		}
 	}

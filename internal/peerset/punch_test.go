@@ -82,7 +82,8 @@ func TestANeighbourBehindTheSameRouterDoesNotStopTheHolePunching(t *testing.T) {
 	neighbour := r.crowd(1, 1, time.Millisecond)[0]
 	neighbour.At = netip.MustParseAddrPort("192.168.1.2:7400")
 	r.call(neighbour, wire.ForPin)
-	if r.each(time.Minute, r.punchedPeersServe); len(r.inSlot(wire.ForPunch)) != PunchedSlots {
+	r.each(time.Minute, r.punchedPeersServe)
+	if len(r.inSlot(wire.ForPunch)) != PunchedSlots {
 		t.Errorf("it has %d punched peers", len(r.inSlot(wire.ForPunch)))
 	}
 }

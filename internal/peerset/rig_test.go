@@ -119,7 +119,8 @@ func (r *rig) run(d time.Duration) {
 	end := r.now.Add(d)
 	for len(r.timers) > 0 && !r.timers[0].at.After(end) {
 		t := r.timers[0]
-		if r.timers = r.timers[1:]; t.at.After(r.now) {
+		r.timers = r.timers[1:]
+		if t.at.After(r.now) {
 			r.now = t.at
 		}
 		if t.f != nil {

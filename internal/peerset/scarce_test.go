@@ -12,11 +12,13 @@ func TestInboundSlotsFollowTheUplinkUpAndDown(t *testing.T) {
 	uplink := 2 * InboundSlots * uplinkPerSlot
 	r.cfg.Uplink = func() int { return uplink }
 	callers := byAffinity(r.crowd(5*InboundSlots, 5*InboundSlots, time.Millisecond))
-	if r.besiege(callers[:3*InboundSlots]); r.Counters().Inbound != 2*InboundSlots {
+	r.besiege(callers[:3*InboundSlots])
+	if r.Counters().Inbound != 2*InboundSlots {
 		t.Errorf("a wide uplink keeps %d callers", r.Counters().Inbound)
 	}
 	uplink = 0
-	if r.besiege(callers[3*InboundSlots:]); r.Counters().Inbound != InboundSlots {
+	r.besiege(callers[3*InboundSlots:])
+	if r.Counters().Inbound != InboundSlots {
 		t.Errorf("once it has narrowed it keeps %d", r.Counters().Inbound)
 	}
 }

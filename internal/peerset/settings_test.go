@@ -25,7 +25,8 @@ func TestMaxPeersHoldsAndInboundPeersCannotTakeTheRandomSlots(t *testing.T) {
 		r.boot(Config{MaxPeers: limit}, crowd[0])
 		for i, x := range callers {
 			// The first hundred come before the node has dialled anyone.
-			if r.call(x, wire.ForRandom); i >= 100 {
+			r.call(x, wire.ForRandom)
+			if i >= 100 {
 				r.Seek(crowd[i].Address)
 				r.run(200 * time.Millisecond)
 			}
@@ -82,7 +83,8 @@ func TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress(t *testing.T) {
 		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: netip.MustParseAddr(ip), ListenPort: 22, DialBack: true})
 		r.Close(p)
 	}
-	if r.run(20 * time.Second); len(r.dialled) > 0 {
+	r.run(20 * time.Second)
+	if len(r.dialled) > 0 {
 		t.Errorf("it dialled %v", r.dialled)
 	}
 }
@@ -104,7 +106,8 @@ func TestANameIsVisitedAsSoonAsItResolvesAndItsNodesInTurn(t *testing.T) {
 	if len(r.dialled) != 1 {
 		t.Errorf("it dialled %v at once", r.dialled)
 	}
-	if r.run(3 * time.Minute); len(r.inSlot(wire.ForRandom)) != RandomSlots {
+	r.run(3 * time.Minute)
+	if len(r.inSlot(wire.ForRandom)) != RandomSlots {
 		t.Errorf("it has %d random peers", len(r.inSlot(wire.ForRandom)))
 	}
 }

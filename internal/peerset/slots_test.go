@@ -133,7 +133,8 @@ func TestAnEclipseDoesNotReplaceTheAnchors(t *testing.T) {
 	}
 	r.run(2 * saveEvery)
 	r.boot(Config{})
-	if r.run(0); !slices.Contains(r.dialled, anchors[0].Address) || !slices.Contains(r.dialled, anchors[1].Address) {
+	r.run(0)
+	if !slices.Contains(r.dialled, anchors[0].Address) || !slices.Contains(r.dialled, anchors[1].Address) {
 		t.Error("the peers of the eclipse were dialled first")
 	}
 }
@@ -155,7 +156,8 @@ func TestANewcomerHasTimeToProveUseful(t *testing.T) {
 	callers := byAffinity(r.crowd(InboundSlots+protectNewest, InboundSlots+protectNewest, time.Millisecond))
 	r.besiege(callers[1 : InboundSlots+1])
 	r.call(callers[0], wire.ForRandom)
-	if r.besiege(callers[InboundSlots+1:]); !r.has(callers[0]) {
+	r.besiege(callers[InboundSlots+1:])
+	if !r.has(callers[0]) {
 		t.Error("the next callers evicted it")
 	}
 }
@@ -201,7 +203,8 @@ func TestAHolderThatKeepsRefusingIsSoughtEverLessOften(t *testing.T) {
 		t.Errorf("%d dials in the first minute, and %d in the next five", first, later)
 	}
 	holder.full = false
-	if dialsIn(lastSeekWait); !r.has(holder) {
+	dialsIn(lastSeekWait)
+	if !r.has(holder) {
 		t.Error("it was not found once it had room")
 	}
 }

@@ -45,7 +45,8 @@ func header(height uint64, at time.Time) *chain.Header {
 }
 
 func (n *node) Joined(p *machine.Peer) {
-	if n.peers = append(n.peers, p); !n.mute {
+	n.peers = append(n.peers, p)
+	if !n.mute {
 		n.env.Send(p, &wire.Announce{Header: n.head})
 	}
 }
@@ -91,7 +92,8 @@ func newWorld(t testing.TB, text string, adjust func(*world, int, *peerset.Confi
 	order := slices.Clone(w.plan.Nodes)
 	slices.SortStableFunc(order, func(a, b scenario.Node) int { return int(a.StartAt - b.StartAt) })
 	for _, n := range order {
-		if w.RunUntil(n.StartAt); !n.Group.Offline {
+		w.RunUntil(n.StartAt)
+		if !n.Group.Offline {
 			w.start(n.Index, adjust)
 		}
 	}

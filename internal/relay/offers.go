@@ -89,7 +89,7 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 
 // differs reports whether a peer that takes some stripes would act on a new offer.
 func (o *offers) differs(last, next *wire.Offer, taken segment.Set) bool {
-	if last.Following != next.Following || last.Spare == 0 && next.Spare > 1 {
+	if last.Following != next.Following || (last.Spare == 0 && next.Spare > 1) {
 		return true
 	}
 	queue := func(m *wire.Offer) time.Duration {

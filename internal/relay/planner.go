@@ -141,7 +141,7 @@ func (p *planner) survey(stripes segment.Set) {
 	}
 	for _, peer := range p.peers {
 		parent, held := &peer.parent, p.held[peer]
-		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || !parent.proven() && p.trials <= 0 {
+		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || (!parent.proven() && p.trials <= 0) {
 			continue
 		}
 		earliest := p.earliest(peer)
@@ -209,7 +209,7 @@ func (p *planner) move(s *slot, stripe int) {
 	p.graft(s, r)
 	var stale segment.Set
 	for stripe, c := range p.best {
-		if c.parent == r.parent || c.parent != nil && !c.parent.parent.proven() && p.trials <= 0 {
+		if c.parent == r.parent || (c.parent != nil && !c.parent.parent.proven() && p.trials <= 0) {
 			stale |= segment.Only(stripe)
 		}
 	}
@@ -220,7 +220,7 @@ func (p *planner) move(s *slot, stripe int) {
 func (p *planner) replaceFailed() {
 	for i := range p.slots {
 		s := &p.slots[i]
-		if s.next.parent != nil || s.parent != nil && !p.failed(s) {
+		if s.next.parent != nil || (s.parent != nil && !p.failed(s)) {
 			continue
 		}
 		if stripe, _ := p.bestFor(s, p.bestFree()); stripe >= 0 {

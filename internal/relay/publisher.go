@@ -83,7 +83,7 @@ func (pb *publisher) deal() {
 			continue
 		}
 		best, cost := pb.bestRoot(stripe, func(p *peer) bool { return eligible(p) && p.child.dealt.Len() < most })
-		if best == nil || old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare) {
+		if best == nil || (old != nil && eligible(old) && pb.rootCost(old, 0) < scale(cost, 1+rootGainShare)) {
 			continue
 		}
 		if old != nil {

@@ -338,7 +338,7 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 		if q != nil && q.open > 0 && !q.overdue && q.answered == 0 {
 			probing++
 		}
-		if p.parent.offer == nil || q != nil && (q.overdue || q.open > 0) {
+		if p.parent.offer == nil || (q != nil && (q.overdue || q.open > 0)) {
 			continue
 		}
 		s := supplier{peer: p, limit: 1, cost: p.RTT + r.queue(p, 0)/2 + max(p.parent.lateness, 0) + r.distrust(p)}
@@ -373,7 +373,7 @@ func (r *repair) ask(pt *part, lacking int, free segment.Set, now time.Time) {
 		q := s.requestOf(candidate.peer)
 		switch {
 		case lacking <= 0:
-		case s.rounds == 0 || q != nil && q.answered > 0:
+		case s.rounds == 0 || (q != nil && q.answered > 0):
 			candidate.count = min(candidate.limit, lacking)
 			if len(list) < firstProbes {
 				candidate.count = min(max(candidate.limit, (lacking+len(list)-1)/len(list)), lacking)

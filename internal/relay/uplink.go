@@ -266,7 +266,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 			u.backfill(p, pt, asked&p.child.stripes&^p.child.dealt)
 		}
 	}
-	if p.child.stripes != m.Stripes || p.offered.offer != nil && asked.Len() >= int(p.offered.offer.Spare) {
+	if p.child.stripes != m.Stripes || (p.offered.offer != nil && asked.Len() >= int(p.offered.offer.Spare)) {
 		p.offered.stale = true
 	}
 	return true
@@ -373,7 +373,7 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	}
 	// Anyone who connects can borrow, so that has a limit for all. Each may still have one chunk.
 	borrows := p.child.pullCredit < 1 && sent != 0
-	if p.child.pullCredit <= -maxPullDebt || borrows && pt.lent >= maxLentChunks {
+	if p.child.pullCredit <= -maxPullDebt || (borrows && pt.lent >= maxLentChunks) {
 		q.count = 0
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
 		return

@@ -435,7 +435,7 @@ func (w *window) expire() {
 	for i := len(w.attempts) - 1; i >= 0; i-- {
 		a := w.attempts[i]
 		idle := now.Sub(a.activeAt)
-		if idle > keepFor && a.state == closed || idle > recentMs*time.Millisecond {
+		if (idle > keepFor && a.state == closed) || idle > recentMs*time.Millisecond {
 			w.drop(a)
 		}
 	}

@@ -43,7 +43,8 @@ type Memory struct {
 
 // Host is the part of an address that its user cannot change for free.
 func Host(ip netip.Addr) netip.Addr {
-	if ip = ip.Unmap(); ip.Is6() {
+	ip = ip.Unmap()
+	if ip.Is6() {
 		return netip.PrefixFrom(ip, 64).Masked().Addr()
 	}
 	return ip

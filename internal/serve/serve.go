@@ -233,7 +233,8 @@ func (s *Server) cancel(c *client, id uint64) {
 	recalled := false
 	s.env.Recall(c.peer, wire.Bulk, func(m wire.Message) bool {
 		answer, ok := m.(*wire.Payloads)
-		if ok = ok && answer.ID == id; ok {
+		ok = ok && answer.ID == id
+		if ok {
 			recalled = true
 			s.waste.charge(s.env.Now(), c.peer, plainBytes(m))
 		}

@@ -172,7 +172,8 @@ func TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody(t *testing.T) {
 	}
 	other := &machine.Peer{Group: 1}
 	b.ask(other, 1, false)
-	if b.run(2 * time.Millisecond); b.answers(other) != 1 {
+	b.run(2 * time.Millisecond)
+	if b.answers(other) != 1 {
 		t.Error("another peer was kept waiting")
 	}
 }
@@ -183,10 +184,12 @@ func TestHistoryWaitsForANewBlockButNotForLong(t *testing.T) {
 	behind, near := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
 	b.ask(behind, 1, false)
 	b.ask(near, topHeight, false)
-	if b.run(maxYield / 2); b.answers(behind) != 0 || b.answers(near) != 1 {
+	b.run(maxYield / 2)
+	if b.answers(behind) != 0 || b.answers(near) != 1 {
 		t.Errorf("while a block is on its way: %d old blocks and %d new sent", b.answers(behind), b.answers(near))
 	}
-	if b.run(maxYield); b.answers(behind) != 1 {
+	b.run(maxYield)
+	if b.answers(behind) != 1 {
 		t.Error("a block that never arrives stops history for good")
 	}
 }
@@ -207,7 +210,8 @@ func TestAnArchiveRefersRepeatsUnlessTheAskerInsists(t *testing.T) {
 	b.run(time.Second)
 	b.now = b.now.Add(2 * shareTime)
 	b.ask(second, 6, false)
-	if b.run(time.Second); b.answers(second) != 3 {
+	b.run(time.Second)
+	if b.answers(second) != 3 {
 		t.Errorf("got %d of the 3 blocks that were due", b.answers(second))
 	}
 }
@@ -221,7 +225,8 @@ func TestAnArchiveDoesNotReferToAPeerThatHasPrunedTheBlock(t *testing.T) {
 	}
 	b.ask(slow, 1, false)
 	b.ask(slow, 15, false)
-	if b.run(time.Second); b.answers(slow) != 1 || b.Counters().Shared != 1 {
+	b.run(time.Second)
+	if b.answers(slow) != 1 || b.Counters().Shared != 1 {
 		t.Errorf("%d answers and %d referrals", b.answers(slow), b.Counters().Shared)
 	}
 }

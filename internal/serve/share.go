@@ -106,7 +106,7 @@ func (set *spans) add(height uint64) {
 	i := s.find(height)
 	joinsLower, joinsUpper := i > 0 && s[i-1].Last+1 == height, i < len(s) && s[i].First == height+1
 	switch {
-	case height == 0 || i < len(s) && s[i].Has(height):
+	case height == 0 || (i < len(s) && s[i].Has(height)):
 	case joinsLower && joinsUpper:
 		s[i-1].Last = s[i].Last
 		*set = slices.Delete(s, i, i+1)

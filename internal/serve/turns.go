@@ -90,7 +90,7 @@ func (s *Server) next(now time.Time) *client {
 		}
 		// A group cannot save up turns while it asks for nothing.
 		c.group.bytes = max(c.group.bytes, s.turn)
-		if best == nil || c.group.bytes < best.group.bytes || c.group.bytes == best.group.bytes && c.served < best.served {
+		if best == nil || c.group.bytes < best.group.bytes || (c.group.bytes == best.group.bytes && c.served < best.served) {
 			best = c
 		}
 	}
@@ -135,7 +135,7 @@ func seeks(request wire.Message) uint64 {
 	count := uint64(1)
 	if m, ok := request.(*wire.GetPayloads); ok {
 		for i := 1; i < len(m.Wants); i++ {
-			if w := m.Wants[i]; w.Block.Height != m.Wants[i-1].Block.Height+1 || !w.Body && !w.Diff {
+			if w := m.Wants[i]; w.Block.Height != m.Wants[i-1].Block.Height+1 || (!w.Body && !w.Diff) {
 				count++
 			}
 		}

@@ -90,10 +90,12 @@ func TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem(t *testing.T
 		herd = append(herd, peerAt(host))
 		b.ask(herd[host], 1, true)
 	}
-	if b.run(time.Second); b.answers(herd...) > atOnce {
+	b.run(time.Second)
+	if b.answers(herd...) > atOnce {
 		t.Errorf("%d answers wait at once", b.answers(herd...))
 	}
-	if b.run(herdPatience); b.answers(herd...) != len(herd) {
+	b.run(herdPatience)
+	if b.answers(herd...) != len(herd) {
 		t.Errorf("%d of %d were answered in the end", b.answers(herd...), len(herd))
 	}
 }

@@ -76,7 +76,8 @@ func answerOnce(s *stages.Stages, encoded [][]byte) time.Duration {
 	}
 	var wanted []*chain.Header
 	for need := range s.MissingPayloads() {
-		if wanted = append(wanted, need.Header); len(wanted) == wire.MaxWants {
+		wanted = append(wanted, need.Header)
+		if len(wanted) == wire.MaxWants {
 			break
 		}
 	}

@@ -199,7 +199,7 @@ type ordeal struct {
 
 func (o *ordeal) isSound(b *block) bool {
 	o.pruned = max(o.pruned, o.store.Progress().Kept.From)
-	if o.doubtful || o.excused[b] || b.Header.Height < o.pruned || !o.allowed(b) && o.final.at(b.Header.Height) != b {
+	if o.doubtful || o.excused[b] || b.Header.Height < o.pruned || (!o.allowed(b) && o.final.at(b.Header.Height) != b) {
 		return false
 	}
 	return !slices.ContainsFunc(o.harmed, func(data []byte) bool {
@@ -356,7 +356,7 @@ func TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired(t *testing.T) {
 			for height := uint64(1); height <= best.Header.Height; height++ {
 				claimed := slices.ContainsFunc(blocks, func(s wire.Span) bool { return s.Has(height) })
 				kept := config.History == 0 || config.Slice.Has(height) || height > o.final.Header.Height
-				if claimed || kept && height > progress.Start {
+				if claimed || (kept && height > progress.Start) {
 					o.wantBlocks(best, height, height)
 				}
 			}

@@ -174,7 +174,8 @@ func failOnce(t *testing.T, s story, fault func(errorfs.Op) error, at int) bool 
 	var injected error
 	n := newNode(t, s.world, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if err := fault(op); err != nil {
-			if at--; at == -1 {
+			at--
+			if at == -1 {
 				injected = err
 				return err
 			}
@@ -183,7 +184,8 @@ func failOnce(t *testing.T, s story, fault func(errorfs.Op) error, at int) bool 
 	})), s.config)
 	step, err := 0, n.boot()
 	for err == nil && step < len(s.steps) {
-		if s.steps[step](n); n.fatal == nil {
+		s.steps[step](n)
+		if n.fatal == nil {
 			step++
 		}
 		err = n.fatal
@@ -222,7 +224,8 @@ func TestFlippedBytesAreNeverServedAndAreFetchedAgain(t *testing.T) {
 						n.announce(next)
 						n.readAll(next)
 					}
-					if n.wantHead(next); !n.readAll(next) {
+					n.wantHead(next)
+					if !n.readAll(next) {
 						t.Fatal("the damage is still there")
 					}
 					n.wantMode(stages.Live)
@@ -238,12 +241,14 @@ func (n *node) readAll(tip *block) bool {
 	found := 0
 	for _, b := range tip.after(0) {
 		n.ReadHeaders(tip.ref(), b.Header.Height, 1, func(headers []*chain.Header) {
-			if found += len(headers); len(headers) > 0 && !slices.Equal(headers[0].Encode(), b.Header.Encode()) {
+			found += len(headers)
+			if len(headers) > 0 && !slices.Equal(headers[0].Encode(), b.Header.Encode()) {
 				n.t.Fatalf("served a wrong header for %s", b.ref())
 			}
 		})
 		n.ReadPayloads([]wire.Want{{Block: b.ref(), Body: true, Diff: true}}, 0, func(bodies []*chain.Body, diffs []*chain.Diff) {
-			if found += len(bodies); len(bodies) > 0 && (bodies[0].Hash() != b.Body.Hash() || diffs[0].Hash() != b.Diff.Hash()) {
+			found += len(bodies)
+			if len(bodies) > 0 && (bodies[0].Hash() != b.Body.Hash() || diffs[0].Hash() != b.Diff.Hash()) {
 				n.t.Fatalf("served a wrong payload for %s", b.ref())
 			}
 		})
@@ -265,10 +270,12 @@ func TestADamagedBlockIsNoLongerWantedOnceFinalityRulesItOut(t *testing.T) {
 	if _, err := n.View().Block(stages.Selector{}); !errors.Is(err, stages.ErrUnknown) {
 		t.Fatal(err)
 	}
-	if n.pass(2 * time.Minute); !slices.Equal(n.needs(), []uint64{4}) {
+	n.pass(2 * time.Minute)
+	if !slices.Equal(n.needs(), []uint64{4}) {
 		t.Fatalf("a client found damage, and the node wants %v", n.needs())
 	}
-	if n.certify(w.grow(tip.parent, 2)); len(n.needs()) > 0 {
+	n.certify(w.grow(tip.parent, 2))
+	if len(n.needs()) > 0 {
 		t.Fatal(n.needs())
 	}
 }

@@ -37,7 +37,8 @@ func TestACertificateForABlockNotHeldUnwindsToALighterChain(t *testing.T) {
 	n.wantMode(stages.Syncing)
 	n.serve()
 	n.wantHead(light)
-	if n.wantMode(stages.Live); n.Finalized().Ref() != light.ref() {
+	n.wantMode(stages.Live)
+	if n.Finalized().Ref() != light.ref() {
 		t.Fatal(n.Finalized().Ref())
 	}
 	if _, err := n.store.Diff(heavy.at(5).ref()); !errors.Is(err, blockstore.ErrNotFound) {
@@ -94,7 +95,8 @@ func TestLongHistoryIsLinkedAndReplayedInBoundedMemory(t *testing.T) {
 	n.push(orphan.after(0)...)
 	n.OfferCertificate(tip.at(390).certificate())
 	n.announce(tip)
-	if n.wantHead(tip); most > 4*window {
+	n.wantHead(tip)
+	if most > 4*window {
 		t.Fatalf("%d headers were in memory at once", most)
 	}
 	hash := tip.at(7).Header.Hash()
@@ -103,7 +105,8 @@ func TestLongHistoryIsLinkedAndReplayedInBoundedMemory(t *testing.T) {
 	}
 	var headers []*chain.Header
 	n.ReadHeaders(tip.ref(), 380, 100, func(h []*chain.Header) { headers = h })
-	if n.pass(0); len(headers) != 21 || headers[20].Ref() != tip.ref() {
+	n.pass(0)
+	if len(headers) != 21 || headers[20].Ref() != tip.ref() {
 		t.Fatalf("%d headers from disk and memory", len(headers))
 	}
 }
@@ -166,7 +169,8 @@ func TestHistoryIsPrunedButForItsSliceAndNeverAboveFinality(t *testing.T) {
 	n := start(t, w, stages.Config{History: 10, MemoryBytes: 8 << 10, Slice: blockstore.Slice{Blocks: 4, Every: 25, Index: 2}})
 	tip := w.grow(w.genesis, 200)
 	for _, b := range tip.after(0) {
-		if n.push(b); b.Header.Height%20 == 0 && b.Header.Height <= 160 {
+		n.push(b)
+		if b.Header.Height%20 == 0 && b.Header.Height <= 160 {
 			n.certify(b)
 			if err := n.state.Flush(); err != nil {
 				t.Fatal(err)
@@ -200,7 +204,8 @@ func pruneAfterReorg(t *testing.T, restart bool) {
 	n.announce(lost)
 	flush(n)
 	tip := w.grow(lost.at(5), 36)
-	if n.announce(tip); restart {
+	n.announce(tip)
+	if restart {
 		n.certify(tip.at(6))
 		n.cutPower()
 	}

@@ -130,7 +130,8 @@ func fuzzEvents(f *testing.F, seeds byte, plan state.Plan) {
 			p.announce(best)
 			p.serveChunk(p.source)
 		}
-		if p.wantHead(best); p.fatal != nil || p.Finalized().Ref() != p.final.ref() || p.Status().Counters.Damaged > 0 {
+		p.wantHead(best)
+		if p.fatal != nil || p.Finalized().Ref() != p.final.ref() || p.Status().Counters.Damaged > 0 {
 			t.Fatalf("%v: %+v", p.fatal, p.Status())
 		}
 	})

@@ -31,7 +31,8 @@ func TestATipBlockAndItsCertificateCostOneCommit(t *testing.T) {
 	n.pass(300 * time.Millisecond)
 	n.push(next)
 	n.pass(2 * time.Second)
-	if n.wantHead(next); n.Status().Counters.Commits != before+1 {
+	n.wantHead(next)
+	if n.Status().Counters.Commits != before+1 {
 		t.Fatalf("%d commits", n.Status().Counters.Commits-before)
 	}
 }
@@ -41,7 +42,8 @@ func TestATipBlockIsAppliedWhileItIsSavedButPublishedOnlyAfter(t *testing.T) {
 	next := w.grow(tip, 1)
 	n.stuck[machine.Save] = true
 	n.push(next)
-	if n.wantHead(tip); n.state.Head() != next.ref() {
+	n.wantHead(tip)
+	if n.state.Head() != next.ref() {
 		t.Fatal("the state waits for the fsync")
 	}
 	n.wantMode(stages.Live)
@@ -162,7 +164,8 @@ func TestAnInvalidBranchNeverTakesTheHeadAndIsRemembered(t *testing.T) {
 func TestAHeaderThatSkipsAHeightIsNotWaitedFor(t *testing.T) {
 	w, n, tip := following(t, 3)
 	n.push(w.grow(tip, 1, func(f *chain.Fields) { f.Height += 9 }))
-	if n.wantMode(stages.Live); len(n.MissingHeaders()) > 0 {
+	n.wantMode(stages.Live)
+	if len(n.MissingHeaders()) > 0 {
 		t.Fatal(n.MissingHeaders())
 	}
 }
@@ -200,10 +203,12 @@ func TestPayloadsAreAskedForOnlyWithinTheWindow(t *testing.T) {
 func TestASlowDiskPausesDownloads(t *testing.T) {
 	w, n, tip := following(t, 2)
 	n.stuck[machine.Save] = true
-	if n.push(w.grow(tip, 1)); n.Busy() {
+	n.push(w.grow(tip, 1))
+	if n.Busy() {
 		t.Fatal("busy at once")
 	}
-	if n.pass(1100 * time.Millisecond); !n.Busy() {
+	n.pass(1100 * time.Millisecond)
+	if !n.Busy() {
 		t.Fatal("not busy")
 	}
 }

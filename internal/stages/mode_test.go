@@ -231,10 +231,12 @@ func TestAnInvalidBlockDoesNotProlongTheWaitForAWithheldChain(t *testing.T) {
 func TestASyncingNodeSaysWhyItsDownloadIsStuck(t *testing.T) {
 	n := start(t, newWorld(), stages.Config{})
 	before := n.Status().Reason
-	if n.Stuck("nobody has it"); n.Status().Reason != before+"; nobody has it" {
+	n.Stuck("nobody has it")
+	if n.Status().Reason != before+"; nobody has it" {
 		t.Errorf("the reason is %q", n.Status().Reason)
 	}
-	if n.Stuck(""); n.Status().Reason != before {
+	n.Stuck("")
+	if n.Status().Reason != before {
 		t.Errorf("the reason is still %q", n.Status().Reason)
 	}
 }

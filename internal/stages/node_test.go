@@ -265,7 +265,7 @@ func (n *node) serveSome() bool {
 	}
 	var needs []stages.Need
 	for need := range n.MissingPayloads() {
-		if n.saved[need.Header.Ref()] && (!n.damaged || n.sound != nil && n.sound(n.world.blocks[need.Header.Ref()])) {
+		if n.saved[need.Header.Ref()] && (!n.damaged || (n.sound != nil && n.sound(n.world.blocks[need.Header.Ref()]))) {
 			n.t.Fatalf("block %s was saved, and is asked for again", need.Header.Ref())
 		}
 		if !n.withheld[need.Header.Ref()] && need.Header.Height >= n.firstBlock && len(needs) < 4 {
@@ -316,7 +316,7 @@ func (n *node) wantHead(b *block) {
 func (n *node) wantMode(mode stages.Mode) {
 	n.t.Helper()
 	_, err := n.View().State(stages.Selector{}, allKeys, false)
-	if status := n.Status(); status.Mode != mode || (err == nil) != (mode == stages.Live) || err != nil && !errors.Is(err, stages.ErrNotLive) {
+	if status := n.Status(); status.Mode != mode || (err == nil) != (mode == stages.Live) || (err != nil && !errors.Is(err, stages.ErrNotLive)) {
 		n.t.Fatalf("the node is %s (%s), not %s; a query gets %v", status.Mode, status.Reason, mode, err)
 	}
 }

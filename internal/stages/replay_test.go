@@ -59,7 +59,8 @@ func serveUntil(n *node, tip *block, holds func(stages.Status) bool) {
 	for range 20 {
 		n.stuck[machine.Apply] = true
 		n.announce(tip)
-		if n.pass(stages.GatherTime); holds(n.Status()) {
+		n.pass(stages.GatherTime)
+		if holds(n.Status()) {
 			return
 		}
 		head := n.Head()
@@ -128,7 +129,8 @@ func TestARestartAmidSpilledWindowsDoesNotWaitForThemAndKnowsWhatIsSaved(t *test
 	before := n.Status()
 	n.plan.SpillBlocks = 5 // as if the disk had filled meanwhile
 	n.cutPower()
-	if n.wantHead(tip.at(before.Head.Height)); n.Status().Saved != before.Saved {
+	n.wantHead(tip.at(before.Head.Height))
+	if n.Status().Saved != before.Saved {
 		t.Fatalf("%+v were saved, and now %+v", before.Saved, n.Status().Saved)
 	}
 	n.pass(time.Minute) // with no peer
@@ -193,7 +195,8 @@ func TestTheLastFinalBlocksAndThoseAboveThemAreOneWindow(t *testing.T) {
 	n.serve()
 	n.stuck[machine.Apply] = false
 	n.pass(stages.GatherTime)
-	if n.wantHead(tip); len(n.changes) != 2 || n.Finalized().Height != 20 { // the first job was stuck with what had come
+	n.wantHead(tip)
+	if len(n.changes) != 2 || n.Finalized().Height != 20 { // the first job was stuck with what had come
 		t.Fatalf("the head moved %d times, and %d is final", len(n.changes), n.Finalized().Height)
 	}
 	rival := w.grow(tip.at(20), 41)

@@ -16,11 +16,13 @@ func TestANewBranchIsValidatedAsItArrivesAndUnseenUntilItWins(t *testing.T) {
 	rival := w.grow(old.at(2), 9, later)
 	n.push(rival.at(9).after(2)...)
 	n.wantHead(old)
-	if n.wantMode(stages.Live); n.applied() != 10+7 || n.state.Head() != old.ref() {
+	n.wantMode(stages.Live)
+	if n.applied() != 10+7 || n.state.Head() != old.ref() {
 		t.Fatalf("%d blocks were applied, and the state is at %s", n.applied(), n.state.Head())
 	}
 	n.push(rival.after(9)...)
-	if n.wantHead(rival); n.applied() != 10+9 {
+	n.wantHead(rival)
+	if n.applied() != 10+9 {
 		t.Fatalf("%d blocks were applied", n.applied())
 	}
 }

@@ -81,7 +81,8 @@ func TestAChunkWithAKeyLeftOutIsBlamedOnItsSender(t *testing.T) {
 	}
 	var err error
 	n.OfferChunk(at, &short, func(e error) { err = e })
-	if n.pass(0); !errors.Is(err, chain.ErrMismatch) {
+	n.pass(0)
+	if !errors.Is(err, chain.ErrMismatch) {
 		t.Fatal(err)
 	}
 	n.OfferChunk(at, whole, func(e error) { err = e })
@@ -145,7 +146,8 @@ func TestBeingAskedForBlocksBelowASnapshotIsNotDamage(t *testing.T) {
 	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
 	n.certify(tip)
 	n.serveChunk(source(t, w, tip))
-	if n.readAll(tip); n.Status().Counters.Damaged > 0 || len(n.needs()) > 0 {
+	n.readAll(tip)
+	if n.Status().Counters.Damaged > 0 || len(n.needs()) > 0 {
 		t.Fatal(n.Status().Counters, n.needs())
 	}
 }

@@ -76,7 +76,8 @@ func (w *world) grow(b *block, count int, changes ...func(*chain.Fields)) *block
 		var writes []chain.Write
 		for _, i := range w.rng.Perm(len(allKeys))[:3] {
 			write := chain.Write{Key: allKeys[i]}
-			if delete(state, string(write.Key)); w.rng.IntN(4) > 0 {
+			delete(state, string(write.Key))
+			if w.rng.IntN(4) > 0 {
 				write.Value = fmt.Appendf(nil, "%x", w.rng.Uint64())
 				state[string(write.Key)] = write.Value
 			}

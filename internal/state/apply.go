@@ -69,7 +69,7 @@ func (s *Store) inWindows(ctx context.Context, blocks Blocks, final uint64, appl
 		}
 		s.workedBytes.Add(int64(gatheringShare * float64(len(b.Diff.Bytes()))))
 		window, diffBytes, writes = append(window, b), diffBytes+len(b.Diff.Bytes()), writes+b.Diff.Len()
-		if b.Ref.Height == final || b.Ref.Height > final && s.undoWindowFull(len(window), writes) || s.windowFull(len(window), writes, diffBytes) {
+		if b.Ref.Height == final || (b.Ref.Height > final && s.undoWindowFull(len(window), writes)) || s.windowFull(len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
 				return err
 			}
@@ -167,7 +167,8 @@ func (s *Store) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cl
 	u.window, u.keepUndo = window, keepUndo
 	u.clean(v, cleanBytes)
 	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
-	if u.readAheadIfDense(v, len(handles)); u.cleansInAdvance() {
+	u.readAheadIfDense(v, len(handles))
+	if u.cleansInAdvance() {
 		s.cleanInAdvance(u, v, int64(u.window.bytes))
 	}
 	return s.derive(v, u, handles)
@@ -195,7 +196,7 @@ func (s *Store) derive(v *version, u *update, handles []handle) (*version, []has
 	}
 	next := s.successor(v, u, root)
 	written := int64(next.treeEnd - before)
-	if len(handles) > 0 && !u.cleansInAdvance() || u.rewindTo != nil {
+	if (len(handles) > 0 && !u.cleansInAdvance()) || u.rewindTo != nil {
 		s.owe(next, written-u.movedBytes.Load())
 	}
 	s.mu.Lock()
@@ -253,7 +254,8 @@ func (s *Store) moveHead(prepare func() error, step func(*version, int64) (*vers
 		err = prepare()
 	}
 	if err == nil {
-		if v, err = step(v, s.overdueBytes(v, diffBytes)); v != nil {
+		v, err = step(v, s.overdueBytes(v, diffBytes))
+		if v != nil {
 			s.publish(v)
 		}
 	}

@@ -96,7 +96,8 @@ func TestABacklogIsOnePassAndItsLastBlockIsUndoneAlone(t *testing.T) {
 		t.Fatalf("the backlog wrote %d bytes as a window, and %d block by block", once, each)
 	}
 	reads.Store(0)
-	if must(t, together.Unwind(blocks)); reads.Load() > 5*200 {
+	must(t, together.Unwind(blocks))
+	if reads.Load() > 5*200 {
 		t.Fatalf("%d reads to undo 200 writes", reads.Load())
 	}
 }

@@ -50,7 +50,8 @@ func cutEntry(b []byte) (e entry, rest []byte) {
 	valueLen, n := binary.Uvarint(b[1:])
 	key, value := 1+n, 1+n+int(b[0])+1
 	end := value + int(valueLen)
-	if e.key = b[key:value]; valueLen > 0 {
+	e.key = b[key:value]
+	if valueLen > 0 {
 		e.value = b[value:end]
 	}
 	return e, b[end:]
@@ -60,7 +61,8 @@ func cutEntry(b []byte) (e entry, rest []byte) {
 func findEntry(run, key []byte) (value []byte, found bool) {
 	for len(run) > 0 {
 		var e entry
-		if e, run = cutEntry(run); bytes.Equal(e.key, key) {
+		e, run = cutEntry(run)
+		if bytes.Equal(e.key, key) {
 			return e.value, true
 		}
 	}
@@ -119,7 +121,8 @@ func (b *bucket) decode(records *bucketRecords) {
 			i := bits.TrailingZeros8(left)
 			g := &b.groups[i]
 			var hash *chain.Hash
-			if hash, g.runs[b.records], rest = cutGroup(rest); g.hash != nil {
+			hash, g.runs[b.records], rest = cutGroup(rest)
+			if g.hash != nil {
 				continue
 			}
 			g.hash, g.patched = hash, h.older != 0
@@ -148,7 +151,8 @@ func (g *group) overlay(all []entry, start, records int) []entry {
 	for _, run := range g.runs[:records] {
 		for newer := all[start:]; len(run) > 0; {
 			var e entry
-			if e, run = cutEntry(run); !hasKey(newer, e.key) {
+			e, run = cutEntry(run)
+			if !hasKey(newer, e.key) {
 				all = append(all, e)
 			}
 		}
@@ -159,7 +163,8 @@ func (g *group) overlay(all []entry, start, records int) []entry {
 // entries appends the group's entries, in no order.
 func (g *group) entries(all []entry) []entry {
 	start := len(all)
-	if all = g.overlay(all, start, len(g.runs)); !g.patched {
+	all = g.overlay(all, start, len(g.runs))
+	if !g.patched {
 		return all
 	}
 	return all[:start+len(slices.DeleteFunc(all[start:], func(e entry) bool { return e.value == nil }))]
@@ -188,7 +193,8 @@ func lookUp(tree *log, r *ref, path *chain.Hash, key []byte, space *scratch) ([]
 			return nil, err
 		}
 		h, rest := cutBucketHeader(record)
-		if at = h.older; h.present>>wanted&1 == 0 {
+		at = h.older
+		if h.present>>wanted&1 == 0 {
 			continue
 		}
 		var run []byte

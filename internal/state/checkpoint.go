@@ -119,7 +119,8 @@ func (w *checkpointWriter) pages(r *ref) {
 	if r.first == nil {
 		return
 	}
-	if r.held().encode(&w.out); len(w.out.b) >= 1<<20 {
+	r.held().encode(&w.out)
+	if len(w.out.b) >= 1<<20 {
 		w.flush()
 		if w.err == nil {
 			_, w.err = w.file.SyncTo(int64(w.offset))

@@ -66,7 +66,8 @@ func (c *circuit) want(x cell) int16 {
 
 func (c *circuit) schedule(x cell) int16 {
 	g := &c.gates[x]
-	if g.level = 1; g.domain != valueDomain {
+	g.level = 1
+	if g.domain != valueDomain {
 		g.level += max(c.want(g.left), c.want(g.right))
 	}
 	for int(g.level) >= len(c.levels) {

@@ -97,7 +97,8 @@ func (c *crew) do(p *piece) (err error) {
 	c.tasks.wait()
 	var waited bool
 	// A worker that waits for the disk leaves its core idle.
-	if p.out, waited, err = c.asTask(p.refs, p.at, p.handles); waited && c.workers > 1 {
+	p.out, waited, err = c.asTask(p.refs, p.at, p.handles)
+	if waited && c.workers > 1 {
 		c.hire()
 	}
 	for p = p.parent; err == nil && p != nil && p.waiting.Add(-1) == 0; p = p.parent {

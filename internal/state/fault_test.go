@@ -73,7 +73,7 @@ func (s *story) checkRecovery(t *testing.T, fs vfs.FS, durable chain.Ref, random
 	t.Helper()
 	store := openTiny(t, fs)
 	head := s.known[store.Head()]
-	if head == nil || head.Ref.Height < min(durable.Height, storyFork) || head.Ref.Height < durable.Height && s.rival.at(durable.Height).Ref == durable {
+	if head == nil || head.Ref.Height < min(durable.Height, storyFork) || (head.Ref.Height < durable.Height && s.rival.at(durable.Height).Ref == durable) {
 		t.Fatalf("came back at %s, but %s was durable", store.Head(), durable)
 	}
 	checkHeight(t, store, head, random, modelKeys)
@@ -107,7 +107,8 @@ func TestAFailedWriteOrSyncIsReportedAndLosesNothingDurable(t *testing.T) {
 		disk, countdown := vfs.NewCrashableMem(), -1
 		store := openTiny(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
-				if countdown--; countdown == 0 {
+				countdown--
+				if countdown == 0 {
 					return syscall.ENOSPC
 				}
 			}

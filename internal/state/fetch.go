@@ -106,7 +106,8 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 			}
 			f.buckets[w.bucket][age] = body
 		}
-		if rest = rest[n:]; err != nil {
+		rest = rest[n:]
+		if err != nil {
 			return err
 		}
 		if misses == missesToHint {
@@ -116,7 +117,8 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 		if now-last > missTime+time.Duration(size/2) {
 			misses++
 		}
-		if last = now; misses == missesToHint {
+		last = now
+		if misses == missesToHint {
 			prefetch(tree, rest)
 		}
 	}

@@ -38,7 +38,8 @@ func mergeHistories(batch *batchhash.Batch, left, right []hashedMoment) []hashed
 			m.hash = r.hash
 		}
 		nextLeft, nextRight := blockAfter(left, i), blockAfter(right, j)
-		if block = min(nextLeft, nextRight); nextLeft == block {
+		block = min(nextLeft, nextRight)
+		if nextLeft == block {
 			i++
 		}
 		if nextRight == block {

@@ -19,7 +19,7 @@ var unchanged = mark{from: math.MaxUint64, to: math.MaxUint64}
 
 // precedes reports whether a record is of a later block than the mark's.
 func (m mark) precedes(l link) bool {
-	return l.offset() >= m.to || l.offset() >= m.from && l.place() > m.place
+	return l.offset() >= m.to || (l.offset() >= m.from && l.place() > m.place)
 }
 
 // Landmarks form a skip list, in which any height is a few dozen reads away.
@@ -62,7 +62,8 @@ func decodeLandmark(b []byte) landmark {
 func (l *landmark) plant(undo *log, within *mark) ([skipLevels]address, error) {
 	var out records
 	out.begin()
-	if out.b = l.append(out.b); within != nil {
+	out.b = l.append(out.b)
+	if within != nil {
 		out.b = le.AppendUint64(le.AppendUint64(out.b, within.from), uint64(linkTo(within.to, within.place)))
 	}
 	at := out.end()
@@ -102,7 +103,8 @@ func (l landmark) ancestor(undo *log, height uint64) (_ landmark, m mark, err er
 		if err != nil {
 			return l, m, err
 		}
-		if l, m = decodeLandmark(record), (mark{from: at.offset(), to: at.offset()}); len(record) > landmarkBytes {
+		l, m = decodeLandmark(record), (mark{from: at.offset(), to: at.offset()})
+		if len(record) > landmarkBytes {
 			end := link(le.Uint64(record[landmarkBytes+8:]))
 			m = mark{le.Uint64(record[landmarkBytes:]), end.offset(), end.place()}
 		}

@@ -99,5 +99,5 @@ func residencyFor(buckets int64, budgetBytes int) residency {
 
 func (r residency) holds(p position) bool {
 	return p.depth < r.depth ||
-		p.depth == r.depth && float64(binary.BigEndian.Uint32(p.path[:])) < r.share*(1<<32)
+		(p.depth == r.depth && float64(binary.BigEndian.Uint32(p.path[:])) < r.share*(1<<32))
 }

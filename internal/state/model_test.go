@@ -50,7 +50,8 @@ func (b *modelBlock) child(random *rand.Rand, n int, deletes float64) *modelBloc
 	var writes []chain.Write
 	for _, i := range random.Perm(modelKeys)[:min(n, modelKeys)] {
 		w := chain.Write{Key: modelKey(i)}
-		if delete(next.state, string(w.Key)); random.Float64() >= deletes {
+		delete(next.state, string(w.Key))
+		if random.Float64() >= deletes {
 			w.Value = bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(1+random.IntN(200)))
 			next.state[string(w.Key)] = w.Value
 		}
@@ -184,10 +185,11 @@ func (m *modelled) applySpilled(t *rapid.T) {
 	m.final = max(m.final, last)
 	m.store.Finalize(m.final)
 	err := m.store.ApplySpilled(t.Context(), source, last, func(float64) {})
-	if wrong := new(WrongRootError); !errors.Is(err, want) || errors.As(err, &wrong) && wrong.Block != blocks[good].Ref {
+	if wrong := new(WrongRootError); !errors.Is(err, want) || (errors.As(err, &wrong) && wrong.Block != blocks[good].Ref) {
 		t.Fatalf("got %v, want %v after %d blocks", err, want, good)
 	}
-	if m.head = tip.at(m.head.Ref.Height + uint64(good)); m.store.Durable() != m.head.Ref {
+	m.head = tip.at(m.head.Ref.Height + uint64(good))
+	if m.store.Durable() != m.head.Ref {
 		t.Fatalf("durable at %s after a spilled window to %s", m.store.Durable(), m.head.Ref)
 	}
 }

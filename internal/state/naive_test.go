@@ -53,7 +53,7 @@ func (n *trie) with(writes []pathWrite, depth int) *trie {
 		return n
 	}
 	w := &writes[0]
-	if len(writes) == 1 && (n == nil || n.leaf != nil && n.leaf.path == w.path) {
+	if len(writes) == 1 && (n == nil || (n.leaf != nil && n.leaf.path == w.path)) {
 		if w.Value == nil {
 			return nil
 		}

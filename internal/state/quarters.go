@@ -34,7 +34,8 @@ func (r *ref) quarters() *[4]chain.Hash {
 
 // holdWithQuarters is hold for a page that has been read.
 func (r *ref) holdWithQuarters(p page) {
-	if r.hold(p); len(p) < pageSlots {
+	r.hold(p)
+	if len(p) < pageSlots {
 		return
 	}
 	r.hold(append(newFullPage(), p...))

@@ -13,7 +13,8 @@ const (
 // back and hashing it again is a fifth of a window's time if one core does it, so
 // a long path is read on several.
 func ReadInOrder(count, readers int, read func(i int) (Block, error)) Blocks {
-	if readers = min(readers, maxReaders); readers > 1 && count > readerBlocks {
+	readers = min(readers, maxReaders)
+	if readers > 1 && count > readerBlocks {
 		return readSideBySide(count, readers, read)
 	}
 	return func(yield func(Block, error) bool) {
@@ -37,7 +38,8 @@ func startReading(from, to int, read func(i int) (Block, error)) *reading {
 	r.done.Go(func() {
 		for i := from; i < to && r.err == nil; i++ {
 			var b Block
-			if b, r.err = read(i); r.err == nil {
+			b, r.err = read(i)
+			if r.err == nil {
 				b.Diff.Len() // which parses it, once
 				r.blocks = append(r.blocks, b)
 			}

@@ -22,7 +22,7 @@ func TestBlocksReadAtOnceComeInOrderUpToTheFirstThatFails(t *testing.T) {
 			}
 			return Block{Ref: chain.Ref{Height: uint64(i)}, Diff: chain.NewDiff(nil)}, nil
 		}) {
-			if last != nil || err == nil && int64(b.Ref.Height) != yielded.Add(1)-1 {
+			if last != nil || (err == nil && int64(b.Ref.Height) != yielded.Add(1)-1) {
 				t.Fatalf("block %d came after %d and %v", b.Ref.Height, yielded.Load(), last)
 			}
 			last = err

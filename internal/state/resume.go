@@ -22,7 +22,8 @@ func (s *Store) Resuming() bool { return s.spilling.Load() }
 func (s *Store) loadSpilling() error {
 	fs, dir := s.options.FS, s.options.Dir
 	_, err := fs.Stat(fs.PathJoin(dir, spillingName))
-	if s.spilling.Store(err == nil); err != nil && !errors.Is(err, os.ErrNotExist) {
+	s.spilling.Store(err == nil)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return fs.RemoveAll(fs.PathJoin(dir, spillName))

@@ -325,7 +325,7 @@ func (u *update) solePatchShare(newest address) int {
 // encodeBucket encodes a patch to an older record, or else the whole bucket.
 func (t *task) encodeBucket(h bucketHeader, f form, r *revision, revised *[groups]revisedGroup) address {
 	for g := range groups {
-		if f != wholeBucket && r.opened>>g&1 == 1 || f == wholeBucket && revised[g].keys != none || f == solePatch && r.old.groups[g].patched {
+		if (f != wholeBucket && r.opened>>g&1 == 1) || (f == wholeBucket && revised[g].keys != none) || (f == solePatch && r.old.groups[g].patched) {
 			h.present |= 1 << g
 		}
 		if revised[g].keys == one {
@@ -358,7 +358,7 @@ func (t *task) encodeBucket(h bucketHeader, f form, r *revision, revised *[group
 // changedOrAll appends the entries that belong in a patch or a whole bucket.
 func changedOrAll(entries []entry, items []item, patch bool) []entry {
 	for i := range items {
-		if e := items[i].after(); patch && items[i].changed() || !patch && e.value != nil {
+		if e := items[i].after(); (patch && items[i].changed()) || (!patch && e.value != nil) {
 			entries = append(entries, e)
 		}
 	}

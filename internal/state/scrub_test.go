@@ -63,7 +63,8 @@ func TestAScrubInSmallStepsFindsDamageToAnyRecordInUse(t *testing.T) {
 			records++
 		}
 	})
-	if must(t, scrub()); records < 100 {
+	must(t, scrub())
+	if records < 100 {
 		t.Fatalf("only %d records were damaged", records)
 	}
 }

@@ -147,7 +147,8 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 		err := s.inWindows(ctx, blocks, base.Height, func(window []Block, _ int) (err error) {
 			diffs := make([]*chain.Diff, len(window))
 			for i, b := range window {
-				if height++; b.Ref.Height != height {
+				height++
+				if b.Ref.Height != height {
 					return fmt.Errorf("block %s was given to the snapshot in place of height %d", b.Ref, height)
 				}
 				diffs[i] = b.Diff

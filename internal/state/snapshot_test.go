@@ -41,7 +41,8 @@ func TestChunksOfManyHeightsRollForwardToOneStateAcrossPowerCuts(t *testing.T) {
 			}
 			chunk := export(t, server, 4+random.Uint64N(6), prefix, random.IntN(3000))
 			must(t, client.Import(slices.Repeat([]*proof.Chunk{chunk}, []int{1, 2, 40}[random.IntN(3)])...))
-			if progress, _ = client.Importing(); random.IntN(8) == 0 {
+			progress, _ = client.Importing()
+			if random.IntN(8) == 0 {
 				disk = disk.CrashClone(vfs.CrashCloneCfg{})
 				client = openTiny(t, disk)
 			}

@@ -71,7 +71,8 @@ func (r *run) within(s stretch) (bytes, writes int) {
 func fitting(runs []*run, s stretch, memoryBytes int) int {
 	for i, r := range runs {
 		bytes, writes := r.within(s)
-		if memoryBytes -= bytes + writes*loadedBytesPerWrite; memoryBytes < 0 {
+		memoryBytes -= bytes + writes*loadedBytesPerWrite
+		if memoryBytes < 0 {
 			return max(i, 1)
 		}
 	}
@@ -192,7 +193,8 @@ func (l *loader) load(s *spill, runs []*run, part stretch, end int) error {
 	bytes, writes := 0, 0
 	for _, r := range runs {
 		size, n := r.within(part)
-		if bytes, writes = bytes+size, writes+n; size > 0 {
+		bytes, writes = bytes+size, writes+n
+		if size > 0 {
 			_ = s.file.Prefetch(r.offset+int64(r.edges[part.from].bytes), int64(size)) // only a hint
 		}
 	}

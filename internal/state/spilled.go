@@ -150,12 +150,14 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 		if want := height + 1 + uint64(len(w.blocks)); failure == nil && (b.Ref.Height != want || want > last) {
 			failure = fmt.Errorf("block %s was given to the state in place of height %d, of up to %d", b.Ref, want, last)
 		}
-		if stopped, err = failure, context.Cause(w.ctx); stopped != nil || err != nil {
+		stopped, err = failure, context.Cause(w.ctx)
+		if stopped != nil || err != nil {
 			break
 		}
 		w.blocks, diffs = append(w.blocks, Block{Ref: b.Ref, Root: b.Root}), append(diffs, b.Diff)
 		w.writes += b.Diff.Len()
-		if bytes += len(b.Diff.Bytes()) + b.Diff.Len()*loadedBytesPerWrite + windowBytesPerBlock; bytes >= w.loadBytes/2 {
+		bytes += len(b.Diff.Bytes()) + b.Diff.Len()*loadedBytesPerWrite + windowBytesPerBlock
+		if bytes >= w.loadBytes/2 {
 			if err = flush(); err != nil {
 				break
 			}
@@ -224,7 +226,8 @@ func (w *spilledWindow) inTurns(u *update, l *loader, refs []ref, at position) (
 		if whole.history != nil {
 			out = whole.followedBy(out)
 		}
-		if whole, runs = out, runs[n:]; w.store.saving.TryLock() {
+		whole, runs = out, runs[n:]
+		if w.store.saving.TryLock() {
 			err = u.tree.writeBack()
 			w.store.saving.Unlock()
 		}

@@ -47,7 +47,7 @@ func checkResumes(t *testing.T, fs vfs.FS, tip *modelBlock, durable, returned ch
 	t.Helper()
 	s := openTiny(t, fs)
 	head, resuming := s.Head().Height, s.Resuming()
-	if head < durable.Height || resuming && head < returned.Height {
+	if head < durable.Height || (resuming && head < returned.Height) {
 		t.Fatalf("came back at %d (resuming: %v), but %s was durable and %s returned", head, resuming, durable, returned)
 	}
 	if _, err := fs.Stat("state/" + spillName); err == nil {
@@ -66,7 +66,8 @@ func TestAPowerCutAtAnyWriteOfASpilledWindowLosesOnlyThatWindow(t *testing.T) {
 	var returned chain.Ref
 	cut := func() {
 		fs := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: cuts % 3 * 50, RNG: random})
-		if cuts++; checkResumes(t, fs, tip, s.Durable(), returned, random) {
+		cuts++
+		if checkResumes(t, fs, tip, s.Durable(), returned, random) {
 			resumed++
 		}
 	}
@@ -89,7 +90,8 @@ func TestAFullDiskInASpilledWindowIsReportedAndLosesNothingDurable(t *testing.T)
 		disk, countdown, returned := vfs.NewCrashableMem(), -1, chain.Ref{}
 		s := openTiny(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
-				if countdown--; countdown == 0 {
+				countdown--
+				if countdown == 0 {
 					return syscall.ENOSPC
 				}
 			}
@@ -141,7 +143,8 @@ func TestADamagedSpillBlamesNeitherABlockNorTheState(t *testing.T) {
 	for damageAt := range 10 {
 		countdown := 1 + damageAt
 		s := openTiny(t, spillReads{vfs.NewMem(), func(b []byte) {
-			if countdown--; countdown == 0 {
+			countdown--
+			if countdown == 0 {
 				b[len(b)-1] ^= 1
 			}
 		}})
@@ -169,7 +172,8 @@ func TestOneKeyThatGetsAllTheWritingIsLoadedALittleAtATime(t *testing.T) {
 	most := 0
 	s := openTiny(t, spillReads{vfs.NewMem(), func(b []byte) { most = max(most, cap(b)) }})
 	must(t, spillTo(t.Context(), s, tip, ignore))
-	if checkHeight(t, s, tip, random, modelKeys); most > memoryBytes/2 {
+	checkHeight(t, s, tip, random, modelKeys)
+	if most > memoryBytes/2 {
 		t.Fatalf("%d bytes were loaded at once", most)
 	}
 }
@@ -184,7 +188,8 @@ func TestASpilledWindowReportsItsProgressAndStopsWhenAsked(t *testing.T) {
 			cancel()
 		}
 	})
-	if cancel(); !errors.Is(err, context.Canceled) || s.Head().Height != 10 || s.Stats().SpillBytes != 0 {
+	cancel()
+	if !errors.Is(err, context.Canceled) || s.Head().Height != 10 || s.Stats().SpillBytes != 0 {
 		t.Fatalf("at %s with %+v: %v", s.Head(), s.Stats(), err)
 	}
 	var shares []float64

@@ -307,7 +307,8 @@ func (v *version) treeFloor() uint64 { return min(uint64(v.root.era)<<eraBits, v
 func (s *Store) release(p pin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pins[p]--; s.pins[p] == 0 {
+	s.pins[p]--
+	if s.pins[p] == 0 {
 		delete(s.pins, p)
 	}
 }

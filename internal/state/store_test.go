@@ -19,7 +19,8 @@ import (
 
 func openDefault(t *testing.T, o Options) *Store {
 	t.Helper()
-	if o.Dir, o.Genesis = "state", modelGenesis.Ref; o.FS == nil {
+	o.Dir, o.Genesis = "state", modelGenesis.Ref
+	if o.FS == nil {
 		o.FS = vfs.NewMem()
 	}
 	s, err := Open(o)

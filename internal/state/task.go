@@ -263,7 +263,8 @@ func (t *task) makePage(d draft, at position, first stackMark, quarters *[4]cell
 	if quarters != nil {
 		t.oweQuarters(&d.ref, quarters)
 	}
-	if d.pending |= needsEra; !t.resident.holds(at) {
+	d.pending |= needsEra
+	if !t.resident.holds(at) {
 		d.pending |= needsEviction
 	}
 	t.drafts = t.drafts[:first.drafts]

@@ -49,7 +49,8 @@ func readUndo(undo *log, at link, space *scratch) (older link, body []byte, err 
 	if err != nil {
 		return 0, nil, err
 	}
-	if older = link(le.Uint64(record)); older&backwards != 0 {
+	older = link(le.Uint64(record))
+	if older&backwards != 0 {
 		older = linkTo(at.offset()-older.offset(), older.place())
 	}
 	return older, record[8:], nil

@@ -81,7 +81,8 @@ func (u *update) run(root ref, handles []handle) (ref, []hashedMoment, error) {
 func (u *update) atTip() bool { return u.keepUndo && len(u.window.diffs) == 1 }
 
 func (u *update) sizeTasks(writes int) {
-	if u.taskWrites = maxTaskWrites; writes > 0 {
+	u.taskWrites = maxTaskWrites
+	if writes > 0 {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
 	if u.atTip() { // the last task leaves the other cores idle
@@ -212,7 +213,8 @@ func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error)
 	}
 	u.buckets.Add(1) // an empty bucket becomes two
 	half := ref{depth: uint8(at.depth + 1), era: noEra}
-	if inner = []ref{half, half}; at.depth%pageBits != 0 {
+	inner = []ref{half, half}
+	if at.depth%pageBits != 0 {
 		return inner, inner, nil
 	}
 	return refs, inner, nil

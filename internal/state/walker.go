@@ -178,7 +178,8 @@ func (w *walker) unfold(n *node) *node {
 		full = w.overGroups(n.at, n.now)
 	case n.then[0].isPage:
 		var now, then []ref
-		if now, w.err = n.now[0].open(w.store.tree, &w.space); w.err == nil {
+		now, w.err = n.now[0].open(w.store.tree, &w.space)
+		if w.err == nil {
 			then, _, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark)
 		}
 		if w.err == nil && w.scanning {
@@ -202,7 +203,8 @@ func (w *walker) unfold(n *node) *node {
 // refs that now tile its subtree.
 func (w *walker) contents(now []ref) (entries []entry) {
 	var r *ref
-	if r, w.err = firstBucket(w.store.tree, now, &w.space); w.err != nil {
+	r, w.err = firstBucket(w.store.tree, now, &w.space)
+	if w.err != nil {
 		return nil
 	}
 	entries = w.bucket(r).entries(make([]entry, 0, w.store.limits.bucketEntries))
@@ -219,7 +221,8 @@ func (w *walker) bucket(r *ref) *bucket {
 	delete(w.fetched, r.at)
 	if records == nil {
 		var read []bucketRecords
-		if read, w.err = readBuckets(w.store.tree, []address{r.at}, &w.space); w.err != nil {
+		read, w.err = readBuckets(w.store.tree, []address{r.at}, &w.space)
+		if w.err != nil {
 			return b
 		}
 		records = &read[0]

@@ -59,7 +59,8 @@ func newWindow(diffs [][]byte, counts []int, workers int) (*window, []handle) {
 	var wg sync.WaitGroup
 	from, first, next := 0, 0, 0
 	for i := range diffs {
-		if next += counts[i]; i == len(diffs)-1 {
+		next += counts[i]
+		if i == len(diffs)-1 {
 			w.index(handles, from, i+1, first)
 		} else if next-first > max(total/workers, 4096) {
 			blocks, place := from, first
@@ -127,7 +128,8 @@ func (w *window) gather(writes []write, handles []handle) []write {
 func decodeWrite(b []byte) (e entry) {
 	keyLen, valueLen := int(binary.BigEndian.Uint16(b)), int(binary.BigEndian.Uint32(b[2:]))
 	b = b[chain.WriteOverheadBytes:]
-	if e.key = b[:keyLen]; valueLen > 0 {
+	e.key = b[:keyLen]
+	if valueLen > 0 {
 		e.value = b[keyLen:][:valueLen]
 	}
 	return e

@@ -95,7 +95,7 @@ func (a *Adversary) picksOn(c *contact, chunk *segment.Chunk) bool {
 		return true
 	case a.does(scenario.WithholdLarge) && chunk.Bytes() >= largeBytes:
 		return true
-	case a.does(scenario.Token) || ambush && a.does(scenario.Stall):
+	case a.does(scenario.Token) || (ambush && a.does(scenario.Stall)):
 		return !c.spendToken(chunk.ID)
 	}
 	return ambush

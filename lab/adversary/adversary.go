@@ -81,7 +81,8 @@ func New(env machine.Env, cfg Config, honest func(machine.Env) machine.Machine) 
 	}
 	inner := honest(filter{env, a})
 	var ok bool
-	if a.core, ok = inner.(*core.Core); !ok {
+	a.core, ok = inner.(*core.Core)
+	if !ok {
 		return nil, fmt.Errorf("an adversary cannot wrap a %T", inner)
 	}
 	a.network = a.core.Genesis.Block().Header.Hash()

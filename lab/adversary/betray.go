@@ -40,7 +40,8 @@ func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) 
 	}
 	if now := a.env.Now(); a.does(scenario.Drip) && carriesData(m) {
 		seconds := float64(8*wire.Size(m)) / float64(cmp.Or(a.attack.Rate, defaultDrip))
-		if wait += max(c.freeAt.Sub(now), 0); wait > maxDripWait {
+		wait += max(c.freeAt.Sub(now), 0)
+		if wait > maxDripWait {
 			return
 		}
 		wait += time.Duration(seconds * float64(time.Second))

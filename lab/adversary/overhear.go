@@ -59,12 +59,14 @@ func (a *Adversary) overhear(c *contact, m wire.Message) {
 		}
 	case *wire.Grant:
 		refused := c.taken&^m.Stripes != 0
-		if c.taken = m.Stripes; refused && c.victim && a.subscribesToAll() && a.attack.Stripes > 0 {
+		c.taken = m.Stripes
+		if refused && c.victim && a.subscribesToAll() && a.attack.Stripes > 0 {
 			c.spare = 0
 			a.env.Send(c.Peer, a.leechFrom(c, c.subscribes.makeUp()))
 		}
 	case *wire.Offer:
-		if c.spare = int(m.Spare); c.victim && a.subscribesToAll() && m.Spare > 0 {
+		c.spare = int(m.Spare)
+		if c.victim && a.subscribesToAll() && m.Spare > 0 {
 			a.env.Send(c.Peer, a.leechFrom(c, c.subscribes.makeUp()))
 		}
 	}

@@ -49,7 +49,7 @@ func (a *Adversary) introduce(c *contact, m *wire.GetIntroduction) {
 	var partners, nearby []*contact
 	for _, other := range a.joined {
 		ally := a.cfg.Roster.honest[other.ID] == nil
-		if other == c || poisons && !ally || !poisons && !other.listens {
+		if other == c || (poisons && !ally) || (!poisons && !other.listens) {
 			continue
 		}
 		partners = append(partners, other)

@@ -44,7 +44,7 @@ func NewRoster(plan *scenario.Plan, address func(*scenario.Node) wire.Address) *
 		if n.Honest() {
 			r.honest[r.addresses[i].ID] = n
 		}
-		if n.NAT || !n.Honest() && moves(plan, n.Group) {
+		if n.NAT || (!n.Honest() && moves(plan, n.Group)) {
 			continue
 		}
 		r.everyone, r.regions[n.Region] = append(r.everyone, i), append(r.regions[n.Region], i)

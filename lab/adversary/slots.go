@@ -50,7 +50,8 @@ func (a *Adversary) aim() {
 			d.wanted = append(d.wanted, want{node: a.pick(pool), purpose: purpose})
 		}
 	}
-	if d.wanted = d.wanted[:ordinary]; !a.does(scenario.FillSlots) {
+	d.wanted = d.wanted[:ordinary]
+	if !a.does(scenario.FillSlots) {
 		return
 	}
 	// Each attacker takes the victims at which its lottery number is best.

@@ -147,7 +147,8 @@ func (p Pattern) run(w world, rounds int) Result {
 		}
 	}
 	w.wait(ms)
-	if slices.Sort(delays); len(delays) > 0 {
+	slices.Sort(delays)
+	if len(delays) > 0 {
 		r.P50, r.P90, r.P99 = delays[len(delays)/2], delays[len(delays)*9/10], delays[len(delays)*99/100]
 	}
 	return r

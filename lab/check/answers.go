@@ -83,7 +83,7 @@ func (n *Node) NotRetained(at time.Duration, head chain.Ref, height uint64) {
 	defer n.c.mu.Unlock()
 	t := n.c.chain
 	b := t.byHash[head.Hash]
-	if b == nil || height < max(t.final.Height, n.base) || n.damaged || n.cfg.Checkpoint != nil && n.base == 0 || t.excluded(b) ||
+	if b == nil || height < max(t.final.Height, n.base) || n.damaged || (n.cfg.Checkpoint != nil && n.base == 0) || t.excluded(b) ||
 		slices.ContainsFunc(t.lines, func(l *line) bool { return l.best().beats(b) && commonAncestor(l.best(), b).Height < height }) {
 		return
 	}
@@ -114,8 +114,8 @@ func firstUnproved(a Answer) int {
 			continue // ICS-23 cannot prove that a tree is empty, and its root already does
 		}
 		if proof.Unmarshal(a.Proofs[i]) != nil ||
-			a.Values[i] == nil && !ics23.VerifyNonMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key) ||
-			a.Values[i] != nil && !ics23.VerifyMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key, a.Values[i]) {
+			(a.Values[i] == nil && !ics23.VerifyNonMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key)) ||
+			(a.Values[i] != nil && !ics23.VerifyMembership(ics23.SmtSpec, a.StateRoot[:], &proof, key, a.Values[i])) {
 			return i
 		}
 	}
@@ -146,7 +146,7 @@ func (n *Node) answersAt(from, to time.Duration, head *block) {
 	switch old := n.answered; {
 	case old == head:
 	case old == nil || head.beats(old) || n.c.chain.excluded(old) || n.c.chain.conflict:
-		n.reorged = n.reorged || old != nil && !head.extends(old)
+		n.reorged = n.reorged || (old != nil && !head.extends(old))
 		n.answered, n.answeredAt = head, to
 	case from <= n.answeredAt: // the two observations may have crossed
 	case n.answeredAt <= n.startedAt:
@@ -171,7 +171,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			n.checkNotFetching(at, s)
 		}
 	case record.Halted:
-		if !t.conflict && (n.cfg.Checkpoint == nil || n.checkpoint() != nil && !n.checkpoint().invalid && !t.excluded(n.checkpoint())) {
+		if !t.conflict && (n.cfg.Checkpoint == nil || (n.checkpoint() != nil && !n.checkpoint().invalid && !t.excluded(n.checkpoint()))) {
 			n.broke(5, at, "halted, though no certificates conflict")
 		}
 	case record.Syncing:
@@ -179,7 +179,8 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			return
 		}
 		if n.status.State == record.Live {
-			if n.dataAt = at; !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
+			n.dataAt = at
+			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
 		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
@@ -226,5 +227,5 @@ func (t *blockTree) allFarAt(height uint64, head *block) bool {
 // while it fetches the blocks between.
 func isFar(tip, fork *block) bool {
 	blocks := tip.Height - fork.Height
-	return blocks > mayLagQuickBlocks || blocks > mayLagBlocks && tip.timeMs > fork.timeMs+mayLagMs
+	return blocks > mayLagQuickBlocks || (blocks > mayLagBlocks && tip.timeMs > fork.timeMs+mayLagMs)
 }

@@ -65,7 +65,7 @@ func (b *block) extends(other *block) bool { return b.at(other.Height) == other 
 func (b *block) conflicts(other *block) bool { return !b.extends(other) && !other.extends(b) }
 
 func (b *block) beats(other *block) bool {
-	return b.weight > other.weight || b.weight == other.weight && bytes.Compare(b.Hash[:], other.Hash[:]) < 0
+	return b.weight > other.weight || (b.weight == other.weight && bytes.Compare(b.Hash[:], other.Hash[:]) < 0)
 }
 
 func commonAncestor(a, b *block) *block {

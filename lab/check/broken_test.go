@@ -151,7 +151,8 @@ type forgetful struct {
 }
 
 func (f *forgetful) Commit(b *blockstore.Batch) error {
-	if f.commits++; f.commits > 10 {
+	f.commits++
+	if f.commits > 10 {
 		return nil
 	}
 	return f.Store.Commit(b)

@@ -256,7 +256,8 @@ func TestStories(t *testing.T) {
 	} {
 		s, run, got := newStory(), new(record.Run), ""
 		c.tell(s)
-		if s.c.Finish(run); len(run.Violations) > 0 {
+		s.c.Finish(run)
+		if len(run.Violations) > 0 {
 			got = fmt.Sprintf("%d: %s", run.Violations[0].Promise, run.Violations[0].What)
 		}
 		if !strings.HasPrefix(got, c.want) || (got == "") != (c.want == "") {

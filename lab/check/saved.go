@@ -69,7 +69,7 @@ func (n *Node) markSaved(at time.Duration, b *block, s stages) {
 	for i := len(n.marks) - 2; i >= 0; i-- {
 		old := n.marks[i]
 		if slices.ContainsFunc(n.marks[i+1:], func(m mark) bool { return m.at < at-n.c.cfg.Slack && m.covers(old.tip, old.stages) }) ||
-			n.c.chain.excluded(old.tip) && old.tip.Height < n.c.chain.final.Height {
+			(n.c.chain.excluded(old.tip) && old.tip.Height < n.c.chain.final.Height) {
 			n.marks = slices.Delete(n.marks, i, i+1)
 		}
 	}
@@ -179,7 +179,7 @@ func (n *Node) pulled(at time.Duration, b *block, chunks int) {
 
 // mayLack reports whether the node has an excuse for no longer holding b.
 func (n *Node) mayLack(at time.Duration, b *block) bool {
-	return at < n.since || n.harmed || n.damaged && b.signedAt < n.since || n.mayHaveDiscarded(b)
+	return at < n.since || n.harmed || (n.damaged && b.signedAt < n.since) || n.mayHaveDiscarded(b)
 }
 
 func (n *Node) mayHaveDiscarded(b *block) bool {

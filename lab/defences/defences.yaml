@@ -10,13 +10,16 @@
   never: 'h != nil && genesis.VerifyHeader(h) != nil'
   test: TestOneSlowHonestPeerIsEnough
 - name: A claimed height is never a target (CVE-2025-24371)
+  file: internal/fetch/status.go
   old: 'last := uint64(0)'
   new: 'last := uint64(0); f.ledger.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
   test: TestOneSlowHonestPeerIsEnough
 - name: A certificate's signature is checked
+  file: internal/fetch/status.go
   never: 'c != nil && genesis.VerifyCertificate(c) != nil'
   test: TestOneSlowHonestPeerIsEnough
 - name: A peer's claims cause few signature checks
+  file: internal/fetch/status.go
   old: 'wait := verifyGap -'
   new: 'wait := 0 -'
   test: TestAFloodOfClaimsCausesFewSignatureChecks
@@ -53,24 +56,31 @@
   never: 'b.sources[teller].entries >= MaxPerSource'
   test: TestOneSourceCannotFlood
 - name: The book is bounded (CVE-2023-40583)
+  file: internal/addrbook/book.go
   never: 'len(b.entries) >= MaxEntries'
   test: TestHostileBootstrapsWinOnlyTheirShare
 - name: A subnet fills at most 32 entries
+  file: internal/addrbook/book.go
   never: 'end-first >= MaxPerGroup'
   test: TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed
 - name: A calling host fills at most two
+  file: internal/addrbook/book.go
   never: 'hostEnd-host >= MaxPerHost'
   test: TestCallingFromManyPortsPushesNobodyOutOfABootstrapsBook
 - name: Hearsay displaces nothing that works
+  file: internal/addrbook/book.go
   never: 'e.failures == 0 && e.standing > newcomer.standing'
   test: TestHearsayDisplacesATriedAddressOnlyOnceItHasFailed
 - name: New identities at one endpoint do not multiply it
+  file: internal/addrbook/book.go
   never: 'old.At == a.At && old.ID != a.ID'
   test: TestChangingIdentityDoesNotMultiplyANode
 - name: A liar cannot bury an address by naming it first
+  file: internal/addrbook/book.go
   never: 'e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust()'
   test: TestALiarCannotBuryAddressesByNamingThemFirst
 - name: A tried address gives up its place only after it has failed
+  file: internal/addrbook/book.go
   old: 'e.standing == tried && e.failures > 0'
   new: 'e.standing == tried'
   test: TestATriedAddressGivesUpItsPlaceOnlyOnceItHasFailed
@@ -80,27 +90,34 @@
   new: 'n / n'
   test: TestHostileBootstrapsWinOnlyTheirShare
 - name: A bootstrap's own word outweighs gossip
+  file: internal/addrbook/draw.go
   old: 'return directWeight'
   new: 'return 1'
   test: TestABootstrapsOwnWordOutweighsGossipAndInboundPeers
 - name: Inbound peers weigh little
+  file: internal/addrbook/draw.go
   old: 'return inboundWeight'
   new: 'return 1'
   test: TestABootstrapsOwnWordOutweighsGossipAndInboundPeers
 - name: A host weighs as one node
+  file: internal/addrbook/draw.go
   old: 'limitSum(leaves[host:next], weight)'
   test: TestAHostWeighsAsOneHoweverManyPortsItHas
 - name: A subnet weighs as eight
+  file: internal/addrbook/draw.go
   old: 'limitSum(leaves[first:end], GroupWeight*heaviest)'
   test: TestAPackedSubnetWeighsAsEight
 - name: A source of dead addresses loses its say
+  file: internal/addrbook/draw.go
   old: 'min(p, b.sources[e.source].trust())'
   new: 'min(p, 1)'
   test: TestASourceOfDeadAddressesLosesItsSay
 - name: Hearsay is not passed on
+  file: internal/addrbook/draw.go
   never: 'e.standing == heard || e.failures > 0'
   test: TestOnlyFirstHandAddressesAreShared
 - name: A subnet has eight lottery tickets
+  file: internal/addrbook/draw.go
   old: 'hashIP(ip)%GroupWeight'
   new: 'hashIP(ip)'
   test: TestAGroupHoldsOnlyEightTickets
@@ -109,6 +126,7 @@
   never: 'ip.Is6() && b[0] == 0x20 && b[1] == 0x02'
   test: TestGroups
 - name: The operator's group file is obeyed
+  file: internal/addrbook/groups.go
   always: 'g == nil'
   test: TestGroups
 
@@ -119,6 +137,7 @@
   new: 'r.recent'
   test: TestServiceCannotBeBanked
 - name: One mishap counts once
+  file: internal/reputation/record.go
   never: 'now.Sub(r.failed) < oneMishap'
   test: TestOneMishapCountsOnceAndFades
 - name: Doubt covers an IPv6 /64
@@ -127,17 +146,21 @@
   new: 'netip.PrefixFrom(ip, 128)'
   test: TestDoubtCoversAWholeIPv6Host
 - name: Bans and records are bounded (CVE-2023-40583)
+  file: internal/reputation/memory.go
   never: 'len(t.keys) == maxRemembered'
   test: TestLiarsOverflowNeitherMemoryNorTheOperatorsBans
 - name: Doubt outlives the connection and the identity
+  file: internal/reputation/memory.go
   never: 'score < -doubtPerFailure/2'
   package: internal/peerset
   test: TestANewIdentityDoesNotWashARecordClean
 - name: Three bans shun a host
+  file: internal/reputation/memory.go
   never: 'h.strikes >= hostStrikes'
   package: internal/peerset
   test: TestANewIdentityDoesNotWashARecordClean
 - name: A ban ends
+  file: internal/reputation/memory.go
   old: 'Ban{reason, now.Add(BanTime)}'
   new: 'Ban{reason, now.Add(1000 * BanTime)}'
   package: internal/peerset
@@ -149,6 +172,7 @@
   never: 'slices.Contains(groups, r.cfg.Groups.Of(a.At.Addr()))'
   test: TestRandomPeersAreInDifferentGroups
 - name: Speed wins no random slot
+  file: internal/peerset/random.go
   old: 'r.dialer.taken(now, wire.ForRandom)'
   new: 'r.table.held(wire.ForRandom) - r.dialer.pending(now, wire.ForRandom)/4'
   test: TestFastNodesWinNoMoreRandomSlotsThanTheirShare
@@ -161,12 +185,15 @@
   always: 'affine*RandomSlots < affineSlots*(len(groups)+1)'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: and avoid the addresses that it favours
+  file: internal/peerset/random.go
   always: 'd.affine || !addrbook.Lucky(r.own.ip, a.At.Addr())'
   test: TestAddressesRentedToSuitAVictimLeaveItSomeHonestPeers
 - name: Failing peers lose their slots
+  file: internal/peerset/random.go
   never: 'r.judge.failing(worst)'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: The oldest random peers keep theirs whatever their score
+  file: internal/peerset/random.go
   old: 'holders[r.slots.tenured:]'
   new: 'holders'
   test: TestFailingPeersAreReplacedButNotTheTenured
@@ -191,6 +218,7 @@
   always: 'dl.rate.Allow(now, limit)'
   test: TestDialsAreRationedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
+  file: internal/peerset/dialer.go
   never: 'dl.unanswered >= deadStreak'
   test: TestADeadBookKeepsFewDialsInFlight
 - name: 'Nothing outside `--allow-net` is dialled'
@@ -202,12 +230,15 @@
   old: 'n.probeDrawn(now)'
   test: TestHintsCannotWinMostNearSlots
 - name: One subnet gets two near slots
+  file: internal/peerset/near.go
   never: '!n.hasRoomIn(c.Group)'
   test: TestOneSubnetGetsFewNearSlots
 - name: Silent near peers go quickly while suppliers are few
+  file: internal/peerset/near.go
   never: 'suppliers < enoughSuppliers'
   test: TestSilentNearPeersGoQuicklyOnlyWhileSuppliersAreFew
 - name: Near peers that fail together go at once
+  file: internal/peerset/near.go
   never: 'c.holds(wire.ForNear) && n.judge.failing(c)'
   test: TestNearPeersThatFailTogetherGoAtOnce
 - name: Private addresses are taken only from private peers
@@ -227,6 +258,7 @@
   never: 'bs.tip.stale(now) && !bs.tip.everFresh'
   test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
 - name: Lonely nodes do not knock the bootstraps to death
+  file: internal/peerset/bootstrap.go
   old: 'wait = min(max(wait, needy), bootstrapWhenAlone)'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
 - name: Bootstraps outvote peers about a node's own address
@@ -239,13 +271,16 @@
   always: 'r.dialBacks.Allow(now, dialBackLimit)'
   test: TestInboundPeersCannotMakeANodeDialWithoutBound
 - name: An inbound peer cannot advertise a private or forbidden address
+  file: internal/peerset/reachability.go
   always: 'r.cfg.allowed(a) && plausible(a, from)'
   test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
 - name: An advertised address is hearsay until it answers
+  file: internal/peerset/reachability.go
   old: 'r.book.Heard(a, from, addrbook.Inbound)'
   new: 'r.book.Met(a); _ = addrbook.Inbound'
   test: TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered
 - name: A hidden node's port is not passed on
+  file: internal/peerset/reachability.go
   never: 'r.cfg.Hidden'
   test: TestAHiddenNodeTalksOnlyToItsPins
 - name: Anchors and bans are saved while running
@@ -253,9 +288,11 @@
   never: 'routine || urgent'
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: An eclipse does not replace the anchors
+  file: internal/peerset/saved.go
   never: 's.feelers.searching && len(s.anchors) > 0'
   test: TestAnEclipseDoesNotReplaceTheAnchors
 - name: Peers cannot wear the disk
+  file: internal/peerset/saved.go
   old: 'since >= saveGap && s.urgent'
   new: 's.urgent'
   test: TestBansAreSavedOnlyEveryFewSeconds
@@ -266,21 +303,27 @@
   never: '!*unused'
   test: TestAnIntroductionCountsOnlyOnceAndOnlyIfItWasAskedFor
 - name: 'No hole is opened outside `--allow-net`'
+  file: internal/peerset/punch.go
   never: '!p.dialer.acceptable(now, m.Peer)'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: nor towards a private network for a stranger
+  file: internal/peerset/punch.go
   never: '!plausible(m.Peer, from.Remote.Addr())'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: Only peers that have supplied a node introduce it
+  file: internal/peerset/punch.go
   never: 'slices.ContainsFunc(p.table.peers, (*conn).hasServed)'
   test: TestOnlyChosenPeersThatHaveSuppliedAreAskedToIntroduce
 - name: One introducer chooses few peers
+  file: internal/peerset/punch.go
   never: 'len(brought) >= perIntroducer'
   test: TestOneIntroducerChoosesFewPeers
 - name: and one at a time unless they deliver
+  file: internal/peerset/punch.go
   never: 'slices.ContainsFunc(brought, onProbation)'
   test: TestOneIntroducerChoosesFewPeers
 - name: Punched peers that fail are replaced
+  file: internal/peerset/punch.go
   never: 'p.judge.failing(c)'
   test: TestPunchedPeersThatFailOrIdleAreReplaced
 - name: A node is introduced only if it has asked
@@ -288,6 +331,7 @@
   never: '!c.applicant.listens'
   test: TestAnIntroducerPairsOnlyThoseWhoAskAndPrefersNeighbours
 - name: Introductions are rate-limited
+  file: internal/peerset/introduce.go
   never: '!c.applicant.requests.Allow(now, introductionLimit)'
   test: TestOnePeerCannotUseUpEveryonesRequestsToListen
 
@@ -297,36 +341,46 @@
   always: '!in.displacing.Allow(now, displacementLimit)'
   test: TestAFullNodeAdmitsANewcomer
 - name: Without a better claim, newcomers displace one peer a second
+  file: internal/peerset/inbound.go
   always: 'better && !in.crowded(c.Group)'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The lottery decides who is evicted
+  file: internal/peerset/inbound.go
   old: 'return cmp.Compare(in.own.affinity(a), in.own.affinity(b))'
   new: 'return 0'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The oldest inbound peers are protected
+  file: internal/peerset/inbound.go
   old: 'candidates[oldest :'
   new: 'candidates[0*oldest :'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: The newest inbound peers are protected
+  file: internal/peerset/inbound.go
   old: 'len(candidates)-newest]'
   new: 'len(candidates)-0*newest]'
   test: TestANewcomerHasTimeToProveUseful
 - name: The most useful inbound peers are protected
+  file: internal/peerset/inbound.go
   never: 'n < useful'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
 - name: After a betrayal, whoever delivers is kept
+  file: internal/peerset/inbound.go
   never: 'in.judge.wary(now)'
   test: TestAfterABetrayalEveryPeerThatDeliversIsKept
 - name: A crowded subnet evicts only itself
+  file: internal/peerset/inbound.go
   never: 'len(crowd) > crowdedGroup'
   test: TestACrowdedSubnetEvictsOnlyItself
 - name: A host that has just failed displaces nobody
+  file: internal/peerset/inbound.go
   never: 'in.judge.score(c) < poorScore/2'
   test: TestAHostThatHasJustFailedDisplacesNobody
 - name: Idlers cannot use up the room for near inbound peers
+  file: internal/peerset/inbound.go
   always: 'now.Sub(c.since) < probation || in.judge.score(c) > 0'
   test: TestIdlersCannotKeepOutThoseWhoComeForNearness
 - name: A pin is never evicted
+  file: internal/peerset/inbound.go
   old: '!c.dialled() && !in.pins.has(c.ID)'
   new: '!c.dialled()'
   test: TestAPinIsNeverEvicted
@@ -335,12 +389,15 @@
   never: 'h.cfg.Hidden'
   test: TestAHiddenNodeTalksOnlyToItsPins
 - name: A banned identity is refused
+  file: internal/peerset/handshake.go
   never: 'h.judge.banned(now, c.ID)'
   test: TestALiarIsBannedForABoundedTimeEvenIfItHasLeft
 - name: Unfinished hellos are bounded
+  file: internal/peerset/handshake.go
   never: 'len(h.table.opening) > maxOpening'
   test: TestUnfinishedHellosStayBoundedAndExpire
 - name: and so are one host's
+  file: internal/peerset/handshake.go
   never: 'sameHost > maxOpeningPerHost'
   test: TestUnfinishedHellosStayBoundedAndExpire
 - name: A round trip cannot be shortened by answering early
@@ -362,6 +419,7 @@
   new: 'false'
   test: TestFloodsStayBounded
 - name: All messages are rationed
+  file: internal/peerset/set.go
   old: '!c.messages.Allow(s.ticked, messageLimit)'
   new: 'false'
   test: TestFloodsStayBounded
@@ -370,6 +428,7 @@
   never: 'c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly'
   test: TestRequestsThatOvertakeAHelloAreBounded
 - name: An answer before any request is not held
+  file: internal/peerset/table.go
   never: 'm.Kind().Lane() == wire.Bulk'
   test: TestAnswersBeforeAnyRequestAreNotHeld
 - name: Log lines are rationed (CVE-2025-54605)
@@ -377,6 +436,7 @@
   always: 'b.lines.Allow(b.ticked, lineLimit)'
   test: TestLiarsCannotFillTheLog
 - name: and so a real node's log stays small under a flood
+  file: internal/peerset/base.go
   always: 'b.lines.Allow(b.ticked, lineLimit)'
   package: node
   test: TestAFloodOfVandalsLeavesLogMemoryAndGoroutinesBounded
@@ -401,16 +461,20 @@
   new: '0'
   test: TestAHaltedChainCausesNoStorm
 - name: A feeler stays only if it claims more
+  file: internal/peerset/feeler.go
   old: 'behind && m.Weight > f.tip.weight'
   new: 'behind'
   test: TestAHaltedChainCausesNoStorm
 - name: A node with one supplier keeps looking
+  file: internal/peerset/feeler.go
   never: 'n > 0 && n < enoughSuppliers/2'
   test: TestANodeThatOnePeerSuppliesKeepsLookingOnlyIfOthersFail
 - name: and follows that supplier's leads
+  file: internal/peerset/feeler.go
   old: 'f.askForLeads(now)'
   test: TestASoleSupplierLeadsToOthersThatThePoisonedBookWouldHide
 - name: A feeler is not dropped in the middle of its first block
+  file: internal/peerset/feeler.go
   never: '!c.hasServed() && arrived > 0'
   test: TestAFeelerIsNotDroppedInTheMiddleOfItsFirstBlock
 - name: An absurd signed time does not leave a node searching
@@ -422,6 +486,7 @@
   never: 'f.cfg.Replaying != nil'
   test: TestAHeadThatWaitsForReplayIsNotStale
 - name: Feelers test the book while the tip is fresh
+  file: internal/peerset/feeler.go
   old: 'feelEvery = 45 * time.Second'
   new: 'feelEvery = 45 * time.Hour'
   test: TestFeelersTestTheBookAndDisturbNoPeer
@@ -432,12 +497,15 @@
   never: 'size > spec.MaxBytes'
   test: TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle
 - name: Tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591)
+  file: internal/p2p/receive.go
   never: 'count%paceBatch == 0'
   test: TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines
 - name: A lane is opened once
+  file: internal/p2p/receive.go
   always: '!l.reading.Swap(true)'
   test: TestALaneCannotBeOpenedTwice
 - name: A stranger cannot begin an answer
+  file: internal/p2p/receive.go
   old: '!c.mayAnswer()'
   new: 'false'
   test: TestAStrangerCannotBeginAnAnswer
@@ -459,24 +527,31 @@
   never: 's.handshakes >= maxSourceHandshakes'
   test: TestOneSourceOfSilentSocketsHoldsFewDescriptorsAndShutsNobodyOut
 - name: Places for handshakes are reserved for newcomers
+  file: internal/p2p/gate.go
   always: 'taken.reserved >= reservedHandshakes'
   test: TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer
 - name: A source that has held one must rest
+  file: internal/p2p/gate.go
   always: 's.clearAt.Sub(now) < lightDebt'
   test: TestASiegeOfTheGateLeavesNewcomersNearlyAllTheTime
 - name: One IPv6 provider cannot take the reserve
+  file: internal/p2p/gate.go
   never: 'g.providers[providerOf(from)] >= maxProviderHandshakes'
   test: TestOneIPv6ProviderCannotTakeTheReserve
 - name: Forged addresses cannot take the reserve
+  file: internal/p2p/gate.go
   never: '!verified'
   test: TestForgedAddressesCannotTakeTheReserve
 - name: Sources that keep calling share one ration
+  file: internal/p2p/gate.go
   never: '!g.heavy.Allow()'
   test: TestSourcesThatKeepCallingShareOneRation
 - name: The gate's memory is bounded
+  file: internal/p2p/gate.go
   always: 'len(g.sources) < maxSources'
   test: TestTheGateRemembersBoundedlyAndForgets
 - name: One source's handshakes are rate-limited
+  file: internal/p2p/gate.go
   old: '!s.rate.Allow()'
   new: 'false'
   test: TestHandshakesAreRationedForEachSource
@@ -485,6 +560,7 @@
   never: 'len(s.conns) > maxStrangers'
   test: TestACrowdOfStrangersDoesNotShutOutANewcomer
 - name: Strangers share one allowance of bytes
+  file: internal/p2p/strangers.go
   never: 'total > strangersBytes'
   test: TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay
 - name: A stranger's datagrams are not read
@@ -506,9 +582,11 @@
   new: '!l.route.direct()'
   test: TestFalseReportsGetAPeerFewCopies
 - name: A peer that takes nothing pins no old chunks
+  file: internal/net/datagram/send.go
   never: 'now-m.since >= MaxAge'
   test: TestAPeerThatTakesNothingPinsNoOldChunks
 - name: Nor does one that reports nothing
+  file: internal/net/datagram/send.go
   never: 'm.since+MaxAge <= now'
   test: TestNoPushedMessageIsKeptForLong
 - name: Reports are read at a bounded rate
@@ -524,12 +602,15 @@
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem
 - name: Reports are sent at a bounded rate
+  file: internal/net/datagram/receive.go
   never: '!in.reports.Take(now, reportRate)'
   test: TestPiecesWithGapsCauseABoundedRateOfReports
 - name: Datagrams begin messages at a bounded rate
+  file: internal/net/datagram/receive.go
   never: '!r.Tunnelled && !in.begun.Take(now, messageRate)'
   test: TestAFloodOfMessagesIsReadAtABoundedRate
 - name: Few incomplete messages are kept
+  file: internal/net/datagram/receive.go
   never: 'len(in.partials) == maxPartial'
   test: TestAPeerCanMakeALinkHoldOnlySoMuch
 - name: Connections that end leave nothing behind (CVE-2023-40583)
@@ -550,6 +631,7 @@
   new: 'd = new(dial); d.connected = func(*session) {}'
   test: TestTheHostDialsNothingOfItsOwnAccord
 - name: It keeps nothing that a peer says about itself (CVE-2023-40583)
+  file: internal/p2p/session.go
   old: 'if !ours {'
   new: 'if !ours && false {'
   test: TestTheHostKeepsNothingThatAPeerSaysAboutItself
@@ -573,18 +655,22 @@
   never: 'bytes > 0 && b.total > b.limit'
   test: TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget
 - name: What has waited longest goes first, and not what is largest
+  file: internal/p2p/memory.go
   old: 'float64(a.held-a.reserve) * waited.Seconds()'
   new: 'float64(a.held-a.reserve) + 0*waited.Seconds()'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
 - name: A dialled peer keeps room for one answer, however slow it is
+  file: internal/p2p/memory.go
   old: 'a.reserve = dialledReserveBytes'
   new: 'a.reserve = 0'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
 - name: A sudden crowd cannot have quiet peers dropped
+  file: internal/p2p/memory.go
   old: 'reserve: leastReserveBytes, '
   new: ''
   test: TestASuddenCrowdCannotHaveQuietPeersEnded
 - name: Tables that never shrink stay charged
+  file: internal/p2p/memory.go
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood
 - name: Sent data is charged until it is acknowledged
@@ -596,10 +682,12 @@
   never: '!own.AllowN(time.Now(), paceBatch)'
   test: TestFloodingPeersShareOneRateOfControlMessages
 - name: Small tunnels share that rate
+  file: internal/p2p/receive.go
   old: '!isSmallTunnel(m)'
   new: 'true'
   test: TestEmptyTunnelsShareTheRateOfControlMessages
 - name: Nothing is decoded for a peer that has been closed
+  file: internal/p2p/receive.go
   never: '!wanted'
   test: TestNothingMoreIsDecodedForAPeerThatHasBeenClosed
 - name: Tunnels that wait are charged
@@ -608,6 +696,7 @@
   new: '}'
   test: TestTunnelsThatWaitAreCharged
 - name: Chunks that wait in a lane expire
+  file: internal/p2p/send.go
   never: 'o.since <= oldest'
   test: TestPushesDoNotWaitForEverForAPeerThatHardlyReads
 - name: Answers that are read and not taken are rationed
@@ -615,9 +704,11 @@
   never: '!s.waste.allows(now, c.peer)'
   test: TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot
 - name: A chunk of state is charged for its time
+  file: internal/serve/turns.go
   never: 'j.class == ofState'
   test: TestChunksOfStateGetHalfOfTheCoresAndCancelledOnesFarLess
 - name: A herd waits for its answers, and is not dropped
+  file: internal/serve/turns.go
   never: 'fresh >= herdBytes'
   test: TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem
 - name: History leaves a reader for the tip
@@ -625,6 +716,7 @@
   always: 'old < maxReading-1'
   test: TestHistoryNeverTakesTheLastReaderFromTheTip
 - name: Chunks of state get half of the cores
+  file: internal/serve/readers.go
   never: 'r[ofState] >= max(cores/2, 1)'
   test: TestChunksOfStateGetHalfOfTheCoresAndCancelledOnesFarLess
 - name: A source that has flooded with tiny frames waits for its next handshake
@@ -660,6 +752,7 @@
   always: '!delivers'
   test: TestAFeelerThatDeliversOutranksNearPeersThatOnlyUsedTo
 - name: A missed key rotation bans nobody
+  file: internal/peerset/judge.go
   always: '!p.OtherKeys'
   package: node
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
@@ -683,6 +776,7 @@
   old: 's.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))'
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
 - name: Junk does not pass for progress
+  file: internal/fetch/source.go
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
@@ -696,10 +790,12 @@
   never: '!r.overdue && f.late(r, now, flowing)'
   test: TestOneSlowHonestPeerIsEnough
 - name: A late answer is used, and not punished
+  file: internal/fetch/request.go
   old: 'r.id == id && !r.answered'
   new: 'r.id == id && !r.answered && !r.overdue'
   test: TestAnAnswerIsUsedHoweverLateItComes
 - name: Withholding lowers the one score that a peer has
+  file: internal/fetch/request.go
   old: 'f.peers.Failed(s.peer, "did not answer a request in time")'
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
 - name: The block that holds up the window is asked of a second peer
@@ -707,9 +803,11 @@
   always: 'remaining < 2*r.inflow.drain(flowing)+hedgeAfter'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
 - name: The next block at the tip is soon asked of another, however done it looks
+  file: internal/fetch/payloads.go
   never: 'r.holdsUpTip(need, a.latest, flowing)'
   test: TestJunkInPlaceOfABlockDoesNotPassForProgress
 - name: Strangers cannot pass the most urgent block among themselves
+  file: internal/fetch/payloads.go
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
 - name: Peers that drip in concert do not hide an honest one
@@ -725,9 +823,11 @@
   never: 'c.peer.Group == p.Group'
   test: TestACappedServerGivesEachGroupOneShare
 - name: A peer's requests are bounded
+  file: internal/serve/serve.go
   never: 'len(c.queue) > 0'
   test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
 - name: Searches for holders are rationed
+  file: internal/serve/serve.go
   never: 'now.Sub(c.holdersAt) < holdersGap'
   test: TestSearchesForHoldersAreRationed
 - name: A peer that never reads is read no more answers
@@ -735,10 +835,12 @@
   never: 'held > 0'
   test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
 - name: Each seek is charged for
+  file: internal/serve/turns.go
   old: 'jobBytes*seeks(j.request)'
   new: 'jobBytes'
   test: TestScatteredWantsArePaidForThoughTheyYieldNothing
 - name: History waits for a new block
+  file: internal/serve/turns.go
   never: 'yielding && class != ofTip'
   test: TestHistoryWaitsForANewBlockButNotForLong
 
@@ -748,9 +850,11 @@
   never: 'hs.config.Genesis.VerifyHeader(h) != nil'
   test: TestAForgedHeaderBansItsSenderAndDoesNotHideTheTrueOne
 - name: Old headers are neither checked nor relayed
+  file: internal/relay/headers.go
   never: '!recent'
   test: TestReplayedHeadersCostFewSignatureChecksAndHideNoNewOne
 - name: A peer causes few signature checks
+  file: internal/relay/headers.go
   never: '!hs.mayCheck(p)'
   test: TestOnePeerCausesFewSignatureChecks
 - name: A crowd shares one budget of them
@@ -766,9 +870,11 @@
   always: 'h.Weight > hs.forgottenWeight'
   test: TestReplayingMoreHeadersThanAreRememberedFloodsNothing
 - name: Asking for a header again brings nothing
+  file: internal/relay/headers.go
   always: 'p.headers.knows != m.Header'
   test: TestAHeaderGoesOnceToEachPeerThatHasNotDeclinedHeaders
 - name: Any peer's offer reveals a header that others withhold
+  file: internal/relay/headers.go
   never: 'weight > hs.weight()'
   test: TestOneHonestPeerRevealsTheTipThoughOthersWereAskedForHeaders
 - name: Blocks are relayed after the signer's clock steps back
@@ -780,18 +886,23 @@
   never: 'm.Verify(w.config.Genesis) != nil'
   test: TestABadChunkBansItsSenderAndSpoilsNothing
 - name: and a known segment's name vouches for nothing
+  file: internal/relay/window.go
   never: '!pt.manifest.Equal(c.Manifest)'
   test: TestABadChunkBansItsSenderAndSpoilsNothing
 - name: Old chunks are not relayed
+  file: internal/relay/window.go
   never: '!w.isRecent(m.Parent, m.TimeMs)'
   test: TestOldBlocksAreNotRelayed
 - name: Replayed chunks are passed on once, and earn nothing
+  file: internal/relay/window.go
   always: '!pt.held.Has(c.Stripe())'
   test: TestAChunkIsPassedOnAndCreditedOnceHoweverOftenItIsReplayed
 - name: Segments in flight take bounded memory
+  file: internal/relay/window.go
   never: 'w.bytes > maxWindowBytes'
   test: TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten
 - name: Parents are judged on a block that had to be fetched
+  file: internal/relay/window.go
   old: 'w.mesh.judgeParents(a.parts[i])'
   test: TestParentsAreJudgedOnABlockThatHadToBeFetched
 - name: Chunks that are no codeword are not coded again and passed on
@@ -803,13 +914,16 @@
   old: '	r.giveUpStalled(now)'
   test: TestAnnouncingManyMissedBlocksKeepsThemFromBeingFetchedNoLongerThanOne
 - name: Nor does dripping chunks, for more than seconds
+  file: internal/relay/repair.go
   never: 'now.Sub(pt.repair.startedAt) > keepFor'
   test: TestDrippingChunksKeepsABlockFromBeingFetchedForSecondsAtMost
 - name: Repair does not add to a full downlink
+  file: internal/relay/repair.go
   old: 'busy := r.env.Link().DownBusy &&'
   new: 'busy := false &&'
   test: TestNothingIsPulledWhileTheDownlinkIsFullOfUsefulChunks
 - name: A late chunk of a saved block causes no pulls
+  file: internal/relay/repair.go
   never: 'pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height'
   test: TestNoChunkOfASavedBlockIsPulled
 - name: Parents that have yet to deliver get only the spare stripes
@@ -818,6 +932,7 @@
   new: 'trials: slotCount,'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
 - name: and lost stripes go to proven parents first
+  file: internal/relay/planner.go
   old: "\tp.survey(segment.All)\n\tp.replaceFailed()\n\t// Each"
   new: "\tp.trials += segment.Needed - len(costs)\n\tp.survey(segment.All)\n\tp.replaceFailed()\n\t// Each"
   test: TestLostStripesGoToProvenParentsBeforeAnyBoldStranger
@@ -826,6 +941,7 @@
   old: 'p.parent.shrink(came, own.Len(), m.env.Now())'
   test: TestParentsAreJudgedOnABlockThatHadToBeFetched
 - name: and lowers the one score that a peer has
+  file: internal/relay/measure.go
   old: 'm.judge.Failed(p.Peer, withheld)'
   test: TestFalseOffersWinTooFewStripesToDelayABlock
 - name: Grants are kept within the uplink
@@ -834,31 +950,40 @@
   new: 'int(max(byRate, maxNeededBytes'
   test: TestLeechesCannotBookMoreThanTheUplinkCarries
 - name: Peers that supply are served before those that only take
+  file: internal/relay/uplink.go
   old: 'earnedPerSupplied * supplied'
   new: '0 * supplied'
   test: TestAPeerThatSuppliesIsServedBeforeLeechesAndGetsMore
 - name: Moving between stripes gains no more of a past segment
+  file: internal/relay/uplink.go
   never: 'pt.backfilled[p].Len() >= p.child.stripes.Len()'
   test: TestNewStripesBeginWithTheSegmentThatIsNamedButMovingGainsNoMore
 - name: Few pulls wait for one neighbour
+  file: internal/relay/uplink.go
   never: 'p.child.pulls >= maxWaitingPulls'
   test: TestFewPullsWaitForOneNeighbour
 - name: Pulling again gets no chunk twice
+  file: internal/relay/uplink.go
   never: 'sent.Has(stripe)'
   test: TestPullingAgainGetsNoChunkTwice
 - name: A peer that always pulls gets a trickle
+  file: internal/relay/uplink.go
   never: 'p.child.pullCredit <= -maxPullDebt'
   test: TestAStrangerThatPullsEverySegmentGetsATrickle
 - name: A crowd's pulls share one allowance
+  file: internal/relay/uplink.go
   never: 'pt.lent >= maxLentChunks'
   test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer
 - name: which does not bind a peer that has saved credit
+  file: internal/relay/uplink.go
   always: 'p.child.pullCredit < 1'
   test: TestAnOldNeighbourMayPullAWholeBlockThoughNewcomersHaveAskedFirst
 - name: Asking for far more than is offered gets a child nothing
+  file: internal/relay/uplink.go
   never: '(m.Stripes &^ p.child.stripes).Len() > maxRefused'
   test: TestAPublisherGrantsWhatSubscribersLackThoughLeechesAskedFirst
 - name: A long queue does not starve a child that has few honest peers
+  file: internal/relay/uplink.go
   never: 'tier <= lastNeededTier'
   test: TestAChildWithFewHonestPeersGetsItsStripesFromAnUplinkWithALongQueue
 - name: A publisher's roots are peers of its own choosing
@@ -866,6 +991,7 @@
   always: 'chosen < leastChosenRoots'
   test: TestAPublisherDealsEveryStripeToPeersThatItChoseHoweverHardOthersAsk
 - name: Roots do not pass to the few peers that claim to follow
+  file: internal/relay/publisher.go
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
 - name: A parent that skimps is seldom given more

@@ -85,7 +85,8 @@ func (f *FS) open(name string, open func() (vfs.File, error), made ...string) (v
 
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.File.ReadAt(p, f.position)
-	if f.position += int64(n); n > 0 && err == io.EOF {
+	f.position += int64(n)
+	if n > 0 && err == io.EOF {
 		err = nil
 	}
 	return n, err

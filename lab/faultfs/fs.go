@@ -67,7 +67,8 @@ func (f *FS) CutPower(rng *rand.Rand) error {
 	var errs []error
 	for _, names := range f.names {
 		for name, old := range names {
-			if errs = append(errs, os.RemoveAll(name)); old != "" {
+			errs = append(errs, os.RemoveAll(name))
+			if old != "" {
 				if err := os.Rename(old, name); !errors.Is(err, fs.ErrNotExist) { // or its directory was lost
 					errs = append(errs, err)
 				}

@@ -65,7 +65,8 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
 	highest := make(map[core.Step]uint64)
 	return func(step core.Step, h *chain.Header) {
-		if own(step, h); step == core.Saved {
+		own(step, h)
+		if step == core.Saved {
 			p.note(Note{Fed: true})
 		}
 		signed := time.UnixMilli(int64(h.TimeMs))
@@ -114,7 +115,8 @@ func (p *process) countUntil(a, b <-chan struct{}) {
 func (p *process) totals() Count {
 	c := Count{ByKind: make(map[string]int64)}
 	traffic := p.p2p.Traffic()
-	if c.In, c.Out = int64(traffic.WireIn), int64(traffic.WireOut); p.conn != nil {
+	c.In, c.Out = int64(traffic.WireIn), int64(traffic.WireOut)
+	if p.conn != nil {
 		c.In, c.Out = p.conn.Bytes()
 	}
 	for kind, count := range traffic.Received {

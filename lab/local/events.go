@@ -43,7 +43,7 @@ func (r *run) runStep(ctx context.Context, number int, step scenario.Step) {
 		targets = r.targets(step)
 		r.each(ctx, targets, func(m *member) { m.backUp(number) })
 	}
-	if !r.sleepUntil(ctx, step.At) || e.Progress > 0 && !r.awaitProgress(ctx, e) {
+	if !r.sleepUntil(ctx, step.At) || (e.Progress > 0 && !r.awaitProgress(ctx, e)) {
 		return
 	}
 	at := step.At
@@ -61,7 +61,7 @@ func (r *run) runStep(ctx context.Context, number int, step scenario.Step) {
 		return
 	}
 	undo := r.act(ctx, number, step, targets)
-	if e.For > 0 && r.sleepUntil(ctx, at+e.For) || e.For == 0 && comesStraightBack(e.Do) {
+	if (e.For > 0 && r.sleepUntil(ctx, at+e.For)) || (e.For == 0 && comesStraightBack(e.Do)) {
 		undo()
 	}
 }
@@ -231,7 +231,8 @@ func rulesOf(e *scenario.Event, nodes int, targets, others []int) []labnode.Rule
 	}
 	out := labnode.Rule{From: near, To: far, Block: e.Do != scenario.Path, Delay: e.RTT / 2, Loss: e.Loss, Rate: e.Rate}
 	back := out
-	if back.From, back.To = far, near; e.OneWay {
+	back.From, back.To = far, near
+	if e.OneWay {
 		return []labnode.Rule{out}
 	}
 	return []labnode.Rule{out, back}
@@ -248,7 +249,8 @@ func (r *run) changeWorld(ctx context.Context, change func(*labnode.World)) {
 	joined := r.joinedToSequencer(&w)
 	for _, m := range r.members {
 		m.do(ctx, func() {
-			if m.update(); m.checker != nil {
+			m.update()
+			if m.checker != nil {
 				m.checker.CutOff(r.now(), !joined[m.Index])
 			}
 			m.mu.Lock()
@@ -280,7 +282,8 @@ func (r *run) awaitProgress(ctx context.Context, e *scenario.Event) bool {
 		running, far := 0, 0
 		for _, m := range r.members {
 			if share, up := m.caughtUp(); up && m.Group.Name == e.Of {
-				if running++; share >= e.Progress {
+				running++
+				if share >= e.Progress {
 					far++
 				}
 			}
@@ -297,7 +300,8 @@ func (m *member) caughtUp() (share float64, running bool) {
 	defer m.mu.Unlock()
 	steps, first := m.record.Steps, record.Step{}
 	for i := len(steps) - 1; i >= 0 && steps[i].State != record.Down; i-- {
-		if running = true; steps[i].Head != 0 {
+		running = true
+		if steps[i].Head != 0 {
 			first = steps[i]
 		}
 	}

@@ -89,7 +89,8 @@ func (t *template) add(ctx context.Context, b *chain.Block) error {
 		}
 	}
 	const finalizeEvery = 256
-	if t.recent = append(t.recent, b.Header.Ref()); b.Header.Height%finalizeEvery == 0 {
+	t.recent = append(t.recent, b.Header.Ref())
+	if b.Header.Height%finalizeEvery == 0 {
 		if err := t.finalize(ctx); err != nil {
 			return err
 		}
@@ -145,7 +146,8 @@ func (t *template) handOut(ctx context.Context, head chain.Ref, members []*membe
 	p := t.process
 	t.client.Close()
 	p.input.Close()
-	if <-p.exited; !p.cmd.ProcessState.Success() {
+	<-p.exited
+	if !p.cmd.ProcessState.Success() {
 		return p.whyExited()
 	}
 	t.process = nil

@@ -39,7 +39,8 @@ func readCPU() (t cpuTimes) {
 	line, _, _ := strings.Cut(string(stat), "\n")
 	for i, field := range strings.Fields(line) {
 		if ticks, err := strconv.ParseFloat(field, 64); err == nil && i <= steal {
-			if t.all += ticks; i == idle || i == ioWait {
+			t.all += ticks
+			if i == idle || i == ioWait {
 				t.idle += ticks
 			} else if i == steal {
 				t.stolen = ticks

@@ -159,7 +159,8 @@ func (m *member) wasFrozen(from, to time.Duration) {
 	}
 	if i > 0 && steps[i-1].State != record.Down {
 		paused, woken := steps[i-1], steps[i-1]
-		if paused.At, paused.State, woken.At = from, record.Paused, to; i < len(steps) {
+		paused.At, paused.State, woken.At = from, record.Paused, to
+		if i < len(steps) {
 			woken.At = steps[i].At
 		}
 		m.record.Steps = slices.Concat(steps[:i], []record.Step{paused, woken}, steps[i:])

@@ -82,7 +82,8 @@ chain: {interval: 1s, eras: [{bytes: 2KB}]}`)
 			parts[i], errs[i] = Run(t.Context(), p, Options{Command: []string{os.Args[0], "node"}, Hosts: hosts, Index: i, Start: start, CarrierMTU: 1500})
 		})
 	}
-	if running.Wait(); errs[0] != nil || errs[1] != nil {
+	running.Wait()
+	if errs[0] != nil || errs[1] != nil {
 		t.Fatal(errs)
 	}
 	run, err := record.Merge(parts)

@@ -127,7 +127,8 @@ func (r *run) fill(ctx context.Context, store *blockstore.Store) error {
 			batch.Puts = append(batch.Puts, blockstore.Put{Header: unfinal[0], Parts: blockstore.Final})
 			unfinal = unfinal[1:]
 		}
-		if bytes += chain.HeaderBytes + b.Header.PayloadBytes(); bytes < commitBytes {
+		bytes += chain.HeaderBytes + b.Header.PayloadBytes()
+		if bytes < commitBytes {
 			continue
 		}
 		if err := errors.Join(<-saved, ctx.Err()); err != nil {

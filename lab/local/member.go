@@ -228,7 +228,8 @@ func (m *member) pause(paused bool) {
 	if m.process == nil || m.pauses+change < 0 {
 		return
 	}
-	if m.pauses += change; paused != (m.pauses > 0) {
+	m.pauses += change
+	if paused != (m.pauses > 0) {
 		return
 	}
 	if m.checker != nil {
@@ -324,7 +325,8 @@ func (m *member) count(at time.Duration, c *labnode.Count) {
 	m.mu.Lock()
 	m.total.At, m.total.In, m.total.Out = at, m.total.In+c.In, m.total.Out+c.Out
 	m.record.Counts, m.record.Served = append(m.record.Counts, m.total), m.record.Served+c.Served
-	if m.record.Resident = max(m.record.Resident, c.Resident); measured {
+	m.record.Resident = max(m.record.Resident, c.Resident)
+	if measured {
 		m.cpu += c.CPU
 	}
 	live := m.live

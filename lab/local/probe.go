@@ -125,7 +125,8 @@ func (m *member) askStatus(ctx context.Context, c *client.Client, rng *rand.Rand
 
 func (m *member) askHead(ctx context.Context, c *client.Client, rng *rand.Rand) {
 	q := m.r.chain.query(rng)
-	if q.Proof = false; rng.IntN(2) == 0 {
+	q.Proof = false
+	if rng.IntN(2) == 0 {
 		for range 8 {
 			if key := m.r.checker.ContestedKey(rng); key != nil {
 				q.Keys = append(q.Keys, key)
@@ -150,7 +151,8 @@ func (m *member) ask(ctx context.Context, c *client.Client, q api.Query) (chain.
 		answer.Keys = append(answer.Keys, key)
 	}
 	for _, value := range a.Values {
-		if answer.Values = append(answer.Values, nil); value != nil {
+		answer.Values = append(answer.Values, nil)
+		if value != nil {
 			answer.Values[len(answer.Values)-1] = *value
 		}
 	}
@@ -190,7 +192,7 @@ func (m *member) load(ctx context.Context, c *client.Client, tasks *sync.WaitGro
 			limited, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
 			block, _, err := m.ask(limited, c, q)
-			if _, refused := errors.AsType[*api.Error](err); err == nil || refused || ctx.Err() == nil && limited.Err() != nil {
+			if _, refused := errors.AsType[*api.Error](err); err == nil || refused || (ctx.Err() == nil && limited.Err() != nil) {
 				m.tally(owed, err == nil) // a connection that breaks is a node that has stopped
 			}
 			if err == nil {
@@ -222,7 +224,8 @@ func (m *member) tally(owed, answered bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if owed && (answered || !m.paused) {
-		if m.total.Asked++; answered {
+		m.total.Asked++
+		if answered {
 			m.total.Answered++
 		}
 	}

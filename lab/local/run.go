@@ -250,7 +250,8 @@ func (r *run) showProgress(ctx context.Context) {
 			if !m.Honest() {
 				continue
 			}
-			if states[last.State]++; last.State == record.Live {
+			states[last.State]++
+			if last.State == record.Live {
 				lowest, highest = min(lowest, last.Height), max(highest, last.Height)
 			}
 		}

@@ -101,11 +101,13 @@ func (s *sequencer) schedule(e *scenario.Event, at time.Duration) {
 func (s *sequencer) due() (t turn, ok bool) {
 	s.queue.Lock()
 	defer s.queue.Unlock()
-	if t.at = s.r.record.End + time.Hour; len(s.turns) > 0 {
+	t.at = s.r.record.End + time.Hour
+	if len(s.turns) > 0 {
 		t = s.turns[0]
 	}
 	s.unsigned.Store(int64(t.at))
-	if ok = t.at-s.lead() <= s.r.now(); ok {
+	ok = t.at-s.lead() <= s.r.now()
+	if ok {
 		s.turns = s.turns[1:]
 	}
 	return t, ok
@@ -162,7 +164,8 @@ func (s *sequencer) take(t turn) signer.Output {
 	s.signing.Unlock()
 	r, invalid := s.r, false
 	for _, b := range out.Blocks {
-		if invalid = invalid || b.Defective; invalid && tooLargeToReplay(r.plan) {
+		invalid = invalid || b.Defective
+		if invalid && tooLargeToReplay(r.plan) {
 			r.checker.Defective(at, b.Block)
 		} else if err := r.checker.Signed(at, b.Block); (err != nil) != invalid {
 			r.warn("the checker and the signer disagree on block %s: %v", b.Header.Ref(), err)

@@ -61,7 +61,8 @@ func (c *Chain) intern(parts chain.Block) *block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := parts.Header
-	if b = c.byHash[h.Hash()]; b == nil {
+	b = c.byHash[h.Hash()]
+	if b == nil {
 		b = &block{Block: parts, index: len(c.byHash)}
 		c.byHash[h.Hash()] = b
 		c.byHeight[h.Height] = append(c.byHeight[h.Height], b)

@@ -65,7 +65,8 @@ func splitBundle(b []byte, now int64, yield func(packet)) {
 	}
 	for b = b[bundleHeaderBytes:]; len(b) >= packetHeaderBytes; {
 		n, wait := int(be.Uint16(b)), int64(be.Uint32(b[2:]))*1000
-		if b = b[packetHeaderBytes:]; n > len(b) {
+		b = b[packetHeaderBytes:]
+		if n > len(b) {
 			return
 		}
 		yield(newPacket(now+wait, from, b[:n]))

@@ -112,7 +112,8 @@ func (c *Conn) send(b []byte, to netip.AddrPort) {
 		c.flows[to] = f
 	}
 	f.path, f.lastSent = path, now
-	if at, ok = f.travel(at, size, link.Queue, c.rng); ok {
+	at, ok = f.travel(at, size, link.Queue, c.rng)
+	if ok {
 		c.carry(f, newPacket(at, c.cfg.Addr, b))
 	}
 }
@@ -128,7 +129,8 @@ func (c *Conn) carry(f *flow, p packet) {
 	case f.path.Delay < 2*bundleWait || f.bytes+MTU > room:
 		c.flush(f)
 	case len(f.waiting) == 1:
-		if c.unsent = append(c.unsent, f); len(c.unsent) == 1 {
+		c.unsent = append(c.unsent, f)
+		if len(c.unsent) == 1 {
 			c.flusher.Reset(bundleWait)
 		}
 	}
@@ -220,7 +222,8 @@ func (c *Conn) next() (packet, time.Duration, error) {
 	defer c.receiving.Unlock()
 	now, until := time.Now().UnixNano(), int64(math.MaxInt64)
 	if !c.deadline.IsZero() {
-		if until = c.deadline.UnixNano(); until <= now {
+		until = c.deadline.UnixNano()
+		if until <= now {
 			return packet{}, 0, os.ErrDeadlineExceeded
 		}
 	}
@@ -230,7 +233,8 @@ func (c *Conn) next() (packet, time.Duration, error) {
 			until = min(until, p.at)
 			break
 		}
-		if p.at, ok = c.downlink.pass(p.at, p.len+HeaderBytes, link.DownMbit, link.Queue); ok {
+		p.at, ok = c.downlink.pass(p.at, p.len+HeaderBytes, link.DownMbit, link.Queue)
+		if ok {
 			c.queued = append(c.queued, p)
 		} else {
 			p.free()

@@ -36,7 +36,8 @@ func TestLossesHaveTheShareAndTheBurstLengthAskedFor(t *testing.T) {
 		for i := range n {
 			_, ok := f.travel(int64(i), MTU, 0, rng)
 			if !ok {
-				if lost++; !lostLast {
+				lost++
+				if !lostLast {
 					bursts++
 				}
 			}

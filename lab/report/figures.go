@@ -221,7 +221,8 @@ func (t *timeline) signedIn(from, to time.Duration, stopped bool) (first, end ti
 	for i := range t.run.Blocks {
 		if b := &t.run.Blocks[i]; from <= b.SignedAt && b.SignedAt < to {
 			first, last = min(first, b.SignedAt), float64(b.Bytes)
-			if bytes += last; stopped {
+			bytes += last
+			if stopped {
 				end = b.SignedAt
 			}
 		}
@@ -280,7 +281,7 @@ func (v view) timeToTip() *TimeToTip {
 func (v view) reorgRecovery() (worst *Figure) {
 	blocks := v.run.Blocks
 	for i, b := range blocks {
-		if !b.Bulk || b.Invalid || !v.during(b.SignedAt) || i+1 < len(blocks) && blocks[i+1].Bulk && blocks[i+1].Parent == b.Hash {
+		if !b.Bulk || b.Invalid || !v.during(b.SignedAt) || (i+1 < len(blocks) && blocks[i+1].Bulk && blocks[i+1].Parent == b.Hash) {
 			continue
 		}
 		for _, l := range v.nodes {

@@ -56,7 +56,8 @@ func (t *timeline) viewOf(l scenario.Limit) (view, bool) {
 		inside.to = origin + *l.To
 	}
 	inside = span{min(max(inside.from, all.from), all.to), max(min(inside.to, all.to), all.from)}
-	if v.spans, v.blocks = []span{inside}, l.Blocks; l.Outside {
+	v.spans, v.blocks = []span{inside}, l.Blocks
+	if l.Outside {
 		v.spans = []span{{all.from, inside.from}, {inside.to, all.to}}
 	}
 	return v, true

@@ -57,11 +57,13 @@ func newChart(title, x, y string) *chart {
 func (c *chart) line(name string, colour color.Color, points plotter.XYs) {
 	points = slices.DeleteFunc(points, func(p plotter.XY) bool { return math.IsInf(p.X, 0) || math.IsInf(p.Y, 0) })
 	l, err := plotter.NewLine(points)
-	if c.err = cmp.Or(c.err, err); err != nil || len(points) == 0 {
+	c.err = cmp.Or(c.err, err)
+	if err != nil || len(points) == 0 {
 		return
 	}
 	l.Color, c.filled = colour, true
-	if c.Add(l); name != "" {
+	c.Add(l)
+	if name != "" {
 		c.Legend.Add(name, l)
 	}
 }
@@ -72,7 +74,8 @@ func (c *chart) bars(name string, colour color.Color, offset vg.Length, values p
 		return // no values, or an infinite one: the table says so
 	}
 	b.Color, b.Offset, b.Horizontal, b.LineStyle.Width, c.filled = colour, offset, true, 0, true
-	if c.Add(b); name != "" {
+	c.Add(b)
+	if name != "" {
 		c.Legend.Add(name, b)
 	}
 }
@@ -82,7 +85,7 @@ func (c *chart) marks(marks []record.Mark) {
 	var labels plotter.XYLabels
 	for i, m := range marks {
 		first := !slices.Contains(labels.Labels, m.Name)
-		if !c.filled || !first && i%(len(marks)/maxMarks+1) != 0 {
+		if !c.filled || (!first && i%(len(marks)/maxMarks+1) != 0) {
 			continue
 		}
 		c.line("", grey, plotter.XYs{{X: m.At.Seconds(), Y: c.Y.Min}, {X: m.At.Seconds(), Y: c.Y.Max}})
@@ -123,7 +126,8 @@ func (t *timeline) charts() []*chart {
 // lagDistribution has a logarithmic axis, because the tail is what matters.
 func (t *timeline) lagDistribution() *chart {
 	c := newChart("Tip lag", "ms", "share of pairs that took longer")
-	if c.line("", blue, t.lagTail()); c.Y.Min < c.Y.Max {
+	c.line("", blue, t.lagTail())
+	if c.Y.Min < c.Y.Max {
 		c.Y.Scale, c.Y.Tick.Marker, c.X.Min = plot.LogScale{}, plot.LogTicks{Prec: -1}, 0
 	}
 	return c
@@ -152,7 +156,8 @@ func (t *timeline) lagOverTime() *chart {
 	}{{"max", 1, red}, {"p99", 0.99, orange}, {"p50", 0.5, blue}} {
 		var points plotter.XYs
 		for _, b := range t.canonical {
-			if slices.Sort(lags[b]); len(lags[b]) > 0 {
+			slices.Sort(lags[b])
+			if len(lags[b]) > 0 {
 				points = append(points, plotter.XY{X: b.SignedAt.Seconds(), Y: float64(quantile(lags[b], series.q))})
 			}
 		}
@@ -179,7 +184,8 @@ func (t *timeline) lagBy(what string, class func(*life) string) *chart {
 		p50, p99 = append(p50, float64(quantile(lags, 0.5))), append(p99, float64(quantile(lags, 0.99)))
 	}
 	c.bars("p99", orange, 4, p99)
-	if c.bars("p50", blue, -4, p50); c.filled {
+	c.bars("p50", blue, -4, p50)
+	if c.filled {
 		c.NominalY(names...)
 		c.X.Max, c.Y.Min, c.Y.Max = c.X.Max*1.2, -0.5, float64(len(names))-0.5 // room for the legend and the bars
 	}
@@ -194,7 +200,8 @@ func (t *timeline) bytesByKind() *chart {
 	for _, kind := range kinds {
 		values = append(values, float64(bytes[kind])/1e6/float64(max(len(t.nodes), 1)))
 	}
-	if c.bars("", blue, 0, values); c.filled {
+	c.bars("", blue, 0, values)
+	if c.filled {
 		c.NominalY(kinds...)
 	}
 	return c

@@ -72,7 +72,8 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 	if len(groups) > 1 {
 		r.Groups = groups
 	}
-	if r.Hosts = summariseHosts(run); r.Hosts != nil && r.Hosts.Short > 0 {
+	r.Hosts = summariseHosts(run)
+	if r.Hosts != nil && r.Hosts.Short > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d hosts were short of CPU, so lag is overstated", r.Hosts.Short, r.Hosts.Count))
 	}
 	return r
@@ -99,7 +100,8 @@ func (r *Report) countBans(run *record.Run) {
 		if hostile[b.By] || hostile[b.Target] {
 			continue
 		}
-		if r.HonestBans++; r.HonestBans <= 3 {
+		r.HonestBans++
+		if r.HonestBans <= 3 {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("at %.1f s node %d banned honest node %d: %s", b.At.Seconds(), b.By, b.Target, b.Reason))
 		}
 	}

@@ -87,7 +87,7 @@ func (t *timeline) findCanonical() {
 	for i := range t.run.Blocks {
 		b := &t.run.Blocks[i]
 		byID[record.IDOf(b.Hash)] = b
-		if !b.Invalid && (best == nil || b.Weight > best.Weight || b.Weight == best.Weight && bytes.Compare(b.Hash[:], best.Hash[:]) < 0) {
+		if !b.Invalid && (best == nil || b.Weight > best.Weight || (b.Weight == best.Weight && bytes.Compare(b.Hash[:], best.Hash[:]) < 0)) {
 			best = b
 		}
 	}
@@ -148,7 +148,8 @@ func (t *timeline) appendPairs(pairs []pair, s stint) []pair {
 			break
 		}
 		fresh := max(b.SignedAt-t.scenario.Chain.Interval, min(lastAnswer, b.SignedAt))
-		if lastAnswer = answer; b.SignedAt >= t.run.From {
+		lastAnswer = answer
+		if b.SignedAt >= t.run.From {
 			pairs = append(pairs, pair{block: b, lag: seconds(b.SignedAt, answer), eclipse: seconds(fresh, answer)})
 		}
 	}

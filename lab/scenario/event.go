@@ -166,7 +166,7 @@ func (p *Plan) Select(t Target, r *rand.Rand) []int {
 func (p *Plan) draw(t Target, r *rand.Rand) (pool []int, take int) {
 	pool = []int{}
 	for _, n := range p.Nodes {
-		inGroup := n.Group.Name == t.Group || t.Group == "" && n.Group.Role == Full
+		inGroup := n.Group.Name == t.Group || (t.Group == "" && n.Group.Role == Full)
 		if inGroup && (t.Region == "" || p.Network.Regions[n.Region].Name == t.Region) {
 			pool = append(pool, n.Index)
 		}

@@ -217,7 +217,8 @@ func SizeOf(eras []Era, i int, pick float64) Size {
 	}
 	pick *= shares
 	for _, z := range era.Mix {
-		if pick -= z.Share; pick < 0 {
+		pick -= z.Share
+		if pick < 0 {
 			return z
 		}
 	}

@@ -181,7 +181,7 @@ func (p *Plan) introduce(r *rand.Rand) {
 // reachable draws up to count nodes of a group that others can dial.
 func (p *Plan) reachable(group string, count int, r *rand.Rand) []int {
 	pool := slices.DeleteFunc(p.Select(Target{Group: group}, r), func(i int) bool {
-		return p.Nodes[i].NAT || group == "" && p.Nodes[i].Group.Offline
+		return p.Nodes[i].NAT || (group == "" && p.Nodes[i].Group.Offline)
 	})
 	return pool[:min(count, len(pool))]
 }

@@ -138,7 +138,8 @@ func TestTheReferencePageHasEveryKeyAndAnExampleThatLoads(t *testing.T) {
 		}
 	}
 	for _, word := range words {
-		if word = strings.Trim(word, "[]"); !regexp.MustCompile("[`{ ]"+word+"[`,}]").Match(page) && word != "" {
+		word = strings.Trim(word, "[]")
+		if !regexp.MustCompile("[`{ ]"+word+"[`,}]").Match(page) && word != "" {
 			t.Errorf("the page does not mention %q", word)
 		}
 	}

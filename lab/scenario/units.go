@@ -24,7 +24,8 @@ func (r *Rate) UnmarshalText(text []byte) error {
 		return nil
 	}
 	n, ok := scaled(string(text), map[string]float64{"kbit": 1e3, "Mbit": 1e6, "Gbit": 1e9})
-	if *r = Rate(n); !ok {
+	*r = Rate(n)
+	if !ok {
 		return fmt.Errorf("%q is not a rate, such as 50Mbit", text)
 	}
 	return nil
@@ -51,7 +52,8 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 	n, ok := scaled(string(text), map[string]float64{
 		"": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30,
 	})
-	if *b = Bytes(n); !ok {
+	*b = Bytes(n)
+	if !ok {
 		return fmt.Errorf("%q is not a size, such as 2KB or 1MiB", text)
 	}
 	return nil

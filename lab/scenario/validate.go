@@ -68,7 +68,7 @@ func (s *Scenario) validate() error {
 }
 
 func (f *faults) machines(m Machines) {
-	f.need(m.Count == 0 && m.Cores == 0 || m.Count > 0 && m.Cores > 0, "machines needs a count and cores")
+	f.need((m.Count == 0 && m.Cores == 0) || (m.Count > 0 && m.Cores > 0), "machines needs a count and cores")
 	f.need(!slices.ContainsFunc(m.Slowness, func(x float64) bool { return !(x > 0) }), "machines.slowness must be positive")
 }
 

@@ -55,7 +55,8 @@ func (v *vertex) swap(leaf *proof.Leaf, depth int) *vertex {
 		v = &vertex{Leaf: proof.Leaf{Path: leaf.Path}}
 		fallthrough
 	case v.isLeaf() && v.Path == leaf.Path:
-		if v.Hash, leaf.Hash = leaf.Hash, v.Hash; v.Hash == (chain.Hash{}) {
+		v.Hash, leaf.Hash = leaf.Hash, v.Hash
+		if v.Hash == (chain.Hash{}) {
 			return nil
 		}
 		return v

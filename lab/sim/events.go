@@ -147,7 +147,8 @@ func (n *node) suffer(step *scenario.Step) (undo func()) {
 		return func() { n.setClock(0) }
 	default:
 		n.stop(killed)
-		if n.tamper(step); e.For == 0 {
+		n.tamper(step)
+		if e.For == 0 {
 			n.start()
 		}
 	}
@@ -159,14 +160,16 @@ func (n *node) tamper(step *scenario.Step) {
 	switch step.Event.Do {
 	case scenario.NewAddress:
 		n.sim.plan.Subnets++
-		if n.host.Move(simnet.AddressOf(n.sim.plan.Subnets, 0, 0)); !n.Honest() {
+		n.host.Move(simnet.AddressOf(n.sim.plan.Subnets, 0, 0))
+		if !n.Honest() {
 			n.rename()
 		}
 		return
 	case scenario.Wipe:
 		n.disk, _ = n.newDisk(n.sim.history[:1]) // writes nothing, so cannot fail
 	case scenario.OldDisk:
-		if n.disk = n.sim.copies[step][n]; n.flipped {
+		n.disk = n.sim.copies[step][n]
+		if n.flipped {
 			n.found = check.DiskDamaged // the copy may be, too
 			return
 		}
@@ -194,7 +197,8 @@ func (n *node) pause(paused bool) {
 	if !n.Honest() {
 		return
 	}
-	if n.check.Paused(n.now(), paused); paused {
+	n.check.Paused(n.now(), paused)
+	if paused {
 		n.record.Observe(n.now(), record.Paused, n.told.Head)
 	} else {
 		n.host.Call(n.changed)
@@ -210,14 +214,16 @@ func (n *node) changeLink(changes scenario.LinkChanges) {
 }
 
 func (n *node) switchAttack(attack *scenario.Attack) {
-	if n.attack = attack; attack == nil {
+	n.attack = attack
+	if attack == nil {
 		attack = &n.Group.Attack
 	}
 	n.host.Call(func() { n.hostile.Set(*attack) })
 }
 
 func (n *node) setClock(skew time.Duration) {
-	if n.host.SetClock(skew); n.Honest() {
+	n.host.SetClock(skew)
+	if n.Honest() {
 		n.check.Skewed(skew)
 	}
 }
@@ -240,7 +246,8 @@ func (s *simulation) changePaths(step *scenario.Step, nodes []*node) (undo func(
 	}
 	out := simnet.Rule{From: near, To: far, Block: e.Do != scenario.Path, Delay: e.RTT / 2, Loss: e.Loss, Rate: e.Rate}
 	back := out
-	if back.From, back.To = far, near; e.OneWay {
+	back.From, back.To = far, near
+	if e.OneWay {
 		back = simnet.Rule{From: far, To: near}
 	}
 	removeOut, removeBack := s.net.AddRule(out), s.net.AddRule(back)
@@ -263,7 +270,8 @@ func (s *simulation) findCutOff() {
 	best := -1
 	for _, n := range s.nodes {
 		if n.Honest() && n.listening() {
-			if rest = append(rest, n); best < 0 || n.head().Beats(rest[best].head()) {
+			rest = append(rest, n)
+			if best < 0 || n.head().Beats(rest[best].head()) {
 				best = len(rest) - 1
 			}
 		}
@@ -290,6 +298,6 @@ func (s *simulation) findCutOff() {
 
 func (s *simulation) canConnect(a, b *node) bool {
 	return !(a.NAT && b.NAT) && !slices.ContainsFunc(s.blocked, func(r *simnet.Rule) bool {
-		return r.From[a.Index] && r.To[b.Index] || r.From[b.Index] && r.To[a.Index]
+		return (r.From[a.Index] && r.To[b.Index]) || (r.From[b.Index] && r.To[a.Index])
 	})
 }

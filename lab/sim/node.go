@@ -156,14 +156,16 @@ func (n *node) build(env machine.Env, cfg core.Config) (m machine.Machine, err e
 		return n.core
 	}
 	if n.Honest() {
-		if honest(env); err != nil {
+		honest(env)
+		if err != nil {
 			return nil, err
 		}
 		return n.watch(env), nil
 	}
 	rotate := func() { env.After(0, n.rotate) }
 	hostile, failure := adversary.New(env, adversary.Config{Roster: n.sim.roster, Index: n.Index, At: n.host.Address().At, Rotate: rotate}, honest)
-	if n.hostile = hostile; failure == nil && n.attack != nil {
+	n.hostile = hostile
+	if failure == nil && n.attack != nil {
 		hostile.Set(*n.attack)
 	}
 	return hostile, failure

@@ -96,7 +96,8 @@ func (d *realDisk) intercept(op errorfs.Op) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.writesLeft--; d.writesLeft < 0 {
+	d.writesLeft--
+	if d.writesLeft < 0 {
 		return errors.New("the process has ended")
 	}
 	switch op.Kind {

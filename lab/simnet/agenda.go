@@ -18,7 +18,7 @@ type entry struct {
 }
 
 func (e *entry) before(other *entry) bool {
-	return e.at < other.at || e.at == other.at && int32(e.order-other.order) < 0
+	return e.at < other.at || (e.at == other.at && int32(e.order-other.order) < 0)
 }
 
 func (a *agenda) first() time.Duration {

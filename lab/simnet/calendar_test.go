@@ -25,7 +25,8 @@ func TestACalendarGivesWhatAHeapWould(t *testing.T) {
 		if c.earliest != heap.first() {
 			t.Fatalf("the earliest is at %v, not %v", c.earliest, heap.first())
 		}
-		if now += time.Duration(r.Int64N(int64(window))); r.IntN(500) == 0 {
+		now += time.Duration(r.Int64N(int64(window)))
+		if r.IntN(500) == 0 {
 			now += 20 * time.Second
 		}
 		var want []entry
@@ -33,7 +34,8 @@ func TestACalendarGivesWhatAHeapWould(t *testing.T) {
 			want = append(want, heap.pop())
 		}
 		got := c.take(now, nil)
-		if sortEntries(got); !slices.Equal(got, want) {
+		sortEntries(got)
+		if !slices.Equal(got, want) {
 			t.Fatalf("before %v: got %v, want %v", now, got, want)
 		}
 	}

@@ -49,14 +49,15 @@ type reno struct {
 func (r *reno) slowStart() bool { return r.window < r.threshold }
 
 func (r *reno) limits(inFlight int) bool {
-	return r.window-inFlight <= 3*packetBytes || r.slowStart() && inFlight > r.window/2
+	return r.window-inFlight <= 3*packetBytes || (r.slowStart() && inFlight > r.window/2)
 }
 
 // grow handles the acknowledgement of a train. Its packets were acknowledged one
 // pair at a time, so unless the sender refilled the window, it drained meanwhile.
 func (r *reno) grow(packets, inFlight int, refilled bool) {
 	for ; packets > 0 && r.limits(inFlight) && r.window < maxWindow; packets-- {
-		if r.acked++; r.slowStart() || r.acked >= r.window/packetBytes {
+		r.acked++
+		if r.slowStart() || r.acked >= r.window/packetBytes {
 			r.window += packetBytes
 			r.acked = 0
 			if refilled {

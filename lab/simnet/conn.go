@@ -129,7 +129,8 @@ func (c *conn) pump() {
 
 // relist notes whether a lane has anything to send.
 func (c *conn) relist(lane wire.Lane) {
-	if c.waiting &^= 1 << lane; c.out[lane].queued > 0 {
+	c.waiting &^= 1 << lane
+	if c.out[lane].queued > 0 {
 		c.waiting |= 1 << lane
 	}
 }

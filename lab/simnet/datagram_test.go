@@ -193,7 +193,8 @@ func TestADownlinkIsKeptFullAndNotOverrunAsItsRateSteps(t *testing.T) {
 			dropped := f.hub.host.Traffic.Dropped
 			took := f.download()
 			near(t, "the downlink", f.measured().Down, rate)
-			if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 0 || took > linkTime(blockChunks, rate)+farthest {
+			dropped = f.hub.host.Traffic.Dropped - dropped
+			if dropped > 0 || took > linkTime(blockChunks, rate)+farthest {
 				t.Errorf("at %v Mbit/s with a queue of %s, the third block took %v and lost %d packets", rate, queue, took, dropped)
 			}
 		}
@@ -207,7 +208,8 @@ func TestEighteenParentsSeldomOverflowAQueueOfSixteenPackets(t *testing.T) {
 	for range 10 {
 		within(t, "a block", f.download(), 1250, 1650) // a last loss costs up to two round trips
 	}
-	if dropped = f.hub.host.Traffic.Dropped - dropped; dropped > 10*blockChunks*6/20 {
+	dropped = f.hub.host.Traffic.Dropped - dropped
+	if dropped > 10*blockChunks*6/20 {
 		t.Errorf("%d packets were dropped, over one in twenty", dropped)
 	}
 }

@@ -91,7 +91,8 @@ func (t *train) turnedAway(l *link, h *Host, again event) bool {
 // repeat has a step of a handshake come again, unless the dial has timed out by then.
 func (t *train) repeat(h *Host, again event) {
 	wait := handshakeRetry << t.retries
-	if t.retries++; 2*wait-handshakeRetry < dialTimeout {
+	t.retries++
+	if 2*wait-handshakeRetry < dialTimeout {
 		h.schedule(h.now+wait, again)
 	} else {
 		h.shard.trains.put(t)

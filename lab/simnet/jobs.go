@@ -104,7 +104,8 @@ func (j *job) begin() {
 		h.schedule(h.Now()+j.cpu+j.disk, j)
 		return
 	}
-	if j.threads = 1; c.StateWrites > 0 {
+	j.threads = 1
+	if c.StateWrites > 0 {
 		j.threads = min(group.Cores, stateThreads)
 	}
 	j.advance()
@@ -126,7 +127,8 @@ func (h *Host) spareCores() float64 {
 // advance gives a job on shared cores its next slice of them, or else the disk.
 func (j *job) advance() {
 	h, slice := j.process.host, min(j.cpu, timeSlice)
-	if j.cpu -= slice; slice > 0 {
+	j.cpu -= slice
+	if slice > 0 {
 		h.schedule(h.Now()+h.slowed(slice), j)
 	} else {
 		j.threads = 0

@@ -91,7 +91,8 @@ func (s *shard) collectMail(n *Network) {
 // run handles the events before end, one host after another.
 func (s *shard) run(n *Network, d *desk, end time.Duration) {
 	s.collectMail(n)
-	if s.posted = never; s.calendar.earliest >= end {
+	s.posted = never
+	if s.calendar.earliest >= end {
 		return
 	}
 	s.desk = d

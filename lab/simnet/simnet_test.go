@@ -51,7 +51,8 @@ func (p *probe) Received(from *machine.Peer, m wire.Message) {
 	if answer, ok := m.(*answer); ok {
 		m = &answer.note
 	}
-	if p.lastAt = p.host.Now(); p.received != nil {
+	p.lastAt = p.host.Now()
+	if p.received != nil {
 		p.received(from, m.(*note))
 	} else {
 		p.numbers = append(p.numbers, m.(*note).Number)
@@ -231,7 +232,8 @@ func TestADeadPeerIsNoticedByTimeoutOrByItsReset(t *testing.T) {
 	if len(hub.peers) != 1 {
 		t.Fatalf("%d peers after one restarted", len(hub.peers))
 	}
-	if n.RunUntil(idleTimeout + sweepEvery); len(hub.peers) != 0 {
+	n.RunUntil(idleTimeout + sweepEvery)
+	if len(hub.peers) != 0 {
 		t.Error("the dead peer is still connected")
 	}
 }
@@ -243,7 +245,8 @@ func TestAPausedHostCatchesUp(t *testing.T) {
 	n.RunUntil(3 * time.Second)
 	spokes[0].host.Resume()
 	n.RunUntil(4 * time.Second)
-	if within(t, "delivery", spokes[0].lastAt, 3000, 3010); len(spokes[0].numbers) != 3 {
+	within(t, "delivery", spokes[0].lastAt, 3000, 3010)
+	if len(spokes[0].numbers) != 3 {
 		t.Errorf("got %v", spokes[0].numbers)
 	}
 }

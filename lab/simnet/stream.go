@@ -64,7 +64,8 @@ func (l *outLane) recall(match func(wire.Message) bool) {
 	l.head, l.tail = nil, nil
 	for p := rest; p != nil; p = rest {
 		rest, p.next = p.next, nil
-		if l.queued -= int(p.size); p.garbled != nil || p.kind == wire.KindTunnel || !match(p.message) {
+		l.queued -= int(p.size)
+		if p.garbled != nil || p.kind == wire.KindTunnel || !match(p.message) {
 			l.add(p)
 		}
 	}

@@ -113,7 +113,7 @@ func (c *conn) cross(t *train) {
 	case (t.kind == hello || t.kind == welcome) && h.rand.Float64() < 2*path.Loss:
 		path.Delay += handshakeRetry
 	}
-	if path.Block || path.Loss >= 1 || t.kind == data && t.mask == 0 {
+	if path.Block || path.Loss >= 1 || (t.kind == data && t.mask == 0) {
 		h.shard.trains.put(t)
 		return
 	}

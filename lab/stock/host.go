@@ -146,7 +146,8 @@ func (c *conn) RemoteMultiaddr() ma.Multiaddr {
 }
 
 func (c *conn) Stat() (stats network.ConnStats) {
-	if stats.Direction = network.DirInbound; c.peer.Outbound {
+	stats.Direction = network.DirInbound
+	if c.peer.Outbound {
 		stats.Direction = network.DirOutbound
 	}
 	return stats

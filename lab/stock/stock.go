@@ -114,7 +114,8 @@ func (m *Mesh) validate(_ context.Context, from peer.ID, message *pubsub.Message
 	m.network.Call(func() {
 		p := m.host.peer(from)
 		if err != nil && !errors.Is(err, chain.ErrInvalid) { // else the signer's fault
-			if result = pubsub.ValidationReject; p != nil {
+			result = pubsub.ValidationReject
+			if p != nil {
 				m.core.Peers.Lied(p, "gossiped a block that was not signed")
 			}
 			return

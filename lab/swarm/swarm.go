@@ -119,7 +119,8 @@ func (w *writer) nodes(history, lag int) {
 		start = fmt.Sprint(start, ", checkpoint: ", 1+w.IntN(final))
 	}
 	w.line("  - {name: newcomer, offline: true, %s, fsync: %s, links: [{down: %s}]}", start, pick(w, "0s", "200ms"), pick(w, "1Mbit", "100Mbit"))
-	if w.hostile = w.IntN(3) == 0; w.hostile {
+	w.hostile = w.IntN(3) == 0
+	if w.hostile {
 		w.line("  - {name: liars, role: hostile, count: %d, attack: %s}", 1+w.IntN(3), w.attack())
 	}
 }

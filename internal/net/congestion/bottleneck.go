@@ -329,7 +329,7 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 	empty := queueNoise + Time(PacketBytes, b.rate) // a datagram's delay includes its own time
 	doubted := b.unproved > maxUnproved && quorate
 	switch {
-	case r.held && (doubted || b.queued.queue <= empty && !r.delayed):
+	case r.held && (doubted || (b.queued.queue <= empty && !r.delayed)):
 		b.calm = min(b.calm+span, probeRamp)
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp

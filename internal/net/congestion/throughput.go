@@ -24,7 +24,7 @@ const (
 
 // EvidenceOf judges a delay. History keeps only a short queue, so for that any at all counts.
 func EvidenceOf(queue time.Duration, history bool) Evidence {
-	if queue >= fullQueue || history && queue >= queueNoise/2 {
+	if queue >= fullQueue || (history && queue >= queueNoise/2) {
 		return Delayed
 	}
 	return Clear

@@ -110,7 +110,7 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 		d.heldAt = arrival
 	}
 	s.Inferred = r.Tunnelled // a stream delivers in bunches
-	if d.voters == 0 && (r.Class == History || r.Class == Tip && l.in.share > 0 && d.mostlyAllotted) {
+	if d.voters == 0 && (r.Class == History || (r.Class == Tip && l.in.share > 0 && d.mostlyAllotted)) {
 		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled))
 		s.Held = s.Held && !d.throughput.Full(arrival)
 	}

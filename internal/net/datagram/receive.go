@@ -215,7 +215,7 @@ func (l *Link) report(now time.Duration) *Report {
 	in, d := &l.in, &l.node.down
 	stale := 0
 	for i, g := range in.gaps {
-		if g.reports >= gapRepeats && now-g.since >= gapMemory || in.largest-g.first >= math.MaxUint16 {
+		if (g.reports >= gapRepeats && now-g.since >= gapMemory) || in.largest-g.first >= math.MaxUint16 {
 			stale = i + 1
 		}
 	}

@@ -146,7 +146,7 @@ func (l *Link) watchSize(f flight, lost int, r *Report) {
 	s := &l.out
 	small := f.message.datagramBytes()-UDPBytes <= smallDatagram
 	switch {
-	case f.tunnelled || small && l.route.size() > smallDatagram:
+	case f.tunnelled || (small && l.route.size() > smallDatagram):
 	case lost < f.pieces.Len():
 		s.lostInARow = 0
 	case !r.Overflowing:

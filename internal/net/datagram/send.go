@@ -217,7 +217,7 @@ func (l *Link) expire(now time.Duration) {
 
 // expireBy is when to wake a link for that alone. One that is in use is served often enough.
 func (s *sender) expireBy() time.Duration {
-	if s.expireAt == never || s.tip.len() == 0 && s.flying[Tip] == 0 {
+	if s.expireAt == never || (s.tip.len() == 0 && s.flying[Tip] == 0) {
 		return never
 	}
 	return s.expireAt + MaxAge

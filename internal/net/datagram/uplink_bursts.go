@@ -71,7 +71,7 @@ func (u *uplink) followBurst(r *record) {
 		return
 	}
 	u.burstBytes += r.before + r.arrived
-	if !r.measured || r.tunnelled && u.active.voters() > 0 {
+	if !r.measured || (r.tunnelled && u.active.voters() > 0) {
 		return
 	}
 	if !r.tunnelled || r.at+r.delay > u.burstEnd {
