@@ -60,8 +60,8 @@ func (d disk) fail() error {
 // fill takes all the free space. Allocating more than there is fails, and keeps what it got.
 func (d disk) fill() { _ = command("fallocate", "-l", fmt.Sprint(diskBytes), d.ballast()) }
 
-// mend brings back a disk that has failed or filled, once its node has ended.
-func (d disk) mend() error {
+// repair brings back a disk that has failed or filled, once its node has ended.
+func (d disk) repair() error {
 	if err := d.unmount(); err != nil {
 		return err
 	}

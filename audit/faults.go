@@ -130,7 +130,7 @@ func (v *victim) strike(fault string) (err error) {
 		return v.end(syscall.SIGTERM)
 	case powerCut:
 		// Dying first flushes nothing, and keeps the node from seeing its disk fail.
-		return errors.Join(v.end(syscall.SIGKILL), v.disk.fail(), v.disk.mend())
+		return errors.Join(v.end(syscall.SIGKILL), v.disk.fail(), v.disk.repair())
 	case diskFails, diskFills:
 		broken := now()
 		if fault == diskFails {
@@ -140,7 +140,7 @@ func (v *victim) strike(fault string) (err error) {
 		}
 		// It may have nothing to write. If it carries on regardless, the next start shows what it lost.
 		v.gone(followMs)
-		err = errors.Join(err, v.end(syscall.SIGKILL), v.disk.mend())
+		err = errors.Join(err, v.end(syscall.SIGKILL), v.disk.repair())
 		v.life.End = broken
 		return err
 	}

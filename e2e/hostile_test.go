@@ -105,7 +105,7 @@ func TestANodeAmongHostilePeers(t *testing.T) {
 		})
 	}
 	t.Run("stays within its memory when it has dialled the attackers", n.withstandsTraps)
-	t.Run("spends little on snapshots that are cancelled", n.rationsCancelledSnapshots)
+	t.Run("spends little on snapshots that are cancelled", n.limitsCancelledSnapshots)
 	t.Run("admits visitors no faster than other callers", n.judgesVisitors)
 	t.Run("does not let a connection move to another host", n.endsMovedConnections)
 	t.Run("keeps to the operator's GOMAXPROCS when it is far behind", n.keepsToGOMAXPROCS)
@@ -173,7 +173,7 @@ func (n *network) withstandsTraps(t *testing.T) {
 	}
 }
 
-func (n *network) rationsCancelledSnapshots(t *testing.T) {
+func (n *network) limitsCancelledSnapshots(t *testing.T) {
 	const requests = 1500
 	v := n.smallVictim(t)
 	conns := []*intruder.Conn{v.mustJoin(t, intruder.DialQUIC, 1), v.mustJoin(t, intruder.DialQUIC, 1)}
@@ -228,7 +228,7 @@ func (n *network) endsMovedConnections(t *testing.T) {
 	moved.Send(&wire.Cancel{}) // it may have been ended already
 	select {
 	case <-moved.Done():
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("the node keeps a peer under an address that it has left")
 	}
 	check(t, rebound.Send(&wire.GetSnapshot{ID: 1}))

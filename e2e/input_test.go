@@ -23,7 +23,7 @@ import (
 // refused runs the program, which must fail with one line that has the phrase.
 func refused(t *testing.T, code int, phrase string, args []string) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
 	out, _ := command.CombinedOutput()

@@ -34,9 +34,9 @@ type part struct {
 	height uint64
 }
 
-// ration is an honest source, but for sending only so many parts of each kind,
+// rateLimit is an honest source, but for sending only so many parts of each kind,
 // which holds a node in one stage. It notes what is asked of it.
-type ration struct {
+type rateLimit struct {
 	machine.Env
 	machine.Machine
 
@@ -49,7 +49,7 @@ type ration struct {
 	ceiling uint64 // above which it claims to have no bodies or diffs
 }
 
-func (r *ration) Received(p *machine.Peer, m wire.Message) {
+func (r *rateLimit) Received(p *machine.Peer, m wire.Message) {
 	r.mu.Lock()
 	switch m := m.(type) {
 	case *wire.GetHeaders:
@@ -85,13 +85,13 @@ func partsOf(wants []wire.Want) (parts []part) {
 	return parts
 }
 
-func (r *ration) asked(p part) {
+func (r *rateLimit) asked(p part) {
 	if r.saved[p] {
 		r.repeats = append(r.repeats, p)
 	}
 }
 
-func (r *ration) Send(p *machine.Peer, m wire.Message) {
+func (r *rateLimit) Send(p *machine.Peer, m wire.Message) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var parts []part
@@ -117,13 +117,13 @@ func (r *ration) Send(p *machine.Peer, m wire.Message) {
 	r.Env.Send(p, m)
 }
 
-func (r *ration) allow(headers, payloads int, ceiling uint64) {
+func (r *rateLimit) allow(headers, payloads int, ceiling uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.left, r.ceiling = map[string]int{"headers": headers, "payloads": payloads}, ceiling
 }
 
-func (r *ration) spent(stage string) bool {
+func (r *rateLimit) spent(stage string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.left[stage] <= 0
@@ -131,7 +131,7 @@ func (r *ration) spent(stage string) bool {
 
 // expect forbids requests for what a status calls saved and, if the node has
 // had the time, for all that it was sent.
-func (r *ration) expect(s api.Saved, hadTime bool) {
+func (r *rateLimit) expect(s api.Saved, hadTime bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for kind, top := range map[string]uint64{"header": s.Headers, "body": s.Bodies, "diff": s.Diffs} {
@@ -152,8 +152,8 @@ func writeGenesis(t *testing.T, g *chain.Genesis) string {
 	return path
 }
 
-// startSource runs a node that holds a generated history, behind a ration.
-func startSource(t *testing.T, keys refchain.Network, r *ration) (*node.Node, *devseq.Sequencer) {
+// startSource runs a node that holds a generated history, behind a rate limit.
+func startSource(t *testing.T, keys refchain.Network, r *rateLimit) (*node.Node, *devseq.Sequencer) {
 	source, err := node.Start(seams.With(node.Config{
 		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, Submit: randomLoopback() + ":0",
 		Listen: "/ip4/" + randomLoopback() + "/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
@@ -175,7 +175,7 @@ func startSource(t *testing.T, keys refchain.Network, r *ration) (*node.Node, *d
 func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T) {
 	t.Parallel()
 	keys := refchain.NewNetwork(1)
-	r := &ration{left: map[string]int{}, wants: map[uint64][]wire.Want{}, sent: map[part]bool{}, saved: map[part]bool{}}
+	r := &rateLimit{left: map[string]int{}, wants: map[uint64][]wire.Want{}, sent: map[part]bool{}, saved: map[part]bool{}}
 	source, sequencer := startSource(t, keys, r)
 	victim, blocks := newPlace(t, writeGenesis(t, keys.Genesis)), int(*history)
 

@@ -21,8 +21,8 @@ import (
 
 var history = flag.Uint64("history", 300, "how many blocks of history a new node catches up on")
 
-// patience is only there to end a test that has hung.
-const patience = 3 * time.Minute
+// timeout is only there to end a test that has hung.
+const timeout = 3 * time.Minute
 
 var (
 	program string
@@ -84,7 +84,7 @@ func (p *process) stop(signal syscall.Signal) int {
 	p.Process.Signal(signal)
 	select {
 	case <-p.exited:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		p.Process.Signal(syscall.SIGQUIT) // which logs where it hangs
 		<-p.exited
 	}
@@ -122,7 +122,7 @@ func randomLoopback() string {
 
 func await(t testing.TB, what string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("gave up waiting for " + what)
 		}
@@ -138,7 +138,7 @@ func awaitStatus(t testing.TB, c *client.Client, what string, condition func(api
 		}
 	}()
 	await(t, what, func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		var err error
 		status, err = c.Status(ctx)

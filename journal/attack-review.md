@@ -58,7 +58,7 @@ This one took what the first had left unfixed, and the address book's draws and 
 | Invent neighbours in an honest node's subnet. They weigh next to nothing, but each counted towards the subnet's eight | Honest nodes won 16% of draws, where their share was 37% | A subnet is capped by weight, not by count | `TestInventedNeighboursDoNotDiluteWhatABootstrapSaid` |
 | Hold 512 silent connections | The transport refused every newcomer. The peer set would have evicted, but its limit of 512 left out the peers and was never reached. The simulator has no such gate, so no scenario showed it | Connections that are not admitted, or are closing, give way to new ones | `TestACrowdOfStrangersDoesNotShutOutANewcomer` |
 | Stall 32 handshakes from each of eight addresses | The same | Once half are taken, a source gets one | `TestAFewSourcesCannotTakeEveryHandshake` |
-| Fill the receive window and begin a large frame, before the hello | 2.6 MB for each of 512 connections, by reading | All of them share 24 MB of what comes off the wire; the heaviest go. None may begin an answer | `TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay`, `TestAStrangerCannotBeginAnAnswer` |
+| Fill the receive window and begin a large frame, before the hello | 2.6 MB for each of 512 connections, by reading | All of them share 24 MB of what comes off the wire; the heaviest go. None may begin an answer | `TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay`, `TestAStrangerCannotBeginAnAnswer` |
 | Open a detour before the hello, and send pieces of one byte | 4 KB on the wire pinned 1.3 MB, by reading | Only an admitted peer gets one | `TestAStrangerGetsNoDetour` |
 | Announce old headers | 32 signature checks a second for each peer, on the policies' goroutine | One that is not news costs 16 times the credit, so 2 a second. Moving the check to a worker would have put a queue in every new header's way | `TestAFloodOfOldHeadersCostsFewSignatureChecksAndHidesNoNewOne` |
 | Announce the last headers of a stopped chain to a fresh node, in turn | Each held back all above it | Only a header signed since the node started does that | `TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem` |

@@ -26,7 +26,7 @@ func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
-			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderPatience: readerPatience,
+			Rule: c.Rule, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
@@ -92,6 +92,6 @@ func readGroups(path string) (*addrbook.Groups, error) {
 	return groups, nil
 }
 
-// readerPatience is far longer than the stages take to publish a reorg that the
+// readerTimeout is far longer than the stages take to publish a reorg that the
 // state has made, unless the disk is failing.
-func readerPatience() <-chan time.Time { return time.After(time.Second) }
+func readerTimeout() <-chan time.Time { return time.After(time.Second) }

@@ -14,8 +14,8 @@ import (
 // and all of those are lag. This file keeps other work out of them.
 
 const (
-	// tidyDelay is several times what applying a full block takes.
-	tidyDelay = 150 * time.Millisecond
+	// compactDelay is several times what applying a full block takes.
+	compactDelay = 150 * time.Millisecond
 	// quietDelay after a new head, the block has been passed on and the state has
 	// cleaned up after it, and the next one is still a second away.
 	quietDelay = 700 * time.Millisecond
@@ -35,14 +35,14 @@ type patientStore struct {
 	live    *atomic.Bool
 }
 
-func (s patientStore) Tidy(keep blockstore.Retention) error {
+func (s patientStore) Compact(keep blockstore.Retention) error {
 	if s.live.Load() {
 		select {
-		case <-time.After(tidyDelay):
+		case <-time.After(compactDelay):
 		case <-s.stopped:
 		}
 	}
-	return s.Store.Tidy(keep)
+	return s.Store.Compact(keep)
 }
 
 // quietCollector collects garbage between blocks. Go collects when the heap

@@ -11,28 +11,28 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 )
 
-type tidyCounter struct {
+type compactCounter struct {
 	storage.Store
 	calls int
 }
 
-func (c *tidyCounter) Tidy(blockstore.Retention) error { c.calls++; return nil }
+func (c *compactCounter) Compact(blockstore.Retention) error { c.calls++; return nil }
 
-func TestTidyingWaitsOnlyInALiveNodeThatIsRunning(t *testing.T) {
+func TestCompactingWaitsOnlyInALiveNodeThatIsRunning(t *testing.T) {
 	for _, c := range []struct {
 		live, stopped bool
 		want          time.Duration
-	}{{true, false, tidyDelay}, {false, false, 0}, {true, true, 0}} {
+	}{{true, false, compactDelay}, {false, false, 0}, {true, true, 0}} {
 		synctest.Test(t, func(t *testing.T) {
-			store, stopped, live := new(tidyCounter), make(chan struct{}), new(atomic.Bool)
+			store, stopped, live := new(compactCounter), make(chan struct{}), new(atomic.Bool)
 			live.Store(c.live)
 			if c.stopped {
 				close(stopped)
 			}
 			start := time.Now()
-			err := patientStore{store, stopped, live}.Tidy(blockstore.Retention{})
+			err := patientStore{store, stopped, live}.Compact(blockstore.Retention{})
 			if waited := time.Since(start); err != nil || store.calls != 1 || waited != c.want {
-				t.Errorf("%+v: tidied %d times after %v, with error %v", c, store.calls, waited, err)
+				t.Errorf("%+v: compacted %d times after %v, with error %v", c, store.calls, waited, err)
 			}
 		})
 	}

@@ -137,7 +137,7 @@ func (c *prepareCommand) addFullBlocks(store *blockstore.Store) error {
 	final := finalBelow(c.headers)
 	progress := &blockstore.Progress{Certificate: final, Final: []blockstore.Run{{Last: final.Block.Height, Hash: final.Block.Hash}},
 		Kept: blockstore.Retention{From: keptFrom}}
-	return errors.Join(err, store.Commit(&blockstore.Batch{Progress: progress}), store.Tidy(progress.Kept))
+	return errors.Join(err, store.Commit(&blockstore.Batch{Progress: progress}), store.Compact(progress.Kept))
 }
 
 func finalBelow(headers []*chain.Header) *chain.Certificate {
@@ -172,7 +172,7 @@ func (c *prepareCommand) extend(store *blockstore.Store, tree *state.Store, shap
 		}
 		return h.Ref(), nil
 	})
-	return errors.Join(err, store.Commit(&batch), store.Tidy(blockstore.Retention{}))
+	return errors.Join(err, store.Commit(&batch), store.Compact(blockstore.Retention{}))
 }
 
 func generate(w *refchain.Workload, shape refchain.Shape, n int) ([]*chain.Body, []*chain.Diff) {

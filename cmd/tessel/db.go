@@ -128,7 +128,7 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	case r.Sound():
 		fmt.Fprintln(out, "Nothing is damaged.")
 	case c.Repair:
-		fmt.Fprintln(out, "Start the node, and it will mend this. Check the disk too.")
+		fmt.Fprintln(out, "Start the node, and it will repair this. Check the disk too.")
 	default:
 		fmt.Fprintln(out, "Run this again with --repair, and then start the node.")
 	}

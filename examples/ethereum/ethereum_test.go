@@ -32,8 +32,8 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// patience is only there to end a test that has hung.
-const patience = 2 * time.Minute
+// timeout is only there to end a test that has hung.
+const timeout = 2 * time.Minute
 
 var payee = common.HexToAddress("0xbeef")
 
@@ -112,7 +112,7 @@ func (r *rig) send(to *common.Address, wei int64, data []byte) *types.Receipt {
 
 func (r *rig) await(what string, try func() error) {
 	r.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	for err := try(); err != nil; err = try() {
 		if time.Now().After(deadline) {
 			r.Fatalf("gave up waiting for %s: %v", what, err)

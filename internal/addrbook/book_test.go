@@ -31,7 +31,7 @@ func anyone(wire.Address) bool { return true }
 func honestShare(b *Book) float64 {
 	n := 0.0
 	for range 500 {
-		if a, _ := b.Draw(Query{Now: now, Patience: time.Minute, Accept: anyone}); a.ID[0] == honest {
+		if a, _ := b.Draw(Query{Now: now, MaxRetryWait: time.Minute, Accept: anyone}); a.ID[0] == honest {
 			n++
 		}
 	}
@@ -240,8 +240,8 @@ func TestAnOutageDelaysAddressesButLosesNone(t *testing.T) {
 		b.Dialling(address(honest, 0, 1), now)
 		b.Failed(address(honest, 0, 1))
 	}
-	_, early := b.Draw(Query{Now: now.Add(time.Second), Patience: time.Minute, Accept: anyone})
-	_, late := b.Draw(Query{Now: now.Add(time.Minute), Patience: time.Minute, Accept: anyone})
+	_, early := b.Draw(Query{Now: now.Add(time.Second), MaxRetryWait: time.Minute, Accept: anyone})
+	_, late := b.Draw(Query{Now: now.Add(time.Minute), MaxRetryWait: time.Minute, Accept: anyone})
 	if early || !late {
 		t.Errorf("drawn at once: %v; later: %v", early, late)
 	}
@@ -309,14 +309,14 @@ func TestAboutHalfOfASampleIsLuckyForTheAsker(t *testing.T) {
 }
 
 func TestABootstrapsOwnWordOutweighsGossipAndInboundPeers(t *testing.T) {
-	gossip, callers := newBook(), newBook()
+	gossip, inboundPeers := newBook(), newBook()
 	fillHonest(gossip, 64, 3)
-	fillHonest(callers, 64, 2)
+	fillHonest(inboundPeers, 64, 2)
 	for i := range 500 {
 		gossip.Heard(address(hostile, 1000+i, 1), ip(1000+i, 1), Lineage(3).Onward())
-		callers.Met(address(hostile, 1000+i, 1))
+		inboundPeers.Met(address(hostile, 1000+i, 1))
 	}
-	if a, b := honestShare(gossip), honestShare(callers); a < 0.68 || b < 0.72 {
-		t.Errorf("honest nodes win %.2f of draws against gossip, and %.2f against callers", a, b)
+	if a, b := honestShare(gossip), honestShare(inboundPeers); a < 0.68 || b < 0.72 {
+		t.Errorf("honest nodes win %.2f of draws against gossip, and %.2f against inbound peers", a, b)
 	}
 }

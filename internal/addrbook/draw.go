@@ -27,8 +27,8 @@ const (
 // Query says what Draw may return.
 type Query struct {
 	Now time.Time
-	// Patience caps the wait before an address that failed is drawn again.
-	Patience time.Duration
+	// MaxRetryWait caps the wait before an address that failed is drawn again.
+	MaxRetryWait time.Duration
 	// Accept rules out addresses, such as those already connected.
 	Accept func(wire.Address) bool
 	// BestOf, if above 1, draws so many and keeps the one with the highest
@@ -41,7 +41,7 @@ type Query struct {
 func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 	u := b.fillUrn(func(e *entry) float32 {
 		since := q.Now.Sub(time.Unix(int64(e.dialled), 0))
-		if since >= 0 && since < min(firstRetry<<e.failures, q.Patience) {
+		if since >= 0 && since < min(firstRetry<<e.failures, q.MaxRetryWait) {
 			return 0
 		}
 		n := float32(b.lineages[e.lineage])

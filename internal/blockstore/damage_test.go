@@ -83,7 +83,7 @@ func TestHarmToFilesCostsOnlyWhatWasInThem(t *testing.T) {
 				height += r.Uint64N(pageHeights / 4)
 				p := put(height+1, len(owed), 2000)
 				owed[p], keep.From = Whole, max(keep.From, height-min(height, r.Uint64N(40*pageHeights)))
-				must(t, s.Commit(&Batch{Puts: []Put{p}}), s.Tidy(keep))
+				must(t, s.Commit(&Batch{Puts: []Put{p}}), s.Compact(keep))
 			}
 			must(t, vandal.Remember(fs))
 			if r.IntN(2) == 0 {

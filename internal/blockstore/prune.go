@@ -68,10 +68,10 @@ func (t *tally) summary(seg segment) summary {
 	return m
 }
 
-// Tidy starts a new segment if the active one is full, and deletes old ones
+// Compact starts a new segment if the active one is full, and deletes old ones
 // whose payloads keep does not name. Commits wait for it, so call it when none
 // is expected.
-func (s *Store) Tidy(keep Retention) error {
+func (s *Store) Compact(keep Retention) error {
 	return s.write(func() error {
 		if err := s.leaveDamagedFiles(); err != nil {
 			return err
@@ -89,7 +89,7 @@ func (s *Store) Tidy(keep Retention) error {
 	})
 }
 
-// Overdue reports whether Tidy would delete as much as one call may.
+// Overdue reports whether Compact would delete as much as one call may.
 func (s *Store) Overdue(keep Retention) bool { return len(s.due(keep)) == maxRetired }
 
 func (s *Store) due(keep Retention) (due []segment) {

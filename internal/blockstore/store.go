@@ -38,7 +38,7 @@ const (
 	// defaultSegmentBytes bounds what a restart replays, and is the step in which
 	// disk is given back.
 	defaultSegmentBytes = 64 << 20
-	// maxSegmentBytes keeps offsets within 32 bits even if Tidy is never called.
+	// maxSegmentBytes keeps offsets within 32 bits even if Compact is never called.
 	maxSegmentBytes = 1 << 30
 )
 

@@ -67,13 +67,13 @@ func held(t testing.TB, s *Store, p Put) (parts Parts) {
 	return parts
 }
 
-// fill commits and tidies blocks, one at a time.
+// fill commits and compacts blocks, one at a time.
 func fill(t testing.TB, s *Store, count, stride uint64, keep func(height uint64) Retention) (puts []Put) {
 	t.Helper()
 	for i := range count {
 		p := put(1+i*stride, 0, 2000)
 		puts = append(puts, p)
-		must(t, s.Commit(&Batch{Puts: []Put{p}}), s.Tidy(keep(p.Header.Height)))
+		must(t, s.Commit(&Batch{Puts: []Put{p}}), s.Compact(keep(p.Header.Height)))
 	}
 	return puts
 }
@@ -233,7 +233,7 @@ func TestADamagedRecordIsReportedForgottenAndCanBeSavedAgain(t *testing.T) {
 	}
 	must(t, s.Commit(&Batch{Puts: puts[1:2]}))
 	if held(t, s, puts[1]) != Whole {
-		t.Fatal("not mended")
+		t.Fatal("not repaired")
 	}
 }
 

@@ -16,8 +16,8 @@
 //     the peer no further work until it replies, and then a growing rest.
 //   - Slow is not withheld. What is open follows what arrives, and each second
 //     request for an answer that is on its way makes the next less likely. Peers
-//     that drip in concert can pass for a thin link until others are auditioned.
-//   - No request is given up, but for a copy in an audition and when a site is jammed.
+//     that drip in concert can pass for a thin link until others are tried.
+//   - No request is given up, but for a copy in a trial and when a site is jammed.
 //     An answer is used however late it comes, so the slowest honest peer is still enough.
 //   - Only bytes that contradict a signature are a lie. "Not here", "busy",
 //     silence and another branch never lead to a ban.
@@ -37,8 +37,8 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Ledger says what is missing and takes what arrives. *stages.Stages is one.
-type Ledger interface {
+// Chain says what is missing and takes what arrives. *stages.Stages is one.
+type Chain interface {
 	Status() stages.Status
 	Best() *chain.Header
 	Certificate() *chain.Certificate
@@ -74,8 +74,8 @@ type Config struct {
 	Self wire.PeerID
 	// Archive says that this node keeps all history.
 	Archive bool
-	// MemoryBytes is how much the ledger holds unsaved. No more is asked for at
-	// once, or answers would be dropped. Zero is the ledger's default.
+	// MemoryBytes is how much the local chain holds unsaved. No more is asked for at
+	// once, or answers would be dropped. Zero is the local chain's default.
 	MemoryBytes int
 	// Relay is subscribed when the Fetcher starts.
 	Relay Relay
@@ -84,12 +84,12 @@ type Config struct {
 // Fetcher is a machine.Part.
 type Fetcher struct {
 	env    machine.Env
-	ledger Ledger
+	chain  Chain
 	peers  Peers
 	log    *slog.Logger
 	config Config
 
-	sources []*source // in the order of joining
+	suppliers []*supplier // in the order of joining
 
 	lastID          uint64
 	requests        []*request            // that await a reply, oldest first
@@ -97,7 +97,7 @@ type Fetcher struct {
 	inflow          intake                // all bytes of answers, as they trickle in
 	letdowns        int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered
-	nextAudition    time.Time             // when crawling answers may next cause one
+	nextTrial       time.Time             // when crawling answers may next cause one
 	shared          meter                 // useful bytes from peers that are not archives
 
 	plannedAt  time.Time
@@ -106,7 +106,7 @@ type Fetcher struct {
 	probeDepth uint64    // headers that the next probe asks for
 	stateBytes float64   // the size of the snapshot, judged by its last chunk
 	stateAt    time.Time // when a chunk was last imported, or the first was asked for
-	slivers    sliverAllowance
+	slivers    sliverBudget
 
 	scheduler scheduler
 	site      site
@@ -116,10 +116,10 @@ type Fetcher struct {
 	counters  Counters
 }
 
-// New makes a Fetcher. Its Changed must be called whenever the ledger changes.
-func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config Config) *Fetcher {
+// New makes a Fetcher. Its Changed must be called whenever the local chain changes.
+func New(env machine.Env, chain Chain, peers Peers, log *slog.Logger, config Config) *Fetcher {
 	config.MemoryBytes = min(cmp.Or(config.MemoryBytes, maxBudgetBytes), maxBudgetBytes)
-	f := &Fetcher{env: env, ledger: ledger, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, scheduler: scheduler{following: true}}
+	f := &Fetcher{env: env, chain: chain, peers: peers, log: log, config: config, probeDepth: firstProbeDepth, scheduler: scheduler{following: true}}
 	f.planning = alarm{env: env, ring: f.plan}
 	f.telling.alarm = alarm{env: env, ring: f.tell}
 	f.finality.alarm = alarm{env: env, ring: f.spreadCertificate}
@@ -131,18 +131,18 @@ func New(env machine.Env, ledger Ledger, peers Peers, log *slog.Logger, config C
 
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
-	s := &source{peer: p}
-	f.sources, p.Notes[machine.Fetcher] = append(f.sources, s), s
+	s := &supplier{peer: p}
+	f.suppliers, p.Notes[machine.Fetcher] = append(f.suppliers, s), s
 	f.sendStatus(s, f.holdings(), false)
 }
 
 // Left gives a peer's work to others.
 func (f *Fetcher) Left(p *machine.Peer) {
-	s := f.source(p)
+	s := f.supplier(p)
 	if s == nil {
 		return
 	}
-	f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
+	f.suppliers = slices.DeleteFunc(f.suppliers, func(other *supplier) bool { return other == s })
 	s.gone, p.Notes[machine.Fetcher] = true, nil
 	for len(s.requests) > 0 {
 		f.retire(s.requests[0])
@@ -155,8 +155,8 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 	if kind := m.Kind(); kind < wire.KindStatus || kind > wire.KindSnapshot {
 		return
 	}
-	f.ledger.Heard()
-	s := f.source(p)
+	f.chain.Heard()
+	s := f.supplier(p)
 	if s == nil {
 		return
 	}
@@ -180,24 +180,26 @@ func (f *Fetcher) Received(p *machine.Peer, m wire.Message) {
 
 // Announced takes a header that p has sent, whose signature has been checked.
 func (f *Fetcher) Announced(p *machine.Peer, h *chain.Header) {
-	f.ledger.Heard()
-	if s := f.source(p); s != nil && (s.best == nil || h.Beats(s.best)) {
+	f.chain.Heard()
+	if s := f.supplier(p); s != nil && (s.best == nil || h.Beats(s.best)) {
 		s.best = h
 	}
 	f.scheduler.forecast.add(h, f.config.Relay)
-	if f.ledger.Header(h.Ref()) == nil {
-		f.ledger.OfferHeaders(h)
+	if f.chain.Header(h.Ref()) == nil {
+		f.chain.OfferHeaders(h)
 	}
 }
 
-// Changed reports that the ledger has changed.
+// Changed reports that the local chain has changed.
 func (f *Fetcher) Changed() {
 	f.noteCertificate()
 	f.noteHoldings()
 	f.wake()
 }
 
-func (f *Fetcher) source(p *machine.Peer) *source { return machine.Note[source](p, machine.Fetcher) }
+func (f *Fetcher) supplier(p *machine.Peer) *supplier {
+	return machine.Note[supplier](p, machine.Fetcher)
+}
 
 // alarm is a timer that rings once, at the earliest time that it was set for.
 type alarm struct {

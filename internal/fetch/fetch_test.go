@@ -51,15 +51,15 @@ func TestNothingSavedIsRequestedAfterPowerCuts(t *testing.T) {
 func TestAReorgAndItsFlipBackFetchOnlyNewBlocks(t *testing.T) {
 	w := newWorld(t, 2)
 	first := w.grow(nil, 200, 10*kb)
-	n, source := w.holder(tip(first)), w.holder(tip(first))
-	n.dial(source)
+	n, supplier := w.holder(tip(first)), w.holder(tip(first))
+	n.dial(supplier)
 	w.run(time.Second)
 
 	rival := w.grow(first[149].Header, 51, 10*kb)
-	source.publish(rival, n)
+	supplier.publish(rival, n)
 	w.reach(tip(rival), 2*time.Second, n)
 	back := w.grow(tip(first), 2, 10*kb)
-	source.publish(back, n)
+	supplier.publish(back, n)
 	w.reach(tip(back), 2*time.Second, n)
 	if got := n.received(wire.KindPayloads); got > 54*10*kb {
 		t.Errorf("received %d bytes for 53 new blocks of 10 KB", got)
@@ -69,13 +69,13 @@ func TestAReorgAndItsFlipBackFetchOnlyNewBlocks(t *testing.T) {
 func TestABlockIsLeftToTheRelayUntilItGivesUp(t *testing.T) {
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 5, kb)
-	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
-	n.dial(source)
+	n, supplier := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(supplier)
 	w.run(time.Second)
 
 	n.relaying = true
 	next := w.grow(tip(blocks), 1, kb)
-	source.publish(next, n)
+	supplier.publish(next, n)
 	w.run(3 * time.Second)
 	if n.sent(wire.KindGetPayloads) > 0 {
 		t.Fatal("asked for a block that the relay was still receiving")
@@ -87,24 +87,24 @@ func TestABlockIsLeftToTheRelayUntilItGivesUp(t *testing.T) {
 func TestABlockThatNobodyAnnouncedIsFoundByPolling(t *testing.T) {
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 5, kb)
-	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
-	n.dial(source)
+	n, supplier := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(supplier)
 	w.run(time.Second)
 	next := w.grow(tip(blocks), 1, kb)
-	source.publish(next)
+	supplier.publish(next)
 	w.reach(tip(next), 15*time.Second, n)
 }
 
 func TestNodesAtTheTipExchangeNoStatus(t *testing.T) {
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 5, kb)
-	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
-	n.dial(source)
+	n, supplier := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(supplier)
 	w.run(time.Second)
 	before := n.sent(wire.KindStatus) + n.received(wire.KindStatus)
 	for range 20 {
 		blocks = w.grow(tip(blocks), 1, kb)
-		source.publish(blocks, n)
+		supplier.publish(blocks, n)
 		w.run(2 * time.Second)
 	}
 	w.reach(tip(blocks), 0, n)
@@ -179,7 +179,7 @@ func TestAHerdFeedsItselfFromOneCopy(t *testing.T) {
 	}
 }
 
-func TestAnArchiveThatHasSharedStillServesANodeWithNoOtherSource(t *testing.T) {
+func TestAnArchiveThatHasSharedStillServesANodeWithNoOtherSupplier(t *testing.T) {
 	w := newWorld(t, 3)
 	blocks := w.grow(nil, 300, 40*kb)
 	archive := w.add(model.Start{Head: tip(blocks), Certificate: w.certify(blocks[298])})
@@ -213,12 +213,12 @@ func TestAnArchiveDoesNotReferANodeToItself(t *testing.T) {
 func TestABacklogThatTheRelayIsBringingIsNotCalledStuck(t *testing.T) {
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 5, kb)
-	n, source := w.holder(tip(blocks)), w.holder(tip(blocks))
-	n.dial(source)
+	n, supplier := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.dial(supplier)
 	w.run(time.Second)
 	n.relaying = true
 	backlog := w.grow(tip(blocks), 20, kb)
-	source.publish(backlog, n)
+	supplier.publish(backlog, n)
 	for i := range backlog {
 		n.publish(backlog[i : i+1])
 		w.run(time.Second)

@@ -16,12 +16,12 @@ type finality struct {
 	burst  int // peers that the next round goes to
 }
 
-func (f *Fetcher) takeCertificate(s *source, c *chain.Certificate) {
+func (f *Fetcher) takeCertificate(s *supplier, c *chain.Certificate) {
 	s.certified = max(s.certified, c.Block.Height)
 	// A lower certificate is checked too unless the block that it names is
 	// known: it may be the proof that the finality key has contradicted itself.
-	if have := f.ledger.Certificate(); have != nil && (c.Block == have.Block ||
-		(c.Block.Height < have.Block.Height && c.Block.Height < f.ledger.Status().Finalized.Height && f.ledger.Header(c.Block) != nil)) {
+	if have := f.chain.Certificate(); have != nil && (c.Block == have.Block ||
+		(c.Block.Height < have.Block.Height && c.Block.Height < f.chain.Status().Finalized.Height && f.chain.Header(c.Block) != nil)) {
 		return
 	}
 	s.unverifiedCertificate = c
@@ -29,7 +29,7 @@ func (f *Fetcher) takeCertificate(s *source, c *chain.Certificate) {
 }
 
 func (f *Fetcher) noteCertificate() {
-	if c := f.ledger.Certificate(); c != f.finality.latest {
+	if c := f.chain.Certificate(); c != f.finality.latest {
 		f.finality.latest, f.finality.burst = c, certificateFanout
 		f.finality.alarm.within(time.Duration(f.env.Rand().Int64N(int64(certificateGap / 4))))
 	}
@@ -40,9 +40,9 @@ func (f *Fetcher) noteCertificate() {
 func (f *Fetcher) spreadCertificate() {
 	c := f.finality.latest
 	for range max(f.finality.burst, 1) {
-		var drawn *source
+		var drawn *supplier
 		behind := 0
-		for _, s := range f.sources {
+		for _, s := range f.suppliers {
 			if s.certified < c.Block.Height {
 				behind++
 				if f.env.Rand().IntN(behind) == 0 {

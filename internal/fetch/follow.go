@@ -111,13 +111,13 @@ func (r *round) schedule() {
 	if s.following || s.stalled || stream == 0 || s.downlink < lately {
 		s.downlink = lately
 	}
-	_, state := r.ledger.MissingState()
+	_, state := r.chain.MissingState()
 	long := len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload
 	prospect := s.forecast.on(s.downlink)
 	old, large := r.backlog(prospect)
 	intake := r.inflow.rate(r.now)
 	switch {
-	case r.ledger.Busy(),
+	case r.chain.Busy(),
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream+intake > fullShare*s.downlink,
@@ -143,13 +143,13 @@ func (r *round) backlog(p prospect) (old, large bool) {
 	case p.presses():
 		maxAge = shortBacklogTime
 	}
-	// A heavier chain is not the ledger's best until its headers are linked.
-	newest := r.ledger.Best()
+	// A heavier chain is not the local chain's best until its headers are linked.
+	newest := r.chain.Best()
 	if h := s.forecast.newest; h != nil && h.TimeMs > newest.TimeMs && h.Ref() == r.status.Target {
 		newest = h
 	}
 	bytes, count := 0, 0
-	for need := range r.ledger.MissingPayloads() {
+	for need := range r.chain.MissingPayloads() {
 		if need.Header.Height <= min(r.status.Head.Height, r.status.Finalized.Height) || count > longDownload {
 			break
 		}

@@ -11,20 +11,20 @@ import (
 
 // behind has a node on 10 Mbit/s join one that is some blocks of 512 KB ahead. Each
 // takes its link 0.4 s.
-func behind(t *testing.T, count int) (w *world, n, source *node) {
+func behind(t *testing.T, count int) (w *world, n, supplier *node) {
 	w = newWorld(t, 2)
 	blocks := w.grow(nil, 1+count, 512*kb)
-	n, source = w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n, supplier = w.holder(blocks[0].Header), w.holder(tip(blocks))
 	n.host.SetLink(scenario.Link{Down: 10e6, Up: 10e6})
-	n.dial(source)
-	return w, n, source
+	n.dial(supplier)
+	return w, n, supplier
 }
 
-// watchFollowing runs until the node has its source's head, or for a limit. It returns
+// watchFollowing runs until the node has its supplier's head, or for a limit. It returns
 // how often the node stopped following the tip, and for how long in all.
-func watchFollowing(w *world, n, source *node, limit time.Duration) (stops int, stopped time.Duration) {
+func watchFollowing(w *world, n, supplier *node, limit time.Duration) (stops int, stopped time.Duration) {
 	const step = 50 * time.Millisecond
-	for was := false; limit > 0 && n.stages.Head().Hash() != source.stages.Head().Hash(); limit -= step {
+	for was := false; limit > 0 && n.stages.Head().Hash() != supplier.stages.Head().Hash(); limit -= step {
 		w.run(step)
 		if n.pruned {
 			stopped += step
@@ -38,8 +38,8 @@ func watchFollowing(w *world, n, source *node, limit time.Duration) (stops int, 
 }
 
 func TestALongBacklogHasTheDownlinkToItselfUntilItIsNearlyFetched(t *testing.T) {
-	w, n, source := behind(t, 75)
-	stops, stopped := watchFollowing(w, n, source, time.Minute)
+	w, n, supplier := behind(t, 75)
+	stops, stopped := watchFollowing(w, n, supplier, time.Minute)
 	if stops != 1 || stopped < 15*time.Second || n.pruned {
 		t.Errorf("in a backlog of 30 s it left the tip %d times, for %v in all, and is back: %v", stops, stopped, !n.pruned)
 	}
@@ -48,35 +48,35 @@ func TestALongBacklogHasTheDownlinkToItselfUntilItIsNearlyFetched(t *testing.T) 
 func TestABacklogThatIsSlowBecauseOfThePeersDoesNotKeepANodeFromTheTip(t *testing.T) {
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 76, 512*kb)
-	n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n, supplier := w.holder(blocks[0].Header), w.holder(tip(blocks))
 	n.estimate, n.stream = &machine.Link{Up: 40e6 / 8, Down: 40e6 / 8}, 4e6/8
-	source.host.SetLink(scenario.Link{Down: 100e6, Up: 12e6})
-	n.dial(source)
-	if _, stopped := watchFollowing(w, n, source, time.Minute); stopped > 0 {
+	supplier.host.SetLink(scenario.Link{Down: 100e6, Up: 12e6})
+	n.dial(supplier)
+	if _, stopped := watchFollowing(w, n, supplier, time.Minute); stopped > 0 {
 		t.Errorf("with two thirds of its link idle it left the tip for %v", stopped)
 	}
 }
 
 func TestAShortBacklogIsFetchedWhileFollowingTheTip(t *testing.T) {
-	w, n, source := behind(t, 6)
-	if stops, _ := watchFollowing(w, n, source, time.Minute); stops > 0 {
+	w, n, supplier := behind(t, 6)
+	if stops, _ := watchFollowing(w, n, supplier, time.Minute); stops > 0 {
 		t.Error("it left the tip for a backlog of under 3 s")
 	}
 }
 
 func TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip(t *testing.T) {
-	w, n, source := behind(t, 75)
+	w, n, supplier := behind(t, 75)
 	w.run(5 * time.Second)
 	if !n.pruned {
 		t.Fatal("it follows the tip while it fetches a long backlog")
 	}
-	source.tamper = func(m wire.Message, send sender) {
+	supplier.tamper = func(m wire.Message, send sender) {
 		if m.Kind() != wire.KindPayloads {
 			send(m)
 		}
 	}
 	w.run(20 * time.Second)
-	if _, stopped := watchFollowing(w, n, source, 30*time.Second); stopped > 0 {
+	if _, stopped := watchFollowing(w, n, supplier, 30*time.Second); stopped > 0 {
 		t.Errorf("with an idle link it stayed away from the tip for another %v", stopped)
 	}
 }
@@ -89,11 +89,11 @@ func TestANodeOnAFullLinkStaysWithARelayThatIsSecondsLateButNotForEver(t *testin
 			w.run(2 * time.Second)
 			blocks = append(blocks, w.grow(tip(blocks), 1, 512*kb)...)
 		}
-		n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
+		n, supplier := w.holder(blocks[0].Header), w.holder(tip(blocks))
 		n.relaying, n.stream = true, 9e6/8
 		n.estimate = &machine.Link{Up: 10e6 / 8, Down: 10e6 / 8}
-		n.dial(source)
-		if stops, _ := watchFollowing(w, n, source, 10*time.Second); (stops > 0) != leaves {
+		n.dial(supplier)
+		if stops, _ := watchFollowing(w, n, supplier, 10*time.Second); (stops > 0) != leaves {
 			t.Errorf("with %d blocks on their way it left the tip %d times", count, stops)
 		}
 	}

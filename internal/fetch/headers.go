@@ -13,11 +13,11 @@ import (
 // planHeaders shares out the gaps. Each header is signed, so stretches can come
 // from different peers in any order and be checked before they attach.
 func (r *round) planHeaders() {
-	gaps := r.ledger.MissingHeaders()
+	gaps := r.chain.MissingHeaders()
 	if !slices.ContainsFunc(gaps, func(g stages.Gap) bool { return g.Forked }) {
 		r.probeDepth = firstProbeDepth
 	}
-	for _, s := range r.sources {
+	for _, s := range r.suppliers {
 		s.misses = slices.DeleteFunc(s.misses, func(m miss) bool {
 			return !slices.ContainsFunc(gaps, func(g stages.Gap) bool { return g.Tip == m.tip })
 		})
@@ -29,14 +29,14 @@ func (r *round) planHeaders() {
 			gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
 		}
 		r.shareOut(gap)
-		if gap == gaps[0] && !slices.ContainsFunc(r.sources, func(s *source) bool { return s.best != nil && s.best.Height >= gap.Last }) {
+		if gap == gaps[0] && !slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.best != nil && s.best.Height >= gap.Last }) {
 			r.unreached = gap.Last
 		}
 		if urgent := gap.Last; r.unheld.height == 0 {
 			if gap.Rising {
 				urgent = gap.First
 			}
-			if !r.expects(func(s *source) bool { return s.claimsHeader(urgent) }) {
+			if !r.expects(func(s *supplier) bool { return s.claimsHeader(urgent) }) {
 				r.unheld = lack{"headers", urgent}
 			}
 		}
@@ -64,7 +64,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		urgent = span.First
 	}
 	count := min(span.Last-span.First+1, wire.MaxHeaders)
-	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *source) fit {
+	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *supplier) fit {
 		switch {
 		case s.missed(gap.Tip, r.now):
 			return unfit
@@ -89,7 +89,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 		span.First = max(span.Last-count+1, min(s.headers.First, span.Last))
 	}
 	count = span.Last - span.First + 1
-	q := &request{source: s, tip: gap.Tip, headers: span, bytes: int(count) * chain.HeaderBytes}
+	q := &request{supplier: s, tip: gap.Tip, headers: span, bytes: int(count) * chain.HeaderBytes}
 	r.assign(q)
 	r.env.Send(s.peer, &wire.GetHeaders{ID: q.id, Tip: gap.Tip, First: span.First, Count: uint32(count), Probe: gap.Forked})
 	return true
@@ -122,12 +122,12 @@ func (r *round) unasked(gap stages.Gap) (wire.Span, bool) {
 }
 
 func (f *Fetcher) missesHeaders(span wire.Span) bool {
-	return slices.ContainsFunc(f.ledger.MissingHeaders(), func(g stages.Gap) bool {
+	return slices.ContainsFunc(f.chain.MissingHeaders(), func(g stages.Gap) bool {
 		return span.Last >= g.First && span.First <= g.Last
 	})
 }
 
-func (f *Fetcher) takeHeaders(s *source, m *wire.Headers) {
+func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 	r := f.replied(s, m.ID)
 	if r == nil || r.headers.Last == 0 {
 		return
@@ -144,7 +144,7 @@ func (f *Fetcher) takeHeaders(s *source, m *wire.Headers) {
 		f.wake()
 		if !signed {
 			f.lied(s, "sent a header with a bad signature")
-		} else if kept := f.ledger.OfferHeaders(m.Headers...); kept > 0 {
+		} else if kept := f.chain.OfferHeaders(m.Headers...); kept > 0 {
 			f.credit(s, kept*chain.HeaderBytes)
 		}
 		// Another branch, or a few headers at a time, must not earn more work.

@@ -20,8 +20,8 @@ func (t *tap) Arrived(*machine.Peer, wire.Lane) int64 { return t.now.UnixMilli()
 
 func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 	link := &tap{now: time.UnixMilli(0)}
-	f, s := &Fetcher{env: link}, &source{peer: &machine.Peer{}}
-	f.open(&request{source: s, bytes: 256 << 10})
+	f, s := &Fetcher{env: link}, &supplier{peer: &machine.Peer{}}
+	f.open(&request{supplier: s, bytes: 256 << 10})
 	for range 15 {
 		link.now = link.now.Add(planTick)
 		f.listen(s, link.now)

@@ -39,7 +39,7 @@ const (
 	strangerRate = 256 << 10
 )
 
-// Patience.
+// Timeouts.
 const (
 	// A request is overdue after overdueFactor times its expected duration,
 	// within these bounds. That frees its work for others and loses nothing.
@@ -70,16 +70,16 @@ const (
 	// After strangersDoubted timeouts at peers that never delivered, what is asked
 	// of such a peer is also asked of the first proven one that is free.
 	strangersDoubted = 4
-	// maxAuditions bounds the strangers that are then tried at once.
-	maxAuditions = 32
-	// While an answer is crawlTime old, crawlAuditions peers are tried in each auditionGap.
-	// None is tried twice in auditionMemory, which bounds what a thin link loses by it.
-	crawlTime      = 15 * time.Second
-	crawlAuditions = 4
-	auditionGap    = 3 * time.Second
-	noticeable     = 1.1  // times the intake is more than noise
-	auditionShare  = 0.25 // of the link, above which slow answers are left alone
-	auditionMemory = 5 * time.Minute
+	// maxTrials bounds the strangers that are then tried at once.
+	maxTrials = 32
+	// While an answer is crawlTime old, crawlTrials peers are tried in each trialGap.
+	// None is tried twice in trialMemory, which bounds what a thin link loses by it.
+	crawlTime   = 15 * time.Second
+	crawlTrials = 4
+	trialGap    = 3 * time.Second
+	noticeable  = 1.1  // times the intake is more than noise
+	trialShare  = 0.25 // of the link, above which slow answers are left alone
+	trialMemory = 5 * time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
 	maxFanout = 16
@@ -87,7 +87,7 @@ const (
 	silence = time.Minute
 
 	// A peer rests after each failure in a row, twice as long as the time before.
-	// The longest rest is the most that past failures can delay a sole source.
+	// The longest rest is the most that past failures can delay a sole supplier.
 	firstRest = 200 * time.Millisecond
 	maxRest   = 8 * time.Second
 )
@@ -136,8 +136,8 @@ const (
 
 // Archives and the search for holders.
 const (
-	// patience is how long other peers get to pass on what an archive has shared.
-	patience = 4 * time.Second
+	// shareTimeout is how long other peers get to pass on what an archive has shared.
+	shareTimeout = 4 * time.Second
 	// starvingRate, in bytes a second, is the least that those peers must supply
 	// to keep the node from insisting. It is above the chain's own growth.
 	starvingRate = 768 << 10

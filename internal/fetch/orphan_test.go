@@ -56,8 +56,8 @@ func TestReplayingTheHeadersOfAStoppedChainHoldsUpNoBlockAboveThem(t *testing.T)
 	w := newWorld(t, 2)
 	blocks := w.grow(nil, 60, kb)
 	w.run(time.Minute)
-	n, source := w.holder(blocks[0].Header), w.holder(tip(blocks))
-	n.dial(source)
+	n, supplier := w.holder(blocks[0].Header), w.holder(tip(blocks))
+	n.dial(supplier)
 	for _, b := range blocks[1:4] {
 		n.host.Call(func() {
 			n.replayed = b.Header.Hash()

@@ -39,7 +39,7 @@ func (r *round) planPayloads() {
 		hedged  bool
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
-	for need := range r.ledger.MissingPayloads() {
+	for need := range r.chain.MissingPayloads() {
 		h := need.Header
 		r.missing = true
 		if _, ok := r.asked[h.Hash()]; ok {
@@ -87,8 +87,8 @@ func (r *round) planPayloads() {
 }
 
 // offers is the lowest height, from the given one up, to ask s for.
-func (r *round) offers(s *source, height uint64) uint64 {
-	if r.now.Sub(s.sharedAt) < patience && !r.insisting(r.now) {
+func (r *round) offers(s *supplier, height uint64) uint64 {
+	if r.now.Sub(s.sharedAt) < shareTimeout && !r.insisting(r.now) {
 		height = max(height, s.fresh)
 	}
 	if s.archive && !r.search.sharedSince.IsZero() && !r.insisting(r.now) {
@@ -102,7 +102,7 @@ func (r *round) offers(s *source, height uint64) uint64 {
 func (r *round) beyondHerd(height uint64) uint64 {
 	for moved := true; moved; {
 		moved = false
-		for _, s := range r.sources {
+		for _, s := range r.suppliers {
 			for _, span := range s.blocks {
 				if span.Has(height) && span.Last < math.MaxUint64 && !s.archive && s.strikes < 2 {
 					height, moved = span.Last+1, true
@@ -113,7 +113,7 @@ func (r *round) beyondHerd(height uint64) uint64 {
 	return height
 }
 
-func (r *round) fitFor(s *source, h *chain.Header) fit {
+func (r *round) fitFor(s *supplier, h *chain.Header) fit {
 	switch {
 	case r.site.deferring && !s.mate, r.offers(s, h.Height) != h.Height, s.justLacked(h, r.now):
 		return unfit
@@ -137,23 +137,23 @@ func (r *round) noteUnheld(h *chain.Header) {
 	if r.waiting == 0 {
 		r.waiting = h.Height
 	}
-	if r.unheld.height == 0 && !r.expects(func(s *source) bool { return r.fitFor(s, h) != unfit }) {
+	if r.unheld.height == 0 && !r.expects(func(s *supplier) bool { return r.fitFor(s, h) != unfit }) {
 		r.unheld = lack{"blocks", h.Height}
 	}
 }
 
 func (r *round) start(need stages.Need) *request {
 	bytes := needBytes(need)
-	s := r.choose(bytes, func(s *source) fit { return r.fitFor(s, need.Header) })
+	s := r.choose(bytes, func(s *supplier) fit { return r.fitFor(s, need.Header) })
 	if s == nil {
 		return nil
 	}
-	return &request{source: s, needs: []stages.Need{need}, bytes: bytes}
+	return &request{supplier: s, needs: []stages.Need{need}, bytes: bytes}
 }
 
 func (r *round) extend(run *request, need stages.Need) bool {
 	bytes := run.bytes + needBytes(need)
-	if bytes > min(run.source.requestBytes(), min(max(r.budget, r.widest.bytes), r.config.MemoryBytes)/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.source, need.Header) == unfit {
+	if bytes > min(run.supplier.requestBytes(), min(max(r.budget, r.widest.bytes), r.config.MemoryBytes)/4) || len(run.needs) == wire.MaxWants || r.fitFor(run.supplier, need.Header) == unfit {
 		return false
 	}
 	run.needs, run.bytes = append(run.needs, need), bytes
@@ -169,20 +169,20 @@ func (r *round) askPayloads(q *request) {
 	for i, need := range q.needs {
 		m.Wants[i] = wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
 	}
-	r.env.Send(q.source.peer, m)
+	r.env.Send(q.supplier.peer, m)
 
 	// Copies of a full block are dear, and a long download tries many peers at
 	// once in any case.
 	if need := q.needs[0]; r.copies > 0 && r.status.Target.Height <= r.status.Head.Height+followingSlack {
 		r.copies /= 2
 		if s := r.choose(needBytes(need), r.idleFit(need.Header)); s != nil {
-			r.askPayloads(&request{source: s, needs: q.needs[:1], bytes: needBytes(need)})
+			r.askPayloads(&request{supplier: s, needs: q.needs[:1], bytes: needBytes(need)})
 		}
 	}
 }
 
-func (r *round) idleFit(h *chain.Header) func(*source) fit {
-	return func(s *source) fit {
+func (r *round) idleFit(h *chain.Header) func(*supplier) fit {
+	return func(s *supplier) fit {
 		if len(s.requests) > 0 {
 			return unfit
 		}
@@ -195,12 +195,12 @@ func (r *round) idleFit(h *chain.Header) func(*source) fit {
 // must also be one that will be outstanding long after all the others.
 func (r *round) hedge(waiting []stages.Need) {
 	flowing := r.flowing(r.now)
-	outpaced := len(waiting) > 0 && slices.ContainsFunc(r.sources, r.outpaces)
+	outpaced := len(waiting) > 0 && slices.ContainsFunc(r.suppliers, r.outpaces)
 	for _, need := range waiting {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
 		// Strangers come in any number, and could otherwise pass the most urgent
 		// block among themselves while a good peer is given only later ones.
-		doubted := r.strangersFailed >= strangersDoubted && !a.latest.source.proven()
+		doubted := r.strangersFailed >= strangersDoubted && !a.latest.supplier.proven()
 		if doubted && r.askedOfProven(need) {
 			continue
 		}
@@ -211,7 +211,7 @@ func (r *round) hedge(waiting []stages.Need) {
 		if !doubted && (a.copies >= maxCopies || r.now.Sub(a.latest.sentAt) < wait) {
 			continue
 		}
-		remaining := a.latest.source.remaining(a.latest, r.now)
+		remaining := a.latest.supplier.remaining(a.latest, r.now)
 		if r.holdsUpTip(need, a.latest, flowing) {
 			remaining = silence
 		}
@@ -219,7 +219,7 @@ func (r *round) hedge(waiting []stages.Need) {
 		if (excused && !outpaced) || !r.available() {
 			continue
 		}
-		s := r.choose(bytes, func(s *source) fit {
+		s := r.choose(bytes, func(s *supplier) fit {
 			if excused && !r.outpaces(s) {
 				return unfit
 			}
@@ -232,7 +232,7 @@ func (r *round) hedge(waiting []stages.Need) {
 		if s == nil {
 			continue
 		}
-		q := &request{source: s, needs: []stages.Need{need}, bytes: bytes}
+		q := &request{supplier: s, needs: []stages.Need{need}, bytes: bytes}
 		for _, next := range waiting[slices.Index(waiting, need)+1:] {
 			if r.asked[next.Header.Hash()] != a || !r.extend(q, next) {
 				break
@@ -253,10 +253,10 @@ func (r *round) hedge(waiting []stages.Need) {
 func (r *round) holdsUpTip(need stages.Need, q *request, flowing int) bool {
 	head := r.status.Head.Height
 	return need.Header.Height == head+1 && r.status.Target.Height <= head+followingSlack &&
-		r.now.Sub(q.sentAt) >= max(hedgeAfter, 4*r.inflow.drain(flowing))+2*q.source.peer.RTT
+		r.now.Sub(q.sentAt) >= max(hedgeAfter, 4*r.inflow.drain(flowing))+2*q.supplier.peer.RTT
 }
 
-func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
+func (f *Fetcher) takePayloads(s *supplier, m *wire.Payloads) {
 	// 8 KB of empty payloads take 4,096 hashes to decode, so none may come unasked.
 	s.answersLeft--
 	if s.answersLeft < 0 {
@@ -283,7 +283,7 @@ func (f *Fetcher) takePayloads(s *source, m *wire.Payloads) {
 		if need.Diff {
 			diff, diffs = diffs[0], diffs[1:]
 		}
-		n, err := f.ledger.OfferPayload(need.Header, body, diff)
+		n, err := f.chain.OfferPayload(need.Header, body, diff)
 		if err != nil {
 			f.lied(s, "sent bytes that miss the hash asked for")
 			return

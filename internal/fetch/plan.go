@@ -14,7 +14,7 @@ type round struct {
 	now    time.Time
 	status stages.Status
 
-	ready     []*source // those that can take more; filled in on first use
+	ready     []*supplier // those that can take more; filled in on first use
 	listed    bool
 	budget    int  // bytes that may be open at once, by what is arriving
 	widest    load // or more, where the peers are slow and the link seems to have room
@@ -41,16 +41,16 @@ func (f *Fetcher) plan() {
 	f.plannedAt = now
 	f.review(now)
 
-	r := round{Fetcher: f, now: now, status: f.ledger.Status(), copies: f.fanout() - 1}
+	r := round{Fetcher: f, now: now, status: f.chain.Status(), copies: f.fanout() - 1}
 	r.schedule()
 	switch {
 	case r.status.Mode == stages.Halted:
-	case f.ledger.Busy():
+	case f.chain.Busy():
 		r.missing, f.search.progressAt = true, now
 	default:
 		r.planHeaders()
 		r.planPayloads()
-		r.audition()
+		r.startTrials()
 		r.planState()
 	}
 	r.seek()
@@ -77,7 +77,7 @@ func (r *round) available() bool {
 			r.count(q)
 		}
 	}
-	for _, s := range r.sources {
+	for _, s := range r.suppliers {
 		if s.ready(r.now) {
 			r.ready = append(r.ready, s)
 		}
@@ -105,7 +105,7 @@ func (r *round) tooFullToExplore() bool {
 func (r *round) underused() bool {
 	peers := 0
 	for _, q := range r.requests {
-		s := q.source
+		s := q.supplier
 		if q != s.requests[0] || q.cancelled {
 			continue
 		}
@@ -123,7 +123,7 @@ func (r *round) underused() bool {
 type load struct{ peers, bytes int }
 
 func (l *load) add(q *request) {
-	if q == q.source.requests[0] {
+	if q == q.supplier.requests[0] {
 		l.peers++
 	}
 	l.bytes += q.bytes
@@ -135,14 +135,14 @@ func (r *round) count(q *request) {
 		return
 	}
 	r.all.add(q)
-	if q.source.proven() {
+	if q.supplier.proven() {
 		r.proven.add(q)
 	}
 }
 
 // affords keeps strangers within what proven peers leave of the budget, and
 // never the other way round: sitting on requests cannot starve a good peer.
-func (r *round) affords(s *source) bool {
+func (r *round) affords(s *supplier) bool {
 	if (len(s.requests) == 0 && r.widen && !s.ignoresCancel) || r.outpaces(s) {
 		return true
 	}
@@ -154,7 +154,7 @@ func (r *round) affords(s *source) bool {
 
 // outpaces reports that an idle peer has just delivered at twice the pace of all others
 // together. They are then not filling the link, whatever they hold of the budget.
-func (r *round) outpaces(s *source) bool {
+func (r *round) outpaces(s *supplier) bool {
 	if len(s.requests) > 0 || !s.proven() || s.strikes > 0 || r.now.Sub(s.repliedAt) > budgetTime {
 		return false
 	}
@@ -175,18 +175,18 @@ func (r *round) hasRoom(l load) bool {
 
 func (r *round) dropSpent() {
 	if r.exploring {
-		r.ready = slices.DeleteFunc(r.ready, func(s *source) bool { return !r.affords(s) })
+		r.ready = slices.DeleteFunc(r.ready, func(s *supplier) bool { return !r.affords(s) })
 	}
 }
 
 // assign opens a request, which the caller then sends.
 func (r *round) assign(q *request) {
-	q.exploring = !r.affords(q.source)
-	r.widen = r.widen && len(q.source.requests) > 0
+	q.exploring = !r.affords(q.supplier)
+	r.widen = r.widen && len(q.supplier.requests) > 0
 	r.open(q)
 	r.count(q)
-	if !q.source.ready(r.now) {
-		r.ready = slices.DeleteFunc(r.ready, func(s *source) bool { return s == q.source })
+	if !q.supplier.ready(r.now) {
+		r.ready = slices.DeleteFunc(r.ready, func(s *supplier) bool { return s == q.supplier })
 	}
 	r.dropSpent()
 }
@@ -207,8 +207,8 @@ const (
 
 // choose returns the peer that should finish a piece of work first. When the
 // budget is spent, it draws one at random, for the request that explores.
-func (r *round) choose(bytes int, fits func(*source) fit) *source {
-	var best, drawn *source
+func (r *round) choose(bytes int, fits func(*supplier) fit) *supplier {
+	var best, drawn *supplier
 	var bestCost float64
 	others := 0
 	for _, s := range r.ready {
@@ -236,7 +236,7 @@ func (r *round) choose(bytes int, fits func(*source) fit) *source {
 
 // cost is the expected time in seconds, stretched by every reason to prefer
 // another peer, and by chance, so that equal nodes do not all pick the same one.
-func (r *round) cost(s *source, bytes int, fit fit) float64 {
+func (r *round) cost(s *supplier, bytes int, fit fit) float64 {
 	expected := s.expected(bytes)
 	if !s.proven() {
 		// Peers are measured while they share the link, so on a thin one a stranger would beat them all.

@@ -11,11 +11,11 @@ import (
 )
 
 // request is open from when it is sent until its answer has been handed to the
-// ledger, it is refused, or its peer leaves.
+// local chain, it is refused, or its peer leaves.
 type request struct {
-	id     uint64
-	source *source
-	bytes  int // expected
+	id       uint64
+	supplier *supplier
+	bytes    int // expected
 
 	// What it asks for: one of these.
 	headers wire.Span // on the chain that ends in tip
@@ -26,7 +26,7 @@ type request struct {
 	sentAt      time.Time
 	dueAt       time.Time
 	cancelledAt time.Time
-	toBeat      float64 // in an audition, the pace that it must show
+	toBeat      float64 // in a trial, the pace that it must show
 	exploring   bool    // its peer was drawn at random
 	overdue     bool    // its work is open to others
 	cancelled   bool
@@ -41,7 +41,7 @@ type asking struct {
 
 // open records a request, which the caller then sends.
 func (f *Fetcher) open(r *request) {
-	s, now := r.source, f.env.Now()
+	s, now := r.supplier, f.env.Now()
 	limit := maxOverdue
 	if !s.proven() {
 		limit = strangerOverdue
@@ -85,7 +85,7 @@ func (f *Fetcher) release(r *request) {
 
 // retire forgets a request. It may be called more than once.
 func (f *Fetcher) retire(r *request) {
-	s := r.source
+	s := r.supplier
 	i := slices.Index(s.requests, r)
 	if i < 0 {
 		return
@@ -103,7 +103,7 @@ func (f *Fetcher) retire(r *request) {
 
 // replied finds the request that a reply is for. A reply to none is ignored:
 // it may be an honest one to a request that has been forgotten.
-func (f *Fetcher) replied(s *source, id uint64) *request {
+func (f *Fetcher) replied(s *supplier, id uint64) *request {
 	for _, r := range s.requests {
 		if r.id == id && !r.answered {
 			return r
@@ -114,7 +114,7 @@ func (f *Fetcher) replied(s *source, id uint64) *request {
 
 // arrived measures the peer by an answer, whether or not it is still of use.
 func (f *Fetcher) arrived(r *request, bytes int) {
-	s, now := r.source, f.env.Now()
+	s, now := r.supplier, f.env.Now()
 	f.listen(s, now)
 	r.answered, s.whole = true, s.arrived
 	s.ignoresCancel = r.cancelled && now.Sub(r.cancelledAt) > crowdedQuiet
@@ -128,8 +128,8 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	f.counters.BytesReceived += uint64(bytes)
 }
 
-// credit records bytes that the ledger needed.
-func (f *Fetcher) credit(s *source, bytes int) {
+// credit records bytes that the local chain needed.
+func (f *Fetcher) credit(s *supplier, bytes int) {
 	now := f.env.Now()
 	s.strikes, f.search.progressAt = 0, now
 	if !s.archive {
@@ -141,13 +141,13 @@ func (f *Fetcher) credit(s *source, bytes int) {
 	}
 }
 
-func (f *Fetcher) lied(s *source, reason string) {
+func (f *Fetcher) lied(s *supplier, reason string) {
 	f.counters.Lies++
 	s.restUntil = f.env.Now().Add(silence) // until the peer set has closed it
 	f.peers.Lied(s.peer, reason)
 }
 
-func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
+func (f *Fetcher) takeRefusal(s *supplier, m *wire.Refusal) {
 	r := f.replied(s, m.ID)
 	if r == nil {
 		return
@@ -181,9 +181,9 @@ func (f *Fetcher) takeRefusal(s *source, m *wire.Refusal) {
 	f.wake()
 }
 
-// wants reports that the ledger lacks a part of a block.
+// wants reports that the local chain lacks a part of a block.
 func (f *Fetcher) wants(h *chain.Header) bool {
-	body, diff := f.ledger.Needs(h)
+	body, diff := f.chain.Needs(h)
 	return body || diff
 }
 
@@ -191,10 +191,10 @@ func (f *Fetcher) wants(h *chain.Header) bool {
 // done, and forgets those whose answers would be of no use.
 func (f *Fetcher) review(now time.Time) {
 	for _, r := range f.requests {
-		if r == r.source.requests[0] {
-			f.listen(r.source, now)
+		if r == r.supplier.requests[0] {
+			f.listen(r.supplier, now)
 			if now.Sub(r.sentAt) > budgetTime || f.inflow.fastest > 0 {
-				f.inflow.fastest = max(f.inflow.fastest, r.source.inflow.rate(now))
+				f.inflow.fastest = max(f.inflow.fastest, r.supplier.inflow.rate(now))
 			}
 		}
 	}
@@ -202,8 +202,8 @@ func (f *Fetcher) review(now time.Time) {
 	flowing := f.flowing(now)
 	for i := 0; i < len(f.requests); i++ {
 		r := f.requests[i]
-		s := r.source
-		f.judgeAudition(r, now)
+		s := r.supplier
+		f.judgeTrial(r, now)
 		switch {
 		case r.answered:
 		case r.overdue && now.Sub(r.sentAt) > silence && (r.cancelled || len(s.requests) > maxUnanswered):
@@ -236,13 +236,13 @@ func (f *Fetcher) cancel(r *request) {
 	}
 	r.cancelled, r.cancelledAt = true, f.env.Now()
 	f.counters.Cancels++
-	f.env.Send(r.source.peer, &wire.Cancel{ID: r.id})
+	f.env.Send(r.supplier.peer, &wire.Cancel{ID: r.id})
 }
 
 // flows reports that r's peer has been sending since it was asked. Overdue or not,
 // r then takes its share of the link.
 func (r *request) flows(now time.Time) bool {
-	s := r.source
+	s := r.supplier
 	return s.heardAt.After(r.sentAt) && now.Sub(s.heardAt) < crowdedQuiet
 }
 
@@ -259,7 +259,7 @@ func (f *Fetcher) flowing(now time.Time) (bytes int) {
 // late reports that a request's peer has gone quiet, or is far too slow. Neither is
 // its fault for as long as the answers that share the node's link explain it.
 func (f *Fetcher) late(r *request, now time.Time, flowing int) bool {
-	s, drain := r.source, f.inflow.drain(flowing)
+	s, drain := r.supplier, f.inflow.drain(flowing)
 	quiet := min(max(drain, maxQuiet), crowdedQuiet)
 	if f.inflow.link.DownBusy {
 		quiet = crowdedQuiet
@@ -272,7 +272,7 @@ func (f *Fetcher) late(r *request, now time.Time, flowing int) bool {
 
 // listen notes what has come from a peer since it was last looked at. Far more
 // than was asked for is junk, and is no sign of life, nor of a full link.
-func (f *Fetcher) listen(s *source, now time.Time) {
+func (f *Fetcher) listen(s *supplier, now time.Time) {
 	arrived := f.env.Arrived(s.peer, wire.Bulk)
 	if bytes := int(min(arrived-s.arrived, int64(s.openBytes), int64(s.awaited))); bytes > 0 {
 		s.inflow.add(now, bytes)
@@ -282,7 +282,7 @@ func (f *Fetcher) listen(s *source, now time.Time) {
 	s.arrived = arrived
 }
 
-// useless reports that the ledger no longer needs anything that r asks for.
+// useless reports that the local chain no longer needs anything that r asks for.
 func (f *Fetcher) useless(r *request) bool {
 	if r.prefix != nil {
 		return r.overdue && !f.missesState(*r.prefix)
@@ -291,7 +291,7 @@ func (f *Fetcher) useless(r *request) bool {
 		return r.overdue && !f.missesHeaders(r.headers)
 	}
 	for _, need := range r.needs {
-		if body, diff := f.ledger.Needs(need.Header); (body && need.Body) || (diff && need.Diff) {
+		if body, diff := f.chain.Needs(need.Header); (body && need.Body) || (diff && need.Diff) {
 			return false
 		}
 	}

@@ -35,13 +35,13 @@ type search struct {
 }
 
 // expects reports whether a peer that has not been failing has something.
-func (r *round) expects(has func(*source) bool) bool {
-	return slices.ContainsFunc(r.sources, func(s *source) bool { return s.strikes < 2 && !s.silent(r.now) && has(s) })
+func (r *round) expects(has func(*supplier) bool) bool {
+	return slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.strikes < 2 && !s.silent(r.now) && has(s) })
 }
 
 // takeShared follows an archive's hint to the blocks that it has sent nobody.
 // So each node in a herd draws a different part, and they swap.
-func (f *Fetcher) takeShared(s *source, r *request, m *wire.Refusal) {
+func (f *Fetcher) takeShared(s *supplier, r *request, m *wire.Refusal) {
 	now := f.env.Now()
 	if f.search.sharedSince.IsZero() {
 		f.search.sharedSince = now
@@ -53,7 +53,7 @@ func (f *Fetcher) takeShared(s *source, r *request, m *wire.Refusal) {
 // have shared, and are not doing so.
 func (f *Fetcher) insisting(now time.Time) bool {
 	since := f.search.sharedSince
-	return !since.IsZero() && now.Sub(since) > patience && f.shared.rate(now) < starvingRate
+	return !since.IsZero() && now.Sub(since) > shareTimeout && f.shared.rate(now) < starvingRate
 }
 
 // seek looks for holders of what no peer offers, and during a long download that
@@ -67,7 +67,7 @@ func (r *round) seek() {
 		s.progressAt = r.now
 	}
 	r.explain()
-	stalled := r.now.Sub(s.progressAt) > patience
+	stalled := r.now.Sub(s.progressAt) > shareTimeout
 	long := r.status.Target.Height > r.status.Head.Height+longDownload
 	hungry := long && r.waiting > 0 && r.listed && r.hasRoom(r.all)
 	if r.now.Before(s.nextAt) || r.site.deferring {
@@ -90,7 +90,7 @@ func (r *round) seek() {
 }
 
 func (f *Fetcher) holdersOf(height uint64) (n int) {
-	for _, s := range f.sources {
+	for _, s := range f.suppliers {
 		if s.holds(height) {
 			n++
 		}
@@ -105,7 +105,7 @@ func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
 	r.counters.Searches++
 	for i, s := range r.drawn(!r.search.wide) {
 		// An archive knows best who has what it has shared.
-		if i < fanout || (r.search.wide && r.now.Sub(s.sharedAt) < patience) {
+		if i < fanout || (r.search.wide && r.now.Sub(s.sharedAt) < shareTimeout) {
 			r.lastID++
 			s.searchID = r.lastID
 			r.env.Send(s.peer, &wire.GetHolders{ID: r.lastID, Height: height})
@@ -114,20 +114,20 @@ func (r *round) askForHolders(height uint64, fanout int, orArchives bool) {
 }
 
 // drawn is the peers in random order, which may favour those that are near.
-func (f *Fetcher) drawn(near bool) []*source {
-	order := slices.Clone(f.sources)
+func (f *Fetcher) drawn(near bool) []*supplier {
+	order := slices.Clone(f.suppliers)
 	for _, s := range order {
 		s.lot = f.env.Rand().ExpFloat64()
 		if near {
 			s.lot *= math.Pow(s.peer.RTT.Seconds()+0.01, 3)
 		}
 	}
-	slices.SortStableFunc(order, func(a, b *source) int { return cmp.Compare(a.lot, b.lot) })
+	slices.SortStableFunc(order, func(a, b *supplier) int { return cmp.Compare(a.lot, b.lot) })
 	return order
 }
 
 // takeHolders dials one of the holders that a peer names, an archive last.
-func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
+func (f *Fetcher) takeHolders(s *supplier, m *wire.Holders) {
 	if s.searchID == 0 || m.ID != s.searchID {
 		return
 	}
@@ -139,8 +139,8 @@ func (f *Fetcher) takeHolders(s *source, m *wire.Holders) {
 	}
 	for _, archive := range []bool{false, true} {
 		for _, h := range m.Holders {
-			connected := func(s *source) bool { return s.peer.ID == h.Address.ID }
-			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.sources, connected) {
+			connected := func(s *supplier) bool { return s.peer.ID == h.Address.ID }
+			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.suppliers, connected) {
 				f.peers.Seek(h.Address)
 				f.search.dials--
 				if f.search.wide {
@@ -172,11 +172,11 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 
 // Expects reports that the relay is about to deliver a block.
 func (f *Fetcher) Expects(block chain.Ref) bool {
-	h := f.ledger.Header(block)
+	h := f.chain.Header(block)
 	if h == nil {
 		return false
 	}
-	body, diff := f.ledger.Needs(h)
+	body, diff := f.chain.Needs(h)
 	return (body || diff) && f.config.Relay.Deliver(h)
 }
 
@@ -188,7 +188,7 @@ func (r *round) explain() {
 	}
 	switch {
 	case r.now.Sub(r.search.progressAt) < stuckAfter:
-	case len(r.sources) == 0:
+	case len(r.suppliers) == 0:
 		why = "no peer is connected"
 	case r.unreached > 0:
 		why = fmt.Sprintf("no peer's chain reaches height %d", r.unreached)
@@ -202,6 +202,6 @@ func (r *round) explain() {
 	}
 	if why != r.search.stuck {
 		r.search.stuck = why
-		r.ledger.Stuck(why)
+		r.chain.Stuck(why)
 	}
 }

@@ -12,9 +12,9 @@ const (
 	// The site is jammed if leastMates such peers are behind, and the node has not gained for jammedAfter.
 	leastMates  = 2
 	jammedAfter = 4 * time.Second
-	// In a jam the node must gain on the tip in each jamPatience, which lets the queues drain
+	// In a jam the node must gain on the tip in each jamShareTimeout, which lets the queues drain
 	// first. Otherwise it asks everyone again for as long, and then for twice as long each time.
-	jamPatience = 30 * time.Second
+	jamShareTimeout = 30 * time.Second
 	// After a second jam it stays with its mates at the tip for up to jamStay, and longer after
 	// each further one. So they return to the relay one by one, and find parents among each other.
 	jamStay = 30 * time.Second
@@ -55,13 +55,13 @@ func (r *round) reviewSite(old bool) {
 	if judged {
 		t.lag, t.notedAt = lag, r.now
 	}
-	t.deferring = t.jammed && slices.ContainsFunc(r.sources, r.leads)
+	t.deferring = t.jammed && slices.ContainsFunc(r.suppliers, r.leads)
 }
 
 // lookForJam reports false while it is too early to say.
 func (r *round) lookForJam(gaining bool) bool {
 	t := &r.site
-	ownFault := r.ledger.Busy() || r.inflow.rate(r.now) > fullShare*r.scheduler.downlink
+	ownFault := r.chain.Busy() || r.inflow.rate(r.now) > fullShare*r.scheduler.downlink
 	if gaining || ownFault || t.notedAt.IsZero() || r.now.Sub(t.barredAt) < t.barredFor {
 		return true
 	}
@@ -74,7 +74,7 @@ func (r *round) lookForJam(gaining bool) bool {
 	t.jammed, t.returnAt = true, time.Time{}
 	r.log.Info("this node and its nearest peers are behind, perhaps at a bottleneck; they will share one download")
 	for _, q := range r.requests {
-		if len(q.needs) > 0 && !q.source.mate {
+		if len(q.needs) > 0 && !q.supplier.mate {
 			r.release(q)
 			r.cancel(q)
 		}
@@ -93,11 +93,11 @@ func (r *round) judgeJam(old, gained bool) bool {
 	case !old && !t.deferring, !t.returnAt.IsZero() && r.now.After(t.returnAt):
 		t.jammed = false
 	case !old:
-	case r.now.Sub(t.notedAt) < jamPatience:
+	case r.now.Sub(t.notedAt) < jamShareTimeout:
 		return false
 	case !gained:
 		t.jammed = false
-		t.barredAt, t.barredFor = r.now, min(max(2*t.barredFor, jamPatience), maxHoldOff)
+		t.barredAt, t.barredFor = r.now, min(max(2*t.barredFor, jamShareTimeout), maxHoldOff)
 	}
 	return true
 }
@@ -105,7 +105,7 @@ func (r *round) judgeJam(old, gained bool) bool {
 // findMates marks the near peers that are behind, and reports whether they point to a jam.
 func (r *round) findMates() bool {
 	var atTip, behind []time.Duration // round trips
-	for _, s := range r.sources {
+	for _, s := range r.suppliers {
 		if s.following {
 			atTip = append(atTip, s.peer.RTT)
 		}
@@ -114,13 +114,13 @@ func (r *round) findMates() bool {
 		return false
 	}
 	slices.Sort(atTip)
-	for _, s := range r.sources {
+	for _, s := range r.suppliers {
 		s.mate = siteFactor*s.peer.RTT < atTip[len(atTip)/2] && (s.mate || !s.following)
 		if s.mate && !s.following {
 			behind = append(behind, s.peer.RTT)
 		}
 	}
-	farAndBehind := len(r.sources) - len(atTip) - len(behind)
+	farAndBehind := len(r.suppliers) - len(atTip) - len(behind)
 	if len(behind) < leastMates || farAndBehind >= len(atTip) {
 		return false
 	}
@@ -130,6 +130,6 @@ func (r *round) findMates() bool {
 	return keptUp < len(behind)
 }
 
-func (r *round) leads(s *source) bool {
+func (r *round) leads(s *supplier) bool {
 	return s.mate && bytes.Compare(s.peer.ID[:], r.config.Self[:]) > 0
 }

@@ -13,7 +13,7 @@ import (
 // planState shares out the missing parts of a snapshot. Paths are hashes, so
 // most state is spread evenly, and one chunk tells how finely to cut the rest.
 func (r *round) planState() {
-	minHeight, missing := r.ledger.MissingState()
+	minHeight, missing := r.chain.MissingState()
 	for _, prefix := range missing {
 		r.missing = true
 		for r.available() {
@@ -27,7 +27,7 @@ func (r *round) planState() {
 			// Aim at under a request's size, or a little bad luck would split it.
 			depth := math.Ceil(math.Log2(max(1, r.stateBytes/(0.8*float64(s.requestBytes())))))
 			part, _ := r.uncovered(prefix, uint8(min(depth, proof.MaxPrefixBits)))
-			q := &request{source: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
+			q := &request{supplier: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
 			r.assign(q)
 			if r.stateAt.IsZero() {
 				r.stateAt = r.now
@@ -38,7 +38,7 @@ func (r *round) planState() {
 }
 
 // stateFit needs no claim, as every node at the tip has the final state.
-func stateFit(s *source) fit {
+func stateFit(s *supplier) fit {
 	switch {
 	case !s.following:
 		return doubtful
@@ -71,11 +71,11 @@ func (r *round) uncovered(p proof.Prefix, depth uint8) (proof.Prefix, bool) {
 }
 
 func (f *Fetcher) missesState(p proof.Prefix) bool {
-	_, missing := f.ledger.MissingState()
+	_, missing := f.chain.MissingState()
 	return slices.ContainsFunc(missing, func(q proof.Prefix) bool { return p.Covers(q) || q.Covers(p) })
 }
 
-func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
+func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 	r := f.replied(s, m.ID)
 	if r == nil || r.prefix == nil {
 		return
@@ -101,7 +101,7 @@ func (f *Fetcher) takeSnapshot(s *source, m *wire.Snapshot) {
 		f.wake()
 		return
 	}
-	f.ledger.OfferChunk(m.Block, chunk, func(err error) {
+	f.chain.OfferChunk(m.Block, chunk, func(err error) {
 		f.retire(r)
 		f.wake()
 		if err == nil {
@@ -134,14 +134,14 @@ func judgeState(before float64, chunk *proof.Chunk) float64 {
 	return math.Ldexp(float64(len(chunk.Entries)), depth)
 }
 
-// sliverAllowance is how many parts slivers may add to a snapshot's download.
+// sliverBudget is how many parts slivers may add to a snapshot's download.
 //
 // Invariant: they add at most one whole path, and one part for each bytesPerPart
 // that was imported. So liars can only add requests in proportion to the state. An
 // honest peer cuts a sliver only beside more than a full chunk, which earns a path.
-type sliverAllowance struct{ addedParts, importedBytes int }
+type sliverBudget struct{ addedParts, importedBytes int }
 
-func (a *sliverAllowance) allow(parts int) bool {
+func (a *sliverBudget) allow(parts int) bool {
 	const bytesPerPart = proof.MaxChunkBytes / proof.MaxPrefixBits
 	if a.addedParts+parts > proof.MaxPrefixBits+a.importedBytes/bytesPerPart {
 		return false

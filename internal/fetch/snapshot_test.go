@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// importer is a ledger that lacks the whole state, and finds every chunk true.
+// importer is a local chain that lacks the whole state, and finds every chunk true.
 type importer struct {
 	*stages.Stages
 	missing []proof.Prefix
@@ -30,7 +30,7 @@ func (l *importer) OfferChunk(_ chain.Ref, c *proof.Chunk, done func(error)) {
 	done(nil)
 }
 
-// exporter is a ledger that cuts chunks as a test says.
+// exporter is a local chain that cuts chunks as a test says.
 type exporter struct {
 	*stages.Stages
 	cut func(proof.Prefix) *proof.Chunk
@@ -131,7 +131,7 @@ func TestKeysGroundIntoTheLastCornerAreNotTakenForAnAttackOfSlivers(t *testing.T
 	state.finish(w, 20*time.Second)
 }
 
-func TestATrueSliverArrivesEvenAfterTheAllowanceIsSpent(t *testing.T) {
+func TestATrueSliverArrivesEvenAfterTheBudgetIsSpent(t *testing.T) {
 	w := newWorld(t, 2)
 	n, state := w.importer()
 	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {

@@ -23,10 +23,10 @@ type telling struct {
 	movedAt   time.Time // when best changed
 }
 
-// noteHoldings decides whether a change in the ledger is worth telling.
+// noteHoldings decides whether a change in the local chain is worth telling.
 func (f *Fetcher) noteHoldings() {
-	t, status := &f.telling, f.ledger.Status()
-	if best := f.ledger.Best(); best != t.best {
+	t, status := &f.telling, f.chain.Status()
+	if best := f.chain.Best(); best != t.best {
 		t.best, t.movedAt = best, f.env.Now()
 	}
 	following := status.Mode == stages.Live && t.best.Height <= status.Head.Height+followingSlack
@@ -41,7 +41,7 @@ func (f *Fetcher) noteHoldings() {
 // holdings is the part of a status that is the same for every peer.
 func (f *Fetcher) holdings() wire.Status {
 	t := &f.telling
-	headers, blocks := f.ledger.Held()
+	headers, blocks := f.chain.Held()
 	if headers != t.headers || !slices.Equal(blocks, t.blocks) {
 		t.headers, t.blocks = headers, slices.Clone(blocks)
 		t.version++
@@ -52,7 +52,7 @@ func (f *Fetcher) holdings() wire.Status {
 // tell sends a status to each peer that is due one.
 func (f *Fetcher) tell() {
 	t, now, holdings := &f.telling, f.env.Now(), f.holdings()
-	for _, s := range f.sources {
+	for _, s := range f.suppliers {
 		gap, news := statusGap, !t.following && s.toldVersion != t.version
 		if s.following && !s.owed {
 			gap = followerGap
@@ -69,11 +69,11 @@ func (f *Fetcher) tell() {
 	t.flipped = false
 }
 
-func (f *Fetcher) sendStatus(s *source, m wire.Status, poll bool) {
-	if best := f.ledger.Best(); best != nil && best.Height > 0 && best != s.toldBest {
+func (f *Fetcher) sendStatus(s *supplier, m wire.Status, poll bool) {
+	if best := f.chain.Best(); best != nil && best.Height > 0 && best != s.toldBest {
 		m.Best, s.toldBest = best, best
 	}
-	if c := f.ledger.Certificate(); c != nil && c.Block.Height > s.certified {
+	if c := f.chain.Certificate(); c != nil && c.Block.Height > s.certified {
 		m.Certificate, s.certified = c, c.Block.Height
 	}
 	m.Poll = poll
@@ -82,7 +82,7 @@ func (f *Fetcher) sendStatus(s *source, m wire.Status, poll bool) {
 }
 
 // poll asks a peer for its status.
-func (f *Fetcher) poll(s *source) {
+func (f *Fetcher) poll(s *supplier) {
 	if now := f.env.Now(); now.Sub(s.polledAt) >= quietPoll {
 		s.polledAt = now
 		f.sendStatus(s, f.holdings(), true)
@@ -96,14 +96,14 @@ func (f *Fetcher) pollIfQuiet() {
 	if f.env.Now().Sub(f.telling.movedAt) < quietPoll {
 		return
 	}
-	order := slices.Clone(f.sources)
-	slices.SortStableFunc(order, func(a, b *source) int { return a.polledAt.Compare(b.polledAt) })
+	order := slices.Clone(f.suppliers)
+	slices.SortStableFunc(order, func(a, b *supplier) int { return a.polledAt.Compare(b.polledAt) })
 	for _, s := range order[:min(len(order), quietPeers)] {
 		f.poll(s)
 	}
 }
 
-func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
+func (f *Fetcher) takeStatus(s *supplier, m *wire.Status) {
 	last := uint64(0)
 	for _, span := range m.Blocks {
 		if span.First <= last || span.Last < span.First {
@@ -124,7 +124,7 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 		f.takeCertificate(s, m.Certificate)
 	}
 	if m.Best != nil {
-		if known := f.ledger.Header(m.Best.Ref()); known != nil {
+		if known := f.chain.Header(m.Best.Ref()); known != nil {
 			s.best = known
 		} else {
 			s.unverifiedBest = m.Best
@@ -136,7 +136,7 @@ func (f *Fetcher) takeStatus(s *source, m *wire.Status) {
 
 // verifyClaims checks the signatures on a peer's latest header and certificate.
 // A peer causes one such job in verifyGap, however many it sends.
-func (f *Fetcher) verifyClaims(s *source) {
+func (f *Fetcher) verifyClaims(s *supplier) {
 	h, c := s.unverifiedBest, s.unverifiedCertificate
 	if s.verifying || s.gone || (h == nil && c == nil) {
 		return
@@ -163,13 +163,13 @@ func (f *Fetcher) verifyClaims(s *source) {
 			return
 		}
 		if c != nil {
-			f.ledger.OfferCertificate(c)
+			f.chain.OfferCertificate(c)
 		}
 		if h != nil {
 			// It may be lighter than the best, and still the best that can be had.
 			s.best = h
-			if h.Beats(f.ledger.Status().Head) {
-				f.ledger.OfferHeaders(h)
+			if h.Beats(f.chain.Status().Head) {
+				f.chain.OfferHeaders(h)
 			}
 		}
 		s.verifying = false

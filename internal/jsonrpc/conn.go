@@ -93,10 +93,10 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 // expectWithin sets the time for the reads that follow. Zero is no limit.
-func (c *conn) expectWithin(patience time.Duration) {
+func (c *conn) expectWithin(timeout time.Duration) {
 	var deadline time.Time
-	if patience > 0 {
-		deadline = time.Now().Add(patience)
+	if timeout > 0 {
+		deadline = time.Now().Add(timeout)
 	}
 	_ = c.SetReadDeadline(deadline) // the read will fail too
 	if c.interrupted.Load() {

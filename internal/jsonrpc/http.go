@@ -20,7 +20,7 @@ import (
 // serveHTTP answers a connection's requests, one at a time.
 func (s *Server) serveHTTP(c *conn) {
 	in := bufio.NewReaderSize(c, maxHeadBytes)
-	for patience := transferTimeout; s.serveRequest(c, in, patience); patience = idleTimeout {
+	for timeout := transferTimeout; s.serveRequest(c, in, timeout); timeout = idleTimeout {
 		if c.task.endMessage(c.ctx) != nil {
 			return
 		}
@@ -28,11 +28,11 @@ func (s *Server) serveHTTP(c *conn) {
 }
 
 // serveRequest reports whether the connection can take another.
-func (s *Server) serveRequest(c *conn, in *bufio.Reader, patience time.Duration) bool {
+func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) bool {
 	if in.Buffered() > 0 { // a caller that pipelines is after throughput, and can wait
 		c.task.demote()
 	}
-	head, err := awaitHead(c, in, patience)
+	head, err := awaitHead(c, in, timeout)
 	w := &response{conn: c, in: in, body: borrow(), status: http.StatusOK, last: true}
 	defer giveBack(w.body)
 	if err == bufio.ErrBufferFull || err == errTooLarge {
@@ -107,8 +107,8 @@ var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge,
 // awaitHead returns a request's line and headers once they are all in the buffer, so that
 // nothing is parsed, and so multiplied in memory, for a caller that then stalls. They
 // are valid until the next read.
-func awaitHead(c *conn, in *bufio.Reader, patience time.Duration) ([]byte, error) {
-	c.expectWithin(patience)
+func awaitHead(c *conn, in *bufio.Reader, timeout time.Duration) ([]byte, error) {
+	c.expectWithin(timeout)
 	for size, lines := 0, 0; lines <= maxHeaders; {
 		held, _ := in.Peek(in.Buffered())
 		line, _, whole := bytes.Cut(held[size:], []byte("\n"))

@@ -39,10 +39,10 @@ const (
 	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all
 	// that it reads is WebSocket pings.
 	lightReadBytes = 1 << 10
-	// defaultPatience is over twice what the largest query at the head needs when every
+	// defaultTimeout is over twice what the largest query at the head needs when every
 	// key is read from the disk. A caller that has waited for longer is better served by
 	// an error, and by another node.
-	defaultPatience = 2 * time.Second
+	defaultTimeout = 2 * time.Second
 	// hangUpCheckAfter is how old a message is before we look whether its caller has
 	// gone. One that closes only its sending side looks the same, and still gets
 	// any quick answer.
@@ -86,7 +86,7 @@ const (
 	memoryRetry = 50 * time.Millisecond
 )
 
-// Patience with callers.
+// Timeouts.
 const (
 	// transferTimeout is for reading a request, and for a subscriber to take a
 	// notification: time for a full block at 2 Mbit/s.

@@ -12,7 +12,7 @@ import (
 // twoRequests has one request work in steps of some length while another waits for the
 // only worker, and returns what each is told afterwards.
 func twoRequests(t *testing.T, steps int, step time.Duration) (working, waiting error) {
-	server := &Server{patience: defaultPatience, scheduler: newScheduler(1)}
+	server := &Server{timeout: defaultTimeout, scheduler: newScheduler(1)}
 	near, _ := socketPair(t)
 	server.callers = newCallerTable(server.scheduler, 1, budgetBytes)
 	c, err := server.newConn(near)

@@ -133,16 +133,16 @@ func TestEverySleeperGetsOneTurnWhetherItsChannelOrItsContextEndsFirst(t *testin
 		var sleeping sync.WaitGroup
 		for i := range 100 {
 			sleeping.Go(func() {
-				patience, channel := time.Duration(i/10)*time.Second, []chan struct{}{done, never}[i%2]
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				timeout, channel := time.Duration(i/10)*time.Second, []chan struct{}{done, never}[i%2]
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
 				start, leaf := time.Now(), s.notifications.newLeaf()
 				_ = s.acquireAfter(ctx, channel, leaf)
 				if channel == done {
-					patience = min(patience, 5*time.Second)
+					timeout = min(timeout, 5*time.Second)
 				}
-				if slept := time.Since(start); slept != patience {
-					t.Errorf("it slept %v, not %v", slept, patience)
+				if slept := time.Since(start); slept != timeout {
+					t.Errorf("it slept %v, not %v", slept, timeout)
 				}
 				s.release(leaf, 0)
 			})

@@ -33,9 +33,9 @@ type Config struct {
 	Workers int
 	// MemoryBytes is the node's, of which callers get a share. Zero is FullMemoryBytes.
 	MemoryBytes int
-	// Patience is the most time that one message may use, and the most that it may
-	// wait. Zero is defaultPatience.
-	Patience time.Duration
+	// Timeout is the most time that one message may use, and the most that it may
+	// wait. Zero is defaultTimeout.
+	Timeout time.Duration
 	// RequestBytes bounds a request. Zero is MaxRequestBytes.
 	RequestBytes int
 	Log          *slog.Logger
@@ -48,7 +48,7 @@ type Server struct {
 	routes       *http.ServeMux
 	origins      originPolicy
 	requestBytes int
-	patience     time.Duration
+	timeout      time.Duration
 	limited      bool // in workers
 	log          *slog.Logger
 
@@ -70,7 +70,7 @@ func Serve(listener net.Listener, cfg Config) *Server {
 		routes:       http.NewServeMux(),
 		origins:      originPolicy{cfg.Origins},
 		requestBytes: cmp.Or(cfg.RequestBytes, MaxRequestBytes),
-		patience:     cmp.Or(cfg.Patience, defaultPatience),
+		timeout:      cmp.Or(cfg.Timeout, defaultTimeout),
 		limited:      cfg.Workers > 0,
 		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}

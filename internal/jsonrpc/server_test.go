@@ -66,7 +66,7 @@ func serve(t *testing.T, origins ...string) fixture {
 		t.Fatal(err)
 	}
 	news := make(chan any)
-	server := Serve(listener, Config{Methods: testMethods(news), Workers: 1, Patience: time.Minute, Origins: origins})
+	server := Serve(listener, Config{Methods: testMethods(news), Workers: 1, Timeout: time.Minute, Origins: origins})
 	t.Cleanup(server.Close)
 	return fixture{t, server, news, "http://" + listener.Addr().String()}
 }
@@ -158,7 +158,7 @@ func FuzzEveryReplyIsJSON(f *testing.F) {
 	for _, e := range exchanges {
 		f.Add([]byte(e.request))
 	}
-	server := &Server{methods: testMethods(nil), patience: time.Minute}
+	server := &Server{methods: testMethods(nil), timeout: time.Minute}
 	server.scheduler = newScheduler(1)
 	server.callers = newCallerTable(server.scheduler, 1, budgetBytes)
 	near, _ := socketPair(f)

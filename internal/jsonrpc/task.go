@@ -113,9 +113,9 @@ func (t *task) check(ctx context.Context) error {
 	case t.worked+t.waited >= hangUpCheckAfter && t.conn.hungUp():
 		t.conn.abort()
 		return errHungUp
-	case t.worked > t.conn.server.patience:
+	case t.worked > t.conn.server.timeout:
 		return errOverworked
-	case t.waited > t.conn.server.patience:
+	case t.waited > t.conn.server.timeout:
 		return errOverShare
 	}
 	return nil
@@ -132,17 +132,17 @@ func (t *task) resize(count *int, bytes int) error {
 
 // grow is resize, but waits a while for others to give memory back.
 func (t *task) grow(ctx context.Context, count *int, bytes int) error {
-	patience := t.conn.server.patience - t.waited
+	timeout := t.conn.server.timeout - t.waited
 	if t.patient {
-		patience = transferTimeout
+		timeout = transferTimeout
 	}
 	for t.resize(count, bytes) != nil {
-		if patience <= 0 {
+		if timeout <= 0 {
 			return errNoMemory
 		}
 		t.leave()
 		time.Sleep(memoryRetry)
-		patience -= memoryRetry
+		timeout -= memoryRetry
 		t.waited += memoryRetry
 		t.enter()
 		if err := t.check(ctx); err != nil {

@@ -155,7 +155,7 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 	return keys, err
 }
 
-// Repair has the node mend what a check has found, when it next runs. It will
+// Repair has the node fix what a check has found, when it next runs. It will
 // fetch damaged blocks again, and build a damaged state from its own blocks or,
 // if it has pruned them, from its sound parts and its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.

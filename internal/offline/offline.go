@@ -142,7 +142,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		}
 		removed += len(entries)
 		if len(entries) > 0 {
-			if err := errors.Join(d.store.Commit(&batch), d.store.Tidy(blockstore.Retention{})); err != nil {
+			if err := errors.Join(d.store.Commit(&batch), d.store.Compact(blockstore.Retention{})); err != nil {
 				return removed, err
 			}
 		}

@@ -11,9 +11,9 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// patience is longer than the stages ever wait for more data before they act on
+// timeout is longer than the stages ever wait for more data before they act on
 // what they have.
-const patience = stages.GatherTime + time.Second
+const timeout = stages.GatherTime + time.Second
 
 // runner drives the stages with no network.
 type runner struct {
@@ -32,7 +32,7 @@ func (r *runner) work(ctx context.Context) error {
 // settle does all that can be done with the data so far.
 func (r *runner) settle(ctx context.Context) error {
 	defer context.AfterFunc(ctx, r.Stop)()
-	r.env.pass(patience)
+	r.env.pass(timeout)
 	return cmp.Or(r.failed, ctx.Err())
 }
 

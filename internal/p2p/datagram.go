@@ -41,7 +41,7 @@ func (n *Network) startTransport() {
 type carrier struct {
 	conn *conn
 	quic *quic.Conn // nil if the link has only its tunnel
-	// controlRate is the peer's own allowance of control messages.
+	// controlRate is the peer's own budget of control messages.
 	controlRate *rate.Limiter
 	historyRate *rate.Limiter
 

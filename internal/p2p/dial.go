@@ -128,11 +128,11 @@ func (n *Network) connect(d *dial) error {
 		return n.punch(id, d.to.At)
 	}
 	if n.quic != nil {
-		patience := quicPatience
+		timeout := quicTimeout
 		if n.udpMisses.Load() >= udpMissLimit {
-			patience = quicImpatience
+			timeout = quicShortTimeout
 		}
-		err := n.dialAddress(id, quicMultiaddr(d.to.At), patience)
+		err := n.dialAddress(id, quicMultiaddr(d.to.At), timeout)
 		if err == nil {
 			n.udpMisses.Store(0)
 		}
@@ -140,7 +140,7 @@ func (n *Network) connect(d *dial) error {
 			return err
 		}
 	}
-	err := n.dialAddress(id, tcpMultiaddr(d.to.At), quicPatience+handshakeTimeout)
+	err := n.dialAddress(id, tcpMultiaddr(d.to.At), quicTimeout+handshakeTimeout)
 	if err == nil {
 		n.udpMisses.Add(1)
 	}
@@ -160,12 +160,12 @@ func (n *Network) awaitLingering(id peer.ID) {
 
 // dialAddress has the host dial one address. When to try again is the peer set's
 // business, so the host is left no memory of it.
-func (n *Network) dialAddress(id peer.ID, at ma.Multiaddr, patience time.Duration) error {
+func (n *Network) dialAddress(id peer.ID, at ma.Multiaddr, timeout time.Duration) error {
 	connections := n.host.Network().(*swarm.Swarm)
 	connections.Peerstore().AddAddr(id, at, peerstore.TempAddrTTL)
 	defer connections.Peerstore().ClearAddrs(id)
 	defer connections.Backoff().Clear(id)
-	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(n.ctx, "no backoff"), patience)
+	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(n.ctx, "no backoff"), timeout)
 	defer cancel()
 	_, err := connections.DialPeer(ctx, id)
 	if failed, ok := errors.AsType[*swarm.DialError](err); ok && len(failed.DialErrors) > 0 {

@@ -48,7 +48,7 @@ const (
 	sweepEvery = 10 * time.Second
 )
 
-// gate rations inbound handshakes.
+// gate rate-limits inbound handshakes.
 type gate struct {
 	unverified, heavy *rate.Limiter
 	connections       atomic.Int32 // established, in either direction
@@ -85,7 +85,7 @@ func (g *gate) mustVerify(taken *places) bool {
 }
 
 // enter admits a handshake, counting it in taken until leave is first called.
-// An address that may be forged is not charged: anyone could use up its allowance.
+// An address that may be forged is not charged: anyone could use up its budget.
 func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(), ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -145,7 +145,7 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 }
 
 // holdOff charges a source three bursts of handshakes, so that it has none for six
-// seconds. Each new connection would bring it a new allowance of tiny frames.
+// seconds. Each new connection would bring it a new budget of tiny frames.
 func (g *gate) holdOff(from netip.Addr) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -149,13 +149,13 @@ func rush(t *testing.T, addresses int) (perSecond int) {
 	return perSecond / 60
 }
 
-func TestHandshakesAreRationedForEachSource(t *testing.T) {
+func TestHandshakesAreRateLimitedForEachSource(t *testing.T) {
 	if got := rush(t, 1); got < 20 || got > 21 {
 		t.Errorf("%d a second", got)
 	}
 }
 
-func TestSourcesThatKeepCallingShareOneRation(t *testing.T) {
+func TestSourcesThatKeepCallingShareOneRateLimit(t *testing.T) {
 	if got := rush(t, 100); got > 300 {
 		t.Errorf("%d a second", got)
 	}

@@ -75,7 +75,7 @@ func (n *Network) openHost() error {
 
 // newResourceManager bounds only the growth of receive windows. Its limits on
 // connections would refuse the newest, and so let a few addresses shut everyone out.
-// Those are left to the gate and the strangers' allowance, which drop others instead.
+// Those are left to the gate and the strangers' budget, which drop others instead.
 func newResourceManager() (network.ResourceManager, error) {
 	// Windows have a priority that gets them about half of the limit.
 	limits := rcmgr.PartialLimitConfig{System: rcmgr.ResourceLimits{Memory: 2 * windowBudget}}

@@ -16,12 +16,12 @@ const (
 
 // Dialling.
 const (
-	// quicPatience covers the longest path on Earth with two packets lost.
-	quicPatience = 2500 * time.Millisecond
-	// quicImpatience is used once UDP seems blocked. It still covers that path,
+	// quicTimeout covers the longest path on Earth with two packets lost.
+	quicTimeout = 2500 * time.Millisecond
+	// quicShortTimeout is used once UDP seems blocked. It still covers that path,
 	// so peers that refuse QUIC cannot push the node's other dials onto TCP.
-	quicImpatience = 700 * time.Millisecond
-	udpMissLimit   = 2
+	quicShortTimeout = 700 * time.Millisecond
+	udpMissLimit     = 2
 	// crossingWindow is how close two opposite connections must be to count as
 	// one simultaneous dial. A later one means that the peer has lost the first.
 	crossingWindow = 3 * time.Second

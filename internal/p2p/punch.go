@@ -42,7 +42,7 @@ func (n *Network) Punch(to wire.Address, introducer *machine.Peer, done func(*ma
 // punch dials again if it is refused. Where no NAT drops it, a handshake can arrive before
 // the introduction that makes the other end expect it.
 func (n *Network) punch(id peer.ID, at netip.AddrPort) error {
-	err := n.dialAddress(id, quicMultiaddr(at), quicPatience)
+	err := n.dialAddress(id, quicMultiaddr(at), quicTimeout)
 	if !answered(err) {
 		return err
 	}
@@ -50,7 +50,7 @@ func (n *Network) punch(id peer.ID, at netip.AddrPort) error {
 	case <-time.After(introductionSkew):
 	case <-n.ctx.Done():
 	}
-	return n.dialAddress(id, quicMultiaddr(at), quicPatience)
+	return n.dialAddress(id, quicMultiaddr(at), quicTimeout)
 }
 
 // ExpectPunch implements machine.Env.

@@ -7,7 +7,7 @@ import (
 )
 
 // A connection that the machine has yet to admit, or has closed, costs its maker
-// nothing but a handshake. So all of them share one allowance of places and one
+// nothing but a handshake. So all of them share one budget of places and one
 // of bytes, and when either runs out it is one of them that goes. Refusing the
 // next instead would let a few addresses shut everyone out.
 const (
@@ -56,7 +56,7 @@ func (s *strangers) prune() {
 }
 
 // weighStrangers ends the connections that have been sent the most, until the
-// rest are within their allowance.
+// rest are within their budget.
 func (n *Network) weighStrangers() {
 	s := &n.strangers
 	s.prune()

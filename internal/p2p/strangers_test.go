@@ -20,7 +20,7 @@ func TestAStrangerCannotBeginAnAnswer(t *testing.T) {
 	victim.await("the end", func() bool { return victim.left == 1 && len(victim.garbled) == 0 })
 }
 
-func TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay(t *testing.T) {
+func TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay(t *testing.T) {
 	const loud, each = 8, strangersBytes / 4
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim, quiet := startWary(t, cfg), start(t, cfg)

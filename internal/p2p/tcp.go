@@ -40,7 +40,7 @@ func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error 
 	n.tcp = &gatedUpgrader{Upgrader: stock, gate: n.gate}
 	dialer := func(ma.Multiaddr) (tcp.ContextDialer, error) { return tcpDialer{n.cfg.Listen.Addr()}, nil }
 	t, err := tcp.NewTCPTransport(n.tcp, resources, nil,
-		tcp.DisableReuseport(), tcp.WithConnectionTimeout(quicPatience), tcp.WithDialerForAddr(dialer))
+		tcp.DisableReuseport(), tcp.WithConnectionTimeout(quicTimeout), tcp.WithDialerForAddr(dialer))
 	if err != nil {
 		return err
 	}

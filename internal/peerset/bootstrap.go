@@ -96,9 +96,9 @@ func (bs *bootstraps) gap(now time.Time, lonely, starved bool) time.Duration {
 		wait = min(max(wait, needy), bootstrapWhenAlone)
 	case starved && bs.starvedVisits%len(bs.list) != 0:
 	case lonely:
-		wait = min(max(wait, needy/4), patience)
+		wait = min(max(wait, needy/4), maxRetryWait)
 	default:
-		wait = min(max(bootstrapWhenStale/2, needy), patience)
+		wait = min(max(bootstrapWhenStale/2, needy), maxRetryWait)
 	}
 	return wait
 }

@@ -96,7 +96,7 @@ func (dl *dialer) avoids(now time.Time, id wire.PeerID) bool {
 
 // draw picks an acceptable address that may be dialled now.
 func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) bool) (wire.Address, bool) {
-	q := addrbook.Query{Now: now, Patience: patience, Self: dl.own.likely()}
+	q := addrbook.Query{Now: now, MaxRetryWait: maxRetryWait, Self: dl.own.likely()}
 	q.Accept = func(a wire.Address) bool {
 		return dl.free(now, a) && !dl.avoids(now, a.ID) && !dl.pins.has(a.ID) && accept(a)
 	}
@@ -104,7 +104,7 @@ func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) boo
 		q.BestOf = affineDraws
 	}
 	if dl.tip.stale(now) || len(dl.table.peers) == 0 {
-		q.Patience = starvedPatience
+		q.MaxRetryWait = starvedMaxRetryWait
 	}
 	return dl.book.Draw(q)
 }

@@ -117,7 +117,7 @@ func (f *feelers) onAddresses(c *conn, list []wire.Address) {
 // next follows a lead three times in four. No address gets a second try while
 // others have had none.
 func (f *feelers) next(now time.Time) (wire.Address, bool) {
-	untried := func(a wire.Address) bool { return f.book.Dialled(a).Before(now.Add(-patience)) }
+	untried := func(a wire.Address) bool { return f.book.Dialled(a).Before(now.Add(-maxRetryWait)) }
 	follow := f.env.Rand().IntN(4) > 0
 	for follow && len(f.leads) > 0 {
 		a := f.leads[0]

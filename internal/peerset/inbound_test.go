@@ -28,18 +28,18 @@ func byAffinity(list []*remote) []*remote {
 
 func TestAFullNodeAdmitsANewcomer(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(2*InboundSlots, 2*InboundSlots, near))
-	r.besiege(callers[1:])
+	inboundPeers := byAffinity(r.crowd(2*InboundSlots, 2*InboundSlots, near))
+	r.besiege(inboundPeers[1:])
 	r.run(time.Second)
-	if !r.call(callers[0], wire.ForRandom) || r.Counters().Inbound != InboundSlots {
-		t.Errorf("admitted: %v, among %d", r.has(callers[0]), r.Counters().Inbound)
+	if !r.call(inboundPeers[0], wire.ForRandom) || r.Counters().Inbound != InboundSlots {
+		t.Errorf("admitted: %v, among %d", r.has(inboundPeers[0]), r.Counters().Inbound)
 	}
 }
 
 func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(1200, 1200, time.Millisecond))
-	old, useful, lucky, attackers := callers[0], callers[1], callers[1170], slices.Concat(callers[2:1170], callers[1171:])
+	inboundPeers := byAffinity(r.crowd(1200, 1200, time.Millisecond))
+	old, useful, lucky, attackers := inboundPeers[0], inboundPeers[1], inboundPeers[1170], slices.Concat(inboundPeers[2:1170], inboundPeers[1171:])
 	r.rand.Shuffle(len(attackers), func(i, j int) { attackers[i], attackers[j] = attackers[j], attackers[i] })
 	r.call(old, wire.ForRandom)
 	r.besiege(attackers[:InboundSlots])
@@ -59,8 +59,8 @@ func TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky(t *testing.T) {
 
 func TestAfterABetrayalEveryPeerThatDeliversIsKept(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(600, 600, time.Millisecond))
-	honest, attackers := callers[:2*protectUseful], callers[2*protectUseful:]
+	inboundPeers := byAffinity(r.crowd(600, 600, time.Millisecond))
+	honest, attackers := inboundPeers[:2*protectUseful], inboundPeers[2*protectUseful:]
 	r.besiege(attackers[:InboundSlots-len(honest)])
 	r.besiege(honest)
 	for _, x := range honest {
@@ -90,15 +90,15 @@ func TestACrowdedSubnetEvictsOnlyItself(t *testing.T) {
 
 func TestAPinIsNeverEvicted(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(400, 400, time.Millisecond))
-	r.besiege(callers[300:])
-	if err := r.Add(callers[0].Address); err != nil {
+	inboundPeers := byAffinity(r.crowd(400, 400, time.Millisecond))
+	r.besiege(inboundPeers[300:])
+	if err := r.Add(inboundPeers[0].Address); err != nil {
 		t.Fatal(err)
 	}
-	r.call(callers[0], wire.ForRandom)
-	pinned := callers[0].peer
-	r.besiege(callers[1:])
-	if callers[0].peer != pinned {
+	r.call(inboundPeers[0], wire.ForRandom)
+	pinned := inboundPeers[0].peer
+	r.besiege(inboundPeers[1:])
+	if inboundPeers[0].peer != pinned {
 		t.Error("the pin was evicted")
 	}
 }
@@ -266,12 +266,12 @@ func TestLiarsCannotFillTheLog(t *testing.T) {
 
 func TestAHostThatHasJustFailedDisplacesNobody(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(InboundSlots+1, InboundSlots+1, time.Millisecond))
-	failed := callers[InboundSlots]
+	inboundPeers := byAffinity(r.crowd(InboundSlots+1, InboundSlots+1, time.Millisecond))
+	failed := inboundPeers[InboundSlots]
 	r.call(failed, wire.ForRandom)
 	r.Failed(failed.peer, "withheld")
 	r.Close(failed.peer)
-	r.besiege(callers[:InboundSlots])
+	r.besiege(inboundPeers[:InboundSlots])
 	if r.call(failed, wire.ForRandom) {
 		t.Error("it was admitted to a full node")
 	}
@@ -279,26 +279,26 @@ func TestAHostThatHasJustFailedDisplacesNobody(t *testing.T) {
 
 func TestIdlersCannotKeepOutThoseWhoComeForNearness(t *testing.T) {
 	r, _ := settled(t)
-	callers := r.crowd(nearInbound+1, nearInbound+1, time.Millisecond)
-	for _, x := range callers[1:] {
+	inboundPeers := r.crowd(nearInbound+1, nearInbound+1, time.Millisecond)
+	for _, x := range inboundPeers[1:] {
 		r.call(x, wire.ForNear)
 	}
-	early := r.call(callers[0], wire.ForNear)
+	early := r.call(inboundPeers[0], wire.ForNear)
 	r.run(probation + time.Second)
-	if late := r.call(callers[0], wire.ForNear); early || !late {
-		t.Errorf("admitted among fresh callers: %v; among idle ones: %v", early, late)
+	if late := r.call(inboundPeers[0], wire.ForNear); early || !late {
+		t.Errorf("admitted among fresh inbound peers: %v; among idle ones: %v", early, late)
 	}
 }
 
 func TestInboundPeersCannotMakeANodeDialWithoutBound(t *testing.T) {
 	r, _ := settled(t)
-	callers := r.crowd(100, 100, near)
-	for _, x := range callers {
+	inboundPeers := r.crowd(100, 100, near)
+	for _, x := range inboundPeers {
 		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, ListenPort: x.At.Port(), DialBack: true})
 		r.Close(x.peer)
 	}
 	r.run(dialBackDelay + time.Second)
-	if n := len(slices.DeleteFunc(callers, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n == 0 || n > dialBackBurst+1 {
+	if n := len(slices.DeleteFunc(inboundPeers, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n == 0 || n > dialBackBurst+1 {
 		t.Errorf("%d were dialled back", n)
 	}
 }

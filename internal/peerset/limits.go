@@ -93,8 +93,8 @@ const (
 	// probation is how long a new peer has to become useful.
 	probation = 20 * time.Second
 	// An address that fails waits at most this long to be drawn again.
-	patience        = 5 * time.Minute
-	starvedPatience = 4 * time.Second
+	maxRetryWait        = 5 * time.Minute
+	starvedMaxRetryWait = 4 * time.Second
 )
 
 // The token buckets that those rates and bursts make.

@@ -11,13 +11,13 @@ func TestInboundSlotsFollowTheUplinkUpAndDown(t *testing.T) {
 	r, _ := settled(t)
 	uplink := 2 * InboundSlots * uplinkPerSlot
 	r.cfg.Uplink = func() int { return uplink }
-	callers := byAffinity(r.crowd(5*InboundSlots, 5*InboundSlots, time.Millisecond))
-	r.besiege(callers[:3*InboundSlots])
+	inboundPeers := byAffinity(r.crowd(5*InboundSlots, 5*InboundSlots, time.Millisecond))
+	r.besiege(inboundPeers[:3*InboundSlots])
 	if r.Counters().Inbound != 2*InboundSlots {
-		t.Errorf("a wide uplink keeps %d callers", r.Counters().Inbound)
+		t.Errorf("a wide uplink keeps %d inbound peers", r.Counters().Inbound)
 	}
 	uplink = 0
-	r.besiege(callers[3*InboundSlots:])
+	r.besiege(inboundPeers[3*InboundSlots:])
 	if r.Counters().Inbound != InboundSlots {
 		t.Errorf("once it has narrowed it keeps %d", r.Counters().Inbound)
 	}

@@ -21,9 +21,9 @@ func TestOutboundSlotsLeaveRoomWithinAnyMaxPeers(t *testing.T) {
 func TestMaxPeersHoldsAndInboundPeersCannotTakeTheRandomSlots(t *testing.T) {
 	for _, limit := range []int{MinMaxPeers, 25, 60} {
 		r := newRig(t)
-		crowd, callers := r.crowd(300, 300, far), r.crowd(200, 200, time.Millisecond)
+		crowd, inboundPeers := r.crowd(300, 300, far), r.crowd(200, 200, time.Millisecond)
 		r.boot(Config{MaxPeers: limit}, crowd[0])
-		for i, x := range callers {
+		for i, x := range inboundPeers {
 			// The first hundred come before the node has dialled anyone.
 			r.call(x, wire.ForRandom)
 			if i >= 100 {
@@ -77,9 +77,9 @@ func TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered(t *testing.T) {
 func TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress(t *testing.T) {
 	r := newRig(t)
 	r.boot(Config{AllowNets: []netip.Prefix{netip.MustParsePrefix("20.0.0.0/8"), netip.MustParsePrefix("10.0.0.0/8")}})
-	callers := r.crowd(2, 2, near)
+	inboundPeers := r.crowd(2, 2, near)
 	for i, ip := range []string{"10.0.0.1", "99.0.0.1"} {
-		p := r.connect(callers[i], false)
+		p := r.connect(inboundPeers[i], false)
 		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: netip.MustParseAddr(ip), ListenPort: 22, DialBack: true})
 		r.Close(p)
 	}

@@ -60,7 +60,7 @@ func TestRandomSlotsAreRedrawnSlowlyButNotTheAnchors(t *testing.T) {
 	}
 }
 
-func TestDialsAreRationedHoweverOftenPeersHangUp(t *testing.T) {
+func TestDialsAreRateLimitedHoweverOftenPeersHangUp(t *testing.T) {
 	r := newRig(t)
 	crowd := r.crowd(2000, 2000, time.Millisecond)
 	r.boot(Config{}, crowd[0])
@@ -153,12 +153,12 @@ func TestBansAreSavedOnlyEveryFewSeconds(t *testing.T) {
 
 func TestANewcomerHasTimeToProveUseful(t *testing.T) {
 	r, _ := settled(t)
-	callers := byAffinity(r.crowd(InboundSlots+protectNewest, InboundSlots+protectNewest, time.Millisecond))
-	r.besiege(callers[1 : InboundSlots+1])
-	r.call(callers[0], wire.ForRandom)
-	r.besiege(callers[InboundSlots+1:])
-	if !r.has(callers[0]) {
-		t.Error("the next callers evicted it")
+	inboundPeers := byAffinity(r.crowd(InboundSlots+protectNewest, InboundSlots+protectNewest, time.Millisecond))
+	r.besiege(inboundPeers[1 : InboundSlots+1])
+	r.call(inboundPeers[0], wire.ForRandom)
+	r.besiege(inboundPeers[InboundSlots+1:])
+	if !r.has(inboundPeers[0]) {
+		t.Error("the next inbound peers evicted it")
 	}
 }
 

@@ -180,8 +180,8 @@ const (
 	leastMargin      = 20 * time.Millisecond
 	maxMargin        = 600 * time.Millisecond
 	longestWait      = 1500 * time.Millisecond
-	// A block that has made no progress for patience is left to be fetched.
-	patience = 2 * time.Second
+	// A block that has made no progress for stallTimeout is left to be fetched.
+	stallTimeout = 2 * time.Second
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
 	pullGrowth = 8

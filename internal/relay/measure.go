@@ -266,7 +266,7 @@ func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 		p := &s.parent.parent
 		limit := judgeAfter + s.parent.RTT
 		if p.usefulAt.After(pt.repair.startedAt.Add(-judgeAfter)) {
-			limit = patience // it is probably working through a queue
+			limit = stallTimeout // it is probably working through a queue
 		}
 		if now.Sub(later(later(s.since, p.usefulAt), pt.noticedAt)) > limit {
 			p.window, m.urgent = 0, true

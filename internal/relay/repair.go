@@ -208,7 +208,7 @@ func (r *repair) reviewBy(at time.Time) {
 func (r *repair) review() {
 	r.timer = nil
 	now := r.env.Now()
-	busy := r.env.Link().DownBusy && now.Sub(r.progressAt) < patience
+	busy := r.env.Link().DownBusy && now.Sub(r.progressAt) < stallTimeout
 	r.giveUpStalled(now)
 	for _, pt := range r.oldest() {
 		if !pt.repair.watched {
@@ -267,7 +267,7 @@ func (r *repair) giveUpStalled(now time.Time) {
 		if pt.attempt.contentBytes > 0 {
 			progressAt = later(progressAt, pt.attempt.usefulAt)
 		}
-		if pt.repair.watched && now.Sub(later(progressAt, pt.attempt.usefulAt)) > patience {
+		if pt.repair.watched && now.Sub(later(progressAt, pt.attempt.usefulAt)) > stallTimeout {
 			r.giveUp(pt.attempt)
 		}
 	}
@@ -347,7 +347,7 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 			s.limit, s.cost = pullGrowth*q.answered, p.RTT/2
 		case pt.repair.rounds == 0:
 			s.limit = firstPull
-			s.cost += min(max(p.parent.base+p.parent.offer.Whole.Duration()-r.mesh.whole, 0), patience)
+			s.cost += min(max(p.parent.base+p.parent.offer.Whole.Duration()-r.mesh.whole, 0), stallTimeout)
 		}
 		if !p.parent.proven() {
 			s.cost += unprovenToll

@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// serveLive passes whatever the node's state. A restart mends neither syncing
+// serveLive passes whatever the node's state. A restart repairs neither syncing
 // nor a halt, so nothing should restart the node for them.
 func serveLive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }
 

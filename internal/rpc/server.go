@@ -106,14 +106,14 @@ func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
 	return jsonrpc.Serve(listener, s.submitConfig())
 }
 
-// trustedPatience lets a signer's batch wait for a disk that has fallen behind.
-const trustedPatience = time.Minute
+// trustedTimeout lets a signer's batch wait for a disk that has fallen behind.
+const trustedTimeout = time.Minute
 
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
 		Methods:      union(s.public, s.submit),
 		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
-		Patience:     trustedPatience,
+		Timeout:      trustedTimeout,
 		RequestBytes: maxSubmissionBytes,
 		Origins:      s.cfg.Origins,
 		Log:          s.cfg.Log,

@@ -7,7 +7,7 @@
 //   - An answer is read only once the peer has taken most of the last. One that
 //     never reads holds about one answer of memory.
 //   - Work that sends nothing, such as an answer that is read and then cancelled,
-//     is rationed by host. A host gains about one answer a second, and all eight.
+//     is rate-limited by host. A host gains about one answer a second, and all eight.
 //   - Every queue is bounded, and "busy" is the reply beyond that.
 //   - History waits while a new block is on its way through this node, and keeps
 //     within the operator's cap.
@@ -43,8 +43,8 @@ const (
 	holdersGap = 500 * time.Millisecond
 )
 
-// Ledger reads saved data. *stages.Stages is one.
-type Ledger interface {
+// Chain reads saved data. *stages.Stages is one.
+type Chain interface {
 	Head() *chain.Header
 	Best() *chain.Header
 	Finalized() *chain.Header
@@ -79,7 +79,7 @@ type Counters struct {
 // Server is a machine.Part.
 type Server struct {
 	env       machine.Env
-	ledger    Ledger
+	chain     Chain
 	directory Directory
 	config    Config
 
@@ -125,8 +125,8 @@ type job struct {
 }
 
 // New makes a Server.
-func New(env machine.Env, ledger Ledger, directory Directory, config Config) *Server {
-	return &Server{env: env, ledger: ledger, directory: directory, config: config}
+func New(env machine.Env, chain Chain, directory Directory, config Config) *Server {
+	return &Server{env: env, chain: chain, directory: directory, config: config}
 }
 
 // Counters counts what has been served and refused.

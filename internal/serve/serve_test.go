@@ -20,7 +20,7 @@ const (
 
 var body = chain.BodyOf(make([]byte, blockBytes))
 
-// bench is a server's Env, Ledger and Directory. It holds a body at every height
+// bench is a server's Env, Local chain and Directory. It holds a body at every height
 // up to topHeight, and its peers take at once whatever they are sent.
 type bench struct {
 	machine.Env
@@ -292,7 +292,7 @@ func TestScatteredWantsArePaidForThoughTheyYieldNothing(t *testing.T) {
 	}
 }
 
-func TestSearchesForHoldersAreRationed(t *testing.T) {
+func TestSearchesForHoldersAreRateLimited(t *testing.T) {
 	b, p := newBench(Config{}), new(machine.Peer)
 	for id := range uint64(1000) {
 		b.Received(p, &wire.GetHolders{ID: id})

@@ -24,7 +24,7 @@ func (s *Server) refer(c *client, m *wire.GetPayloads) bool {
 		return false
 	}
 	first, last := m.Wants[0].Block.Height, m.Wants[len(m.Wants)-1].Block.Height
-	if first > last || last > s.ledger.Finalized().Height || first+liveBlocks > s.ledger.Best().Height {
+	if first > last || last > s.chain.Finalized().Height || first+liveBlocks > s.chain.Best().Height {
 		return false
 	}
 	s.sent.age(s.env.Now(), shareTime)

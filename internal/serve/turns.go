@@ -17,10 +17,10 @@ const (
 	totalLaneBytes = 16 << 20
 	// History waits while lanes hold herdBytes, so that an honest herd is slowed well
 	// before the Env would drop peers for their memory. An answer older than
-	// herdPatience does not count, or peers that never read could stop all service.
+	// herdTimeout does not count, or peers that never read could stop all service.
 	// Those are left to the Env.
-	herdBytes    = 64 << 20
-	herdPatience = 5 * time.Second
+	herdBytes   = 64 << 20
+	herdTimeout = 5 * time.Second
 	// The transport does not say when it has drained a lane, so it is polled:
 	// quickly at first, and less often while nothing moves.
 	pumpTick    = 10 * time.Millisecond
@@ -59,14 +59,14 @@ func (s *Server) next(now time.Time) *client {
 	if !s.pace.allows(now, s.config.UploadBytesPerSec) {
 		return nil
 	}
-	yielding := s.pace.yielding(now, s.ledger.Head(), s.ledger.Best())
+	yielding := s.pace.yielding(now, s.chain.Head(), s.chain.Best())
 	total, fresh := 0, 0
 	for _, c := range s.clients {
 		if c.unsent > 0 {
 			c.unsent = s.env.Queued(c.peer, wire.Bulk)
 			total += c.unsent
 		}
-		if now.Sub(c.answeredAt) < herdPatience {
+		if now.Sub(c.answeredAt) < herdTimeout {
 			fresh += c.unsent
 		}
 	}
@@ -107,7 +107,7 @@ func (s *Server) classOf(j *job) class {
 	switch {
 	case j.request.Kind() == wire.KindGetSnapshot:
 		return ofState
-	case j.lowest > 0 && j.lowest+liveBlocks > s.ledger.Best().Height:
+	case j.lowest > 0 && j.lowest+liveBlocks > s.chain.Best().Height:
 		return ofTip
 	}
 	return ofHistory
@@ -147,7 +147,7 @@ func seeks(request wire.Message) uint64 {
 func (s *Server) read(request wire.Message, done func(wire.Message)) {
 	switch m := request.(type) {
 	case *wire.GetHeaders:
-		s.ledger.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
+		s.chain.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
 			if len(headers) == 0 || headers[0].Height == 0 {
 				done(nil)
 				return
@@ -155,7 +155,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 			done(&wire.Headers{ID: m.ID, Headers: headers})
 		})
 	case *wire.GetPayloads:
-		s.ledger.ReadPayloads(m.Wants, wire.MaxAnswerBytes, func(bodies []*chain.Body, diffs []*chain.Diff) {
+		s.chain.ReadPayloads(m.Wants, wire.MaxAnswerBytes, func(bodies []*chain.Body, diffs []*chain.Diff) {
 			if len(bodies)+len(diffs) == 0 {
 				done(nil)
 				return
@@ -170,7 +170,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 			s.env.Do(job, func() { done(answer) })
 		})
 	case *wire.GetSnapshot:
-		s.ledger.ReadChunk(m.MinHeight, prefixOf(m), func(at chain.Ref, chunk *proof.Chunk) {
+		s.chain.ReadChunk(m.MinHeight, prefixOf(m), func(at chain.Ref, chunk *proof.Chunk) {
 			if chunk == nil {
 				done(nil)
 				return

@@ -15,18 +15,18 @@ func peerAt(host int) *machine.Peer {
 	return &machine.Peer{Remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(host)}), 1)}
 }
 
-// countingLedger counts the payloads that are read.
-type countingLedger struct {
+// countingChain counts the payloads that are read.
+type countingChain struct {
 	*bench
 	reads int
 }
 
-func (l *countingLedger) ReadPayloads(wants []wire.Want, most int, done func([]*chain.Body, []*chain.Diff)) {
+func (l *countingChain) ReadPayloads(wants []wire.Want, most int, done func([]*chain.Body, []*chain.Diff)) {
 	l.reads++
 	l.bench.ReadPayloads(wants, most, done)
 }
 
-func TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot(t *testing.T) {
+func TestAnswersThatAreReadAndNotTakenAreRateLimitedAndOthersAreNot(t *testing.T) {
 	const duration = 40 * time.Second
 	for name, spoil := range map[string]func(b *bench, p *machine.Peer, id uint64){
 		"cancelled": func(b *bench, p *machine.Peer, id uint64) { b.Received(p, &wire.Cancel{ID: id}) },
@@ -34,8 +34,8 @@ func TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot(t *testing.T) {
 	} {
 		for _, hosts := range []int{1, 50} {
 			b := newBench(Config{})
-			ledger := &countingLedger{bench: b}
-			b.Server = New(b, ledger, b, Config{})
+			chain := &countingChain{bench: b}
+			b.Server = New(b, chain, b, Config{})
 			honest, asked := peerAt(200), 0
 			for end := b.now.Add(duration); b.now.Before(end); asked++ {
 				for host := range hosts {
@@ -49,7 +49,7 @@ func TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot(t *testing.T) {
 			}
 			rate := min(hosts*hostWasteBytesPerSec, totalWasteBytesPerSec)
 			most := rate*int((duration+wasteGrace).Seconds())/blockBytes + 2*hosts
-			if wasted := ledger.reads - asked; wasted > most || b.answers(honest) != asked {
+			if wasted := chain.reads - asked; wasted > most || b.answers(honest) != asked {
 				t.Errorf("%s by %d hosts: %d reads were wasted, of at most %d; the honest peer got %d of %d", name, hosts, wasted, most, b.answers(honest), asked)
 			}
 		}
@@ -94,7 +94,7 @@ func TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem(t *testing.T
 	if b.answers(herd...) > atOnce {
 		t.Errorf("%d answers wait at once", b.answers(herd...))
 	}
-	b.run(herdPatience)
+	b.run(herdTimeout)
 	if b.answers(herd...) != len(herd) {
 		t.Errorf("%d of %d were answered in the end", b.answers(herd...), len(herd))
 	}

@@ -216,7 +216,7 @@ func TestASlowDiskPausesDownloads(t *testing.T) {
 func TestAQueryInTheMiddleOfAShortReorgWaitsForTheNewHead(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 5)
-	n := start(t, w, stages.Config{ReaderPatience: func() <-chan time.Time { return time.After(time.Minute) }})
+	n := start(t, w, stages.Config{ReaderTimeout: func() <-chan time.Time { return time.After(time.Minute) }})
 	n.push(tip.after(0)...)
 	rival := w.grow(tip.at(4), 2)
 	for _, b := range rival.after(4) {

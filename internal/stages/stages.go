@@ -106,7 +106,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
-	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderPatience})
+	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0})

@@ -45,9 +45,9 @@ type Config struct {
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
 	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
-	// ReaderPatience starts the timer until which a View's reader may wait for the
+	// ReaderTimeout starts the timer until which a View's reader may wait for the
 	// end of a short reorg. It must be nil if they read on the policies' goroutine.
-	ReaderPatience func() <-chan time.Time
+	ReaderTimeout func() <-chan time.Time
 }
 
 // ScrubBytesPerSecond is the usual Config.ScrubBytesPerSecond. It reads a day of

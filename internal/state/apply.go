@@ -160,7 +160,7 @@ func (s *Store) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanByte
 	return s.pass(&planted, raw, counts, keepUndo, cleanBytes)
 }
 
-// pass is extend for encoded writes, once any landmark has been planted.
+// pass is extend for encoded writes, once any undo index entry has been planted.
 func (s *Store) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
 	window, handles := newWindow(diffs, counts, s.workers)
 	u := s.newUpdate(v, len(handles)+int(cleanBytes/movedBytesPerWrite))

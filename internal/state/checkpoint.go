@@ -34,7 +34,7 @@ type checkpoint struct {
 }
 
 func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
-	b = c.landmark.append(append(b, checkpointFormat...))
+	b = c.undoIndex.append(append(b, checkpointFormat...))
 	for _, n := range []uint64{uint64(pages), c.oldest, uint64(c.buckets), uint64(c.liveBytes), c.treeEnd, c.undoEnd} {
 		b = le.AppendUint64(b, n)
 	}
@@ -59,7 +59,7 @@ func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 		return nil, 0, ErrFormat
 	}
 	c := &checkpoint{version: new(version)}
-	c.landmark, b = decodeLandmark(b), b[landmarkBytes:]
+	c.undoIndex, b = decodeUndoIndex(b), b[undoIndexBytes:]
 	next := func() (n uint64) {
 		n, b = le.Uint64(b), b[8:]
 		return n

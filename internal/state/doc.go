@@ -18,7 +18,7 @@
 // The pages that fit the memory budget stay there and reach the disk only in a
 // checkpoint (checkpoint.go). Space comes back by rewriting whatever still
 // lives at the old end of the log (upkeep.go). A second log holds what blocks
-// above finality overwrote (undo.go, landmark.go), for reading the past and for
+// above finality overwrote (undo.go, undoindex.go), for reading the past and for
 // unwinding.
 //
 // # How it is checked
@@ -40,7 +40,7 @@
 // window of blocks it visits each bucket once, replays the bucket's own
 // timeline, and merges timelines upward (circuit.go), which yields the root
 // after every block, and above finality what each block overwrote. The tip is a
-// window of one (crew.go), begun before the block is whole (speculate.go). Deep in catch-up a window is
+// window of one (workerpool.go), begun before the block is whole (speculate.go). Deep in catch-up a window is
 // a share of the state (plan.go) and so many times the memory: it is sorted to
 // disk (spill.go), and the pass loads it a subtree at a time (spilled.go).
 package state

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// eraBits divides a log into eras of 1 MiB, the unit in which the tree
-	// remembers how old its records are. Segments start on an era.
-	eraBits = 20
+	// epochBits divides a log into epochs of 1 MiB, the unit in which the tree
+	// remembers how old its records are. Segments start on an epoch.
+	epochBits = 20
 	// segmentsPerLog keeps the open files few and the space that waits for a
 	// whole segment to empty under 2%.
 	segmentsPerLog = 64
@@ -180,7 +180,7 @@ func (l *log) makeRoom() error {
 	if l.open != nil && l.open.size.Load() < max(l.minSegmentBytes, (end-(*l.segments.Load())[0].start)/segmentsPerLog) {
 		return nil
 	}
-	start := (end>>eraBits + 1) << eraBits
+	start := (end>>epochBits + 1) << epochBits
 	file, err := l.fs.Create(l.path(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return writeFailed(err)

@@ -7,8 +7,8 @@ const (
 	// quicker than seeking out the records that are needed.
 	denseBucketsPerWrite = 8
 	// extentBits gives a disk requests long enough for its full speed. Extents do
-	// not straddle segments, which start on an era.
-	extentBits   = eraBits - 1
+	// not straddle segments, which start on an epoch.
+	extentBits   = epochBits - 1
 	extentsAhead = 2
 )
 

@@ -59,7 +59,7 @@ func (u *update) unsplit(now []ref, depth uint8, lost *growth) (ref, error) {
 		return ref{}, err
 	}
 	lost.buckets++
-	return ref{depth: depth, era: noEra, undo: descendant.undo}, u.drop(now, lost, space)
+	return ref{depth: depth, epoch: noEpoch, undo: descendant.undo}, u.drop(now, lost, space)
 }
 
 // drop takes a subtree out of the tree's totals.

@@ -66,7 +66,7 @@ func (u *update) pastSize(it *item) int {
 func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
 	t.old.decode(&t.ahead.buckets[t.bucketsSeen])
 	t.bucketsSeen++
-	d := draft{ref: ref{at: old.at, era: old.era, undo: old.undo}}
+	d := draft{ref: ref{at: old.at, epoch: old.epoch, undo: old.undo}}
 	if t.rewinds(old) {
 		if writes, d.undo, err = t.reversal(old.undo); err != nil {
 			return err
@@ -269,14 +269,14 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 			t.merge()
 		}
 	}
-	stays := r.old.records > 0 && d.era >= t.cleanBelow
+	stays := r.old.records > 0 && d.epoch >= t.cleanBelow
 	// Reading a bucket takes time in the square of the entries in its patches.
 	patchable := stays && deletions <= t.limits.bucketEntries
 	h := bucketHeader{size: r.size, count: r.count}
 	switch {
 	case stays && patchBytes == 0:
 	case r.count == 0:
-		d.at, d.era = 0, noEra
+		d.at, d.epoch = 0, noEpoch
 	case patchable && t.keepUndo && t.limits.patches > 0 && t.solePatchShare(d.at)*(patchBytes+r.old.patchBytes()) < r.size:
 		h.older, h.deletions = cmp.Or(r.old.base, d.at), deletions
 		d.at, d.pending = t.encodeBucket(h, solePatch, r, &revised), d.pending|needsAddress
@@ -284,7 +284,7 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 		h.older, h.deletions = d.at, deletions
 		d.at, d.pending = t.encodeBucket(h, furtherPatch, r, &revised), d.pending|needsAddress
 	default:
-		d.at, d.era, d.pending = t.encodeBucket(h, wholeBucket, r, &revised), noEra, d.pending|needsAddress
+		d.at, d.epoch, d.pending = t.encodeBucket(h, wholeBucket, r, &revised), noEpoch, d.pending|needsAddress
 	}
 	t.grown.buckets++
 	t.grown.liveBytes += liveBytes(r.size)

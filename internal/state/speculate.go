@@ -9,7 +9,7 @@ import (
 
 // speculation is the head with writes that the next block is expected to have.
 // They are applied in passes as they come, to a version that no reader sees. Each
-// pass adds undo records of its own, all after the head's landmark, so that the
+// pass adds undo records of its own, all after the head's undo index entry, so that the
 // past reads as if the block had been applied at once.
 //
 // Nothing here is trusted. next differs from head at the keys of values and at no

@@ -70,7 +70,7 @@ type disk struct {
 
 // version is the state at one block. It never changes.
 type version struct {
-	landmark
+	undoIndex
 	oldest             uint64 // undo reaches no lower
 	buckets, liveBytes int64
 	importing          *Progress
@@ -196,7 +196,7 @@ func (s *Store) openLogs(c *checkpoint) (err error) {
 }
 
 func emptyVersion(block chain.Ref) *version {
-	return &version{landmark: landmark{block: block, root: emptyTree()}, oldest: block.Height, buckets: 2}
+	return &version{undoIndex: undoIndex{block: block, root: emptyTree()}, oldest: block.Height, buckets: 2}
 }
 
 // withoutTree lets a version be remembered without keeping its pages alive.
@@ -302,7 +302,7 @@ func (s *Store) retain(height uint64) (*version, pin, error) {
 }
 
 // treeFloor is the lowest offset that a version, or any made from it, can need.
-func (v *version) treeFloor() uint64 { return min(uint64(v.root.era)<<eraBits, v.treeEnd) }
+func (v *version) treeFloor() uint64 { return min(uint64(v.root.epoch)<<epochBits, v.treeEnd) }
 
 func (s *Store) release(p pin) {
 	s.mu.Lock()

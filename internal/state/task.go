@@ -58,7 +58,7 @@ type pending uint8
 const (
 	needsAddress pending = 1 << iota
 	needsUndoAddress
-	needsEra      // of a new page, from its refs
+	needsEpoch    // of a new page, from its refs
 	needsEviction // a new page that does not stay in memory
 )
 
@@ -263,7 +263,7 @@ func (t *task) makePage(d draft, at position, first stackMark, quarters *[4]cell
 	if quarters != nil {
 		t.oweQuarters(&d.ref, quarters)
 	}
-	d.pending |= needsEra
+	d.pending |= needsEpoch
 	if !t.resident.holds(at) {
 		d.pending |= needsEviction
 	}
@@ -337,19 +337,19 @@ func (t *task) complete(base, undoBase uint64) (leaving []*ref) {
 		r.hash = t.hashes[p.cell]
 		if p.pending&needsAddress != 0 {
 			r.at = r.at.from(base)
-			r.era = min(r.era, eraOf(r.at))
+			r.epoch = min(r.epoch, epochOf(r.at))
 		}
 		if p.pending&needsUndoAddress != 0 {
 			r.undo = r.undo.from(undoBase)
 		}
-		if p.pending&needsEra != 0 {
+		if p.pending&needsEpoch != 0 {
 			// An evicted page's own record will lie beyond the log's present end.
-			r.era = noEra
+			r.epoch = noEpoch
 			if p.pending&needsEviction != 0 {
-				r.era = uint32(t.tree.end.Load() >> eraBits)
+				r.epoch = uint32(t.tree.end.Load() >> epochBits)
 			}
 			for i := range r.held() {
-				r.era = min(r.era, r.held()[i].era)
+				r.epoch = min(r.epoch, r.held()[i].epoch)
 			}
 		}
 		if p.pending&needsEviction != 0 {
@@ -399,7 +399,7 @@ func (t *task) evictLevel(level []*ref) error {
 	base, err := t.tree.append(&t.out.records)
 	for _, r := range level {
 		r.at = r.at.from(base)
-		r.era = min(r.era, eraOf(r.at))
+		r.epoch = min(r.epoch, epochOf(r.at))
 	}
 	return err
 }

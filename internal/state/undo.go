@@ -11,7 +11,7 @@ import (
 // Every ref heads a list of undo records, newest first, one for each block
 // above finality that wrote to its subtree. A bucket's record holds the entries
 // as they were before, and a page's the hashes. A link alone shows whether its
-// record is of a block after a given one (landmark.go). So the past needs no
+// record is of a block after a given one (undoindex.go). So the past needs no
 // index, and no memory.
 //
 // A bucket is split by the first block of a window that writes to it, far enough

@@ -20,7 +20,7 @@ const (
 
 // update is one pass over the tree that makes a new tree beside the old one.
 // It visits the subtrees that the window writes to, those with records to move
-// out of old eras, and those with blocks to undo.
+// out of old epochs, and those with blocks to undo.
 type update struct {
 	*disk
 	window   *window
@@ -31,7 +31,7 @@ type update struct {
 	keepUndo   bool   // write undo records
 	importing  bool   // the window is chunks of a snapshot
 	alone      bool   // leave the other cores to queries
-	cleanBelow uint32 // an era
+	cleanBelow uint32 // an epoch
 	rewindTo   *mark  // nil unless blocks are to be undone
 
 	// sweepDepth is where subtrees become small enough for one task, if the
@@ -67,7 +67,7 @@ func (u *update) run(root ref, handles []handle) (ref, []hashedMoment, error) {
 	var out outcome
 	var err error
 	if u.atTip() {
-		out, err = u.byCrew(root, handles)
+		out, err = u.byWorkerPool(root, handles)
 	} else {
 		out, err = u.subtree([]ref{root}, position{}, handles)()
 	}
@@ -91,7 +91,7 @@ func (u *update) sizeTasks(writes int) {
 }
 
 // sweeps says whether the update visits a subtree even without writes to it.
-func (u *update) sweeps(r *ref) bool { return r.era < u.cleanBelow || u.rewinds(r) }
+func (u *update) sweeps(r *ref) bool { return r.epoch < u.cleanBelow || u.rewinds(r) }
 
 func (u *update) sweepsAny(refs []ref) bool {
 	for i := 0; (u.cleanBelow != 0 || u.rewindTo != nil) && i < len(refs); i++ {
@@ -128,7 +128,7 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 func (u *update) countToClean(refs []ref, limit int) (n int) {
 	for i := 0; i < len(refs) && n < limit; i++ {
 		switch r := &refs[i]; {
-		case r.era >= u.cleanBelow:
+		case r.epoch >= u.cleanBelow:
 		case !r.isPage:
 			n++
 		case r.first == nil:
@@ -212,7 +212,7 @@ func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error)
 		return []ref{outer}, p.refs, err
 	}
 	u.buckets.Add(1) // an empty bucket becomes two
-	half := ref{depth: uint8(at.depth + 1), era: noEra}
+	half := ref{depth: uint8(at.depth + 1), epoch: noEpoch}
 	inner = []ref{half, half}
 	if at.depth%pageBits != 0 {
 		return inner, inner, nil

@@ -16,7 +16,7 @@ const (
 	maxPace    = 8
 	// cleanStepBytes is the most that a block can find itself waiting for.
 	// Smaller steps would copy the upper pages more often.
-	cleanStepBytes = 2 << eraBits
+	cleanStepBytes = 2 << epochBits
 	// graceBytes of cleaning may wait for a quiet moment. Beyond that the
 	// blocks are coming back to back, and must do it as they go.
 	graceBytes = 32 << 20
@@ -111,15 +111,15 @@ func (s *Store) overdueBytes(v *version, diffBytes int) int64 {
 	if s.isCold(v) {
 		written = int64(diffBytes) * coldWrittenPerDiffByte
 	}
-	n := min(overdue, written*maxPace) >> eraBits << eraBits
+	n := min(overdue, written*maxPace) >> epochBits << epochBits
 	s.debtBytes -= n
 	return n
 }
 
 // clean makes the update move what lives in the oldest bytes of the log.
 func (u *update) clean(v *version, bytes int64) {
-	if bytes > 0 && v.root.era != noEra {
-		u.cleanBelow = uint32(min(v.treeFloor()+uint64(bytes), v.treeEnd) >> eraBits)
+	if bytes > 0 && v.root.epoch != noEpoch {
+		u.cleanBelow = uint32(min(v.treeFloor()+uint64(bytes), v.treeEnd) >> epochBits)
 		u.sweep(v.liveBytes, bytes)
 	}
 }

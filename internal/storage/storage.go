@@ -16,7 +16,7 @@ import (
 )
 
 // Store keeps what the node has, on every branch. Commit is called by one
-// goroutine at a time, as is Tidy; the rest by any number, at any time.
+// goroutine at a time, as is Compact; the rest by any number, at any time.
 // Block 0 is never saved.
 type Store interface {
 	// Progress is the last that was committed.
@@ -31,9 +31,9 @@ type Store interface {
 	Diff(block chain.Ref) (*chain.Diff, error)
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
-	// Tidy does upkeep, and may drop the payloads that keep does not name.
-	Tidy(keep blockstore.Retention) error
-	// Overdue reports, without waiting, that Tidy has a backlog to drop.
+	// Compact does upkeep, and may drop the payloads that keep does not name.
+	Compact(keep blockstore.Retention) error
+	// Overdue reports, without waiting, that Compact has a backlog to drop.
 	Overdue(keep blockstore.Retention) bool
 }
 

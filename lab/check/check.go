@@ -43,9 +43,9 @@ type Config struct {
 	// Slack is added to every deadline of the promises, for the time that an
 	// observation takes. Zero means one second.
 	Slack time.Duration
-	// Patience is how long a node that is behind may make no progress at all.
+	// Timeout is how long a node that is behind may make no progress at all.
 	// Zero means 30 seconds.
-	Patience time.Duration
+	Timeout time.Duration
 }
 
 // Checker judges one run.
@@ -69,7 +69,7 @@ type finding struct {
 
 // New starts with a chain of block 0 alone.
 func New(cfg Config) *Checker {
-	cfg.Slack, cfg.Patience = cmp.Or(cfg.Slack, time.Second), cmp.Or(cfg.Patience, 30*time.Second)
+	cfg.Slack, cfg.Timeout = cmp.Or(cfg.Slack, time.Second), cmp.Or(cfg.Timeout, 30*time.Second)
 	return &Checker{cfg: cfg, chain: newBlockTree(cfg), reported: make(map[finding]bool), checked: make(map[string]int64)}
 }
 
@@ -147,14 +147,14 @@ func (c *Checker) checkNobodyIsStuck(end time.Duration) {
 			goal = n.head
 		}
 	}
-	for goal != nil && goal.firstHeld > end-c.cfg.Patience {
+	for goal != nil && goal.firstHeld > end-c.cfg.Timeout {
 		goal = goal.parent
 	}
 	if goal == nil || c.chain.conflict {
 		return
 	}
 	for _, n := range c.nodes {
-		if n.reachable() && n.head != nil && goal.beats(n.head) && end-n.progressAt > c.cfg.Patience {
+		if n.reachable() && n.head != nil && goal.beats(n.head) && end-n.progressAt > c.cfg.Timeout {
 			n.broke(5, end, "stuck at %s since %.1f s, while an honest node holds %s", n.head.Ref, n.progressAt.Seconds(), goal.Ref)
 		}
 	}

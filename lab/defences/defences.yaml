@@ -12,7 +12,7 @@
 - name: A claimed height is never a target (CVE-2025-24371)
   file: internal/fetch/status.go
   old: 'last := uint64(0)'
-  new: 'last := uint64(0); f.ledger.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
+  new: 'last := uint64(0); f.chain.OfferHeaders(&chain.Header{Fields: chain.Fields{Height: m.Headers.Last, Weight: m.Headers.Last}})'
   test: TestOneSlowHonestPeerIsEnough
 - name: A certificate's signature is checked
   file: internal/fetch/status.go
@@ -216,7 +216,7 @@
 - name: Dials are rate-limited
   file: internal/peerset/dialer.go
   always: 'dl.rate.Allow(now, limit)'
-  test: TestDialsAreRationedHoweverOftenPeersHangUp
+  test: TestDialsAreRateLimitedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
   file: internal/peerset/dialer.go
   never: 'dl.unanswered >= deadStreak'
@@ -245,7 +245,7 @@
   file: internal/peerset/addresses.go
   always: 'other.IsPrivate() || other.IsLoopback()'
   test: TestAStrangerCannotAimDialsAtAPrivateNetwork
-- name: Requests for addresses are rationed
+- name: Requests for addresses are rate-limited
   file: internal/peerset/discovery.go
   never: '!c.exchange.answers.Allow(now, answerLimit)'
   test: TestFloodsStayBounded
@@ -266,7 +266,7 @@
   old: 'bootstrapVotes/len(byBootstrap)'
   new: '0'
   test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
-- name: Dial-backs are rationed
+- name: Dial-backs are rate-limited
   file: internal/peerset/reachability.go
   always: 'r.dialBacks.Allow(now, dialBackLimit)'
   test: TestInboundPeersCannotMakeANodeDialWithoutBound
@@ -413,12 +413,12 @@
   file: internal/peerset/keepalive.go
   never: 'p.nonce != 0 && silent > quiet'
   test: TestADeadPeerIsNoticedWithoutPingingTheLiving
-- name: Pings and the like are rationed (CVE-2023-40591)
+- name: Pings and the like are rate-limited (CVE-2023-40591)
   file: internal/peerset/set.go
   old: '!c.chatter.Allow(s.ticked, chatterLimit)'
   new: 'false'
   test: TestFloodsStayBounded
-- name: All messages are rationed
+- name: All messages are rate-limited
   file: internal/peerset/set.go
   old: '!c.messages.Allow(s.ticked, messageLimit)'
   new: 'false'
@@ -431,7 +431,7 @@
   file: internal/peerset/table.go
   never: 'm.Kind().Lane() == wire.Bulk'
   test: TestAnswersBeforeAnyRequestAreNotHeld
-- name: Log lines are rationed (CVE-2025-54605)
+- name: Log lines are rate-limited (CVE-2025-54605)
   file: internal/peerset/base.go
   always: 'b.lines.Allow(b.ticked, lineLimit)'
   test: TestLiarsCannotFillTheLog
@@ -542,10 +542,10 @@
   file: internal/p2p/gate.go
   never: '!verified'
   test: TestForgedAddressesCannotTakeTheReserve
-- name: Sources that keep calling share one ration
+- name: Sources that keep calling share one rate limit
   file: internal/p2p/gate.go
   never: '!g.heavy.Allow()'
-  test: TestSourcesThatKeepCallingShareOneRation
+  test: TestSourcesThatKeepCallingShareOneRateLimit
 - name: The gate's memory is bounded
   file: internal/p2p/gate.go
   always: 'len(g.sources) < maxSources'
@@ -554,15 +554,15 @@
   file: internal/p2p/gate.go
   old: '!s.rate.Allow()'
   new: 'false'
-  test: TestHandshakesAreRationedForEachSource
+  test: TestHandshakesAreRateLimitedForEachSource
 - name: Strangers give way to newcomers
   file: internal/p2p/strangers.go
   never: 'len(s.conns) > maxStrangers'
   test: TestACrowdOfStrangersDoesNotShutOutANewcomer
-- name: Strangers share one allowance of bytes
+- name: Strangers share one budget of bytes
   file: internal/p2p/strangers.go
   never: 'total > strangersBytes'
-  test: TestStrangersShareOneAllowanceOfBytesAndTheQuietOnesStay
+  test: TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay
 - name: A stranger's datagrams are not read
   file: internal/p2p/datagram.go
   old: '!k.conn.closing && !k.conn.peer.Stranger'
@@ -699,10 +699,10 @@
   file: internal/p2p/send.go
   never: 'o.since <= oldest'
   test: TestPushesDoNotWaitForEverForAPeerThatHardlyReads
-- name: Answers that are read and not taken are rationed
+- name: Answers that are read and not taken are rate-limited
   file: internal/serve/turns.go
   never: '!s.waste.allows(now, c.peer)'
-  test: TestAnswersThatAreReadAndNotTakenAreRationedAndOthersAreNot
+  test: TestAnswersThatAreReadAndNotTakenAreRateLimitedAndOthersAreNot
 - name: A chunk of state is charged for its time
   file: internal/serve/turns.go
   never: 'j.class == ofState'
@@ -772,11 +772,11 @@
 
 # Fetching and serving.
 - name: A peer that claims and denies is asked ever less
-  file: internal/fetch/source.go
+  file: internal/fetch/supplier.go
   old: 's.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))'
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
 - name: Junk does not pass for progress
-  file: internal/fetch/source.go
+  file: internal/fetch/supplier.go
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
@@ -811,7 +811,7 @@
   never: 'r.strangersFailed >= strangersDoubted'
   test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
 - name: Peers that drip in concert do not hide an honest one
-  file: internal/fetch/audition.go
+  file: internal/fetch/trial.go
   always: '!r.crawling()'
   test: TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget
 - name: True slivers of state do not make a download endless
@@ -826,10 +826,10 @@
   file: internal/serve/serve.go
   never: 'len(c.queue) > 0'
   test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
-- name: Searches for holders are rationed
+- name: Searches for holders are rate-limited
   file: internal/serve/serve.go
   never: 'now.Sub(c.holdersAt) < holdersGap'
-  test: TestSearchesForHoldersAreRationed
+  test: TestSearchesForHoldersAreRateLimited
 - name: A peer that never reads is read no more answers
   file: internal/serve/turns.go
   never: 'held > 0'
@@ -970,7 +970,7 @@
   file: internal/relay/uplink.go
   never: 'p.child.pullCredit <= -maxPullDebt'
   test: TestAStrangerThatPullsEverySegmentGetsATrickle
-- name: A crowd's pulls share one allowance
+- name: A crowd's pulls share one budget
   file: internal/relay/uplink.go
   never: 'pt.lent >= maxLentChunks'
   test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer

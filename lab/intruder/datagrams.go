@@ -3,8 +3,8 @@ package intruder
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/internal/net/congestion"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -125,7 +125,7 @@ func (c *Conn) Hoard(stripe int) {
 	const grant = 1e9
 	f := c.tunnel()
 	f.every(100*time.Millisecond, func(count uint64) {
-		f.send(datagram.Run{Class: datagram.Signal, Report: &datagram.Report{Grant: congestion.Limit{Rate: grant, Burst: grant}}})
+		f.send(datagram.Run{Class: datagram.Signal, Report: &datagram.Report{Grant: tokenbucket.Limit{Rate: grant, Burst: grant}}})
 		c.Send(subscription(count, stripe))
 	})
 }

@@ -154,10 +154,10 @@ func chores(e *scenario.Event, number int) (do, undo func(*member)) {
 	case scenario.Pause:
 		return func(m *member) { m.pause(true) }, func(m *member) { m.pause(false) }
 	case scenario.FullDisk, scenario.FailFsync:
-		do, mend := fault(func(f *labnode.Faults, on bool) {
+		do, repair := fault(func(f *labnode.Faults, on bool) {
 			f.FullDisk, f.FailFsync = on && e.Do == scenario.FullDisk, on && e.Do == scenario.FailFsync
 		})
-		return do, func(m *member) { mend(m); m.awaitStopping(); m.start() }
+		return do, func(m *member) { repair(m); m.awaitStopping(); m.start() }
 	case scenario.ClockSkew:
 		skew, undo := fault(func(f *labnode.Faults, on bool) { f.Skew = map[bool]time.Duration{true: e.Skew}[on] })
 		return func(m *member) {

@@ -128,7 +128,7 @@ func (t *template) start(ctx context.Context) (err error) {
 
 // handOut waits for the node to apply all that it has, and stops it cleanly.
 func (t *template) handOut(ctx context.Context, head chain.Ref, members []*member) error {
-	const patience = time.Minute
+	const timeout = time.Minute
 	if err := t.finalize(ctx); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (t *template) handOut(ctx context.Context, head chain.Ref, members []*membe
 			return err
 		case status.Head != last:
 			last, moved = status.Head, time.Now()
-		case time.Since(moved) > patience:
+		case time.Since(moved) > timeout:
 			return fmt.Errorf("a node that was handed %s is stuck at %s: %s", head, last, status.Reason)
 		}
 	}

@@ -135,7 +135,7 @@ func (r *run) fill(ctx context.Context, store *blockstore.Store) error {
 			return err
 		}
 		go func(full *blockstore.Batch) {
-			saved <- errors.Join(store.Commit(full), store.Tidy(blockstore.Retention{}))
+			saved <- errors.Join(store.Commit(full), store.Compact(blockstore.Retention{}))
 		}(batch)
 		batch, bytes = new(blockstore.Batch), 0
 	}
@@ -143,5 +143,5 @@ func (r *run) fill(ctx context.Context, store *blockstore.Store) error {
 		r.checker.Certified(c)
 		batch.Progress = &blockstore.Progress{Certificate: c, Final: []blockstore.Run{{Last: c.Block.Height, Hash: c.Block.Hash}}}
 	}
-	return errors.Join(<-saved, store.Commit(batch), store.Tidy(blockstore.Retention{}))
+	return errors.Join(<-saved, store.Commit(batch), store.Compact(blockstore.Retention{}))
 }

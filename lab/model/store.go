@@ -8,11 +8,11 @@ import (
 // Store is a storage.Store. A commit is durable at once and as a whole, so a
 // power cut changes nothing in it. One goroutine at a time may use it.
 type Store struct {
-	chain    *Chain
-	parts    []blockstore.Parts // by block index
-	top      uint64             // the highest height ever saved
-	tidied   uint64             // payloads below it have been dropped
-	progress blockstore.Progress
+	chain     *Chain
+	parts     []blockstore.Parts // by block index
+	top       uint64             // the highest height ever saved
+	compacted uint64             // payloads below it have been dropped
+	progress  blockstore.Progress
 }
 
 // Start is what a node has on its disk when it first starts.
@@ -47,7 +47,7 @@ func (c *Chain) NewDisk(start Start) (*Store, *State) {
 		if start.History > 0 && head.Header.Height > start.History {
 			from := min(head.Header.Height-start.History+1, final.Height)
 			store.progress.Kept = blockstore.Retention{From: from, Slice: start.Slice}
-			store.tidied = from
+			store.compacted = from
 		}
 	}
 	for b := head; b != c.genesis; b = c.byHash[b.Header.Parent] {
@@ -157,13 +157,13 @@ func (s *Store) Commit(batch *blockstore.Batch) error {
 	return nil
 }
 
-// Tidy drops the payloads that keep does not name.
-func (s *Store) Tidy(keep blockstore.Retention) error {
+// Compact drops the payloads that keep does not name.
+func (s *Store) Compact(keep blockstore.Retention) error {
 	s.chain.mu.RLock()
 	defer s.chain.mu.RUnlock()
-	for ; s.tidied < min(keep.From, s.top+1); s.tidied++ {
-		for _, b := range s.chain.byHeight[s.tidied] {
-			if s.held(b) != 0 && !keep.Keeps(s.tidied) {
+	for ; s.compacted < min(keep.From, s.top+1); s.compacted++ {
+		for _, b := range s.chain.byHeight[s.compacted] {
+			if s.held(b) != 0 && !keep.Keeps(s.compacted) {
 				s.parts[b.index] &^= blockstore.Payload
 			}
 		}
@@ -171,5 +171,5 @@ func (s *Store) Tidy(keep blockstore.Retention) error {
 	return nil
 }
 
-// Overdue reports no backlog, as Tidy drops everything at once.
+// Overdue reports no backlog, as Compact drops everything at once.
 func (s *Store) Overdue(blockstore.Retention) bool { return false }

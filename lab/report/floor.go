@@ -117,11 +117,11 @@ func meanUplinkOf(nodes ...*record.Node) queue {
 
 // routes are the ways from the sequencer's node to the others.
 type routes struct {
-	network  *scenario.Network
-	regions  map[string]int // by name
-	source   *record.Node
-	dialable []int   // how many honest nodes each region has, besides the source
-	uplinks  []queue // the source's, and one of the mean rate
+	network   *scenario.Network
+	regions   map[string]int // by name
+	publisher *record.Node
+	dialable  []int   // how many honest nodes each region has, besides the publisher
+	uplinks   []queue // the publisher's, and one of the mean rate
 }
 
 // newRoutes returns nil if the record cannot say what the links allowed, as when
@@ -136,25 +136,25 @@ func newRoutes(run *record.Run, network *scenario.Network) *routes {
 		switch {
 		case !mapped || n.UpMbit <= 0 || n.DownMbit <= 0:
 			return nil
-		case n.Sequencer && r.source != nil:
+		case n.Sequencer && r.publisher != nil:
 			return nil
 		case n.Sequencer:
-			r.source = n
+			r.publisher = n
 		case !n.NAT && !n.Hostile:
 			r.dialable[region]++
 		}
 	}
-	if r.source == nil {
+	if r.publisher == nil {
 		return nil
 	}
-	r.uplinks = []queue{meanUplinkOf(r.source), meanUplinkOf(run.Nodes...)}
+	r.uplinks = []queue{meanUplinkOf(r.publisher), meanUplinkOf(run.Nodes...)}
 	return r
 }
 
 // flights returns the direct flight to a node, and the quickest through one other
 // dialable node. If there is no such node, both are direct.
 func (r *routes) flights(n *record.Node) (direct, relayed time.Duration) {
-	from, to := r.regions[r.source.Region], r.regions[n.Region]
+	from, to := r.regions[r.publisher.Region], r.regions[n.Region]
 	direct, relayed = r.network.RTT(from, to)/2, forever
 	for via, count := range r.dialable {
 		if via == to && !n.NAT {
@@ -177,10 +177,10 @@ func (r *routes) waits(n *record.Node, blocks []*record.Block, flight time.Durat
 	for _, uplink := range r.uplinks {
 		uplink.raise(waits, blocks, 0, scale)
 	}
-	if n.Region == r.source.Region {
+	if n.Region == r.publisher.Region {
 		return waits
 	}
-	for _, name := range []string{r.source.Region, n.Region} {
+	for _, name := range []string{r.publisher.Region, n.Region} {
 		bottleneck := r.network.Regions[r.regions[name]].Bottleneck
 		if bottleneck > 0 {
 			steadyQueue(bottleneck.Mbit()).raise(waits, blocks, 0, scale)

@@ -32,15 +32,15 @@ func TestTheReferenceNetworksFloorIsTheKnownOne(t *testing.T) {
 // In each case blocks of 8 Mbit come every 2 s, and the node is 100 ms from the
 // sequencer, or 30 ms through a third node.
 func TestTheFloorIsTheFlightAndTheLongestQueue(t *testing.T) {
-	type nodes struct{ source, via, far *record.Node }
+	type nodes struct{ publisher, via, far *record.Node }
 	for name, c := range map[string]struct {
 		change     func(nodes)
 		bottleneck string
 		floor, par float64 // of the far node's worst block
 	}{
 		"its downlink":           {func(n nodes) { n.far.DownMbit = 8 }, "0", 1100, 1280},
-		"the sequencer's uplink": {func(n nodes) { n.source.UpMbit = 16 }, "0", 600, 655},
-		"the mean uplink":        {func(n nodes) { n.source.UpMbit, n.via.UpMbit, n.far.UpMbit = 40, 4, 4 }, "0", 600, 655},
+		"the sequencer's uplink": {func(n nodes) { n.publisher.UpMbit = 16 }, "0", 600, 655},
+		"the mean uplink":        {func(n nodes) { n.publisher.UpMbit, n.via.UpMbit, n.far.UpMbit = 40, 4, 4 }, "0", 600, 655},
 		"a bottleneck":           {func(nodes) {}, "20Mbit", 500, 530},
 		"behind earlier blocks":  {func(n nodes) { n.far.DownMbit = 3.2 }, "0", 100 + 25_000 - 18_000, 30 + 31_250 - 18_000},
 		"cross traffic, for 1 s": {func(n nodes) { n.far.NoteLink(4*time.Second, 800, 2); n.far.NoteLink(5*time.Second, 800, 800) }, "0", 1007.75, 1010.075},
@@ -51,7 +51,7 @@ func TestTheFloorIsTheFlightAndTheLongestQueue(t *testing.T) {
 		for i, node := range run.Nodes {
 			node.Region, node.UpMbit, node.DownMbit = "abc"[i:i+1], 800, 800
 		}
-		n.source.Sequencer = true
+		n.publisher.Sequencer = true
 		c.change(n)
 		r := judge(t, run, `
 network:

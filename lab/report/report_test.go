@@ -112,8 +112,8 @@ func TestAnOrphanedOrBulkBlockHasNoLagButTheReorgIsTimed(t *testing.T) {
 func TestCopiesLeaveOutTheWarmUpAndTheSequencersNode(t *testing.T) {
 	run := tenBlocks()
 	follower(run, 100*ms, 10).Counts = []record.Count{{At: -time.Second}, {In: 5e6}, {At: run.To, In: 17e6}, {At: run.End, In: 99e6}}
-	source := follower(run, 10*ms, 10)
-	source.Sequencer, source.Counts = true, []record.Count{{}, {At: run.To, Out: 60e6}}
+	publisher := follower(run, 10*ms, 10)
+	publisher.Sequencer, publisher.Counts = true, []record.Count{{}, {At: run.To, Out: 60e6}}
 	if r := judge(t, run, ""); !near(r.Copies.Mean, 1.2) || !near(*r.SequencerUploadCopies, 6) {
 		t.Fatalf("got %+v and %v", r.Copies, r.SequencerUploadCopies)
 	}

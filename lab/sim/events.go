@@ -86,11 +86,11 @@ func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
 	case scenario.Partition, scenario.Reach, scenario.Path:
 		return s.changePaths(step, nodes)
 	case scenario.MoveSequencer:
-		was := s.source
+		was := s.publisher
 		if len(nodes) > 0 && nodes[0].Honest() {
-			s.source, nodes[0].record.Sequencer = nodes[0], true
+			s.publisher, nodes[0].record.Sequencer = nodes[0], true
 		}
-		return func() { s.source = was }
+		return func() { s.publisher = was }
 	}
 	var undos []func()
 	for _, n := range nodes {

@@ -21,13 +21,13 @@ type call struct {
 	do   func(*core.Core)
 }
 
-// submit queues calls to the source, which must be running.
+// submit queues calls to the publisher, which must be running.
 func (s *simulation) submit(calls ...call) {
-	if s.handOver == nil || s.handOver.core != s.source.core {
-		s.handOver = &handOver{core: s.source.core}
+	if s.handOver == nil || s.handOver.core != s.publisher.core {
+		s.handOver = &handOver{core: s.publisher.core}
 	}
 	h := s.handOver
-	s.source.host.Call(func() {
+	s.publisher.host.Call(func() {
 		idle := len(h.calls) == 0
 		h.calls = append(h.calls, calls...)
 		if idle {
@@ -56,10 +56,10 @@ func segmentCall(part *segment.Segment) call {
 	}
 }
 
-// handEarly gives the source a segment of a block that is still being built. If the
-// source is away, the segment is lost.
+// handEarly gives the publisher a segment of a block that is still being built. If the
+// publisher is away, the segment is lost.
 func (s *simulation) handEarly(part *segment.Segment) {
-	if s.source.core != nil && !s.source.host.Paused() {
+	if s.publisher.core != nil && !s.publisher.host.Paused() {
 		s.submit(segmentCall(part))
 	}
 }

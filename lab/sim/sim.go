@@ -56,12 +56,12 @@ type simulation struct {
 	run     *record.Run
 	agenda  []action
 
-	signer   *signer.Signer
-	source   *node             // to which the signer hands its blocks
-	keys     refchain.Workload // at the tip, for queries
-	history  []*chain.Block
-	blocks   *model.Chain
-	handOver *handOver
+	signer    *signer.Signer
+	publisher *node             // to which the signer hands its blocks
+	keys      refchain.Workload // at the tip, for queries
+	history   []*chain.Block
+	blocks    *model.Chain
+	handOver  *handOver
 
 	blocked []*simnet.Rule
 	copies  map[*scenario.Step]map[*node]disk // kept for old-disk steps
@@ -131,8 +131,8 @@ func (s *simulation) prepare() error {
 			s.at(n.StartAt, n.start)
 		}
 	}
-	s.source = s.nodes[p.Sequencer]
-	s.source.record.Sequencer = true
+	s.publisher = s.nodes[p.Sequencer]
+	s.publisher.record.Sequencer = true
 	s.scheduleSigning(p.FirstBlockFrom(-p.Warmup))
 	s.at(0, func() { s.addTraffic(-1) })
 	s.at(p.Duration(), func() { s.addTraffic(+1) })
@@ -223,7 +223,7 @@ func (s *simulation) addTraffic(sign int64) {
 	}
 }
 
-// publish makes new blocks known to the lab, and hands them to the source.
+// publish makes new blocks known to the lab, and hands them to the publisher.
 func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 	for _, b := range out.Blocks {
 		s.blocks.Add(b.Block)
@@ -249,10 +249,10 @@ func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 	}
 }
 
-// hand gives the source what is new, after whatever else it lacks of the
-// signer's chain: it may have been down, or not the source, at the time.
+// hand gives the publisher what is new, after whatever else it lacks of the
+// signer's chain: it may have been down, or not the publisher, at the time.
 func (s *simulation) hand(fresh []signer.Signed) {
-	n, c, certificate := s.source, s.source.core, s.signer.Certificate()
+	n, c, certificate := s.publisher, s.publisher.core, s.signer.Certificate()
 	if c == nil || n.host.Paused() {
 		return
 	}

@@ -30,19 +30,19 @@ func TestFullBlocksCrossTheMesh(t *testing.T) {
 		t.Cleanup(func() { n.Close() })
 		return n
 	}
-	source := start(nil)
+	publisher := start(nil)
 	start(func(step core.Step, _ *chain.Header) {
 		if step == core.Complete && len(completed) == 0 {
 			completed <- struct{}{}
 		}
-	}, source.Addresses()[0])
+	}, publisher.Addresses()[0])
 
 	diff, parent := chain.NewDiff(nil), keys.Genesis.Block().Header
 	body := chain.NewBody([][]byte{make([]byte, chain.MaxPayloadBytes-chain.BodyOverheadBytes-chain.TransactionOverheadBytes)}, diff)
 	for range 100 { // until the mesh has formed
 		b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: body, Diff: diff, Uncoded: true})
 		if err == nil {
-			parent, err = b.Header, source.SubmitBlock(t.Context(), b.Block)
+			parent, err = b.Header, publisher.SubmitBlock(t.Context(), b.Block)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -198,7 +198,7 @@ type draft struct {
 	siteMap
 	chain chainDraft
 
-	source          tier // the sequencer's node
+	publisher       tier // the sequencer's node
 	tiers           []tier
 	loss, lossBurst float64
 	queue           time.Duration   // of bottlenecks
@@ -244,7 +244,7 @@ func (w *draft) drawLinks(d dice) {
 		w.tiers = append(w.tiers, t)
 	}
 	up := d.rate(max(sequencerCopies*w.chain.meanRate(), slowestUplink), fastestLink)
-	w.source = tier{count: 1, link: scenario.Link{Down: max(up, w.leastDownlink()), Up: up, Queue: drawQueue(d)}}
+	w.publisher = tier{count: 1, link: scenario.Link{Down: max(up, w.leastDownlink()), Up: up, Queue: drawQueue(d)}}
 	w.loss, w.lossBurst, w.queue = d.even(0, 0.02), 1, drawQueue(d)
 	if d.heads() {
 		w.lossBurst = d.even(2, 5)
@@ -319,7 +319,7 @@ func (w *draft) drawCrossTraffic(d dice, i int) {
 
 func (w *draft) drawMachines(d dice) {
 	draw := func() machine { return machine{d.count(2, 8), d.duration(baseFsync, 15*time.Millisecond)} }
-	w.source.machine = draw()
+	w.publisher.machine = draw()
 	for i := range w.tiers {
 		w.tiers[i].machine = draw()
 	}
@@ -347,5 +347,5 @@ func (w *draft) about() string {
 	}
 	return fmt.Sprintf("%d nodes, %d sites; %.0f KB %s / %v %s = %.2g Mbit; down %.0f-%.0f, source %.0f; loss %.1f%%, NAT %.0f%%; %s",
 		w.nodes, len(w.shares), meanBlockBytes(&c.Chain, c.blocks)/1000, c.sizes, c.Interval, c.timing, c.meanRate().Mbit(),
-		thinnest.Mbit(), widest.Mbit(), w.source.link.Up.Mbit(), 100*w.loss, 100*w.nat, cmp.Or(strings.Join(w.changes, "+"), "calm"))
+		thinnest.Mbit(), widest.Mbit(), w.publisher.link.Up.Mbit(), 100*w.loss, 100*w.nat, cmp.Or(strings.Join(w.changes, "+"), "calm"))
 }

@@ -23,7 +23,7 @@ func (w *draft) text() string {
 	f.line("name: world-%d\nabout: %q", w.seed, w.about())
 	f.line("warmup: %v\nblocks: %d\nsettle: %v\nbase_fsync: %v", warmup, w.chain.blocks, w.settle(), baseFsync)
 	w.writeChain(&f)
-	f.line("nodes:\n  - {role: sequencer, region: site%d, %s}", w.sequencer, w.source.text())
+	f.line("nodes:\n  - {role: sequencer, region: site%d, %s}", w.sequencer, w.publisher.text())
 	for i, t := range w.tiers {
 		f.line("  - {name: tier%d, count: %d, nat: %.2f, blocked_udp: %.2f, %s}", i, t.count, w.nat, w.blockedUDP, t.text())
 	}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const (
@@ -51,7 +53,7 @@ const (
 	maxLossSample = 8 * lossSample
 
 	// horizon is about how long a change of limit takes to show, on a long path.
-	// The limit aims to fill or drain the queue to its allowance in that time.
+	// The limit aims to fill or drain the queue to its target delay in that time.
 	horizon = 300 * time.Millisecond
 	minGain = 0.8
 	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
@@ -62,10 +64,10 @@ const (
 	// measuredFor spans a few blocks.
 	measuredFor = 10 * time.Second
 
-	// After an overflow the allowance is half of the queue that was seen, but at least
-	// minAllowance. It doubles again in about allowanceRecovery.
-	minAllowance      = 2 * time.Millisecond
-	allowanceRecovery = 2 * time.Minute
+	// After an overflow the target delay is half of the queue that was seen, but at least
+	// minTargetDelay. It doubles again in about targetDelayRecovery.
+	minTargetDelay      = 2 * time.Millisecond
+	targetDelayRecovery = 2 * time.Minute
 )
 
 // Sample is a run of one peer's datagrams that has crossed the link, or failed to.
@@ -116,11 +118,11 @@ type Bottleneck struct {
 	unproved  time.Duration // for which it has held traffic back since the link was last full
 	settledAt time.Duration
 
-	// allowance is the queue that a burst may cause, as of overflowedAt.
-	allowance, maxAllowance time.Duration
-	overflowedAt            time.Duration
-	overflows               uint64
-	correctedAt             time.Duration // for losses that were learnt of late
+	// targetDelay is the queue that a burst may cause, as of overflowedAt.
+	targetDelay, maxTargetDelay time.Duration
+	overflowedAt                time.Duration
+	overflows                   uint64
+	correctedAt                 time.Duration // for losses that were learnt of late
 
 	last   point // the latest sample
 	queued point // the latest round's verdict
@@ -168,12 +170,12 @@ type losses struct {
 }
 
 // NewBottleneck starts from a guess at the rate. A burst may queue for up to
-// allowance, unless the link turns out to hold less.
-func NewBottleneck(now time.Duration, guess float64, allowance time.Duration) Bottleneck {
+// targetDelay, unless the link turns out to hold less.
+func NewBottleneck(now time.Duration, guess float64, targetDelay time.Duration) Bottleneck {
 	long := point{left: now - time.Hour}
 	return Bottleneck{
 		rate: guess, probe: guess, calm: probeRamp, settledAt: long.left,
-		allowance: allowance, maxAllowance: allowance, overflowedAt: long.left, correctedAt: long.left,
+		targetDelay: targetDelay, maxTargetDelay: targetDelay, overflowedAt: long.left, correctedAt: long.left,
 		last: long, queued: long,
 	}
 }
@@ -200,15 +202,15 @@ func (b *Bottleneck) Busy(now time.Duration) bool {
 }
 
 // Limit is what all peers together may put on the link.
-func (b *Bottleneck) Limit(now time.Duration) Limit {
-	allowance := b.allowanceAt(now)
-	gain := max(1+float64(allowance-b.Queue(now))/float64(horizon), minGain)
-	return Limit{Rate: b.probe * gain, Burst: b.rate * allowance.Seconds()}
+func (b *Bottleneck) Limit(now time.Duration) tokenbucket.Limit {
+	targetDelay := b.targetDelayAt(now)
+	gain := max(1+float64(targetDelay-b.Queue(now))/float64(horizon), minGain)
+	return tokenbucket.Limit{Rate: b.probe * gain, Burst: b.rate * targetDelay.Seconds()}
 }
 
-func (b *Bottleneck) allowanceAt(now time.Duration) time.Duration {
-	growth := 1 + float64(now-b.overflowedAt)/float64(allowanceRecovery)
-	return min(time.Duration(float64(b.allowance)*growth), b.maxAllowance)
+func (b *Bottleneck) targetDelayAt(now time.Duration) time.Duration {
+	growth := 1 + float64(now-b.overflowedAt)/float64(targetDelayRecovery)
+	return min(time.Duration(float64(b.targetDelay)*growth), b.maxTargetDelay)
 }
 
 // Raise takes in proof that the link has carried a rate.
@@ -407,19 +409,19 @@ func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, voters int) 
 func (b *Bottleneck) overflowed(queued bool) {
 	l, now := &b.losses, b.last.left
 	rate := min(l.rate, max(b.rate, l.bytes/l.span.Seconds()))
-	allowance := l.queue / 2
+	targetDelay := l.queue / 2
 	if !queued && b.Overflowing(now) {
 		return
 	}
 	rate = b.correct(rate)
 	if !queued {
-		rate, allowance = max(rate, b.rate/2), b.allowanceAt(now)/2
+		rate, targetDelay = max(rate, b.rate/2), b.targetDelayAt(now)/2
 	}
 	if !b.Overflowing(now) {
 		b.overflows++
-		b.allowance = minAllowance
+		b.targetDelay = minTargetDelay
 	}
-	b.allowance = min(max(allowance, b.allowance), b.maxAllowance)
+	b.targetDelay = min(max(targetDelay, b.targetDelay), b.maxTargetDelay)
 	b.overflowedAt = now
 	b.settle(rate)
 }

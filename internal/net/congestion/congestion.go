@@ -19,18 +19,10 @@ package congestion
 
 import (
 	"time"
-
-	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 // PacketBytes is the size of a full datagram.
 const PacketBytes = 1480
-
-// Limit and Bucket are those of package tokenbucket.
-type (
-	Limit  = tokenbucket.Limit
-	Bucket = tokenbucket.Bucket
-)
 
 // Time is how long some bytes take at a rate.
 func Time(bytes, rate float64) time.Duration {

@@ -3,6 +3,8 @@ package congestion
 import (
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const (
@@ -91,7 +93,7 @@ func TestTheBaseDelayFollowsAPathThatHasGrownLonger(t *testing.T) {
 
 func TestAPathThatKeepsLosingIsNarrowedForAWhile(t *testing.T) {
 	var p Path
-	granted := Limit{Rate: 8e6, Burst: 8e5}
+	granted := tokenbucket.Limit{Rate: 8e6, Burst: 8e5}
 	p.Add(0, 60, 10, granted)
 	if p.Limit(granted) != granted {
 		t.Error("a run of chance losses narrowed it")

@@ -1,6 +1,10 @@
 package congestion
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
+)
 
 const (
 	// A path is judged pathSample packets at a time, and is too narrow if it loses
@@ -23,7 +27,7 @@ type Path struct {
 }
 
 // Limit narrows what the receiver has granted.
-func (p *Path) Limit(granted Limit) Limit {
+func (p *Path) Limit(granted tokenbucket.Limit) tokenbucket.Limit {
 	if p.rate == 0 || p.rate >= granted.Rate {
 		return granted
 	}
@@ -32,7 +36,7 @@ func (p *Path) Limit(granted Limit) Limit {
 
 // Add takes in the fate of some packets, without the losses that either access
 // link has owned up to.
-func (p *Path) Add(now time.Duration, delivered, lost int, granted Limit) {
+func (p *Path) Add(now time.Duration, delivered, lost int, granted tokenbucket.Limit) {
 	if now-p.loweredAt > pathMemory {
 		p.rate = 0
 	}

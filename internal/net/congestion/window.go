@@ -3,6 +3,8 @@ package congestion
 import (
 	"math"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const (
@@ -88,13 +90,13 @@ func (w *Window) Bytes() float64 { return w.bytes }
 
 // Limit spreads the window over the present round trip, so that a queue slows the
 // sender even before a review.
-func (w *Window) Limit(rtt time.Duration) Limit {
+func (w *Window) Limit(rtt time.Duration) tokenbucket.Limit {
 	f := &w.latest
 	rate := w.bytes / (max(rtt, time.Millisecond) + f.Queue).Seconds()
 	if f.Yield && f.Queue > f.target() {
 		rate *= max(float64(f.target())/float64(f.Queue), minYield)
 	}
-	return Limit{Rate: rate, Burst: max(rate*burstTime.Seconds(), 2*PacketBytes)}
+	return tokenbucket.Limit{Rate: rate, Burst: max(rate*burstTime.Seconds(), 2*PacketBytes)}
 }
 
 func (f *Feedback) target() time.Duration {

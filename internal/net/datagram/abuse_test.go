@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -100,7 +101,7 @@ func TestAFloodOfReportsIsReadAtABoundedRate(t *testing.T) {
 	w, b := deafPair(t)
 	read := 0
 	for range 20_000 {
-		b.forge(Run{Class: Signal, Report: &Report{Largest: uint32(b.out.seq), Grant: congestion.Limit{Rate: 1e6, Burst: 1e4}}}, nil)
+		b.forge(Run{Class: Signal, Report: &Report{Largest: uint32(b.out.seq), Grant: tokenbucket.Limit{Rate: 1e6, Burst: 1e4}}}, nil)
 		if b.out.heard == b.in.largest {
 			read++
 		}

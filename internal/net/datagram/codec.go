@@ -10,7 +10,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -90,7 +90,7 @@ func delayUnits(d time.Duration) uint16 { return uint16(min(d/delayUnit, math.Ma
 func (r *Report) round() {
 	r.Queue = time.Duration(delayUnits(r.Queue)) * delayUnit
 	r.Downlink = time.Duration(delayUnits(r.Downlink)) * delayUnit
-	r.Grant = congestion.Limit{Rate: scaled[scale(r.Grant.Rate)], Burst: scaled[scale(r.Grant.Burst)]}
+	r.Grant = tokenbucket.Limit{Rate: scaled[scale(r.Grant.Rate)], Burst: scaled[scale(r.Grant.Burst)]}
 }
 
 func flag(set bool, bit byte) byte {
@@ -280,7 +280,7 @@ func parseReport(b []byte) (*Report, bool) {
 		Covers:       binary.BigEndian.Uint16(b[5:]),
 		Queue:        time.Duration(binary.BigEndian.Uint16(b[7:])) * delayUnit,
 		Downlink:     time.Duration(binary.BigEndian.Uint16(b[9:])) * delayUnit,
-		Grant:        congestion.Limit{Rate: scaled[b[11]], Burst: scaled[b[12]]},
+		Grant:        tokenbucket.Limit{Rate: scaled[b[11]], Burst: scaled[b[12]]},
 	}
 	b = b[reportBytes:]
 	if r.HasFragments {

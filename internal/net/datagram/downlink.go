@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 // downlink shares the node's downlink among the peers that push to it.
@@ -16,7 +17,7 @@ type downlink struct {
 
 	mostlyAllotted bool
 
-	announced congestion.Limit // the whole link's, when grants were last compared with it
+	announced tokenbucket.Limit // the whole link's, when grants were last compared with it
 	reviewAt  time.Duration
 	heldAt    time.Duration // when a parent last said that credit held it back
 	tipAt     time.Duration // when a parent's piece last came
@@ -25,7 +26,7 @@ type downlink struct {
 
 func newDownlink(now time.Duration) downlink {
 	return downlink{
-		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkAllowance),
+		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkTargetDelay),
 		reviewAt:   never, heldAt: now - heldDelay, tipAt: now - heldDelay,
 	}
 }
@@ -90,7 +91,7 @@ func (d *downlink) countVoters() {
 // votes leaves out tunnels, whose delays are mostly those of their own congestion control.
 func (in *receiver) votes() bool { return in.share > 0 && !in.tunnelled }
 
-func (d *downlink) grant(now time.Duration, share float64) congestion.Limit {
+func (d *downlink) grant(now time.Duration, share float64) tokenbucket.Limit {
 	return d.Limit(now).Scale(max(share, minShare))
 }
 
@@ -139,7 +140,7 @@ func (d *downlink) review(now time.Duration) {
 	}
 }
 
-func differ(a, b congestion.Limit) bool {
+func differ(a, b tokenbucket.Limit) bool {
 	far := func(x, y float64) bool { return max(x, y) > grantChange*min(x, y) }
 	return far(a.Rate, b.Rate) || far(a.Burst, b.Burst)
 }

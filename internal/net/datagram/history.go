@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -23,7 +24,7 @@ type historySender struct {
 	turn uint64
 
 	window congestion.Window
-	credit congestion.Bucket
+	credit tokenbucket.Bucket
 }
 
 // SendHistory queues a message of the bulk lane whose encoding has a size.

@@ -3,7 +3,7 @@ package datagram
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 // Sizes.
@@ -55,14 +55,14 @@ const (
 var (
 	// messageRate bounds the control and tip messages that a peer can begin. It is above
 	// a third of a gigabit of chunks.
-	messageRate = congestion.Limit{Rate: 5000, Burst: 2 * numberWindow}
+	messageRate = tokenbucket.Limit{Rate: 5000, Burst: 2 * numberWindow}
 	// reportRate bounds the reports that a peer can cause. Twice as many are read as are
 	// sent, since they can arrive in bunches.
-	reportRate = congestion.Limit{Rate: 150, Burst: 64}
+	reportRate = tokenbucket.Limit{Rate: 150, Burst: 64}
 	readRate   = reportRate.Scale(2)
 	// Reports go before everything and are not paced, so they may take only as many bytes
 	// as the peer's messages have brought, and unpaidReports more. That is 25 plain ones a second.
-	unpaidReports = congestion.Limit{Rate: 2000, Burst: 24_000}
+	unpaidReports = tokenbucket.Limit{Rate: 2000, Burst: 24_000}
 )
 
 // Reports and polls.
@@ -117,8 +117,8 @@ const (
 	downlinkGuess = 50e6 / 8
 	// A burst may queue for so long. The sender can keep its queue to itself, where it
 	// is ordered by priority, but a downlink's is all that joins its senders' bursts.
-	uplinkAllowance   = 5 * time.Millisecond
-	downlinkAllowance = 100 * time.Millisecond
+	uplinkTargetDelay   = 5 * time.Millisecond
+	downlinkTargetDelay = 100 * time.Millisecond
 	// minShare of the downlink goes to any peer, so that a first chunk need not wait.
 	minShare = 1.0 / 36
 	// Parents with less than mostOfLink between them say little about it.

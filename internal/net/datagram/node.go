@@ -34,6 +34,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -70,9 +71,9 @@ type Node struct {
 	timers  linkQueue // by their next deadline
 	paceAt  time.Duration
 
-	tipDrainedAt  time.Duration     // when no link's tip last waited for the uplink
-	historyTurn   uint64            // the latest that has been served
-	historyCredit congestion.Bucket // for going ahead of the tip
+	tipDrainedAt  time.Duration      // when no link's tip last waited for the uplink
+	historyTurn   uint64             // the latest that has been served
+	historyCredit tokenbucket.Bucket // for going ahead of the tip
 
 	run Run // the one that is being sent
 }
@@ -166,8 +167,8 @@ func (n *Node) historyIsStarved(now time.Duration) bool {
 	return n.historyCredit.Available(now, n.historyLimit()) > 0
 }
 
-func (n *Node) historyLimit() congestion.Limit {
-	return congestion.Limit{Rate: historyShare * n.up.Rate(), Burst: congestion.PacketBytes}
+func (n *Node) historyLimit() tokenbucket.Limit {
+	return tokenbucket.Limit{Rate: historyShare * n.up.Rate(), Burst: congestion.PacketBytes}
 }
 
 // arm keeps the alarm at or before the next deadline, which mostly moves later.

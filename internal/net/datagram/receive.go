@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -27,18 +28,18 @@ type receiver struct {
 	unreported int // datagrams that need a report
 	reportAt   time.Duration
 	reportedAt time.Duration
-	reports    congestion.Bucket
-	unpaid     congestion.Bucket // bytes of reports that no messages have paid for
+	reports    tokenbucket.Bucket
+	unpaid     tokenbucket.Bucket // bytes of reports that no messages have paid for
 
 	share   float64
-	granted congestion.Limit // in the last report
-	heldAt  time.Duration    // when the peer last said that credit held it back
+	granted tokenbucket.Limit // in the last report
+	heldAt  time.Duration     // when the peer last said that credit held it back
 	loss    lossRate
 
 	next     uint16    // one more than the highest number of control or the tip
 	whole    numberSet // of those before it
 	partials []partial // oldest first
-	begun    congestion.Bucket
+	begun    tokenbucket.Bucket
 	history  *historyReceiver // nil until there is some
 	arrived  [Signal]int64
 	buffered int // bytes of incomplete messages and fragments

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -157,8 +157,8 @@ type Report struct {
 	// Overflowing says that the receiver's downlink is to blame for the gaps.
 	Overflowing bool
 
-	Grant  congestion.Limit // for the tip
-	Parity bool             // is wanted
+	Grant  tokenbucket.Limit // for the tip
+	Parity bool              // is wanted
 	// Yield says that the tip is arriving, and history should leave it the link.
 	Yield bool
 	// Fragments is the first number of history that may not be sent yet. It is absent

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -26,8 +27,8 @@ type sender struct {
 	tip      fifo[*message] // by rank
 	tipBytes int            // unsent
 	expireAt time.Duration  // when old ones are next looked for
-	grant    congestion.Limit
-	credit   congestion.Bucket
+	grant    tokenbucket.Limit
+	credit   tokenbucket.Bucket
 	path     congestion.Path
 	held     bool // the next run of the tip has waited for credit
 	parity   bool
@@ -35,7 +36,7 @@ type sender struct {
 	history *historySender // nil until there is some
 
 	heard       uint64 // the datagram that brought the newest report
-	reads       congestion.Bucket
+	reads       tokenbucket.Bucket
 	queue       time.Duration // on the path, as last reported
 	pollAt      time.Duration
 	polls       int // since the last report
@@ -48,7 +49,7 @@ type sender struct {
 }
 
 func newSender(now time.Duration) sender {
-	first := congestion.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkAllowance.Seconds()}
+	first := tokenbucket.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkTargetDelay.Seconds()}
 	return sender{grant: first.Scale(minShare), bundleAt: never, expireAt: never, pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
@@ -276,7 +277,7 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 }
 
 // tipLimit always has room for one datagram, and for a timer that fires a little late.
-func (s *sender) tipLimit() congestion.Limit {
+func (s *sender) tipLimit() tokenbucket.Limit {
 	limit := s.path.Limit(s.grant)
 	limit.Burst = max(limit.Burst, congestion.PacketBytes+limit.Rate*paceTick.Seconds())
 	return limit
@@ -318,7 +319,7 @@ func (s *sender) firstTip() *message {
 
 // runBytes is the credit to wait for. Each run costs a wake-up and a system call,
 // so it is as much of the message as a burst allows.
-func runBytes(m *message, limit congestion.Limit) float64 {
+func runBytes(m *message, limit tokenbucket.Limit) float64 {
 	each := float64(m.datagramBytes())
 	fit := math.Floor((limit.Burst - limit.Rate*paceTick.Seconds()) / each)
 	return each * min(float64(m.unsent.Len()), max(fit, 1))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 const (
@@ -32,12 +33,12 @@ type uplink struct {
 	congestion.Bottleneck
 	throughput congestion.Throughput // while there are no voters
 	standing   standingQueue
-	credit     congestion.Bucket
-	control    congestion.Bucket // paces bundles
-	charged    congestion.Bucket // bounds what they and signals take from credit
-	held       bool              // the next run has waited for credit
-	drainedAt  time.Duration     // when the link, at its estimated rate, will have sent everything
-	unlogged   int               // bytes of other datagrams, since it idled or since the last run of pieces
+	credit     tokenbucket.Bucket
+	control    tokenbucket.Bucket // paces bundles
+	charged    tokenbucket.Bucket // bounds what they and signals take from credit
+	held       bool               // the next run has waited for credit
+	drainedAt  time.Duration      // when the link, at its estimated rate, will have sent everything
+	unlogged   int                // bytes of other datagrams, since it idled or since the last run of pieces
 	busySince  time.Duration
 	idled      bool // since the last run of pieces
 	active     activePeers
@@ -93,12 +94,12 @@ func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
 
 func newUplink(now time.Duration) uplink {
 	return uplink{
-		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkAllowance),
+		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkTargetDelay),
 		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now},
 	}
 }
 
-func (u *uplink) limit(now time.Duration) congestion.Limit {
+func (u *uplink) limit(now time.Duration) tokenbucket.Limit {
 	limit := u.Limit(now)
 	if !u.Measured(now) && u.Overflows() == 0 {
 		limit.Burst *= unmeasuredBurst
@@ -138,7 +139,7 @@ func (u *uplink) reserveControl(now time.Duration, bytes int) time.Duration {
 func (u *uplink) spend(now time.Duration, bytes int, paced bool) {
 	limit := u.limit(now)
 	u.credit.Available(now, limit)
-	chargeable := congestion.Limit{Rate: controlShare * limit.Rate, Burst: limit.Burst + limit.Rate*maxControlWait.Seconds()}
+	chargeable := tokenbucket.Limit{Rate: controlShare * limit.Rate, Burst: limit.Burst + limit.Rate*maxControlWait.Seconds()}
 	if paced {
 		u.credit.Spend(float64(bytes))
 	} else if u.charged.Available(now, chargeable) > 0 {

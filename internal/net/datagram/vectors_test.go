@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/net/congestion"
+	"github.com/tessel-network/tessel/internal/tokenbucket"
 )
 
 // The vectors were made from the document alone, with another language's cryptography.
@@ -22,7 +22,7 @@ func TestThePublishedVectorsHold(t *testing.T) {
 	}
 	report := &Report{
 		Largest: 9, Covers: 9, Gaps: []Gap{{Back: 3, Count: 2}}, Queue: 9984 * time.Microsecond,
-		Grant: congestion.Limit{Rate: 1 << 20, Burst: 8 << 10}, Parity: true,
+		Grant: tokenbucket.Limit{Rate: 1 << 20, Burst: 8 << 10}, Parity: true,
 	}
 	s := NewSealer(secret)
 	for _, r := range []Run{

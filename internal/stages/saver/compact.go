@@ -33,7 +33,7 @@ func (s *Saver) Compact(replayFloor func() uint64) {
 	}
 	*c = compaction{running: true}
 	var err error
-	s.loop.Do(machine.Chore, machine.Cost{}, func() { err = s.store.Tidy(keep) }, func() {
+	s.loop.Do(machine.Chore, machine.Cost{}, func() { err = s.store.Compact(keep) }, func() {
 		c.running = false
 		if err != nil {
 			s.loop.Fail(fmt.Errorf("compacting the block store: %w", err))

@@ -27,7 +27,7 @@ type piece struct {
 	out     outcome
 }
 
-type crew struct {
+type workerPool struct {
 	*update
 	pieces  []*piece // that are tasks, in path order
 	next    atomic.Int32
@@ -38,9 +38,9 @@ type crew struct {
 	err error
 }
 
-// byCrew is subtree for the whole tree.
-func (u *update) byCrew(root ref, handles []handle) (outcome, error) {
-	c, top := &crew{update: u}, &piece{refs: []ref{root}, handles: handles}
+// byWorkerPool is subtree for the whole tree.
+func (u *update) byWorkerPool(root ref, handles []handle) (outcome, error) {
+	c, top := &workerPool{update: u}, &piece{refs: []ref{root}, handles: handles}
 	if err := c.cut(top); err != nil {
 		return outcome{}, err
 	}
@@ -54,7 +54,7 @@ func (u *update) byCrew(root ref, handles []handle) (outcome, error) {
 	return top.out, c.err
 }
 
-func (c *crew) cut(p *piece) (err error) {
+func (c *workerPool) cut(p *piece) (err error) {
 	writes := len(p.handles)
 	if p.at.path[0] >= lastPiecesFrom && writes > c.taskWrites/4 {
 		writes *= 4
@@ -75,13 +75,13 @@ func (c *crew) cut(p *piece) (err error) {
 	return cmp.Or(c.cut(left), c.cut(right))
 }
 
-func (c *crew) hire() {
+func (c *workerPool) hire() {
 	if int(c.hired.Add(1)) < c.tasks.size() {
 		c.working.Go(c.work)
 	}
 }
 
-func (c *crew) work() {
+func (c *workerPool) work() {
 	for i := c.next.Add(1) - 1; int(i) < len(c.pieces); i = c.next.Add(1) - 1 {
 		if err := c.do(c.pieces[i]); err != nil {
 			c.next.Store(int32(len(c.pieces)))
@@ -93,7 +93,7 @@ func (c *crew) work() {
 }
 
 // do does a task, and then each piece above it whose other half is done.
-func (c *crew) do(p *piece) (err error) {
+func (c *workerPool) do(p *piece) (err error) {
 	c.tasks.wait()
 	var waited bool
 	// A worker that waits for the disk leaves its core idle.

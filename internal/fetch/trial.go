@@ -8,50 +8,50 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// audition looks for the honest among peers that have not been tried. A short backlog
+// startTrials looks for the honest among peers that have not been tried. A short backlog
 // has too few blocks to give each of them one, so each is asked for a copy.
 //
 // Those that withhold cost no bytes, so while nothing is arriving many are asked. Those
 // that drip together look just like a thin link, which could not carry that. So when
 // answers crawl a few are asked, and only for as long as it takes to see their pace.
-func (r *round) audition() {
+func (r *round) startTrials() {
 	withheld := r.strangersFailed >= strangersDoubted && !r.inflow.link.DownBusy && r.flowing(r.now) == 0
 	if !withheld && !r.crawling() {
 		return
 	}
-	places := maxAuditions
+	places := maxTrials
 	if !withheld {
-		places, r.nextAudition = crawlAuditions, r.now.Add(auditionGap)
+		places, r.nextTrial = crawlTrials, r.now.Add(trialGap)
 	}
 	room := places
 	for _, q := range r.requests {
-		if withheld && !q.overdue && !q.source.proven() {
+		if withheld && !q.overdue && !q.supplier.proven() {
 			room--
 		}
 	}
 	var needs []stages.Need
-	for need := range r.ledger.MissingPayloads() {
-		if len(needs) == maxAuditions || r.config.Relay.Deliver(need.Header) {
+	for need := range r.chain.MissingPayloads() {
+		if len(needs) == maxTrials || r.config.Relay.Deliver(need.Header) {
 			break
 		}
 		needs = append(needs, need)
 	}
 	// Those that this node dialled come first: anyone can be a caller, many times over.
 	for _, outbound := range []bool{true, false} {
-		for _, s := range slices.Backward(r.sources) {
+		for _, s := range slices.Backward(r.suppliers) {
 			if room <= 0 || len(needs) == 0 || (!outbound && room <= places/2) {
 				return
 			}
 			need := needs[r.env.Rand().IntN(len(needs))]
-			tried := r.now.Sub(s.auditionedAt) < auditionMemory
+			tried := r.now.Sub(s.triedAt) < trialMemory
 			if withheld {
 				tried = s.proven() || s.strikes > 0
 			}
 			if s.peer.Outbound != outbound || tried || len(s.requests) > 0 || !s.ready(r.now) || r.fitFor(s, need.Header) == unfit {
 				continue
 			}
-			s.auditionedAt = r.now
-			q := &request{source: s, needs: []stages.Need{need}, bytes: needBytes(need)}
+			s.triedAt = r.now
+			q := &request{supplier: s, needs: []stages.Need{need}, bytes: needBytes(need)}
 			if !withheld {
 				q.toBeat = r.inflow.rate(r.now)
 			}
@@ -65,17 +65,17 @@ func (r *round) audition() {
 
 // crawling reports that an answer has long been on its way, and that the link may have room.
 func (r *round) crawling() bool {
-	if r.fills(auditionShare) || r.now.Before(r.nextAudition) {
+	if r.fills(trialShare) || r.now.Before(r.nextTrial) {
 		return false
 	}
 	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.cancelled && q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })
 }
 
-// judgeAudition withdraws a request whose peer is slower than the node's whole intake
+// judgeTrial withdraws a request whose peer is slower than the node's whole intake
 // was without it. If the link is full, every peer is. The intake has then not risen
-// either, and the next audition can wait.
-func (f *Fetcher) judgeAudition(q *request, now time.Time) {
-	s := q.source
+// either, and the next trial can wait.
+func (f *Fetcher) judgeTrial(q *request, now time.Time) {
+	s := q.supplier
 	if q.toBeat == 0 || now.Sub(q.sentAt) < hedgeAfter+2*s.peer.RTT {
 		return
 	}
@@ -84,19 +84,19 @@ func (f *Fetcher) judgeAudition(q *request, now time.Time) {
 		f.cancel(q)
 	}
 	if f.inflow.rate(now) < noticeable*q.toBeat {
-		f.nextAudition = now.Add(beliefDoubling)
+		f.nextTrial = now.Add(beliefDoubling)
 	}
 	q.toBeat = 0
 }
 
 // asked reports whether s has yet to answer a request for a block.
-func (s *source) asked(need stages.Need) bool {
+func (s *supplier) asked(need stages.Need) bool {
 	return slices.ContainsFunc(s.requests, func(q *request) bool { return q.wants(need) })
 }
 
 // askedOfProven reports whether a peer that has delivered is at work on a block.
 func (r *round) askedOfProven(need stages.Need) bool {
-	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.overdue && q.source.proven() && q.wants(need) })
+	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.overdue && q.supplier.proven() && q.wants(need) })
 }
 
 func (q *request) wants(need stages.Need) bool {

@@ -10,8 +10,8 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// source is what is known about one peer.
-type source struct {
+// supplier is what is known about one peer.
+type supplier struct {
 	peer *machine.Peer
 	gone bool
 	mate bool // it is at this node's site, and has been behind with it
@@ -52,7 +52,7 @@ type source struct {
 	inflow        meter
 	strikes       int  // failures in a row
 	ignoresCancel bool // its last answer came long after it was withdrawn, and so only took the link
-	auditionedAt  time.Time
+	triedAt       time.Time
 	restUntil     time.Time
 	lacked        []*chain.Header // wanted blocks that it has said it does not have, the latest refusal last
 	misses        []miss          // at most one for each gap
@@ -63,7 +63,7 @@ type source struct {
 }
 
 // nextBlock is the lowest height from the given one up that s claims whole.
-func (s *source) nextBlock(height uint64) uint64 {
+func (s *supplier) nextBlock(height uint64) uint64 {
 	for _, span := range s.blocks {
 		if height <= span.Last {
 			return max(height, span.First)
@@ -79,10 +79,10 @@ func (s *source) nextBlock(height uint64) uint64 {
 }
 
 // holds reports that s claims a block, and has not been failing.
-func (s *source) holds(height uint64) bool { return s.nextBlock(height) == height && s.strikes < 2 }
+func (s *supplier) holds(height uint64) bool { return s.nextBlock(height) == height && s.strikes < 2 }
 
 // claimsHeader also counts what s has announced, whose ancestors it should have.
-func (s *source) claimsHeader(height uint64) bool {
+func (s *supplier) claimsHeader(height uint64) bool {
 	if height > s.headers.Last {
 		return s.following || (s.best != nil && s.best.Height >= height)
 	}
@@ -91,18 +91,18 @@ func (s *source) claimsHeader(height uint64) bool {
 
 // shown reports whether s has sent a header that is at least as good as h. If
 // not, it may be behind or on another branch, whatever it claims.
-func (s *source) shown(h *chain.Header) bool { return s.best != nil && !h.Beats(s.best) }
+func (s *supplier) shown(h *chain.Header) bool { return s.best != nil && !h.Beats(s.best) }
 
 // awaits reports that h is the next block for a peer at the tip, which will have it in a
 // moment. Otherwise whoever announced a block first would be asked for it, however slow.
-func (s *source) awaits(h *chain.Header) bool {
+func (s *supplier) awaits(h *chain.Header) bool {
 	return s.following && s.best != nil && s.best.Hash() == h.Parent
 }
 
-func (s *source) proven() bool { return s.bytes >= minRequestBytes/2 }
+func (s *supplier) proven() bool { return s.bytes >= minRequestBytes/2 }
 
 // rate is in bytes a second.
-func (s *source) rate() float64 {
+func (s *supplier) rate() float64 {
 	if !s.proven() {
 		return strangerRate
 	}
@@ -111,23 +111,23 @@ func (s *source) rate() float64 {
 
 // measure takes the time for which the connection worked on one answer. Small
 // answers tell of latency and not of rate, so they weigh little.
-func (s *source) measure(bytes int, took time.Duration) {
+func (s *supplier) measure(bytes int, took time.Duration) {
 	keep := 1 - 0.25*min(1, float64(bytes)/minRequestBytes)
 	s.bytes = s.bytes*keep + float64(bytes)
 	s.seconds = s.seconds*keep + max(took, time.Millisecond).Seconds()
 }
 
 // expected is how long s should take to answer a further request.
-func (s *source) expected(bytes int) time.Duration {
+func (s *supplier) expected(bytes int) time.Duration {
 	return s.peer.RTT + seconds(float64(s.openBytes+bytes)/s.rate())
 }
 
-func (s *source) requestBytes() int {
+func (s *supplier) requestBytes() int {
 	return int(min(max(s.rate()*requestTime.Seconds(), minRequestBytes), wire.MaxAnswerBytes))
 }
 
 // remaining is how long an open request will take at the present pace.
-func (s *source) remaining(r *request, now time.Time) time.Duration {
+func (s *supplier) remaining(r *request, now time.Time) time.Duration {
 	bytes := s.whole - s.arrived
 	for _, q := range s.requests {
 		if !q.answered {
@@ -144,7 +144,7 @@ func (s *source) remaining(r *request, now time.Time) time.Duration {
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // silent reports that s has let a request go overdue and has not replied yet.
-func (s *source) silent(now time.Time) bool {
+func (s *supplier) silent(now time.Time) bool {
 	for _, r := range s.requests {
 		if r.overdue && now.Sub(r.sentAt) < silence {
 			return true
@@ -154,7 +154,7 @@ func (s *source) silent(now time.Time) bool {
 }
 
 // ready reports whether s can be given more work.
-func (s *source) ready(now time.Time) bool {
+func (s *supplier) ready(now time.Time) bool {
 	if now.Before(s.restUntil) || s.silent(now) {
 		return false
 	}
@@ -169,7 +169,7 @@ func (s *source) ready(now time.Time) bool {
 }
 
 // strike makes s rest. The refusals of a whole pipeline count as one.
-func (s *source) strike(now time.Time) {
+func (s *supplier) strike(now time.Time) {
 	if now.Before(s.restUntil) {
 		return
 	}
@@ -182,7 +182,7 @@ func (s *source) strike(now time.Time) {
 const maxLacked = 8
 
 // noteLacked records that s has refused a block, and forgets those that are no longer wanted.
-func (s *source) noteLacked(h *chain.Header, wanted func(*chain.Header) bool) {
+func (s *supplier) noteLacked(h *chain.Header, wanted func(*chain.Header) bool) {
 	s.lacked = slices.DeleteFunc(s.lacked, func(old *chain.Header) bool { return old.Hash() == h.Hash() || !wanted(old) })
 	s.lacked = append(s.lacked[max(0, len(s.lacked)+1-maxLacked):], h)
 }
@@ -191,7 +191,7 @@ func (s *source) noteLacked(h *chain.Header, wanted func(*chain.Header) bool) {
 // of this block, which it has refused. Other work goes first, and then the block that it
 // refused longest ago. Otherwise blocks that nobody has could be asked for first each time,
 // and send the peer straight back to rest.
-func (s *source) justLacked(h *chain.Header, now time.Time) bool {
+func (s *supplier) justLacked(h *chain.Header, now time.Time) bool {
 	if s.strikes < 2 {
 		return false
 	}
@@ -210,7 +210,7 @@ type miss struct {
 // miss keeps s off one gap for a while. Only the first time is a strike: nobody
 // may have those headers, and a peer that rested after every try would be
 // given them again the moment it woke, and never anything else.
-func (s *source) miss(tip chain.Ref, now time.Time) {
+func (s *supplier) miss(tip chain.Ref, now time.Time) {
 	i := slices.IndexFunc(s.misses, func(m miss) bool { return m.tip == tip })
 	if i < 0 {
 		s.strike(now)
@@ -221,7 +221,7 @@ func (s *source) miss(tip chain.Ref, now time.Time) {
 	m.until = later(now, s.restUntil).Add(min(firstRest<<min(m.times, 16), maxRest))
 }
 
-func (s *source) missed(tip chain.Ref, now time.Time) bool {
+func (s *supplier) missed(tip chain.Ref, now time.Time) bool {
 	return slices.ContainsFunc(s.misses, func(m miss) bool { return m.tip == tip && now.Before(m.until) })
 }
 

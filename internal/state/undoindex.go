@@ -22,26 +22,26 @@ func (m mark) precedes(l link) bool {
 	return l.offset() >= m.to || (l.offset() >= m.from && l.place() > m.place)
 }
 
-// Landmarks form a skip list, in which any height is a few dozen reads away.
+// Undo index entries form a skip list, in which any height is a few dozen reads away.
 const (
 	skipLevels = 5
 	skipBits   = 4
 
-	landmarkBytes = 8 + 32 + refBytes + 8*skipLevels
+	undoIndexBytes = 8 + 32 + refBytes + 8*skipLevels
 )
 
-// landmark describes the tree at a block. It is written to the undo log just
+// undoIndex describes the tree at a block. It is written to the undo log just
 // before the child's records, and its offset is then the block's mark. If the
 // child is in the same window it is written afterwards, followed by the mark.
-type landmark struct {
+type undoIndex struct {
 	block chain.Ref
 	root  ref // of an ancestor's, only the hash and the shape still mean anything
-	// back[i] is the landmark of the nearest ancestor whose height is a
+	// back[i] is the undo index entry of the nearest ancestor whose height is a
 	// multiple of 16^i.
 	back [skipLevels]address
 }
 
-func (l *landmark) append(b []byte) []byte {
+func (l *undoIndex) append(b []byte) []byte {
 	b = appendRef(append(le.AppendUint64(b, l.block.Height), l.block.Hash[:]...), &l.root)
 	for _, a := range l.back {
 		b = le.AppendUint64(b, uint64(a))
@@ -49,17 +49,17 @@ func (l *landmark) append(b []byte) []byte {
 	return b
 }
 
-func decodeLandmark(b []byte) landmark {
-	l := landmark{block: chain.Ref{Height: le.Uint64(b), Hash: chain.Hash(b[8:])}, root: decodeRef(b[40:])}
+func decodeUndoIndex(b []byte) undoIndex {
+	l := undoIndex{block: chain.Ref{Height: le.Uint64(b), Hash: chain.Hash(b[8:])}, root: decodeRef(b[40:])}
 	for i := range l.back {
 		l.back[i] = address(le.Uint64(b[40+refBytes+8*i:]))
 	}
 	return l
 }
 
-// plant writes the landmark, with its mark if that is within a window, and
+// plant writes the undo index entry, with its mark if that is within a window, and
 // returns the links that its child needs.
-func (l *landmark) plant(undo *log, within *mark) ([skipLevels]address, error) {
+func (l *undoIndex) plant(undo *log, within *mark) ([skipLevels]address, error) {
 	var out records
 	out.begin()
 	out.b = l.append(out.b)
@@ -77,21 +77,21 @@ func (l *landmark) plant(undo *log, within *mark) ([skipLevels]address, error) {
 	return back, err
 }
 
-// plantWithin writes the landmarks of all but the last of the blocks of the
+// plantWithin writes the undo index entries of all but the last of the blocks of the
 // window that made a version.
 func (v *version) plantWithin(undo *log, blocks []Block, roots []hashedMoment) (err error) {
 	within := mark{from: v.back[0].offset(), to: v.undoEnd}
 	for i := 0; err == nil && i < len(blocks)-1; i++ {
 		within.place = int32(i)
-		l := landmark{blocks[i].Ref, ref{hash: roots[i].hash, keys: roots[i].keys, isPage: true}, v.back}
+		l := undoIndex{blocks[i].Ref, ref{hash: roots[i].hash, keys: roots[i].keys, isPage: true}, v.back}
 		v.back, err = l.plant(undo, &within)
 	}
 	v.undoEnd = undo.end.Load()
 	return err
 }
 
-// ancestor finds the landmark and the mark of a retained height.
-func (l landmark) ancestor(undo *log, height uint64) (_ landmark, m mark, err error) {
+// ancestor finds the undo index entry and the mark of a retained height.
+func (l undoIndex) ancestor(undo *log, height uint64) (_ undoIndex, m mark, err error) {
 	var space scratch
 	for m = unchanged; l.block.Height > height; space.reset() {
 		i := skipLevels - 1
@@ -103,10 +103,10 @@ func (l landmark) ancestor(undo *log, height uint64) (_ landmark, m mark, err er
 		if err != nil {
 			return l, m, err
 		}
-		l, m = decodeLandmark(record), (mark{from: at.offset(), to: at.offset()})
-		if len(record) > landmarkBytes {
-			end := link(le.Uint64(record[landmarkBytes+8:]))
-			m = mark{le.Uint64(record[landmarkBytes:]), end.offset(), end.place()}
+		l, m = decodeUndoIndex(record), (mark{from: at.offset(), to: at.offset()})
+		if len(record) > undoIndexBytes {
+			end := link(le.Uint64(record[undoIndexBytes+8:]))
+			m = mark{le.Uint64(record[undoIndexBytes:]), end.offset(), end.place()}
 		}
 	}
 	return l, m, nil
