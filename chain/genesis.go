@@ -148,6 +148,7 @@ func (g *Genesis) VerifyHeader(h *Header) error {
 // VerifyCertificate returns ErrMismatch unless the finality key signed it for
 // this network.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
+	// Defence: a certificate of an earlier launch is refused.
 	if c.Network != g.Network() || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
 		return fmt.Errorf("certificate for %s is forged, or is not signed with this genesis's finality key: %w", c.Block, ErrMismatch)
 	}

@@ -71,6 +71,7 @@ func (c *Chunk) Verify(root chain.Hash) error {
 			hash = InnerHash(c.Siblings[depth], hash)
 		}
 	}
+	// Defence: a chunk of state is proved whole by the root (a snapshot field that no root covers).
 	if hash != root {
 		return fail("another root")
 	}

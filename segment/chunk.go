@@ -140,6 +140,7 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
 	s := &Segment{Manifest: m, packed: buffer[:m.Bytes()]}
+	// Defence: chunks that are no codeword are not coded again and passed on.
 	if s.commit(shards, held) != m.root {
 		return nil, fmt.Errorf("%w: the chunks are not a codeword", ErrInconsistent)
 	}

@@ -238,6 +238,7 @@ func Repeated[T any](c *Codec, n Number, list *[]T, limit int, f Format[T]) {
 		return
 	}
 	for b, ok := c.take(n); ok; b, ok = c.take(n) {
+		// Defence: a count allocates nothing above its field's limit (CVE-2024-32972).
 		if len(*list) == limit {
 			c.Fail(fmt.Errorf("field %d has more than %d entries", n, limit))
 			return

@@ -62,6 +62,7 @@ func (*Chunk) Kind() Kind { return KindChunk }
 func (m *Chunk) Fields(c *Codec) {
 	bytes := len(c.buf)
 	Required(c, 1, &m.Chunk, chunkFormat)
+	// Defence: a chunk does not keep its padding.
 	if c.Decoding() && m.Chunk != nil && bytes > m.Chunk.ChunkBytes()+chunkSlackBytes {
 		m.Chunk, _ = segment.DecodeChunk(m.Chunk.Encode()) // it has been decoded once
 	}

@@ -196,6 +196,7 @@ var wantFormat = Nested(func(w *Want, c *Codec) {
 	c.Bool(3, &w.Body)
 	c.Bool(4, &w.Diff)
 	// Without its hash a want would take two bytes to send, and 48 to hold.
+	// Defence: a want without a hash is refused.
 	if c.Decoding() && w.Block.Hash == (chain.Hash{}) {
 		c.Fail(errors.New("a want names no block"))
 	}

@@ -139,12 +139,14 @@ func (b *Book) LineageOf(a wire.Address) Lineage {
 // Heard records an address that the node at from passed on.
 func (b *Book) Heard(a wire.Address, from netip.Addr, l Lineage) {
 	teller := b.groupOf(from)
+	// Defence: one source fills at most 128 entries.
 	if b.sources[teller].entries >= MaxPerSource {
 		return
 	}
 	e := b.find(a)
 	if e == nil {
 		b.add(a, teller, l, heard)
+		// Defence: a liar cannot bury an address by naming it first.
 	} else if e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust() {
 		// Otherwise a known liar could bury honest addresses by naming them first.
 		b.count(e, -1)
@@ -221,6 +223,7 @@ func (b *Book) judgeSource(e *entry, alive bool) {
 // demoteFailed frees a tried place, but only one whose holder has been tested
 // and has failed.
 func (b *Book) demoteFailed() bool {
+	// Defence: a tried address gives up its place only after it has failed.
 	i := slices.IndexFunc(b.entries, func(e entry) bool { return e.standing == tried && e.failures > 0 })
 	if i >= 0 {
 		b.entries[i].standing = met
@@ -234,6 +237,7 @@ func (b *Book) demoteFailed() bool {
 func (b *Book) forgetOthersAt(a wire.Address) {
 	first, end := b.span(b.groupOf(a.At.Addr()))
 	for i := end - 1; i >= first; i-- {
+		// Defence: new identities at one endpoint do not multiply it.
 		if old := b.entries[i].address(); old.At == a.At && old.ID != a.ID {
 			b.remove(i)
 		}
@@ -246,14 +250,17 @@ func (b *Book) add(a wire.Address, teller uint32, l Lineage, s standing) {
 	first, end := b.span(e.group)
 	host, hostEnd := b.hostSpan(&e)
 	switch {
+	// Defence: a calling host fills at most two.
 	case s == met && hostEnd-host >= MaxPerHost && len(b.entries) >= roomyBelow:
 		if !b.displace(host, hostEnd, &e) {
 			return
 		}
+	// Defence: a subnet fills at most 32 entries.
 	case end-first >= MaxPerGroup && len(b.entries) >= roomyBelow:
 		if !b.displace(first, end, &e) {
 			return
 		}
+	// Defence: the book is bounded (CVE-2023-40583).
 	case len(b.entries) >= MaxEntries:
 		first = b.rand.IntN(len(b.entries) - MaxPerGroup)
 		if !b.displace(first, first+MaxPerGroup, &e) {
@@ -276,6 +283,7 @@ func (b *Book) displace(first, end int, newcomer *entry) bool {
 	worst, least := -1, value(newcomer)
 	for i := first; i < end; i++ {
 		e := &b.entries[i]
+		// Defence: hearsay displaces nothing that works.
 		if e.failures == 0 && e.standing > newcomer.standing {
 			continue
 		}

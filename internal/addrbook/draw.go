@@ -45,6 +45,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 			return 0
 		}
 		n := float32(b.lineages[e.lineage])
+		// Defence: each bootstrap's lineage has an equal chance.
 		weight := b.promise(e) * min(n, lineageWeight) / n
 		return weight * e.lineage.weight()
 	}, nil)
@@ -73,6 +74,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Address) bool) []wire.Address {
 	own := ticket(asker)
 	u := b.fillUrn(func(e *entry) float32 {
+		// Defence: hearsay is not passed on.
 		if e.standing == heard || e.failures > 0 {
 			return 0
 		}
@@ -105,8 +107,10 @@ func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Addr
 func (l Lineage) weight() float32 {
 	switch {
 	case l == Inbound:
+		// Defence: inbound peers weigh little.
 		return inboundWeight
 	case l != l.Onward():
+		// Defence: a bootstrap's own word outweighs gossip.
 		return directWeight
 	}
 	return 1
@@ -118,6 +122,7 @@ func (b *Book) promise(e *entry) float32 {
 	// and answer fastest may be the attacker's.
 	p := float32(0.5)
 	if e.standing == heard {
+		// Defence: a source of dead addresses loses its say.
 		p = min(p, b.sources[e.source].trust())
 	}
 	return p / float32(uint(1)<<(2*min(e.failures, 4)))
@@ -149,9 +154,11 @@ func (b *Book) fillUrn(weigh, favour func(*entry) float32) *urn {
 		for host, next := first, 0; host < end; host = next {
 			next = b.endOfHost(host, end)
 			weight := slices.Max(leaves[host:next])
+			// Defence: a host weighs as one node.
 			limitSum(leaves[host:next], weight)
 			heaviest = max(heaviest, weight)
 		}
+		// Defence: a subnet weighs as eight.
 		limitSum(leaves[first:end], GroupWeight*heaviest)
 	}
 	for i := 0; favour != nil && i < n; i++ {
@@ -213,6 +220,7 @@ const (
 func Lucky(a, b netip.Addr) bool { return Affinity(a, b) >= luckyFrom }
 
 func ticket(ip netip.Addr) uint64 {
+	// Defence: a subnet has eight lottery tickets.
 	return mix(DefaultGroup(ip)*GroupWeight + hashIP(ip)%GroupWeight)
 }
 

@@ -87,6 +87,7 @@ func (g *Groups) Name(ip netip.Addr) string {
 }
 
 func (g *Groups) listed(ip netip.Addr) (string, bool) {
+	// Defence: the operator's group file is obeyed.
 	if g == nil {
 		return "", false
 	}
@@ -119,6 +120,7 @@ func DefaultGroup(ip netip.Addr) uint64 {
 // embedded unwraps the IPv6 forms that come free with an IPv4 address, which
 // would otherwise give each such address a group of its own.
 func embedded(ip netip.Addr) netip.Addr {
+	// Defence: an IPv4 address does not buy an IPv6 group.
 	if b := ip.As16(); ip.Is6() && b[0] == 0x20 && b[1] == 0x02 {
 		return netip.AddrFrom4([4]byte(b[2:6]))
 	}

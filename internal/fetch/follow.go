@@ -76,6 +76,7 @@ type outlook struct {
 // decide reports whether following has changed.
 func (s *scheduler) decide(now time.Time, o outlook) bool {
 	behind, since := o.old || o.large, now.Sub(s.changedAt)
+	// Defence: a backlog that nobody supplies does not keep a node from the tip.
 	following := !behind || now.Sub(s.neededAt) > backlogTime
 	tooThin := !o.fits && now.Sub(later(s.changedAt, s.fullAt)) < maxHoldOff
 	heldOff := !behind && o.share > smallShare && since < s.holdOff

@@ -175,6 +175,7 @@ func (f *Fetcher) verifyHeaders(headers []*chain.Header, done func(signed bool))
 		jobs++
 		var forged bool
 		f.env.Do(machine.Job{Queue: machine.Compute, Cost: machine.Cost{Signatures: len(batch)}, Run: func() {
+			// Defence: every fetched header's signature is checked.
 			forged = slices.ContainsFunc(batch, func(h *chain.Header) bool { return genesis.VerifyHeader(h) != nil })
 		}}, func() {
 			signed = signed && !forged

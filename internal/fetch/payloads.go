@@ -200,6 +200,7 @@ func (r *round) hedge(waiting []stages.Need) {
 		a, bytes := r.asked[need.Header.Hash()], needBytes(need)
 		// Strangers come in any number, and could otherwise pass the most urgent
 		// block among themselves while a good peer is given only later ones.
+		// Defence: strangers cannot pass the most urgent block among themselves.
 		doubted := r.strangersFailed >= strangersDoubted && !a.latest.supplier.proven()
 		if doubted && r.askedOfProven(need) {
 			continue
@@ -212,9 +213,11 @@ func (r *round) hedge(waiting []stages.Need) {
 			continue
 		}
 		remaining := a.latest.supplier.remaining(a.latest, r.now)
+		// Defence: the next block at the tip is soon asked of another, however done it looks.
 		if r.holdsUpTip(need, a.latest, flowing) {
 			remaining = silence
 		}
+		// Defence: the block that holds up the window is asked of a second peer.
 		excused := remaining < 2*r.inflow.drain(flowing)+hedgeAfter
 		if (excused && !outpaced) || !r.available() {
 			continue
@@ -259,6 +262,7 @@ func (r *round) holdsUpTip(need stages.Need, q *request, flowing int) bool {
 func (f *Fetcher) takePayloads(s *supplier, m *wire.Payloads) {
 	// 8 KB of empty payloads take 4,096 hashes to decode, so none may come unasked.
 	s.answersLeft--
+	// Defence: payloads that nobody asked for are a lie.
 	if s.answersLeft < 0 {
 		f.lied(s, "sent payloads that were not asked for")
 		return

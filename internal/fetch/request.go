@@ -105,6 +105,7 @@ func (f *Fetcher) retire(r *request) {
 // it may be an honest one to a request that has been forgotten.
 func (f *Fetcher) replied(s *supplier, id uint64) *request {
 	for _, r := range s.requests {
+		// Defence: a late answer is used, and not punished.
 		if r.id == id && !r.answered {
 			return r
 		}
@@ -211,6 +212,7 @@ func (f *Fetcher) review(now time.Time) {
 			i--
 		case !r.cancelled && f.useless(r):
 			f.cancel(r)
+		// Defence: what is announced and withheld is asked of another (CVE-2024-52922).
 		case !r.overdue && f.late(r, now, flowing):
 			f.release(r)
 			if r.flows(now) {
@@ -222,6 +224,7 @@ func (f *Fetcher) review(now time.Time) {
 				f.strangersFailed = min(f.strangersFailed+1, 4*strangersDoubted)
 			}
 			if !now.Before(s.restUntil) {
+				// Defence: withholding lowers the one score that a peer has.
 				f.peers.Failed(s.peer, "did not answer a request in time")
 			}
 			s.strike(now)
@@ -274,6 +277,7 @@ func (f *Fetcher) late(r *request, now time.Time, flowing int) bool {
 // than was asked for is junk, and is no sign of life, nor of a full link.
 func (f *Fetcher) listen(s *supplier, now time.Time) {
 	arrived := f.env.Arrived(s.peer, wire.Bulk)
+	// Defence: junk is not taken for the node's own intake.
 	if bytes := int(min(arrived-s.arrived, int64(s.openBytes), int64(s.awaited))); bytes > 0 {
 		s.inflow.add(now, bytes)
 		f.inflow.add(now, bytes)

@@ -95,6 +95,7 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 	if sliver {
 		sliver = !f.slivers.allow(int(chunk.Prefix.Len - r.prefix.Len))
 	}
+	// Defence: true slivers of state do not make a download endless.
 	if now := f.env.Now(); sliver && now.Sub(f.stateAt) < stuckAfter {
 		f.retire(r)
 		s.strike(now)

@@ -104,6 +104,7 @@ func (f *Fetcher) pollIfQuiet() {
 }
 
 func (f *Fetcher) takeStatus(s *supplier, m *wire.Status) {
+	// Defence: a claimed height is never a target (CVE-2025-24371).
 	last := uint64(0)
 	for _, span := range m.Blocks {
 		if span.First <= last || span.Last < span.First {
@@ -142,6 +143,7 @@ func (f *Fetcher) verifyClaims(s *supplier) {
 		return
 	}
 	s.verifying = true
+	// Defence: a peer's claims cause few signature checks.
 	if wait := verifyGap - f.env.Now().Sub(s.verifiedAt); wait > 0 {
 		f.env.After(wait, func() {
 			s.verifying = false
@@ -156,6 +158,8 @@ func (f *Fetcher) verifyClaims(s *supplier) {
 	}
 	genesis, forged := f.config.Genesis, false
 	f.env.Do(machine.Job{Queue: machine.Compute, Cost: cost, Run: func() {
+		// Defence: a claimed tip's signature is checked.
+		// Defence: a certificate's signature is checked.
 		forged = (h != nil && genesis.VerifyHeader(h) != nil) || (c != nil && genesis.VerifyCertificate(c) != nil)
 	}}, func() {
 		if forged {

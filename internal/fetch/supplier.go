@@ -138,6 +138,7 @@ func (s *supplier) remaining(r *request, now time.Time) time.Duration {
 		}
 	}
 	// Bytes beyond what was asked for are junk, and must not make it look done.
+	// Defence: junk does not pass for progress.
 	return seconds(float64(max(bytes, -bytes)) / (s.inflow.rate(now) + 1))
 }
 
@@ -173,6 +174,7 @@ func (s *supplier) strike(now time.Time) {
 	if now.Before(s.restUntil) {
 		return
 	}
+	// Defence: a peer that claims and denies is asked ever less.
 	s.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))
 	s.strikes++
 }

@@ -16,6 +16,7 @@ import (
 // answers crawl a few are asked, and only for as long as it takes to see their pace.
 func (r *round) startTrials() {
 	withheld := r.strangersFailed >= strangersDoubted && !r.inflow.link.DownBusy && r.flowing(r.now) == 0
+	// Defence: peers that drip in concert do not hide an honest one.
 	if !withheld && !r.crawling() {
 		return
 	}

@@ -54,6 +54,7 @@ func (n *Network) connected(_ network.Network, c network.Conn) {
 	}
 	n.adoptOrClose(s, func() {
 		punched := s.quic != nil && n.quic.expected.has(s)
+		// Defence: the port that dials accepts only a node that has been introduced.
 		if punched || s.quic == nil || s.port == n.quic.listening {
 			n.adopt(s, punched)
 		}
@@ -146,6 +147,7 @@ func (c *conn) reap() {
 		c.cancel(cause)
 	}
 	n := c.network
+	// Defence: a source that has flooded with tiny frames waits for its next handshake.
 	if context.Cause(c.account.ended) == errFragmenting {
 		n.gate.holdOff(c.remote.Addr())
 	}
@@ -161,6 +163,7 @@ func (c *conn) forget() {
 	n := c.network
 	c.closing, c.gone = true, true
 	c.forgotten.Store(true)
+	// Defence: connections that end leave nothing behind (CVE-2023-40583).
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
 	c.carrier.close()

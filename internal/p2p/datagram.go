@@ -292,6 +292,7 @@ func (k *carrier) receiveTunnel(t *wire.Tunnel, frameBytes int) time.Duration {
 	return k.deliver(deliveries)
 }
 
+// Defence: a stranger's datagrams are not read.
 func (k *carrier) listening() bool { return !k.conn.closing && !k.conn.peer.Stranger }
 
 // divideDeliveries passes history to its decoder, and returns the rest.

@@ -104,6 +104,7 @@ func (n *Network) mayDial(to wire.Address) error {
 	switch {
 	case !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || to.At.Port() == 0 || !reachable(n.self.At.Addr(), ip):
 		return errNoRoute
+	// Defence: the transport too dials nothing outside `--allow-net`.
 	case len(n.cfg.Allow) > 0 && !slices.ContainsFunc(n.cfg.Allow, func(p netip.Prefix) bool { return p.Contains(ip) }):
 		return errNotAllowed
 	case to.ID == n.self.ID:

@@ -92,6 +92,8 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 	now, s := time.Now(), &source{}
 	g.sweep(now)
 	open := taken.open < openHandshakes
+	// Defence: places for handshakes are reserved for newcomers.
+	// Defence: forged addresses cannot take the reserve.
 	if g.connections.Load() >= maxConnections || (!open && (!verified || taken.reserved >= reservedHandshakes)) {
 		return nil, false
 	}
@@ -128,14 +130,20 @@ func (g *gate) enter(from netip.Addr, verified bool, taken *places) (leave func(
 func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	key := sourceOf(from)
 	s := g.sources[key]
+	// Defence: the gate's memory is bounded.
 	remembered := s != nil || len(g.sources) < maxSources
 	if s == nil {
 		s = &source{rate: rate.NewLimiter(sourceHandshakesPerSecond, sourceHandshakeBurst)}
 	}
+	// Defence: a source that has held one must rest.
 	light := remembered && s.handshakes == 0 && s.clearAt.Sub(now) < lightDebt
 	switch {
+	// Defence: one IPv6 provider cannot take the reserve.
 	case !open && !light, !open && g.providers[providerOf(from)] >= maxProviderHandshakes:
 		return nil
+	// Defence: one source holds few handshakes and descriptors.
+	// Defence: sources that keep calling share one rate limit.
+	// Defence: one source's handshakes are rate-limited.
 	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow() || (!light && !g.heavy.Allow()):
 		return nil
 	case remembered:

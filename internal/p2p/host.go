@@ -135,6 +135,7 @@ func (n *Network) announced(listened []ma.Multiaddr) (all []ma.Multiaddr) {
 func (n *Network) serveProtocols(connections *swarm.Swarm) {
 	negotiate := connections.StreamHandler()
 	connections.SetStreamHandler(func(s network.Stream) {
+		// Defence: the transport reads little of a stream that is not a lane.
 		negotiate(&briefStream{s, io.LimitReader(s, maxBriefBytes)})
 	})
 	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves

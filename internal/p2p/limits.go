@@ -30,6 +30,7 @@ const (
 // What one connection can make the node hold or do.
 const (
 	// maxStreams leaves room beside the lanes for identify and ping.
+	// Defence: streams are bounded.
 	maxStreams       = 8
 	streamsPerSecond = 4
 	// maxBriefBytes is read of a stream that is not a lane, and of a handshake on TCP.

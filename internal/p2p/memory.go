@@ -75,8 +75,10 @@ func newMemoryBudget(limit int) *memoryBudget {
 }
 
 func (b *memoryBudget) open(dialled bool) *account {
+	// Defence: a sudden crowd cannot have quiet peers dropped.
 	a := &account{budget: b, reserve: leastReserveBytes, frames: rate.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
 	if dialled {
+		// Defence: a dialled peer keeps room for one answer, however slow it is.
 		a.reserve = dialledReserveBytes
 	}
 	a.ended, a.end = context.WithCancelCause(context.Background())
@@ -107,6 +109,7 @@ func (a *account) charge(bytes int) {
 	}
 	a.change(int64(bytes), time.Now())
 	b.total += int64(bytes)
+	// Defence: connections share one budget of memory.
 	for bytes > 0 && b.total > b.limit {
 		worst := b.worst()
 		if worst == nil {
@@ -130,6 +133,7 @@ func (b *memoryBudget) worst() (worst *account) {
 	now, most := time.Now(), 0.0
 	for a := range b.accounts {
 		waited := now.Sub(a.since) + time.Millisecond
+		// Defence: what has waited longest goes first, and not what is largest.
 		byteSeconds := float64(a.held-a.reserve) * waited.Seconds()
 		if byteSeconds > most {
 			worst, most = a, byteSeconds
@@ -246,6 +250,7 @@ func (s *unreadStream) push(f unreadFrame) (cost int) {
 		s.small++
 	}
 	s.mostFull = max(s.mostFull, len(s.frames)-s.small)
+	// Defence: tables that never shrink stay charged.
 	if s.small > s.places+2*s.mostFull {
 		s.places++
 		return int(f.cost) + tablePlaceBytes

@@ -93,6 +93,7 @@ func (u *unackedBytes) sent(number qlog.PacketNumber, frames []qlog.Frame) (adde
 			continue
 		}
 		carried += int(f.Length)
+		// Defence: sent data is charged until it is acknowledged.
 		if end := f.Offset + f.Length; end > u.ends[f.StreamID] {
 			added += int(end - u.ends[f.StreamID])
 			u.ends[f.StreamID] = end

@@ -57,6 +57,7 @@ func (n *Network) punch(id peer.ID, at netip.AddrPort) error {
 func (n *Network) ExpectPunch(from wire.Address, introducer *machine.Peer) {
 	from.At = unmapped(from.At)
 	port := n.portSeenBy(introducer)
+	// Defence: the transport punches no hole outside `--allow-net`.
 	if port == nil || n.mayDial(from) != nil {
 		return
 	}

@@ -27,6 +27,7 @@ type garbled struct{ error }
 
 func (c *conn) serveLane(lane wire.Lane, s Stream) {
 	var err error = garbled{errLaneTwice}
+	// Defence: a lane is opened once.
 	if l := &c.lanes[lane]; !l.reading.Swap(true) {
 		err = c.read(lane, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
 	}
@@ -70,6 +71,7 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 	if lane == wire.Bulk {
 		if _, err := r.Peek(1); err != nil {
 			return err
+			// Defence: a stranger cannot begin an answer.
 		} else if !c.mayAnswer() {
 			return errTooEarly
 		}
@@ -86,20 +88,24 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 			return err
 		}
 		wanted := c.dispatch(m)
+		// Defence: nothing is decoded for a peer that has been closed.
 		if !wanted {
 			// A peer that has been closed lingers, and must not use that time to have more decoded.
 			_, err := io.Copy(io.Discard, r)
 			return cmp.Or(err, io.EOF)
 		}
+		// Defence: tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591).
 		if count%paceBatch == 0 {
 			if err := pace.WaitN(c.ctx, paceBatch); err != nil {
 				return err
 			}
 		}
+		// Defence: small tunnels share that rate.
 		if lane != wire.Control && !isSmallTunnel(m) {
 			continue
 		}
 		small++
+		// Defence: flooding peers share one rate of control messages.
 		if small%paceBatch == 0 && !own.AllowN(time.Now(), paceBatch) {
 			c.awaitSurplus()
 		}
@@ -177,6 +183,7 @@ func (c *conn) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) 
 		n.traffic.received[otherKind].add(size)
 		_, err := r.Discard(size)
 		return nil, err
+	// Defence: a frame's length allocates nothing above its kind's limit (CVE-2024-32972).
 	case size > spec.MaxBytes:
 		return nil, garbled{fmt.Errorf("%s: %d bytes, above its limit", kind, size)}
 	case spec.Lane != lane:

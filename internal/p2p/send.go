@@ -69,6 +69,7 @@ func (l *lane) add(m wire.Message, size int) {
 	c, n := l.conn, l.conn.network
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// Defence: replies do not pile up for a peer that never reads.
 	if l.bytes+size+queueEntryBytes*len(l.waiting) > maxQueuedBytes[l.id] {
 		c.cancel(errSlow)
 		c.abandon()
@@ -77,6 +78,7 @@ func (l *lane) add(m wire.Message, size int) {
 	if len(l.waiting) == 0 {
 		n.written = append(n.written, l)
 	}
+	// Defence: tunnels that wait are charged.
 	o := outgoing{m, size, transportTime(), l.id == wire.Live && m.Kind() != wire.KindTunnel}
 	l.waiting = append(l.waiting, o)
 	l.count(1, o)
@@ -100,6 +102,7 @@ func (l *lane) expireLater() {
 	l.conn.network.After(datagram.MaxAge/2, func() {
 		l.expiring = false
 		oldest := transportTime() - datagram.MaxAge
+		// Defence: chunks that wait in a lane expire.
 		l.dropEntries(func(o outgoing) bool { return o.shared && o.since <= oldest })
 		if !l.conn.closing && l.queued() > 0 {
 			l.expireLater()

@@ -88,6 +88,7 @@ var errNoQuestions = errors.New("this node does not ask peers to identify themse
 // says all that the node needs, and the host would keep whatever a stranger answered.
 func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	lane, ours := ctx.Value(laneKey{}).(wire.Lane)
+	// Defence: it keeps nothing that a peer says about itself (CVE-2023-40583).
 	if !ours {
 		return nil, errNoQuestions
 	}
@@ -139,6 +140,7 @@ var errUnasked = errors.New("the node has not asked for this dial")
 func (t sessionTransport) Dial(ctx context.Context, to ma.Multiaddr, id peer.ID) (libp2ptransport.CapableConn, error) {
 	d := t.network.dials.find(id)
 	if d == nil || endpointOf(to) != d.to.At {
+		// Defence: the libp2p host dials nothing that the node has not asked for.
 		return nil, errUnasked
 	}
 	c, err := t.Transport.Dial(context.WithValue(ctx, dialKey{}, d), to, id)

@@ -38,6 +38,7 @@ func (n *Network) watchStranger(c *conn) {
 		return
 	}
 	s.conns = append(s.conns, c)
+	// Defence: strangers give way to newcomers.
 	if len(s.conns) > maxStrangers {
 		i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.closing })
 		if i < 0 {
@@ -71,6 +72,7 @@ func (n *Network) weighStrangers() {
 			total += received[i]
 		}
 	}
+	// Defence: strangers share one budget of bytes.
 	for total > strangersBytes {
 		i := slices.Index(received, slices.Max(received))
 		s.conns[i].cancel(errTooEarly)

@@ -164,6 +164,7 @@ type gatedSocket struct {
 }
 
 func (s *gatedSocket) Read(b []byte) (int, error) {
+	// Defence: the transport reads little of a handshake on TCP.
 	if s.read >= maxBriefBytes {
 		<-s.left
 		return s.tcpSocket.Read(b)

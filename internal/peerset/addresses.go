@@ -15,6 +15,7 @@ func (c *Config) allowed(a wire.Address) bool {
 	if a.ID == c.Self || a.At.Port() == 0 || !unicast {
 		return false
 	}
+	// Defence: nothing outside `--allow-net` is dialled.
 	return len(c.AllowNets) == 0 ||
 		slices.ContainsFunc(c.AllowNets, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
@@ -42,6 +43,7 @@ func plausible(a wire.Address, other netip.Addr) bool {
 	case ip.IsLoopback():
 		return other.IsLoopback()
 	case ip.IsPrivate():
+		// Defence: private addresses are taken only from private peers.
 		return other.IsPrivate() || other.IsLoopback()
 	}
 	return true

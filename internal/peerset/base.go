@@ -60,6 +60,8 @@ func (b *base) shuffle(list []*conn) {
 
 // log is for events that peers can cause, and so is rate-limited.
 func (b *base) log(msg string, args ...any) {
+	// Defence: log lines are rate-limited (CVE-2025-54605).
+	// Defence: a real node's log stays small under a flood.
 	if b.lines.Allow(b.ticked, lineLimit) {
 		b.cfg.Log.Info(msg, args...)
 	}

@@ -59,6 +59,7 @@ func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1
 func (bs *bootstraps) tick(now time.Time) {
 	lonely := bs.table.unpunched() < bs.slots.random/2
 	// A node that has started into an eclipse is alone in that, and need not wait.
+	// Defence: a node that starts into an eclipse tries its bootstraps.
 	startedEclipsed := bs.tip.stale(now) && !bs.tip.everFresh
 	starved := bs.tip.staleFor(now) > bootstrapWhenStale || startedEclipsed
 	visitedAll := bs.visits >= len(bs.list)
@@ -93,6 +94,7 @@ func (bs *bootstraps) gap(now time.Time, lonely, starved bool) time.Duration {
 	case bs.visits < len(bs.list):
 	case len(bs.table.peers) == 0:
 		// Thousands may be dialling, and then their dials are why nobody answers.
+		// Defence: lonely nodes do not knock the bootstraps to death.
 		wait = min(max(wait, needy), bootstrapWhenAlone)
 	case starved && bs.starvedVisits%len(bs.list) != 0:
 	case lonely:

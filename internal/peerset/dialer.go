@@ -101,6 +101,7 @@ func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) boo
 		return dl.free(now, a) && !dl.avoids(now, a.ID) && !dl.pins.has(a.ID) && accept(a)
 	}
 	if affine {
+		// Defence: most random peers are drawn for their lottery number.
 		q.BestOf = affineDraws
 	}
 	if dl.tip.stale(now) || len(dl.table.peers) == 0 {
@@ -145,6 +146,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 		return false
 	}
 	most := maxDials
+	// Defence: few dials are kept up against a dead book.
 	if dl.unanswered >= deadStreak {
 		most = maxHopelessDials
 	}
@@ -152,6 +154,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 	if d.configured {
 		return true
 	}
+	// Defence: dials are rate-limited.
 	return len(dl.dials) < most && dl.rate.Allow(now, limit)
 }
 

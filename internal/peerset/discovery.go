@@ -54,6 +54,7 @@ func (d *discovery) ask(c *conn) {
 
 // onGetAddresses takes its answer from hintsFor if the request is for near nodes.
 func (d *discovery) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses, hintsFor func(*conn) []wire.Address) {
+	// Defence: requests for addresses are rate-limited.
 	if c.phase == awaitHello || !c.exchange.answers.Allow(now, answerLimit) {
 		return
 	}

@@ -12,6 +12,7 @@ const (
 	// comes to 160 of them in the first minute and 110 in the next nine.
 	searchPace = 48
 	// feelEvery is the gap while the tip is fresh. Such feelers test the book.
+	// Defence: feelers test the book while the tip is fresh.
 	feelEvery = 45 * time.Second
 	// minTrial grows with the time spent stale, for the sake of slow peers.
 	minTrial = 3 * time.Second
@@ -42,12 +43,15 @@ func (f *feelers) start(now time.Time) { f.sendAt = now.Add(f.jitter(feelEvery))
 func (f *feelers) tick(now time.Time) {
 	// Other peers cannot help a node that its own cores or its own downlink hold back.
 	linkFull := f.env.Link().DownBusy && f.judge.suppliers(now) >= enoughSuppliers
+	// Defence: a head that waits for replay starts no search.
 	replaying := f.cfg.Replaying != nil && f.cfg.Replaying()
 	if linkFull || replaying {
 		f.tip.excuse(now)
 	}
 	f.endTrials(now)
+	// Defence: a stale tip starts a search.
 	f.setSearching(now, f.tip.stale(now) || f.fewSuppliersLeft(now))
+	// Defence: a node with one supplier follows that supplier's leads.
 	f.askForLeads(now)
 	f.tryFormerSuppliers(now)
 	// A feeler that does not answer has told the node nothing, and is made up for.
@@ -85,6 +89,7 @@ func (f *feelers) fewSuppliersLeft(now time.Time) bool {
 		return false
 	}
 	n := f.judge.suppliers(now)
+	// Defence: a node with one supplier keeps looking.
 	return n > 0 && n < enoughSuppliers/2
 }
 
@@ -142,6 +147,7 @@ func (f *feelers) gap(now time.Time) time.Duration {
 	if n := f.judge.suppliers(now); n > 0 && n < enoughSuppliers {
 		return tickEvery / 4
 	}
+	// Defence: a halted chain causes no storm.
 	return min(max(f.tip.staleFor(now)/searchPace, tickEvery/4), feelEvery)
 }
 
@@ -163,6 +169,7 @@ func (f *feelers) send(now time.Time) bool {
 // claim reports whether a node that has answered with m gets a trial.
 func (f *feelers) claim(now time.Time, m *wire.Hello) bool {
 	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead
+	// Defence: a feeler stays only if it claims more.
 	ahead := behind && m.Weight > f.tip.weight
 	anotherSupplier := f.fewSuppliersLeft(now) && m.Weight >= f.tip.weight
 	if !ahead && !anotherSupplier {
@@ -194,6 +201,7 @@ func (f *feelers) endTrials(now time.Time) {
 	for _, c := range f.table.holders(wire.ForFeeler) {
 		// A first block over a new, long connection takes longer than a trial.
 		age, arrived := now.Sub(c.since), f.env.Arrived(c.Peer, wire.Bulk)
+		// Defence: a feeler is not dropped in the middle of its first block.
 		sending := !c.hasServed() && arrived > 0 && age < starvedTimeout
 		if sending || age < trial+4*c.RTT {
 			continue
@@ -214,6 +222,7 @@ func (f *feelers) left(c *conn) {
 	switch {
 	case c.record.Streak() > 0:
 		f.former.remove(c.ID)
+	// Defence: a starved node goes back to its former suppliers.
 	case c.hasServed() && dialable:
 		f.former.add(a, f.ticked)
 	}

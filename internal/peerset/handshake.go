@@ -37,12 +37,14 @@ func (h *handshake) refuses(now time.Time, c *conn) (wire.Farewell, bool) {
 	switch {
 	case !h.running:
 		return wire.ByeStopping, true
+	// Defence: a banned identity is refused.
 	case h.judge.banned(now, c.ID):
 		return wire.ByeBanned, true
 	case h.judge.suspected(now, c.ID):
 		return wire.ByeOtherKeys, true
 	case h.pins.has(c.ID):
 		return 0, false
+	// Defence: a hidden node admits only its pins.
 	case h.cfg.Hidden || c.ID == h.cfg.Self:
 		return wire.ByePrivate, true
 	}
@@ -64,8 +66,10 @@ func (h *handshake) bound(newcomer *conn) {
 			sameHost++
 		}
 	}
+	// Defence: one host's unfinished hellos are bounded.
 	if sameHost > maxOpeningPerHost {
 		h.table.drop(oldestOfHost, wire.ByeFull)
+		// Defence: unfinished hellos are bounded.
 	} else if len(h.table.opening) > maxOpening {
 		h.table.drop(oldest, wire.ByeFull)
 	}
@@ -159,6 +163,7 @@ func (h *handshake) onPong(now time.Time, c *conn, m *wire.Pong) {
 		return
 	}
 	// A visitor has not been judged, and the slot that another was promised may have gone.
+	// Defence: an inbound peer is judged when it takes a slot.
 	if !c.mayDisplace && h.inbound.full() && !h.admit(now, c) {
 		return
 	}
@@ -178,6 +183,7 @@ func (h *handshake) onGoodbye(c *conn, m *wire.Goodbye) {
 	}
 	if c.dialled() && c.phase == awaitHello {
 		h.dialer.fail(c.dial, "refused: "+m.Reason.String())
+		// Defence: being full does not count against an address.
 		if m.Reason == wire.ByeFull {
 			// Only honest nodes are ever full, so this must not count against its address.
 			h.dialer.succeed(c.dial)

@@ -41,6 +41,7 @@ type inboundSlots struct {
 
 // holders lists the peers in the slots, oldest first.
 func (in *inboundSlots) holders() []*conn {
+	// Defence: a pin is never evicted.
 	return in.table.that(func(c *conn) bool { return !c.dialled() && !in.pins.has(c.ID) })
 }
 
@@ -76,14 +77,17 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 		return true
 	case !in.full():
 		return false
+	// Defence: a host that has just failed displaces nobody.
 	case in.judge.score(c) < poorScore/2:
 		return true
 	}
 	victim := in.victim(now)
 	better := in.judge.failing(victim) || in.crowded(victim.Group) || in.own.affinity(c) > in.own.affinity(victim)
+	// Defence: without a better claim, newcomers displace one peer a second.
 	if better && !in.crowded(c.Group) {
 		return false
 	}
+	// Defence: a full node evicts for a newcomer.
 	return !in.displacing.Allow(now, displacementLimit)
 }
 
@@ -98,6 +102,7 @@ func (in *inboundSlots) enoughNear(now time.Time) bool {
 		if c.dialled() || c.purpose != wire.ForNear {
 			return false
 		}
+		// Defence: idlers cannot use up the room for near inbound peers.
 		return now.Sub(c.since) < probation || in.judge.score(c) > 0
 	})
 	return near >= nearInbound*in.capacity()/InboundSlots
@@ -134,6 +139,7 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 	if worst := in.judge.worst(candidates); in.judge.failing(worst) {
 		return worst
 	}
+	// Defence: a crowded subnet evicts only itself.
 	if crowd := largestGroup(candidates); len(crowd) > crowdedGroup {
 		// The youngest of the least useful.
 		slices.Reverse(crowd)
@@ -143,8 +149,12 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 	slots := min(len(candidates), InboundSlots)
 	oldest, newest := protectOldest*slots/InboundSlots, protectNewest*slots/InboundSlots
 	useful := protectUseful * slots / InboundSlots
+	// Defence: the oldest inbound peers are protected.
+	// Defence: the newest inbound peers are protected.
 	candidates = candidates[oldest : len(candidates)-newest]
+	// Defence: the lottery decides who is evicted.
 	byAffinity := func(a, b *conn) int { return cmp.Compare(in.own.affinity(a), in.own.affinity(b)) }
+	// Defence: after a betrayal, whoever delivers is kept.
 	if in.judge.wary(now) {
 		// The attackers have shown that they do not deliver, so whoever does is kept.
 		idle := slices.DeleteFunc(slices.Clone(candidates), func(c *conn) bool { return in.judge.score(c) > 0 })
@@ -155,6 +165,7 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 	slices.SortStableFunc(candidates, func(a, b *conn) int {
 		return cmp.Compare(b.record.Recent(now), a.record.Recent(now))
 	})
+	// Defence: the most useful inbound peers are protected.
 	for n := 0; n < useful && candidates[0].record.Recent(now) > 0; n++ {
 		candidates = candidates[1:]
 	}

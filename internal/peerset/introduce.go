@@ -56,6 +56,7 @@ func (i *introducer) onRequest(now time.Time, c *conn, m *wire.GetIntroduction) 
 		c.applicant.listens = true
 		return
 	}
+	// Defence: introductions are rate-limited.
 	if i.judge.score(c) < 0 || !c.applicant.requests.Allow(now, introductionLimit) {
 		return
 	}
@@ -75,6 +76,7 @@ func (i *introducer) onRequest(now time.Time, c *conn, m *wire.GetIntroduction) 
 // near it, or else the one that it has not met for longest.
 func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
 	waiting := i.table.that(func(c *conn) bool {
+		// Defence: a node is introduced only if it has asked.
 		if c == dialler || !c.applicant.listens || i.judge.score(c) < 0 {
 			return false
 		}

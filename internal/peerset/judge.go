@@ -62,6 +62,7 @@ func (j *judge) overLimit(c *conn, reason string) {
 
 func (j *judge) lied(p *machine.Peer, reason string) {
 	liar := suspect{p.ID, p.Remote, reason, j.env.Now()}
+	// Defence: a missed key rotation bans nobody.
 	if !p.OtherKeys {
 		j.ban(liar)
 		return
@@ -120,6 +121,7 @@ func (j *judge) shunned(now time.Time, ip netip.Addr) bool { return j.memory.Shu
 
 // doubted reports whether an earlier connection with a's host did badly.
 func (j *judge) doubted(now time.Time, a wire.Address) bool {
+	// Defence: a host that has done badly is not drawn again.
 	return -j.memory.Doubt(now, a.At.Addr()) < poorScore/2
 }
 
@@ -177,9 +179,11 @@ func (j *judge) supplying(c *conn) bool { return c.record.Streak() == 0 && j.ser
 func (j *judge) mainSupplier(c *conn) bool {
 	total, delivers := 0.0, j.supplying(c)
 	for _, other := range j.table.peers {
+		// Defence: the only peer that delivers keeps its slot, whatever credit others still have.
 		if !delivers || j.supplying(other) {
 			total += other.record.Recent(j.ticked)
 		}
 	}
+	// Defence: a node's main supplier is kept, however slow.
 	return c.record.Recent(j.ticked) > total/4
 }

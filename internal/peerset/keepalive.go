@@ -38,6 +38,7 @@ func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
 // echoed reports whether echo is the nonce that is awaited, and then takes its round trip.
 func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 	p := &c.pulse
+	// Defence: a round trip cannot be shortened by answering early.
 	if p.nonce == 0 || echo != p.nonce {
 		return false
 	}
@@ -80,6 +81,7 @@ func (k *keepalive) check(now time.Time, paused bool) {
 			// The first round trips may all have met a queue, so a young connection
 			// is measured more often.
 			p.measureAt = now.Add(k.jitter(min(measureEvery, now.Sub(c.since)/2+2*time.Second)))
+		// Defence: a dead peer is dropped.
 		case p.nonce != 0 && silent > quiet && waited > timeout+4*slices.Max(p.trips[:]):
 			k.table.drop(c, wire.ByeSilent)
 		}

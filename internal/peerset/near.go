@@ -89,6 +89,7 @@ func (n *nearSlots) search(now time.Time) {
 	if len(n.table.peers) == 0 {
 		return
 	}
+	// Defence: hints cannot win most near slots.
 	n.probeDrawn(now)
 	for len(n.hints) > 0 && n.dialer.pending(now, wire.ForNear) < 2*probesAtOnce {
 		last := len(n.hints) - 1
@@ -245,6 +246,7 @@ func (n *nearSlots) hintsFor(asker *conn) []wire.Address {
 
 // claim gives c an empty slot, or that of a peer that is clearly farther.
 func (n *nearSlots) claim(now time.Time, c *conn) bool {
+	// Defence: one subnet gets two near slots.
 	if !n.hasRoomIn(c.Group) { // several were probed at once
 		return false
 	}
@@ -294,6 +296,7 @@ func (n *nearSlots) promote(feeler *conn, searching bool) bool {
 	if n.full() {
 		// Credit takes a minute to fade, so in a search it counts only while a peer still delivers.
 		worth := func(c *conn) float64 {
+			// Defence: a feeler that delivers outranks peers that only used to.
 			if searching && c != feeler && !n.judge.supplying(c) {
 				return 0
 			}
@@ -317,6 +320,7 @@ func (n *nearSlots) review(now time.Time) {
 	if !n.table.canReplace() || n.tip.stale(now) {
 		return
 	}
+	// Defence: near peers that fail together go at once.
 	for _, c := range n.table.that(func(c *conn) bool { return c.holds(wire.ForNear) && n.judge.failing(c) }) {
 		n.table.drop(c, wire.ByeReplaced)
 		n.insist = true
@@ -335,6 +339,7 @@ func (n *nearSlots) swapIdle(now time.Time) {
 	supplies := func(c *conn) bool { return now.Sub(c.record.LastServed()) < probation }
 	suppliers := n.table.count(func(c *conn) bool { return supplies(c) && !nearer(2*nearest, c.RTT) })
 	// A node that publishes the blocks is supplied by nobody, and learns nothing from that.
+	// Defence: silent near peers go quickly while suppliers are few.
 	hungry := suppliers < enoughSuppliers && n.table.count(supplies) > 0
 	trial := probation
 	if hungry && n.insist {

@@ -66,6 +66,7 @@ func (o *ownAddress) countVotes(byBootstrap []netip.Addr) {
 		// If no peer agrees after a while, the address has changed since.
 		agrees := func(c *conn) bool { return c.observation.ip == ip }
 		if o.ticked.Sub(o.started) < launch || o.table.count(agrees) > 0 {
+			// Defence: bootstraps outvote peers about a node's own address.
 			vote(ip, bootstrapVotes/len(byBootstrap))
 		}
 	}

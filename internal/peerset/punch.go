@@ -89,6 +89,7 @@ func (p *puncher) introducers() []*conn {
 		chosen := c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
 		return chosen && !c.TCP && c.record.Streak() == 0 && p.judge.score(c) >= 0
 	})
+	// Defence: only peers that have supplied a node introduce it.
 	if slices.ContainsFunc(p.table.peers, (*conn).hasServed) {
 		list = slices.DeleteFunc(list, func(c *conn) bool { return !c.hasServed() })
 	}
@@ -140,6 +141,8 @@ func (p *puncher) introducedBy(introducer *machine.Peer, outbound bool) []*conn 
 func (p *puncher) hasRoom(now time.Time, introducer *machine.Peer, outbound bool) bool {
 	brought := p.introducedBy(introducer, outbound)
 	onProbation := func(c *conn) bool { return !c.hasServed() && now.Sub(c.since) < probation }
+	// Defence: one introducer chooses few peers.
+	// Defence: one introducer's peers come one at a time unless they deliver.
 	if len(brought) >= perIntroducer || slices.ContainsFunc(brought, onProbation) {
 		return false
 	}
@@ -154,10 +157,13 @@ func (p *puncher) onIntroduction(now time.Time, from *conn, m *wire.Introduction
 	if m.Listen {
 		unused = &from.punch.mayListen
 	}
+	// Defence: an introduction counts only as the answer to a request.
 	if !*unused {
 		return
 	}
 	*unused = false
+	// Defence: no hole is opened outside `--allow-net`.
+	// Defence: no hole is opened towards a private network for a stranger.
 	if !p.dialer.acceptable(now, m.Peer) || !plausible(m.Peer, from.Remote.Addr()) || p.judge.doubted(now, m.Peer) {
 		return
 	}
@@ -205,6 +211,7 @@ func (p *puncher) review(now time.Time) {
 	}
 	for _, c := range p.table.that(func(c *conn) bool { return c.Punched && !p.pins.has(c.ID) }) {
 		switch {
+		// Defence: punched peers that fail are replaced.
 		case p.judge.failing(c):
 			p.table.drop(c, wire.ByeReplaced)
 		case p.inTheWay(now, c) && p.swaps.Allow(now, punchedSwapLimit):

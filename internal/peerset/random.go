@@ -57,6 +57,7 @@ func (r *randomSlots) fill(now time.Time) {
 	// Half of the slots wait for the book to grow. Otherwise the first nodes of
 	// a network would be everyone's peers.
 	want := min(r.slots.random/2+int(now.Sub(r.started)/time.Second), r.slots.random)
+	// Defence: speed wins no random slot.
 	for range want - r.dialer.taken(now, wire.ForRandom) {
 		if !r.dialOne(now) {
 			return
@@ -66,6 +67,7 @@ func (r *randomSlots) fill(now time.Time) {
 
 func (r *randomSlots) dialOne(now time.Time) bool {
 	d := &dial{purpose: wire.ForRandom, askForAddresses: r.known() < enoughAddresses}
+	// Defence: anchors are dialled first after a restart.
 	for len(r.anchors) > 0 {
 		d.to, r.anchors = r.anchors[0], r.anchors[1:]
 		if r.dialer.start(now, d) {
@@ -73,13 +75,16 @@ func (r *randomSlots) dialOne(now time.Time) bool {
 		}
 	}
 	groups, affine := r.survey(now)
+	// Defence: four random slots ignore the lottery.
 	d.affine = affine*RandomSlots < affineSlots*(len(groups)+1) && r.own.ip.IsValid()
 	var ok bool
 	d.to, ok = r.dialer.draw(now, d.affine, func(a wire.Address) bool {
+		// Defence: random peers are in different groups.
 		if slices.Contains(groups, r.cfg.Groups.Of(a.At.Addr())) || r.judge.doubted(now, a) {
 			return false
 		}
 		// Answers favour lucky addresses, so the plain draws have to avoid them.
+		// Defence: slots that ignore the lottery avoid the addresses that it favours.
 		return d.affine || !addrbook.Lucky(r.own.ip, a.At.Addr())
 	})
 	if !ok {
@@ -114,11 +119,14 @@ func (r *randomSlots) review(now time.Time) {
 	if len(holders) <= r.slots.tenured || !r.table.canReplace() {
 		return
 	}
+	// Defence: the oldest random peers keep theirs whatever their score.
 	worst := r.judge.worst(holders[r.slots.tenured:])
+	// Defence: failing peers lose their slots.
 	if r.judge.failing(worst) {
 		r.table.drop(worst, wire.ByeReplaced)
 		return
 	}
+	// Defence: random slots are redrawn now and then.
 	if now.After(r.rotateAt) && !r.tip.stale(now) {
 		r.rotateAt = now.Add(r.jitter(rotateEvery))
 		c := r.pick(holders[min(anchorCount, r.slots.tenured):])

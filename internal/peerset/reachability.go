@@ -82,6 +82,7 @@ func (r *reachability) review(now time.Time) {
 
 // port is 0 for a node that cannot be reached, which spares others from dialling it.
 func (r *reachability) port() uint16 {
+	// Defence: a hidden node's port is not passed on.
 	if r.cfg.Hidden || r.verdict() == Unreachable {
 		return 0
 	}
@@ -118,17 +119,20 @@ func (r *reachability) onInbound(now time.Time, c *conn, m *wire.Hello) {
 	a, ok := r.cfg.addressOf(c)
 	if c.elsewhere {
 		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}
+		// Defence: an inbound peer cannot advertise a private or forbidden address.
 		ok = r.cfg.allowed(a) && plausible(a, from)
 	}
 	if !ok {
 		return
 	}
 	if c.elsewhere {
+		// Defence: an advertised address is hearsay until it answers.
 		r.book.Heard(a, from, addrbook.Inbound)
 	} else {
 		r.book.Met(a)
 	}
 	// If the address is a third party's, the peer has paid a whole handshake for the start of one.
+	// Defence: dial-backs are rate-limited.
 	if m.DialBack && r.dialBacks.Allow(now, dialBackLimit) {
 		r.dialer.startAfter(dialBackDelay, &dial{to: a})
 	}

@@ -49,7 +49,9 @@ func (s *saver) tick(now time.Time) {
 	every := min(max(now.Sub(s.started)/2, saveGap), saveEvery)
 	since := now.Sub(s.at)
 	routine := since >= every && len(s.table.peers) > 0
+	// Defence: peers cannot wear the disk.
 	urgent := since >= saveGap && s.urgent
+	// Defence: anchors and bans are saved while running.
 	if routine || urgent {
 		s.save(nil)
 	}
@@ -85,6 +87,7 @@ func (s *saver) save(done func()) {
 // A node that is cut off or eclipsed keeps the anchors that it had before.
 func (s *saver) chooseAnchors() []wire.Address {
 	random := s.table.holders(wire.ForRandom)
+	// Defence: an eclipse does not replace the anchors.
 	if len(random) == 0 || (s.feelers.searching && len(s.anchors) > 0) {
 		return s.anchors
 	}
@@ -137,6 +140,7 @@ func (s *saver) load() (anchors []wire.Address) {
 	s.anchors = state.Anchors
 	for _, b := range state.Bans {
 		// What was a lie under other keys may be the truth under these.
+		// Defence: bans for lying end when the keys change.
 		if state.Keys == s.cfg.Keys || b.Reason == reputation.ByOperator {
 			s.judge.restore(b)
 		}

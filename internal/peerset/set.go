@@ -198,7 +198,9 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 	c.pulse.heard = s.ticked
 	own := m.Kind() < wire.KindAnnounce
 	switch {
+	// Defence: pings and the like are rate-limited (CVE-2023-40591).
 	case own && !c.chatter.Allow(s.ticked, chatterLimit),
+		// Defence: all messages are rate-limited.
 		!c.messages.Allow(s.ticked, messageLimit) && !s.pins.has(c.ID):
 		s.judge.overLimit(c, "sent too many messages")
 		s.table.drop(c, wire.ByeFlooding)
@@ -243,6 +245,7 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
 	s.reach.answered(c.dial)
 	s.bootstraps.answered(c)
+	// Defence: a starved node tries whoever claims to be ahead.
 	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) {
 		s.handshake.stay(now, c, m)
 	} else if !c.exchange.asked {
@@ -277,6 +280,7 @@ func (s *Set) onAddresses(now time.Time, c *conn, m *wire.Addresses) {
 		return
 	case m.Near && c.hints.asked:
 		s.near.onHints(c, m.List)
+	// Defence: addresses that were not asked for are ignored.
 	case !m.Near && c.exchange.asked:
 		s.discovery.learn(c, m.List)
 		s.feelers.onAddresses(c, m.List)

@@ -42,6 +42,7 @@ func (s *suspects) refuses(now time.Time, id wire.PeerID) bool {
 // convict removes and returns those that lied well before a valid block was signed.
 func (s *suspects) convict(signed time.Time) (liars []suspect) {
 	count := 0
+	// Defence: claiming other keys only delays a ban.
 	for count < len(s.list) && signed.Sub(s.list[count].at) > oldHead {
 		count++
 	}

@@ -114,6 +114,7 @@ func (t *table) deliver(c *conn, m wire.Message) {
 	switch {
 	case c.phase == joined:
 		t.part.Received(c.Peer, m)
+	// Defence: an answer before any request is not held.
 	case m.Kind().Lane() == wire.Bulk:
 		// Nothing has been asked for yet, and an answer can pin a megabyte of
 		// padding that its size does not show.
@@ -121,6 +122,7 @@ func (t *table) deliver(c *conn, m wire.Message) {
 	default:
 		c.early = append(c.early, m)
 		c.earlyBytes += wire.Size(m)
+		// Defence: what overtakes a hello is bounded.
 		if c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly {
 			t.drop(c, wire.ByeFlooding)
 		}
@@ -173,6 +175,7 @@ func (t *table) remove(c *conn) {
 	t.retire(c)
 	if c.announced {
 		t.counters.Leaves++
+		// Defence: a real node's memory comes back after a flood.
 		t.part.Left(c.Peer)
 	}
 	c.Notes[machine.PeerSet] = nil

@@ -61,6 +61,7 @@ func (t *tipWatch) advance(now time.Time, h *chain.Header, signedSinceStart bool
 	signed := time.UnixMilli(int64(h.TimeMs))
 	age := min(max(now.Sub(signed), -maxAge), maxAge)
 	// If the signer's clock has gone back, the ages before say nothing of those to come.
+	// Defence: an absurd signed time does not leave a node searching.
 	if t.changedAt.IsZero() || signed.Add(t.staleAfter()).Before(t.signed) {
 		t.usualAge = age
 	} else if h.Height == t.height+1 && t.height > 0 {
@@ -72,6 +73,7 @@ func (t *tipWatch) advance(now time.Time, h *chain.Header, signedSinceStart bool
 	}
 	// The usual age creeps up, so that a clock that was stepped is forgiven.
 	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
+	// Defence: heads that come ever later are stale.
 	if age < t.usualAge+t.staleAfter() && h.Weight != t.weight {
 		t.freshAt = now
 		t.everFresh = t.everFresh || signedSinceStart

@@ -35,14 +35,18 @@ func (hs *headers) take(p *peer, h *chain.Header) bool {
 	}
 	// An old header is not even checked, since replaying those costs a peer nothing.
 	recent := hs.isRecent(parentOf(h), h.TimeMs) || h.Beats(hs.chain.Best())
+	// Defence: old headers are neither checked nor relayed.
+	// Defence: a peer causes few signature checks.
 	if !recent || !hs.mayCheck(p) {
 		return false
 	}
+	// Defence: an announced header's signature is checked.
 	if hs.config.Genesis.VerifyHeader(h) != nil {
 		hs.judge.Lied(p.Peer, "announced a header with a bad signature")
 		return false
 	}
 	// Only the chain can tell whether a header was relayed and then forgotten here.
+	// Defence: replaying a burst of headers floods nothing.
 	news := hs.chain.OfferHeaders(h) > 0 || h.Weight > hs.forgottenWeight
 	hs.shown(p, h)
 	if news {
@@ -97,6 +101,7 @@ func (hs *headers) remember(h *chain.Header) *wire.Announce {
 }
 
 func (hs *headers) send(p *peer, m *wire.Announce) {
+	// Defence: asking for a header again brings nothing.
 	if p.headers.knows != m.Header {
 		p.headers.knows = m.Header
 		hs.env.Send(p.Peer, m)
@@ -120,6 +125,7 @@ func (hs *headers) weight() uint64 {
 
 // takeWeight handles a peer's claim of its best header. A false one costs one request.
 func (hs *headers) takeWeight(p *peer, weight uint64) {
+	// Defence: any peer's offer reveals a header that others withhold.
 	if weight > hs.weight() {
 		hs.env.Send(p.Peer, &wire.WantHeader{})
 		return

@@ -194,6 +194,7 @@ func (m *mesh) measure(pt *part) {
 	complete := age(pt.manifest, pt.completeAt)
 	m.whole = follow(m.whole, complete, weight)
 	for _, p := range m.peers {
+		// Defence: turmoil does not keep honest parents out of use.
 		p.parent.forgive(m.whole)
 	}
 	m.dealt.follow(&pt.arrivals.dealt, weight)
@@ -245,9 +246,11 @@ func (m *mesh) judgeParents(pt *part) {
 			p.parent.window = max(p.parent.window, 1)
 		case own&pt.arrivals.cancelled == 0:
 			m.urgent = true
+			// Defence: withholding costs stripes.
 			p.parent.shrink(came, own.Len(), m.env.Now())
 			// A segment of which nothing has come from anyone may never have been published.
 			if pt.manifest != nil {
+				// Defence: withholding chunks lowers the one score that a peer has.
 				m.judge.Failed(p.Peer, withheld)
 			}
 		}

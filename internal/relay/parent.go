@@ -107,6 +107,7 @@ func (p *parent) forgive(whole time.Duration) {
 // grow follows a segment of which all the owed chunks came.
 func (p *parent) grow(came int, now time.Time) {
 	p.window = came
+	// Defence: a parent that skimps is seldom given more.
 	if now.Sub(p.skimpedAt) > skimpingPause {
 		p.window += 1 + came/4
 	}

@@ -36,6 +36,7 @@ type candidate struct {
 
 func (m *mesh) plan() {
 	m.compareParents()
+	// Defence: parents that have yet to deliver get only the spare stripes.
 	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
 	p.nearest, p.fullImport = never, scale(m.traffic.queueTime(m.env.Link().Down), importToll)
 	for _, peer := range m.peers {
@@ -65,6 +66,7 @@ func (m *mesh) plan() {
 	for _, peer := range m.peers {
 		p.children |= peer.child.stripes
 	}
+	// Defence: lost stripes go to proven parents first.
 	p.survey(segment.All)
 	p.replaceFailed()
 	// Each further move must gain twice as much. Many small moves at once would swamp

@@ -65,6 +65,7 @@ func (pb *publisher) deal() {
 	// Honest peers stop following when they fall behind, and hostile ones never do. So
 	// places stay empty rather than go to the few that are left.
 	most := slotCount
+	// Defence: roots do not pass to the few peers that claim to follow.
 	if chosen >= leastChosenRoots {
 		most = min(2*len(pb.roots)/chosen+1, slotCount)
 	}
@@ -75,6 +76,7 @@ func (pb *publisher) deal() {
 			pb.roots[stripe] = nil
 		}
 	}
+	// Defence: a publisher's roots are peers of its own choosing.
 	eligible := func(p *peer) bool { return canBeRoot(p) && (p.Outbound || chosen < leastChosenRoots) }
 	moved := false
 	for _, stripe := range pb.env.Rand().Perm(len(pb.roots)) {

@@ -139,6 +139,7 @@ func (r *Relay) tick() {
 	}
 	r.window.expire()
 	r.uplink.tick()
+	// Defence: silent parents are judged in a backlog.
 	r.repair.tick()
 	r.mesh.tick(r.uplink.publishing())
 	r.offers.send()
@@ -257,6 +258,7 @@ func (h *host) isRecent(parent chain.Ref, timeMs uint64) bool {
 	best := h.chain.Best()
 	reference := min(best.TimeMs, uint64(max(h.env.Now().UnixMilli(), 0)))
 	// A child of the best header that looks old means that the sequencer's clock stepped back.
+	// Defence: blocks are relayed after the signer's clock steps back.
 	return timeMs >= reference || reference-timeMs <= recentMs || parent.Hash == best.Hash()
 }
 
@@ -267,6 +269,7 @@ func (h *host) mayCheck(p *peer) bool {
 	if p.signatures.Available(now, tokenbucket.Limit{Rate: signaturesPerSecond, Burst: signatureBurst}) < 0 {
 		return false
 	}
+	// Defence: a crowd shares one budget of them.
 	if h.signatures.Available(now, tokenbucket.Limit{Rate: sharedSignaturesPerSecond, Burst: sharedSignatureBurst}) < 0 {
 		cost = max(cost, float64(len(h.peers))*signaturesPerSecond/sharedSignaturesPerSecond)
 	} else {

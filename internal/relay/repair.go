@@ -135,6 +135,7 @@ func (r *repair) tick() {
 	unjudged := segment.All
 	for _, pt := range r.watched {
 		if !pt.repair.startedAt.IsZero() {
+			// Defence: a parent is not blamed for an older segment than it owes.
 			r.mesh.judgeSilence(pt, unjudged&^pt.held)
 			unjudged &= pt.held
 		}
@@ -208,7 +209,9 @@ func (r *repair) reviewBy(at time.Time) {
 func (r *repair) review() {
 	r.timer = nil
 	now := r.env.Now()
+	// Defence: repair does not add to a full downlink.
 	busy := r.env.Link().DownBusy && now.Sub(r.progressAt) < stallTimeout
+	// Defence: announcing missed blocks does not keep them from being fetched.
 	r.giveUpStalled(now)
 	for _, pt := range r.oldest() {
 		if !pt.repair.watched {
@@ -223,9 +226,11 @@ func (r *repair) review() {
 		case pt.repair.startedAt.IsZero() && dueAt.After(now):
 			next = dueAt
 		case busy && now.Sub(pt.noticedAt) < keepFor:
+		// Defence: a late chunk of a saved block causes no pulls.
 		case pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height:
 			// Without its header there is no telling whether the chain has this block already.
 			r.giveUp(pt.attempt)
+		// Defence: dripping chunks keeps a block from being fetched for seconds at most.
 		case !pt.repair.startedAt.IsZero() && now.Sub(pt.repair.startedAt) > keepFor: // it is being dripped along
 			r.giveUp(pt.attempt)
 		default:

@@ -109,6 +109,7 @@ func (u *uplink) tick() {
 		if u.env.Now().Sub(p.parent.usefulAt) < keepFor {
 			supplied = max(supplied, 1) // if only by answering pulls
 		}
+		// Defence: peers that supply are served before those that only take.
 		p.child.earned = earnedPerSupplied * supplied
 		switch {
 		case u.judge.Score(p.Peer) < 0 && p.child.earned == 0:
@@ -159,6 +160,7 @@ type quota struct {
 
 // capacity is how many stripes the tiers up to one may have.
 func (q *quota) capacity(tier int) int {
+	// Defence: a long queue does not starve a child that has few honest peers.
 	if tier <= lastNeededTier {
 		return q.needed
 	}
@@ -181,6 +183,7 @@ func (u *uplink) quota() quota {
 	q := quota{prompt: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
 	q.needed = q.prompt
 	if !u.publishing() {
+		// Defence: grants are kept within the uplink.
 		q.needed = int(min(byRate, maxNeededBytes/max(u.traffic.burstBytes, 1)))
 	}
 	for _, p := range u.peers {
@@ -256,6 +259,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 		return true
 	}
 	u.setStripes(p, p.child.stripes|u.admit(p, asked))
+	// Defence: asking for far more than is offered gets a child nothing.
 	if (m.Stripes &^ p.child.stripes).Len() > maxRefused {
 		p.child.greedy = true
 		u.setStripes(p, 0)
@@ -277,6 +281,7 @@ func (u *uplink) takeSubscribe(p *peer, m *wire.Subscribe, since iter.Seq[*part]
 // in this way than it has stripes.
 func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
 	for stripe := range (stripes & pt.held &^ pt.served[p] &^ pt.done[p]).Stripes() {
+		// Defence: moving between stripes gains no more of a past segment.
 		if pt.backfilled[p].Len() >= p.child.stripes.Len() {
 			return
 		}
@@ -341,6 +346,7 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // takePull sends what is here of a segment, which may be nil, and keeps the rest of
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
+	// Defence: few pulls wait for one neighbour.
 	if p.child.pulls >= maxWaitingPulls {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
@@ -368,11 +374,15 @@ func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
 // saves up credit as segments pass, and one that always pretends to starve gets a trickle.
 func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	p, sent := q.peer, pt.served[q.peer]
+	// Defence: pulling again gets no chunk twice.
 	if q.count == 0 || !q.stripes.Has(stripe) || sent.Has(stripe) || p.gone {
 		return
 	}
 	// Anyone who connects can borrow, so that has a limit for all. Each may still have one chunk.
+	// Defence: a crowd's pulls do not bind a peer that has saved credit.
 	borrows := p.child.pullCredit < 1 && sent != 0
+	// Defence: a peer that always pulls gets a trickle.
+	// Defence: a crowd's pulls share one budget.
 	if p.child.pullCredit <= -maxPullDebt || (borrows && pt.lent >= maxLentChunks) {
 		q.count = 0
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})

@@ -117,12 +117,14 @@ func (w *window) since(id segment.ID) iter.Seq[*part] {
 func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 	c := m.Chunk
 	pt := w.find(c.ID)
+	// Defence: a known segment's name vouches for nothing.
 	if pt == nil || pt.manifest == nil || !pt.manifest.Equal(c.Manifest) {
 		pt = w.admit(p, c.Manifest)
 		if pt == nil {
 			return
 		}
 	}
+	// Defence: replayed chunks are passed on once, and earn nothing.
 	fresh := !pt.held.Has(c.Stripe())
 	useful := fresh && !pt.complete()
 	w.mesh.arrived(p, pt, c.Stripe())
@@ -147,10 +149,12 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 // admit checks a manifest that is not the known one, and returns its part unless
 // the segment is of no interest.
 func (w *window) admit(p *peer, m *segment.Manifest) *part {
+	// Defence: old chunks are not relayed.
 	stale := w.byID[m.Attempt] == nil && !w.isRecent(m.Parent, m.TimeMs)
 	if stale || w.dropped.values[m.Attempt] || !w.mayCheck(p) {
 		return nil
 	}
+	// Defence: a bad chunk bans its sender, and spoils nothing (CVE-2024-52921).
 	if m.Verify(w.config.Genesis) != nil {
 		w.judge.Lied(p.Peer, "sent a chunk with a bad proof or signature")
 		return nil
@@ -193,6 +197,7 @@ func (w *window) charge(a *attempt, bytes int) {
 	}
 	a.bytes += bytes
 	w.bytes += bytes
+	// Defence: segments in flight take bounded memory.
 	for w.bytes > maxWindowBytes && w.attempts[0] != a {
 		w.drop(w.attempts[0])
 	}
@@ -392,6 +397,7 @@ func (w *window) abandon(a *attempt) {
 	w.counters.Abandoned++
 	i := slices.IndexFunc(a.parts, func(pt *part) bool { return !pt.complete() })
 	if i >= 0 {
+		// Defence: parents are judged on a block that had to be fetched.
 		w.mesh.judgeParents(a.parts[i])
 	}
 	w.close(a)

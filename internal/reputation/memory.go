@@ -45,6 +45,7 @@ type Memory struct {
 func Host(ip netip.Addr) netip.Addr {
 	ip = ip.Unmap()
 	if ip.Is6() {
+		// Defence: doubt covers an IPv6 /64.
 		return netip.PrefixFrom(ip, 64).Masked().Addr()
 	}
 	return ip
@@ -67,6 +68,7 @@ func (m *Memory) Open(now time.Time, ip netip.Addr) Record {
 
 // Close remembers a connection that ends with a bad score.
 func (m *Memory) Close(now time.Time, ip netip.Addr, r *Record) {
+	// Defence: doubt outlives the connection and the identity.
 	if score := r.Score(now); score < -doubtPerFailure/2 {
 		h := m.hosts.values[Host(ip)]
 		h.doubt, h.left = max(-score, m.Doubt(now, ip)), now
@@ -76,6 +78,7 @@ func (m *Memory) Close(now time.Time, ip netip.Addr, r *Record) {
 
 // Lied bans an identity for BanTime, and counts a strike against its host.
 func (m *Memory) Lied(now time.Time, id wire.PeerID, ip netip.Addr, reason string) {
+	// Defence: a ban ends.
 	m.bans.put(id, Ban{reason, now.Add(BanTime)})
 	h := m.hosts.values[Host(ip)]
 	if now.Sub(h.struck) > BanTime {
@@ -100,6 +103,7 @@ func (m *Memory) Banned(now time.Time, id wire.PeerID) bool {
 // Shunned reports whether a host has lied under many identities.
 func (m *Memory) Shunned(now time.Time, ip netip.Addr) bool {
 	h := m.hosts.values[Host(ip)]
+	// Defence: three bans shun a host.
 	return h.strikes >= hostStrikes && now.Sub(h.struck) < BanTime
 }
 
@@ -139,6 +143,7 @@ func (t *table[K, V]) put(k K, v V) {
 		t.values = make(map[K]V)
 	}
 	if _, ok := t.values[k]; !ok {
+		// Defence: bans and records are bounded (CVE-2023-40583).
 		if len(t.keys) == maxRemembered {
 			delete(t.values, t.keys[0])
 			t.keys = t.keys[1:]

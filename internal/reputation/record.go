@@ -75,10 +75,12 @@ func (r *Record) Served(now time.Time, bytes int) {
 
 // Failed notes slowness, silence or withholding.
 func (r *Record) Failed(now time.Time, reason string) {
+	// Defence: one mishap counts once.
 	if now.Sub(r.failed) < oneMishap {
 		return
 	}
 	r.fade(now)
+	// Defence: service cannot be banked.
 	r.failed, r.recent = now, r.recent*creditAfterFailure
 	r.streak++
 	r.doubt = min(r.doubt+doubtPerFailure, 1)

@@ -25,8 +25,10 @@ func (r *readers) haveRoom(c class, cores int) bool {
 		return false
 	case c == ofTip:
 		return true
+	// Defence: chunks of state get half of the cores.
 	case c == ofState && cores > 0 && r[ofState] >= max(cores/2, 1):
 		return false
 	}
+	// Defence: history leaves a reader for the tip.
 	return old < maxReading-1
 }

@@ -162,6 +162,7 @@ func (s *Server) Received(p *machine.Peer, m wire.Message) {
 		s.cancel(s.client(p), m.ID)
 	case *wire.GetHolders:
 		c, now := s.client(p), s.env.Now()
+		// Defence: searches for holders are rate-limited.
 		if now.Sub(c.holdersAt) < holdersGap {
 			s.refuse(c, m.ID, wire.Busy)
 			return
@@ -186,6 +187,7 @@ func (s *Server) client(p *machine.Peer) *client {
 		if c.peer == p {
 			return c
 		}
+		// Defence: groups, and not identities, take turns at a server.
 		if c.peer.Group == p.Group {
 			g = c.group
 		}
@@ -200,6 +202,7 @@ func (s *Server) client(p *machine.Peer) *client {
 
 func (s *Server) enqueue(c *client, j *job) {
 	j.at = s.env.Now()
+	// Defence: a peer's requests are bounded.
 	if len(c.queue) > 0 && (len(c.queue) >= maxQueued || c.wants+j.wants > maxQueuedWants ||
 		s.wants+j.wants > maxTotalWants || j.at.Sub(c.queue[0].at) > busyAfter) {
 		s.refuse(c, j.id, wire.Busy)

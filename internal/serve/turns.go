@@ -70,6 +70,7 @@ func (s *Server) next(now time.Time) *client {
 			fresh += c.unsent
 		}
 	}
+	// Defence: a herd waits for its answers, and is not dropped.
 	yielding = yielding || fresh >= herdBytes
 	var best *client
 	for _, c := range s.clients {
@@ -77,14 +78,17 @@ func (s *Server) next(now time.Time) *client {
 			continue
 		}
 		class := s.classOf(c.queue[0])
+		// Defence: history waits for a new block.
 		if (yielding && class != ofTip) || !s.reading.haveRoom(class, s.config.Cores) {
 			continue
 		}
+		// Defence: answers that are read and not taken are rate-limited.
 		if !s.waste.allows(now, c.peer) {
 			c.peer.Slowed = "its host asked for much that it did not take"
 			continue
 		}
 		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
+		// Defence: a peer that never reads is read no more answers.
 		if held > 0 && (held >= laneBytes || total >= totalLaneBytes) {
 			continue
 		}
@@ -121,6 +125,7 @@ func (s *Server) start(c *client, j *job) {
 		return
 	}
 	// The size is not known until the data is read, so the most is charged now.
+	// Defence: each seek is charged for.
 	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
 	s.pace.upload.Spend(wire.MaxAnswerBytes)
 	c.reading = append(c.reading, j)
@@ -210,6 +215,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		s.env.Send(c.peer, answer)
 	}
 	now, work := s.env.Now(), max(size, plainBytes(answer))
+	// Defence: a chunk of state is charged for its time.
 	if j.class == ofState {
 		work = max(work, int(now.Sub(j.readAt).Seconds()*workBytesPerSec))
 	}

@@ -1,8 +1,9 @@
 // Defences checks that each defence has a test that fails without it.
 //
-// For each entry of defences.yaml it builds the tests with the defence taken
-// out, through an overlay that leaves the files alone, and expects a failure.
-// Run it from the root of the repository:
+// A defence is marked where it stands, by a comment that begins with "Defence:" and
+// gives its name. The entry of that name in defences.yaml says how to take it out. This
+// program builds the tests without it, through an overlay that leaves the files alone,
+// and expects a failure. Run it from the root of the repository:
 //
 //	go run ./lab/defences [-only PATTERN]
 //
@@ -17,7 +18,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -28,50 +28,61 @@ import (
 
 const list = "lab/defences/defences.yaml"
 
-// defence says how to take one rule out. Its text must occur once in the file.
+// defence says how to take one rule out. Its code must begin on the line below its comment.
 type defence struct {
-	Name    string
-	File    string
-	Never   string // a condition that is made false,
-	Always  string // or one that is made true,
-	Old     string // or any text, which becomes New
-	New     string
-	Package string // of the test; by default the file's
-	Test    string // if empty, all of the package's are tried, to find one
+	Name   string
+	Never  string // a condition that is made false,
+	Always string // or one that is made true,
+	Old    string // or any code, which becomes New
+	New    string
+	Test   string // if empty, all of the package's are tried, to find one
 }
 
-func (d *defence) testedIn() string { return cmp.Or(d.Package, path.Dir(d.File)) }
+// mutant is a file with one defence taken out.
+type mutant struct {
+	file, source string
+	testedIn     string // a directory
+}
 
-// without returns the file's text with the defence taken out.
-func (d *defence) without() (string, error) {
-	old, replacement := d.Old, d.New
+func (d *defence) mutant(x *index) (mutant, error) {
+	sites := x.sites[strings.ToLower(d.Name)]
+	if len(sites) != 1 {
+		return mutant{}, fmt.Errorf("%d comments name it", len(sites))
+	}
+	at, pattern := sites[0], words(cmp.Or(d.Never, d.Always, d.Old))
+	code, err := at.find(pattern)
+	if err != nil {
+		return mutant{}, err
+	}
+	start, end := code[0].offset, code[len(code)-1].end()
+	replacement := renamed(d.New, pattern, code)
 	if d.Never != "" {
-		old, replacement = d.Never, "(false && ("+d.Never+"))"
+		replacement = "(false && (" + at.source[start:end] + "))"
 	} else if d.Always != "" {
-		old, replacement = d.Always, "(true || ("+d.Always+"))"
+		replacement = "(true || (" + at.source[start:end] + "))"
 	}
-	text, err := os.ReadFile(d.File)
-	if n := strings.Count(string(text), old); err == nil && n != 1 {
-		err = fmt.Errorf("%s has %q %d times", d.File, old, n)
+	m := mutant{at.file, at.source[:start] + replacement + at.source[end:], filepath.Dir(at.file)}
+	switch dirs := x.tests[d.Test]; {
+	case d.Test == "" || slices.Contains(dirs, m.testedIn):
+	case len(dirs) == 1:
+		m.testedIn = dirs[0]
+	default:
+		return m, fmt.Errorf("%d packages have a %s", len(dirs), d.Test)
 	}
-	return strings.Replace(string(text), old, replacement, 1), err
+	return m, nil
 }
 
 var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
-// check returns the tests that failed without the defence.
-func (d *defence) check(scratch string) ([]string, error) {
-	text, err := d.without()
-	if err != nil {
-		return nil, err
-	}
-	test := []string{"test", "-vet=off", "-timeout=5m", "-run", "^" + d.Test, "./" + d.testedIn()}
+// check returns those of the tests whose names begin so that failed without the defence.
+func (m mutant) check(tests, scratch string) ([]string, error) {
+	test := []string{"test", "-vet=off", "-timeout=5m", "-run", "^" + tests, "./" + m.testedIn}
 	if out, err := exec.Command("go", test...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("the test fails even with it:\n%.600s", out)
 	}
 	changed, overlay := filepath.Join(scratch, "changed.go"), filepath.Join(scratch, "overlay.json")
-	replace, _ := json.Marshal(map[string]map[string]string{"Replace": {d.File: changed}})
-	if err := errors.Join(os.WriteFile(changed, []byte(text), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+	replace, _ := json.Marshal(map[string]map[string]string{"Replace": {m.file: changed}})
+	if err := errors.Join(os.WriteFile(changed, []byte(m.source), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return nil, err
 	}
 	out, err := exec.Command("go", slices.Insert(test, 1, "-overlay", overlay)...).CombinedOutput()
@@ -88,19 +99,18 @@ func (d *defence) check(scratch string) ([]string, error) {
 	return failed, nil
 }
 
-func load() (all []defence, err error) {
+func load() (all []defence, x *index, err error) {
 	listed, err := os.ReadFile(list)
-	if err == nil {
-		err = yaml.Unmarshal(listed, &all)
+	if err != nil {
+		return nil, nil, err
 	}
-	for i := 1; i < len(all); i++ {
-		all[i].File = cmp.Or(all[i].File, all[i-1].File)
-	}
-	return all, err
+	x, err = readIndex()
+	err = errors.Join(err, yaml.Unmarshal(listed, &all))
+	return all, x, err
 }
 
 func run(only string) error {
-	all, err := load()
+	all, x, err := load()
 	if err != nil {
 		return err
 	}
@@ -116,15 +126,20 @@ func run(only string) error {
 	fmt.Println("| Defence | Fails without it |\n|---|---|")
 	var errs []error
 	for _, d := range all {
-		if !pattern.MatchString(d.File + " " + d.Name + " " + d.Test) {
+		m, err := d.mutant(x)
+		if !pattern.MatchString(m.file + " " + d.Name + " " + d.Test) {
 			continue
 		}
-		if failed, err := d.check(scratch); err != nil {
+		var failed []string
+		if err == nil {
+			failed, err = m.check(d.Test, scratch)
+		}
+		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", d.Name, err))
 			fmt.Printf("| %s | **not seen to fail** |\n", d.Name)
-		} else {
-			fmt.Printf("| %s | %s: `%s` |\n", d.Name, path.Base(d.testedIn()), strings.Join(failed, "`, `"))
+			continue
 		}
+		fmt.Printf("| %s | %s: `%s` |\n", d.Name, filepath.Base(m.testedIn), strings.Join(failed, "`, `"))
 	}
 	return errors.Join(errs...)
 }

@@ -1,18 +1,45 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // The whole check takes too long for every change, and an edit to a defence
 // would otherwise leave its entry behind unnoticed.
-func TestEveryListedDefenceIsStillInItsFile(t *testing.T) {
+func TestEveryListedDefenceIsInTheCodeAndEveryMarkedOneIsListed(t *testing.T) {
 	t.Chdir("../..")
-	all, err := load()
+	all, x, err := load()
 	if err != nil || len(all) == 0 {
 		t.Fatalf("%d defences: %v", len(all), err)
 	}
 	for _, d := range all {
-		if _, err := d.without(); err != nil {
+		if _, err := d.mutant(x); err != nil {
 			t.Errorf("%s: %v; bring its entry in %s up to date", d.Name, err, list)
+		}
+		delete(x.sites, strings.ToLower(d.Name))
+	}
+	for name, sites := range x.sites {
+		t.Errorf("%s marks %q, which is not in %s", sites[0].file, name, list)
+	}
+}
+
+func TestADefenceIsFoundAfterARenameOrAMoveButNotAfterItHasChanged(t *testing.T) {
+	d := defence{Name: "Queues are bounded", Old: "len(s.queue) < maxQueue", New: "len(s.queue) < 1000*maxQueue"}
+	for code, want := range map[string]string{
+		"if len(s.queue) < maxQueue {":                   "if len(s.queue) < 1000*maxQueue {",
+		"if len(p.waiting) < limit {":                    "if len(p.waiting) < 1000*limit {",
+		"if len(s.a) < b && len(s.waiting) < maxQueue {": "if len(s.a) < b && len(s.waiting) < 1000*maxQueue {",
+		"if len(s.queue) <= maxQueue {":                  "",
+		"if len(s.a) < b && len(s.c) < d {":              "",
+		"wait()\nif len(s.queue) < maxQueue {":           "",
+	} {
+		const comment = "// Defence: queues are bounded.\n"
+		x := &index{sites: map[string][]site{}}
+		x.add("any/file.go", comment+code)
+		m, err := d.mutant(x)
+		if got := strings.TrimPrefix(m.source, comment); got != want {
+			t.Errorf("%q became %q: %v", code, got, err)
 		}
 	}
 }

@@ -47,6 +47,7 @@ func (d *downlink) held(now time.Duration) bool {
 			shares += l.in.share
 		}
 	}
+	// Defence: one parent cannot make a downlink look full.
 	return shares >= mostOfLink
 }
 

@@ -179,6 +179,7 @@ func (l *Link) takeHistory(now time.Duration, r *Run, content []byte, out []Deli
 		return out, true
 	}
 	index := int(r.Number - h.next)
+	// Defence: history is held no further than its window.
 	if index >= 2*maxFragments-h.unread/fragmentBytes || index >= maxFragments {
 		return out, false
 	}

@@ -202,6 +202,8 @@ func (l *Link) reportIfDue(now time.Duration) {
 	if now < in.dueAt() {
 		return
 	}
+	// Defence: polls cannot fill the uplink with reports.
+	// Defence: reports are sent at a bounded rate.
 	if in.unpaid.Available(now, unpaidReports) < 0 || !in.reports.Take(now, reportRate) {
 		in.reportAt, in.truncatedAt = onTick(now), max(in.truncatedAt, onTick(now))
 		return
@@ -255,9 +257,11 @@ func (l *Link) take(now time.Duration, r *Run, content []byte, out []Delivery) (
 	i := slices.IndexFunc(in.partials, func(p partial) bool { return p.number == r.Number })
 	if i < 0 {
 		// A tunnel repeats nothing, and its stream is read at a bounded rate already.
+		// Defence: datagrams begin messages at a bounded rate.
 		if !r.Tunnelled && !in.begun.Take(now, messageRate) {
 			return out, false
 		}
+		// Defence: few incomplete messages are kept.
 		if len(in.partials) == maxPartial && r.Pieces.Len() < int(r.Count) {
 			return out, false
 		}

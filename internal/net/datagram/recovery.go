@@ -91,12 +91,14 @@ type tally struct {
 func (l *Link) reported(now time.Duration, in *Run) {
 	n, s, r := l.node, &l.out, in.Report
 	behind := uint64(uint32(s.seq) - r.Largest)
+	// Defence: reports are read at a bounded rate.
 	if in.Seq <= s.heard || behind > s.seq || !s.reads.Take(now, readRate) {
 		return
 	}
 	a := acks{r, s.seq - behind}
 	s.heard, s.parity, s.queue, s.grant = in.Seq, r.Parity, min(r.Queue, time.Second), r.Grant
 	s.credit.Forgive(s.tipLimit())
+	// Defence: a receiver cannot claim a wider path than it has.
 	if l.route.claimsSkipped(&a) {
 		l.fallBack(now)
 		l.route.probeAt = never

@@ -193,6 +193,7 @@ func (l *Link) expire(now time.Duration) {
 		return
 	}
 	s.tip.deleteFunc(func(m *message) bool {
+		// Defence: a peer that takes nothing pins no old chunks.
 		if now-m.since >= MaxAge {
 			l.node.counted.Abandoned++
 			l.drop(m)
@@ -204,6 +205,7 @@ func (l *Link) expire(now time.Duration) {
 	for _, f := range s.flights.all() {
 		switch m := f.message; {
 		case m.class != Tip:
+		// Defence: a peer that reports nothing pins no old chunks.
 		case m.since+MaxAge <= now:
 			m.dropped, m.body = true, nil
 		default:
@@ -371,6 +373,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		Held: m.class == Tip && s.held,
 		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.end(),
 	}
+	// Defence: false reports get a peer five copies at most.
 	r.Tunnelled = !l.route.direct() || m.exhausted()
 	if m.class != Control && r.DatagramBytes() > l.route.size() {
 		r.Tunnelled = true // it was cut before the path shrank

@@ -84,6 +84,7 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	kept := s.finality.Restore(headers)
 	kept += s.repairer.TakeHeaders(headers)
 	overflow := s.overflow
+	// Defence: headers that attach to nothing are bounded.
 	room := s.roomFor(headers)
 	for _, h := range headers {
 		switch {

@@ -128,6 +128,7 @@ func (m *Monitor) awaitsHeavierChain() bool {
 	if left > 0 && m.timer == nil {
 		m.timer = m.loop.After(left, m.timedOut)
 	}
+	// Defence: a withheld chain costs 10 s of refusals.
 	return left > 0
 }
 

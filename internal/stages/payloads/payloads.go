@@ -58,6 +58,7 @@ type Kept struct {
 // checked. If it keeps any, the caller must have the loop react. Its only error wraps
 // chain.ErrMismatch.
 func (s *Stage) Offer(h *chain.Header, body *chain.Body, diff *chain.Diff) (_ Kept, ok bool, _ error) {
+	// Defence: bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921).
 	mismatch := (body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)
 	if mismatch {
 		return Kept{}, false, fmt.Errorf("payload of block %s: %w", h.Ref(), chain.ErrMismatch)

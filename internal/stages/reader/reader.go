@@ -219,6 +219,7 @@ func (a *answer) fill(wants []wire.Want) error {
 			carried += len(b.Diff.Bytes())
 		}
 		a.room -= max(0, carried-size)
+		// Defence: an answer is measured by its bytes, so an honest server is never banned.
 		if a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes) {
 			return nil
 		}
