@@ -23,7 +23,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/unixsock"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/segment"
 )
 

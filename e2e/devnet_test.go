@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/devnet"
+	"github.com/tessel-network/tessel/internal/dev/devnet"
 	"github.com/tessel-network/tessel/proof"
 )
 

@@ -16,7 +16,7 @@ Printing each archive's QUIC statistics every second showed two things, on a loa
   Reno cut its window several times, and regains one packet in each round trip, which at 90 ms is 0.17 MB/s each second.
 - Other connections lost nothing and still sat at 4 to 8 MB/s. Jitter in the round trip had ended their slow start early.
 
-**Wrong guess: that avoiding the losses would do.** The socket's reader now yields every 32 packets, so that quic-go's queue of 256 drains (`internal/p2p/socket.go`), and a node that is far behind runs more
+**Wrong guess: that avoiding the losses would do.** The socket's reader now yields every 32 packets, so that quic-go's queue of 256 drains (`internal/net/p2p/socket.go`), and a node that is far behind runs more
 threads than workers (`node/runtime.go`). Together they moved the early rate and not the decay. We have no run that shows either to be needed by itself. One hiccup in two minutes is enough, and there is always one.
 
 **What worked: a new connection.** quic-go's congestion control cannot be replaced or reset from outside, but a new connection starts slow start again. While a long download from a few distant archives

@@ -5,6 +5,9 @@
 **Decision.** [`lab/defences`](../lab/defences) takes each defence out in turn, through a build overlay, and expects a named test to fail.
 The table is in the [threat model](../docs/threat-model.md).
 
+At first each entry named a file and quoted its code, so any rename or move broke it. Now a comment marks the place, and the quotation is matched token by token with any names.
+The price is that a change which only swaps one name for another passes `go test`, and shows only in the full run.
+
 ## Three relay tests that had been loosened
 
 `0d5af90` loosened all three. Someone who had not written it read them again, and printed what each measures block by block (simulated, at `d513c87` and later).

@@ -25,7 +25,7 @@ All are from real processes, with the two builds run alternately. Cells with sev
 | Frames of one byte over QUIC, over yamux and from dialled peers: the most resident in nine runs, MiB | 131 | 125 |
 | Frames of 128 bytes from 48 callers: MiB | 344, 380, 317 | 418, 395, 405 |
 | The program, MB | 38.9 | 44.2 |
-| Lines in `internal/p2p`, without tests | 3,797 | 4,305 |
+| Lines in `internal/net/p2p`, without tests | 3,797 | 4,305 |
 
 No quiet machine was to be had. The runs show no cost in lag at the median, but their p99 varies by far more than 5%, so they cannot rule out that much there.
 Little difference was to be expected, since chunks travel in datagrams and never pass through the host. The 128-byte frames are the one figure that is clearly worse. Connections that

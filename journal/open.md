@@ -92,7 +92,7 @@
 
 ## The libp2p host
 
-- It made `internal/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
+- It made `internal/net/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
 - AutoNAT and DCUtR are not used, and were not measured against the peer set's own dial-back and introductions.
 - Frames of 128 bytes take a node about 60 MiB higher than before, though still within its limit. The cause is not known.
 - Two dials to one id run one after the other, so a hole punch behind a dial to a dead address is too late. Holes are punched only over QUIC, and were tried only through Linux's NAT with no delay.

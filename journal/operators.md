@@ -2,7 +2,7 @@
 
 ## One report
 
-`tessel status`, `tessel doctor`, the status page, the log's warnings and the metric `tessel_finding` all show one report, which `internal/monitor` makes
+`tessel status`, `tessel doctor`, the status page, the log's warnings and the metric `tessel_finding` all show one report, which `internal/ops/monitor` makes
 inside the node from a sample of the policies' own counters. A doctor that judged from outside would have helped only those who thought to run it.
 The policies know nothing of it, so it costs the simulator nothing.
 

@@ -12,7 +12,7 @@ after the header is signed, so every millisecond of it is tip lag for every node
 
 `creachadair/jrpc2` was the plan. With methods that do nothing, run alternately:
 
-| | `jrpc2` behind its HTTP bridge | `internal/jsonrpc` on `go-json-experiment/json` |
+| | `jrpc2` behind its HTTP bridge | `internal/ops/jsonrpc` on `go-json-experiment/json` |
 |---|---|---|
 | A query, of wall time on 4 cores | 50 to 61 µs (17,000 to 20,000 a second) | 17 to 21 µs (49,000 to 60,000) |
 | A block as 2 MB of hex | 112 to 116 ms | 7.4 to 8.4 ms |
@@ -20,7 +20,7 @@ after the header is signed, so every millisecond of it is tip lag for every node
 The library would have taken a fifth of the lag budget by itself, and left no room on queries. We kept libraries for JSON, HTTP and WebSocket,
 and wrote the envelope, where the limits had to go anyway. Small POSTs [later](one-node.md#queries) went round `net/http` too.
 
-Against a real node with 10 full blocks of state on a disk in memory (`go test ./internal/rpc -bench . -cpu 4`), the client's work included:
+Against a real node with 10 full blocks of state on a disk in memory (`go test ./internal/ops/rpc -bench . -cpu 4`), the client's work included:
 
 | | |
 |---|---|

@@ -31,3 +31,11 @@ and the search can see nothing else. A model test fails if any change to the tre
 The transport, the peer set, the relay and the server each had one. They now share `tokenbucket`, with equal reports on 60 swarm seeds and eight scenarios.
 `golang.org/x/time/rate` stays where goroutines block on it. It could not serve the policies well: its limit is a setting, where the transport's changes with every packet, and each holds a lock and takes four times the memory.
 Two tables of debt by host, in the server and before a handshake, work like buckets and remain.
+
+## Folders and words
+
+`internal/` had over 30 packages side by side. They are now in twelve folders, and a test reads the diagram on the architecture page and compares it with the imports. The move and the renames were one script,
+which also took side effects out of `if` headers and put brackets where `&&` and `||` were mixed.
+
+Our few remaining words are in [the glossary](../docs/glossary.md). A *lane* is not always a stream, and streaming already means something else here.
+*Source* is still the address book's word, as it is Bitcoin's. Packages kept their names where the better one, such as `env` or `host`, would be hidden by a common variable.

@@ -1,6 +1,6 @@
 # How long a catch-up has left
 
-**The estimate is what remains of each stage, divided by how fast that stage has lately been gaining on the tip** (`internal/monitor/estimate.go`). It is shown as approximate.
+**The estimate is what remains of each stage, divided by how fast that stage has lately been gaining on the tip** (`internal/ops/monitor/estimate.go`). It is shown as approximate.
 It replaced a far more exact forecast, on purpose: nothing that a node does depends on the figure, and that forecast had to be changed whenever the stages were.
 
 ## What we tried

@@ -1,6 +1,6 @@
 # The transport
 
-`internal/p2p` is what the policies see of the world in a real node. It is on every block's path, so it should add nothing, and it is the first thing
+`internal/net/p2p` is what the policies see of the world in a real node. It is on every block's path, so it should add nothing, and it is the first thing
 that a stranger reaches, so everything in it is bounded.
 
 Figures marked *quiet* are from one otherwise idle 32-core machine, three runs each, at `8bcef16` and `4597f41` (the same transport).
@@ -32,7 +32,7 @@ Over QUIC, chunks have since moved to [datagrams beside the connection](spray.md
 | TCP with BBR | 141, 142, 144 | 185, 192, 200 | quiet |
 | TCP with Reno | 266 | 349 | loaded |
 
-| For 80 chunks, both ends together, on loopback (`go test ./internal/p2p -bench Block`, loaded) | QUIC | TCP |
+| For 80 chunks, both ends together, on loopback (`go test ./internal/net/p2p -bench Block`, loaded) | QUIC | TCP |
 |---|---|---|
 | CPU | 20 to 23 ms | 10 to 11 ms |
 

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/seams"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/durable"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // What a data directory holds.

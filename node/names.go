@@ -14,8 +14,8 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
 
-	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/wire"
 )

@@ -13,17 +13,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/feed"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/monitor"
-	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/rpc"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/feed"
+	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // ErrStopped is the answer of a node that has been closed or has failed.

@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/monitor"
-	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/relay"
-	"github.com/tessel-network/tessel/internal/rpc"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/unixsock"
-	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
+	"github.com/tessel-network/tessel/internal/util/version"
 )
 
 // serve starts the monitor, and answers on the ports and the admin socket.

@@ -6,10 +6,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 

@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/feed"
-	"github.com/tessel-network/tessel/internal/monitor"
+	"github.com/tessel-network/tessel/internal/ops/feed"
+	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/tessel-network/tessel/internal/hugepages"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/hugepages"
 )
 
 const (

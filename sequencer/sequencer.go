@@ -27,7 +27,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
 )

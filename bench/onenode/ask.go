@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
 // connections is well above what the rate of queries needs at a millisecond each.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
 // dropCache evicts a directory's files from the page cache. A limit on the node's

@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/triedb"
 	"github.com/ethereum/go-ethereum/triedb/pathdb"
 
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // gethCommand uses the path scheme on Pebble, as a default node does. It leaves

@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/refchain"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // A history file has, for each block, its state root, the length of its diff

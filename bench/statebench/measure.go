@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 const megabyte = 1e6

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 type replayCommand struct {

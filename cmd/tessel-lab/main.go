@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/internal/util/version"
 )
 
 // commands is the whole command line.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/hugepages"
-	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/internal/util/hugepages"
+	"github.com/tessel-network/tessel/internal/util/version"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"

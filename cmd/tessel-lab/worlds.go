@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessel-network/tessel/internal/hugepages"
-	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/internal/util/hugepages"
+	"github.com/tessel-network/tessel/internal/util/version"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 

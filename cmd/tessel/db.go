@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-network/tessel/internal/offline"
-	"github.com/tessel-network/tessel/internal/units"
+	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/node"
 )
 

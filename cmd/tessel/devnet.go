@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/devnet"
+	"github.com/tessel-network/tessel/internal/dev/devnet"
 )
 
 type devnetCommand struct {

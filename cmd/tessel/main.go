@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/libp2p/go-libp2p/gologshim"
 
-	"github.com/tessel-network/tessel/internal/version"
+	"github.com/tessel-network/tessel/internal/util/version"
 )
 
 // commands is the whole command line.

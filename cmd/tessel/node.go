@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/monitor"
+	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/node"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/units"
+	"github.com/tessel-network/tessel/internal/util/units"
 )
 
 // painter words a report for people.

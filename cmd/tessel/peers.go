@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/units"
+	"github.com/tessel-network/tessel/internal/util/units"
 )
 
 // shortIDChars is how much of the end of an id the list shows. All start alike.

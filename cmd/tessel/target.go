@@ -13,7 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
-	"github.com/tessel-network/tessel/internal/unixsock"
+	"github.com/tessel-network/tessel/internal/util/unixsock"
 )
 
 // callTimeout is far above what a healthy node takes, and below a person's patience.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // play is a node and a chain that a script of bytes acts on.

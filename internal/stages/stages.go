@@ -11,6 +11,7 @@
 // This package holds no state. It joins the ones below it, each of which owns some,
 // and imports only those before it in this list:
 //
+//	forkchoice which chain is best
 //	loop       jobs, timers and listeners
 //	blocktree  the blocks in memory, and which is the head
 //	saver      how a block is saved, and the first three stages' cursors
@@ -38,7 +39,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
@@ -54,8 +54,9 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
-	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // Stages takes blocks from arrival to the head.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // A header on disk is believed to be final only if hashes link it to an anchor:

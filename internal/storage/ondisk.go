@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/tessel-network/tessel/internal/durable"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/addrbook"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/peerset"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )

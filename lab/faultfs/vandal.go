@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-network/tessel/internal/durable"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // maxCopies bounds the older copies that a Vandal keeps of each file.

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 	"github.com/multiformats/go-multistream"
 
-	"github.com/tessel-network/tessel/internal/p2p"
+	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/wire"
 )
 

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/faultfs"

@@ -2,7 +2,7 @@ package model
 
 import (
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // Store is a storage.Store. A commit is durable at once and as a whole, so a

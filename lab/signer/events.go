@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"

@@ -4,8 +4,8 @@ import (
 	"syscall"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/lab/model"
 	"github.com/tessel-network/tessel/lab/scenario"
 )

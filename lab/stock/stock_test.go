@@ -7,8 +7,8 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/p2p"
-	"github.com/tessel-network/tessel/internal/refchain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"

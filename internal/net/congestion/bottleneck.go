@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 const (

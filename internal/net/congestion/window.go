@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 const (

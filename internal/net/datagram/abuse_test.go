@@ -9,7 +9,7 @@ import (
 	"weak"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 

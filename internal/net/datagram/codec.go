@@ -10,7 +10,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 

@@ -3,7 +3,7 @@ package datagram
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // Sizes.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/tokenbucket"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // The vectors were made from the document alone, with another language's cryptography.

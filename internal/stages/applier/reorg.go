@@ -3,9 +3,9 @@ package applier
 import (
 	"slices"
 
-	"github.com/tessel-network/tessel/internal/forkchoice"
-	"github.com/tessel-network/tessel/internal/state"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // sideBranch is the work on a branch that leaves the state's chain. It is validated

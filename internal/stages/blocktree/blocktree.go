@@ -5,8 +5,8 @@ package blocktree
 
 import (
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // phase says what is known about the state.

@@ -12,7 +12,6 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
@@ -20,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/window"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // Stage decides which bodies and diffs are kept, and which are asked for.

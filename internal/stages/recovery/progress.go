@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // ReadProgress reads the saved progress, fits it to the configuration, and says whether

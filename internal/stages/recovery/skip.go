@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // A node that has been away may find that every peer has pruned its next block.

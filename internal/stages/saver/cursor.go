@@ -1,8 +1,8 @@
 package saver
 
 import (
-	"github.com/tessel-network/tessel/internal/blockstore"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // cursor is the progress of the headers, bodies or diffs stage: the highest block of

@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/blockstore"
-	"github.com/tessel-network/tessel/internal/state"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // Applied reads blocks that are, or once were, on the head's chain, for a reader

@@ -1,0 +1,164 @@
+package p2p
+
+import (
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
+	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
+	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
+	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
+	"github.com/libp2p/go-libp2p/x/rate"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/tessel-network/tessel/internal/util/version"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// protocolFamily is what identify calls the protocol version.
+const protocolFamily = "tessel/2"
+
+// openHost makes the libp2p host and takes the port. Even after an error, closeHost
+// must be called.
+//
+// The host is put together from its parts, because libp2p.New would link in every
+// transport, WebRTC included.
+func (n *Network) openHost() error {
+	key, err := crypto.UnmarshalEd25519PrivateKey(n.cfg.Key)
+	if err != nil {
+		return err
+	}
+	id, bus := LibP2PID(n.self.ID), eventbus.NewBus()
+	store, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return err
+	}
+	n.onClose(store)
+	if err := errors.Join(store.AddPrivKey(id, key), store.AddPubKey(id, key.GetPublic())); err != nil {
+		return err
+	}
+	resources, err := newResourceManager()
+	if err != nil {
+		return err
+	}
+	n.onClose(resources)
+	// Peers choose what is dialled, so they could make UDP or IPv6 look blocked.
+	connections, err := swarm.NewSwarm(id, store, bus, swarm.WithResourceManager(resources),
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	if err != nil {
+		return err
+	}
+	n.host, err = basichost.NewHost(connections, &basichost.HostOpts{
+		EventBus:        bus,
+		UserAgent:       "tessel/" + version.String(),
+		ProtocolVersion: protocolFamily,
+		EnablePing:      true,
+		AddrsFactory:    n.announced,
+	})
+	if err != nil {
+		return errors.Join(err, connections.Close())
+	}
+	n.host.Start()
+	n.serveProtocols(connections)
+	connections.Notify(&network.NotifyBundle{ConnectedF: n.connected})
+	return n.listen(connections, key)
+}
+
+// newResourceManager bounds only the growth of receive windows. Its limits on
+// connections would refuse the newest, and so let a few addresses shut everyone out.
+// Those are left to the gate and the strangers' budget, which drop others instead.
+func newResourceManager() (network.ResourceManager, error) {
+	// Windows have a priority that gets them about half of the limit.
+	limits := rcmgr.PartialLimitConfig{System: rcmgr.ResourceLimits{Memory: 2 * windowBudget}}
+	none := []rcmgr.ConnLimitPerSubnet{}
+	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits.Build(rcmgr.InfiniteLimits)),
+		rcmgr.WithLimitPerSubnet(none, none), rcmgr.WithConnRateLimiters(new(rate.Limiter)), rcmgr.WithMetricsDisabled())
+}
+
+// listen takes one port for both transports.
+func (n *Network) listen(connections *swarm.Swarm, key crypto.PrivKey) error {
+	if !n.cfg.NoUDP {
+		if err := n.listenQUIC(connections, key); err != nil {
+			return err
+		}
+	}
+	if !n.cfg.NoTCP {
+		return n.listenTCP(connections, key)
+	}
+	return nil
+}
+
+// addTransport gives the host a transport whose connections are sessions.
+func (n *Network) addTransport(connections *swarm.Swarm, t libp2ptransport.Transport) error {
+	return connections.AddTransport(sessionTransport{t, n})
+}
+
+func (n *Network) onClose(c io.Closer) { n.closers = append(n.closers, c) }
+
+func (n *Network) closeHost() {
+	if n.host != nil {
+		n.host.Close() // first, so that peers are told
+	}
+	for _, c := range slices.Backward(n.closers) {
+		c.Close()
+	}
+}
+
+// announced chooses the addresses that identify gives out. Those of private networks
+// are left out, unless the operator has named one.
+func (n *Network) announced(listened []ma.Multiaddr) (all []ma.Multiaddr) {
+	mapped, _ := n.Mapped()
+	for _, at := range []netip.AddrPort{n.cfg.Advertise, mapped} {
+		if at.IsValid() && !n.cfg.NoUDP {
+			all = append(all, quicMultiaddr(at))
+		}
+		if at.IsValid() && !n.cfg.NoTCP {
+			all = append(all, tcpMultiaddr(at))
+		}
+	}
+	if n.cfg.Listen.Addr().IsUnspecified() {
+		listened = ma.FilterAddrs(listened, manet.IsPublicAddr)
+	}
+	return append(all, listened...)
+}
+
+// serveProtocols adds the lanes to identify and ping.
+func (n *Network) serveProtocols(connections *swarm.Swarm) {
+	negotiate := connections.StreamHandler()
+	connections.SetStreamHandler(func(s network.Stream) {
+		// Defence: the transport reads little of a stream that is not a lane.
+		negotiate(&briefStream{s, io.LimitReader(s, maxBriefBytes)})
+	})
+	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves
+	for lane := range wire.Lanes {
+		n.handle(laneProtocols[lane], func(c *conn, s Stream) { c.serveLane(lane, s) })
+	}
+}
+
+// handle serves a protocol whose streams last, on goroutines that Shutdown waits for.
+func (n *Network) handle(name string, serve func(*conn, Stream)) {
+	n.host.SetStreamHandler(protocol.ID(name), func(s network.Stream) {
+		c := sessionOf(s.Conn()).adopted.Load()
+		if c != nil { // or the connection is being closed
+			n.spawn(func() { serve(c, s.(*briefStream).Stream) })
+		}
+	})
+}
+
+// briefStream is a stream that a peer has opened, as the host sees it. The host itself
+// would answer any number of proposals and pings.
+type briefStream struct {
+	network.Stream
+	limited io.Reader
+}
+
+func (s *briefStream) Read(b []byte) (int, error) { return s.limited.Read(b) }

@@ -1,0 +1,229 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const (
+	// MaxAfter is several times the usual distance from the head to finality.
+	MaxAfter = 4096
+
+	// heavyWrites take about ten times as long to send as an event with none.
+	heavyWrites = 500
+
+	// What an event and its JSON take, for each byte of the diff and for each write.
+	eventBytesPerByte  = 3
+	eventBytesPerWrite = 32
+)
+
+// Changes is a subscription to the writes of each block, for one goroutine.
+//
+// Invariant: whoever has followed its events holds the selected keys as they were at
+// block at. If undo is not empty, its last step is for that block.
+type Changes struct {
+	feed   *Feed
+	filter filter
+	at     *chain.Header
+	undo   undoPlan
+	// heavy says that the last block matched many writes, so the next probably will.
+	heavy bool
+}
+
+// Changes subscribes from the first of some blocks that is on the head's chain and
+// retained, or with none, from the head.
+func (f *Feed) Changes(ctx context.Context, selected api.Filter, after []chain.Hash) (*Changes, error) {
+	checked, err := newFilter(selected)
+	if err != nil {
+		return nil, err
+	}
+	at, err := f.resumePoint(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	return &Changes{feed: f, filter: checked, at: at}, nil
+}
+
+func (f *Feed) resumePoint(ctx context.Context, after []chain.Hash) (*chain.Header, error) {
+	status := f.chain.Status()
+	if len(after) == 0 {
+		return status.Head, nil
+	}
+	if len(after) > MaxAfter {
+		return nil, api.ErrLimit.With("after lists at most %d blocks", MaxAfter)
+	}
+	for _, hash := range after {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return nil, err
+		}
+		h, err := f.chain.Header(stages.Selector{Hash: &hash})
+		if errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		canonical, err := f.isCanonical(h)
+		if err == nil && canonical && h.Height+1 >= f.chain.FirstDiff() {
+			return h, nil
+		}
+	}
+	if status.Mode != stages.Live { // the blocks may yet come
+		return nil, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
+	}
+	return nil, api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", f.chain.FirstDiff()-1, status.Head.Height)
+}
+
+// isCanonical reports whether a block is on the head's chain.
+func (f *Feed) isCanonical(h *chain.Header) (bool, error) {
+	there, err := f.chain.Header(stages.Selector{Height: &h.Height})
+	if err == nil {
+		return there.Hash() == h.Hash(), nil
+	}
+	if errors.Is(err, stages.ErrUnknown) && h.Height > f.chain.Status().Finalized.Height {
+		return false, nil // the head is lower
+	}
+	return false, err
+}
+
+// FilterBytes is the memory that the subscription holds from its start.
+func (c *Changes) FilterBytes() int { return c.filter.bytes() }
+
+// Next waits for the next event, whose slices must not be changed. After an error
+// that is not ctx's, the caller should subscribe again from the blocks that it has.
+func (c *Changes) Next(ctx context.Context) (api.ChangeEvent, error) {
+	for {
+		changed := c.feed.Changed()
+		event, err := c.step(ctx)
+		if !errors.Is(err, errNoEvent) {
+			return event, Refusal(err)
+		}
+		err = jsonrpc.Wait(ctx, changed)
+		if err != nil {
+			return api.ChangeEvent{}, err
+		}
+	}
+}
+
+// errNoEvent means that there is nothing to tell until the feed changes again.
+var errNoEvent = errors.New("no event yet")
+
+func (c *Changes) step(ctx context.Context) (api.ChangeEvent, error) {
+	status := c.feed.chain.Status()
+	if status.Mode != stages.Live {
+		return api.ChangeEvent{}, errNoEvent
+	}
+	canonical, err := c.feed.isCanonical(c.at)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	if !canonical {
+		return c.undoOne(ctx, status)
+	}
+	if len(c.undo.steps) > 0 { // the chain has come back
+		c.undo = undoPlan{}
+		_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
+	}
+	return c.applyOne(ctx, status)
+}
+
+func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
+	height := c.at.Height + 1
+	if height > status.Head.Height {
+		return api.ChangeEvent{}, errNoEvent
+	}
+	h, err := c.feed.chain.Header(stages.Selector{Height: &height})
+	if err != nil && height <= status.Finalized.Height {
+		return api.ChangeEvent{}, fmt.Errorf("block %d: %w", height, err)
+	}
+	if err != nil || h.Parent != c.at.Hash() {
+		return api.ChangeEvent{}, errNoEvent // the head has moved since the status
+	}
+	if c.heavy {
+		err = jsonrpc.Heavy(ctx)
+		if err != nil {
+			return api.ChangeEvent{}, err
+		}
+	}
+	// Memory is taken before the diff is read, so that none is held while waiting for it.
+	err = jsonrpc.Hold(ctx, eventBytesPerByte*int(h.DiffLen))
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	writes, err := c.matches(h)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	err = jsonrpc.Hold(ctx, eventBytesPerWrite*len(writes))
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	c.at, c.heavy = h, len(writes) > heavyWrites
+	return eventOf(api.Apply, h, lower(status.Finalized, h), writes), nil
+}
+
+func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
+	if len(c.undo.steps) == 0 {
+		plan, err := c.planUndo(ctx)
+		if err != nil {
+			return api.ChangeEvent{}, err
+		}
+		c.undo = plan
+	}
+	// A later reorg may have gone deeper than the plan, and finality with it.
+	final, err := c.newestFinal(ctx, status)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	err = jsonrpc.Hold(ctx, eventBytesPerByte*c.undo.newest().bytes)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	step, parent := c.undo.pop()
+	_ = jsonrpc.Keep(ctx, c.undo.bytes) // shrinking never fails
+	c.at = parent
+	return eventOf(api.Undo, step.block, final, step.restored), nil
+}
+
+// newestFinal is the newest final block below the branch that is being undone.
+func (c *Changes) newestFinal(ctx context.Context, status stages.Status) (*chain.Header, error) {
+	for fork := c.undo.fork; ; {
+		canonical, err := c.feed.isCanonical(fork)
+		if canonical || err != nil {
+			return lower(status.Finalized, fork), err
+		}
+		fork, err = c.feed.chain.Parent(fork)
+		if err == nil {
+			err = jsonrpc.Yield(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Changes) matches(h *chain.Header) ([]api.Write, error) {
+	diff, err := c.feed.diffs.get(c.feed.chain, h)
+	if err != nil {
+		return nil, fmt.Errorf("the diff of block %s: %w", h.Ref(), err)
+	}
+	return c.filter.match(diff), nil
+}
+
+func lower(a, b *chain.Header) *chain.Header {
+	if a.Height < b.Height {
+		return a
+	}
+	return b
+}
+
+func eventOf(kind api.ChangeType, block, final *chain.Header, writes []api.Write) api.ChangeEvent {
+	return api.ChangeEvent{Type: kind, Height: block.Height, Hash: block.Hash(), Parent: block.Parent, Finalized: final.Ref(), Changes: writes}
+}

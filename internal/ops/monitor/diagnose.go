@@ -1,0 +1,311 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/units"
+)
+
+const (
+	// settleTime is how long a node may take to find a peer and a fresh block
+	// before the lack of them means something.
+	settleTime = 8 * time.Second
+	// fewOutbound is where chance alone could make all of a node's picks hostile.
+	fewOutbound = 4
+	// A clock that is off by wrongClock spoils figures for lag. By a part of
+	// --max-head-age, it makes the node misjudge its head.
+	wrongClock = 2 * time.Second
+	// recentDrop is how long the dropping of a peer is worth mentioning.
+	recentDrop = 5 * time.Minute
+	// lowDiskBytes is about an hour of full blocks.
+	lowDiskBytes = 4 << 30
+	// fullDiskBytes is a few segments of the logs, and may be gone in moments.
+	fullDiskBytes = 256 << 20
+	// slowSave is half of the whole lag that the network aims for. Batches are
+	// far larger in catch-up.
+	slowSave        = 250 * time.Millisecond
+	slowSaveSyncing = 2 * time.Second
+	// slowLagMs is a block's interval: beyond it the node is never at the tip.
+	slowLagMs = 2000
+	// smallBufferBytes cannot hold a full block, since the kernel charges each
+	// packet about twice its size.
+	smallBufferBytes = 2 << 20
+)
+
+// evidence is all that a diagnosis rests on.
+type evidence struct {
+	Facts
+	Sample
+	first    Sample // at the start
+	lag      *api.Lag
+	saveTime time.Duration
+	losing   *slowness // if the tip is the faster
+	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
+	diskLackingBytes float64
+}
+
+// diagnose lists what is wrong, causes before their effects.
+func diagnose(e evidence) []api.Finding {
+	findings := []api.Finding{}
+	for _, check := range []func(evidence) *api.Finding{
+		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
+	} {
+		if f := check(e); f != nil {
+			findings = append(findings, *f)
+		}
+	}
+	return findings
+}
+
+func finding(severity api.Severity, code, summary, advice string) *api.Finding {
+	return &api.Finding{Code: code, Severity: severity, Summary: summary, Advice: advice}
+}
+
+func (e evidence) peers() int { return e.Peers.Inbound + e.Peers.Outbound }
+
+func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
+
+func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
+
+// headAge is by the peers' clocks.
+func (e evidence) headAge() time.Duration {
+	return e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
+}
+
+// waiting reports that the node has all that it knows of, and is still not live.
+func (e evidence) waiting() bool {
+	return e.Chain.Mode == stages.Syncing && e.Chain.Target.Height <= e.Chain.Head.Height
+}
+
+func halted(e evidence) *api.Finding {
+	if e.Chain.Mode != stages.Halted {
+		return nil
+	}
+	return finding(api.Problem, "halted", "The node has halted: "+e.Chain.Reason+".",
+		"If you gave a --checkpoint, check it against a source that you trust. "+
+			"Otherwise the chain's own signers disagree: keep the data directory as evidence, and tell them.")
+}
+
+// DiskSpace judges free space alone, which needs no running node.
+func DiskSpace(d Disk) *api.Finding {
+	const advice = "Free some space, or keep fewer blocks with --history. On a full disk the node stops cleanly and loses nothing."
+	switch {
+	case d.TotalBytes == 0 || d.FreeBytes >= lowDiskBytes:
+		return nil
+	case d.FreeBytes < fullDiskBytes:
+		return finding(api.Problem, "disk-full", fmt.Sprintf("The disk is all but full: %s is free.", units.Bytes(d.FreeBytes)), advice)
+	}
+	return finding(api.Warning, "disk-low", fmt.Sprintf("The disk is filling up: %s is free.", units.Bytes(d.FreeBytes)), advice)
+}
+
+func diskSpace(e evidence) *api.Finding {
+	lacking := max(float64(e.Chain.Window.Plan.LackingBytes), e.diskLackingBytes)
+	if lacking <= 0 || e.Disk.FreeBytes < fullDiskBytes {
+		return DiskSpace(e.Disk)
+	}
+	return finding(api.Warning, "disk-too-small",
+		fmt.Sprintf("At this rate the disk will fill before the node has caught up. It needs about %s more than the %s that is free.", units.Bytes(lacking), units.Bytes(e.Disk.FreeBytes)),
+		"Move the data directory to a larger disk, or keep fewer blocks with --history.")
+}
+
+func clock(e evidence) *api.Finding {
+	const advice = "Set the clock, and keep it right with NTP (timedatectl set-ntp true). The node needs it to tell a fresh head from a stale one."
+	offset, than := e.Peers.ClockOffset, "its peers'"
+	if future := time.UnixMilli(int64(e.Chain.Head.TimeMs)).Sub(e.At); !e.clockIsOff() && future >= wrongClock {
+		offset, than = -future, "the sequencer's"
+	}
+	if offset.Abs() < wrongClock {
+		return nil
+	}
+	severity, direction := api.Warning, "ahead of"
+	if offset.Abs() >= e.MaxHeadAge/2 {
+		severity = api.Problem
+	}
+	if offset < 0 {
+		direction = "behind"
+	}
+	return finding(severity, "wrong-clock", fmt.Sprintf("This machine's clock is %s %s %s.", units.Duration(offset.Abs()), direction, than), advice)
+}
+
+// missedRotation reports that the head stands still, while peers that list other
+// sequencer keys send what this node cannot verify.
+func (e evidence) missedRotation() bool {
+	return e.Peers.Suspects > 0 && (e.peers() == 0 || e.headAge() >= settleTime)
+}
+
+func oldGenesis(e evidence) *api.Finding {
+	if !e.missedRotation() {
+		return nil
+	}
+	return finding(api.Problem, "old-genesis",
+		fmt.Sprintf("The genesis file is probably out of date: %d of the nodes met list other sequencer keys, and have sent blocks that this node cannot verify.", e.Peers.Suspects),
+		"The sequencer's key has probably been rotated. Get the current genesis file from the chain's operator, and restart the node with it. Keep the data directory.")
+}
+
+func lonely(e evidence) (f *api.Finding) {
+	known := e.Peers.NewAddresses + e.Peers.TriedAddresses
+	switch {
+	case e.missedRotation():
+		return nil
+	case e.peers() > 0:
+		if e.Hidden || !e.settled() || e.Peers.Outbound >= fewOutbound || known <= 2*e.peers()+fewOutbound {
+			return nil
+		}
+		f = finding(api.Warning, "few-peers",
+			fmt.Sprintf("The node knows %d addresses, but has connected to only %d of its own choosing.", known, e.Peers.Outbound),
+			"Let it make outbound UDP and TCP connections to any port. With few, it is easier to surround.")
+	case e.Peers.OtherNetwork > 0 && e.Peers.Joins == 0:
+		f = finding(api.Problem, "wrong-genesis",
+			fmt.Sprintf("Every node that answered is on another chain. This node's block 0 is %s.", e.Genesis.Hash().Short()),
+			"Check that --genesis and --bootstrap are for the same network.")
+	case e.Contacts == 0 && known == 0:
+		f = finding(api.Problem, "no-bootstrap", "The node has no peers, and knows of nobody to ask.",
+			"Give it --bootstrap with the address of any node of the network. The first node of a new network need only wait for others.")
+	case !e.settled():
+		return nil
+	case len(e.Peers.Bans) > 0:
+		f = finding(api.Problem, "peers-banned", fmt.Sprintf("The node has no peers, and has banned %d.", len(e.Peers.Bans)),
+			"`tessel peers` says why, and `tessel peers unban` lifts a ban. If all were banned for bad signatures, check that --genesis is the current file.")
+	case e.Peers.Dials == 0:
+		f = finding(api.Problem, "nothing-to-dial", "The node has no peers, and may not dial any address that it knows.",
+			"Check that the addresses in --bootstrap and --pin resolve, lie inside --allow-net, and are not this node's own.")
+	default:
+		f = finding(api.Problem, "no-peers", fmt.Sprintf("The node has no peers: %d of %d dials have failed.", e.Peers.DialFailures, e.Peers.Dials),
+			"Check that the --bootstrap nodes are up, that their addresses and ids are right, and that a firewall lets UDP or TCP out.")
+	}
+	if e.Peers.LastFailure != "" {
+		f.Detail = "The last failure: " + e.Peers.LastFailure
+	}
+	return f
+}
+
+func stuck(e evidence) *api.Finding {
+	onlyGaps := len(e.Chain.Gaps) > 0 && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
+	if e.Fetch.Stuck == "" || onlyGaps || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+		return nil
+	}
+	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",
+		"The node keeps searching. Point it at an archive with `tessel peers add`, or start from a recent --checkpoint. "+
+			"If you gave a checkpoint, check that it is this chain's.")
+}
+
+func fallingBehind(e evidence) *api.Finding {
+	v := e.losing
+	if v == nil || e.Fetch.Stuck != "" || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+		return nil
+	}
+	verb, advice := "downloads", "Give it a faster link, or see what else uses it. If the link has room, its peers are slow: add a good one with `tessel peers add`."
+	if v.applying {
+		verb, advice = "applies", "Give it more cores, more --memory or a faster disk, or see what else uses them."
+	}
+	return finding(api.Problem, "falling-behind", fmt.Sprintf("At this pace the node will never catch up: it %s %s/s of blocks, and the chain grows by %s/s.",
+		verb, units.Bytes(v.stage), units.Bytes(v.tip)), advice)
+}
+
+func noNewBlocks(e evidence) *api.Finding {
+	if e.missedRotation() {
+		return nil
+	}
+	if !e.settled() || e.peers() == 0 || e.Chain.Mode == stages.Halted || e.Chain.Target.Height > e.Chain.Head.Height+1 {
+		return nil
+	}
+	age, waiting := e.headAge(), e.waiting()
+	if age < settleTime || (!waiting && age < e.MaxHeadAge) {
+		return nil
+	}
+	advice := "The sequencer has probably stopped. If it has not, this node is cut off, and is searching for better peers."
+	if waiting {
+		advice += " To answer queries on a chain that has stopped, start with --allow-stale-start."
+	}
+	return finding(api.Problem, "no-new-blocks",
+		fmt.Sprintf("The newest block that any of %d peers has shown is %s old.", e.peers(), units.Duration(age)), advice)
+}
+
+func neverFresh(e evidence) *api.Finding {
+	if age := e.headAge(); !e.settled() || !e.waiting() || e.clockIsOff() || age >= settleTime || age <= e.MaxHeadAge {
+		return nil
+	}
+	return finding(api.Problem, "never-fresh",
+		fmt.Sprintf("New blocks arrive, but are already older than --max-head-age, which is %s.", e.MaxHeadAge),
+		"Raise it to several times the interval between blocks.")
+}
+
+func invalidBlock(e evidence) *api.Finding {
+	if e.Chain.Counters.BlocksInvalid == 0 || (e.Chain.Mode == stages.Live && !e.Chain.Stale) {
+		return nil
+	}
+	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
+		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator. "+
+			"If other nodes accept the block, suspect this machine: `tessel db unwind` has it judged afresh.")
+}
+
+func slowDisk(e evidence) *api.Finding {
+	if e.saveTime < slowSave || (e.Chain.Mode != stages.Live && e.saveTime < slowSaveSyncing) {
+		return nil
+	}
+	return finding(api.Warning, "slow-disk", fmt.Sprintf("The disk is slow: saving takes %s.", units.Duration(e.saveTime)),
+		"Every block is saved before it is answered from. Use a local SSD, and see what else is writing to it.")
+}
+
+func lagging(e evidence) *api.Finding {
+	if e.lag == nil || e.lag.Blocks < 30 || e.lag.Median < slowLagMs || e.clockIsOff() || e.Chain.Mode != stages.Live {
+		return nil
+	}
+	return finding(api.Warning, "lagging", fmt.Sprintf("Blocks are answered from %s after they are signed.", units.Ms(e.lag.Median)),
+		"The status page shows which step is slow. Before the block is complete, it is the link; after, the disk or the processor.")
+}
+
+func damage(e evidence) *api.Finding {
+	if e.Chain.Counters.Damaged == 0 {
+		return nil
+	}
+	return finding(api.Warning, "damaged-data", fmt.Sprintf("%d pieces of saved data have been found damaged or lost.", e.Chain.Counters.Damaged),
+		"The node fetches them again and never serves them, but the disk may be failing. It looks for more in the background; with the node stopped, `tessel db check --repair` finds all at once.")
+}
+
+func gaps(e evidence) *api.Finding {
+	missing := e.Chain.Gaps
+	if len(missing) == 0 {
+		return nil
+	}
+	return finding(api.Warning, "history-gap",
+		fmt.Sprintf("Up to %s old blocks are missing, between heights %d and %d.", units.Count(int(missing.Count())), missing[0].First, missing[len(missing)-1].Last),
+		"They were skipped or damaged, and the head does not need them. The node fetches them from any peer that has them; `tessel peers add` can point it at an archive.")
+}
+
+func smallBuffer(e evidence) *api.Finding {
+	if e.BufferBytes == 0 || e.BufferBytes >= smallBufferBytes {
+		return nil
+	}
+	return finding(api.Warning, "small-buffer",
+		fmt.Sprintf("The system allows a UDP buffer of only %s, so packets are lost whenever the node is busy for a moment.", units.Bytes(e.BufferBytes)),
+		"As root, run `sysctl -w net.core.rmem_max=7500000 net.core.wmem_max=7500000` (on macOS, kern.ipc.maxsockbuf=8441037), and restart the node.")
+}
+
+func costlyPeers(e evidence) *api.Finding {
+	drop := e.Peers.LastDrop
+	if e.At.Sub(drop.At) > recentDrop {
+		return nil
+	}
+	f := finding(api.Warning, "costly-peers",
+		fmt.Sprintf("The node has dropped %d peers for what they cost. The latest %s.", e.Peers.Dropped, drop.Reason),
+		"This is the node defending itself, and needs nothing from you unless it goes on. If honest peers are dropped for memory, give it more --memory.")
+	f.Detail = fmt.Sprintf("It was at %s.", drop.Remote)
+	return f
+}
+
+func unreachable(e evidence) *api.Finding {
+	if e.Peers.Reachability != peerset.Unreachable || e.Hidden {
+		return nil
+	}
+	f := finding(api.Warning, "unreachable", "Other nodes cannot connect to this one. It takes full part over its own connections.",
+		fmt.Sprintf("To help the network, open UDP and TCP port %d in the firewall and the router, or try --port-mapping.", e.Port))
+	if e.Peers.Observed.IsValid() {
+		f.Detail = fmt.Sprintf("Peers see this node at %s.", e.Peers.Observed)
+	}
+	return f
+}

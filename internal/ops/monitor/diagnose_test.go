@@ -1,0 +1,114 @@
+package monitor
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+func healthy() evidence {
+	e := evidence{Facts: Facts{Genesis: headerAt(0, epoch), Contacts: 3, MaxHeadAge: time.Minute}, saveTime: 3 * time.Millisecond}
+	e.At, e.Disk = epoch.Add(time.Hour), Disk{FreeBytes: 100 << 30, TotalBytes: 1 << 40}
+	e.Chain = stages.Status{Mode: stages.Live, Head: headerAt(10_000, e.At.Add(-time.Second))}
+	e.Chain.Target.Height = 10_000
+	e.Peers.Counters = peerset.Counters{Inbound: 20, Outbound: 16, NewAddresses: 900, Dials: 40, DialFailures: 20, Joins: 36}
+	e.first = Sample{At: epoch, Disk: e.Disk, Chain: stages.Status{Head: headerAt(0, epoch)}}
+	return e
+}
+
+func (e *evidence) alone(c peerset.Counters) { e.Peers.Counters, e.Chain.Mode = c, stages.Syncing }
+
+func (e *evidence) headIs(age time.Duration) { e.Chain.Head = headerAt(10_000, e.At.Add(-age)) }
+
+var ailments = []struct {
+	code  string // empty if nothing is wrong
+	cause func(*evidence)
+}{
+	{"", func(*evidence) {}},
+	{"", func(e *evidence) { e.alone(peerset.Counters{Dials: 3}); e.first.At = e.At }},
+	{"", func(e *evidence) { e.Peers.Counters = peerset.Counters{Inbound: 8, TriedAddresses: 8} }},
+	{"", func(e *evidence) { e.Peers.OtherNetwork = 5 }},
+	{"", func(e *evidence) { e.Chain.Mode, e.Chain.Target.Height = stages.Syncing, 90_000; e.headIs(time.Hour) }},
+	{"", func(e *evidence) { e.Hidden, e.Peers.Outbound, e.Peers.Reachability = true, 1, peerset.Unreachable }},
+	{"halted", func(e *evidence) { e.Chain.Mode = stages.Halted; e.headIs(time.Hour) }},
+	{"disk-full", func(e *evidence) { e.Disk.FreeBytes = 1 << 20 }},
+	{"disk-low", func(e *evidence) { e.Disk.FreeBytes = 1 << 30 }},
+	{"", func(e *evidence) { e.diskLackingBytes = -1 << 30 }},
+	{"disk-too-small", func(e *evidence) { e.Disk.FreeBytes, e.diskLackingBytes = 1<<30, 1<<30 }},
+	{"disk-too-small", func(e *evidence) { e.diskLackingBytes = 1 << 30 }},
+	{"disk-too-small", func(e *evidence) { e.Chain.Window.Plan.LackingBytes = 1 << 30 }},
+	{"falling-behind", func(e *evidence) { e.losing = &slowness{stage: 300_000, tip: 500_000} }},
+	{"wrong-clock", func(e *evidence) { e.Peers.ClockOffset = time.Hour; e.headIs(time.Hour) }},
+	{"wrong-clock", func(e *evidence) { e.headIs(-time.Hour) }},
+	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},
+	{"wrong-genesis", func(e *evidence) { e.alone(peerset.Counters{Dials: 3, OtherNetwork: 3}) }},
+	{"no-bootstrap", func(e *evidence) { e.alone(peerset.Counters{}); e.Contacts = 0 }},
+	{"nothing-to-dial", func(e *evidence) { e.alone(peerset.Counters{}) }},
+	{"no-peers", func(e *evidence) { e.alone(peerset.Counters{Dials: 9, DialFailures: 9}); e.Fetch.Stuck = "no peer" }},
+	{"old-genesis", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Suspects = 3 }},
+	{"old-genesis", func(e *evidence) { e.headIs(2 * time.Minute); e.Peers.Suspects = 3 }},
+	{"", func(e *evidence) { e.Peers.Suspects = 3 }},
+	{"peers-banned", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Bans = make([]peerset.Ban, 3) }},
+	{"costly-peers", func(e *evidence) { e.Peers.LastDrop.At = e.At.Add(-time.Minute) }},
+	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
+	{"history-gap", func(e *evidence) {
+		e.Chain.Gaps, e.Fetch.Stuck = e.Chain.Gaps.With(7, 9), "no peer supplies the blocks at height 7"
+	}},
+	{"no-new-blocks", func(e *evidence) { e.headIs(2 * time.Minute) }},
+	{"no-new-blocks", func(e *evidence) { e.Chain.Mode = stages.Syncing; e.headIs(20 * time.Second) }},
+	{"never-fresh", func(e *evidence) { e.Chain.Mode, e.MaxHeadAge = stages.Syncing, time.Millisecond }},
+	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.BlocksInvalid = stages.Syncing, 1 }},
+	{"slow-disk", func(e *evidence) { e.saveTime = time.Second }},
+	{"lagging", func(e *evidence) { e.lag = &api.Lag{Median: 5000, Blocks: 60} }},
+	{"damaged-data", func(e *evidence) { e.Chain.Counters.Damaged = 1 }},
+	{"small-buffer", func(e *evidence) { e.BufferBytes = 2 * 212_992 }},
+	{"unreachable", func(e *evidence) { e.Peers.Reachability = peerset.Unreachable }},
+}
+
+func TestEachAilmentGetsItsOwnFindingAndNoOther(t *testing.T) {
+	for i, a := range ailments {
+		e := healthy()
+		a.cause(&e)
+		var codes []string
+		for _, f := range diagnose(e) {
+			codes = append(codes, f.Code)
+		}
+		if got := strings.Join(codes, " "); got != a.code {
+			t.Errorf("case %d: found %q, want %q", i, got, a.code)
+		}
+	}
+}
+
+func TestTheGuideExplainsEveryFinding(t *testing.T) {
+	guide, err := os.ReadFile("../../../docs/operating.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, a := range ailments {
+		if a.code != "" && !bytes.Contains(guide, []byte("`"+a.code+"`")) {
+			t.Errorf("the guide lacks %s", a.code)
+		}
+	}
+}
+
+func TestAFindingThatComesAndGoesCannotFillTheLog(t *testing.T) {
+	var log bytes.Buffer
+	n := newNarrator(slog.New(slog.NewTextHandler(&log, nil)), epoch)
+	for second := range 3600 {
+		var r api.Report
+		if second%2 == 0 {
+			r.Findings = []api.Finding{{Code: "no-peers"}}
+		}
+		n.tell(epoch.Add(time.Duration(second)*time.Second), r)
+	}
+	if lines := strings.Count(log.String(), "\n"); lines != 2*int(time.Hour/remindEvery) {
+		t.Errorf("%d lines in an hour", lines)
+	}
+}

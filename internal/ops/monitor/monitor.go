@@ -1,0 +1,171 @@
+// Package monitor watches a node on its operator's behalf. It samples the
+// policies, and makes of that the progress of sync, a diagnosis, the log's
+// periodic lines, metrics, and the report behind `tessel status` and the page.
+//
+// Nothing here affects what the node does.
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/relay"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/sync/fetch"
+	"github.com/tessel-network/tessel/internal/sync/serve"
+)
+
+const (
+	// keptSeconds is how much of the past the status page draws.
+	keptSeconds = 300
+	// sampleLife bounds how often callers can make the policies stop to be sampled.
+	sampleLife = 100 * time.Millisecond
+)
+
+// Sample is a node at one moment.
+type Sample struct {
+	At        time.Time
+	Chain     stages.Status
+	Peers     peerset.Status
+	Fetch     fetch.Status
+	Serve     serve.Counters
+	Relay     relay.Status
+	Traffic   p2p.Traffic
+	Addresses []string
+	Disk      Disk
+}
+
+// Disk is the file system under the data directory. TotalBytes is zero if it cannot tell.
+type Disk struct {
+	FreeBytes, TotalBytes uint64
+}
+
+// Facts are what never changes about a node.
+type Facts struct {
+	ID          string
+	Genesis     *chain.Header
+	Port        uint16
+	Contacts    int // bootstrap and pinned addresses given
+	Hidden      bool
+	Archive     bool
+	MaxHeadAge  time.Duration
+	BufferBytes int // of the UDP socket; zero if not known
+	// DataBytes measures the data directory, which may take some milliseconds.
+	DataBytes func() uint64
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	timeline *Timeline
+	facts    Facts
+	sample   func() (Sample, error)
+
+	mu       sync.Mutex
+	first    Sample
+	latest   Sample
+	seconds  []second
+	progress progress
+	disk     diskForecast
+	narrator narrator
+}
+
+// second is what is kept of a sample.
+type second struct {
+	at                    time.Time
+	head, in, out, blocks uint64
+}
+
+// New takes the first sample. Sample may fail only once the node is stopping.
+func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics prometheus.Registerer, log *slog.Logger) (*Monitor, error) {
+	first, err := sample()
+	if err != nil {
+		return nil, err
+	}
+	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, narrator: newNarrator(log, first.At)}
+	m.disk = diskForecast{archive: facts.Archive, measure: facts.DataBytes}
+	m.record(first)
+	return m, metrics.Register(collector{m})
+}
+
+// Run samples the node every second, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			m.tick()
+		}
+	}
+}
+
+func (m *Monitor) tick() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s, err := m.sample(); err == nil {
+		m.record(s)
+		m.narrator.tell(s.At, m.report(true))
+	}
+}
+
+func (m *Monitor) record(s Sample) {
+	m.latest = s
+	m.progress.follow(s)
+	m.disk.observe(s)
+	m.seconds = keepLast(m.seconds, keptSeconds+1,
+		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
+}
+
+func (m *Monitor) refresh() {
+	if time.Since(m.latest.At) < sampleLife {
+		return
+	}
+	if s, err := m.sample(); err == nil {
+		m.latest = s
+	}
+}
+
+// Report describes the node now. Private includes what only its operator may see.
+func (m *Monitor) Report(private, history bool) api.Report {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.refresh()
+	r := m.report(private)
+	if history {
+		r.History = &api.History{Blocks: m.timeline.recentBlocks()}
+		for i, s := range m.seconds[1:] {
+			r.History.Seconds = append(r.History.Seconds, api.Second{TimeMs: unixMs(s.at), Head: s.head, Traffic: s.since(m.seconds[i])})
+		}
+	}
+	return r
+}
+
+func (s second) since(before second) api.Traffic {
+	elapsed := s.at.Sub(before.at).Seconds()
+	if elapsed <= 0 {
+		return api.Traffic{}
+	}
+	// The transport's count of a closed connection can fall short of its last reading.
+	return api.Traffic{In: float64(minus(s.in, before.in)) / elapsed, Out: float64(minus(s.out, before.out)) / elapsed}
+}
+
+// keepLast appends an item to a list of at most n.
+func keepLast[T any](list []T, n int, item T) []T {
+	return append(list[max(0, len(list)-n+1):], item)
+}
+
+func minus(a, b uint64) uint64 { return a - min(a, b) }
+
+func unixMs(t time.Time) uint64 { return uint64(t.UnixMilli()) }
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

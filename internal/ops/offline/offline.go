@@ -1,0 +1,185 @@
+// Package offline looks after the data of a node that is not running: it
+// measures, checks, unwinds, exports and imports it.
+package offline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
+)
+
+// stride is how many heights are held in memory at once.
+const stride = 4096
+
+// Options say where a node's data is.
+type Options struct {
+	FS                  vfs.FS
+	BlocksDir, StateDir string
+	Genesis             *chain.Genesis
+	Log                 *slog.Logger // hears which files are damaged; may be nil
+	// Progress, if set, hears now and then how far a long step has come.
+	Progress func(step string, done, total uint64)
+}
+
+// Data is a node's blocks and state, locked against the node.
+type Data struct {
+	Options
+	store *blockstore.Store
+	state *storage.OnDisk
+}
+
+// Open opens or creates a node's data, recovering it as the node would.
+func Open(o Options) (*Data, error) {
+	if o.Progress == nil {
+		o.Progress = func(string, uint64, uint64) {}
+	}
+	genesis := o.Genesis.Block().Header.Ref()
+	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := storage.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return &Data{o, store, tree}, nil
+}
+
+// Close makes every change durable, and releases the lock.
+func (d *Data) Close() error { return errors.Join(d.state.Close(), d.store.Close()) }
+
+// progress is the store's, with the first run that a new node has not saved yet.
+func (d *Data) progress() blockstore.Progress {
+	p := d.store.Progress()
+	if len(p.Final) == 0 {
+		p.Final = []blockstore.Run{{Hash: d.Genesis.Block().Header.Hash()}}
+	}
+	return p
+}
+
+// Stats describe a node's data.
+type Stats struct {
+	Format int `json:"format"`
+	// State is the block that the state on disk is at. After a crash it is below
+	// the head, until the node has replayed its saved blocks.
+	State     chain.Ref `json:"state"`
+	Certified chain.Ref `json:"certified"`
+	Base      chain.Ref `json:"base"`
+	// Final headers are saved from FirstHeader to LastFinal, and whole blocks
+	// from FirstBlock up, besides the node's slice of older history.
+	FirstHeader uint64 `json:"firstHeader"`
+	LastFinal   uint64 `json:"lastFinal"`
+	FirstBlock  uint64 `json:"firstBlock"`
+	BlockBytes  int64  `json:"blockBytes"`
+	KeptBytes   int64  `json:"keptBytes"` // headers and the slice, where the rest is pruned
+	IndexBytes  int64  `json:"indexBytes"`
+	StateBytes  int64  `json:"stateBytes"`
+	UndoBytes   int64  `json:"undoBytes"`
+}
+
+// Stats measures the data.
+func (d *Data) Stats() (Stats, error) {
+	p, tree := d.progress(), d.state.Stats()
+	blocks, err := d.store.Stats()
+	stats := Stats{
+		Format: blockstore.Format, State: d.state.Head(), Base: p.Base,
+		FirstHeader: p.Final[0].First, LastFinal: p.Final[0].Last, FirstBlock: max(p.Kept.From, 1),
+		BlockBytes: blocks.LogBytes, KeptBytes: blocks.KeptBytes, IndexBytes: blocks.IndexBytes,
+		StateBytes: tree.DiskBytes, UndoBytes: tree.UndoBytes,
+	}
+	if p.Certificate != nil {
+		stats.Certified = p.Certificate.Block
+	}
+	return stats, err
+}
+
+// Unwind forgets every block above a height, with the marks on invalid ones and
+// any certificate, so that the node fetches and judges them afresh. It says how
+// many blocks it removed. If it is cut short it can be run again.
+func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err error) {
+	p := d.progress()
+	run := p.Final[0]
+	if oldest := max(d.state.Oldest(), run.First, p.Base.Height); height < oldest {
+		return 0, fmt.Errorf("cannot unwind below block %d, which is final and applied", oldest)
+	}
+	if height < d.state.Head().Height {
+		if err := errors.Join(d.state.Unwind(height), d.state.Flush()); err != nil {
+			return 0, err
+		}
+	}
+	if height < run.Last {
+		last, err := d.finalHeader(height)
+		if err != nil {
+			return 0, err
+		}
+		run.Last, run.Hash = height, last.Hash()
+	}
+	if p.Certificate != nil && p.Certificate.Block.Height > run.Last {
+		p.Certificate = nil
+	}
+	p.Final, p.Conflict, p.Kept.From = []blockstore.Run{run}, nil, min(p.Kept.From, height+1)
+	p.Applied = min(p.Applied, height)
+	// From the top down, and the progress last: headers that are final need not
+	// fit in memory, but any others that a node finds must.
+	for top := d.store.Top(); top > height && ctx.Err() == nil; top -= min(stride, top-height) {
+		entries, err := d.store.Entries(top-min(stride, top-height)+1, top)
+		if err != nil {
+			return removed, err
+		}
+		var batch blockstore.Batch
+		for _, e := range entries {
+			batch.Discards = append(batch.Discards, e.Header.Ref())
+		}
+		removed += len(entries)
+		if len(entries) > 0 {
+			if err := errors.Join(d.store.Commit(&batch), d.store.Compact(blockstore.Retention{})); err != nil {
+				return removed, err
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return removed, err
+	}
+	return removed, d.store.Commit(&blockstore.Batch{Progress: &p})
+}
+
+func (d *Data) finalHeader(height uint64) (*chain.Header, error) {
+	if height == 0 {
+		return d.Genesis.Block().Header, nil
+	}
+	entries, err := d.store.Entries(height, height)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Final) })
+	if i < 0 {
+		return nil, fmt.Errorf("header %d is damaged; run `tessel db check --repair`", height)
+	}
+	return entries[i].Header, nil
+}
+
+// run starts the node's own stages, as they were last configured, and lets them
+// replay whatever is saved.
+func (d *Data) run(ctx context.Context) (*runner, error) {
+	p := d.store.Progress()
+	r := &runner{}
+	var err error
+	r.Stages, err = stages.New(&r.env, d.store, d.state, slog.New(slog.DiscardHandler), stages.Config{
+		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.Listen(stages.Listener{Fatal: func(err error) { r.failed = err }})
+	return r, r.settle(ctx)
+}

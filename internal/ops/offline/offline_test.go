@@ -1,0 +1,211 @@
+package offline
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+)
+
+var network = refchain.NewNetwork(1)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, fs vfs.FS) *Data {
+	t.Helper()
+	d, err := Open(Options{FS: fs, BlocksDir: "blocks", StateDir: "state", Genesis: network.Genesis})
+	must(t, err)
+	t.Cleanup(func() { d.Close() })
+	return d
+}
+
+// synced is the data of a node at block 50, with finality at 40, and its export.
+func synced(t testing.TB) (d *Data, head chain.Ref, file []byte) { return syncedTo(t, 50) }
+
+func syncedTo(t testing.TB, height int) (d *Data, head chain.Ref, file []byte) {
+	d = open(t, vfs.NewMem())
+	r, err := d.run(t.Context())
+	must(t, err)
+	parent, state := network.Genesis.Block().Header, map[string][]byte{}
+	for i := range height {
+		write := chain.Write{Key: fmt.Append(nil, "key", i%50), Value: fmt.Append(nil, "value", i, ".")}
+		state[string(write.Key)] = write.Value
+		diff := chain.NewDiff([]chain.Write{write})
+		draft := seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state), Uncoded: true}
+		b, err := (&seal.Sequencer{Key: network.SequencerKey}).Seal(draft)
+		must(t, err)
+		_, err = r.OfferBlock(b.Block)
+		must(t, err)
+		parent = b.Header
+		if parent.Height == uint64(height)-10 {
+			r.OfferCertificate(chain.SignCertificate(network.Genesis.Network(), parent.Ref(), network.FinalityKey))
+		}
+		must(t, r.settle(t.Context()))
+	}
+	return d, parent.Ref(), export(t, d, 0, 0)
+}
+
+func export(t testing.TB, d *Data, first, last uint64) []byte {
+	var file bytes.Buffer
+	_, _, err := d.Export(t.Context(), &file, first, last)
+	must(t, err)
+	return file.Bytes()
+}
+
+func wantImport(t *testing.T, d *Data, file []byte, height uint64, reason string) {
+	t.Helper()
+	head, err := d.Import(t.Context(), bytes.NewReader(file))
+	if head.Height != height || (err == nil) != (reason == "") || (err != nil && !strings.Contains(err.Error(), reason)) {
+		t.Fatalf("reached %s: %v", head, err)
+	}
+}
+
+func TestExportsInPartsRebuildANode(t *testing.T) {
+	from, head, _ := synced(t)
+	d := open(t, vfs.NewMem())
+	wantImport(t, d, export(t, from, 21, 0), 0, "import the blocks between")
+	wantImport(t, d, export(t, from, 1, 20), 20, "")
+	wantImport(t, d, export(t, from, 11, 0), 50, "")
+	report, err := d.Check(t.Context())
+	must(t, err)
+	if stats, _ := d.Stats(); stats.State != head || stats.Certified.Height != 40 || !report.Sound() || report.Blocks != 50 || report.Keys != 50 {
+		t.Fatalf("%+v, %+v", stats, report)
+	}
+}
+
+func TestAnImportStopsAtWhatWasNotSigned(t *testing.T) {
+	_, _, file := synced(t)
+	wantImport(t, open(t, vfs.NewMem()), bytes.Replace(file, []byte("value30."), []byte("value99."), 1), 30, "does not match its signature")
+	wantImport(t, open(t, vfs.NewMem()), file[:len(file)-1], 49, "cut short")
+	wantImport(t, open(t, vfs.NewMem()), file[1:], 0, "not a file")
+	file[(&archive{}).headerOffset(10)-1]++ // in a signature
+	wantImport(t, open(t, vfs.NewMem()), file, 0, "does not match its signature")
+}
+
+func TestUnwindGoesAsFarAsFinalityAndTheBlocksCanComeBack(t *testing.T) {
+	d, head, file := synced(t)
+	if _, err := d.Unwind(t.Context(), 39); err == nil {
+		t.Fatal("unwound a final block")
+	}
+	if removed, err := d.Unwind(t.Context(), 40); removed != 10 || err != nil {
+		t.Fatal(removed, err)
+	}
+	if _, last, err := d.Export(t.Context(), new(bytes.Buffer), 0, 0); last != 40 {
+		t.Fatal(last, err)
+	}
+	wantImport(t, d, file, head.Height, "")
+}
+
+func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
+	d, _, file := synced(t)
+	must(t, d.Close())
+	fs := d.FS.(*vfs.MemFS)
+	for dir, value := range map[string]string{"blocks": "value6.", "state": "value45."} {
+		names, _ := fs.List(dir)
+		for _, name := range names {
+			data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + name)
+			copy(data, bytes.ReplaceAll(data, []byte(value), []byte(strings.ToUpper(value))))
+		}
+	}
+	d = open(t, fs)
+	report, err := d.Check(t.Context())
+	if err != nil || !slices.Equal(report.Heights, blockstore.Spans{{First: 7, Last: 7}}) || !report.DamagedState {
+		t.Fatalf("%+v, %v", report, err)
+	}
+	report.DamagedState = false // first the blocks alone, which nothing else would read
+	must(t, d.Repair(report))
+	wantImport(t, d, file, 50, "")
+	report, _ = d.Check(t.Context())
+	if report.DamagedBlocks > 0 {
+		t.Fatalf("%+v", report)
+	}
+	must(t, d.Repair(report))
+	wantImport(t, d, file, 50, "")
+	report, _ = d.Check(t.Context())
+	if !report.Sound() || report.Keys != 50 {
+		t.Fatalf("%+v", report)
+	}
+}
+
+func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
+	const height = 1500
+	d, _, _ := syncedTo(t, height)
+	must(t, d.Close())
+	fs := d.FS.(*vfs.MemFS)
+	names, _ := fs.List("blocks")
+	for _, name := range names {
+		data, _ := fs.UnsafeGetFileDataBuffer("blocks/" + name)
+		copy(data, bytes.ReplaceAll(data, []byte("value"), []byte("VALUE")))
+	}
+	d = open(t, fs)
+	report, err := d.Check(t.Context())
+	must(t, err)
+	must(t, d.Repair(report))
+	r, err := d.run(t.Context())
+	must(t, err)
+	for fed := true; fed; {
+		needs := slices.Collect(r.MissingPayloads())
+		for _, need := range needs {
+			i := need.Header.Height - 1
+			diff := chain.NewDiff([]chain.Write{{Key: fmt.Append(nil, "key", i%50), Value: fmt.Append(nil, "value", i, ".")}})
+			_, err := r.OfferPayload(need.Header, nil, diff)
+			must(t, err)
+		}
+		must(t, r.settle(t.Context()))
+		fed = len(needs) > 0
+	}
+	if report, err = d.Check(t.Context()); err != nil || !report.Sound() || report.Blocks != height {
+		t.Fatalf("%d blocks are still damaged: %v", report.DamagedBlocks, err)
+	}
+}
+
+func TestRepairHasAVerdictReachedAgain(t *testing.T) {
+	from, head, file := synced(t)
+	d := open(t, vfs.NewMem())
+	wantImport(t, d, export(t, from, 1, 44), 44, "")
+	entries, err := from.store.Entries(45, 45)
+	must(t, err)
+	must(t, d.store.Commit(&blockstore.Batch{Puts: []blockstore.Put{{Header: entries[0].Header, Parts: blockstore.Header | blockstore.Invalid}}}))
+	wantImport(t, d, file, 44, "it is invalid")
+	report, err := d.Check(t.Context())
+	must(t, err)
+	must(t, d.Repair(report))
+	wantImport(t, d, file, head.Height, "")
+}
+
+func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
+	d, _, _ := synced(t)
+	must(t, d.Close())
+	must(t, d.FS.Remove("state/checkpoint"))
+	if report, err := open(t, d.FS).Check(t.Context()); err != nil || !report.DamagedState {
+		t.Fatalf("%+v, %v", report, err)
+	}
+}
+
+// FuzzImport checks that no file leads anywhere but along the signed chain.
+func FuzzImport(f *testing.F) {
+	from, _, file := synced(f)
+	f.Add(uint16(60), []byte{0xff})
+	f.Fuzz(func(t *testing.T, offset uint16, junk []byte) {
+		file := slices.Clone(file)
+		copy(file[int(offset)%len(file):], junk)
+		head, _ := open(t, vfs.NewMem()).Import(t.Context(), bytes.NewReader(file))
+		if want, err := from.finalHeader(head.Height); err != nil || want.Ref() != head {
+			t.Fatal(head, err)
+		}
+	})
+}

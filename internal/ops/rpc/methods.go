@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/ops/feed"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// What a block's description and its JSON take, for each byte of the payload and for
+// each transaction or write.
+const (
+	blockBytesPerByte = 4
+	blockBytesPerItem = 100
+)
+
+func (s *Server) publicMethods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"tessel_status":      jsonrpc.Typed(s.status),
+		"tessel_report":      s.report(false),
+		"tessel_getHeader":   jsonrpc.Typed(s.getHeader),
+		"tessel_getBlock":    jsonrpc.Typed(s.getBlock),
+		"tessel_getState":    jsonrpc.Typed(s.getState),
+		"tessel_subscribe":   jsonrpc.Typed(s.subscribe),
+		"tessel_unsubscribe": jsonrpc.Typed(unsubscribe),
+	}
+}
+
+func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {
+	return monitor.StatusOf(s.cfg.Chain.Status(), s.cfg.Backend.PeerCounts(), s.cfg.Backend.Addresses()), nil
+}
+
+type reportParams struct {
+	History bool `json:"history"`
+}
+
+func (s *Server) report(private bool) jsonrpc.Method {
+	return jsonrpc.Typed(func(ctx context.Context, p reportParams) (api.Report, error) {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return api.Report{}, err
+		}
+		return s.cfg.Report(private, p.History), nil
+	})
+}
+
+type blockParams struct {
+	Block api.BlockID `json:"block"`
+}
+
+func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, error) {
+	// Any other block may have to be searched for, through the index of all history.
+	if p.Block != api.Latest {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return api.Header{}, err
+		}
+	}
+	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	if err != nil {
+		return api.Header{}, feed.Refusal(err)
+	}
+	return api.HeaderOf(header), nil
+}
+
+func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error) {
+	err := jsonrpc.Heavy(ctx)
+	if err != nil {
+		return api.Block{}, err
+	}
+	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	if err != nil {
+		return api.Block{}, feed.Refusal(err)
+	}
+	err = jsonrpc.Hold(ctx, blockBytesPerByte*header.PayloadBytes())
+	if err != nil {
+		return api.Block{}, err
+	}
+	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
+	if err != nil {
+		return api.Block{}, feed.Refusal(err)
+	}
+	items := block.Diff.Len()
+	for range block.Body.Transactions() {
+		items++
+	}
+	err = jsonrpc.Hold(ctx, blockBytesPerItem*items)
+	if err != nil {
+		return api.Block{}, err
+	}
+	return api.BlockOf(block), nil
+}

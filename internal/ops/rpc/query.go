@@ -1,0 +1,197 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/feed"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const (
+	// MaxKeys bounds one query.
+	MaxKeys = 1024
+	// maxAnswerBytes bounds an answer's values and proofs.
+	maxAnswerBytes = 8 << 20
+	// heldPerByte counts each of those bytes once as it is, and twice as hex.
+	heldPerByte = 3
+
+	// A query is read in steps, between which other callers have their turn. One
+	// proof at an old block can take milliseconds, and one value a few disk reads.
+	proofsPerStep = 1
+	valuesPerStep = 8
+	// If the block goes away between two steps the query begins again, with steps
+	// that are stepGrowth times as long, so that a fast chain cannot starve it.
+	stepGrowth     = 4
+	maxKeysPerStep = 64
+
+	// defaultWait covers the usual difference between two nodes' heads. maxWait is
+	// below the time for which proxies wait for a reply.
+	defaultWait = time.Second
+	maxWait     = 30 * time.Second
+)
+
+func (s *Server) getState(ctx context.Context, q api.Query) (*answer, error) {
+	keys, err := checkedKeys(q.Keys)
+	if err != nil {
+		return nil, err
+	}
+	read := s.read
+	if q.MinHeight > 0 {
+		read = s.readFromMinHeight
+	}
+	found, err := read(ctx, q, keys)
+	if err != nil {
+		return nil, err
+	}
+	now := uint64(time.Now().UnixMilli())
+	age := now - min(now, found.Header.TimeMs)
+	if q.MaxAgeMs != nil && age > *q.MaxAgeMs {
+		return nil, api.ErrTooOld.With("block %s is %d ms old", found.Header.Ref(), age)
+	}
+	return answerOf(found), nil
+}
+
+// readFromMinHeight waits for the head to reach the query's MinHeight. It never answers
+// for "latest" or "finalized" below that, even if a reorg lowers the head meanwhile.
+func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]byte) (stages.Answer, error) {
+	wait := defaultWait
+	if q.WaitMs != nil {
+		wait = time.Duration(min(*q.WaitMs, uint64(maxWait.Milliseconds()))) * time.Millisecond
+	}
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for {
+		changed := s.cfg.Feed.Changed()
+		status := s.cfg.Chain.Status()
+		reached := status.Head
+		if q.Block.Finalized {
+			reached = status.Finalized
+		}
+		switch {
+		case reached.Height >= q.MinHeight:
+			found, err := s.read(ctx, q, keys)
+			if err != nil || q.Block != api.Latest || found.Header.Height >= q.MinHeight {
+				return found, err
+			}
+		case waiting.Err() == nil && status.Mode != stages.Halted:
+			_ = jsonrpc.Wait(waiting, changed) // either way, look once more
+		case status.Mode != stages.Live:
+			return stages.Answer{}, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
+		default:
+			return stages.Answer{}, api.ErrUnknown.With("the node is at block %d, below minHeight, after waiting %s", reached.Height, wait)
+		}
+		err := jsonrpc.Yield(ctx)
+		if err != nil {
+			return stages.Answer{}, err
+		}
+	}
+}
+
+func (s *Server) read(ctx context.Context, q api.Query, keys [][]byte) (stages.Answer, error) {
+	if q.Block != api.Latest || len(keys) > valuesPerStep {
+		err := jsonrpc.Heavy(ctx)
+		if err != nil {
+			return stages.Answer{}, err
+		}
+	}
+	step := valuesPerStep
+	if q.Proof {
+		step = proofsPerStep
+	}
+	for {
+		found, err := s.readInSteps(ctx, q, keys, step)
+		if !errors.Is(err, errBlockGone) {
+			return found, err
+		}
+		step = min(step*stepGrowth, maxKeysPerStep)
+	}
+}
+
+var errBlockGone = errors.New("the block was replaced or finalized during the query")
+
+// readInSteps reads all keys at the block that the first step finds.
+func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int) (stages.Answer, error) {
+	first := min(step, len(keys))
+	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
+	if err != nil {
+		return found, feed.Refusal(err)
+	}
+	size, err := holdPart(ctx, found, 0)
+	if err != nil {
+		return found, err
+	}
+	for some := range slices.Chunk(keys[first:], step) {
+		err = jsonrpc.Yield(ctx)
+		if err != nil {
+			return found, err
+		}
+		part, err := s.cfg.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
+		if err != nil || part.Header.Hash() != found.Header.Hash() {
+			return found, goneUnlessFailed(err)
+		}
+		size, err = holdPart(ctx, part, size)
+		if err != nil {
+			return found, err
+		}
+		found.Values = append(found.Values, part.Values...)
+		found.Proofs = append(found.Proofs, part.Proofs...)
+	}
+	return found, nil
+}
+
+func goneUnlessFailed(err error) error {
+	if err == nil || errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
+		return errBlockGone
+	}
+	return feed.Refusal(err)
+}
+
+// holdPart charges for a part of an answer, and returns the answer's size with it.
+func holdPart(ctx context.Context, part stages.Answer, sizeBefore int) (int, error) {
+	size := 0
+	for _, value := range part.Values {
+		size += len(value)
+	}
+	for _, proof := range part.Proofs {
+		size += len(proof)
+	}
+	if sizeBefore+size > maxAnswerBytes {
+		return 0, api.ErrLimit.With("the answer would hold over %d bytes; ask for fewer keys", maxAnswerBytes)
+	}
+	return sizeBefore + size, jsonrpc.Hold(ctx, heldPerByte*size)
+}
+
+func checkedKeys(given []chain.Bytes) ([][]byte, error) {
+	if given == nil {
+		return nil, api.ErrInvalidParams.With(`"keys" is missing`)
+	}
+	if len(given) > MaxKeys {
+		return nil, api.ErrLimit.With("a query has at most %d keys", MaxKeys)
+	}
+	keys := make([][]byte, len(given))
+	for i, key := range given {
+		if len(key) == 0 || len(key) > chain.MaxKeyBytes {
+			return nil, api.ErrInvalidParams.With("keys/%d: a key has 1 to %d bytes", i, chain.MaxKeyBytes)
+		}
+		keys[i] = key
+	}
+	return keys, nil
+}
+
+func answerOf(found stages.Answer) *answer {
+	h := found.Header
+	a := &answer{Height: h.Height, Hash: h.Hash(), StateRoot: h.StateRoot, Stale: found.Stale}
+	for _, value := range found.Values {
+		a.Values = append(a.Values, api.OrNull(value))
+	}
+	for _, proof := range found.Proofs {
+		a.Proofs = append(a.Proofs, proof)
+	}
+	return a
+}

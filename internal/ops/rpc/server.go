@@ -1,0 +1,167 @@
+// Package rpc is the outside of a node: JSON-RPC, health, metrics and the
+// status page on a public port; the same with submission on a signer's port; and
+// all that with admin methods on a local socket.
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/feed"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/segment"
+)
+
+// Chain is what queries are answered from: a *stages.View.
+type Chain interface {
+	Status() stages.Status
+	Header(stages.Selector) (*chain.Header, error)
+	Block(stages.Selector) (*chain.Block, error)
+	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
+}
+
+// Backend is the rest of the node. Any goroutine may call it.
+type Backend interface {
+	Addresses() []string
+	// PeerCounts is called for every tessel_status, and must be cheap.
+	PeerCounts() api.PeerCounts
+	// The Submit methods check what they are given.
+	SubmitSegment(context.Context, *segment.Segment) error
+	SubmitHeader(context.Context, *chain.Header) error
+	SubmitBlock(context.Context, *chain.Block) error
+	SubmitCertificate(context.Context, *chain.Certificate) error
+}
+
+// Config says what to serve.
+type Config struct {
+	Chain   Chain
+	Backend Backend
+	Feed    *feed.Feed
+	// Cores is how many the node has, of which the public port leaves one to each new block.
+	Cores int
+	// MemoryBytes is the node's budget, with which the public port's shrinks.
+	MemoryBytes int
+	Report      func(private, history bool) api.Report
+	// WithPeers runs f on the policies' turn, unless the node has stopped.
+	WithPeers func(f func(Peers) error) error
+	More      jsonrpc.Methods // served beside the node's own
+	Origins   []string        // web origins that may call, besides the node's own
+	// Metrics is served at /metrics, with the RPC's and the process's added.
+	Metrics *prometheus.Registry
+	Log     *slog.Logger
+}
+
+// Server answers for one node, on all of its listeners.
+type Server struct {
+	cfg      Config
+	public   jsonrpc.Methods
+	submit   jsonrpc.Methods // only for a signer's port and the admin socket
+	priority blockPriority
+}
+
+// New makes a server that listens nowhere yet.
+func New(cfg Config) *Server {
+	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s := &Server{cfg: cfg}
+	calls := newCallMetrics(cfg.Metrics)
+	s.public = calls.measure(s.publicMethods())
+	for name, method := range cfg.More {
+		s.public[name] = jsonrpc.Unmetered(method)
+	}
+	s.submit = calls.measure(s.submitMethods())
+	return s
+}
+
+// ServePublic answers anyone on a listener, until the result is closed. A node
+// has one such listener.
+func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
+	server := jsonrpc.Serve(listener, jsonrpc.Config{
+		Methods:     s.public,
+		Workers:     publicWorkers(s.cfg.Cores),
+		MemoryBytes: s.cfg.MemoryBytes,
+		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
+		Origins:     s.cfg.Origins,
+		Log:         s.cfg.Log,
+	})
+	s.priority.attach(server)
+	measureUsage(server, s.cfg.Metrics)
+	return server
+}
+
+// ServeSubmit is ServePublic for a listener that also accepts a signer's work. Its
+// callers share no budget with the public's, and never wait for a worker.
+func (s *Server) ServeSubmit(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, s.submitConfig())
+}
+
+// trustedTimeout lets a signer's batch wait for a disk that has fallen behind.
+const trustedTimeout = time.Minute
+
+func (s *Server) submitConfig() jsonrpc.Config {
+	return jsonrpc.Config{
+		Methods:      union(s.public, s.submit),
+		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
+		Timeout:      trustedTimeout,
+		RequestBytes: maxSubmissionBytes,
+		Origins:      s.cfg.Origins,
+		Log:          s.cfg.Log,
+	}
+}
+
+// ServeAdmin is ServeSubmit for a listener that only the operator can reach.
+func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
+	cfg := s.submitConfig()
+	maps.Copy(cfg.Methods, s.adminMethods())
+	cfg.Routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
+	cfg.Routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
+	return jsonrpc.Serve(listener, cfg)
+}
+
+// ServeMetrics serves metrics and health, and no method.
+func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
+	return jsonrpc.Serve(listener, jsonrpc.Config{Routes: s.monitoringRoutes(), Workers: 1, Origins: s.cfg.Origins, Log: s.cfg.Log})
+}
+
+// routes are handlers by http.ServeMux pattern.
+type routes = map[string]http.Handler
+
+func (s *Server) monitoringRoutes() routes {
+	return routes{
+		"GET /livez":   http.HandlerFunc(serveLive),
+		"GET /readyz":  http.HandlerFunc(s.serveReady),
+		"GET /metrics": heavy(promhttp.HandlerFor(s.cfg.Metrics, promhttp.HandlerOpts{})),
+	}
+}
+
+// heavy marks a handler that takes many times as long as a query.
+func heavy(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := jsonrpc.Heavy(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// union returns a new map with the entries of all.
+func union[M ~map[string]V, V any](all ...M) M {
+	joined := M{}
+	for _, m := range all {
+		maps.Copy(joined, m)
+	}
+	return joined
+}

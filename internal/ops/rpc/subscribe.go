@@ -1,0 +1,39 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+)
+
+const notificationMethod = "tessel_subscription"
+
+func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, error) {
+	switch p.Topic {
+	case api.TopicHeads:
+		if len(p.Keys)+len(p.Prefixes)+len(p.After) > 0 {
+			return 0, api.ErrInvalidParams.With(`keys, prefixes and after are for the topic "changes"`)
+		}
+		heads := s.cfg.Feed.Heads()
+		return jsonrpc.Subscribe(ctx, notificationMethod, 0, func(ctx context.Context) (any, error) { return heads.Next(ctx) })
+	case api.TopicChanges:
+		changes, err := s.cfg.Feed.Changes(ctx, p.Filter, p.After)
+		if err != nil {
+			return 0, err
+		}
+		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) {
+			event, err := changes.Next(ctx)
+			return (*changeEvent)(&event), err
+		})
+	}
+	return 0, api.ErrInvalidParams.With(`the topics are "heads" and "changes"`)
+}
+
+type unsubscribeParams struct {
+	Subscription uint64 `json:"subscription"`
+}
+
+func unsubscribe(ctx context.Context, p unsubscribeParams) (bool, error) {
+	return jsonrpc.Unsubscribe(ctx, p.Subscription), nil
+}

@@ -1,0 +1,52 @@
+package peerset
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// Config is what an operator decides about a node's peers.
+type Config struct {
+	Self       wire.PeerID
+	Network    chain.Hash // of block 0
+	Keys       chain.Hash // of the sequencer keys in the genesis
+	ListenPort uint16     // 0 if the node accepts no connections
+
+	// Advertise, if valid, is where others can dial the node, in place of ListenPort
+	// at the address from which it dials.
+	Advertise netip.AddrPort
+	// MaxPeers, unless 0, bounds the peers other than Pins. It is at least MinMaxPeers.
+	MaxPeers int
+
+	Bootstraps []wire.Address
+	// BootstrapNames are further bootstraps, whose addresses come through Set.Resolved.
+	BootstrapNames []string
+	// Pins are always connected, and never evicted. One without an endpoint gets it
+	// through Set.MovePin.
+	Pins []wire.Address
+
+	Hidden    bool             // talk to Pins alone, and ask not to be spoken of
+	AllowNets []netip.Prefix   // if any, nothing outside them is dialled
+	Groups    *addrbook.Groups // nil for /16 and /32
+
+	Store Store        // nil keeps nothing across restarts
+	Log   *slog.Logger // nil logs nothing
+	// Replaying, if not nil, reports that the head waits for the node and not for its peers.
+	Replaying func() bool
+	// Uplink, if not nil, is the rate at which the node can relay, in bytes a second.
+	Uplink func() int
+	// OnBan, if not nil, hears of each peer that is banned for lying.
+	OnBan func(id wire.PeerID, reason string)
+}
+
+// Store holds the address book, the anchors and the bans across restarts.
+type Store interface {
+	// Load returns what was last saved, or nil. New calls it, once.
+	Load() ([]byte, error)
+	// Save replaces it, atomically and durably. It runs as a machine.Chore.
+	Save([]byte) error
+}

@@ -1,0 +1,227 @@
+package peerset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// maxAvoided bounds the nodes that are left undialled for a while.
+const maxAvoided = 16
+
+// dial is one attempt to connect, from the dial to the listener's hello.
+type dial struct {
+	to      wire.Address
+	purpose wire.Purpose
+	began   time.Time
+
+	affine          bool // for a random slot: drawn for its Affinity
+	drawn           bool // for a near slot: from the book, and not on a hint
+	askForAddresses bool // along with the hello
+	dialBack        bool // ask to be dialled back
+	// configured says that the operator gave the address. No limit holds such a dial
+	// back, and the node is the root of its own lineage.
+	configured bool
+	name       string // the DNS name of the bootstrap, if it has one
+	// introducer is set for a hole punch. Its address is of use only now, so the
+	// book never hears of it.
+	introducer *machine.Peer
+	unreached  func() // if not nil, is called when nothing answers
+}
+
+// holdsSlot reports whether the dial is young enough to keep others from its slot.
+func (d *dial) holdsSlot(now time.Time) bool { return now.Sub(d.began) < hedgeAfter }
+
+// dialer makes every dial, within limits, and tells the book how each went.
+// There is at most one dial to an id at a time.
+type dialer struct {
+	*base
+	table *table
+	judge *judge
+	own   *ownAddress
+	// connected hears of each connection that a dial has made.
+	connected func(*conn)
+
+	dials       []*dial
+	rate        tokenbucket.Bucket
+	unanswered  int // dials in a row
+	lastFailure string
+	avoided     []avoidance
+}
+
+type avoidance struct {
+	id    wire.PeerID
+	until time.Time
+}
+
+// free reports whether an address may be dialled now.
+func (dl *dialer) free(now time.Time, a wire.Address) bool {
+	return dl.acceptable(now, a) && dl.dialTo(a.ID) == nil
+}
+
+// acceptable reports whether the node at an address could become a peer now.
+func (dl *dialer) acceptable(now time.Time, a wire.Address) bool {
+	if dl.table.connected(a.ID) || !dl.cfg.allowed(a) {
+		return false
+	}
+	if dl.judge.banned(now, a.ID) || dl.judge.suspected(now, a.ID) {
+		return false
+	}
+	// A shunned host may also be the home of the last honest node.
+	return !dl.judge.shunned(now, a.At.Addr()) || dl.tip.stale(now) || dl.pins.has(a.ID)
+}
+
+// dialTo is nil unless id is being dialled.
+func (dl *dialer) dialTo(id wire.PeerID) *dial {
+	for _, d := range dl.dials {
+		if d.to.ID == id {
+			return d
+		}
+	}
+	return nil
+}
+
+// avoid leaves a node undialled for a while, except by a hole punch or to ask it to dial back.
+func (dl *dialer) avoid(id wire.PeerID, d time.Duration) {
+	dl.avoided = appendRecent(dl.avoided, avoidance{id, dl.env.Now().Add(d)}, maxAvoided)
+}
+
+func (dl *dialer) avoids(now time.Time, id wire.PeerID) bool {
+	return slices.ContainsFunc(dl.avoided, func(a avoidance) bool { return a.id == id && now.Before(a.until) })
+}
+
+// draw picks an acceptable address that may be dialled now.
+func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) bool) (wire.Address, bool) {
+	q := addrbook.Query{Now: now, MaxRetryWait: maxRetryWait, Self: dl.own.likely()}
+	q.Accept = func(a wire.Address) bool {
+		return dl.free(now, a) && !dl.avoids(now, a.ID) && !dl.pins.has(a.ID) && accept(a)
+	}
+	if affine {
+		// Defence: most random peers are drawn for their lottery number.
+		q.BestOf = affineDraws
+	}
+	if dl.tip.stale(now) || len(dl.table.peers) == 0 {
+		q.MaxRetryWait = starvedMaxRetryWait
+	}
+	return dl.book.Draw(q)
+}
+
+func anyAddress(wire.Address) bool { return true }
+
+// start dials, and reports whether it did.
+func (dl *dialer) start(now time.Time, d *dial) bool {
+	if !dl.permits(now, d) {
+		return false
+	}
+	d.began = now
+	dl.dials = append(dl.dials, d)
+	done := func(p *machine.Peer, err error) { dl.finish(d, connOf(p), err) }
+	if d.introducer != nil {
+		dl.counters.Punches++
+		dl.env.Punch(d.to, d.introducer, done)
+		return true
+	}
+	dl.counters.Dials++
+	dl.book.Dialling(d.to, now)
+	dl.env.Dial(d.to, done)
+	return true
+}
+
+// startAfter dials later, if it may then.
+func (dl *dialer) startAfter(wait time.Duration, d *dial) {
+	dl.env.After(wait, func() { dl.start(dl.env.Now(), d) })
+}
+
+func (dl *dialer) permits(now time.Time, d *dial) bool {
+	switch {
+	case !dl.running || !dl.free(now, d.to):
+		return false
+	case dl.cfg.Hidden && d.purpose != wire.ForPin:
+		return false
+	case dl.avoids(now, d.to.ID) && !d.dialBack && d.introducer == nil:
+		return false
+	}
+	most := maxDials
+	// Defence: few dials are kept up against a dead book.
+	if dl.unanswered >= deadStreak {
+		most = maxHopelessDials
+	}
+	limit := dl.rateLimit()
+	if d.configured {
+		return true
+	}
+	// Defence: dials are rate-limited.
+	return len(dl.dials) < most && dl.rate.Allow(now, limit)
+}
+
+// rateLimit is the dials that the link can spare. On thin links a search for peers
+// would otherwise delay the blocks, which would make every node search harder.
+func (dl *dialer) rateLimit() tokenbucket.Limit {
+	link := dl.env.Link()
+	perSecond := min(link.Up, link.Down) * dialShare / handshakeBytes
+	perSecond = min(max(perSecond, leastDialsPerSecond), dialsPerSecond)
+	return dialLimit.Scale(perSecond / dialsPerSecond)
+}
+
+// finish takes the Env's word on a dial.
+func (dl *dialer) finish(d *dial, c *conn, err error) {
+	switch {
+	case err != nil && !dl.table.connected(d.to.ID):
+		if d.introducer == nil {
+			dl.unanswered++
+		}
+		if d.unreached != nil {
+			d.unreached()
+		}
+		dl.fail(d, err.Error())
+	case c == nil || !c.Outbound || c.phase != awaitHello || c.dialled():
+		// The other side dialled at the same time, and its connection won.
+		dl.dials = without(dl.dials, d)
+	default:
+		dl.unanswered = 0
+		c.dial, c.purpose = d, d.purpose
+		dl.connected(c)
+	}
+}
+
+// succeed ends a dial that has reached a node of this network.
+func (dl *dialer) succeed(d *dial) {
+	dl.dials = without(dl.dials, d)
+	if d.introducer == nil {
+		dl.book.Answered(d.to)
+	}
+}
+
+// fail ends a dial, unless it has ended already.
+func (dl *dialer) fail(d *dial, why string) {
+	if !slices.Contains(dl.dials, d) {
+		return
+	}
+	dl.dials = without(dl.dials, d)
+	if d.introducer != nil {
+		dl.counters.PunchFailures++
+		return
+	}
+	dl.counters.DialFailures++
+	dl.lastFailure = d.to.At.String() + ": " + why
+	dl.book.Failed(d.to)
+}
+
+// pending counts the dials that still hold a slot.
+func (dl *dialer) pending(now time.Time, p wire.Purpose) (n int) {
+	for _, d := range dl.dials {
+		if d.purpose == p && d.holdsSlot(now) {
+			n++
+		}
+	}
+	return n
+}
+
+// taken counts the slots of a kind that have a peer or a dial.
+func (dl *dialer) taken(now time.Time, p wire.Purpose) int {
+	return dl.table.held(p) + dl.pending(now, p)
+}

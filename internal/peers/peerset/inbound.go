@@ -1,0 +1,185 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// What protects an inbound peer from eviction. More than half of InboundSlots
+// remain, to be decided by Affinity.
+const (
+	protectUseful = 16
+	protectOldest = 8
+	protectNewest = 8
+	// A newcomer with no better claim than any peer displaces one at this rate,
+	// which gives it protectNewest seconds to prove useful.
+	displacementsPerSecond = 1
+	displacementBurst      = 32
+	// crowdedGroup is how many inbound peers a group has before it pays first.
+	crowdedGroup = 4
+)
+
+// InboundSlotsFor is how many inbound peers a node keeps if it can relay so many bytes a second.
+func InboundSlotsFor(uplink int) int {
+	return min(max(InboundSlots, uplink/uplinkPerSlot), maxInboundSlots)
+}
+
+// inboundSlots decides which of the nodes that dial this one may stay. Pinned peers
+// take no slot, and are never refused or evicted.
+type inboundSlots struct {
+	*base
+	table *table
+	judge *judge
+	own   *ownAddress
+
+	displacing tokenbucket.Bucket
+}
+
+// holders lists the peers in the slots, oldest first.
+func (in *inboundSlots) holders() []*conn {
+	// Defence: a pin is never evicted.
+	return in.table.that(func(c *conn) bool { return !c.dialled() && !in.pins.has(c.ID) })
+}
+
+func (in *inboundSlots) capacity() int {
+	slots := InboundSlots
+	if in.cfg.Uplink != nil {
+		slots = InboundSlotsFor(in.cfg.Uplink())
+	}
+	return min(slots, in.leftOfMaxPeers())
+}
+
+// leftOfMaxPeers is what the outbound peers leave of Config.MaxPeers. It is at least 1.
+func (in *inboundSlots) leftOfMaxPeers() int {
+	if in.cfg.MaxPeers == 0 {
+		return maxInboundSlots
+	}
+	outbound := in.table.count(func(c *conn) bool { return c.dialled() && !in.pins.has(c.ID) })
+	return max(in.cfg.MaxPeers-outbound, 1)
+}
+
+func (in *inboundSlots) full() bool { return len(in.holders()) >= in.capacity() }
+
+// refuses reports whether a newcomer is refused a slot: one that only wants a
+// near peer can find another, and one whose host has just done badly here must
+// not displace a peer that has not. Under siege, a newcomer must have a better
+// claim than the peer that it would displace, or wait for its turn, so the
+// churn dies down once the best claims are in.
+func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
+	switch {
+	case in.pins.has(c.ID):
+		return false
+	case c.purpose == wire.ForNear && in.enoughNear(now):
+		return true
+	case !in.full():
+		return false
+	// Defence: a host that has just failed displaces nobody.
+	case in.judge.score(c) < poorScore/2:
+		return true
+	}
+	victim := in.victim(now)
+	better := in.judge.failing(victim) || in.crowded(victim.Group) || in.own.affinity(c) > in.own.affinity(victim)
+	// Defence: without a better claim, newcomers displace one peer a second.
+	if better && !in.crowded(c.Group) {
+		return false
+	}
+	// Defence: a full node evicts for a newcomer.
+	return !in.displacing.Allow(now, displacementLimit)
+}
+
+func (in *inboundSlots) crowded(group uint64) bool {
+	return in.table.count(func(c *conn) bool { return !c.dialled() && c.Group == group }) > crowdedGroup
+}
+
+// enoughNear reports whether enough peers have come for nearness. Those that have
+// long been useless do not count, or idlers could keep others out.
+func (in *inboundSlots) enoughNear(now time.Time) bool {
+	near := in.table.count(func(c *conn) bool {
+		if c.dialled() || c.purpose != wire.ForNear {
+			return false
+		}
+		// Defence: idlers cannot use up the room for near inbound peers.
+		return now.Sub(c.since) < probation || in.judge.score(c) > 0
+	})
+	return near >= nearInbound*in.capacity()/InboundSlots
+}
+
+// makeRoom evicts whom it must for a peer, of either direction, that is about to join.
+func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
+	if in.pins.has(newcomer.ID) {
+		return
+	}
+	if newcomer.dialled() {
+		if in.cfg.MaxPeers > 0 && len(in.holders()) >= in.leftOfMaxPeers() {
+			in.evict(now)
+		}
+		return
+	}
+	// A second eviction gives back slots that the uplink no longer carries.
+	for range 2 {
+		if in.full() {
+			in.evict(now)
+		}
+	}
+}
+
+func (in *inboundSlots) evict(now time.Time) {
+	in.counters.Evictions++
+	in.table.drop(in.victim(now), wire.ByeFull)
+}
+
+// victim picks the peer to evict. To take every slot an attacker must be the oldest
+// and the most useful, and also win the lottery.
+func (in *inboundSlots) victim(now time.Time) *conn {
+	candidates := in.holders()
+	if worst := in.judge.worst(candidates); in.judge.failing(worst) {
+		return worst
+	}
+	// Defence: a crowded subnet evicts only itself.
+	if crowd := largestGroup(candidates); len(crowd) > crowdedGroup {
+		// The youngest of the least useful.
+		slices.Reverse(crowd)
+		return in.judge.worst(crowd)
+	}
+	// With fewer slots than usual, fewer are protected.
+	slots := min(len(candidates), InboundSlots)
+	oldest, newest := protectOldest*slots/InboundSlots, protectNewest*slots/InboundSlots
+	useful := protectUseful * slots / InboundSlots
+	// Defence: the oldest inbound peers are protected.
+	// Defence: the newest inbound peers are protected.
+	candidates = candidates[oldest : len(candidates)-newest]
+	// Defence: the lottery decides who is evicted.
+	byAffinity := func(a, b *conn) int { return cmp.Compare(in.own.affinity(a), in.own.affinity(b)) }
+	// Defence: after a betrayal, whoever delivers is kept.
+	if in.judge.wary(now) {
+		// The attackers have shown that they do not deliver, so whoever does is kept.
+		idle := slices.DeleteFunc(slices.Clone(candidates), func(c *conn) bool { return in.judge.score(c) > 0 })
+		if len(idle) > 0 {
+			return slices.MinFunc(idle, byAffinity)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *conn) int {
+		return cmp.Compare(b.record.Recent(now), a.record.Recent(now))
+	})
+	// Defence: the most useful inbound peers are protected.
+	for n := 0; n < useful && candidates[0].record.Recent(now) > 0; n++ {
+		candidates = candidates[1:]
+	}
+	return slices.MinFunc(candidates, byAffinity)
+}
+
+func largestGroup(list []*conn) []*conn {
+	sizes := make(map[uint64]int, len(list))
+	largest := list[0].Group
+	for _, c := range list {
+		sizes[c.Group]++
+		if sizes[c.Group] > sizes[largest] {
+			largest = c.Group
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(c *conn) bool { return c.Group != largest })
+}

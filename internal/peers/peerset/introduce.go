@@ -1,0 +1,118 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// Requests to dial beyond this go unanswered, so that a few peers cannot use up
+	// everyone's requests to listen.
+	introductionsPerSecond = 0.2
+	introductionBurst      = 4
+	// rememberedIntroductions keeps a peer from meeting the same few again and again.
+	rememberedIntroductions = 32
+	// reintroduceAfter is when a pair may meet again if nobody new is waiting. One of
+	// them may have been unable to act on the first introduction.
+	reintroduceAfter = 2 * machine.PunchWindow
+)
+
+// introducer introduces this node's inbound peers to each other, so that they can punch
+// holes in their NATs. It carries nothing else between them. It names only peers that
+// have asked for it, at the endpoints that their handshakes have proved, so it cannot be
+// used to aim packets at anyone else.
+type introducer struct {
+	*base
+	table *table
+	judge *judge
+}
+
+// applicantState is what a peer has asked of this node as an introducer.
+type applicantState struct {
+	listens  bool // its request to listen is unused
+	requests tokenbucket.Bucket
+	met      []meeting // oldest first
+}
+
+// meeting is an introduction to one other peer.
+type meeting struct {
+	other uint32 // its fingerprint
+	at    time.Time
+}
+
+// mayApply reports whether c's endpoint is one at which a hole could be punched.
+func (c *conn) mayApply() bool { return c.phase == joined && !c.Outbound && !c.TCP && !c.Punched }
+
+func (i *introducer) onRequest(now time.Time, c *conn, m *wire.GetIntroduction) {
+	if i.cfg.Hidden || !c.mayApply() {
+		return
+	}
+	if m.Listen {
+		c.applicant.listens = true
+		return
+	}
+	// Defence: introductions are rate-limited.
+	if i.judge.score(c) < 0 || !c.applicant.requests.Allow(now, introductionLimit) {
+		return
+	}
+	listener := i.listenerFor(now, c)
+	if listener == nil {
+		return
+	}
+	listener.applicant.listens = false
+	listener.applicant.meet(now, c)
+	c.applicant.meet(now, listener)
+	i.counters.Introductions++
+	i.env.Send(listener.Peer, &wire.Introduction{Listen: true, Peer: c.endpoint()})
+	i.env.Send(c.Peer, &wire.Introduction{Peer: listener.endpoint()})
+}
+
+// listenerFor picks a waiting peer, or nil: one that is new to dialler and likely to be
+// near it, or else the one that it has not met for longest.
+func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
+	waiting := i.table.that(func(c *conn) bool {
+		// Defence: a node is introduced only if it has asked.
+		if c == dialler || !c.applicant.listens || i.judge.score(c) < 0 {
+			return false
+		}
+		if now.Sub(lastMet(c, dialler)) < reintroduceAfter {
+			return false
+		}
+		return plausible(c.endpoint(), dialler.Remote.Addr()) && plausible(dialler.endpoint(), c.Remote.Addr())
+	})
+	if len(waiting) == 0 {
+		return nil
+	}
+	i.shuffle(waiting)
+	return slices.MinFunc(waiting, func(a, b *conn) int {
+		return cmp.Or(lastMet(a, dialler).Compare(lastMet(b, dialler)), ringsApart(dialler, a)-ringsApart(dialler, b))
+	})
+}
+
+func (c *conn) endpoint() wire.Address { return wire.Address{ID: c.ID, At: c.Remote} }
+
+// lastMet is zero if neither remembers an introduction to the other.
+func lastMet(a, b *conn) time.Time {
+	if at := a.applicant.lastMet(b); !at.IsZero() {
+		return at
+	}
+	return b.applicant.lastMet(a)
+}
+
+func (a *applicantState) lastMet(other *conn) time.Time {
+	for _, m := range slices.Backward(a.met) {
+		if m.other == fingerprint(other.ID) {
+			return m.at
+		}
+	}
+	return time.Time{}
+}
+
+func (a *applicantState) meet(now time.Time, other *conn) {
+	a.met = appendRecent(a.met, meeting{fingerprint(other.ID), now}, rememberedIntroductions)
+}

@@ -1,0 +1,112 @@
+package peerset
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+)
+
+// Slots.
+const (
+	// RandomSlots are filled by chance alone. If 46% of the nodes that answer
+	// are hostile, all 16 are for one node in 250,000.
+	RandomSlots = 16
+	// affineSlots of them take the best Affinity among affineDraws draws, which
+	// keeps them open at nodes whose inbound slots are under siege. The others
+	// are safe from an attacker who picks addresses to suit one victim.
+	affineSlots = 12
+	affineDraws = 24
+	// tenuredSlots of them, the oldest, are kept whatever their score, so that
+	// no way of making honest peers look bad can empty them.
+	tenuredSlots = 8
+	// NearSlots go to peers with a short round trip that prove useful.
+	NearSlots = 12
+	// HistorySlots go to holders of saved data, for as long as they serve it.
+	HistorySlots = 8
+	// feelerSlots hold peers on trial while the tip is stale.
+	feelerSlots = 24
+	// InboundSlots leaves room to spare when half of all nodes are behind NAT,
+	// and the rest take twice RandomSlots+NearSlots on average.
+	InboundSlots = 96
+	// Where nearly all are behind NAT, slots run out long before wide uplinks do.
+	// So a node has one for each uplinkPerSlot bytes a second, up to maxInboundSlots.
+	uplinkPerSlot   = 2_500_000 / 8
+	maxInboundSlots = 3 * InboundSlots
+	// nearInbound stops a popular node from being everyone's near peer.
+	nearInbound = 5 * NearSlots / 2
+	// anchorCount random peers are dialled first after a restart, so that
+	// forcing a restart does not give an attacker a fresh draw.
+	anchorCount = 4
+)
+
+// What peers can make a node hold, compute, send or log.
+const (
+	// maxOpening bounds connections that have not joined. It lets a bootstrap
+	// take a thousand visits a second.
+	maxOpening        = 512
+	maxOpeningPerHost = 16
+	// maxEarlyBytes and maxEarly bound what overtakes the end of a hello.
+	maxEarlyBytes = 256 << 10
+	maxEarly      = 64
+	// A peer that sends more messages than this is dropped. One that the node needed is
+	// not counted, and excuses another such as a spare chunk, so no chain is too fast.
+	messagesPerSecond = 1000
+	excusedPerServed  = 2
+	messageBurst      = 8000
+	// The same for pings and the rest of this package's messages.
+	chatterPerSecond = 2
+	chatterBurst     = 32
+	// Requests for addresses beyond this go unanswered.
+	answersPerSecond = 0.2
+	answerBurst      = 4
+	// Dials, whatever prompts them.
+	dialsPerSecond = 24
+	dialBurst      = 64
+	maxDials       = 96
+	// A handshake takes about handshakeBytes each way, and dials may take dialShare of
+	// the link. That slows only links under 24 Mbit/s.
+	handshakeBytes      = 10_000
+	dialShare           = 0.08
+	leastDialsPerSecond = 1
+	// After deadStreak dials in a row have failed, the book is dead or the link is
+	// down, and haste would only keep up a storm. One answer lifts this.
+	deadStreak       = 64
+	maxHopelessDials = 16
+	// Dials that other nodes ask for, to learn whether they are reachable.
+	dialBacksPerSecond = 0.5
+	dialBackBurst      = 4
+	// Log lines about peers.
+	linesPerSecond = 0.2
+	lineBurst      = 20
+)
+
+// Times.
+const (
+	tickEvery = 500 * time.Millisecond
+	// hedgeAfter is when a dial stops holding its slot. It is longer than a
+	// handshake with the far side of the world, so haste wins no slot.
+	hedgeAfter   = 1500 * time.Millisecond
+	helloTimeout = 10 * time.Second
+	// starvedTimeout replaces it while the tip is stale, when a very slow peer may
+	// be the only honest one.
+	starvedTimeout = 30 * time.Second
+	// probation is how long a new peer has to become useful.
+	probation = 20 * time.Second
+	// An address that fails waits at most this long to be drawn again.
+	maxRetryWait        = 5 * time.Minute
+	starvedMaxRetryWait = 4 * time.Second
+)
+
+// The token buckets that those rates and bursts make.
+var (
+	answerLimit       = tokenbucket.Limit{Rate: answersPerSecond, Burst: answerBurst}
+	chatterLimit      = tokenbucket.Limit{Rate: chatterPerSecond, Burst: chatterBurst}
+	dialBackLimit     = tokenbucket.Limit{Rate: dialBacksPerSecond, Burst: dialBackBurst}
+	dialLimit         = tokenbucket.Limit{Rate: dialsPerSecond, Burst: dialBurst}
+	displacementLimit = tokenbucket.Limit{Rate: displacementsPerSecond, Burst: displacementBurst}
+	introductionLimit = tokenbucket.Limit{Rate: introductionsPerSecond, Burst: introductionBurst}
+	lineLimit         = tokenbucket.Limit{Rate: linesPerSecond, Burst: lineBurst}
+	messageLimit      = tokenbucket.Limit{Rate: messagesPerSecond, Burst: messageBurst}
+	nearSwapLimit     = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: 3 * NearSlots}
+	punchedSwapLimit  = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: PunchedSlots}
+)

@@ -1,0 +1,211 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// The checkpoint file is the only thing that says what the logs mean. It holds
+// a header record, then the pages that were in memory, parents first. It is
+// replaced by a rename, after everything that it refers to is durable.
+//
+// The header is the root of the chain of checksums: it has the salt of the rest
+// of the file, and the length and salt of every segment.
+const (
+	checkpointName   = "checkpoint"
+	checkpointFormat = "tessel/state\x03"
+	// headerSalt is the only salt that a reader knows without being told.
+	headerSalt salt = 0
+)
+
+// checkpoint is a version, with the segments that it needs.
+type checkpoint struct {
+	*version
+	tree, undo []segmentRef
+}
+
+func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
+	b = c.undoIndex.append(append(b, checkpointFormat...))
+	for _, n := range []uint64{uint64(pages), c.oldest, uint64(c.buckets), uint64(c.liveBytes), c.treeEnd, c.undoEnd} {
+		b = le.AppendUint64(b, n)
+	}
+	for _, listed := range [][]segmentRef{c.tree, c.undo} {
+		b = le.AppendUint64(b, uint64(len(listed)))
+		for _, r := range listed {
+			b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, r.start), r.size), uint64(r.salt))
+		}
+	}
+	if c.importing != nil {
+		b = le.AppendUint64(le.AppendUint64(b, c.importing.Lowest), c.importing.Highest)
+		for _, p := range c.importing.Missing {
+			b = append(le.AppendUint64(b, p.Bits), p.Len)
+		}
+	}
+	return b
+}
+
+func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
+	b, ours := bytes.CutPrefix(b, []byte(checkpointFormat))
+	if !ours {
+		return nil, 0, ErrFormat
+	}
+	c := &checkpoint{version: new(version)}
+	c.undoIndex, b = decodeUndoIndex(b), b[undoIndexBytes:]
+	next := func() (n uint64) {
+		n, b = le.Uint64(b), b[8:]
+		return n
+	}
+	pages = salt(next())
+	c.oldest, c.buckets, c.liveBytes, c.treeEnd, c.undoEnd = next(), int64(next()), int64(next()), next(), next()
+	for _, listed := range []*[]segmentRef{&c.tree, &c.undo} {
+		for range next() {
+			*listed = append(*listed, segmentRef{next(), next(), salt(next())})
+		}
+	}
+	if len(b) > 0 {
+		c.importing = &Progress{Lowest: next(), Highest: next()}
+		for ; len(b) > 0; b = b[9:] {
+			c.importing.Missing = append(c.importing.Missing, proof.Prefix{Bits: le.Uint64(b), Len: b[8]})
+		}
+	}
+	return c, pages, nil
+}
+
+// save replaces the checkpoint file and returns its size.
+func (c *checkpoint) save(fs vfs.FS, dir string) (int64, error) {
+	draft := fs.PathJoin(dir, checkpointName+".new")
+	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	w, pages := checkpointWriter{file: file, salt: headerSalt}, newSalt()
+	w.out.begin()
+	w.out.b = c.appendHeader(w.out.b, pages)
+	w.out.end()
+	w.flush()
+	w.salt = pages
+	w.pages(&c.root)
+	w.flush()
+	// The first sync of the directory is for new segments, which must be there
+	// whenever the new checkpoint is.
+	err = errors.Join(w.err, file.Sync(), file.Close(), durable.SyncDir(fs, dir))
+	if err == nil {
+		err = fs.Rename(draft, fs.PathJoin(dir, checkpointName))
+	}
+	if err == nil {
+		err = durable.SyncDir(fs, dir)
+	}
+	return int64(w.offset), err
+}
+
+type checkpointWriter struct {
+	file   vfs.File
+	salt   salt
+	out    records
+	offset uint64
+	err    error
+}
+
+func (w *checkpointWriter) pages(r *ref) {
+	if r.first == nil {
+		return
+	}
+	r.held().encode(&w.out)
+	if len(w.out.b) >= 1<<20 {
+		w.flush()
+		if w.err == nil {
+			_, w.err = w.file.SyncTo(int64(w.offset))
+		}
+	}
+	for i := range r.held() {
+		w.pages(&r.held()[i])
+	}
+}
+
+func (w *checkpointWriter) flush() {
+	w.out.sum()
+	w.out.place(w.salt, w.offset)
+	w.offset += uint64(len(w.out.b))
+	if w.err == nil {
+		_, w.err = w.file.Write(w.out.b)
+	}
+	w.out.b = w.out.b[:0]
+}
+
+// loadCheckpoint returns the checkpoint and its size.
+func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
+	path := fs.PathJoin(dir, checkpointName)
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, 0, corrupt("%s is missing", path)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	r := checkpointReader{in: bufio.NewReaderSize(file, 64<<10), path: path, size: uint64(info.Size()), salt: headerSalt}
+	header, err := r.next()
+	if err != nil {
+		return nil, 0, err
+	}
+	c, pages, err := decodeCheckpoint(header)
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w", path, err)
+	}
+	r.salt = pages
+	err = r.pages(&c.root)
+	return c, int64(r.offset), err
+}
+
+type checkpointReader struct {
+	in           *bufio.Reader
+	path         string
+	salt         salt
+	offset, size uint64
+	space        scratch
+}
+
+func (r *checkpointReader) pages(at *ref) error {
+	if !at.isPage || at.at != 0 {
+		return nil
+	}
+	b, err := r.next()
+	if err != nil {
+		return err
+	}
+	at.holdWithQuarters(decodePage(b))
+	for i := 0; err == nil && i < len(at.held()); i++ {
+		err = r.pages(&at.held()[i])
+	}
+	return err
+}
+
+func (r *checkpointReader) next() ([]byte, error) {
+	frame, err := r.in.Peek(frameBytes)
+	if err == nil && uint64(recordSize(frame)) <= r.size-r.offset {
+		r.space.reset()
+		record := r.space.take(recordSize(frame))
+		_, err = io.ReadFull(r.in, record)
+		if body, intact := r.salt.contentsOf(record, r.offset); err == nil && intact {
+			r.offset += uint64(len(record))
+			return body, nil
+		}
+	}
+	if err != nil && !isShortRead(err) {
+		return nil, err
+	}
+	return nil, badRecordAt(r.path, r.offset)
+}

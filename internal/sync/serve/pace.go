@@ -1,0 +1,50 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+)
+
+const (
+	// liveBlocks below the best header count as the tip: a reorg or a short
+	// backlog, which other nodes' tip lag depends on.
+	liveBlocks = 32
+	// maxYield bounds the pause for one new block, and yieldGap how often there
+	// is one, so that a withheld block or a fast chain cannot stop all service.
+	maxYield = 400 * time.Millisecond
+	yieldGap = time.Second
+	// burst is how much of an unused cap can be spent at once.
+	burst = 100 * time.Millisecond
+)
+
+// pace decides when history may be sent.
+type pace struct {
+	tick time.Duration // until the lanes are looked at again
+
+	upload tokenbucket.Bucket // in bytes; an answer may overdraw it
+
+	yieldedTo *chain.Header
+	yieldedAt time.Time
+}
+
+// allows reports whether the cap leaves room for another answer.
+func (p *pace) allows(now time.Time, bytesPerSec int) bool {
+	if bytesPerSec <= 0 {
+		return true
+	}
+	rate := float64(bytesPerSec)
+	return p.upload.Available(tokenbucket.At(now), tokenbucket.Limit{Rate: rate, Burst: rate * burst.Seconds()}) >= 0
+}
+
+// yielding reports that a new block is on its way through this node.
+func (p *pace) yielding(now time.Time, head, best *chain.Header) bool {
+	if best.Parent != head.Hash() {
+		return false
+	}
+	if best != p.yieldedTo && now.Sub(p.yieldedAt) >= yieldGap {
+		p.yieldedTo, p.yieldedAt = best, now
+	}
+	return now.Sub(p.yieldedAt) < maxYield
+}
