@@ -14,6 +14,14 @@
 - `harm-files` works only in the simulator. The effect of the scrub on real tip lag has not been measured.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).
 
+## The code
+
+- Three entries of `lab/defences` are held by no test: "Each seek is charged for", and since 6e8239b "The block that holds up the window is asked of a second peer" and
+  "Strangers cannot pass the most urgent block among themselves". Either the rules are spare, or their tests need harder cases.
+- The stages' packages have no tests of their own. Those of `internal/stages` drive them together.
+- A peer's score is computed in `reputation`, but what it costs the peer is decided in the peer set, and the relay and the fetcher each keep their own measures of a peer's speed.
+- The GitHub workflow has never been run.
+
 ## The lab
 
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).

@@ -105,7 +105,7 @@ func (h *handshake) sendPong(c *conn, echo uint64) {
 	h.env.Send(c.Peer, &wire.Pong{Echo: echo, ListenPort: h.reach.port()})
 }
 
-// onHello reports whether m has answered a dial. The inbound peer then decides whether to stay.
+// onHello reports whether m has answered a dial. The Set then decides whether to stay.
 func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered bool) {
 	if c.phase != awaitHello {
 		return false

@@ -186,7 +186,7 @@ func (t *table) remove(c *conn) {
 
 func (t *table) connected(id wire.PeerID) bool { return t.byID[id] != nil }
 
-// that lists the peers that match, oldest first. The inbound peer may change the list.
+// that lists the peers that match, oldest first. The list may be changed.
 func (t *table) that(match func(*conn) bool) []*conn {
 	list := make([]*conn, 0, len(t.peers))
 	for _, c := range t.peers {
