@@ -209,6 +209,11 @@ func (p *puncher) review(now time.Time) {
 	if p.tip.stale(now) {
 		return // any of them may be the last honest peer
 	}
+	// A peer that fails may have been cut off from its other peers, and it cannot dial this
+	// node again. With so few peers that no place is scarce, dropping it would gain nothing.
+	if len(p.table.peers) < PunchedSlots {
+		return
+	}
 	for _, c := range p.table.that(func(c *conn) bool { return c.Punched && !p.pins.has(c.ID) }) {
 		switch {
 		// Defence: punched peers that fail are replaced.

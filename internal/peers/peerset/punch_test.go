@@ -160,6 +160,32 @@ func TestPunchedPeersThatFailOrIdleAreReplaced(t *testing.T) {
 	}
 }
 
+func TestANodeWithFewPeersKeepsAPunchedOneThatFailsBecauseThatCannotCallAgain(t *testing.T) {
+	r, introducers, _ := behindNAT(t, 1)
+	for len(r.inSlot(wire.ForPunch)) == 0 {
+		r.run(time.Second)
+	}
+	cutOff := r.inSlot(wire.ForPunch)[0]
+	for _, x := range r.remotes {
+		if x == cutOff || x == introducers[0] {
+			continue
+		}
+		x.silent = true
+		if r.has(x) {
+			r.Close(x.peer)
+		}
+	}
+	r.run(time.Second)
+	peer := cutOff.peer
+	r.each(10*time.Second, func() {
+		r.Served(introducers[0].peer, 1<<16)
+		r.Failed(peer, "withheld")
+	})
+	if !r.has(cutOff) || cutOff.peer != peer {
+		t.Error("it was dropped")
+	}
+}
+
 func TestANodeWhoseNATCannotBePunchedTriesEachOnceAndSlowsDown(t *testing.T) {
 	r, _, strangers := behindNAT(t, 8)
 	for _, x := range strangers {
