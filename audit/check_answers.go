@@ -216,7 +216,7 @@ func (c *checker) refusal(b bracket, ask call) {
 	case ask.Code == -32002 && ask.Params.MinHeight > 0:
 		waited, reached := ask.Got+1-ask.Sent >= ask.Params.WaitMs, b.still() && b.before.head.Height >= ask.Params.MinHeight
 		c.hold("min-height", waited && !reached, "refused %d after %d ms, at %v: %s", ask.Params.MinHeight, ask.Got-ask.Sent, b.before.Head, ask.Message)
-	case ask.notHeld() && !state && b.damaged(ask.Got) && strings.Contains(ask.Message, "damaged"):
+	case ask.notHeld() && !state && b.damaged(ask.Got) && b.admitsLoss(ask, l):
 	case ask.notHeld():
 		c.hold("codes", rightReason(b, ask, l), "%s at %s gave %d with %v final", ask.Method, ask.Params.Block, ask.Code, b.after.Finalized)
 		c.hold("retained", !c.mustHave(b, ask, l) && !c.mustRemember(b, ask, l), "%s at %s with %v final and %v the head: %s",
@@ -288,7 +288,7 @@ func (c *checker) peak(b bracket) int64 {
 
 // mustRemember reports whether the call was for a removed block that the node must still serve.
 func (c *checker) mustRemember(b bracket, ask call, l *link) bool {
-	return l != nil && !b.damaged(ask.Got) && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
+	return l != nil && !b.rebuilding(b.after) && ask.Method != "tessel_getState" && string(ask.Params.Block) == string(encode(l.Hash)) &&
 		l.Height > b.after.Finalized.Height && c.tip.fork(l).Height > b.after.Finalized.Height && l.contains(b.after.final) &&
 		slices.ContainsFunc(c.heads[b.life], func(v *view) bool { return v.Got < ask.Sent && v.head.contains(l) })
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -116,4 +117,10 @@ func (c *checker) fetchedAnew(l *life, from, to *link) *link {
 		}
 	}
 	return nil
+}
+
+// admitsLoss reports whether a node that refused a block said that it is damaged, or listed it in a gap.
+func (b bracket) admitsLoss(ask call, l *link) bool {
+	return strings.Contains(ask.Message, "damaged") || l != nil && slices.ContainsFunc(slices.Concat(b.before.Gaps, b.after.Gaps),
+		func(g gap) bool { return g.First <= l.Height && l.Height <= g.Last })
 }

@@ -156,6 +156,12 @@ type status struct {
 		Outbound int `json:"outbound"`
 	} `json:"peers"`
 	Addresses []string `json:"addresses"`
+	Gaps      []gap    `json:"gaps,omitempty"`
+}
+
+type gap struct {
+	First int64 `json:"first"`
+	Last  int64 `json:"last"`
 }
 
 type header struct {
