@@ -48,6 +48,8 @@ type Chain interface {
 	Speculate(parent chain.Ref, attempt uint64, index int, writes []byte)
 	// Needs is false for parts that are held, or of a block that is ruled out.
 	Needs(*chain.Header) (body, diff bool)
+	// Holds reports whether a recent block, on any branch, is saved or being saved.
+	Holds(chain.Ref) bool
 	Finalized() *chain.Header
 	Best() *chain.Header
 }

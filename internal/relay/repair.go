@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
@@ -227,7 +228,7 @@ func (r *repair) review() {
 			next = dueAt
 		case busy && now.Sub(pt.noticedAt) < keepFor:
 		// Defence: a late chunk of a saved block causes no pulls.
-		case pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height:
+		case pt.attempt.header == nil && r.mayHaveChildOf(pt.attempt.parent):
 			// Without its header there is no telling whether the chain has this block already.
 			r.giveUp(pt.attempt)
 		// Defence: dripping chunks keeps a block from being fetched for seconds at most.
@@ -238,6 +239,13 @@ func (r *repair) review() {
 		}
 		r.reviewBy(later(next, now.Add(time.Millisecond)))
 	}
+}
+
+// mayHaveChildOf reports whether a block is below the best header, or on a branch that has
+// lost to it. A shorter branch can be heavier, so the heights alone do not tell.
+func (r *repair) mayHaveChildOf(parent chain.Ref) bool {
+	best := r.chain.Best()
+	return parent.Height < best.Height || (parent != best.Ref() && r.chain.Holds(parent))
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -135,6 +135,16 @@ func TestNoChunkOfASavedBlockIsPulled(t *testing.T) {
 			n.w.run(flight)
 			p.supply(b.segments[1], 0, 1)
 		},
+		"a chunk comes after a shorter branch has won": func(n *node, p *puppet, b *block) {
+			child := n.w.sign(large, large)
+			n.save(b.Header)
+			n.save(child.Header)
+			rival := b.Header.Fields
+			rival.Weight, rival.Segments = child.Header.Weight+1, 0
+			n.save(rival.Sign(keys.SequencerKey))
+			n.w.run(flight)
+			p.supply(child.segments[1], 0, 1)
+		},
 		"a chunk comes after its child": func(n *node, p *puppet, b *block) {
 			n.save(b.Header)
 			n.save(n.w.sign().Header)

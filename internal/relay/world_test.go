@@ -322,6 +322,8 @@ func (n *node) Score(p *machine.Peer) float64 {
 func (n *node) Best() *chain.Header      { return n.best }
 func (n *node) Finalized() *chain.Header { return n.final }
 
+func (n *node) Holds(block chain.Ref) bool { return !n.blocks[block.Hash].IsZero() }
+
 func (n *node) Needs(h *chain.Header) (body, diff bool) {
 	lacks := n.blocks[h.Hash()].IsZero()
 	return lacks, lacks

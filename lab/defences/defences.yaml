@@ -702,7 +702,7 @@
   new: 'busy := false &&'
   test: TestNothingIsPulledWhileTheDownlinkIsFullOfUsefulChunks
 - name: A late chunk of a saved block causes no pulls
-  never: 'pt.attempt.header == nil && pt.attempt.parent.Height < r.chain.Best().Height'
+  never: 'pt.attempt.header == nil && r.mayHaveChildOf(pt.attempt.parent)'
   test: TestNoChunkOfASavedBlockIsPulled
 - name: Parents that have yet to deliver get only the spare stripes
   old: 'trials: maxTrials,'
