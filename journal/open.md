@@ -59,7 +59,7 @@
 
 ## Streaming
 
-- `stream-thin-link` is met narrowly, in two runs, and `stream-sybil-30` was missed in a trial ([streaming.md](streaming.md#on-the-relay-as-it-landed)).
+- `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials ([results](../results/relay.md)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
@@ -123,13 +123,19 @@
 
 ## The relay
 
-- **The target on random worlds is missed by far** ([results](../results/worlds.md)), and only 140 of the 200 were run to their end. Of those 48 were close and 43 failed, and in two no node ever went live. No failure has been traced.
-- `small` takes up to 1.8 copies, and `tip-bursty`'s first full block 631 ms ([results](../results/relay.md)).
-- It has 85 constants in 3,100 lines, and the transport under it 116 in 4,000. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
+- **The target on random worlds is missed by far** ([results](../results/worlds.md)): of 199, 68 were close and 65 failed, and in 15 some node never went live.
+- **Worlds 9097 and 9186 break promise 5.** Most nodes are behind NAT with about 1 Mbit/s up, and some stand still to the end. A listener does not limit handshakes by its uplink, and a thin one keeps as many peers as any ([relay-worlds.md](relay-worlds.md#what-fresh-worlds-showed)).
+- **A network that falls behind as a whole may never recover** (world 5179, and `thin-all` on seed 31). Nearly all nodes leave the relay, and fetching is slower than the chain.
+- A node whose uplink has only about 0.1 Mbit/s to spare loses its reports, and parents stop pushing to it (world 5079).
+- In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The cause is not known ([results](../results/real-machines.md)).
+- `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
+- `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
+- No unit test holds the correction of an uplink by late losses, the fair queueing of history by whole messages, the uplink that is set aside for upkeep, or the quicker measuring of new routes.
+- It has 3,300 lines and the transport under it 4,100. They had 85 and 116 constants when those were last counted, and have gained a few. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
-- New trees are random, and take 30 to 45 s to become good on thin links. `thin-all` then meets its p99, but its last node reaches the tip after about 77 s, not 60. `heavy` on 300 nodes needs 20 s from cold.
-- `tip-crash` gives about 550 ms on 1,000 nodes, against a limit of 600, and single runs differ by 100. It has not been run at full size since it gave 671. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
+- New trees are random, and take 30 to 45 s to become good on thin links. In `thin-all` the last node reaches the tip after 60 to 86 s, and the limit is 60.
+- `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
 
@@ -142,7 +148,7 @@
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
 - No test fails without the limit on the first round of pulls, the rule for pulls in a long backlog, or the longer keeping of rebuilt segments. The last changed nothing in the runs that were made.
 - No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
-- Only `sybil-30` has been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
+- Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
 
 ## The download
 

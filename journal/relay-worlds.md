@@ -80,6 +80,14 @@ None of these is in the history, since none ever ran outside an experiment.
 - **Never leaving while under a quarter of a node's peers are at the tip.** That is the most promising lead. In world 5179 the median node came within 10 blocks after 50 s, but the slowest stayed 290 behind.
   `thin-all` on seed 31 settled with a third of the nodes following and the median 7 blocks behind. Peers that lie about being behind could also hold a thin node in the relay, so it was not kept.
 
+## What fresh worlds showed
+
+On 199 fresh worlds a third were close to par and a third failed, as before. We had tuned on worlds that are cheap to simulate, and most of those had already been near their limit.
+
+The worst failures are starts. Every node dials a publisher or a bootstrap node on 1 to 5 Mbit/s at once, and a handshake costs it 10 KB. In world 9128 the publisher greeted up to 40 peers a second, and its roots' chunks waited 16 s.
+We tried, in the simulator only, answering no handshake while the roots' chunks have waited a second. World 9130 then reached the tip, and in 9128 that wait fell to under a second, though nodes still lacked the first block after 50 s.
+9097, 9123 and 9159 went on falling behind. So a listener should limit handshakes by its uplink, and a thin one should keep far fewer than 124 peers. Neither has been built.
+
 ## Wrong guesses
 
 - **That there was one cause.** There were eight, and most worlds that fail have two.
