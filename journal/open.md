@@ -2,6 +2,8 @@
 
 ## The block store and the stages
 
+- A pruned node without `--checkpoint` whose state is damaged fetches it again, and reports a base above 0. The promises do not allow for that, so `audit --damage` can fail ([T](../results/audit.md#after-the-stages-were-split-and-the-host-replaced)).
+- A stray socket in a data directory, after a node is ended while it starts, makes the audit fail to copy it (seed 9344).
 - A state does not record its own base. If the block store loses the record of a snapshot, the node takes the state's present height as its base; if it loses the record of a *skip*,
   it goes on reporting its earlier base.
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
@@ -61,6 +63,7 @@
 
 - `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials ([results](../results/relay.md)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
+- Seed 33000488 of the streamed swarm ends with a node on 1 Mbit/s still 39 blocks behind, though advancing, after a reorg at genesis.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
