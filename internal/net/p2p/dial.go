@@ -163,7 +163,8 @@ func (n *Network) awaitLingering(id peer.ID) {
 // business, so the host is left no memory of it.
 func (n *Network) dialAddress(id peer.ID, at ma.Multiaddr, timeout time.Duration) error {
 	connections := n.host.Network().(*swarm.Swarm)
-	connections.Peerstore().AddAddr(id, at, peerstore.TempAddrTTL)
+	// When an earlier connection ends, identify deletes the temporary addresses.
+	connections.Peerstore().AddAddr(id, at, peerstore.PermanentAddrTTL)
 	defer connections.Peerstore().ClearAddrs(id)
 	defer connections.Backoff().Clear(id)
 	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(n.ctx, "no backoff"), timeout)
