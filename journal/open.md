@@ -37,6 +37,7 @@
 
 ## The peer set
 
+- A node with eight or more peers still drops a punched peer that fails only because it has been cut off, and that peer cannot dial it again. The relay should withdraw stripes that it cannot supply, and so not be blamed.
 - A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
 - Introducers pass on the listening address of a node behind NAT until it has learned that it is unreachable, and the book keeps it. Where most nodes are behind NAT, many dials probably go to such addresses: a node in world 7358 makes two random dials a second.
 - When all peers are late because the publisher is, a node blames them, and leaves near and punched slots empty for as long as the doubt lasts.
@@ -73,6 +74,7 @@
 
 ## The state
 
+- `state.Store` has 79 methods, and is more than one idea.
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
