@@ -28,6 +28,7 @@ type realFlags struct {
 	HostIndex  int       `group:"Many hosts" help:"Which of them this is."`
 	Start      time.Time `group:"Many hosts" placeholder:"RFC3339" help:"When the warm-up begins."`
 	Bare       string    `group:"Many hosts" enum:",quic,tcp" default:"" help:"Emulate nothing: use quic or tcp on the hosts' own network, which you have shaped."`
+	Shipped    string    `group:"Many hosts" type:"existingfile" placeholder:"FILE" help:"With --bare, run each node with this tessel program, as an operator would."`
 	Journal    string    `group:"Many hosts" type:"path" placeholder:"DIR" help:"Keep here, on a disk that a power cut spares, what lets the same command carry on after one."`
 	CarrierMTU int       `group:"Many hosts" default:"1500" help:"The largest packet that passes between the hosts. The nodes' own never exceed 1500 bytes."`
 }
@@ -35,7 +36,7 @@ type realFlags struct {
 func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
 	opts := local.Options{
 		Dir: c.Dir, LimitMemory: c.LimitMemory, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr,
-		Bare: labnode.Transport(c.Bare), Journal: c.Journal, Index: c.HostIndex, Start: c.Start,
+		Bare: labnode.Transport(c.Bare), Shipped: c.Shipped, Journal: c.Journal, Index: c.HostIndex, Start: c.Start,
 	}
 	program, err := os.Executable()
 	if c.NodeProgram != "" {

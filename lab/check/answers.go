@@ -76,6 +76,23 @@ func (n *Node) Answer(at time.Duration, a Answer) {
 	}
 }
 
+// Replica judges what a subscriber to changes believes that its keys hold at a block.
+// An absent key has nil.
+func (n *Node) Replica(at time.Duration, block chain.Ref, values map[string][]byte) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	n.c.checked["changes"]++
+	b := n.goodBlock(at, block, "the block of a change,")
+	if b == nil || n.c.chain.state == nil {
+		return
+	}
+	for key, value := range values {
+		if valueHash(value) != n.c.chain.state.valueAt([]byte(key), b) {
+			n.broke(3, at, "its changes leave a subscriber with the wrong value for key %x at %s", key, b.Ref)
+		}
+	}
+}
+
 // NotRetained judges the refusal of a query at some height, asked of a node
 // that had just answered at a head no lower.
 func (n *Node) NotRetained(at time.Duration, head chain.Ref, height uint64) {

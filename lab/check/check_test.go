@@ -123,6 +123,9 @@ func TestStories(t *testing.T) {
 			wrong := s.sign(s.a[10], chain.Write{Key: []byte("k"), Value: []byte("v")})
 			s.says(live, s.sign(wrong, chain.Write{Key: []byte("k")}))
 		}},
+		{"a change that was never written", "3: its changes", func(s *story) {
+			s.Replica(s.now, s.a[5].Ref(), map[string][]byte{"absent": nil, "k": []byte("v")})
+		}},
 		{"finality without a certificate", "1: it reports", func(s *story) {
 			s.says(live, s.a[5], func(st *Status) { st.Finalized = s.a[2].Ref() })
 		}},

@@ -83,13 +83,16 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	p.obey(Order{World: p.World, Faults: p.Faults})
 	ended := make(chan struct{})
 	go p.takeOrders(orders, ended) // from now on, so that the power can fail during recovery
+	if p.Shipped != "" && !p.Alone {
+		return p.runShipped(ended)
+	}
 
 	n, err := node.Start(p.config())
 	if err != nil {
 		return p.failed(err)
 	}
 	p.note(Note{Listening: cmp.Or(n.RPCURL(), "-"), Submit: n.SubmitURL()})
-	p.countUntil(ended, n.Done())
+	p.countUntil(ended, n.Done(), p.totals)
 	return p.failed(n.Close())
 }
 

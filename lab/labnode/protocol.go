@@ -21,6 +21,8 @@ type Spec struct {
 	Index    int
 	Zero     time.Time // of the plan
 
+	// Shipped, if set, is a tessel program to run instead of a node in this process.
+	Shipped    string
 	Layout     Layout
 	DataDir    string
 	GroupFile  string

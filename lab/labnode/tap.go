@@ -84,7 +84,7 @@ func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, 
 }
 
 // countUntil sends a Count just before each signing, until either channel closes.
-func (p *process) countUntil(a, b <-chan struct{}) {
+func (p *process) countUntil(a, b <-chan struct{}, totals func() Count) {
 	const early = 20 * time.Millisecond // so that counting never competes with a block
 	defer pprof.StopCPUProfile()
 	var last Count
@@ -96,7 +96,7 @@ func (p *process) countUntil(a, b <-chan struct{}) {
 		case <-b:
 			return
 		}
-		total := p.totals()
+		total := totals()
 		added := &Count{total.In - last.In, total.Out - last.Out, total.Served - last.Served, make(map[string]int64), total.CPU - last.CPU, total.Resident, total.Passed}
 		for kind, bytes := range total.ByKind {
 			added.ByKind[kind] = bytes - last.ByKind[kind]
@@ -130,7 +130,7 @@ func (p *process) totals() Count {
 		c.CPU, c.Resident = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), usage.Maxrss
 	}
 	if runtime.GOOS == "linux" {
-		c.Resident = peakResident()
+		c.Resident = peakResident(os.Getpid())
 	}
 	p.noting.Lock()
 	defer p.noting.Unlock()
@@ -139,8 +139,8 @@ func (p *process) totals() Count {
 }
 
 // peakResident is for Linux, whose rusage starts from the parent's peak.
-func peakResident() (bytes int64) {
-	status, _ := os.ReadFile("/proc/self/status")
+func peakResident(pid int) (bytes int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	_, _ = fmt.Sscan(rest, &bytes)
 	return bytes << 10

@@ -47,7 +47,7 @@ blocks: 12
 settle: 20s
 nodes: [{count: 2}, {name: unlucky, behind: 20}]
 chain: {interval: 1s, history: [{blocks: 50, bytes: 2KB}], eras: [{bytes: 8KB}], finality_lag: 10}
-queries: {per_second: 5, proofs: 0.5}
+queries: {per_second: 5, proofs: 0.5, subscribers: 1}
 events:
   - {do: power-cut, at: 2s, for: 1s, group: unlucky}
   - {do: reorg, at: 5500ms, depth: 4}
@@ -56,7 +56,7 @@ events:
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(run.Violations) > 0 || run.Checked["proofs"] == 0 || run.Checked["requests"] == 0 {
+	if len(run.Violations) > 0 || run.Checked["proofs"] == 0 || run.Checked["changes"] == 0 || run.Checked["requests"] == 0 {
 		t.Errorf("found %v in %v", run.Violations, run.Checked)
 	}
 	steps := run.Nodes[3].Steps

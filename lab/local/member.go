@@ -101,7 +101,7 @@ func (m *member) spec() labnode.Spec {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	spec := labnode.Spec{
-		Scenario: r.plan.Scenario, Seed: r.plan.Seed, Index: m.Index, Zero: r.zero, Layout: r.layout, DataDir: m.dir,
+		Scenario: r.plan.Scenario, Seed: r.plan.Seed, Index: m.Index, Zero: r.zero, Shipped: r.Shipped, Layout: r.layout, DataDir: m.dir,
 		GroupFile: r.groupFile(), Checkpoint: r.checkpoints[m.Group.Checkpoint], Verbose: r.Verbose, World: r.world, Faults: m.faults, Rotations: m.rotations,
 	}
 	if r.Profile {
@@ -136,6 +136,9 @@ func (m *member) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var probes sync.WaitGroup
 	probes.Go(func() { m.probe(ctx, p) })
+	if m.r.Shipped == "" {
+		probes.Go(func() { m.watchFootprint(ctx, p.cmd.Process.Pid) })
+	}
 	m.stopProbes = func() { cancel(); probes.Wait() }
 }
 

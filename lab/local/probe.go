@@ -52,6 +52,9 @@ func (m *member) probe(ctx context.Context, p *process) {
 	moved := make(chan struct{}, 1)
 	tasks.Go(func() { watchHeads(ctx, c, moved) })
 	tasks.Go(func() { m.load(ctx, c, &tasks) })
+	for i := range m.r.plan.Queries.Subscribers {
+		tasks.Go(func() { m.subscribe(ctx, c, rand.New(rand.NewPCG(uint64(i), uint64(m.Index)))) })
+	}
 	rng := rand.New(rand.NewPCG(m.r.plan.Seed, uint64(m.Index)))
 	for wait := time.Duration(0); ; {
 		select {

@@ -55,6 +55,8 @@ type Options struct {
 	// Bare runs on the hosts' network as it is. Whoever sets that up must give
 	// each host the region and the link of its node.
 	Bare labnode.Transport
+	// Shipped, if set, is the tessel program, which then runs each node. It needs Bare.
+	Shipped string
 	// Journal, if set, is a directory on a disk that a power cut spares. A host
 	// that is started again with the same options then carries on, and one that
 	// is paused notes it. The scenario must have no events for nodes.
@@ -131,6 +133,12 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
 		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
 	}
+	if opts.Shipped != "" {
+		if opts.Bare == "" || runtime.GOOS != "linux" || needsSeams(plan) {
+			return nil, errors.New("the shipped program runs only on Linux hosts with nothing emulated, with honest nodes that are only started and killed")
+		}
+		r.warn("nodes were the shipped program, so their requests and bans were not checked; copies are all that their hosts received")
+	}
 	if opts.Bare != "" {
 		r.warn("nothing was emulated: links were the hosts' own, over %s; TCP's copies leave out packet headers", opts.Bare)
 	}
@@ -139,6 +147,19 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	}
 	r.zero = cmp.Or(opts.Start, time.Now()).Add(plan.Warmup).Truncate(time.Millisecond)
 	return r, nil
+}
+
+// needsSeams reports whether a plan needs anything to be put into its nodes. Changes of
+// links do not: on bare hosts they are made from outside.
+func needsSeams(plan *scenario.Plan) bool {
+	fromOutside := []scenario.Action{scenario.Start, scenario.Kill, scenario.Churn, scenario.SetLink, scenario.CrossTraffic}
+	for _, e := range plan.Events {
+		if !ofChain(&e) && !slices.Contains(fromOutside, e.Do) {
+			return true
+		}
+	}
+	hostile := slices.ContainsFunc(plan.Nodes, func(n scenario.Node) bool { return !n.Honest() })
+	return hostile || plan.Relay == scenario.GossipSub
 }
 
 // prepare does all that comes before the warm-up.

@@ -31,6 +31,15 @@ type Node struct {
 	Steps    []Step
 	Counts   []Count
 	Progress []Progress // only while it catches up
+
+	Footprints []Footprint // of real processes
+}
+
+// Footprint is what a node's process held at one time.
+type Footprint struct {
+	At             time.Duration
+	Resident, Disk int64 // bytes
+	Descriptors    int
 }
 
 // LinkChange is a node's link from some time on.

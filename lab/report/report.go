@@ -44,6 +44,7 @@ type Report struct {
 	BytesByKind map[string]int64     `json:"bytes_by_kind,omitempty"`
 	Checked     map[string]int64     `json:"checked,omitempty"`
 	Hosts       *Hosts               `json:"hosts,omitempty"`
+	Periods     []Period             `json:"periods,omitempty"`
 	Warnings    []string             `json:"warnings,omitempty"`
 
 	timeline *timeline
@@ -72,7 +73,7 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 	if len(groups) > 1 {
 		r.Groups = groups
 	}
-	r.Hosts = summariseHosts(run)
+	r.Hosts, r.Periods = summariseHosts(run), t.periods()
 	if r.Hosts != nil && r.Hosts.Short > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d hosts were short of CPU, so lag is overstated", r.Hosts.Short, r.Hosts.Count))
 	}
@@ -215,6 +216,10 @@ func (r *Report) rows() (rows [][2]string) {
 		add("hosts", "%d with %d cores; %.0f%% busy, at most %.0f%%, %.0f%% stolen; waiting %.0f%% of the time for a core, %.0f%% for the disk",
 			h.Count, h.Cores, 100*h.BusyMean, 100*h.BusyMax, 100*h.StolenMean, 100*h.WaitingMean, 100*h.DiskWaitingMean)
 		add("a node", "%v ms of CPU a block; at most %d MB resident", h.NodeCPUMsPerBlock, h.NodeResidentMB)
+	}
+	for _, p := range r.Periods {
+		add(fmt.Sprintf("from %v s", p.FromS), "lag p50 %v, p99 %v; at most %d MB resident, %d descriptors, %d MB on disk",
+			p.TipLagMs.P50, p.TipLagMs.P99, p.ResidentMB, p.Descriptors, p.DiskMB)
 	}
 	return rows
 }

@@ -326,6 +326,8 @@ type Queries struct {
 	PerSecond float64 `yaml:"per_second"`
 	Absent    float64 `yaml:"absent"` // share for keys that do not exist
 	Proofs    float64 `yaml:"proofs"` // share that asks for a proof
+	// Subscribers follow the changes of ten keys each, on real processes only.
+	Subscribers int `yaml:"subscribers"`
 }
 
 // Limit is a figure that a run must reach. Every run must also have no broken

@@ -3,6 +3,7 @@ package labnode
 import (
 	"os"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,3 +33,6 @@ func pin(index, cores int) {
 		}
 	}
 }
+
+// diesWithParent keeps a child from outliving a parent that is killed.
+func diesWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
