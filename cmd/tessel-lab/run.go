@@ -47,6 +47,7 @@ type planFlags struct {
 	Blocks int           `group:"Variations" help:"Measure so many blocks."`
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
+	Degree int           `group:"Variations" help:"On real processes, give GossipSub's mesh this degree."`
 	Stream bool          `group:"Variations" help:"Have the sequencer stream its blocks."`
 
 	RoundTrips string        `group:"Variations" type:"existingfile" placeholder:"FILE.csv" help:"Place the nodes evenly on this matrix of round trips."`
@@ -82,6 +83,10 @@ func (f *planFlags) plan() (*scenario.Plan, error) {
 	if f.Relay != "" {
 		s.Relay = scenario.Relay(f.Relay)
 		vary("relay", f.Relay)
+	}
+	if f.Degree > 0 {
+		s.Degree = f.Degree
+		vary("degree", f.Degree)
 	}
 	if f.Stream {
 		s.Chain.Stream = true

@@ -153,7 +153,7 @@ func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
 func (p *process) policies(cfg *core.Config, network *p2p.Network) {
 	p.p2p, cfg.Passed, cfg.Propagation = network, p.timeSteps(cfg.Passed), nil
 	if p.plan.Relay == scenario.GossipSub {
-		cfg.Propagation = stock.Over(network)
+		cfg.Propagation = stock.Over(network, p.plan.Degree)
 	}
 	if p.hostile() { // it dials for itself
 		cfg.Peers.Bootstraps, cfg.Peers.Store = nil, nil

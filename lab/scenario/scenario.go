@@ -24,6 +24,7 @@ type Scenario struct {
 	Blocks int           `yaml:"blocks"` // the measured time is Blocks*Chain.Interval
 	Settle time.Duration `yaml:"settle"` // unmeasured time at the end, for the last blocks to arrive
 	Relay  Relay         `yaml:"relay"`
+	Degree int           `yaml:"degree"` // of GossipSub's mesh
 	// Storage tells the simulator what keeps a node's data. Real processes
 	// always use the real stores.
 	Storage Storage `yaml:"storage"`
@@ -55,6 +56,9 @@ type Machines struct {
 	// Slowness multiplies the time that work takes on each machine, in turn.
 	Slowness []float64 `yaml:"slowness"`
 }
+
+// UsualDegree is that of the GossipSub meshes of Ethereum and its rollups.
+const UsualDegree = 8
 
 // Relay is how new blocks spread.
 type Relay string

@@ -44,11 +44,12 @@ func (s *Scenario) validate() error {
 	f := &faults{s: s, where: "scenario"}
 	f.need(s.Blocks > 0 && s.Warmup >= 0 && s.Settle >= 0, "blocks must be positive, and warmup and settle not negative")
 	oneOf(f, "relay", s.Relay, Tessel, GossipSub)
+	f.need(s.Degree >= 3 && s.Degree <= 16, "degree must be from 3 to 16")
 	oneOf(f, "storage", s.Storage, Modelled, Real)
 	f.machines(s.Machines)
 	f.need(s.StateWrite >= 0 && s.BaseFsync >= 0, "state_write or base_fsync is negative")
 	f.need(s.Machines.Count == 0 || !s.Network.HasBottleneck(), "nodes can share machines or a bottleneck, but not both")
-	f.need(s.Queries.PerSecond >= 0, "queries.per_second is negative")
+	f.need(s.Queries.PerSecond >= 0 && s.Queries.Subscribers >= 0, "queries.per_second or queries.subscribers is negative")
 	f.share("queries.absent", s.Queries.Absent)
 	f.share("queries.proofs", s.Queries.Proofs)
 	f.network(&s.Network)

@@ -75,6 +75,9 @@ type action struct {
 
 // Run carries out a plan. A node that panics ends the run with an error.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record.Run, err error) {
+	if plan.Degree != scenario.UsualDegree {
+		return nil, fmt.Errorf("the simulator's GossipSub has only the degree %d", scenario.UsualDegree)
+	}
 	s := &simulation{plan: plan, options: options, net: simnet.New(plan, options.Network)}
 	defer func() {
 		if cause := recover(); cause != nil {

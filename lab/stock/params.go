@@ -11,10 +11,12 @@ import (
 // Version 1.2 brings IDONTWANT, which spares some of the duplicates.
 var protocols = []protocol.ID{pubsub.GossipSubID_v12}
 
-// meshParams are those that Ethereum's clients and rollups have settled on.
-func meshParams() pubsub.GossipSubParams {
+// meshParams are those that Ethereum's clients and rollups have settled on, at a
+// degree of 8. The bounds scale with another degree.
+func meshParams(degree int) pubsub.GossipSubParams {
 	p := pubsub.DefaultGossipSubParams()
-	p.D, p.Dlo, p.Dhi, p.Dlazy = 8, 6, 12, 6
+	p.D, p.Dlo, p.Dhi, p.Dlazy = degree, degree*3/4, degree*3/2, 6
+	p.Dscore, p.Dout = degree/2, degree/4
 	p.HeartbeatInterval = 700 * time.Millisecond
 	p.HistoryLength, p.HistoryGossip = 12, 3
 	return p

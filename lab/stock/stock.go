@@ -1,5 +1,5 @@
 // Package stock is the comparison for the relay, and what the first version
-// ran: whole blocks on libp2p's GossipSub, with a scored mesh of degree 8, over
+// ran: whole blocks on libp2p's GossipSub, with a scored mesh, over
 // the connections that the peer set keeps.
 //
 // It is no state machine: the library has goroutines and a clock of its own,
@@ -51,12 +51,12 @@ type Mesh struct {
 }
 
 // Over is a value for core.Config.Propagation. Close the Mesh outside of a turn.
-func Over(network *p2p.Network) func(*core.Core) core.Propagation {
+func Over(network *p2p.Network, degree int) func(*core.Core) core.Propagation {
 	return func(c *core.Core) core.Propagation {
 		ctx, stop := context.WithCancel(context.Background())
 		m := &Mesh{core: c, network: network, outbox: make(chan *chain.Block, queueMessages), stop: stop}
-		if err := m.join(ctx); err != nil {
-			panic(err) // only for bad options, and ours are constants
+		if err := m.join(ctx, degree); err != nil {
+			panic(err) // only for bad options, and the scenario has checked the degree
 		}
 		m.running.Go(func() { m.publish(ctx) })
 		m.copyScores()
@@ -64,12 +64,12 @@ func Over(network *p2p.Network) func(*core.Core) core.Propagation {
 	}
 }
 
-func (m *Mesh) join(ctx context.Context) (err error) {
+func (m *Mesh) join(ctx context.Context, degree int) (err error) {
 	if m.host, err = newHost(m.network); err != nil {
 		return err
 	}
 	router, err := pubsub.NewGossipSub(ctx, m.host,
-		pubsub.WithGossipSubParams(meshParams()),
+		pubsub.WithGossipSubParams(meshParams(degree)),
 		pubsub.WithGossipSubProtocols(protocols, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithPeerScore(scoreParams(m.host.score), &scoreThresholds),
 		pubsub.WithMaxMessageSize(maxMessageBytes),

@@ -22,7 +22,7 @@ func TestFullBlocksCrossTheMesh(t *testing.T) {
 			Genesis: keys.Genesis, DataDir: t.TempDir(), Listen: "/ip4/127.0.0.1/udp/0/quic-v1", Bootstrap: bootstrap,
 			AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 		}, seams.Seams{Policies: func(cfg *core.Config, network *p2p.Network) {
-			cfg.Propagation, cfg.Passed = Over(network), passed
+			cfg.Propagation, cfg.Passed = Over(network, 8), passed
 		}}))
 		if err != nil {
 			t.Fatal(err)
