@@ -21,7 +21,7 @@
 - Three entries of `lab/defences` are held by no test: "Each seek is charged for", and since 6e8239b "The block that holds up the window is asked of a second peer" and
   "Strangers cannot pass the most urgent block among themselves". Either the rules are spare, or their tests need harder cases.
 - The stages' packages have no tests of their own. Those of `internal/stages` drive them together.
-- A peer's score is computed in `reputation`, but what it costs the peer is decided in the peer set, and the relay and the fetcher each keep their own measures of a peer's speed.
+- Beside a peer's one score, the relay and the fetcher each keep their own measures of its speed.
 - The GitHub workflow has never been run.
 
 ## The lab

@@ -114,7 +114,7 @@
   never: 'len(t.keys) == maxRemembered'
   test: TestLiarsOverflowNeitherMemoryNorTheOperatorsBans
 - name: Doubt outlives the connection and the identity
-  never: 'score < -doubtPerFailure/2'
+  never: 'score < -rememberedDoubt'
   test: TestANewIdentityDoesNotWashARecordClean
 - name: Three bans shun a host
   never: 'h.strikes >= hostStrikes'
@@ -149,13 +149,13 @@
   new: 'holders'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: A host that has done badly is not drawn again
-  never: '-j.memory.Doubt(now, a.At.Addr()) < poorScore/2'
+  never: '-m.doubt(now, ip) < doubtfulScore'
   test: TestAHostThatDidBadlyIsNotDrawnAgainWhileThereAreOthers
 - name: Random slots are redrawn now and then
   never: 'now.After(r.rotateAt)'
   test: TestRandomSlotsAreRedrawnSlowlyButNotTheAnchors
 - name: A node's main supplier is kept, however slow
-  never: 'c.record.Recent(j.ticked) > total/4'
+  never: 'r.Recent(now) > total*mainShare'
   test: TestAnEclipsedNodeFindsAnHonestPeerAndKeepsIt
 - name: Anchors are dialled first after a restart
   never: 'len(r.anchors) > 0'
@@ -282,7 +282,7 @@
   never: 'len(crowd) > crowdedGroup'
   test: TestACrowdedSubnetEvictsOnlyItself
 - name: A host that has just failed displaces nobody
-  never: 'in.judge.score(c) < poorScore/2'
+  never: 'in.judge.doubtful(c)'
   test: TestAHostThatHasJustFailedDisplacesNobody
 - name: Idlers cannot use up the room for near inbound peers
   always: 'now.Sub(c.since) < probation || in.judge.score(c) > 0'
@@ -575,7 +575,7 @@
   always: '!p.OtherKeys'
   test: TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers
 - name: Claiming other keys only delays a ban
-  never: 'signed.Sub(s.list[count].at) > oldHead'
+  never: 'signed.Sub(s.lies[count].At) > convictAfter'
   test: TestALiarWithOtherKeysIsBannedOnlyOnceTheChainGoesOnUnderOurs
 - name: Bans for lying end when the keys change
   always: 'state.Keys == s.cfg.Keys'

@@ -78,7 +78,7 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 	case !in.full():
 		return false
 	// Defence: a host that has just failed displaces nobody.
-	case in.judge.score(c) < poorScore/2:
+	case in.judge.doubtful(c):
 		return true
 	}
 	victim := in.victim(now)

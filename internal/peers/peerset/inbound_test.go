@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
+	"github.com/tessel-network/tessel/internal/peers/reputation"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -66,7 +67,7 @@ func TestAfterABetrayalEveryPeerThatDeliversIsKept(t *testing.T) {
 	for _, x := range honest {
 		r.Served(x.peer, 1<<14)
 	}
-	for _, x := range attackers[:betrayers] {
+	for _, x := range attackers[:reputation.Betrayers] {
 		r.Failed(x.peer, "withheld")
 	}
 	r.run(time.Second)
@@ -165,7 +166,7 @@ func TestANewIdentityDoesNotWashARecordClean(t *testing.T) {
 	r.run(0)
 	for range 3 {
 		x.ID[9]++
-		if !r.call(x, wire.ForRandom) || r.Score(x.peer) > poorScore {
+		if !r.call(x, wire.ForRandom) || r.Score(x.peer) > reputation.PoorScore {
 			t.Fatalf("admitted: %v, with a score of %.2f", r.has(x), r.Score(x.peer))
 		}
 		r.Lied(x.peer, "lied")

@@ -11,33 +11,33 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-const (
-	// poorScore is where a peer starts to lose its slot: after about two failures
-	// with little service between them.
-	poorScore = -0.4
-	// betrayers is how many peers must fail together for it to look planned.
-	betrayers = 6
-	// waryFor is how long after a betrayal service counts for more than luck.
-	waryFor = 2 * time.Minute
-	// enoughSuppliers near peers, in any slots, can carry a whole block quickly.
-	enoughSuppliers = 6
-)
+// enoughSuppliers near peers, in any slots, can carry a whole block quickly.
+const enoughSuppliers = 6
 
-// judge keeps each peer's record, and the bans. Package reputation computes a score
-// from a record; the judge says what a score means beside those of the other peers.
+// judge connects the Set to package reputation, which has all the rules of scoring.
+// It translates connections into records, and carries out bans.
 type judge struct {
 	*base
 	table *table
 	onBan func()
 
-	memory     reputation.Memory
-	suspects   suspects
-	failedAt   time.Time // when any peer last did
-	betrayedAt time.Time
-	lastDrop   Drop
+	board    *reputation.Scoreboard
+	memory   reputation.Memory
+	suspects reputation.Suspects
+	lastDrop Drop
 }
 
-// open starts a connection's record with what its host has done before.
+func newJudge(b *base, t *table) *judge {
+	records := func(yield func(*reputation.Record) bool) {
+		for _, c := range t.peers {
+			if !yield(&c.record) {
+				return
+			}
+		}
+	}
+	return &judge{base: b, table: t, board: reputation.NewScoreboard(records, b.tip.staleAfter)}
+}
+
 func (j *judge) open(now time.Time, p *machine.Peer) reputation.Record {
 	return j.memory.Open(now, p.Remote.Addr())
 }
@@ -46,10 +46,7 @@ func (j *judge) close(c *conn) { j.memory.Close(j.env.Now(), c.Remote.Addr(), &c
 
 func (j *judge) served(c *conn, bytes int) { c.record.Served(j.ticked, bytes) }
 
-func (j *judge) failed(c *conn, reason string) {
-	j.failedAt = j.env.Now()
-	c.record.Failed(j.failedAt, reason)
-}
+func (j *judge) failed(c *conn, reason string) { j.board.Failed(j.env.Now(), &c.record, reason) }
 
 // overLimit records that c is being dropped for what it costs. An honest peer on
 // a bad path can be, so this is a failure and not a lie.
@@ -61,36 +58,36 @@ func (j *judge) overLimit(c *conn, reason string) {
 }
 
 func (j *judge) lied(p *machine.Peer, reason string) {
-	liar := suspect{p.ID, p.Remote, reason, j.env.Now()}
+	lie := reputation.Lie{ID: p.ID, Remote: p.Remote, Reason: reason, At: j.env.Now()}
 	// Defence: a missed key rotation bans nobody.
 	if !p.OtherKeys {
-		j.ban(liar)
+		j.ban(lie)
 		return
 	}
-	j.suspects.add(liar)
+	j.suspects.Add(lie)
 	j.counters.OtherKeys++
 	j.table.dropID(p.ID, wire.ByeOtherKeys)
 }
 
 // convict bans the suspects that lied well before a valid block was signed.
 func (j *judge) convict(signed time.Time) {
-	for _, liar := range j.suspects.convict(signed) {
-		j.env.After(0, func() { j.ban(liar) })
+	for _, lie := range j.suspects.Convict(signed) {
+		j.env.After(0, func() { j.ban(lie) })
 	}
 }
 
-func (j *judge) ban(liar suspect) {
+func (j *judge) ban(lie reputation.Lie) {
 	now := j.env.Now()
-	if !j.memory.Banned(now, liar.id) {
-		j.memory.Lied(now, liar.id, liar.remote.Addr(), liar.reason)
+	if !j.memory.Banned(now, lie.ID) {
+		j.memory.Lied(now, lie.ID, lie.Remote.Addr(), lie.Reason)
 		j.counters.Banned++
 		j.onBan()
-		j.log("banned a peer", "peer", liar.id.String(), "address", liar.remote, "reason", liar.reason)
+		j.log("banned a peer", "peer", lie.ID.String(), "address", lie.Remote, "reason", lie.Reason)
 		if j.cfg.OnBan != nil {
-			j.cfg.OnBan(liar.id, liar.reason)
+			j.cfg.OnBan(lie.ID, lie.Reason)
 		}
 	}
-	j.table.dropID(liar.id, wire.ByeBanned)
+	j.table.dropID(lie.ID, wire.ByeBanned)
 }
 
 // order is the operator's ban. A duration of 0 lifts any ban.
@@ -114,76 +111,33 @@ func (j *judge) bans(now time.Time) (list []Ban) {
 
 func (j *judge) banned(now time.Time, id wire.PeerID) bool { return j.memory.Banned(now, id) }
 
-func (j *judge) suspected(now time.Time, id wire.PeerID) bool { return j.suspects.refuses(now, id) }
+func (j *judge) suspected(now time.Time, id wire.PeerID) bool { return j.suspects.Refuses(now, id) }
 
 // shunned reports whether a host has had too many identities banned.
 func (j *judge) shunned(now time.Time, ip netip.Addr) bool { return j.memory.Shunned(now, ip) }
 
-// doubted reports whether an earlier connection with a's host did badly.
 func (j *judge) doubted(now time.Time, a wire.Address) bool {
-	// Defence: a host that has done badly is not drawn again.
-	return -j.memory.Doubt(now, a.At.Addr()) < poorScore/2
+	return j.memory.Doubted(now, a.At.Addr())
 }
-
-func (j *judge) score(c *conn) float64 { return c.record.Score(j.ticked) }
 
 func (j *judge) worst(list []*conn) *conn {
 	return slices.MinFunc(list, func(a, b *conn) int { return cmp.Compare(j.score(a), j.score(b)) })
-}
-
-// failing reports whether c fails enough to lose its slot. During a betrayal, one
-// failure is enough.
-func (j *judge) failing(c *conn) bool {
-	poor := j.score(c) < poorScore || c.record.Streak() >= 2
-	if poor && !j.mainSupplier(c) {
-		return true
-	}
-	return c.record.Streak() > 0 && j.betrayed()
-}
-
-// betrayed reports that many peers have just failed while others have served.
-// That is no accident, nor the fault of this node's link.
-func (j *judge) betrayed() bool {
-	lately := j.ticked.Add(-j.tip.staleAfter())
-	failed := j.table.count(func(c *conn) bool { return c.record.Streak() > 0 && c.record.LastFailed().After(lately) })
-	return failed >= betrayers && j.table.count(j.supplying) > 0
-}
-
-func (j *judge) review(now time.Time) {
-	if j.betrayed() {
-		j.betrayedAt = now
-	}
-}
-
-// wary reports that there has lately been a betrayal.
-func (j *judge) wary(now time.Time) bool { return now.Sub(j.betrayedAt) < waryFor }
-
-// anyFailed reports that some peer has failed lately.
-func (j *judge) anyFailed(now time.Time) bool { return now.Sub(j.failedAt) <= waryFor }
-
-// servedLately reports whether c has served the last block or two.
-func (j *judge) servedLately(now time.Time, c *conn) bool {
-	return now.Sub(c.record.LastServed()) < j.tip.staleAfter()
 }
 
 func (j *judge) suppliers(now time.Time) int {
 	return j.table.count(func(c *conn) bool { return j.servedLately(now, c) })
 }
 
-// supplying reports whether c has served lately, and not failed since.
-func (j *judge) supplying(c *conn) bool { return c.record.Streak() == 0 && j.servedLately(j.ticked, c) }
+// The rest are explained by the methods that they call.
 
-// mainSupplier reports whether c has lately supplied a large part of what the node
-// needed. It may be the only honest peer, however slow or far it is. Credit takes
-// a minute to fade, so one that delivers is compared only with others that still do.
-func (j *judge) mainSupplier(c *conn) bool {
-	total, delivers := 0.0, j.supplying(c)
-	for _, other := range j.table.peers {
-		// Defence: the only peer that delivers keeps its slot, whatever credit others still have.
-		if !delivers || j.supplying(other) {
-			total += other.record.Recent(j.ticked)
-		}
-	}
-	// Defence: a node's main supplier is kept, however slow.
-	return c.record.Recent(j.ticked) > total/4
+func (j *judge) score(c *conn) float64     { return c.record.Score(j.ticked) }
+func (j *judge) doubtful(c *conn) bool     { return c.record.Doubtful(j.ticked) }
+func (j *judge) failing(c *conn) bool      { return j.board.Failing(j.ticked, &c.record) }
+func (j *judge) supplying(c *conn) bool    { return j.board.Supplying(j.ticked, &c.record) }
+func (j *judge) mainSupplier(c *conn) bool { return j.board.MainSupplier(j.ticked, &c.record) }
+func (j *judge) servedLately(now time.Time, c *conn) bool {
+	return j.board.ServedLately(now, &c.record)
 }
+func (j *judge) review(now time.Time)         { j.board.Review(now) }
+func (j *judge) wary(now time.Time) bool      { return j.board.Wary(now) }
+func (j *judge) anyFailed(now time.Time) bool { return j.board.AnyFailed(now) }

@@ -216,7 +216,7 @@ func (n *nearSlots) onHints(from *conn, list []wire.Address) {
 // hintsFor samples the peers that are about as far away as asker.
 func (n *nearSlots) hintsFor(asker *conn) []wire.Address {
 	ring := n.table.that(func(c *conn) bool {
-		return c != asker && c.port != 0 && c.record.Streak() == 0 && n.judge.score(c) > poorScore/2
+		return c != asker && c.port != 0 && c.record.Streak() == 0 && !n.judge.doubtful(c)
 	})
 	n.shuffle(ring)
 	rank := func(c *conn) int {

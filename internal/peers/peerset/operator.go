@@ -62,7 +62,7 @@ func (s *Set) Status() Status {
 		Searching:    s.feelers.searching,
 		LastFailure:  s.dialer.lastFailure,
 		LastDrop:     s.judge.lastDrop,
-		Suspects:     len(s.judge.suspects.list),
+		Suspects:     s.judge.suspects.Len(),
 	}
 	for _, c := range s.table.peers {
 		reasons := c.record.Reasons(now)

@@ -20,7 +20,7 @@
 // Those types stand on a few others, which call upwards only through the hooks that New sets:
 //
 //	table         the connections, and their phases
-//	judge         scores and bans
+//	judge         asks package reputation about each peer, and carries out its bans
 //	tipWatch      whether the head is keeping up
 //	ownAddress    this node's IP address, as others see it
 //	dialer        the dials in progress, and their limits
@@ -72,7 +72,7 @@ func New(env machine.Env, cfg Config) *Set {
 	b := newBase(env, cfg)
 	s := &Set{base: b}
 	s.table = &table{base: b, byID: make(map[wire.PeerID]*conn)}
-	s.judge = &judge{base: b, table: s.table}
+	s.judge = newJudge(b, s.table)
 	s.own = &ownAddress{base: b, table: s.table, judge: s.judge}
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.reach = &reachability{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}

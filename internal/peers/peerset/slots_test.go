@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/peers/reputation"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -104,7 +105,7 @@ func TestOneSubnetGetsFewNearSlots(t *testing.T) {
 }
 
 func TestNearPeersThatFailTogetherGoAtOnce(t *testing.T) {
-	for failures, lost := range map[int]int{betrayers - 1: 0, betrayers: betrayers} {
+	for failures, lost := range map[int]int{reputation.Betrayers - 1: 0, reputation.Betrayers: reputation.Betrayers} {
 		r := newRig(t)
 		r.boot(Config{}, r.crowd(400, 400, near)[0])
 		r.run(15 * time.Second)

@@ -8,18 +8,6 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-const (
-	// BanTime is long enough to make lying dear, and short enough that a node
-	// whose memory flipped a bit is not lost for good.
-	BanTime = time.Hour
-	// hostStrikes is how many identities a host may burn before all of its
-	// identities are shunned. Honest nodes can share an address with one liar.
-	hostStrikes = 3
-	// maxRemembered bounds each table. An attacker who overflows one frees only
-	// its own oldest entries, which it could replace with new identities anyway.
-	maxRemembered = 4096
-)
-
 // Ban is the refusal of one identity.
 type Ban struct {
 	Reason string
@@ -51,27 +39,34 @@ func Host(ip netip.Addr) netip.Addr {
 	return ip
 }
 
-// Doubt is what a new connection with ip would start with, from 0 to 1.
-func (m *Memory) Doubt(now time.Time, ip netip.Addr) float64 {
+// doubt is what a new connection with ip would start with, from 0 to 1.
+func (m *Memory) doubt(now time.Time, ip netip.Addr) float64 {
 	h, ok := m.hosts.values[Host(ip)]
 	if !ok {
 		return 0
 	}
-	return halved(h.doubt, now.Sub(h.left), 10*doubtHalfLife)
+	return halved(h.doubt, now.Sub(h.left), hostDoubtHalfLife)
 }
 
-// Open starts the record of a connection.
+// Doubted reports whether an earlier connection with ip's host did too badly for it
+// to be worth dialling.
+func (m *Memory) Doubted(now time.Time, ip netip.Addr) bool {
+	// Defence: a host that has done badly is not drawn again.
+	return -m.doubt(now, ip) < doubtfulScore
+}
+
+// Open starts the record of a connection with what its host has done before.
 func (m *Memory) Open(now time.Time, ip netip.Addr) Record {
-	doubt := m.Doubt(now, ip)
-	return Record{doubt: doubt, faded: now, inherited: doubt > doubtPerFailure/2}
+	doubt := m.doubt(now, ip)
+	return Record{doubt: doubt, faded: now, inherited: doubt > rememberedDoubt}
 }
 
 // Close remembers a connection that ends with a bad score.
 func (m *Memory) Close(now time.Time, ip netip.Addr, r *Record) {
 	// Defence: doubt outlives the connection and the identity.
-	if score := r.Score(now); score < -doubtPerFailure/2 {
+	if score := r.Score(now); score < -rememberedDoubt {
 		h := m.hosts.values[Host(ip)]
-		h.doubt, h.left = max(-score, m.Doubt(now, ip)), now
+		h.doubt, h.left = max(-score, m.doubt(now, ip)), now
 		m.hosts.put(Host(ip), h)
 	}
 }

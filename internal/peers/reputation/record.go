@@ -1,13 +1,3 @@
-// Package reputation keeps what a node knows of each peer's conduct.
-//
-// A score has two parts. Credit comes from verified bytes that were needed, and
-// saturates, so an hour of good service is worth no more than a minute of it.
-// Doubt comes from failures, each of which also takes most of the credit, so two
-// in a row make the best peer worse than a stranger. Both parts fade.
-// No score, however low, leads to a ban: only a lie does.
-//
-// Doubt outlives the connection and sticks to the host, so neither dialling
-// again nor a new identity sheds it. Credit ends with the connection.
 package reputation
 
 import (
@@ -16,23 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/units"
-)
-
-const (
-	creditHalfLife = 20 * time.Second
-	doubtHalfLife  = time.Minute
-	// halfCredit is the recent service that earns half of all credit: about
-	// one chunk of each block.
-	halfCredit = 256 << 10
-	// doubtPerFailure makes one failure survivable and three damning.
-	doubtPerFailure = 0.25
-	// creditAfterFailure is what a failure leaves of the service before it.
-	creditAfterFailure = 0.1
-	// oneMishap is the time within which failures count once, since one lost
-	// packet can make many requests late.
-	oneMishap = time.Second
-	// maxReasons is how many kinds of failure are told apart for operators.
-	maxReasons = 4
 )
 
 // Record is the conduct of one connected peer. The zero Record is a stranger's.
@@ -102,6 +75,10 @@ func (r *Record) Score(now time.Time) float64 {
 	credit := r.recent / (r.recent + halfCredit)
 	return credit*(1-r.doubt) - r.doubt
 }
+
+// Doubtful reports whether the peer's score is too low for it to be given an inbound
+// slot or recommended to others.
+func (r *Record) Doubtful(now time.Time) bool { return r.Score(now) < doubtfulScore }
 
 // Recent is the bytes served, with older ones counting for less.
 func (r *Record) Recent(now time.Time) float64 {
