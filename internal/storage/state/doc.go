@@ -6,6 +6,21 @@
 // crash, Open returns the state at some earlier head, which may be on a branch
 // that has since lost, and the caller unwinds and replays from there.
 //
+// # Who owns what
+//
+// Store only joins these types, each of which states its invariants:
+//
+//	versions      the head, finality, and what readers keep alive
+//	writer        the lock on changes; checks roots and moves the head
+//	builder       makes a new version of an old one, and publishes nothing
+//	speculator    the next block's writes, applied before it is whole
+//	debt          how much of the log is due for the cleaner
+//	checkpointer  what is durable, and which files may be removed
+//	spillMarker   whether the last change was a spilled window
+//	memoryBudget  how many pages and diffs may be in memory
+//	scrubber      its place in checking the whole state
+//	upkeep        when cleaning, checkpoints and the scrub run
+//
 // # How it is stored
 //
 // The bottom of the binary tree is cut into buckets of a few dozen entries
@@ -17,7 +32,7 @@
 //
 // The pages that fit the memory budget stay there and reach the disk only in a
 // checkpoint (checkpoint.go). Space comes back by rewriting whatever still
-// lives at the old end of the log (upkeep.go). A second log holds what blocks
+// lives at the old end of the log (cleaner.go). A second log holds what blocks
 // above finality overwrote (undo.go, undoindex.go), for reading the past and for
 // unwinding.
 //

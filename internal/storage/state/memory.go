@@ -32,46 +32,73 @@ const (
 	fullPageOverhead = 0.25
 )
 
-// isCold reports whether a state is too large to expect it in the page cache, which
-// cannot be seen from here. A wrong answer costs only some reads, or some writing.
-func (s *Store) isCold(v *version) bool { return v.liveBytes > coldFrom*int64(s.options.MemoryBytes) }
-
-// copiesBytes is the part of the budget that the head's pages leave free.
-func (s *Store) copiesBytes() int {
-	budget := s.options.MemoryBytes
-	return min(max(budget/copiesShare, s.limits.minCopiesBytes), budget/2)
+// memoryBudget divides the memory between pages, their copies and a window's diffs.
+type memoryBudget struct {
+	bytes       int
+	copiesBytes int // the part that the head's pages leave free
 }
 
+func newMemoryBudget(bytes int, l limits) memoryBudget {
+	return memoryBudget{bytes, min(max(bytes/copiesShare, l.minCopiesBytes), bytes/2)}
+}
+
+// isCold reports whether a state is too large to expect it in the page cache, which
+// cannot be seen from here. A wrong answer costs only some reads, or some writing.
+func (m memoryBudget) isCold(v *version) bool { return v.liveBytes > coldFrom*int64(m.bytes) }
+
 // headPageBytes is the most that a version's pages in memory take.
-func (s *Store) headPageBytes(v *version) int {
-	return min(int(v.buckets)*refMemoryBytes*5/4, s.options.MemoryBytes-s.copiesBytes())
+func (m memoryBudget) headPageBytes(v *version) int {
+	return min(int(v.buckets)*refMemoryBytes*5/4, m.bytes-m.copiesBytes)
 }
 
 // fewWrites reports whether the copies that so many writes make fit beside the head's pages.
-func (s *Store) fewWrites(v *version, writes int) bool {
-	pages := s.headPageBytes(v)
-	return min(writes*copiedBytesPerWrite, pages) <= s.options.MemoryBytes-pages
+func (m memoryBudget) fewWrites(v *version, writes int) bool {
+	pages := m.headPageBytes(v)
+	return min(writes*copiedBytesPerWrite, pages) <= m.bytes-pages
 }
 
 // residencyAfter says which pages an update of so many writes keeps in memory.
-func (s *Store) residencyAfter(v *version, writes int) residency {
+func (m memoryBudget) residencyAfter(v *version, writes int) residency {
 	if v.importing != nil {
 		return importResidency
 	}
-	if s.fewWrites(v, v.unpublishedWrites+writes) {
-		return residencyFor(v.buckets, s.options.MemoryBytes-s.copiesBytes())
+	if m.fewWrites(v, v.unpublishedWrites+writes) {
+		return residencyFor(v.buckets, m.bytes-m.copiesBytes)
 	}
-	return residencyFor(v.buckets, s.options.MemoryBytes-s.headPageBytes(v))
+	return residencyFor(v.buckets, m.bytes-m.headPageBytes(v))
+}
+
+// windowBytes is how many bytes of diffs fit beside a version's pages.
+func (m memoryBudget) windowBytes(v *version) int {
+	// Pages take twice their size while a window replaces them.
+	pages := int(v.buckets) * refMemoryBytes
+	return max(m.bytes-2*pages, m.bytes/2) * 3 / 5
+}
+
+// windowFull reports whether a window that follows the head must end here.
+func (m memoryBudget) windowFull(head *version, blocks, writes, diffBytes int) bool {
+	if blocks >= maxWindowBlocks || int64(writes) >= (head.buckets+16)*windowWritesPerBucket {
+		return true
+	}
+	return diffBytes+writes*windowBytesPerWrite+blocks*windowBytesPerBlock >= m.windowBytes(head)*3/2
+}
+
+// undoWindowFull ends a window above finality before it would push pages out of
+// memory, since the tip is near and will need them.
+func (m memoryBudget) undoWindowFull(head *version, blocks, writes int) bool {
+	return blocks >= maxUndoBlocks || !m.fewWrites(head, 2*writes)
+}
+
+// loadBytes is the memory of one load of a spilled window. The loads leave room in the
+// window's share of the budget for a task at its largest, unless the budget is tiny.
+func (m memoryBudget) loadBytes(v *version) int {
+	window := m.windowBytes(v)
+	return min(max(window-budgetBytesPerTask, window/2)/loaders, maxLoadBytes)
 }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given, if
 // that many are saved. It does not hold on to them.
-func (s *Store) WindowBytes() int {
-	head, _, _ := s.current()
-	// Pages take twice their size while a window replaces them.
-	pages := int(head.buckets) * refMemoryBytes
-	return max(s.options.MemoryBytes-2*pages, s.options.MemoryBytes/2) * 3 / 5
-}
+func (s *Store) WindowBytes() int { return s.memory.windowBytes(s.versions.latest()) }
 
 // residency says which pages are held in memory: all above a depth, and a share
 // of those at it. Hashed keys make all pages of a level equally hot, so there

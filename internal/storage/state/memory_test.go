@@ -44,13 +44,13 @@ func TestPagesFillTheBudgetAtTheTipAndMakeRoomForALongWindow(t *testing.T) {
 	for range 300 {
 		produce(t, s, overwrites(random, 10))
 	}
-	atTip := heldBytes(&s.head.root)
+	atTip := heldBytes(&s.versions.head.root)
 	if atTip < budget*5/8 || atTip > budget*7/8 {
 		t.Errorf("at the tip, pages take %d bytes of %d", atTip, budget)
 	}
 	s.Finalize(s.Head().Height + 1)
 	produce(t, s, overwrites(random, 5000))
-	if copied := heldBytes(&s.head.root); atTip+copied > budget {
+	if copied := heldBytes(&s.versions.head.root); atTip+copied > budget {
 		t.Errorf("a window kept %d bytes of pages beside the head's %d", copied, atTip)
 	}
 }
@@ -62,7 +62,7 @@ func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
 			produce(t, s, overwrites(random, 1000))
 		}
 		patched := 0
-		eachRef(t, s, &s.head.root, func(r *ref) {
+		eachRef(t, s, &s.versions.head.root, func(r *ref) {
 			if r.isPage {
 				return
 			}
@@ -72,7 +72,7 @@ func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
 				patched++
 			}
 		})
-		return float64(patched) / float64(s.head.buckets)
+		return float64(patched) / float64(s.versions.head.buckets)
 	}
 	if cold, cached := patchedShare(512<<10), patchedShare(64<<20); cold > 0.3 || cached < 0.6 {
 		t.Errorf("%.2f of a cold state's buckets take a second read, and %.2f of a cached one's", cold, cached)
@@ -81,11 +81,11 @@ func TestAColdStateKeepsFewerPatchesThanACachedOne(t *testing.T) {
 
 func TestBlocksThatLeaveTheCleanerNoTimeCleanAColdStateThemselves(t *testing.T) {
 	s, random := openFilled(t, Options{MemoryBytes: 512 << 10}), rand.New(rand.NewPCG(1, 1))
-	s.stopUpkeep()
+	s.upkeep.stop()
 	for range 150 {
 		produce(t, s, overwrites(random, 500))
 	}
-	if bytes := int64(s.head.treeEnd - s.head.treeFloor()); bytes > 2*s.head.liveBytes+graceBytes {
-		t.Errorf("the log has %d bytes, for %d that are live", bytes, s.head.liveBytes)
+	if bytes := int64(s.versions.head.treeEnd - s.versions.head.treeFloor()); bytes > 2*s.versions.head.liveBytes+graceBytes {
+		t.Errorf("the log has %d bytes, for %d that are live", bytes, s.versions.head.liveBytes)
 	}
 }

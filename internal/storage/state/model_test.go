@@ -232,7 +232,7 @@ func (m *modelled) speculate(t *rapid.T) {
 		runs = runs[n:]
 		switch rapid.IntRange(0, 9).Draw(t, "meanwhile") {
 		case 0:
-			must(t, errors.Join(m.store.clean(), m.store.Flush()))
+			must(t, errors.Join(m.store.upkeep.clean(), m.store.Flush()))
 		case 1:
 			m.finalize(t)
 		case 2:
@@ -320,7 +320,7 @@ func (m *modelled) check(t *rapid.T) {
 // checkShape holds every bucket to its limits, and the head's totals to a count.
 func (m *modelled) checkShape(t *rapid.T) {
 	must(t, m.store.Scrub(t.Context()))
-	head, counted := m.store.head, growth{}
+	head, counted := m.store.versions.head, growth{}
 	eachRef(t, m.store, &head.root, func(r *ref) {
 		if r.isPage {
 			return

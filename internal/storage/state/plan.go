@@ -40,13 +40,13 @@ type Plan struct {
 
 // Plan sizes the next window of a replay that is to reach a height.
 func (s *Store) Plan(goal uint64) (p Plan) {
-	head, _, _ := s.current()
+	head := s.versions.latest()
 	live, disk := float64(head.liveBytes), float64(s.Stats().DiskBytes)
 	// A burst of new keys is not taken for a trend, nor is growth that has stopped.
-	growth := min(float64(s.growthBytes.Load()), live/float64(head.block.Height+1))
+	growth := min(float64(s.writer.builder.growthBytes.Load()), live/float64(head.block.Height+1))
 	atGoal := live + max(growth, 0)*float64(goal-min(goal, head.block.Height))
 	bytes, worthwhile := spillFor(live, disk, atGoal), spillFrom*float64(s.WindowBytes())
-	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
+	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
 		free := float64(usage.AvailBytes)
 		p.LackingBytes = int64(max(settledDisk*atGoal-disk-free, 0))
 		if need := bytes * diskPerDiffByte; need > free && bytes > worthwhile {
@@ -55,7 +55,7 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 	}
 	if bytes > worthwhile {
 		p.SpillBytes, p.SpillFromBytes = int64(bytes), int64(worthwhile)
-		p.SpillBlocks = uint64(s.options.MemoryBytes / 4 / spilledBytesPerBlock)
+		p.SpillBlocks = uint64(s.memory.bytes / 4 / spilledBytesPerBlock)
 	}
 	return p
 }
@@ -63,9 +63,4 @@ func (s *Store) Plan(goal uint64) (p Plan) {
 // spillFor is the diffs that a window may take, if free space is no object.
 func spillFor(live, disk, liveAtGoal float64) float64 {
 	return min(max((diskGoal*liveAtGoal-disk)/diskPerDiffByte, minSpillShare*live), maxSpillShare*live)
-}
-
-// noteGrowth remembers how much each block of a window of final ones added.
-func (s *Store) noteGrowth(before, after *version) {
-	s.growthBytes.Store((after.liveBytes - before.liveBytes) / int64(after.block.Height-before.block.Height))
 }

@@ -42,7 +42,10 @@ func SetAside(fs vfs.FS, dir, aside string) error {
 // Remains is a damaged state, open only for reading chunks. It never writes, and
 // nothing that it returns is to be trusted until it has passed Verify. Any number
 // of goroutines may read it.
-type Remains struct{ store *Store }
+type Remains struct {
+	disk     *disk
+	versions *versions
+}
 
 // OpenRemains opens what SetAside has kept. It needs only the checkpoint: a file
 // that is lost or short fails the chunks that had records there.
@@ -51,11 +54,10 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{head: c.version, pins: map[pin]int{}}
-	s.limits = defaultLimits
-	s.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
-	s.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
-	return &Remains{s}, nil
+	d := &disk{limits: defaultLimits}
+	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
+	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
+	return &Remains{d, newVersions(c.version)}, nil
 }
 
 func openWhatIsLeft(fs vfs.FS, dir, suffix string, listed []segmentRef) *log {
@@ -71,14 +73,16 @@ func openWhatIsLeft(fs vfs.FS, dir, suffix string, listed []segmentRef) *log {
 }
 
 // Heights is the range at which the state could be read, were it sound.
-func (r *Remains) Heights() (oldest, head uint64) { return r.store.Oldest(), r.store.Head().Height }
+func (r *Remains) Heights() (oldest, head uint64) {
+	return r.versions.oldest(), r.versions.latest().block.Height
+}
 
 // LiveBytes is the size of the state, were it sound.
-func (r *Remains) LiveBytes() int64 { return r.store.head.liveBytes }
+func (r *Remains) LiveBytes() int64 { return r.versions.latest().liveBytes }
 
 // Has reports whether the state was on a block's chain, and can find its way back to it.
 func (r *Remains) Has(at chain.Ref) bool {
-	v, err := r.store.View(at.Height)
+	v, err := openView(r.disk, r.versions, at.Height)
 	if err != nil {
 		return false
 	}
@@ -88,7 +92,7 @@ func (r *Remains) Has(at chain.Ref) bool {
 
 // Export is View.Export at a height, for a chunk of up to the largest size.
 func (r *Remains) Export(height uint64, prefix proof.Prefix) (*proof.Chunk, error) {
-	v, err := r.store.View(height)
+	v, err := openView(r.disk, r.versions, height)
 	if err != nil {
 		return nil, err
 	}
@@ -116,4 +120,4 @@ func (r *Remains) SoundChunks(at *chain.Header, prefixes []proof.Prefix, inParal
 }
 
 // Close closes the files.
-func (r *Remains) Close() error { return errors.Join(r.store.tree.close(), r.store.undo.close()) }
+func (r *Remains) Close() error { return errors.Join(r.disk.tree.close(), r.disk.undo.close()) }

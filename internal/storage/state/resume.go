@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,38 +18,46 @@ const spillingName = "spilling"
 
 // Resuming reports whether the last change was a spilled window. Just after Open,
 // that means that the head is no lower than it was after any call that returned.
-func (s *Store) Resuming() bool { return s.spilling.Load() }
+func (s *Store) Resuming() bool { return s.writer.marker.present.Load() }
 
-func (s *Store) loadSpilling() error {
-	fs, dir := s.options.FS, s.options.Dir
-	_, err := fs.Stat(fs.PathJoin(dir, spillingName))
-	s.spilling.Store(err == nil)
+// spillMarker owns that file. It is set and cleared under the writer's lock.
+//
+// Invariant: present is true whenever the file may exist, even after an error.
+type spillMarker struct {
+	fs      vfs.FS
+	dir     string
+	present atomic.Bool
+}
+
+// load looks for the marker, and removes the spill of a window that a crash cut short.
+func (m *spillMarker) load() error {
+	_, err := m.fs.Stat(m.fs.PathJoin(m.dir, spillingName))
+	m.present.Store(err == nil)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return fs.RemoveAll(fs.PathJoin(dir, spillName))
+	return m.fs.RemoveAll(m.fs.PathJoin(m.dir, spillName))
 }
 
-// beginSpilling and endSpilling are called with writing held.
-func (s *Store) beginSpilling() error {
-	if err := s.Flush(); err != nil || s.spilling.Load() {
-		return err
+// set may be called only while the head is durable.
+func (m *spillMarker) set() error {
+	if m.present.Load() {
+		return nil
 	}
-	fs, dir := s.options.FS, s.options.Dir
-	s.spilling.Store(true) // the file may be there even after an error
-	file, err := fs.Create(fs.PathJoin(dir, spillingName), vfs.WriteCategoryUnspecified)
+	m.present.Store(true)
+	file, err := m.fs.Create(m.fs.PathJoin(m.dir, spillingName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), durable.SyncDir(fs, dir))
+	return errors.Join(file.Close(), durable.SyncDir(m.fs, m.dir))
 }
 
-func (s *Store) endSpilling() error {
-	if !s.spilling.Load() {
+func (m *spillMarker) clear() error {
+	if !m.present.Load() {
 		return nil
 	}
-	err := removeDurably(s.options.FS, s.options.Dir, spillingName)
-	s.spilling.Store(err != nil)
+	err := removeDurably(m.fs, m.dir, spillingName)
+	m.present.Store(err != nil)
 	return err
 }
 

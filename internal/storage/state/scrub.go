@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -48,17 +50,17 @@ func (w *walker) rehash(n *node, wanted func(position) bool) {
 }
 
 // walkerOf is for a version that the caller keeps readable.
-func (s *Store) walkerOf(v *version) *walker {
-	view := &View{Block: v.block, Root: v.root.hash, store: s, now: v.root, then: v.root, mark: unchanged}
+func (d *disk) walkerOf(v *version) *walker {
+	view := &View{Block: v.block, Root: v.root.hash, disk: d, now: v.root, then: v.root, mark: unchanged}
 	return view.walker()
 }
 
 // blame returns the error for a block whose writes to some paths did not lead
 // from a version to the block's root. That is a *WrongRootError only if all that
 // the writes touched hashes up to the version's root, which an earlier block signed.
-func (s *Store) blame(parent *version, paths []chain.Hash, verdict *WrongRootError) error {
+func (d *disk) blame(parent *version, paths []chain.Hash, verdict *WrongRootError) error {
 	slices.SortFunc(paths, func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
-	w := s.walkerOf(parent)
+	w := d.walkerOf(parent)
 	defer w.close()
 	w.rehash(w.root(), func(at position) bool {
 		if at.depth == 0 {
@@ -75,8 +77,8 @@ func (s *Store) blame(parent *version, paths []chain.Hash, verdict *WrongRootErr
 
 // blameBase is blame for the base of a snapshot, whose state has no parent to
 // rest on. So all of it is hashed again.
-func (s *Store) blameBase(ctx context.Context, v *version, verdict *WrongRootError) error {
-	w := s.walkerOf(v)
+func (d *disk) blameBase(ctx context.Context, v *version, verdict *WrongRootError) error {
+	w := d.walkerOf(v)
 	defer w.close()
 	w.rehash(w.root(), func(position) bool { return ctx.Err() == nil })
 	return cmp.Or(w.err, ctx.Err(), error(verdict))
@@ -93,38 +95,48 @@ func pathsOf(diff *chain.Diff) []chain.Hash {
 // scrubber is a place in a pass over the head's tree and then its undo log. It
 // holds nothing between steps, and each step takes the head as it then is.
 type scrubber struct {
-	store *Store
-	path  chain.Hash // the tree before this is done
+	disk          *disk
+	versions      *versions
+	scrubbedBytes *atomic.Int64
+
+	path chain.Hash // the tree before this is done
 	// Once the whole tree is, these are the part of the undo log that is left.
 	undoFrom, undoTo uint64
 }
 
+func (s *Store) newScrubber() *scrubber {
+	return &scrubber{disk: s.disk, versions: s.versions, scrubbedBytes: &s.scrubbedBytes}
+}
+
+// startAt begins a pass at a path.
+func (c *scrubber) startAt(path chain.Hash) { c.path, c.undoFrom, c.undoTo = path, 0, 0 }
+
 // step checks about so many bytes, and reports whether that ended the pass.
 func (c *scrubber) step(stepBytes int) (done bool, err error) {
-	v, p, err := c.store.retain(Latest)
+	v, p, err := c.versions.retain(Latest)
 	if err != nil {
 		return false, err
 	}
-	defer c.store.release(p)
+	defer c.versions.release(p)
 	if c.undoTo == 0 {
 		return false, c.stepInTree(v, stepBytes)
 	}
-	_, final, _ := c.store.current()
-	_, oldest, err := v.ancestor(c.store.undo, v.oldestGiven(final))
+	_, final, _ := c.versions.current()
+	_, oldest, err := v.ancestor(c.disk.undo, v.oldestGiven(final))
 	if err != nil {
 		return false, err
 	}
 	c.undoFrom = max(c.undoFrom, oldest.from)
 	if c.undoFrom >= c.undoTo {
-		*c = scrubber{store: c.store}
+		c.startAt(chain.Hash{})
 		return true, nil
 	}
-	c.undoFrom, err = c.store.undo.verify(c.undoFrom, stepBytes)
+	c.undoFrom, err = c.disk.undo.verify(c.undoFrom, stepBytes)
 	return false, err
 }
 
 func (c *scrubber) stepInTree(v *version, stepBytes int) error {
-	w := c.store.walkerOf(v)
+	w := c.disk.walkerOf(v)
 	defer w.close()
 	from, stopped := c.path, false
 	w.rehash(w.root(), func(at position) bool {
@@ -134,7 +146,7 @@ func (c *scrubber) stepInTree(v *version, stepBytes int) error {
 		isBehind := !at.holds(&from) && bytes.Compare(at.path[:], from[:]) < 0
 		return !stopped && !isBehind
 	})
-	c.store.scrubbedBytes.Add(int64(w.rehashedBytes))
+	c.scrubbedBytes.Add(int64(w.rehashedBytes))
 	if !stopped {
 		c.undoTo = max(v.undoEnd, 1)
 	}
@@ -145,7 +157,7 @@ func (c *scrubber) stepInTree(v *version, stepBytes int) error {
 // checksum of every undo record. The store also does so by itself, slowly.
 func (s *Store) Scrub(ctx context.Context) error {
 	const stepBytes = 1 << 20
-	c := scrubber{store: s}
+	c := s.newScrubber()
 	for ctx.Err() == nil {
 		done, err := c.step(stepBytes)
 		if done || err != nil {
@@ -155,43 +167,34 @@ func (s *Store) Scrub(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// scrubSlowly scrubs until the store is closed or found damaged. Every later
-// change then fails with ErrCorrupt.
-func (s *Store) scrubSlowly() {
+// runSlowly scrubs whenever the store is not busy, until it is stopped or finds damage.
+// Every later change then fails with ErrCorrupt.
+func (c *scrubber) runSlowly(stop <-chan struct{}, busy func() bool, logger *slog.Logger) {
 	// Starting anywhere covers the whole state of a node that restarts often.
-	c := scrubber{store: s, path: randomPath()}
+	c.startAt(randomPath())
 	ticker := time.NewTicker(scrubInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-		case <-s.stop:
+		case <-stop:
 			return
 		}
-		if s.isChanging() {
+		if busy() {
 			continue
 		}
 		_, err := c.step(scrubStepBytes)
 		switch {
 		case err == nil, errors.Is(err, ErrNotRetained):
 		case errors.Is(err, ErrCorrupt):
-			s.fail(err)
-			s.options.Log.Error("the scrub found the state on disk damaged; it will be built again when the next block comes", "err", err)
+			c.versions.fail(err)
+			logger.Error("the scrub found the state on disk damaged; it will be built again when the next block comes", "err", err)
 			return
 		default:
-			s.options.Log.Warn("the scrub could not read part of the state and has moved on; check the disk", "err", err)
-			c = scrubber{store: s, path: randomPath()}
+			logger.Warn("the scrub could not read part of the state and has moved on; check the disk", "err", err)
+			c.startAt(randomPath())
 		}
 	}
-}
-
-// isChanging says whether a block is being applied, or the log cleaned.
-func (s *Store) isChanging() bool {
-	if !s.writing.TryLock() {
-		return true
-	}
-	s.writing.Unlock()
-	return false
 }
 
 func randomPath() (path chain.Hash) {

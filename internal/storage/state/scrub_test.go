@@ -43,14 +43,14 @@ func TestAScrubInSmallStepsFindsDamageToAnyRecordInUse(t *testing.T) {
 	s := openTiny(t, vfs.NewMem())
 	must(t, s.Apply(t.Context(), Each(modelGenesis.grow(rand.New(rand.NewPCG(1, 1)), 4, 100, 0).after(0)...)))
 	scrub := func() (err error) {
-		c := scrubber{store: s}
+		c := s.newScrubber()
 		for done := false; !done && err == nil; {
 			done, err = c.step(500)
 		}
 		return err
 	}
 	records := 0
-	eachRef(t, s, &s.head.root, func(r *ref) {
+	eachRef(t, s, &s.versions.head.root, func(r *ref) {
 		for l, offset := range map[*log]uint64{s.tree: r.at.offset(), s.undo: r.undo.offset()} {
 			if offset == 0 {
 				continue
@@ -81,7 +81,7 @@ func TestARunningStoreScrubsAtItsRateAndFindsDamageThatNobodyReads(t *testing.T)
 			t.Fatalf("scrubbed %d bytes in %d steps", got, steps)
 		}
 		must(t, s.Flush())
-		head, _, _ := s.current()
+		head, _, _ := s.versions.current()
 		bucket, err := firstBucket(s.tree, []ref{head.root}, new(scratch))
 		must(t, err)
 		flipBit(t, s.tree, bucket.at.offset())
@@ -106,7 +106,7 @@ func TestAValidBlockIsNotBlamedForAHashThatChangedInMemory(t *testing.T) {
 			return s.ApplySpilled(t.Context(), blocks, tip.Ref.Height, func(float64) {})
 		},
 		"after a snapshot": func(s *Store, blocks Blocks) error {
-			s.head.importing = &Progress{Lowest: 1, Highest: 1}
+			s.versions.head.importing = &Progress{Lowest: 1, Highest: 1}
 			return s.FinishImport(t.Context(), blocks, tip.Ref, tip.Root)
 		},
 	} {
@@ -114,7 +114,7 @@ func TestAValidBlockIsNotBlamedForAHashThatChangedInMemory(t *testing.T) {
 		for slot := range pageSlots {
 			s := openTiny(t, vfs.NewMem())
 			must(t, s.Apply(t.Context(), Each(tip.at(1).Block)))
-			s.head.root.held()[slot].hash[0]++
+			s.versions.head.root.held()[slot].hash[0]++
 			err := apply(s, Each(tip.after(1)...))
 			if errors.Is(err, ErrCorrupt) {
 				noticed++

@@ -80,7 +80,7 @@ var importResidency = residency{depth: 2 * pageBits}
 
 // Importing reports on an unfinished import, which survives a restart.
 func (s *Store) Importing() (p Progress, ok bool) {
-	head, _, _ := s.current()
+	head := s.versions.latest()
 	if head.importing == nil {
 		return Progress{}, false
 	}
@@ -103,16 +103,16 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 			counts[i]++
 		}
 	}
-	return s.advance(func(v *version, _ int64) (*version, error) {
+	return s.writer.advance(func(v *version, _ int64) (*version, error) {
 		if v.importing == nil {
-			v = emptyVersion(s.options.Genesis)
+			v = emptyVersion(s.genesis)
 			v.importing = &Progress{[]proof.Prefix{{}}, chunks[0].Height, chunks[0].Height}
 		}
-		u := s.newUpdate(v, 0)
+		u := s.writer.builder.newUpdate(v, 0)
 		u.importing = true
 		var handles []handle
 		u.window, handles = newWindow(entries, counts, s.workers)
-		next, _, err := s.derive(v, u, handles)
+		next, _, err := s.writer.builder.derive(v, u, handles)
 		if err == nil {
 			next.importing = v.importing.with(chunks)
 		}
@@ -142,9 +142,9 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 	if !ok || len(p.Missing) > 0 || base.Height < p.Highest {
 		return errors.New("the snapshot is not complete up to its base")
 	}
-	err := s.advance(func(v *version, _ int64) (*version, error) {
+	err := s.writer.advance(func(v *version, _ int64) (*version, error) {
 		height := p.Lowest
-		err := s.inWindows(ctx, blocks, base.Height, func(window []Block, _ int) (err error) {
+		err := s.writer.inWindows(ctx, blocks, base.Height, func(window []Block, _ int) (err error) {
 			diffs := make([]*chain.Diff, len(window))
 			for i, b := range window {
 				height++
@@ -153,7 +153,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 				}
 				diffs[i] = b.Diff
 			}
-			v, _, err = s.extend(v, diffs, false, 0)
+			v, _, err = s.writer.builder.extend(v, diffs, false, 0)
 			return err
 		})
 		switch {

@@ -17,7 +17,7 @@ import (
 // state as from head. Any other diff is applied to the head, and so is one whose
 // root comes out wrong, before the block is blamed.
 //
-// It is guarded by Store.writing, and needs no pin, as it goes when the head moves.
+// It needs no pin, as it goes when the head moves.
 type speculation struct {
 	attempt    uint64
 	head, next *version
@@ -31,83 +31,94 @@ type speculation struct {
 // and another attempt or a new head starts afresh. Writes that the block turns out
 // not to have cost only time. The store keeps them until then, so they must not
 // change, and the caller must bound how much it gives for one head.
-func (s *Store) Speculate(attempt uint64, writes ...[]byte) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	head, final, err := s.current()
-	if err != nil || head.importing != nil || head.block.Height < final {
-		s.dropSpeculation()
-		return
-	}
-	if err := s.speculate(head, attempt, writes); err != nil {
-		s.dropSpeculation() // if the disk is at fault, Apply will find that too
-	}
+func (s *Store) Speculate(attempt uint64, writes ...[]byte) { s.writer.speculate(attempt, writes) }
+
+// speculator owns the one speculation. The writer's lock guards it.
+type speculator struct {
+	builder *builder
+	current *speculation // may be nil
 }
 
-func (s *Store) speculate(head *version, attempt uint64, writes [][]byte) (err error) {
-	sp := s.speculation
-	if sp == nil || sp.attempt != attempt || sp.head != head {
-		s.dropSpeculation()
+// add applies more writes. After an error the caller must drop the speculation.
+func (s *speculator) add(head *version, attempt uint64, writes [][]byte) (err error) {
+	if s.after(head) == nil || s.current.attempt != attempt {
+		s.drop()
 		planted := *head
-		planted.back, err = head.plant(s.undo, nil)
+		planted.back, err = head.plant(s.builder.disk.undo, nil)
 		if err != nil {
 			return err
 		}
-		sp = &speculation{attempt: attempt, head: head, next: &planted, values: map[string][]byte{}}
-		s.speculation = sp
+		s.current = &speculation{attempt: attempt, head: head, next: &planted, values: map[string][]byte{}}
 	}
+	sp := s.current
 	diff, count := sp.record(writes)
-	sp.next, _, err = s.pass(sp.next, [][]byte{diff}, []int{count}, true, 0)
+	sp.next, _, err = s.builder.pass(sp.next, [][]byte{diff}, []int{count}, true, 0)
 	return err
 }
 
-// dropSpeculation forgets the speculation, if there is one. The caller holds writing.
-func (s *Store) dropSpeculation() {
-	if s.speculation != nil {
-		s.debtBytes += s.speculation.cleanedBytes
-		s.speculation = nil
+// drop forgets the speculation, if there is one.
+func (s *speculator) drop() {
+	if s.current != nil {
+		s.builder.debt.oweAgain(s.current.cleanedBytes)
+		s.current = nil
 	}
 }
 
-// finishSpeculation returns the version after a block, if the speculation leads
+// after returns the speculative version if it was made from head, and otherwise nil.
+func (s *speculator) after(head *version) *version {
+	if s.current == nil || s.current.head != head {
+		return nil
+	}
+	return s.current.next
+}
+
+// replaceCleaned takes what the cleaner has made of the speculative version.
+func (s *speculator) replaceCleaned(v *version, cleanedBytes int64) {
+	s.current.next = v
+	s.current.cleanedBytes += cleanedBytes
+}
+
+// finish returns the version after a block, if the speculation leads
 // from v to the block's root, and otherwise nil.
-func (s *Store) finishSpeculation(v *version, b Block, cleanBytes int64) *version {
-	next, _ := s.extendSpeculation(v, b.Diff, cleanBytes)
+func (s *speculator) finish(v *version, b Block, cleanBytes int64) *version {
+	next, _ := s.extend(v, b.Diff, cleanBytes)
 	if next == nil || next.root.hash != b.Root {
 		return nil
 	}
-	s.speculation = nil
+	s.current = nil
 	next.block = b.Ref
 	return next
 }
 
-// extendSpeculation is extend for one diff above finality. It returns nil unless
+// extend is builder.extend for one diff above finality. It returns nil unless
 // the speculation began at v, and is of use.
-func (s *Store) extendSpeculation(v *version, diff *chain.Diff, cleanBytes int64) (*version, []hashedMoment) {
-	sp := s.speculation
-	if sp == nil || sp.head != v {
+func (s *speculator) extend(v *version, diff *chain.Diff, cleanBytes int64) (*version, []hashedMoment) {
+	from := s.after(v)
+	if from == nil {
 		return nil, nil
 	}
-	rest, count, covered := sp.remainder(diff)
+	rest, count, covered := s.current.remainder(diff)
 	if !covered {
 		return nil, nil
 	}
-	next, roots, err := s.pass(sp.next, [][]byte{rest}, []int{count}, true, cleanBytes)
+	next, roots, err := s.builder.pass(from, [][]byte{rest}, []int{count}, true, cleanBytes)
 	if err != nil {
 		return nil, nil
 	}
 	return next, roots
 }
 
-// extendDrafts is extend for a sequencer, which has no root to compare with.
-func (s *Store) extendDrafts(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
+// extendDrafts is builder.extend for a sequencer, which has no root to compare with.
+// It uses the speculation if it can.
+func (s *speculator) extendDrafts(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
 	if keepUndo && len(diffs) == 1 {
-		if next, roots := s.extendSpeculation(v, diffs[0], cleanBytes); next != nil {
-			s.speculation = nil
+		next, roots := s.extend(v, diffs[0], cleanBytes)
+		if next != nil {
+			s.current = nil
 			return next, roots, nil
 		}
 	}
-	return s.extend(v, diffs, keepUndo, cleanBytes)
+	return s.builder.extend(v, diffs, keepUndo, cleanBytes)
 }
 
 // record notes runs of encoded writes, and returns each key's last as a diff. A

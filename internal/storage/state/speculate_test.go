@@ -110,8 +110,8 @@ func TestTheLogIsCleanedUnderASpeculationWithoutWastingIt(t *testing.T) {
 	write.Value[1]++
 	diff := chain.NewDiff([]chain.Write{write})
 	s.Speculate(1, diff.Bytes())
-	must(t, s.clean())
-	if s.speculation.next.treeFloor() == s.head.treeFloor() {
+	must(t, s.upkeep.clean())
+	if s.writer.speculator.current.next.treeFloor() == s.versions.head.treeFloor() {
 		t.Fatal("the oldest record is still needed")
 	}
 	before := s.tree.end.Load()

@@ -26,15 +26,21 @@ const (
 // durable, and until then a crash or a cancelled ctx loses the whole window.
 // Any goroutine may call progress, one at a time, with a share from 0 to 1.
 func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, progress func(share float64)) error {
-	err := s.moveHead(s.beginSpilling, func(v *version, _ int64) (*version, error) {
-		if _, final, _ := s.current(); v.importing != nil || last > final {
+	prepare := func() error {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+		return s.writer.marker.set()
+	}
+	err := s.writer.moveHead(prepare, func(v *version, _ int64) (*version, error) {
+		if _, final, _ := s.versions.current(); v.importing != nil || last > final {
 			return nil, fmt.Errorf("blocks up to %d cannot be replayed before they are final and the state is whole", last)
 		}
-		file, err := createSpill(s.options.FS, s.options.Dir, &s.spillBytes)
+		file, err := createSpill(s.fs, s.dir, &s.spillBytes)
 		if err != nil {
 			return nil, err
 		}
-		w := &spilledWindow{spill: file, store: s, progress: progress, loadBytes: s.loadBytes()}
+		w := &spilledWindow{spill: file, builder: s.writer.builder, progress: progress, loadBytes: s.memory.loadBytes(v)}
 		w.ctx, w.abandon = context.WithCancelCause(ctx)
 		defer w.abandon(nil)
 		next, err := w.apply(v, blocks, last)
@@ -44,20 +50,13 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 	return cmp.Or(s.Flush(), err)
 }
 
-// loadBytes is the memory of one load. The loads leave room in the window's
-// share of the budget for a task at its largest, unless the budget is tiny.
-func (s *Store) loadBytes() int {
-	window := s.WindowBytes()
-	return min(max(window-budgetBytesPerTask, window/2)/loaders, maxLoadBytes)
-}
-
 // spilledWindow is one call of ApplySpilled. Its memory is two loads, or three
 // runs, and a few timelines with a moment for each block.
 type spilledWindow struct {
 	*spill
 	ctx       context.Context
 	abandon   context.CancelCauseFunc
-	store     *Store
+	builder   *builder
 	loadBytes int
 	blocks    []Block // without their diffs
 	writes    int
@@ -71,7 +70,7 @@ type spilledWindow struct {
 }
 
 func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version, error) {
-	stopped, err := w.fill(w.store.newUpdate(v, 0), blocks, v.block.Height, last)
+	stopped, err := w.fill(w.builder.newUpdate(v, 0), blocks, v.block.Height, last)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +89,7 @@ func (w *spilledWindow) apply(v *version, blocks Blocks, last uint64) (*version,
 	if err != nil {
 		return next, err
 	}
-	return next, w.store.blame(cmp.Or(next, v), paths, verdict)
+	return next, w.builder.disk.blame(cmp.Or(next, v), paths, verdict)
 }
 
 // longestValid cuts the window short before its first wrong root, if it has one.
@@ -107,7 +106,7 @@ func (w *spilledWindow) longestValid(v *version) (_ *version, verdict *WrongRoot
 		}
 		if good == len(roots) {
 			next.nameFinal(w.blocks[good-1].Ref)
-			w.store.noteGrowth(v, next)
+			w.builder.noteGrowth(v, next)
 			return next, verdict, nil
 		}
 		verdict = &WrongRootError{w.blocks[good].Ref, w.blocks[good].Root, roots[good].hash}
@@ -172,15 +171,15 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 
 // pass makes the version after the window's blocks, and the root after each.
 func (w *spilledWindow) pass(v *version) (*version, []hashedMoment, error) {
-	s, u := w.store, w.store.newUpdate(v, w.writes)
+	u := w.builder.newUpdate(v, w.writes)
 	u.readAheadIfDense(v, w.writes)
-	s.cleanInAdvance(u, v, w.size.Load())
+	u.clean(v, w.builder.debt.takeInAdvance(v, w.size.Load()))
 	w.done = 0
 	out, err := w.subtree(u, []ref{v.root}, position{})()
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.successor(v, u, out.refs[0]), rootsOf(out.history, len(w.blocks)), nil
+	return w.builder.successor(v, u, out.refs[0]), rootsOf(out.history, len(w.blocks)), nil
 }
 
 // subtree is update.subtree for one whose writes may not fit in memory.
@@ -227,12 +226,7 @@ func (w *spilledWindow) inTurns(u *update, l *loader, refs []ref, at position) (
 			out = whole.followedBy(out)
 		}
 		whole, runs = out, runs[n:]
-		if w.store.saving.TryLock() {
-			err = u.tree.writeBack()
-			w.store.saving.Unlock()
-		}
-		if err != nil {
-			w.store.fail(err)
+		if err := w.builder.checkpointer.writeBackTree(); err != nil {
 			return outcome{}, err
 		}
 	}

@@ -213,9 +213,9 @@ func TestWindowsGrowWithTheStateAndShrinkToFitTheDisk(t *testing.T) {
 	plan := func(height uint64, growthBytes int64, freeBytes uint64) Plan {
 		s, err := Open(Options{FS: smallDisk{vfs.NewMem(), freeBytes}, Dir: "state", MemoryBytes: 1 << 30, Inline: true})
 		must(t, err)
-		s.head.block.Height, s.head.liveBytes = height, int64(height*blockBytes)
-		s.savedBytes = int64(settledDisk * float64(s.head.liveBytes)) // stands for all its files
-		s.growthBytes.Store(growthBytes)
+		s.versions.head.block.Height, s.versions.head.liveBytes = height, int64(height*blockBytes)
+		s.checkpointer.savedBytes.Store(int64(settledDisk * float64(s.versions.head.liveBytes))) // stands for all its files
+		s.writer.builder.growthBytes.Store(growthBytes)
 		return s.Plan(goal)
 	}
 	young, middle, last := plan(30_000, blockBytes, 1000*gb), plan(goal/3, blockBytes, 1000*gb), plan(goal-1, blockBytes, 1000*gb)

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,8 +56,10 @@ func (l *limits) overfull(b load) bool {
 	return b.size > l.bucketBytes && b.count > 1
 }
 
-// disk is what an update needs of the store.
+// disk is the files, and the workers that update them. Its fields are fixed once it is open.
 type disk struct {
+	fs         vfs.FS
+	dir        string
 	tree, undo *log
 	limits     limits
 	workers    int
@@ -68,52 +69,19 @@ type disk struct {
 	workedBytes atomic.Int64
 }
 
-// version is the state at one block. It never changes.
-type version struct {
-	undoIndex
-	oldest             uint64 // undo reaches no lower
-	buckets, liveBytes int64
-	importing          *Progress
-	// unpublishedWrites have made this version since the last that was the head.
-	unpublishedWrites int
-	// The ends of the logs when the version was made. It needs nothing beyond
-	// them, and its descendants write nothing before them.
-	treeEnd, undoEnd uint64
-}
-
-// pin is the lowest offset in each log that somebody may still read.
-type pin struct{ tree, undo uint64 }
-
-// Store is the state.
+// Store is the state. It only joins its parts, each of which owns its own state; see
+// the package's comment.
 type Store struct {
-	disk
-	options Options
-
-	// writing is held while a new head is made, by the caller or the cleaner.
-	writing      sync.Mutex
-	debtBytes    int64        // how much of the log is due for cleaning
-	carriedBytes int64        // of that, what was due when the head last moved
-	speculation  *speculation // may be nil
-
-	// saving is held during a checkpoint.
-	saving sync.Mutex
-
-	mu           sync.Mutex
-	head, saved  *version
-	final        uint64
-	undoFloor    uint64      // no retained height needs the undo log below this
-	switches     int         // counts branches committed; each has marks of its own
-	pins         map[pin]int // of views and branches
-	unsavedBytes int64       // stands for the work that a crash would cost
-	savedBytes   int64       // the size of the last checkpoint
-	failed       error
+	*disk
+	genesis      chain.Ref
+	memory       memoryBudget
+	versions     *versions
+	checkpointer *checkpointer
+	writer       *writer
+	upkeep       *upkeep
 
 	scrubbedBytes atomic.Int64
-	spilling      atomic.Bool  // see spillingName
 	spillBytes    atomic.Int64 // of the window under way
-	growthBytes   atomic.Int64 // of the live data, for each block of the last window
-
-	background
 }
 
 // Open opens or creates the state in a directory.
@@ -122,46 +90,46 @@ func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
 func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	s := &Store{options: o, pins: map[pin]int{}}
-	s.limits, s.workers = l, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
-	s.tasks = newPool(s.workers, o.MemoryBytes)
-	if err := s.load(); err != nil {
+	d := &disk{fs: o.FS, dir: o.Dir, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
+	d.tasks = newPool(d.workers, o.MemoryBytes)
+	marker := &spillMarker{fs: o.FS, dir: o.Dir}
+	head, savedBytes, err := d.load(marker)
+	if err != nil {
 		return nil, fmt.Errorf("opening the state: %w", err)
 	}
-	s.startUpkeep()
+	if head.block == (chain.Ref{}) {
+		head.block = o.Genesis
+	}
+	s := &Store{disk: d, genesis: o.Genesis, memory: newMemoryBudget(o.MemoryBytes, l), versions: newVersions(head)}
+	s.checkpointer = newCheckpointer(d, s.versions, savedBytes)
+	s.writer = newWriter(d, s.memory, s.versions, s.checkpointer, marker)
+	s.upkeep = &upkeep{inline: o.Inline, versions: s.versions, cleaner: &cleaner{s.writer}, checkpointer: s.checkpointer, wakeSaver: d.wakeSaver}
+	s.writer.onMove = s.upkeep.headMoved
+	s.upkeep.start(func(stop <-chan struct{}) { s.newScrubber().runSlowly(stop, s.writer.isBusy, o.Log) })
 	return s, nil
 }
 
-func (s *Store) load() error {
-	fs, dir := s.options.FS, s.options.Dir
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
-		return err
+// load opens the logs, and returns the last checkpoint's version and size.
+func (d *disk) load(marker *spillMarker) (*version, int64, error) {
+	if err := d.fs.MkdirAll(d.dir, 0o755); err != nil {
+		return nil, 0, err
 	}
 	// After a crash without a power cut, the checkpoint in view may be one
 	// whose rename is not yet durable.
-	if err := errors.Join(durable.SyncDir(fs, fs.PathDir(dir)), durable.SyncDir(fs, dir)); err != nil {
-		return err
+	if err := errors.Join(durable.SyncDir(d.fs, d.fs.PathDir(d.dir)), durable.SyncDir(d.fs, d.dir)); err != nil {
+		return nil, 0, err
 	}
-	if err := s.loadSpilling(); err != nil {
-		return err
+	if err := marker.load(); err != nil {
+		return nil, 0, err
 	}
-	if err := createIfNew(fs, dir); err != nil {
-		return err
+	if err := createIfNew(d.fs, d.dir); err != nil {
+		return nil, 0, err
 	}
-	c, size, err := loadCheckpoint(fs, dir)
+	c, size, err := loadCheckpoint(d.fs, d.dir)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	if c.block == (chain.Ref{}) {
-		c.block = s.options.Genesis
-	}
-	if err := s.openLogs(c); err != nil {
-		return err
-	}
-	s.head, s.savedBytes = c.version, size
-	s.saved = withoutTree(s.head)
-	s.growthBytes.Store(c.liveBytes / int64(c.block.Height+1))
-	return nil
+	return c.version, size, d.openLogs(c)
 }
 
 // createIfNew gives a directory without segments its first checkpoint. So one
@@ -179,31 +147,19 @@ func createIfNew(fs vfs.FS, dir string) error {
 	return Reset(fs, dir)
 }
 
-func (s *Store) openLogs(c *checkpoint) (err error) {
-	fs, dir := s.options.FS, s.options.Dir
-	s.tree, err = openLog(fs, dir, treeSuffix, c.tree, c.treeEnd, s.limits.segmentBytes)
+func (d *disk) openLogs(c *checkpoint) (err error) {
+	d.tree, err = openLog(d.fs, d.dir, treeSuffix, c.tree, c.treeEnd, d.limits.segmentBytes)
 	if err != nil {
 		return err
 	}
-	s.undo, err = openLog(fs, dir, undoSuffix, c.undo, c.undoEnd, s.limits.segmentBytes)
+	d.undo, err = openLog(d.fs, d.dir, undoSuffix, c.undo, c.undoEnd, d.limits.segmentBytes)
 	if err != nil {
-		return errors.Join(err, s.tree.close())
+		return errors.Join(err, d.tree.close())
 	}
-	if err := errors.Join(s.tree.removeUnlisted(), s.undo.removeUnlisted()); err != nil {
-		return errors.Join(err, s.tree.close(), s.undo.close())
+	if err := errors.Join(d.tree.removeUnlisted(), d.undo.removeUnlisted()); err != nil {
+		return errors.Join(err, d.tree.close(), d.undo.close())
 	}
 	return nil
-}
-
-func emptyVersion(block chain.Ref) *version {
-	return &version{undoIndex: undoIndex{block: block, root: emptyTree()}, oldest: block.Height, buckets: 2}
-}
-
-// withoutTree lets a version be remembered without keeping its pages alive.
-func withoutTree(v *version) *version {
-	bare := *v
-	bare.root.hold(nil)
-	return &bare
 }
 
 // Reset empties the state in a directory that is not open.
@@ -222,96 +178,29 @@ func Reset(fs vfs.FS, dir string) error {
 
 // Close flushes and closes. Views that are still open then fail.
 func (s *Store) Close() error {
-	s.stopUpkeep()
+	s.upkeep.stop()
 	err := s.Flush()
-	s.fail(errClosed)
+	s.versions.fail(errClosed)
 	return errors.Join(err, s.tree.close(), s.undo.close())
 }
 
-var errClosed = errors.New("the state is closed")
-
-// fail makes the first failure of upkeep the answer to every later change.
-func (s *Store) fail(err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.failed = cmp.Or(s.failed, err)
-}
-
-func (s *Store) current() (head *version, final uint64, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.head, s.final, s.failed
-}
-
-func (s *Store) publish(v *version) {
-	head := *v
-	head.unpublishedWrites = 0
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.head = &head
-}
+// Flush makes the head durable. The store also does so by itself, in the background.
+func (s *Store) Flush() error { return s.checkpointer.flush() }
 
 // Head is the last block applied.
-func (s *Store) Head() chain.Ref {
-	head, _, _ := s.current()
-	return head.block
-}
+func (s *Store) Head() chain.Ref { return s.versions.latest().block }
 
 // Oldest is the lowest height that can be read or unwound to.
-func (s *Store) Oldest() uint64 {
-	head, final, _ := s.current()
-	return head.oldestGiven(final)
-}
-
-func (v *version) oldestGiven(final uint64) uint64 { return max(v.oldest, min(final, v.block.Height)) }
+func (s *Store) Oldest() uint64 { return s.versions.oldest() }
 
 // Durable is the head that Open would return after a power cut now. Keep the
 // diffs above it.
-func (s *Store) Durable() chain.Ref {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.saved.block
-}
+func (s *Store) Durable() chain.Ref { return s.checkpointer.durable() }
 
 // Finalize gives up reading and unwinding below a height, which may be above
 // the head. Blocks up to it then need no undo, and their windows may be spilled.
 // The head must be on the final chain, or an ancestor of the final block.
-func (s *Store) Finalize(height uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.final = max(s.final, height)
-}
-
-// retain returns the head, if a height is retained in it, and keeps both
-// readable until release.
-func (s *Store) retain(height uint64) (*version, pin, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	v := s.head
-	switch {
-	case s.failed == errClosed:
-		return nil, pin{}, errClosed
-	case v.importing != nil:
-		return nil, pin{}, fmt.Errorf("%w: a snapshot is being imported", ErrNotRetained)
-	case height != Latest && (height > v.block.Height || height < v.oldestGiven(s.final)):
-		return nil, pin{}, fmt.Errorf("%w: %d is outside %d to %d", ErrNotRetained, height, v.oldestGiven(s.final), v.block.Height)
-	}
-	p := pin{v.treeFloor(), s.undoFloor}
-	s.pins[p]++
-	return v, p, nil
-}
-
-// treeFloor is the lowest offset that a version, or any made from it, can need.
-func (v *version) treeFloor() uint64 { return min(uint64(v.root.epoch)<<epochBits, v.treeEnd) }
-
-func (s *Store) release(p pin) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pins[p]--
-	if s.pins[p] == 0 {
-		delete(s.pins, p)
-	}
-}
+func (s *Store) Finalize(height uint64) { s.versions.finalize(height) }
 
 // Stats are a store's sizes.
 type Stats struct {
@@ -326,12 +215,13 @@ type Stats struct {
 
 // Stats reports the store's sizes.
 func (s *Store) Stats() Stats {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	undo, spill := s.undo.diskBytes(), s.spillBytes.Load()
+	undo, spill, saved := s.undo.diskBytes(), s.spillBytes.Load(), s.checkpointer.savedBytes.Load()
 	return Stats{
-		DiskBytes: s.tree.diskBytes() + undo + spill + s.savedBytes, UndoBytes: undo, SpillBytes: spill, LiveBytes: s.head.liveBytes,
-		MemoryBytes:   s.savedBytes * refMemoryBytes / refBytes,
+		DiskBytes:     s.tree.diskBytes() + undo + spill + saved,
+		UndoBytes:     undo,
+		SpillBytes:    spill,
+		LiveBytes:     s.versions.latest().liveBytes,
+		MemoryBytes:   saved * refMemoryBytes / refBytes,
 		WrittenBytes:  int64(s.tree.end.Load() + s.undo.end.Load()),
 		ScrubbedBytes: s.scrubbedBytes.Load(),
 	}

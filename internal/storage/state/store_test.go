@@ -197,7 +197,7 @@ func TestReadersSeeWholeBlocksWhileTheHeadMovesAndSpaceIsReclaimed(t *testing.T)
 			}
 		})
 	}
-	repeat(s.clean)
+	repeat(s.upkeep.clean)
 	repeat(s.Flush)
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 1))

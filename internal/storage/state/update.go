@@ -27,7 +27,7 @@ type update struct {
 	resident residency
 	writes   int // that would copy as many pages
 
-	cold       bool   // see Store.isCold
+	cold       bool   // see memoryBudget.isCold
 	keepUndo   bool   // write undo records
 	importing  bool   // the window is chunks of a snapshot
 	alone      bool   // leave the other cores to queries

@@ -14,8 +14,9 @@ type View struct {
 	Block chain.Ref
 	Root  chain.Hash
 
-	store     *Store
-	now, then ref // the root of the head that the view looks back from, and its own
+	disk      *disk
+	versions  *versions // nil once closed
+	now, then ref       // the root of the head that the view looks back from, and its own
 	mark      mark
 	pin       pin
 }
@@ -25,24 +26,26 @@ const Latest = ^uint64(0)
 
 // View opens the state at a height from Oldest to Head. Close it soon: until
 // then the disk space that it needs cannot be given back.
-func (s *Store) View(height uint64) (*View, error) {
-	v, p, err := s.retain(height)
+func (s *Store) View(height uint64) (*View, error) { return openView(s.disk, s.versions, height) }
+
+func openView(d *disk, vs *versions, height uint64) (*View, error) {
+	v, p, err := vs.retain(height)
 	if err != nil {
 		return nil, err
 	}
-	then, mark, err := v.ancestor(s.undo, height)
+	then, mark, err := v.ancestor(d.undo, height)
 	if err != nil {
-		s.release(p)
+		vs.release(p)
 		return nil, err
 	}
-	return &View{then.block, then.root.hash, s, v.root, then.root, mark, p}, nil
+	return &View{then.block, then.root.hash, d, vs, v.root, then.root, mark, p}, nil
 }
 
 // Close releases the view.
 func (v *View) Close() {
-	if v.store != nil {
-		v.store.release(v.pin)
-		v.store = nil
+	if v.versions != nil {
+		v.versions.release(v.pin)
+		v.disk, v.versions = nil, nil
 	}
 }
 
@@ -55,20 +58,20 @@ func (v *View) Get(key []byte) ([]byte, error) {
 	space.reset()
 	path, r := proof.PathOf(key), &v.now
 	for r.isPage {
-		refs, err := r.open(v.store.tree, space)
+		refs, err := r.open(v.disk.tree, space)
 		if err != nil {
 			return nil, err
 		}
 		r = refAlong(refs, int(r.depth), &path)
 	}
-	value, recorded, err := valueAt(v.store.undo, key, r.undo, v.mark)
+	value, recorded, err := valueAt(v.disk.undo, key, r.undo, v.mark)
 	if err != nil {
 		return nil, err
 	}
 	if recorded {
 		return value, nil
 	}
-	value, err = lookUp(v.store.tree, r, &path, key, space)
+	value, err = lookUp(v.disk.tree, r, &path, key, space)
 	return bytes.Clone(value), err
 }
 

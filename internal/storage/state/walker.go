@@ -178,9 +178,9 @@ func (w *walker) unfold(n *node) *node {
 		full = w.overGroups(n.at, n.now)
 	case n.then[0].isPage:
 		var now, then []ref
-		now, w.err = n.now[0].open(w.store.tree, &w.space)
+		now, w.err = n.now[0].open(w.disk.tree, &w.space)
 		if w.err == nil {
-			then, _, w.err = refsAt(w.store.undo, &n.now[0], now, w.mark)
+			then, _, w.err = refsAt(w.disk.undo, &n.now[0], now, w.mark)
 		}
 		if w.err == nil && w.scanning {
 			w.fetchAhead(now)
@@ -203,13 +203,13 @@ func (w *walker) unfold(n *node) *node {
 // refs that now tile its subtree.
 func (w *walker) contents(now []ref) (entries []entry) {
 	var r *ref
-	r, w.err = firstBucket(w.store.tree, now, &w.space)
+	r, w.err = firstBucket(w.disk.tree, now, &w.space)
 	if w.err != nil {
 		return nil
 	}
-	entries = w.bucket(r).entries(make([]entry, 0, w.store.limits.bucketEntries))
+	entries = w.bucket(r).entries(make([]entry, 0, w.disk.limits.bucketEntries))
 	if w.err == nil {
-		entries, _, w.err = entriesAt(w.store.undo, entries, r.undo, w.mark)
+		entries, _, w.err = entriesAt(w.disk.undo, entries, r.undo, w.mark)
 	}
 	return entries
 }
@@ -221,7 +221,7 @@ func (w *walker) bucket(r *ref) *bucket {
 	delete(w.fetched, r.at)
 	if records == nil {
 		var read []bucketRecords
-		read, w.err = readBuckets(w.store.tree, []address{r.at}, &w.space)
+		read, w.err = readBuckets(w.disk.tree, []address{r.at}, &w.space)
 		if w.err != nil {
 			return b
 		}
@@ -240,7 +240,7 @@ func (w *walker) fetchAhead(refs []ref) {
 		}
 	}
 	var read []bucketRecords
-	read, w.err = readBuckets(w.store.tree, newest, &w.space)
+	read, w.err = readBuckets(w.disk.tree, newest, &w.space)
 	for i, at := range newest {
 		w.fetched[at] = &read[i]
 	}

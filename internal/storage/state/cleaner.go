@@ -1,0 +1,162 @@
+package state
+
+const (
+	// Cleaning starts when the log is cleanFrom times the live data, and for
+	// each byte written cleans cleanSlope bytes more for every such multiple
+	// beyond. Being paced by the writing, it never comes in a burst.
+	cleanFrom  = 1.2
+	cleanSlope = 12
+	maxPace    = 8
+	// cleanStepBytes is the most that a block can find itself waiting for.
+	// Smaller steps would copy the upper pages more often.
+	cleanStepBytes = 2 << epochBits
+	// graceBytes of cleaning may wait for a quiet moment. Beyond that the
+	// blocks are coming back to back, and must do it as they go.
+	graceBytes = 32 << 20
+	// About so much of the log is written for each byte of a diff; see solePatchShare.
+	cachedWrittenPerDiffByte = 4
+	coldWrittenPerDiffByte   = 32
+)
+
+// debt is how many of the oldest bytes of the tree's log are due for cleaning.
+// Writing adds to it, and whoever cleans takes from it first. It only paces the
+// cleaning: a wrong debt costs disk or time, never data. The writer's lock guards it.
+type debt struct {
+	limits       *limits
+	bytes        int64
+	carriedBytes int64 // what was already due when the head last moved
+}
+
+// pace is how many bytes to clean for each one written.
+func (d *debt) pace(v *version) float64 {
+	ratio := float64(v.logBytes()-d.limits.spareBytes) / float64(v.liveBytes+1)
+	return min(max(ratio-cleanFrom, 0)*cleanSlope, maxPace)
+}
+
+// logBytes is the part of the tree's log that a version spans, garbage included.
+func (v *version) logBytes() int64 { return int64(v.treeEnd - v.treeFloor()) }
+
+// owe adds the cleaning that some writing calls for.
+func (d *debt) owe(v *version, writtenBytes int64) {
+	d.bytes = min(d.bytes+int64(d.pace(v)*float64(writtenBytes)), v.logBytes())
+}
+
+// oweAgain puts back cleaning that was done in a version which is now discarded.
+func (d *debt) oweAgain(bytes int64) { d.bytes += bytes }
+
+func (d *debt) headMoved() { d.carriedBytes = d.bytes }
+
+func (d *debt) stepIsDue() bool { return d.bytes >= cleanStepBytes }
+
+// takeStep takes cleanStepBytes, if that much is due and the log is still too long.
+func (d *debt) takeStep(v *version) bool {
+	if d.pace(v) == 0 {
+		d.bytes = 0
+	}
+	if !d.stepIsDue() {
+		return false
+	}
+	d.bytes -= cleanStepBytes
+	d.carriedBytes -= cleanStepBytes
+	return true
+}
+
+// takeOverdue takes the part that a window must clean itself. What a speculation
+// has just added is not overdue, as the cleaner has had no chance yet.
+func (d *debt) takeOverdue(diffBytes int, cold bool) int64 {
+	overdue := min(d.bytes, d.carriedBytes)
+	if overdue < graceBytes {
+		return 0
+	}
+	written := int64(diffBytes) * cachedWrittenPerDiffByte
+	if cold {
+		written = int64(diffBytes) * coldWrittenPerDiffByte
+	}
+	n := min(overdue, written*maxPace) >> epochBits << epochBits
+	d.bytes -= n
+	return n
+}
+
+// takeInAdvance takes all the cleaning that a large window's own writing will call
+// for. Such a window reads most of the log anyway, so there is no cheaper time.
+func (d *debt) takeInAdvance(v *version, diffBytes int64) int64 {
+	const writtenPerDiffByte = 3
+	kept := max(v.liveBytes, int64(settledDisk*float64(v.liveBytes))-writtenPerDiffByte*diffBytes)
+	d.bytes = 0
+	return v.logBytes() - kept - d.limits.spareBytes
+}
+
+// clean makes the update move what lives in the oldest bytes of the log.
+func (u *update) clean(v *version, bytes int64) {
+	if bytes > 0 && v.root.epoch != noEpoch {
+		u.cleanBelow = uint32(min(v.treeFloor()+uint64(bytes), v.treeEnd) >> epochBits)
+		u.sweep(v.liveBytes, bytes)
+	}
+}
+
+// cleansInAdvance is false above finality, where the tip is near and the cleaner
+// will soon have time.
+func (u *update) cleansInAdvance() bool { return u.scan != nil && !u.keepUndo }
+
+// cleaner pays the debt between blocks. Each step takes the writer's lock, and
+// replaces a version by one with the same contents in newer records.
+type cleaner struct{ *writer }
+
+// run cleans until nothing is due, or stop is closed.
+func (c *cleaner) run(stop <-chan struct{}) error {
+	for {
+		c.readStepAhead()
+		done, err := c.step()
+		if done || err != nil {
+			return err
+		}
+		select {
+		case <-stop:
+			return nil
+		default:
+		}
+	}
+}
+
+// readStepAhead has the kernel fetch the oldest bytes of the log in a few long
+// requests, before the cleaner holds up blocks to read them record by record.
+func (c *cleaner) readStepAhead() {
+	c.mu.Lock()
+	v, _ := c.target()
+	due := c.debt.stepIsDue() && c.memory.isCold(v)
+	c.mu.Unlock()
+	if due {
+		c.builder.disk.tree.load(v.treeFloor(), cleanStepBytes)
+	}
+}
+
+// target returns the version to clean. A new head would waste a speculation, and on a
+// streamed chain there is nearly always one. So that is what gets cleaned, and the
+// next block brings it in.
+func (c *cleaner) target() (v *version, speculative bool) {
+	head := c.versions.latest()
+	if next := c.speculator.after(head); next != nil {
+		return next, true
+	}
+	return head, false
+}
+
+func (c *cleaner) step() (done bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, _, failed := c.versions.current()
+	v, speculative := c.target()
+	if failed != nil || !c.debt.takeStep(v) {
+		return true, nil
+	}
+	v, err = c.builder.cleaned(v, cleanStepBytes)
+	if err != nil {
+		return false, err
+	}
+	if speculative {
+		c.speculator.replaceCleaned(v, cleanStepBytes)
+	} else {
+		c.versions.publish(v)
+	}
+	return false, nil
+}
