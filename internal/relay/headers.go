@@ -13,7 +13,6 @@ import (
 type headers struct {
 	*host
 	relayed recentSet[chain.Hash, *chain.Header]
-	best    *chain.Header // of those that were relayed
 	// forgottenWeight is the greatest among the headers that have left relayed.
 	forgottenWeight uint64
 }
@@ -34,7 +33,7 @@ func (hs *headers) take(p *peer, h *chain.Header) bool {
 		return false
 	}
 	// An old header is not even checked, since replaying those costs a peer nothing.
-	recent := hs.isRecent(parentOf(h), h.TimeMs) || h.Beats(hs.chain.Best())
+	recent := hs.isRecent(parentOf(h), h.TimeMs, recentMs) || h.Beats(hs.tip())
 	// Defence: old headers are neither checked nor relayed.
 	// Defence: a peer causes few signature checks.
 	if !recent || !hs.mayCheck(p) {

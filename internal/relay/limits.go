@@ -196,7 +196,7 @@ const (
 
 // What peers can make a node hold or compute.
 const (
-	// Anything signed more than recentMs before the tip is ignored.
+	// A header that was signed more than recentMs before the tip is ignored.
 	recentMs = 60_000
 	// A peer may cause so many checks of signatures a second, which is about 1% of
 	// a core, after a burst that covers a deep reorg.

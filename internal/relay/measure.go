@@ -112,11 +112,20 @@ func (m *mesh) owing(pt *part) func(func(*slot) bool) {
 	return func(yield func(*slot) bool) {
 		for i := range m.slots {
 			s := &m.slots[i]
-			if s.parent != nil && s.since.Before(pt.noticedAt) && !yield(s) {
+			if s.parent != nil && s.since.Before(pt.noticedAt) && !s.replayed(pt) && !yield(s) {
 				return
 			}
 		}
 	}
+}
+
+// replayed reports that a segment had passed before the slot was granted, though this
+// node heard of it only afterwards. Anyone can send a new node the last few blocks.
+func (s *slot) replayed(pt *part) bool {
+	a := pt.attempt
+	passed := a.parent.Height < s.tip.Height && (a.timeMs < s.tip.TimeMs || a.id == s.tip.Attempt)
+	// Defence: parents are not blamed for segments from before their time.
+	return passed && s.since.Before(pt.noticedAt)
 }
 
 // due is how long after it was noticed a segment should have come by its subscriptions.
@@ -263,7 +272,7 @@ func (m *mesh) judgeParents(pt *part) {
 func (m *mesh) judgeSilence(pt *part, lacking segment.Set) {
 	now := m.env.Now()
 	for _, s := range m.slots {
-		if s.parent == nil || !lacking.Has(s.stripe) {
+		if s.parent == nil || !lacking.Has(s.stripe) || s.replayed(pt) {
 			continue
 		}
 		p := &s.parent.parent

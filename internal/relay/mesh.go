@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -46,6 +47,7 @@ type route struct {
 type slot struct {
 	route
 	since time.Time
+	tip   *chain.Header // when it was granted
 	// arrival is the mean age at which its chunks have come. It starts as the forecast.
 	arrival time.Duration
 	// measured is the share of the bytes in a mean that have passed since the graft.
@@ -155,7 +157,7 @@ func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
 				m.prune(s)
 			}
 			s.arrival, s.measured = m.forecast(s.next), 0
-			s.route, s.next, s.since = s.next, route{}, m.env.Now()
+			s.route, s.next, s.since, s.tip = s.next, route{}, m.env.Now(), m.tip()
 			if old != nil {
 				m.subscribe(old, old.parent.noHeaders)
 			}

@@ -104,6 +104,7 @@ type host struct {
 	peers    []*peer // in the order of joining
 	traffic  traffic
 	counters Counters
+	best     *chain.Header // of those that were relayed, or nil
 
 	signatures tokenbucket.Bucket // of all peers together
 }
@@ -250,18 +251,29 @@ func (r *Relay) Uplink() int {
 	return int(r.env.Link().Up)
 }
 
+// tip is the newest header that the node knows of. The chain's best may be months
+// older, while the headers between the two are being fetched.
+func (h *host) tip() *chain.Header {
+	best := h.chain.Best()
+	// Defence: a node that is far behind passes on no replayed history.
+	if h.best != nil && h.best.Beats(best) && h.best.TimeMs > best.TimeMs {
+		return h.best
+	}
+	return best
+}
+
 // isRecent reports whether something that the sequencer signed is worth relaying:
-// anyone can replay nine million old blocks. Age is reckoned from the best header or
-// the local clock, whichever is earlier, so that neither alone can make news look old.
-func (h *host) isRecent(parent chain.Ref, timeMs uint64) bool {
+// anyone can replay nine million old blocks. Age is reckoned from the tip or the local
+// clock, whichever is earlier, so that neither alone can make news look old.
+func (h *host) isRecent(parent chain.Ref, timeMs, maxAgeMs uint64) bool {
 	if parent.Height < h.chain.Finalized().Height {
 		return false
 	}
-	best := h.chain.Best()
+	best := h.tip()
 	reference := min(best.TimeMs, uint64(max(h.env.Now().UnixMilli(), 0)))
 	// A child of the best header that looks old means that the sequencer's clock stepped back.
 	// Defence: blocks are relayed after the signer's clock steps back.
-	return timeMs >= reference || reference-timeMs <= recentMs || parent.Hash == best.Hash()
+	return timeMs >= reference || reference-timeMs <= maxAgeMs || parent.Hash == best.Hash()
 }
 
 // mayCheck reports whether a peer may make the node check one more signature. Once

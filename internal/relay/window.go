@@ -149,8 +149,10 @@ func (w *window) takeChunk(p *peer, m *wire.Chunk) {
 // admit checks a manifest that is not the known one, and returns its part unless
 // the segment is of no interest.
 func (w *window) admit(p *peer, m *segment.Manifest) *part {
+	// Neighbours have dropped an older attempt, and would be blamed for not sending the rest.
 	// Defence: old chunks are not relayed.
-	stale := w.byID[m.Attempt] == nil && !w.isRecent(m.Parent, m.TimeMs)
+	// Defence: a replayed chunk does not make a node wait for its block.
+	stale := w.byID[m.Attempt] == nil && !w.isRecent(m.Parent, m.TimeMs, uint64(keepFor.Milliseconds()))
 	if stale || w.dropped.values[m.Attempt] || !w.mayCheck(p) {
 		return nil
 	}

@@ -176,6 +176,7 @@ type node struct {
 	best       *chain.Header
 	final      *chain.Header
 	speculated []segment.ID
+	unlinked   bool // no header links to its chain, so none becomes the best
 
 	// withholds says which chunks the node keeps to itself.
 	withholds func(*segment.Chunk) bool
@@ -338,7 +339,7 @@ func (n *node) OfferHeaders(headers ...*chain.Header) (fresh int) {
 			n.headers[h.Hash()] = true
 			fresh++
 		}
-		if h.Beats(n.best) {
+		if h.Beats(n.best) && !n.unlinked {
 			n.best = h
 		}
 	}

@@ -677,8 +677,18 @@
   never: '!pt.manifest.Equal(c.Manifest)'
   test: TestABadChunkBansItsSenderAndSpoilsNothing
 - name: Old chunks are not relayed
-  never: '!w.isRecent(m.Parent, m.TimeMs)'
+  never: 'w.byID[m.Attempt] == nil'
   test: TestOldBlocksAreNotRelayed
+- name: A replayed chunk does not make a node wait for its block
+  old: 'uint64(keepFor.Milliseconds())'
+  new: 'recentMs'
+  test: TestAReplayedChunkDoesNotMakeANodeWaitForABlockThatItsParentsHaveDropped
+- name: A node that is far behind passes on no replayed history
+  never: 'h.best != nil'
+  test: TestANodeThatIsFarBehindPassesOnNoReplayedHistory
+- name: Parents are not blamed for segments from before their time
+  never: 's.since.Before(pt.noticedAt)'
+  test: TestParentsAreNotBlamedForSegmentsFromBeforeTheirTime
 - name: Replayed chunks are passed on once, and earn nothing
   always: '!pt.held.Has(c.Stripe())'
   test: TestAChunkIsPassedOnAndCreditedOnceHoweverOftenItIsReplayed
