@@ -2,7 +2,8 @@ package simnet
 
 import "time"
 
-// These follow quic-go at an MTU of 1500, once it has discovered that.
+// These follow quic-go at an MTU of 1500. A node's QUIC keeps to packets of 1280 bytes,
+// whose headers take half a per cent more.
 const (
 	packetPayload  = 1412 // bytes of a lane in a full packet
 	packetOverhead = 57   // IP, UDP, short header, stream frame and tag

@@ -287,10 +287,11 @@ func TestHistoryYieldsToTheTip(t *testing.T) {
 	f.hub.pour(wire.Bulk)
 	f.blocks = 1 << 32 // so that no answer is counted as a chunk
 	var down, up time.Duration
-	for i := range 12 {
+	const blocks = 40 // so that one repair does not decide the mean
+	for i := range 2 + blocks {
 		d, u := f.download(), f.upload(72)
 		if i >= 2 {
-			down, up = down+d/10, up+u/10
+			down, up = down+d/blocks, up+u/blocks
 		}
 	}
 	// What is under way when a block begins cannot be held back, and that is a round trip's worth.

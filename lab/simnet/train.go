@@ -22,8 +22,8 @@ const (
 )
 
 // signalBytes are the sizes of the trains that carry no lane. The last two of a
-// handshake stand also for what follows it: opening the lanes, and probes of the MTU.
-var signalBytes = [...]int64{hello: 2600, welcome: 10500, finished: 8000, goodbye: 70}
+// handshake stand also for opening the lanes. A test in package p2p holds a node to them.
+var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, goodbye: 70}
 
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.

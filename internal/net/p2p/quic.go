@@ -170,6 +170,9 @@ func (q *quicPorts) configure(theirs *quic.Config) *quic.Config {
 		MaxConnectionReceiveWindow:     maxWindow + initialConnectionWindow,
 		AllowConnectionWindowIncrease:  theirs.AllowConnectionWindowIncrease,
 		Tracer:                         q.newMeter,
+		// Its probes would be most of what a connection costs to open. The bulk of the
+		// traffic is in datagrams, which find their own size.
+		DisablePathMTUDiscovery: true,
 	}
 }
 
