@@ -29,8 +29,16 @@ and the search can see nothing else. A model test fails if any change to the tre
 ## Token buckets
 
 The transport, the peer set, the relay and the server each had one. They now share `tokenbucket`, with equal reports on 60 swarm seeds and eight scenarios.
-`golang.org/x/time/rate` stays where goroutines block on it. It could not serve the policies well: its limit is a setting, where the transport's changes with every packet, and each holds a lock and takes four times the memory.
-Two tables of debt by host, in the server and before a handshake, work like buckets and remain.
+`golang.org/x/time/rate` could not serve the policies well: its limit is a setting, where the transport's changes with every packet, and each holds a lock and takes four times the memory.
+At first it stayed where goroutines block on it, beside two tables of debt by host. That left two vocabularies for one idea, so 50 lines of `Limiter` now wrap our bucket for goroutines, and both tables hold buckets.
+
+## Scoring and the state store
+
+A score was computed in `reputation`, but the peer set decided what it cost. The thresholds, the comparison between peers and the suspects are now beside the record, with every constant in one file.
+The simulator's reports are equal before (3162d6a) and after for five scenarios with hostile peers, four of them scaled down.
+
+`state.Store` had 79 methods and three locks. It now has 23, all but one public, and joins ten types that [its package comment](../internal/storage/state/doc.go) lists.
+They stay in one package, since they share the unexported versions, pages and logs, and exporting those would have hidden less.
 
 ## Folders and words
 

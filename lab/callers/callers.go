@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // Load is one way of abusing the port.
@@ -62,8 +62,8 @@ func (l Load) Run(ctx context.Context, target Target, duration time.Duration) (T
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	limit := rate.Limit(cmp.Or(target.BytesPerSecond, defaultBytesPerSecond))
-	counts := counters{sending: rate.NewLimiter(limit, largestWrite), reading: rate.NewLimiter(limit, largestWrite)}
+	limit := float64(cmp.Or(target.BytesPerSecond, defaultBytesPerSecond))
+	counts := counters{sending: tokenbucket.NewLimiter(limit, largestWrite), reading: tokenbucket.NewLimiter(limit, largestWrite)}
 	var running sync.WaitGroup
 	for i := range l.Connections {
 		var dialer net.Dialer
@@ -98,7 +98,7 @@ func (l Load) connect(ctx context.Context, dialer *net.Dialer, to netip.AddrPort
 // counters are shared by a load's connections.
 type counters struct {
 	connections, sent, received atomic.Int64
-	sending, reading            *rate.Limiter
+	sending, reading            *tokenbucket.Limiter
 }
 
 type countedConn struct {
@@ -110,16 +110,15 @@ type countedConn struct {
 func (c countedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.counts.received.Add(int64(n))
-	if err == nil && c.counts.reading.WaitN(c.ctx, n) != nil {
-		<-c.ctx.Done() // its turn would come after the end
+	if err == nil {
+		_ = c.counts.reading.Wait(c.ctx, n) // the bytes have been read, even if the load has ended
 	}
 	return n, err
 }
 
 func (c countedConn) Write(b []byte) (int, error) {
-	err := c.counts.sending.WaitN(c.ctx, len(b))
+	err := c.counts.sending.Wait(c.ctx, len(b))
 	if err != nil {
-		<-c.ctx.Done() // its turn would come after the end
 		return 0, err
 	}
 	n, err := c.Conn.Write(b)

@@ -403,7 +403,7 @@
   always: 'taken.reserved >= reservedHandshakes'
   test: TestHundredsOfAddressesThatStallHandshakesDoNotShutOutANewcomer
 - name: A source that has held one must rest
-  always: 's.clearAt.Sub(now) < lightDebt'
+  always: 's.hold.Available(tokenbucket.At(now), holdLimit) > 0'
   test: TestASiegeOfTheGateLeavesNewcomersNearlyAllTheTime
 - name: One IPv6 provider cannot take the reserve
   never: 'g.providers[providerOf(from)] >= maxProviderHandshakes'
@@ -412,13 +412,13 @@
   never: '!verified'
   test: TestForgedAddressesCannotTakeTheReserve
 - name: Sources that keep calling share one rate limit
-  never: '!g.heavy.Allow()'
+  never: '!g.heavy.Allow(1)'
   test: TestSourcesThatKeepCallingShareOneRateLimit
 - name: The gate's memory is bounded
   always: 'len(g.sources) < maxSources'
   test: TestTheGateRemembersBoundedlyAndForgets
 - name: One source's handshakes are rate-limited
-  old: '!s.rate.Allow()'
+  old: '!s.rate.Allow(1)'
   new: 'false'
   test: TestHandshakesAreRateLimitedForEachSource
 - name: Strangers give way to newcomers
@@ -516,7 +516,7 @@
   never: 'end > u.ends[f.StreamID]'
   test: TestSentDataIsChargedOnceAndUntilItIsAcknowledged
 - name: Flooding peers share one rate of control messages
-  never: '!own.AllowN(time.Now(), paceBatch)'
+  never: '!own.Allow(paceBatch)'
   test: TestFloodingPeersShareOneRateOfControlMessages
 - name: Small tunnels share that rate
   old: '!isSmallTunnel(m)'

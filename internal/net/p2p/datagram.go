@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -42,8 +42,8 @@ type carrier struct {
 	conn *conn
 	quic *quic.Conn // nil if the link has only its tunnel
 	// controlRate is the peer's own budget of control messages.
-	controlRate *rate.Limiter
-	historyRate *rate.Limiter
+	controlRate *tokenbucket.Limiter
+	historyRate *tokenbucket.Limiter
 
 	opening sync.Mutex // anyone can send a packet with the id to either socket
 	opener  *datagram.Opener
@@ -67,8 +67,8 @@ func newCarrier(c *conn) *carrier {
 	n := c.network
 	k := &carrier{
 		conn:        c,
-		controlRate: rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
-		historyRate: rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10),
+		controlRate: tokenbucket.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
+		historyRate: tokenbucket.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10),
 	}
 	if c.quic != nil && !n.cfg.NoDatagrams {
 		k.drawKeys()
@@ -323,7 +323,7 @@ func (k *carrier) charge() {
 // decodeHistory delivers history in order, until none is left. It takes one message
 // at a time, so that none is decoded after the peer has been closed.
 func (k *carrier) decodeHistory() {
-	for k.historyRate.Wait(k.conn.ctx) == nil {
+	for k.historyRate.Wait(k.conn.ctx, 1) == nil {
 		var next []datagram.Delivery
 		k.conn.network.Call(func() {
 			k.decoding = len(k.history) > 0
@@ -349,8 +349,8 @@ func (k *carrier) deliver(deliveries []datagram.Delivery) (pause time.Duration) 
 			n.traffic.received[m.Kind()].add(size)
 			messages = append(messages, m)
 		})
-		if d.Class == datagram.Control && !k.controlRate.AllowN(time.Now(), len(messages)) {
-			pause = n.surplus.ReserveN(time.Now(), len(messages)).Delay()
+		if d.Class == datagram.Control && !k.controlRate.Allow(len(messages)) {
+			pause = n.surplus.Reserve(len(messages))
 		}
 		n.Call(func() { k.hand(d, messages, err, pause) })
 	}

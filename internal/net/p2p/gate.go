@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // A handshake costs CPU and memory before anything is known of who asks, and
@@ -26,13 +26,13 @@ const (
 	// maxProviderHandshakes is an IPv6 /32's share of the reserve. It has sources without number.
 	maxProviderHandshakes = 16
 
-	// A source owes restFactor seconds for each that it holds a place, whether or
-	// not the handshake ends well, and is light while it owes under lightDebt:
-	// half a dozen handshakes from the far side of the world, or twenty from nearby.
+	// A source is charged for the time that it holds a place, whether or not the
+	// handshake ends well, and earns one second back in every restFactor. It is light
+	// until it has used up lightHold: half a dozen handshakes from the far side of
+	// the world, or twenty from nearby.
 	restFactor = 120
 	leastHold  = 100 * time.Millisecond
-	lightDebt  = 2 * time.Second * restFactor
-	maxDebt    = lightDebt + handshakeTimeout*restFactor
+	lightHold  = 2 * time.Second
 
 	// A handshake costs about a millisecond of CPU, so one source can take 2%
 	// of a core at most, and all that are not light 20%.
@@ -48,9 +48,12 @@ const (
 	sweepEvery = 10 * time.Second
 )
 
+// holdLimit is in seconds for which a source holds places.
+var holdLimit = tokenbucket.Limit{Rate: 1.0 / restFactor, Burst: lightHold.Seconds()}
+
 // gate rate-limits inbound handshakes.
 type gate struct {
-	unverified, heavy *rate.Limiter
+	unverified, heavy *tokenbucket.Limiter
 	connections       atomic.Int32 // established, in either direction
 
 	mu        sync.Mutex
@@ -61,8 +64,8 @@ type gate struct {
 
 type source struct {
 	handshakes int
-	rate       *rate.Limiter
-	clearAt    time.Time // when it will owe nothing
+	rate       *tokenbucket.Limiter
+	hold       tokenbucket.Bucket // see holdLimit
 }
 
 // places counts one transport's handshakes. The gate guards it.
@@ -70,8 +73,8 @@ type places struct{ open, reserved int }
 
 func newGate() *gate {
 	return &gate{
-		unverified: rate.NewLimiter(unverifiedHandshakesPerSecond, unverifiedHandshakesPerSecond),
-		heavy:      rate.NewLimiter(heavyHandshakesPerSecond, heavyHandshakesPerSecond),
+		unverified: tokenbucket.NewLimiter(unverifiedHandshakesPerSecond, unverifiedHandshakesPerSecond),
+		heavy:      tokenbucket.NewLimiter(heavyHandshakesPerSecond, heavyHandshakesPerSecond),
 		sources:    map[netip.Prefix]*source{},
 		providers:  map[netip.Prefix]int{},
 	}
@@ -81,7 +84,7 @@ func newGate() *gate {
 func (g *gate) mustVerify(taken *places) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return taken.open >= openHandshakes || !g.unverified.Allow()
+	return taken.open >= openHandshakes || !g.unverified.Allow(1)
 }
 
 // enter admits a handshake, counting it in taken until leave is first called.
@@ -133,10 +136,10 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	// Defence: the gate's memory is bounded.
 	remembered := s != nil || len(g.sources) < maxSources
 	if s == nil {
-		s = &source{rate: rate.NewLimiter(sourceHandshakesPerSecond, sourceHandshakeBurst)}
+		s = &source{rate: tokenbucket.NewLimiter(sourceHandshakesPerSecond, sourceHandshakeBurst)}
 	}
 	// Defence: a source that has held one must rest.
-	light := remembered && s.handshakes == 0 && s.clearAt.Sub(now) < lightDebt
+	light := remembered && s.handshakes == 0 && s.hold.Available(tokenbucket.At(now), holdLimit) > 0
 	switch {
 	// Defence: one IPv6 provider cannot take the reserve.
 	case !open && !light, !open && g.providers[providerOf(from)] >= maxProviderHandshakes:
@@ -144,7 +147,7 @@ func (g *gate) admit(from netip.Addr, open bool, now time.Time) *source {
 	// Defence: one source holds few handshakes and descriptors.
 	// Defence: sources that keep calling share one rate limit.
 	// Defence: one source's handshakes are rate-limited.
-	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow() || (!light && !g.heavy.Allow()):
+	case s.handshakes >= maxSourceHandshakes || !s.rate.Allow(1) || (!light && !g.heavy.Allow(1)):
 		return nil
 	case remembered:
 		g.sources[key] = s
@@ -158,22 +161,21 @@ func (g *gate) holdOff(from netip.Addr) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s := g.sources[sourceOf(from)]; s != nil {
-		for range 3 {
-			s.rate.ReserveN(time.Now(), sourceHandshakeBurst)
-		}
+		s.rate.Reserve(3 * sourceHandshakeBurst)
 	}
 }
 
 func (s *source) charge(held time.Duration) {
-	debt := max(time.Until(s.clearAt), 0) + max(held, leastHold)*restFactor
-	s.clearAt = time.Now().Add(min(debt, maxDebt))
+	s.hold.Charge(tokenbucket.At(time.Now()), holdLimit, max(held, leastHold).Seconds(), handshakeTimeout.Seconds())
 }
 
 // sweep forgets the sources that are as good as new.
 func (g *gate) sweep(now time.Time) {
 	if now.Sub(g.sweptAt) >= sweepEvery {
 		g.sweptAt = now
-		maps.DeleteFunc(g.sources, func(_ netip.Prefix, s *source) bool { return s.handshakes == 0 && s.clearAt.Before(now) })
+		maps.DeleteFunc(g.sources, func(_ netip.Prefix, s *source) bool {
+			return s.handshakes == 0 && s.hold.Full(tokenbucket.At(now), holdLimit)
+		})
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 const (
@@ -60,7 +60,7 @@ type memoryBudget struct {
 type account struct {
 	budget  *memoryBudget
 	reserve int64
-	frames  *rate.Limiter
+	frames  *tokenbucket.Limiter
 	// ended is done once the account is closed. Its cause says why.
 	ended context.Context
 	end   context.CancelCauseFunc
@@ -76,7 +76,7 @@ func newMemoryBudget(limit int) *memoryBudget {
 
 func (b *memoryBudget) open(dialled bool) *account {
 	// Defence: a sudden crowd cannot have quiet peers dropped.
-	a := &account{budget: b, reserve: leastReserveBytes, frames: rate.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
+	a := &account{budget: b, reserve: leastReserveBytes, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
 	if dialled {
 		// Defence: a dialled peer keeps room for one answer, however slow it is.
 		a.reserve = dialledReserveBytes
@@ -158,7 +158,7 @@ func (a *account) close(cause error) {
 
 // chargeFrames counts frames that came with too few bytes to pay for their handling.
 func (a *account) chargeFrames(unpaid int) {
-	if unpaid > 0 && !a.frames.AllowN(time.Now(), unpaid) {
+	if unpaid > 0 && !a.frames.Allow(unpaid) {
 		a.close(errFragmenting)
 	}
 }

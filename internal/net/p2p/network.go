@@ -28,9 +28,9 @@ import (
 	"time"
 
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
-	"golang.org/x/time/rate"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -67,7 +67,7 @@ type Network struct {
 	dials     dials
 	gate      *gate
 	memory    *memoryBudget
-	surplus   *rate.Limiter // of control messages beyond each peer's own rate
+	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate
 	traffic   meter
 	mapped    atomic.Pointer[netip.AddrPort]
 	udpMisses atomic.Int32 // connections in a row that only TCP could make
@@ -125,7 +125,7 @@ func bind(cfg Config) (*Network, error) {
 		self:    wire.Address{ID: IDOf(cfg.Key), At: cfg.Listen},
 		gate:    newGate(),
 		memory:  newMemoryBudget(cfg.MemoryBytes),
-		surplus: rate.NewLimiter(surplusMessagesPerSecond, surplusMessagesPerSecond),
+		surplus: tokenbucket.NewLimiter(surplusMessagesPerSecond, surplusMessagesPerSecond),
 		started: make(chan struct{}),
 		rand:    rand.New(rand.NewChaCha8(seed)),
 		conns:   map[*machine.Peer]*conn{},

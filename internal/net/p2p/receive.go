@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -71,15 +70,16 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 	if lane == wire.Bulk {
 		if _, err := r.Peek(1); err != nil {
 			return err
-			// Defence: a stranger cannot begin an answer.
-		} else if !c.mayAnswer() {
+		}
+		// Defence: a stranger cannot begin an answer.
+		if !c.mayAnswer() {
 			return errTooEarly
 		}
 	}
-	pace := rate.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
-	own := rate.NewLimiter(ownMessagesPerSecond, ownMessageBurst)
+	pace := tokenbucket.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
+	own := tokenbucket.NewLimiter(ownMessagesPerSecond, ownMessageBurst)
 	if lane == wire.Live {
-		own.SetLimit(ownSmallTunnelsPerSecond)
+		own = tokenbucket.NewLimiter(ownSmallTunnelsPerSecond, ownMessageBurst)
 	}
 	small := 0
 	for count := 1; ; count++ {
@@ -96,7 +96,7 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		}
 		// Defence: tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591).
 		if count%paceBatch == 0 {
-			if err := pace.WaitN(c.ctx, paceBatch); err != nil {
+			if err := pace.Wait(c.ctx, paceBatch); err != nil {
 				return err
 			}
 		}
@@ -106,7 +106,7 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 		}
 		small++
 		// Defence: flooding peers share one rate of control messages.
-		if small%paceBatch == 0 && !own.AllowN(time.Now(), paceBatch) {
+		if small%paceBatch == 0 && !own.Allow(paceBatch) {
 			c.awaitSurplus()
 		}
 	}
@@ -144,7 +144,7 @@ func (c *conn) dispatch(m wire.Message) (wanted bool) {
 // awaitSurplus pays for a batch of messages from the rate that all peers share.
 func (c *conn) awaitSurplus() {
 	n := c.network
-	delay := n.surplus.ReserveN(time.Now(), paceBatch).Delay()
+	delay := n.surplus.Reserve(paceBatch)
 	if delay == 0 {
 		return
 	}

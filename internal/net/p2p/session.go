@@ -13,8 +13,8 @@ import (
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	ma "github.com/multiformats/go-multiaddr"
 	"github.com/quic-go/quic-go"
-	"golang.org/x/time/rate"
 
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -25,8 +25,8 @@ type session struct {
 	*unread
 	id      wire.PeerID
 	remote  netip.AddrPort
-	rtt     time.Duration // of the handshake; zero if unknown
-	streams *rate.Limiter // that the peer opens
+	rtt     time.Duration        // of the handshake; zero if unknown
+	streams *tokenbucket.Limiter // that the peer opens
 
 	quic  *quic.Conn // nil over TCP
 	port  *udpPort
@@ -56,7 +56,7 @@ func (n *Network) newSession(c libp2ptransport.CapableConn, d *dial) (*session, 
 		c.Close()
 		return nil, err
 	}
-	s := &session{CapableConn: c, id: id, dial: d, streams: rate.NewLimiter(streamsPerSecond, maxStreams)}
+	s := &session{CapableConn: c, id: id, dial: d, streams: tokenbucket.NewLimiter(streamsPerSecond, maxStreams)}
 	if c.As(&s.quic) {
 		n.quic.describe(s)
 	} else {
@@ -101,7 +101,7 @@ func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 }
 
 func (s *session) AcceptStream() (network.MuxedStream, error) {
-	if err := s.streams.Wait(s.account.ended); err != nil {
+	if err := s.streams.Wait(s.account.ended, 1); err != nil {
 		return nil, err
 	}
 	accepted, err := s.CapableConn.AcceptStream()

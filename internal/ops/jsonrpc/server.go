@@ -13,9 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 // Config says what a Server serves.
@@ -83,7 +82,7 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	share := func(of int) int { return of * memory / FullMemoryBytes }
 	s.callers = newCallerTable(s.scheduler, min(share(MaxConnections), connectionLimit()), share(budgetBytes))
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
-	s.acceptor.Go(func() { s.acceptAll(rate.NewLimiter(rate.Limit(workers*acceptsPerWorker), acceptBurst)) })
+	s.acceptor.Go(func() { s.acceptAll(tokenbucket.NewLimiter(float64(workers*acceptsPerWorker), acceptBurst)) })
 	return s
 }
 
@@ -96,9 +95,9 @@ func connectionLimit() int {
 	return int(min(MaxConnections, files.Cur/4*3))
 }
 
-func (s *Server) acceptAll(pace *rate.Limiter) {
+func (s *Server) acceptAll(pace *tokenbucket.Limiter) {
 	failing := false
-	for pace.Wait(s.accepting) == nil {
+	for pace.Wait(s.accepting, 1) == nil {
 		err := s.accept()
 		if err != nil && s.accepting.Err() == nil {
 			if !failing {

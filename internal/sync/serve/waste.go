@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peers/reputation"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
 const (
@@ -27,29 +28,35 @@ const (
 //
 // The debt is a host's and not a connection's, so dialling again does not clear it.
 type waste struct {
-	clearAt map[netip.Addr]time.Time // when each host will owe nothing
+	hosts   map[netip.Addr]*tokenbucket.Bucket // those that are not full, as of sweptAt
 	sweptAt time.Time
 }
+
+// wasteLimit is in seconds of a host's share, since the share in bytes keeps changing.
+var wasteLimit = tokenbucket.Limit{Rate: 1, Burst: wasteGrace.Seconds()}
 
 func (w *waste) charge(now time.Time, p *machine.Peer, bytes int) {
 	if bytes <= 0 {
 		return
 	}
-	if w.clearAt == nil {
-		w.clearAt = make(map[netip.Addr]time.Time)
+	if w.hosts == nil {
+		w.hosts = make(map[netip.Addr]*tokenbucket.Bucket)
 	}
+	at := tokenbucket.At(now)
 	if now.Sub(w.sweptAt) >= pumpTick {
 		w.sweptAt = now
-		maps.DeleteFunc(w.clearAt, func(_ netip.Addr, at time.Time) bool { return !at.After(now) })
+		maps.DeleteFunc(w.hosts, func(_ netip.Addr, b *tokenbucket.Bucket) bool { return b.Full(at, wasteLimit) })
 	}
-	rate := min(hostWasteBytesPerSec, totalWasteBytesPerSec/(len(w.clearAt)+1))
-	debt := w.debt(now, p) + time.Duration(bytes)*time.Second/time.Duration(rate)
-	w.clearAt[reputation.Host(p.Remote.Addr())] = now.Add(min(debt, maxWasteDebt))
-}
-
-func (w *waste) debt(now time.Time, p *machine.Peer) time.Duration {
-	return max(w.clearAt[reputation.Host(p.Remote.Addr())].Sub(now), 0)
+	share := min(hostWasteBytesPerSec, totalWasteBytesPerSec/(len(w.hosts)+1))
+	host := reputation.Host(p.Remote.Addr())
+	if w.hosts[host] == nil {
+		w.hosts[host] = new(tokenbucket.Bucket)
+	}
+	w.hosts[host].Charge(at, wasteLimit, float64(bytes)/float64(share), (maxWasteDebt - wasteGrace).Seconds())
 }
 
 // allows reports whether p may have another answer read.
-func (w *waste) allows(now time.Time, p *machine.Peer) bool { return w.debt(now, p) <= wasteGrace }
+func (w *waste) allows(now time.Time, p *machine.Peer) bool {
+	b := w.hosts[reputation.Host(p.Remote.Addr())]
+	return b == nil || b.Available(tokenbucket.At(now), wasteLimit) >= 0
+}

@@ -1,8 +1,8 @@
-// Package tokenbucket is the rate limiter of everything that also runs in the simulator.
+// Package tokenbucket is the node's one rate limiter.
 //
-// It has no clock and no lock, and its limit is given with each call, so a bucket takes
-// 16 bytes and follows a rate that keeps changing. Goroutines that must block until
-// there are tokens use golang.org/x/time/rate instead.
+// A [Bucket] has no clock and no lock, and its limit is given with each call. So it runs
+// in the simulator, takes 16 bytes, and follows a rate that keeps changing. A [Limiter]
+// wraps one for goroutines that share it or block on it.
 package tokenbucket
 
 import "time"
@@ -40,6 +40,15 @@ func (b *Bucket) Available(now time.Duration, l Limit) float64 {
 
 // Spend takes tokens as of the last call of Available, and may overdraw.
 func (b *Bucket) Spend(tokens float64) { b.debt += tokens }
+
+// Charge spends tokens for work that has been done already. It overdraws by at most
+// overdraft, which bounds how long the bucket stays empty.
+func (b *Bucket) Charge(now time.Duration, l Limit, tokens, overdraft float64) {
+	b.Spend(min(tokens, b.Available(now, l)+overdraft))
+}
+
+// Full reports whether the bucket is as good as new, and so may be forgotten.
+func (b *Bucket) Full(now time.Duration, l Limit) bool { return b.Available(now, l) == l.Burst }
 
 // Refund puts tokens back, as far as the bucket holds them.
 func (b *Bucket) Refund(tokens float64) { b.debt = max(b.debt-tokens, 0) }

@@ -38,3 +38,11 @@ func TestAnOverdraftIsRepaidFirstAndARefundCannotOverfill(t *testing.T) {
 		t.Errorf("it gave %d tokens", got)
 	}
 }
+
+func TestAChargeOverdrawsOnlySoFar(t *testing.T) {
+	var b Bucket
+	b.Charge(0, limit, 1000, 4)
+	if left := b.Available(0, limit); left != -4 || b.Full(6*time.Second, limit) || !b.Full(7*time.Second, limit) {
+		t.Errorf("%v tokens were left, and should take 7 s to refill", left)
+	}
+}
