@@ -70,28 +70,28 @@ func visit(ctx context.Context, address string, network blob) (*peer, error) {
 
 func (p *peer) greet(network blob) (err error) {
 	var bulk *quic.Stream
-	for name, lane := range map[string]**quic.Stream{"control": &p.control, "live": &p.live, "bulk": &bulk} {
-		if *lane, err = p.conn.OpenStream(); err != nil {
+	for name, stream := range map[string]**quic.Stream{"control": &p.control, "live": &p.live, "bulk": &bulk} {
+		if *stream, err = p.conn.OpenStream(); err != nil {
 			return err
 		}
-		p.write(*lane, []byte("/multistream/1.0.0\n"), []byte("/tessel/"+name+"/2\n"))
+		p.write(*stream, []byte("/multistream/1.0.0\n"), []byte("/tessel/"+name+"/2\n"))
 	}
 	p.send(p.control, kindHello, network, uint64(1), uint64(0), uint64(1))
 	p.readers.Go(func() {
 		for {
-			lane, err := p.conn.AcceptStream(context.Background())
+			stream, err := p.conn.AcceptStream(context.Background())
 			if err != nil {
 				return
 			}
-			p.readers.Go(func() { p.read(lane) })
+			p.readers.Go(func() { p.read(stream) })
 		}
 	})
 	return nil
 }
 
-// read agrees to a lane by echoing its proposal, whose lines are framed as messages are.
-func (p *peer) read(lane *quic.Stream) {
-	in := bufio.NewReader(lane)
+// read agrees to a stream by echoing its proposal, whose lines are framed as messages are.
+func (p *peer) read(stream *quic.Stream) {
+	in := bufio.NewReader(stream)
 	for frames := 0; ; frames++ {
 		size, err := binary.ReadUvarint(in)
 		if err != nil || size == 0 || size > 4<<20 {
@@ -103,7 +103,7 @@ func (p *peer) read(lane *quic.Stream) {
 		}
 		switch {
 		case frames < 2:
-			p.write(lane, frame)
+			p.write(stream, frame)
 		case frame[0] == kindHello:
 			p.send(p.control, kindPong, number(frame[1:], 2))
 		case frame[0] == kindPing:
@@ -129,7 +129,7 @@ func number(fields []byte, want protowire.Number) (value uint64) {
 }
 
 // send writes a message whose fields, numbered from 1, are blobs and integers.
-func (p *peer) send(lane *quic.Stream, kind byte, fields ...any) {
+func (p *peer) send(stream *quic.Stream, kind byte, fields ...any) {
 	message := []byte{kind}
 	for i, field := range fields {
 		switch value := field.(type) {
@@ -139,16 +139,16 @@ func (p *peer) send(lane *quic.Stream, kind byte, fields ...any) {
 			message = protowire.AppendVarint(protowire.AppendTag(message, protowire.Number(i+1), protowire.VarintType), value)
 		}
 	}
-	p.write(lane, message)
+	p.write(stream, message)
 }
 
 // write ignores errors: a node may be dead, and what it then lacks shows when it must settle.
-func (p *peer) write(lane *quic.Stream, frames ...[]byte) {
+func (p *peer) write(stream *quic.Stream, frames ...[]byte) {
 	p.writing.Lock()
 	defer p.writing.Unlock()
-	_ = lane.SetWriteDeadline(time.Now().Add(followMs * time.Millisecond))
+	_ = stream.SetWriteDeadline(time.Now().Add(followMs * time.Millisecond))
 	for _, frame := range frames {
-		_, _ = lane.Write(protowire.AppendBytes(nil, frame))
+		_, _ = stream.Write(protowire.AppendBytes(nil, frame))
 	}
 }
 

@@ -45,5 +45,5 @@ They stay in one package, since they share the unexported versions, pages and lo
 `internal/` had over 30 packages side by side. They are now in twelve folders, and a test reads the diagram on the architecture page and compares it with the imports. The move and the renames were one script,
 which also took side effects out of `if` headers and put brackets where `&&` and `||` were mixed. The simulator's reports are equal before (87208ef) and after it, for 80 swarm seeds and eight scenarios.
 
-Our few remaining words are in [the glossary](../docs/glossary.md). A *lane* is not always a stream, and streaming already means something else here.
+Our few remaining words are in [the glossary](../docs/glossary.md). We kept *lane* at first, but the specification itself had to explain it as a stream, so it is now called one.
 *Source* is still the address book's word, as it is Bitcoin's. Packages kept their names where the better one, such as `env` or `host`, would be hidden by a common variable.

@@ -29,15 +29,15 @@ type Address struct {
 	At netip.AddrPort
 }
 
-// Lane is one of the ordered streams that a connection has in each direction.
-// Messages in different lanes may overtake each other.
-type Lane uint8
+// Stream is one of the ordered streams that a connection has in each direction.
+// Messages in different streams may overtake each other.
+type Stream uint8
 
 const (
-	Control Lane = iota // small messages that must not wait behind data
-	Live                // new headers and their chunks
-	Bulk                // answers to requests for saved data
-	Lanes               // how many there are
+	Control Stream = iota // small messages that must not wait behind data
+	Live                  // new headers and their chunks
+	Bulk                  // answers to requests for saved data
+	Streams               // how many there are
 )
 
 // Kind tells messages apart: 1 to 15 are about peers, 16 to 31 about new
@@ -54,7 +54,7 @@ type Message interface {
 // Spec describes one kind of message.
 type Spec struct {
 	Name     string
-	Lane     Lane
+	Stream   Stream
 	MaxBytes int // of the encoding
 	New      func() Message
 }
@@ -73,8 +73,8 @@ func Register(s Spec) {
 // Spec describes the kind. Its New is nil if the kind is unknown.
 func (k Kind) Spec() Spec { return specs[k] }
 
-// Lane is where messages of this kind travel.
-func (k Kind) Lane() Lane { return specs[k].Lane }
+// Stream is where messages of this kind travel.
+func (k Kind) Stream() Stream { return specs[k].Stream }
 
 func (k Kind) String() string {
 	if specs[k].New == nil {

@@ -244,7 +244,7 @@ func (m *Tunnel) Fields(c *Codec) {
 }
 
 // Upgrade says that the sender speaks the datagram transport. A peer that never
-// says so gets every message on its lane's stream. No policy sees one.
+// says so gets every message on its stream. No policy sees one.
 type Upgrade struct{ Version uint32 }
 
 func (*Upgrade) Kind() Kind { return KindUpgrade }

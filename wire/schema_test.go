@@ -113,9 +113,9 @@ func TestTheSchemaAndTheCodeEncodeAlike(t *testing.T) {
 		} else if ours := Append(nil, m); !bytes.Equal(ours, theirs) {
 			t.Errorf("%s:\nthe schema gives %x\nand the code     %x", d.Name(), theirs, ours)
 		}
-		lane := [Lanes]string{"control", "live", "bulk"}[kind.Lane()]
-		if comment := d.ParentFile().SourceLocations().ByDescriptor(d).LeadingComments; !strings.HasPrefix(comment, fmt.Sprintf(" %d, %s", kind, lane)) {
-			t.Errorf("%s is kind %d in the %s lane, and the schema says %q", d.Name(), kind, lane, comment)
+		stream := [Streams]string{"control", "live", "bulk"}[kind.Stream()]
+		if comment := d.ParentFile().SourceLocations().ByDescriptor(d).LeadingComments; !strings.HasPrefix(comment, fmt.Sprintf(" %d, %s", kind, stream)) {
+			t.Errorf("%s is kind %d in the %s stream, and the schema says %q", d.Name(), kind, stream, comment)
 		}
 	}
 }

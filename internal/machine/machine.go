@@ -96,11 +96,11 @@ type Env interface {
 	// Close ends a connection, after a brief chance for queued control
 	// messages to leave. Machine.Disconnected follows.
 	Close(p *Peer)
-	// Send queues a message in its lane. It does nothing if p has gone. A peer
-	// that lets a lane's queue pass its bound is disconnected. The relay's
+	// Send queues a message in its stream. It does nothing if p has gone. A peer
+	// that lets a stream's queue pass its bound is disconnected. The relay's
 	// control messages may overtake any others.
 	Send(p *Peer, m wire.Message)
-	// Push queues a message of the Live lane. Among all peers, the lowest priority that
+	// Push queues a message of the Live stream. Among all peers, the lowest priority that
 	// its peer's credit allows leaves first, and equal ones leave in order. Pushed
 	// messages arrive in any order. They are repeated until they are recalled or some
 	// seconds old, and are dropped if the peer's backlog is over its bound.
@@ -113,12 +113,12 @@ type Env interface {
 	Link() Link
 	// Recall drops the matching messages that have not begun to leave, and
 	// perhaps some that have.
-	Recall(p *Peer, lane wire.Lane, match func(wire.Message) bool)
-	// Queued counts the bytes in a lane that the transport has not taken yet.
-	Queued(p *Peer, lane wire.Lane) int
-	// Arrived counts the bytes that have come from p in a lane, those of a
+	Recall(p *Peer, stream wire.Stream, match func(wire.Message) bool)
+	// Queued counts the bytes in a stream that the transport has not taken yet.
+	Queued(p *Peer, stream wire.Stream) int
+	// Arrived counts the bytes that have come from p in a stream, those of a
 	// message that is not whole yet included. It tells slow from silent.
-	Arrived(p *Peer, lane wire.Lane) int64
+	Arrived(p *Peer, stream wire.Stream) int64
 
 	// Do runs job.Run on another goroutine, and then done, which may be nil.
 	Do(job Job, done func())

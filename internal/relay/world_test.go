@@ -291,7 +291,7 @@ func (n *node) Allot(p *machine.Peer, share float64) {
 	}
 }
 
-func (n *node) Recall(p *machine.Peer, _ wire.Lane, match func(wire.Message) bool) {
+func (n *node) Recall(p *machine.Peer, _ wire.Stream, match func(wire.Message) bool) {
 	if e := n.ends[p]; e != nil {
 		e.recalled = match
 	}

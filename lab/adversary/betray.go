@@ -55,7 +55,7 @@ func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) 
 }
 
 func carriesData(m wire.Message) bool {
-	return m.Kind() == wire.KindChunk || m.Kind().Lane() == wire.Bulk
+	return m.Kind() == wire.KindChunk || m.Kind().Stream() == wire.Bulk
 }
 
 func (a *Adversary) withholds(c *contact, m wire.Message) bool {

@@ -62,14 +62,14 @@ func main() {
 	command.FatalIfErrorf(inside.Run())
 }
 
-// filler is a message of which each lane has a kind.
+// filler is a message of which each stream has a kind.
 type filler struct {
-	lane  wire.Lane
-	Block uint64
-	Data  []byte
+	stream wire.Stream
+	Block  uint64
+	Data   []byte
 }
 
-func (m *filler) Kind() wire.Kind { return 200 + wire.Kind(m.lane) }
+func (m *filler) Kind() wire.Kind { return 200 + wire.Kind(m.stream) }
 
 func (m *filler) Fields(c *wire.Codec) {
 	wire.Uint(c, 1, &m.Block)
@@ -77,8 +77,8 @@ func (m *filler) Fields(c *wire.Codec) {
 }
 
 func init() {
-	for lane := range wire.Lanes {
-		wire.Register(wire.Spec{Name: "filler", Lane: lane, MaxBytes: 2 * answerBytes, New: func() wire.Message { return &filler{lane: lane} }})
+	for stream := range wire.Streams {
+		wire.Register(wire.Spec{Name: "filler", Stream: stream, MaxBytes: 2 * answerBytes, New: func() wire.Message { return &filler{stream: stream} }})
 	}
 }
 
@@ -98,16 +98,16 @@ type host struct {
 }
 
 func (h *host) Connected(p *machine.Peer) {
-	h.Send(p, &filler{lane: wire.Control}) // which upgrades the connection
+	h.Send(p, &filler{stream: wire.Control}) // which upgrades the connection
 	h.joined <- p
 }
 
 func (h *host) Received(_ *machine.Peer, m wire.Message) {
 	f, t := m.(*filler), h.tally
-	if f.lane == wire.Bulk {
+	if f.stream == wire.Bulk {
 		t.history.Add(int64(len(f.Data)))
 	}
-	if f.lane == wire.Live && f.Block == t.block.Load() && t.missing.Add(-1) == 0 {
+	if f.stream == wire.Live && f.Block == t.block.Load() && t.missing.Add(-1) == 0 {
 		t.complete <- struct{}{}
 	}
 }
@@ -247,9 +247,9 @@ func blocks(o options, period time.Duration, parents []end, t *tally) (took []in
 	return took
 }
 
-var answer = &filler{lane: wire.Bulk, Data: make([]byte, answerBytes)}
+var answer = &filler{stream: wire.Bulk, Data: make([]byte, answerBytes)}
 
-// pour keeps the bulk lane from running dry.
+// pour keeps the bulk stream from running dry.
 func (e end) pour() {
 	for range (historyAhead - e.Queued(e.peer, wire.Bulk)) / answerBytes {
 		e.Send(e.peer, answer)

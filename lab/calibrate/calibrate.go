@@ -76,7 +76,7 @@ func (s *stamped) Fields(c *wire.Codec) {
 }
 
 func init() {
-	wire.Register(wire.Spec{Name: "calibration", Lane: wire.Live, MaxBytes: 2 << 20, New: func() wire.Message { return new(stamped) }})
+	wire.Register(wire.Spec{Name: "calibration", Stream: wire.Live, MaxBytes: 2 << 20, New: func() wire.Message { return new(stamped) }})
 }
 
 // station is the machine at either end.

@@ -7,7 +7,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Downloads are patterns whose senders keep their bulk lanes full.
+// Downloads are patterns whose senders keep their bulk streams full.
 var Downloads = []Pattern{
 	{Name: "one peer", Spokes: 1, HubRate: 10 * scenario.Mbit, RTT: 90 * ms, Loss: 0.001, Inward: true},
 	{Name: "one peer, farthest", Spokes: 1, HubRate: 10 * scenario.Mbit, RTT: 325 * ms, Loss: 0.001, Inward: true},

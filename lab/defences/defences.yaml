@@ -325,7 +325,7 @@
   never: 'c.earlyBytes > maxEarlyBytes || len(c.early) > maxEarly'
   test: TestRequestsThatOvertakeAHelloAreBounded
 - name: An answer before any request is not held
-  never: 'm.Kind().Lane() == wire.Bulk'
+  never: 'm.Kind().Stream() == wire.Bulk'
   test: TestAnswersBeforeAnyRequestAreNotHeld
 - name: Log lines are rate-limited (CVE-2025-54605)
   always: 'b.lines.Allow(b.ticked, lineLimit)'
@@ -379,9 +379,9 @@
 - name: Tiny messages are read at a bounded rate, with no goroutine each (CVE-2023-40591)
   never: 'count%paceBatch == 0'
   test: TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines
-- name: A lane is opened once
+- name: A stream is opened once
   always: '!l.reading.Swap(true)'
-  test: TestALaneCannotBeOpenedTwice
+  test: TestAStreamCannotBeOpenedTwice
 - name: A stranger cannot begin an answer
   old: '!c.mayAnswer()'
   new: 'false'
@@ -482,7 +482,7 @@
   old: 'if !ours {'
   new: 'if !ours && false {'
   test: TestTheHostKeepsNothingThatAPeerSaysAboutItself
-- name: The transport reads little of a stream that is not a lane
+- name: The transport reads little of a stream of another protocol
   old: 'io.LimitReader(s, maxBriefBytes)'
   new: 's'
   test: TestAFloodOfPingsIsCutShort
@@ -529,7 +529,7 @@
   old: '&& m.Kind() != wire.KindTunnel}'
   new: '}'
   test: TestTunnelsThatWaitAreCharged
-- name: Chunks that wait in a lane expire
+- name: Chunks that wait in a stream expire
   never: 'o.since <= oldest'
   test: TestPushesDoNotWaitForEverForAPeerThatHardlyReads
 - name: Answers that are read and not taken are rate-limited

@@ -25,7 +25,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-var laneProtocols = [wire.Lanes]string{
+var streamProtocols = [wire.Streams]string{
 	wire.Control: "/tessel/control/2",
 	wire.Live:    "/tessel/live/2",
 	wire.Bulk:    "/tessel/bulk/2",
@@ -48,7 +48,7 @@ type Conn struct {
 
 	// Deaf stops the reading of answers to requests, once it is set.
 	Deaf atomic.Bool
-	// Slow has the live lane read at sipBytes in each sipEvery, once it is set.
+	// Slow has the live stream read at sipBytes in each sipEvery, once it is set.
 	Slow atomic.Bool
 	// Rude makes it stay after the node has said goodbye.
 	Rude atomic.Bool
@@ -62,8 +62,8 @@ type Conn struct {
 	theirs chan io.ReadWriter // the streams that the node has opened
 
 	mu      sync.Mutex
-	lanes   [wire.Lanes]io.Writer
-	written [wire.Lanes]uint64
+	streams [wire.Streams]io.Writer
+	written [wire.Streams]uint64
 }
 
 func newIdentity() (crypto.PrivKey, wire.PeerID) {
@@ -81,21 +81,21 @@ func checkLoopback(addresses ...netip.Addr) error {
 	return nil
 }
 
-// newConn opens the lanes. The connection ends with ctx.
+// newConn opens the streams. The connection ends with ctx.
 func newConn(ctx context.Context, s session) (*Conn, error) {
 	c := &Conn{
 		session: s,
 		hello:   make(chan *wire.Hello, 1),
 		joined:  make(chan struct{}),
-		theirs:  make(chan io.ReadWriter, wire.Lanes),
+		theirs:  make(chan io.ReadWriter, wire.Streams),
 	}
 	c.ctx, c.end = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, s.close)
-	for lane, protocol := range laneProtocols {
+	for id, protocol := range streamProtocols {
 		stream, err := s.open(c.ctx)
 		if err == nil {
-			c.lanes[lane] = stream
-			err = c.Write(wire.Lane(lane), proposal(protocol))
+			c.streams[id] = stream
+			err = c.Write(wire.Stream(id), proposal(protocol))
 		}
 		if err != nil {
 			c.end(err)
@@ -114,22 +114,22 @@ func proposal(protocol string) (b []byte) {
 	return b
 }
 
-// Frame is a message as it goes into a lane.
+// Frame is a message as it goes into a stream.
 func Frame(m wire.Message) []byte {
 	return wire.Append(binary.AppendUvarint(nil, uint64(wire.Size(m))), m)
 }
 
-// Write puts any bytes into a lane.
-func (c *Conn) Write(lane wire.Lane, b []byte) error {
+// Write puts any bytes into a stream.
+func (c *Conn) Write(stream wire.Stream, b []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n, err := c.lanes[lane].Write(b)
-	c.written[lane] += uint64(n)
+	n, err := c.streams[stream].Write(b)
+	c.written[stream] += uint64(n)
 	return err
 }
 
-// Send puts a message into its lane.
-func (c *Conn) Send(m wire.Message) error { return c.Write(m.Kind().Lane(), Frame(m)) }
+// Send puts a message into its stream.
+func (c *Conn) Send(m wire.Message) error { return c.Write(m.Kind().Stream(), Frame(m)) }
 
 // Close ends the connection.
 func (c *Conn) Close() { c.end(context.Canceled) }
@@ -188,7 +188,7 @@ func (c *Conn) acceptStreams() {
 	}
 }
 
-// read takes one of the node's streams. It ignores those that are not lanes.
+// read takes one of the node's streams. It ignores those of other protocols.
 func (c *Conn) read(r *bufio.Reader) error {
 	if _, err := readFrame(r); err != nil {
 		return err
@@ -198,11 +198,11 @@ func (c *Conn) read(r *bufio.Reader) error {
 		return err
 	}
 	switch string(line) {
-	case laneProtocols[wire.Control] + "\n":
+	case streamProtocols[wire.Control] + "\n":
 		return c.readControl(r)
-	case laneProtocols[wire.Bulk] + "\n":
+	case streamProtocols[wire.Bulk] + "\n":
 		return c.readAnswers(r)
-	case laneProtocols[wire.Live] + "\n":
+	case streamProtocols[wire.Live] + "\n":
 		return c.readLive(r)
 	}
 	io.Copy(io.Discard, r)
@@ -259,7 +259,7 @@ func (c *Conn) readControl(r *bufio.Reader) error {
 		case *wire.Refusal:
 			c.Refusals.Add(1)
 		case *wire.Ping:
-			go c.Send(&wire.Pong{Echo: m.Nonce}) // the lanes may be held up
+			go c.Send(&wire.Pong{Echo: m.Nonce}) // the streams may be held up
 		case *wire.Announce:
 			c.announced.Store(m.Header)
 		case *wire.Goodbye:

@@ -83,7 +83,7 @@ func (f *forger) poll() {
 	})
 }
 
-// EmptyTunnels sends as many of the shortest tunnels as a lane takes. Their numbers
+// EmptyTunnels sends as many of the shortest tunnels as a stream takes. Their numbers
 // ask for a new key each time.
 func (c *Conn) EmptyTunnels() {
 	const batch = 1000

@@ -61,11 +61,11 @@ func (c *Conn) Fragment(f Fragments, full func()) error {
 	time.Sleep(heartbeat / 4)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w, err := takeOver(s, c.lanes[wire.Control].(*quic.Stream).StreamID(), c.written[wire.Control])
+	w, err := takeOver(s, c.streams[wire.Control].(*quic.Stream).StreamID(), c.written[wire.Control])
 	if err != nil {
 		return err
 	}
-	stream := c.lanes[wire.Live].(*quic.Stream).StreamID()
+	stream := c.streams[wire.Live].(*quic.Stream).StreamID()
 	piece := make([]byte, f.Bytes)
 	for offset := c.written[wire.Live] + 1; offset < quicWindow && c.ctx.Err() == nil; {
 		var frames []byte

@@ -21,7 +21,7 @@ func subscription(serial uint64, stripe int) wire.Message {
 	return &wire.Subscribe{Serial: uint32(serial), Stripes: stripes}
 }
 
-// Sip subscribes without upgrading, so that its chunks wait in the live lane, which it reads slowly.
+// Sip subscribes without upgrading, so that its chunks wait in the live stream, which it reads slowly.
 func (c *Conn) Sip(stripe int) {
 	c.Slow.Store(true)
 	c.every(100*time.Millisecond, func(serial uint64) []wire.Message {

@@ -72,7 +72,7 @@ func (s tcpSession) close() {
 // which it never reads. Each write is a frame.
 func (c *Conn) fragmentYamux(f Fragments) error {
 	piece := make([]byte, f.Bytes)
-	for range wire.Lanes {
+	for range wire.Streams {
 		var stream io.Writer
 		select {
 		case stream = <-c.theirs:

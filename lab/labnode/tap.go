@@ -32,7 +32,7 @@ type tappedEnv struct {
 func (e tappedEnv) Now() time.Time { return e.Env.Now().Add(time.Duration(e.p.skew.Load())) }
 
 func (e tappedEnv) Send(to *machine.Peer, m wire.Message) {
-	if k := m.Kind(); check.Concerns(k) && k.Lane() != wire.Bulk && k != wire.KindRefusal {
+	if k := m.Kind(); check.Concerns(k) && k.Stream() != wire.Bulk && k != wire.KindRefusal {
 		e.p.note(Note{Sent: wire.Append(nil, m)})
 	}
 	e.Env.Send(to, m)

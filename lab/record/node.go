@@ -22,7 +22,7 @@ type Node struct {
 	CutOff     bool
 	RejoinedAt *time.Duration
 
-	// Served is the size of all that it sent in the bulk lane.
+	// Served is the size of all that it sent in the bulk stream.
 	Served int64
 	// Resident is the most memory that a real process of it had, in bytes.
 	Resident int64

@@ -241,7 +241,7 @@ func (n *node) finish(byID map[wire.PeerID]int) {
 		run.Pass(string(p.step), p.ms)
 	}
 	for i := range traffic.SentByKind {
-		if wire.Kind(i).Lane() == wire.Bulk {
+		if wire.Kind(i).Stream() == wire.Bulk {
 			n.record.Served += traffic.SentByKind[i]
 		}
 	}

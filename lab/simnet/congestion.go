@@ -5,7 +5,7 @@ import "time"
 // These follow quic-go at an MTU of 1500. A node's QUIC keeps to packets of 1280 bytes,
 // whose headers take half a per cent more.
 const (
-	packetPayload  = 1412 // bytes of a lane in a full packet
+	packetPayload  = 1412 // bytes of a stream in a full packet
 	packetOverhead = 57   // IP, UDP, short header, stream frame and tag
 	packetBytes    = packetPayload + packetOverhead
 	ackBytes       = 61

@@ -33,7 +33,7 @@ type conn struct {
 	state   connState
 	known   bool           // to the machine
 	unsent  bool           // listed in host.unsent
-	waiting uint8          // a bit for each lane that has something to send
+	waiting uint8          // a bit for each stream that has something to send
 	link    *datagram.Link // nil until it is needed
 	tcp     bool           // as in peer, which is on other cache lines
 	probes  uint8
@@ -58,10 +58,10 @@ type conn struct {
 	pacer        pacer
 	reno         reno
 
-	out [wire.Lanes]outLane
-	in  [wire.Lanes]inLane
+	out [wire.Streams]outStream
+	in  [wire.Streams]inStream
 
-	tunnelled int64 // bytes of the live lane that the link has counted
+	tunnelled int64 // bytes of the live stream that the link has counted
 
 	since   time.Duration
 	dialled func(*machine.Peer, error)
@@ -119,23 +119,23 @@ func (c *conn) pump() {
 		}
 		c.launch(c.take(next, packets))
 	}
-	for lanes := c.waiting; lanes != 0; lanes &= lanes - 1 {
+	for streams := c.waiting; streams != 0; streams &= streams - 1 {
 		// A writer holds the next message even while it waits for the window.
-		l := &c.out[bits.TrailingZeros8(lanes)]
+		l := &c.out[bits.TrailingZeros8(streams)]
 		l.begin(l.sent+1, &h.Traffic)
 	}
 	c.arm()
 }
 
-// relist notes whether a lane has anything to send.
-func (c *conn) relist(lane wire.Lane) {
-	c.waiting &^= 1 << lane
-	if c.out[lane].queued > 0 {
-		c.waiting |= 1 << lane
+// relist notes whether a stream has anything to send.
+func (c *conn) relist(stream wire.Stream) {
+	c.waiting &^= 1 << stream
+	if c.out[stream].queued > 0 {
+		c.waiting |= 1 << stream
 	}
 }
 
-// pending is the run of bytes that goes next. Lanes have strict priority.
+// pending is the run of bytes that goes next. Streams have strict priority.
 func (c *conn) pending() (span, bool) {
 	if len(c.resend) > 0 {
 		return c.resend[0], true
@@ -143,8 +143,8 @@ func (c *conn) pending() (span, bool) {
 	if c.waiting == 0 {
 		return span{}, false
 	}
-	lane := wire.Lane(bits.TrailingZeros8(c.waiting))
-	return span{c.out[lane].sent, int32(c.out[lane].queued), lane}, true
+	stream := wire.Stream(bits.TrailingZeros8(c.waiting))
+	return span{c.out[stream].sent, int32(c.out[stream].queued), stream}, true
 }
 
 // pace returns how many packets of next may leave now. When the pacer would let
@@ -159,7 +159,7 @@ func (c *conn) pace(next span, room int) int {
 		return want
 	}
 	least := min(want, max(2, c.reno.window/packetBytes/4), int(burst/packetBytes))
-	if l := &c.out[next.lane]; len(c.resend) == 0 {
+	if l := &c.out[next.stream]; len(c.resend) == 0 {
 		l.begin(l.sent+1, &h.Traffic)
 		least = min(least, span{size: int32(l.begun - l.sent)}.packets())
 	}
@@ -188,10 +188,10 @@ func (c *conn) take(next span, packets int) span {
 	taken := next.slice(0, packets)
 	switch {
 	case len(c.resend) == 0:
-		l := &c.out[next.lane]
+		l := &c.out[next.stream]
 		l.begin(taken.end(), &c.host.Traffic)
 		l.sent, l.queued = taken.end(), l.queued-int(taken.size)
-		c.relist(next.lane)
+		c.relist(next.stream)
 	case taken == next:
 		c.resend = c.resend[1:]
 	default:
@@ -206,7 +206,7 @@ func (c *conn) launch(s span) {
 	size := s.weigh(all)
 	t := c.newTrain(data)
 	t.span, t.first, t.mask = s, c.lastSent+1, all
-	if l := &c.out[s.lane]; l.last != nil && s.end() == l.begun {
+	if l := &c.out[s.stream]; l.last != nil && s.end() == l.begun {
 		t.parcel, t.message = l.last, l.lastMessage
 	}
 	if h.now < c.ackDue {
@@ -288,7 +288,7 @@ func (c *conn) giveUp(f *flight) span {
 }
 
 func (c *conn) queueResend(s span) {
-	if n := len(c.resend) - 1; n >= 0 && c.resend[n].lane == s.lane && c.resend[n].end() == s.offset && c.resend[n].packets() < maxTrain {
+	if n := len(c.resend) - 1; n >= 0 && c.resend[n].stream == s.stream && c.resend[n].end() == s.offset && c.resend[n].packets() < maxTrain {
 		c.resend[n].size += s.size
 	} else if s.size > 0 {
 		c.resend = append(c.resend, s)

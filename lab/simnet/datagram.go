@@ -13,7 +13,7 @@ import (
 // a train, which queues and is lost like any other.
 type carrier conn
 
-// tunnelled is a run on the live lane's stream. It stands for a wire.Tunnel.
+// tunnelled is a run on the live stream. It stands for a wire.Tunnel.
 type tunnelled struct{ datagram.Run }
 
 func (*tunnelled) Kind() wire.Kind { return wire.KindTunnel }

@@ -109,27 +109,27 @@ func (f *fan) setRate(down, up float64) {
 
 func (f *fan) measured() machine.Link { return f.hub.host.Transport().Measured(f.Now()) }
 
-// answer is a message of the bulk lane.
+// answer is a message of the bulk stream.
 type answer struct{ note }
 
 func (*answer) Kind() wire.Kind { return 254 }
 
 func init() {
-	wire.Register(wire.Spec{Name: "answer", Lane: wire.Bulk, MaxBytes: 2 << 20, New: func() wire.Message { return new(answer) }})
+	wire.Register(wire.Spec{Name: "answer", Stream: wire.Bulk, MaxBytes: 2 << 20, New: func() wire.Message { return new(answer) }})
 }
 
 const answerBytes = 64 << 10
 
-// pour keeps a lane to the probe's first peer full: the bulk lane with history, and
-// the live lane's stream with a Reno flow.
-func (p *probe) pour(lane wire.Lane) {
+// pour keeps a stream to the probe's first peer full: the bulk stream with history, and
+// the live stream with a Reno flow.
+func (p *probe) pour(stream wire.Stream) {
 	var number uint64
 	var fill func()
 	fill = func() {
-		for p.env.Queued(p.peers[0], lane) < 4<<20 {
+		for p.env.Queued(p.peers[0], stream) < 4<<20 {
 			number++
 			n := note{number, filler[:answerBytes]}
-			if lane == wire.Bulk {
+			if stream == wire.Bulk {
 				p.env.Send(p.peers[0], &answer{n})
 			} else {
 				p.env.Send(p.peers[0], &n)

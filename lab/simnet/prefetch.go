@@ -61,7 +61,7 @@ func prefetchTargets(ev event) {
 		return
 	}
 	prefetchPart(c, 0, unsafe.Offsetof(c.flight))
-	prefetchAll(&c.in[t.lane])
+	prefetchAll(&c.in[t.stream])
 	prefetchAll(t.parcel)
 	prefetchValue(&t.message, cacheLine)
 }
@@ -70,7 +70,7 @@ func prefetchBeyond(t *train) {
 	if c := t.to; t.kind == ack {
 		prefetchSlice(c.flight)
 	} else {
-		prefetchAll(c.in[t.lane].delivered)
+		prefetchAll(c.in[t.stream].delivered)
 		prefetch(unsafe.Pointer(c.farHost), 1)
 		for owner := range c.peer.Notes {
 			prefetchValue(&c.peer.Notes[owner], noteBytes[owner])

@@ -14,8 +14,8 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// maxQueued is, for each lane, the backlog at which a node disconnects a peer.
-var maxQueued = [wire.Lanes]int{1 << 20, 8 << 20, 16 << 20}
+// maxQueued is, for each stream, the backlog at which a node disconnects a peer.
+var maxQueued = [wire.Streams]int{1 << 20, 8 << 20, 16 << 20}
 
 // process is one life of a node, and the machine.Env of its machine.
 type process struct {
@@ -104,7 +104,7 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 		c.datagrams().SendControl(p.reencoded(m), p.sizedSize)
 		return
 	}
-	if m.Kind().Lane() == wire.Bulk && p.sizedSize <= m.Kind().Spec().MaxBytes {
+	if m.Kind().Stream() == wire.Bulk && p.sizedSize <= m.Kind().Spec().MaxBytes {
 		p.sendHistory(c, m)
 		return
 	}
@@ -121,49 +121,49 @@ func (p *process) stream(c *conn, m wire.Message, size int) {
 	} else if h.net.options.Reencode && kind != wire.KindTunnel {
 		next.message, next.garbled = wire.Decode(wire.Append(nil, m))
 	}
-	lane := &c.out[kind.Lane()]
-	lane.add(next)
-	c.relist(kind.Lane())
-	if lane.queued > maxQueued[kind.Lane()] {
+	stream := &c.out[kind.Stream()]
+	stream.add(next)
+	c.relist(kind.Stream())
+	if stream.queued > maxQueued[kind.Stream()] {
 		p.Close(&c.peer)
 	} else if !c.unsent {
 		c.unsent, h.unsent = true, append(h.unsent, c)
 	}
 }
 
-func (p *process) Recall(to *machine.Peer, lane wire.Lane, match func(wire.Message) bool) {
+func (p *process) Recall(to *machine.Peer, stream wire.Stream, match func(wire.Message) bool) {
 	if c := p.known(to); c != nil {
-		c.out[lane].recall(match)
+		c.out[stream].recall(match)
 		if c.link != nil {
-			c.link.Recall(lane, match)
+			c.link.Recall(stream, match)
 		}
-		c.relist(lane)
+		c.relist(stream)
 	}
 }
 
-func (p *process) Queued(to *machine.Peer, lane wire.Lane) int {
+func (p *process) Queued(to *machine.Peer, stream wire.Stream) int {
 	c := p.known(to)
 	if c == nil {
 		return 0
 	}
-	bytes := c.out[lane].queued
+	bytes := c.out[stream].queued
 	if c.link != nil {
-		bytes += c.link.Queued(lane)
+		bytes += c.link.Queued(stream)
 	}
 	return bytes
 }
 
-func (p *process) Arrived(from *machine.Peer, lane wire.Lane) int64 {
+func (p *process) Arrived(from *machine.Peer, stream wire.Stream) int64 {
 	c := p.known(from)
 	if c == nil {
 		return 0
 	}
-	bytes := c.in[lane].have
-	if lane == wire.Live {
+	bytes := c.in[stream].have
+	if stream == wire.Live {
 		bytes -= c.tunnelled
 	}
 	if c.link != nil {
-		bytes += c.link.Arrived(lane)
+		bytes += c.link.Arrived(stream)
 	}
 	return bytes
 }

@@ -24,7 +24,7 @@ func (n *note) Fields(c *wire.Codec) {
 }
 
 func init() {
-	wire.Register(wire.Spec{Name: "note", Lane: wire.Live, MaxBytes: 2 << 20, New: func() wire.Message { return new(note) }})
+	wire.Register(wire.Spec{Name: "note", Stream: wire.Live, MaxBytes: 2 << 20, New: func() wire.Message { return new(note) }})
 }
 
 var filler = make([]byte, 4<<20)

@@ -7,7 +7,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// parcel is a message in a lane.
+// parcel is a message in a stream.
 //
 // Parcels that have begun to leave form a list that both ends walk. The
 // receiver follows a link only once it has bytes from beyond it, which left in
@@ -16,16 +16,16 @@ type parcel struct {
 	message wire.Message
 	garbled error
 	next    *parcel
-	end     int64 // offset in the lane, once it has begun to leave
+	end     int64 // offset in the stream, once it has begun to leave
 	size    int32
 	kind    wire.Kind
 }
 
-// span is a run of bytes of a lane.
+// span is a run of bytes of a stream.
 type span struct {
 	offset int64
 	size   int32
-	lane   wire.Lane
+	stream wire.Stream
 }
 
 func (s span) end() int64 { return s.offset + int64(s.size) }
@@ -36,11 +36,11 @@ func (s span) packets() int { return max(1, (int(s.size)+packetPayload-1)/packet
 // slice is the part of the span in count packets from the first.
 func (s span) slice(first, count int) span {
 	skip := int32(first * packetPayload)
-	return span{s.offset + int64(skip), min(s.size-skip, int32(count*packetPayload)), s.lane}
+	return span{s.offset + int64(skip), min(s.size-skip, int32(count*packetPayload)), s.stream}
 }
 
-// outLane is the sending end of a lane.
-type outLane struct {
+// outStream is the sending end of a stream.
+type outStream struct {
 	head, tail  *parcel      // not begun: these can be recalled
 	first, last *parcel      // begun
 	lastMessage wire.Message // for prefetch
@@ -49,7 +49,7 @@ type outLane struct {
 	queued      int
 }
 
-func (l *outLane) add(p *parcel) {
+func (l *outStream) add(p *parcel) {
 	if l.head == nil {
 		l.head = p
 	} else {
@@ -59,7 +59,7 @@ func (l *outLane) add(p *parcel) {
 	l.queued += int(p.size)
 }
 
-func (l *outLane) recall(match func(wire.Message) bool) {
+func (l *outStream) recall(match func(wire.Message) bool) {
 	rest := l.head
 	l.head, l.tail = nil, nil
 	for p := rest; p != nil; p = rest {
@@ -71,8 +71,8 @@ func (l *outLane) recall(match func(wire.Message) bool) {
 	}
 }
 
-// begin commits messages to the lane until it has the bytes up to an offset.
-func (l *outLane) begin(upTo int64, t *Traffic) {
+// begin commits messages to the stream until it has the bytes up to an offset.
+func (l *outStream) begin(upTo int64, t *Traffic) {
 	for l.begun < upTo && l.head != nil {
 		p := l.head
 		l.head, p.next = p.next, nil
@@ -90,14 +90,14 @@ func (l *outLane) begin(upTo int64, t *Traffic) {
 	}
 }
 
-// inLane is the receiving end of a lane.
-type inLane struct {
+// inStream is the receiving end of a stream.
+type inStream struct {
 	have      int64   // bytes without a gap
 	ahead     []span  // those beyond a gap, in order
 	delivered *parcel // the last one
 }
 
-func (l *inLane) add(s span) {
+func (l *inStream) add(s span) {
 	if s.offset > l.have {
 		i, _ := slices.BinarySearchFunc(l.ahead, s.offset, func(a span, offset int64) int { return cmp.Compare(a.offset, offset) })
 		if i > 0 && l.ahead[i-1].end() == s.offset {
@@ -113,14 +113,14 @@ func (l *inLane) add(s span) {
 	}
 }
 
-// deliver hands the machine the messages of a lane that are now whole.
-func (c *conn) deliver(lane wire.Lane) {
-	l, h := &c.in[lane], c.host
+// deliver hands the machine the messages of a stream that are now whole.
+func (c *conn) deliver(stream wire.Stream) {
+	l, h := &c.in[stream], c.host
 	for c.state == open {
 		var p *parcel
 		switch {
 		case l.delivered == nil && l.have > 0:
-			p = c.far.out[lane].first
+			p = c.far.out[stream].first
 		case l.delivered != nil && l.have > l.delivered.end:
 			p = l.delivered.next
 		}

@@ -21,8 +21,8 @@ const (
 	goodbye // a close, or the reset with which a node answers a stranger's packet
 )
 
-// signalBytes are the sizes of the trains that carry no lane. The last two of a
-// handshake stand also for opening the lanes. A test in package p2p holds a node to them.
+// signalBytes are the sizes of the trains that carry no stream. The last two of a
+// handshake stand also for opening the streams. A test in package p2p holds a node to them.
 var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, goodbye: 70}
 
 // train is a run of packets on their way. A train of data turns round at its
@@ -243,8 +243,8 @@ func (t *train) land(h *Host) {
 
 // receive takes in a train of data, and sends it back as its acks.
 func (c *conn) receive(t *train) {
-	h, lane := c.host, t.lane
-	in := &c.in[lane]
+	h, stream := c.host, t.stream
+	in := &c.in[stream]
 	c.heard = h.now
 	before := in.have
 	for mask := t.mask; mask != 0 && t.size > 0; {
@@ -256,7 +256,7 @@ func (c *conn) receive(t *train) {
 	t.kind, t.host, t.to, t.from, t.savedAck = ack, c.farHost, c.far, c, false
 	c.transmit(t, c.acks(bits.OnesCount64(t.mask))*ackBytes)
 	if in.have > before {
-		c.deliver(lane)
+		c.deliver(stream)
 		h.settle()
 	}
 }

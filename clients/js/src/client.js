@@ -9,7 +9,7 @@ import { encodeIPv4Address, familyOf, peerIdOf, scopeOf, tcpMultiaddr } from './
 import { check } from './bytes.js'
 import { Follower } from './follower.js'
 import { Peer } from './peer.js'
-import { LANES, protocolOf } from './wire.js'
+import { STREAMS, protocolOf } from './wire.js'
 
 const MAX_ADDRESSES = 64
 
@@ -32,9 +32,9 @@ export class Client {
       // It would keep trying libp2p's ping, which nodes decline.
       connectionMonitor: { enabled: false }
     })
-    for (const lane of LANES) {
-      await client.#libp2p.handle(protocolOf(lane), (stream, connection) => {
-        client.#peers.get(connection.remotePeer.toString())?.read(lane, stream)
+    for (const streamName of STREAMS) {
+      await client.#libp2p.handle(protocolOf(streamName), (stream, connection) => {
+        client.#peers.get(connection.remotePeer.toString())?.read(streamName, stream)
       })
     }
     return client
@@ -44,10 +44,10 @@ export class Client {
 
   mayDial (address) { return this.#allowed.check(address.ip, `ipv${familyOf(address)}`) }
 
-  // Connects and opens the lanes, but says nothing.
+  // Connects and opens the streams, but says nothing.
   async dial (address) {
     check(this.mayDial(address), `${address.ip} is outside the allowed network`)
-    // The node may open its lanes before the dial returns, so their reader must exist first.
+    // The node may open its streams before the dial returns, so their reader must exist first.
     const peer = new Peer(this.genesis, address)
     this.#peers.set(peerIdOf(address).toString(), peer)
     await peer.open(await this.#libp2p.dial(tcpMultiaddr(address)))

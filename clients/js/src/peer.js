@@ -1,4 +1,4 @@
-// One connection that we dialled: its lanes, its hello and its requests.
+// One connection that we dialled: its streams, its hello and its requests.
 // See docs/protocol/peers.md and sync.md.
 import { randomBytes } from 'node:crypto'
 import { EventEmitter, on } from 'node:events'
@@ -6,7 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import { decodeAddress } from './address.js'
 import { check } from './bytes.js'
 import { verifyPayload } from './chain.js'
-import { LANES, decodeFrames, encodeFrame, protocolOf } from './wire.js'
+import { STREAMS, decodeFrames, encodeFrame, protocolOf } from './wire.js'
 
 const PURPOSE_RANDOM = 1
 const PATIENCE_MS = 30_000
@@ -27,7 +27,7 @@ async function retried (ask) {
 
 // A Peer emits each message under its name, and as 'message'.
 export class Peer extends EventEmitter {
-  #lanes = {}
+  #streams = {}
   #lastId = 0n
   #ended = new AbortController()
 
@@ -45,7 +45,7 @@ export class Peer extends EventEmitter {
   async open (connection) {
     this.connection = connection
     connection.addEventListener('close', () => this.fail(new Error('the connection closed')))
-    await Promise.all(LANES.map(async lane => { this.#lanes[lane] = await connection.newStream(protocolOf(lane)) }))
+    await Promise.all(STREAMS.map(async streamName => { this.#streams[streamName] = await connection.newStream(protocolOf(streamName)) }))
   }
 
   async greet () {
@@ -62,9 +62,9 @@ export class Peer extends EventEmitter {
     await this.next('Status')
   }
 
-  async read (lane, stream) {
+  async read (streamName, stream) {
     try {
-      for await (const [name, message] of decodeFrames(lane, stream)) {
+      for await (const [name, message] of decodeFrames(streamName, stream)) {
         this.emit(name, message)
         this.emit('message', name, message)
       }
@@ -75,8 +75,8 @@ export class Peer extends EventEmitter {
 
   send (name, fields) { this.sendFrame(encodeFrame(name, fields)) }
 
-  sendFrame ({ lane, frame }) {
-    if (!this.ended.aborted) this.#lanes[lane].send(frame)
+  sendFrame ({ streamName, frame }) {
+    if (!this.ended.aborted) this.#streams[streamName].send(frame)
   }
 
   // Waits for a message. Call it before yielding to the event loop, or the message may be missed.
@@ -125,7 +125,7 @@ export class Peer extends EventEmitter {
     if (this.ended.aborted) return
     this.send('Goodbye', {})
     this.#ended.abort(new Error('we left'))
-    await this.#lanes.control.close()
+    await this.#streams.control.close()
   }
 
   fail (error) {

@@ -1,33 +1,33 @@
-// Frames. The messages, with their kinds and lanes, come from the specification's own schema.
+// Frames. The messages, with their kinds and streams, come from the specification's own schema.
 import { readFileSync } from 'node:fs'
 import * as lengthPrefixed from 'it-length-prefixed'
 import protobuf from 'protobufjs'
 import { check } from './bytes.js'
 
-export const LANES = ['control', 'live', 'bulk']
-export const protocolOf = lane => `/tessel/${lane}/2`
+export const STREAMS = ['control', 'live', 'bulk']
+export const protocolOf = streamName => `/tessel/${streamName}/2`
 
 const MAX_MESSAGE_BYTES = 4 << 20
 
 const schema = readFileSync(new URL('../../../docs/protocol/tessel.proto', import.meta.url), 'utf8')
 const { root } = protobuf.parse(schema)
 const messages = [...schema.matchAll(/^\/\/ (\d+), (\w+).*\nmessage (\w+)/gm)]
-  .map(([, kind, lane, name]) => ({ kind: Number(kind), lane, name, type: root.lookupType(name) }))
+  .map(([, kind, streamName, name]) => ({ kind: Number(kind), streamName, name, type: root.lookupType(name) }))
 
 export function encodeFrame (name, fields) {
-  const { kind, lane, type } = messages.find(m => m.name === name)
+  const { kind, streamName, type } = messages.find(m => m.name === name)
   const message = Buffer.concat([Buffer.of(kind), type.encode(type.fromObject(fields)).finish()])
-  return { lane, frame: Buffer.from(lengthPrefixed.encode.single(message).subarray()) }
+  return { streamName, frame: Buffer.from(lengthPrefixed.encode.single(message).subarray()) }
 }
 
 // Yields [name, fields] for each message of a known kind. 64-bit fields are BigInts.
-export async function * decodeFrames (lane, source) {
+export async function * decodeFrames (streamName, source) {
   for await (const frame of lengthPrefixed.decode(source, { maxDataLength: MAX_MESSAGE_BYTES })) {
     const bytes = Buffer.from(frame.subarray())
     check(bytes.length > 0, 'an empty frame')
     const known = messages.find(m => m.kind === bytes[0])
     if (!known) continue
-    check(known.lane === lane, `${known.name} in the ${lane} lane`)
+    check(known.streamName === streamName, `${known.name} in the ${streamName} stream`)
     yield [known.name, known.type.toObject(known.type.decode(bytes.subarray(1)), { longs: BigInt, defaults: true })]
   }
 }

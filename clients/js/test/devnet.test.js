@@ -157,7 +157,7 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     for (const [name, length] of limits.filter(([name]) => !['Goodbye', 'Payloads'].includes(name))) {
       learnt.sendFrame(paddedFrame(name, fields[name] ?? {}, length))
     }
-    // Lanes have no receipts, so two more blocks stand for the node having read them all.
+    // Streams have no receipts, so two more blocks stand for the node having read them all.
     for (let i = 0; i < 2; i++) await learnt.next('Announce')
   })
 

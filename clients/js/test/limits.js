@@ -13,9 +13,9 @@ export function publishedLimits () {
 }
 
 export function paddedFrame (name, fields, length) {
-  const { lane, frame } = encodeFrame(name, fields)
+  const { streamName, frame } = encodeFrame(name, fields)
   const message = protobuf.Reader.create(frame).bytes()
   const odd = Buffer.from((length - message.length) % 2 ? [UNKNOWN_FIELD, 0x80, 1] : [])
   const even = Buffer.alloc(length - message.length - odd.length, Buffer.of(UNKNOWN_FIELD, 1))
-  return { lane, frame: protobuf.Writer.create().bytes(Buffer.concat([message, odd, even])).finish() }
+  return { streamName, frame: protobuf.Writer.create().bytes(Buffer.concat([message, odd, even])).finish() }
 }

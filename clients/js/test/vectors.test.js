@@ -79,10 +79,10 @@ test('frames encode to the published bytes, and decode from them', async () => {
     ['getPayloads', 'GetPayloads', { id: 1n, wants: [{ height: 1n, hash: header.hash, body: true, diff: true }] }],
     ['payloads', 'Payloads', { id: 1n, bodies: [body], diffs: [diff] }]
   ]) {
-    const { lane, frame } = encodeFrame(name, fields)
+    const { streamName, frame } = encodeFrame(name, fields)
     assert.equal(toHex(frame), vectors.frames[vector])
     const unknownKind = fromHex('037f0801')
-    const { value: [gotName, got] } = await decodeFrames(lane, (async function * () { yield * [unknownKind, frame] })()).next()
+    const { value: [gotName, got] } = await decodeFrames(streamName, (async function * () { yield * [unknownKind, frame] })()).next()
     assert.deepEqual([gotName, got], [name, { ...got, ...fields }])
   }
 })

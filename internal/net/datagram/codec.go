@@ -362,5 +362,5 @@ func (c Class) carries(k wire.Kind) bool {
 	if c == Control {
 		return IsControl(k)
 	}
-	return k.Lane() == wire.Lane(c) && k != wire.KindTunnel
+	return k.Stream() == wire.Stream(c) && k != wire.KindTunnel
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// historySender cuts the bulk lane's messages into fragments, which are numbered
+// historySender cuts the bulk stream's messages into fragments, which are numbered
 // in a row and never dropped.
 type historySender struct {
 	waiting   fifo[*Body]
@@ -27,7 +27,7 @@ type historySender struct {
 	credit tokenbucket.Bucket
 }
 
-// SendHistory queues a message of the bulk lane whose encoding has a size.
+// SendHistory queues a message of the bulk stream whose encoding has a size.
 func (l *Link) SendHistory(now time.Duration, m wire.Message, size int) {
 	s := &l.out
 	if s.history == nil {

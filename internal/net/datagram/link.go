@@ -12,7 +12,7 @@ type Carrier interface {
 	// Transmit sends a run, which it must not keep. It reports false if the host had
 	// no room and none of it has left, which a tunnelled run never does.
 	Transmit(r *Run) bool
-	// Stream sends a message in its lane, as if there were no datagrams.
+	// Stream sends a message in its stream, as if there were no datagrams.
 	Stream(m wire.Message)
 	// TunnelBacklog counts the bytes that wait in the tunnel's stream.
 	TunnelBacklog() int
@@ -84,7 +84,7 @@ func (l *Link) Buffered() int {
 
 // IsControl reports whether messages of a kind are for SendControl. They are the
 // relay's, which need no order.
-func IsControl(k wire.Kind) bool { return k >= 16 && k <= 31 && k.Lane() == wire.Control }
+func IsControl(k wire.Kind) bool { return k >= 16 && k <= 31 && k.Stream() == wire.Control }
 
 // Allot gives the peer a standing share of the downlink.
 func (l *Link) Allot(share float64) { l.node.down.allot(l, share) }

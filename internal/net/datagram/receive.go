@@ -67,8 +67,8 @@ type partial struct {
 	bytes  []byte // in a node: a place for every piece
 }
 
-// Arrived counts the bytes that have come in a lane, those of incomplete messages included.
-func (l *Link) Arrived(lane wire.Lane) int64 { return l.in.arrived[Class(lane)] }
+// Arrived counts the bytes that have come in a stream, those of incomplete messages included.
+func (l *Link) Arrived(stream wire.Stream) int64 { return l.in.arrived[Class(stream)] }
 
 // Receive takes in a run, or a part of one without holes, and appends to out the
 // messages that it completes. In a node it is one datagram with its content, which

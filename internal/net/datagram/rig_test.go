@@ -30,7 +30,7 @@ func (m *note) Fields(c *wire.Codec) {
 
 func init() {
 	for class := range Signal {
-		wire.Register(wire.Spec{Name: "note", Lane: wire.Lane(class), MaxBytes: 2 << 20, New: func() wire.Message { return &note{class: class} }})
+		wire.Register(wire.Spec{Name: "note", Stream: wire.Stream(class), MaxBytes: 2 << 20, New: func() wire.Message { return &note{class: class} }})
 	}
 }
 

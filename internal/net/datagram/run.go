@@ -14,7 +14,7 @@ type Class uint8
 const (
 	Control Class = iota // a bundle of small messages; reliable, in any order
 	Tip                  // a pushed message; in any order, and may be given up
-	History              // a fragment of the bulk lane; reliable and in order
+	History              // a fragment of the bulk stream; reliable and in order
 	Signal               // no message: a report, a poll or both
 )
 

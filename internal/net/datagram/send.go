@@ -114,7 +114,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	l.enqueue(m, pieces)
 }
 
-// PushOnStream leaves a message to its lane's stream, short of the backlog that would disconnect the peer.
+// PushOnStream leaves a message to its stream, short of the backlog that would disconnect the peer.
 func (l *Link) PushOnStream(m wire.Message, size int) {
 	if l.carrier.TunnelBacklog()+size > maxBacklogBytes/4 {
 		l.node.counted.Abandoned++
@@ -158,11 +158,11 @@ func (l *Link) addBacklog(bytes int) {
 	l.node.backlog += bytes
 }
 
-// Recall drops the matching messages of a lane. Those of the tip go even if they
+// Recall drops the matching messages of a stream. Those of the tip go even if they
 // have partly left, and so do their repeats.
-func (l *Link) Recall(lane wire.Lane, match func(wire.Message) bool) {
+func (l *Link) Recall(stream wire.Stream, match func(wire.Message) bool) {
 	s := &l.out
-	switch lane {
+	switch stream {
 	case wire.Bulk:
 		s.history.recall(match)
 	case wire.Live:
@@ -243,12 +243,12 @@ func (l *Link) finishIfDone(m *message) {
 	}
 }
 
-// Queued counts the bytes of a lane that have yet to leave.
-func (l *Link) Queued(lane wire.Lane) int {
+// Queued counts the bytes of a stream that have yet to leave.
+func (l *Link) Queued(stream wire.Stream) int {
 	switch {
-	case lane == wire.Live:
+	case stream == wire.Live:
 		return l.out.tipBytes
-	case lane == wire.Bulk && l.out.history != nil:
+	case stream == wire.Bulk && l.out.history != nil:
 		return l.out.history.bytes
 	default:
 		return 0

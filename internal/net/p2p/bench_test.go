@@ -29,7 +29,7 @@ func BenchmarkBlock(b *testing.B) {
 				p, _ := connect(source, h)
 				handles = append(handles, p)
 			}
-			chunk, before := &note{lane: wire.Live, Data: make([]byte, 16<<10)}, cpuTime()
+			chunk, before := &note{stream: wire.Live, Data: make([]byte, 16<<10)}, cpuTime()
 			for b.Loop() {
 				for i := range chunks {
 					source.Call(func() { source.Send(handles[i%peers], chunk) })

@@ -18,7 +18,7 @@ type conn struct {
 	network *Network
 	peer    *machine.Peer
 	since   time.Time
-	lanes   [wire.Lanes]lane
+	streams [wire.Streams]sendQueue
 
 	carrier *carrier
 
@@ -32,11 +32,11 @@ type conn struct {
 }
 
 var (
-	errReplaced  = errors.New("replaced by a newer connection")
-	errSlow      = errors.New("did not read what it was sent")
-	errClosed    = errors.New("closed by this node")
-	errGoodbye   = errors.New("closed by the peer")
-	errLaneTwice = errors.New("a lane was opened twice")
+	errReplaced    = errors.New("replaced by a newer connection")
+	errSlow        = errors.New("did not read what it was sent")
+	errClosed      = errors.New("closed by this node")
+	errGoodbye     = errors.New("closed by the peer")
+	errStreamTwice = errors.New("a stream was opened twice")
 )
 
 // connected is called by the host, which serves no stream of c until it returns.
@@ -112,8 +112,8 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 	n.conns[c.peer], n.byID[s.id] = c, c
 	n.gate.connections.Add(1)
 	c.carrier = newCarrier(c)
-	for id := range wire.Lanes {
-		l := &c.lanes[id]
+	for id := range wire.Streams {
+		l := &c.streams[id]
 		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
 		n.routines.Go(func() {
 			if err := l.write(); err != nil {
@@ -185,7 +185,7 @@ func (c *conn) offence() string {
 	return ""
 }
 
-// Close implements machine.Env. The end of the control lane tells the peer
+// Close implements machine.Env. The end of the control stream tells the peer
 // that it has had everything, and it closes the session.
 func (n *Network) Close(p *machine.Peer) {
 	c := n.conns[p]
@@ -194,8 +194,8 @@ func (n *Network) Close(p *machine.Peer) {
 	}
 	c.abandon()
 	n.watchStranger(c)
-	for id := range wire.Lanes {
-		c.lanes[id].finish()
+	for id := range wire.Streams {
+		c.streams[id].finish()
 	}
 	n.After(lingerTimeout, func() { c.cancel(errClosed) })
 }

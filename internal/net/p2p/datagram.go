@@ -68,7 +68,7 @@ func newCarrier(c *conn) *carrier {
 	k := &carrier{
 		conn:        c,
 		controlRate: tokenbucket.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
-		historyRate: tokenbucket.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10),
+		historyRate: tokenbucket.NewLimiter(streamMessagesPerSecond, streamMessagesPerSecond/10),
 	}
 	if c.quic != nil && !n.cfg.NoDatagrams {
 		k.drawKeys()
@@ -102,7 +102,7 @@ func (k *carrier) close() {
 	k.history = nil
 }
 
-// offerUpgrade precedes the first message about blocks. Requests share its lane, so
+// offerUpgrade precedes the first message about blocks. Requests share its stream, so
 // a peer knows of it before it has anything to answer.
 func (k *carrier) offerUpgrade() {
 	if !k.offered {
@@ -118,7 +118,7 @@ func (k *carrier) send(m wire.Message, size int) bool {
 		k.offerUpgrade()
 	}
 	switch {
-	case kind.Lane() == wire.Bulk:
+	case kind.Stream() == wire.Bulk:
 		return k.sendHistory(m, size)
 	case k.upgraded && datagram.IsControl(kind):
 		k.link.SendControl(m, size)
@@ -155,7 +155,7 @@ func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
 		k.link.Push(transportTime(), m, wire.Size(m), priority)
 	} else {
 		k.link.PushOnStream(m, wire.Size(m))
-		c.lanes[wire.Live].expireLater()
+		c.streams[wire.Live].expireLater()
 	}
 }
 
@@ -225,7 +225,7 @@ func (k *carrier) Stream(m wire.Message) {
 }
 
 // TunnelBacklog implements datagram.Carrier.
-func (k *carrier) TunnelBacklog() int { return k.conn.lanes[wire.Live].queued() }
+func (k *carrier) TunnelBacklog() int { return k.conn.streams[wire.Live].queued() }
 
 // wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {
@@ -284,7 +284,7 @@ func (k *carrier) receiveTunnel(t *wire.Tunnel, frameBytes int) time.Duration {
 	k.opening.Unlock()
 	var deliveries []datagram.Delivery
 	k.conn.network.Call(func() {
-		k.conn.lanes[wire.Live].arrived.Add(-int64(frameBytes)) // the link counts it
+		k.conn.streams[wire.Live].arrived.Add(-int64(frameBytes)) // the link counts it
 		if k.listening() {
 			deliveries = k.divideDeliveries(k.link.ReceiveTunnel(transportTime(), t, nil))
 		}

@@ -19,7 +19,7 @@ type notice struct{ note }
 func (*notice) Kind() wire.Kind { return 31 }
 
 func init() {
-	wire.Register(wire.Spec{Name: "notice", Lane: wire.Control, MaxBytes: 1024, New: func() wire.Message { return new(notice) }})
+	wire.Register(wire.Spec{Name: "notice", Stream: wire.Control, MaxBytes: 1024, New: func() wire.Message { return new(notice) }})
 }
 
 // upgrade connects two hosts that both speak datagrams, and gives a the whole of b's downlink.
@@ -48,13 +48,13 @@ func goDirect(a, b *host, toB *machine.Peer) {
 	b.Call(func() { b.notes = nil })
 }
 
-// sendEverything sends messages of all three lanes, and checks that each comes once and
-// unchanged, those of the bulk lane in order.
+// sendEverything sends messages of all three streams, and checks that each comes once and
+// unchanged, those of the bulk stream in order.
 func sendEverything(a, b *host, toB *machine.Peer) {
 	a.t.Helper()
 	const count = 40
-	sizes := [wire.Lanes]int{100, 8000, 100_000}
-	data := func(lane wire.Lane, i uint64) []byte { return bytes.Repeat([]byte{byte(i), 1, 2}, sizes[lane]/3) }
+	sizes := [wire.Streams]int{100, 8000, 100_000}
+	data := func(stream wire.Stream, i uint64) []byte { return bytes.Repeat([]byte{byte(i), 1, 2}, sizes[stream]/3) }
 	for i := range uint64(count) {
 		a.Call(func() {
 			a.Push(toB, &note{wire.Live, i, data(wire.Live, i)}, i)
@@ -63,32 +63,32 @@ func sendEverything(a, b *host, toB *machine.Peer) {
 		})
 	}
 	b.await("every message", func() bool { return len(b.notes) >= 3*count })
-	var got [wire.Lanes][]uint64
+	var got [wire.Streams][]uint64
 	b.Call(func() {
 		for _, m := range b.notes {
-			got[m.lane] = append(got[m.lane], m.Number)
-			if !bytes.Equal(m.Data, data(m.lane, m.Number)) {
-				a.t.Errorf("message %d of lane %d was changed", m.Number, m.lane)
+			got[m.stream] = append(got[m.stream], m.Number)
+			if !bytes.Equal(m.Data, data(m.stream, m.Number)) {
+				a.t.Errorf("message %d of stream %d was changed", m.Number, m.stream)
 			}
 		}
 	})
 	slices.Sort(got[wire.Control])
 	slices.Sort(got[wire.Live])
-	for lane, numbers := range got {
+	for stream, numbers := range got {
 		if len(slices.Compact(numbers)) != count || !slices.IsSorted(numbers) {
-			a.t.Errorf("lane %d brought %v", lane, numbers)
+			a.t.Errorf("stream %d brought %v", stream, numbers)
 		}
 	}
 }
 
-func TestAllLanesGoInDatagramsAndAreCounted(t *testing.T) {
+func TestAllStreamsGoInDatagramsAndAreCounted(t *testing.T) {
 	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
 	toB, toA := upgrade(a, b)
 	goDirect(a, b, toB)
 	sendEverything(a, b, toB)
 	sent, received := a.Traffic(), b.Traffic()
-	history := received.Received[laneProtocols[wire.Bulk]]
-	if history.Messages != 40 || sent.Sent[laneProtocols[wire.Bulk]] != history || min(sent.WireOut, received.WireIn) < history.Bytes {
+	history := received.Received[streamProtocols[wire.Bulk]]
+	if history.Messages != 40 || sent.Sent[streamProtocols[wire.Bulk]] != history || min(sent.WireOut, received.WireIn) < history.Bytes {
 		t.Errorf("sent %+v, received %+v", sent, received)
 	}
 	b.Call(func() {
@@ -101,7 +101,7 @@ func TestAllLanesGoInDatagramsAndAreCounted(t *testing.T) {
 	}
 }
 
-func TestAllLanesWorkWithoutDatagrams(t *testing.T) {
+func TestAllStreamsWorkWithoutDatagrams(t *testing.T) {
 	for name, configs := range map[string][2]Config{
 		"over TCP":                     {{NoUDP: true}, {NoUDP: true}},
 		"switched off at the sender":   {{NoDatagrams: true}, {}},
@@ -161,7 +161,7 @@ func TestEverythingArrivesWhateverThePathDoesToDatagrams(t *testing.T) {
 	}
 }
 
-// forge sends a message as a piece of the tip, whatever its lane.
+// forge sends a message as a piece of the tip, whatever its stream.
 func forge(from *host, p *machine.Peer, number uint16, m wire.Message) {
 	from.Call(func() {
 		size := wire.Size(m)
@@ -176,7 +176,7 @@ func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
 	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
 	b.Call(func() { b.wary = true })
 	toB, toA := connect(a, b)
-	forge(a, toB, 0, &note{lane: wire.Bulk})
+	forge(a, toB, 0, &note{stream: wire.Bulk})
 	b.await("the datagram", func() bool { return b.conns[toA] == nil || b.conns[toA].carrier.received > 0 })
 	b.Call(func() {
 		if len(b.garbled)+len(b.notes) > 0 || b.Arrived(toA, wire.Live) > 0 {
@@ -184,15 +184,15 @@ func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
 		}
 		toA.Stranger = false
 	})
-	forge(a, toB, 1, &note{lane: wire.Bulk})
+	forge(a, toB, 1, &note{stream: wire.Bulk})
 	b.await("the verdict", func() bool { return len(b.garbled) == 1 && len(b.notes) == 0 })
 }
 
 // BenchmarkDatagrams moves data between two hosts, and reports the CPU time of both.
 func BenchmarkDatagrams(b *testing.B) {
 	for name, m := range map[string]*note{
-		"tip":     {lane: wire.Live, Data: make([]byte, 8300)},
-		"history": {lane: wire.Bulk, Data: make([]byte, 256<<10)},
+		"tip":     {stream: wire.Live, Data: make([]byte, 8300)},
+		"history": {stream: wire.Bulk, Data: make([]byte, 256<<10)},
 	} {
 		b.Run(name, func(b *testing.B) {
 			from, to := start(b, Config{NoTCP: true}), start(b, Config{NoTCP: true})
@@ -207,7 +207,7 @@ func BenchmarkDatagrams(b *testing.B) {
 			for b.Loop() {
 				from.Call(func() {
 					for range count {
-						if m.lane == wire.Live {
+						if m.stream == wire.Live {
 							from.Push(p, m, 0)
 						} else {
 							from.Send(p, m)

@@ -18,7 +18,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// intrude connects to the victim with no machine or lanes behind the session.
+// intrude connects to the victim with no machine or streams behind the session.
 func intrude(t *testing.T, cfg Config, victim *host) *conn {
 	var s *session
 	err := start(t, cfg).connect(&dial{to: victim.Self(), connected: func(made *session) { s = made }})
@@ -55,12 +55,12 @@ func TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle(t *testing.T) {
 			"an endless length":   bytes.Repeat([]byte{0xff}, 20),
 			"a claim of 200 MB":   append(binary.AppendUvarint(nil, 200<<20), firstNoteKind),
 			"a huge unknown kind": append(binary.AppendUvarint(nil, 200<<20), 250),
-			"the wrong lane":      frameOf(&note{lane: wire.Bulk}),
+			"the wrong stream":    frameOf(&note{stream: wire.Bulk}),
 			"broken fields":       {2, firstNoteKind, 0x80},
 		} {
 			victim.Call(func() { victim.garbled, victim.left = nil, 0 })
 			before := allocated()
-			intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Control]).Write(append(garbage, frameOf(&note{})...))
+			intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Control]).Write(append(garbage, frameOf(&note{})...))
 			victim.await("the end of "+name, func() bool { return victim.left == 1 })
 			if grown := allocated() - before; len(victim.garbled) != 1 || len(victim.notes) != 0 || grown > 50<<20 {
 				t.Errorf("%s: reported %v, delivered %d, allocated %d bytes", name, victim.garbled, len(victim.notes), grown)
@@ -72,29 +72,29 @@ func TestBytesThatAreNoMessageEndTheConnectionAndAllocateLittle(t *testing.T) {
 func TestAKindOfALaterVersionIsSkipped(t *testing.T) {
 	victim := start(t, Config{})
 	unknown := append(append(binary.AppendUvarint(nil, 100_001), 250), make([]byte, 100_000)...)
-	intrude(t, Config{}, victim).mustOpen(t, laneProtocols[wire.Control]).Write(append(unknown, frameOf(&note{Number: 9})...))
+	intrude(t, Config{}, victim).mustOpen(t, streamProtocols[wire.Control]).Write(append(unknown, frameOf(&note{Number: 9})...))
 	victim.await("the note behind it", func() bool { return len(victim.notes) == 1 && victim.notes[0].Number == 9 })
 }
 
-func TestALaneCannotBeOpenedTwice(t *testing.T) {
+func TestAStreamCannotBeOpenedTwice(t *testing.T) {
 	victim := start(t, Config{})
 	c := intrude(t, Config{}, victim)
-	c.mustOpen(t, laneProtocols[wire.Live])
-	c.mustOpen(t, laneProtocols[wire.Live])
+	c.mustOpen(t, streamProtocols[wire.Live])
+	c.mustOpen(t, streamProtocols[wire.Live])
 	victim.await("the end", func() bool { return victim.left == 1 && len(victim.garbled) == 1 })
 }
 
 func TestRepliesDoNotPileUpForAPeerThatNeverReads(t *testing.T) {
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim, most := start(t, cfg), 0
-		reply := &note{lane: wire.Bulk, Data: make([]byte, 64<<10)}
+		reply := &note{stream: wire.Bulk, Data: make([]byte, 64<<10)}
 		victim.Call(func() {
 			victim.received = func(p *machine.Peer, _ *note) {
 				victim.Send(p, reply)
 				most = max(most, victim.Queued(p, wire.Bulk))
 			}
 		})
-		intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Control]).Write(bytes.Repeat(frameOf(&note{}), 1000))
+		intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Control]).Write(bytes.Repeat(frameOf(&note{}), 1000))
 		victim.await("the end", func() bool { return victim.left == 1 })
 		if most > maxQueuedBytes[wire.Bulk] || len(victim.garbled) > 0 {
 			t.Fatalf("%d bytes waited, and the peer was blamed for %v", most, victim.garbled)
@@ -105,9 +105,9 @@ func TestRepliesDoNotPileUpForAPeerThatNeverReads(t *testing.T) {
 
 func TestAFloodOfTinyMessagesIsReadAtABoundedRateWithoutGoroutines(t *testing.T) {
 	overBoth(t, func(t *testing.T, cfg Config) {
-		const count = laneMessagesPerSecond / 2
+		const count = streamMessagesPerSecond / 2
 		victim, got, most := start(t, cfg), 0, 0
-		s := intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Control])
+		s := intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Control])
 		victim.Call(func() {
 			victim.received = func(*machine.Peer, *note) { got, most = got+1, max(most, runtime.NumGoroutine()) }
 		})
@@ -126,7 +126,7 @@ func TestTunnelsThatWaitAreCharged(t *testing.T) {
 	toB, _ := connect(a, b)
 	a.Call(func() {
 		c := a.conns[toB]
-		queue := &lane{conn: c, id: wire.Live} // which no writer drains
+		queue := &sendQueue{conn: c, id: wire.Live} // which no writer drains
 		for range count {
 			queue.add(&wire.Tunnel{Datagrams: make([]byte, each)}, each)
 		}
@@ -144,7 +144,7 @@ func TestPushesDoNotWaitForEverForAPeerThatHardlyReads(t *testing.T) {
 	victim := start(t, Config{})
 	intrude(t, Config{}, victim)
 	victim.await("the peer", func() bool { return len(victim.conns) == 1 })
-	pushed := &note{lane: wire.Live, Data: make([]byte, 10_000)}
+	pushed := &note{stream: wire.Live, Data: make([]byte, 10_000)}
 	var peer *machine.Peer
 	victim.Call(func() {
 		for peer = range victim.conns {
@@ -163,12 +163,12 @@ func TestPushesDoNotWaitForEverForAPeerThatHardlyReads(t *testing.T) {
 
 func TestNothingMoreIsDecodedForAPeerThatHasBeenClosed(t *testing.T) {
 	const count = 500
-	for name, upgraded := range map[string]bool{"in a lane": false, "in datagrams": true} {
+	for name, upgraded := range map[string]bool{"in a stream": false, "in datagrams": true} {
 		t.Run(name, func(t *testing.T) {
 			a, victim := start(t, Config{}), start(t, Config{})
 			toVictim, toA := connect(a, victim)
 			victim.Call(func() { victim.received = func(p *machine.Peer, _ *note) { victim.Close(p) } })
-			m := &note{lane: wire.Bulk}
+			m := &note{stream: wire.Bulk}
 			if upgraded {
 				victim.Call(func() {
 					k, content := victim.conns[toA].carrier, wire.Append(nil, m)
@@ -202,8 +202,8 @@ func TestEmptyTunnelsShareTheRateOfControlMessages(t *testing.T) {
 	victim, slowed := start(t, cfg), false
 	began := time.Now()
 	for range peers {
-		flood := append(bytes.Repeat(frameOf(&wire.Tunnel{}), each), frameOf(&note{lane: wire.Live})...)
-		intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Live]).Write(flood)
+		flood := append(bytes.Repeat(frameOf(&wire.Tunnel{}), each), frameOf(&note{stream: wire.Live})...)
+		intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Live]).Write(flood)
 	}
 	victim.await("the flood", func() bool {
 		for p := range victim.conns {
@@ -225,7 +225,7 @@ func TestAFloodOfStreamsHoldsFewGoroutines(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
 		for range 500 {
-			if s, err := c.hosted.NewStream(context.WithValue(ctx, laneKey{}, wire.Control)); err == nil {
+			if s, err := c.hosted.NewStream(context.WithValue(ctx, priorityKey{}, wire.Control)); err == nil {
 				s.Write([]byte{20}) // the start of a proposal that never ends
 			}
 		}
@@ -286,7 +286,7 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 		for range 30 {
 			visitor := start(t, cfg)
 			p, _ := connect(visitor, victim)
-			visitor.Call(func() { visitor.Send(p, &note{lane: wire.Bulk, Data: make([]byte, maxNoteBytes)}) })
+			visitor.Call(func() { visitor.Send(p, &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)}) })
 			visitor.Shutdown()
 		}
 		victim.await("all to be released", func() bool {

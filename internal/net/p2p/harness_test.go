@@ -17,9 +17,9 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// note is a message of which each lane has a kind.
+// note is a message of which each stream has a kind.
 type note struct {
-	lane   wire.Lane
+	stream wire.Stream
 	Number uint64
 	Data   []byte
 }
@@ -29,7 +29,7 @@ const (
 	maxNoteBytes  = 1 << 20
 )
 
-func (m *note) Kind() wire.Kind { return firstNoteKind + wire.Kind(m.lane) }
+func (m *note) Kind() wire.Kind { return firstNoteKind + wire.Kind(m.stream) }
 
 func (m *note) Fields(c *wire.Codec) {
 	wire.Uint(c, 1, &m.Number)
@@ -37,8 +37,8 @@ func (m *note) Fields(c *wire.Codec) {
 }
 
 func init() {
-	for lane := range wire.Lanes {
-		wire.Register(wire.Spec{Name: laneProtocols[lane], Lane: lane, MaxBytes: maxNoteBytes + 32, New: func() wire.Message { return &note{lane: lane} }})
+	for stream := range wire.Streams {
+		wire.Register(wire.Spec{Name: streamProtocols[stream], Stream: stream, MaxBytes: maxNoteBytes + 32, New: func() wire.Message { return &note{stream: stream} }})
 	}
 }
 

@@ -131,16 +131,16 @@ func (n *Network) announced(listened []ma.Multiaddr) (all []ma.Multiaddr) {
 	return append(all, listened...)
 }
 
-// serveProtocols adds the lanes to identify and ping.
+// serveProtocols adds our streams to identify and ping.
 func (n *Network) serveProtocols(connections *swarm.Swarm) {
 	negotiate := connections.StreamHandler()
 	connections.SetStreamHandler(func(s network.Stream) {
-		// Defence: the transport reads little of a stream that is not a lane.
+		// Defence: the transport reads little of a stream of another protocol.
 		negotiate(&briefStream{s, io.LimitReader(s, maxBriefBytes)})
 	})
 	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves
-	for lane := range wire.Lanes {
-		n.handle(laneProtocols[lane], func(c *conn, s Stream) { c.serveLane(lane, s) })
+	for id := range wire.Streams {
+		n.handle(streamProtocols[id], func(c *conn, s Stream) { c.serveStream(id, s) })
 	}
 }
 

@@ -29,16 +29,16 @@ const (
 
 // What one connection can make the node hold or do.
 const (
-	// maxStreams leaves room beside the lanes for identify and ping.
+	// maxStreams leaves room beside the three of the protocol for identify and ping.
 	// Defence: streams are bounded.
 	maxStreams       = 8
 	streamsPerSecond = 4
-	// maxBriefBytes is read of a stream that is not a lane, and of a handshake on TCP.
+	// maxBriefBytes is read of a stream of another protocol, and of a handshake on TCP.
 	// It holds a few proposals, and a ping a second for as long as libp2p answers them.
 	maxBriefBytes = 2 << 10
-	// laneMessagesPerSecond is above a gigabit of chunks. A flood of tiny
+	// streamMessagesPerSecond is above a gigabit of chunks. A flood of tiny
 	// messages is read no faster, so it cannot crowd others out of their turns.
-	laneMessagesPerSecond = 10_000
+	streamMessagesPerSecond = 10_000
 	// Each control message takes a turn of the machine, which new blocks need too.
 	// A peer has ownMessagesPerSecond, and the burst, to itself. Beyond that all
 	// peers share surplusMessagesPerSecond, which is about a twentieth of a core.
@@ -70,9 +70,9 @@ const (
 	lingerTimeout = time.Second
 )
 
-// maxQueuedBytes bounds what waits in each lane for a peer that reads slowly.
+// maxQueuedBytes bounds what waits in each stream for a peer that reads slowly.
 // Policies watch Env.Queued and stay well below it.
-var maxQueuedBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Live: 8 << 20, wire.Bulk: 16 << 20}
+var maxQueuedBytes = [wire.Streams]int{wire.Control: 1 << 20, wire.Live: 8 << 20, wire.Bulk: 16 << 20}
 
 // queueEntryBytes is charged for each waiting message on top of its encoding,
 // so that the bounds above hold for memory when the messages are tiny.

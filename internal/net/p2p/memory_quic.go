@@ -15,7 +15,7 @@ const (
 	pooledFrameBytes       = 128
 	packetBufferBytes      = 1536
 	// freeFramesPerPacket are those that any honest packet may have: an
-	// acknowledgement, credit, and a little of each lane.
+	// acknowledgement, credit, and a little of each stream.
 	freeFramesPerPacket = 6
 	// reorderedPackets is far more than quic-go lets a packet be overtaken by
 	// before it sends the data again.

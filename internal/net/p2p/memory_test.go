@@ -127,7 +127,7 @@ func TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget(t *testing.T) {
 		victim := start(t, cfg)
 		begun := append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk))
 		for range crowd {
-			intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Bulk]).Write(begun)
+			intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk]).Write(begun)
 		}
 		victim.await("some to go", func() bool { return victim.left >= excess })
 		victim.await("the reason", func() bool { return victim.dropped == errOverBudget.Error() })
@@ -143,7 +143,7 @@ func TestFloodingPeersShareOneRateOfControlMessages(t *testing.T) {
 	})
 	began := time.Now()
 	for range peers {
-		intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Control]).Write(bytes.Repeat(frameOf(&note{}), each))
+		intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Control]).Write(bytes.Repeat(frameOf(&note{}), each))
 	}
 	victim.await("the flood", func() bool { return got == peers*each })
 	// On a machine too slow to pass the rate, nobody has to wait.

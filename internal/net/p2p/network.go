@@ -6,7 +6,7 @@
 // cost is limited below the host, in the sockets and sessions that it is given.
 //
 // The machine has no goroutine of its own. Whichever goroutine has an event
-// for it, a lane's reader, the clock or a worker, takes a turn under one lock.
+// for it, a stream's reader, the clock or a worker, takes a turn under one lock.
 // A chunk is thus relayed by the goroutine that read it, and a busy machine
 // holds up its readers and so, through flow control, its peers.
 package p2p
@@ -87,8 +87,8 @@ type Network struct {
 	byID      map[wire.PeerID]*conn
 	strangers strangers
 	transport transport
-	soon      []func() // to run before this turn ends
-	written   []*lane  // whose writers are to be woken when it does
+	soon      []func()     // to run before this turn ends
+	written   []*sendQueue // whose writers are to be woken when it does
 }
 
 var _ machine.Env = (*Network)(nil)

@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-func TestEachLaneDeliversInOrderFromTheNodesOwnAddress(t *testing.T) {
+func TestEachStreamDeliversInOrderFromTheNodesOwnAddress(t *testing.T) {
 	overBoth(t, func(t *testing.T, cfg Config) {
 		a, b := start(t, cfg), start(t, cfg)
 		toB, toA := connect(a, b)
@@ -27,18 +27,18 @@ func TestEachLaneDeliversInOrderFromTheNodesOwnAddress(t *testing.T) {
 		data := func(i uint64) []byte { return bytes.Repeat([]byte{byte(i)}, int(i*i*3)) }
 		a.Call(func() {
 			for i := range uint64(count) {
-				a.Send(toB, &note{lane: wire.Lane(i % 3), Number: i, Data: data(i)})
+				a.Send(toB, &note{stream: wire.Stream(i % 3), Number: i, Data: data(i)})
 			}
 		})
 		b.await("all notes", func() bool { return len(b.notes) == count })
-		next := [wire.Lanes]uint64{0, 1, 2}
+		next := [wire.Streams]uint64{0, 1, 2}
 		for _, m := range b.notes {
-			if m.Number != next[m.lane] || !bytes.Equal(m.Data, data(m.Number)) {
-				t.Fatalf("lane %d delivered note %d in place of %d, or changed it", m.lane, m.Number, next[m.lane])
+			if m.Number != next[m.stream] || !bytes.Equal(m.Data, data(m.Number)) {
+				t.Fatalf("stream %d delivered note %d in place of %d, or changed it", m.stream, m.Number, next[m.stream])
 			}
-			next[m.lane] += 3
+			next[m.stream] += 3
 		}
-		name := laneProtocols[wire.Live]
+		name := streamProtocols[wire.Live]
 		if got := b.Traffic(); got.Received[name] != a.Traffic().Sent[name] || got.Received[name].Messages != count/3 || got.WireIn < 3*got.Received[name].Bytes*9/10 {
 			t.Fatalf("counted %+v", got)
 		}
@@ -68,14 +68,14 @@ func TestAGoodbyeArrivesBeforeTheConnectionEnds(t *testing.T) {
 func TestRecalledMessagesAreNotSent(t *testing.T) {
 	a, b := start(t, Config{}), start(t, Config{})
 	toB, _ := connect(a, b)
-	a.Call(func() { a.Send(toB, &note{lane: wire.Live}) })
-	b.await("the lane to open", func() bool { return len(b.notes) == 1 })
-	a.await("the lane to empty", func() bool { return a.Queued(toB, wire.Live) == 0 })
+	a.Call(func() { a.Send(toB, &note{stream: wire.Live}) })
+	b.await("the stream to open", func() bool { return len(b.notes) == 1 })
+	a.await("the stream to empty", func() bool { return a.Queued(toB, wire.Live) == 0 })
 	// Nothing is read while b is in a turn, so a's window fills.
 	b.Call(func() {
 		a.Call(func() {
 			for i := range uint64(40) {
-				a.Send(toB, &note{lane: wire.Live, Number: i, Data: make([]byte, 100<<10)})
+				a.Send(toB, &note{stream: wire.Live, Number: i, Data: make([]byte, 100<<10)})
 			}
 			a.Recall(toB, wire.Live, func(m wire.Message) bool { n := m.(*note).Number; return n >= 30 && n < 39 })
 		})
@@ -84,7 +84,7 @@ func TestRecalledMessagesAreNotSent(t *testing.T) {
 	if len(b.notes) != 1+31 {
 		t.Fatalf("%d notes arrived", len(b.notes))
 	}
-	a.await("the lane to empty", func() bool { return a.Queued(toB, wire.Live) == 0 })
+	a.await("the stream to empty", func() bool { return a.Queued(toB, wire.Live) == 0 })
 }
 
 func TestSimultaneousDialsLeaveOneConnectionThatBothEndsShare(t *testing.T) {
@@ -274,9 +274,9 @@ func TestAConnectionCostsFewBytes(t *testing.T) {
 		toB, toA := connect(a, b)
 		// Probes of the path's MTU would go with traffic, some round trips apart.
 		for i := range exchanges {
-			a.Call(func() { a.Send(toB, &note{lane: wire.Control}) })
+			a.Call(func() { a.Send(toB, &note{stream: wire.Control}) })
 			b.await("a note", func() bool { return len(b.notes) > i })
-			b.Call(func() { b.Send(toA, &note{lane: wire.Control}) })
+			b.Call(func() { b.Send(toA, &note{stream: wire.Control}) })
 			a.await("its answer", func() bool { return len(a.notes) > i })
 		}
 		listener, dialler = b.Traffic().WireOut, a.Traffic().WireOut

@@ -33,13 +33,13 @@ func (d delayed) after(delay time.Duration, f func()) {
 	}{time.Now().Add(delay), f}
 }
 
-// pour sends count notes down the bulk lane, and checks that they arrive in order.
+// pour sends count notes down the bulk stream, and checks that they arrive in order.
 func pour(from, to *host, p *machine.Peer, count, size int) {
 	sent, got, data := 0, 0, make([]byte, size)
 	rand.Read(data)
 	to.Call(func() {
 		to.received = func(_ *machine.Peer, m *note) {
-			if m.lane != wire.Bulk {
+			if m.stream != wire.Bulk {
 				return
 			}
 			got++
@@ -51,7 +51,7 @@ func pour(from, to *host, p *machine.Peer, count, size int) {
 	var refill func()
 	refill = func() {
 		for ; sent < count && from.Queued(p, wire.Bulk) < 8<<20; sent++ {
-			from.Send(p, &note{lane: wire.Bulk, Number: uint64(sent + 1), Data: data})
+			from.Send(p, &note{stream: wire.Bulk, Number: uint64(sent + 1), Data: data})
 		}
 		from.After(2*time.Millisecond, refill)
 	}

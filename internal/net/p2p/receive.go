@@ -24,11 +24,11 @@ const paceBatch = 100
 // garbled marks bytes that are not a message, as opposed to a failed stream.
 type garbled struct{ error }
 
-func (c *conn) serveLane(lane wire.Lane, s Stream) {
-	var err error = garbled{errLaneTwice}
-	// Defence: a lane is opened once.
-	if l := &c.lanes[lane]; !l.reading.Swap(true) {
-		err = c.read(lane, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
+func (c *conn) serveStream(id wire.Stream, s Stream) {
+	var err error = garbled{errStreamTwice}
+	// Defence: a stream is opened once.
+	if l := &c.streams[id]; !l.reading.Swap(true) {
+		err = c.read(id, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
 	}
 	if g, ok := err.(garbled); ok {
 		c.network.Call(func() {
@@ -39,7 +39,7 @@ func (c *conn) serveLane(lane wire.Lane, s Stream) {
 		})
 	} else if err != io.EOF {
 		c.fail(err)
-	} else if lane == wire.Control {
+	} else if id == wire.Control {
 		c.cancel(errGoodbye)
 	}
 }
@@ -57,17 +57,17 @@ func (c counted) Read(b []byte) (int, error) {
 }
 
 // Arrived implements machine.Env.
-func (n *Network) Arrived(p *machine.Peer, lane wire.Lane) int64 {
+func (n *Network) Arrived(p *machine.Peer, stream wire.Stream) int64 {
 	if c := n.open(p); c != nil {
-		return c.lanes[lane].arrived.Load() + c.carrier.link.Arrived(lane)
+		return c.streams[stream].arrived.Load() + c.carrier.link.Arrived(stream)
 	}
 	return 0
 }
 
-// read delivers a lane's messages. They are decoded, and so hashed, here and
+// read delivers a stream's messages. They are decoded, and so hashed, here and
 // not during the machine's turn.
-func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
-	if lane == wire.Bulk {
+func (c *conn) read(stream wire.Stream, r *bufio.Reader) error {
+	if stream == wire.Bulk {
 		if _, err := r.Peek(1); err != nil {
 			return err
 		}
@@ -76,14 +76,14 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 			return errTooEarly
 		}
 	}
-	pace := tokenbucket.NewLimiter(laneMessagesPerSecond, laneMessagesPerSecond/10)
+	pace := tokenbucket.NewLimiter(streamMessagesPerSecond, streamMessagesPerSecond/10)
 	own := tokenbucket.NewLimiter(ownMessagesPerSecond, ownMessageBurst)
-	if lane == wire.Live {
+	if stream == wire.Live {
 		own = tokenbucket.NewLimiter(ownSmallTunnelsPerSecond, ownMessageBurst)
 	}
 	small := 0
 	for count := 1; ; count++ {
-		m, err := c.readFrame(lane, r)
+		m, err := c.readFrame(stream, r)
 		if err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (c *conn) read(lane wire.Lane, r *bufio.Reader) error {
 			}
 		}
 		// Defence: small tunnels share that rate.
-		if lane != wire.Control && !isSmallTunnel(m) {
+		if stream != wire.Control && !isSmallTunnel(m) {
 			continue
 		}
 		small++
@@ -166,7 +166,7 @@ func (c *conn) pause(delay time.Duration) {
 
 // readFrame returns no message for a kind that it does not know. It allocates
 // nothing until the length has passed the limit of the kind.
-func (c *conn) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) {
+func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, error) {
 	n := c.network
 	size, err := readLength(r)
 	if err != nil {
@@ -186,8 +186,8 @@ func (c *conn) readFrame(lane wire.Lane, r *bufio.Reader) (wire.Message, error) 
 	// Defence: a frame's length allocates nothing above its kind's limit (CVE-2024-32972).
 	case size > spec.MaxBytes:
 		return nil, garbled{fmt.Errorf("%s: %d bytes, above its limit", kind, size)}
-	case spec.Lane != lane:
-		return nil, garbled{fmt.Errorf("%s: in the wrong lane", kind)}
+	case spec.Stream != stream:
+		return nil, garbled{fmt.Errorf("%s: in the wrong stream", kind)}
 	}
 	c.account.charge(size)
 	defer c.account.charge(-size)

@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-var laneProtocols = [wire.Lanes]string{
+var streamProtocols = [wire.Streams]string{
 	wire.Control: "/tessel/control/2",
 	wire.Live:    "/tessel/live/2",
 	wire.Bulk:    "/tessel/bulk/2",
@@ -26,10 +26,10 @@ var laneProtocols = [wire.Lanes]string{
 // ones then share packets, and a chunk stays recallable until its own turn.
 const batchBytes = 4 << 10
 
-// lane is the queue of one outgoing stream.
-type lane struct {
+// sendQueue is what waits for one outgoing stream.
+type sendQueue struct {
 	conn    *conn
-	id      wire.Lane
+	id      wire.Stream
 	woken   chan struct{}
 	reading atomic.Bool // whether the peer has opened its side
 	arrived atomic.Int64
@@ -62,10 +62,10 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	}
 }
 
-// stream queues a message in its lane.
-func (c *conn) stream(m wire.Message, size int) { c.lanes[m.Kind().Lane()].add(m, size) }
+// stream queues a message in its stream.
+func (c *conn) stream(m wire.Message, size int) { c.streams[m.Kind().Stream()].add(m, size) }
 
-func (l *lane) add(m wire.Message, size int) {
+func (l *sendQueue) add(m wire.Message, size int) {
 	c, n := l.conn, l.conn.network
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -84,8 +84,8 @@ func (l *lane) add(m wire.Message, size int) {
 	l.count(1, o)
 }
 
-// count adds a message to the lane's bytes, or with a sign of -1 takes it off.
-func (l *lane) count(sign int, o outgoing) {
+// count adds a message to the stream's bytes, or with a sign of -1 takes it off.
+func (l *sendQueue) count(sign int, o outgoing) {
 	l.bytes += sign * o.size
 	if !o.shared {
 		l.conn.account.charge(sign * (o.size + queueEntryBytes))
@@ -94,7 +94,7 @@ func (l *lane) count(sign int, o outgoing) {
 
 // expireLater gives up the chunks that a slow reader leaves waiting, as its link would.
 // Each keeps its whole segment in memory.
-func (l *lane) expireLater() {
+func (l *sendQueue) expireLater() {
 	if l.expiring {
 		return
 	}
@@ -102,7 +102,7 @@ func (l *lane) expireLater() {
 	l.conn.network.After(datagram.MaxAge/2, func() {
 		l.expiring = false
 		oldest := transportTime() - datagram.MaxAge
-		// Defence: chunks that wait in a lane expire.
+		// Defence: chunks that wait in a stream expire.
 		l.dropEntries(func(o outgoing) bool { return o.shared && o.since <= oldest })
 		if !l.conn.closing && l.queued() > 0 {
 			l.expireLater()
@@ -111,34 +111,34 @@ func (l *lane) expireLater() {
 }
 
 // Recall implements machine.Env.
-func (n *Network) Recall(p *machine.Peer, id wire.Lane, match func(wire.Message) bool) {
+func (n *Network) Recall(p *machine.Peer, id wire.Stream, match func(wire.Message) bool) {
 	if c := n.open(p); c != nil {
 		c.carrier.link.Recall(id, match)
 		c.carrier.charge()
-		c.lanes[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) })
+		c.streams[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) })
 	}
 }
 
 // Queued implements machine.Env.
-func (n *Network) Queued(p *machine.Peer, id wire.Lane) int {
+func (n *Network) Queued(p *machine.Peer, id wire.Stream) int {
 	c := n.open(p)
 	if c == nil {
 		return 0
 	}
-	return c.lanes[id].queued() + c.carrier.link.Queued(id)
+	return c.streams[id].queued() + c.carrier.link.Queued(id)
 }
 
-func (l *lane) queued() int {
+func (l *sendQueue) queued() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.bytes
 }
 
-func (l *lane) drop(match func(wire.Message) bool) {
+func (l *sendQueue) drop(match func(wire.Message) bool) {
 	l.dropEntries(func(o outgoing) bool { return match(o.message) })
 }
 
-func (l *lane) dropEntries(match func(outgoing) bool) {
+func (l *sendQueue) dropEntries(match func(outgoing) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = slices.DeleteFunc(l.waiting, func(o outgoing) bool {
@@ -150,8 +150,8 @@ func (l *lane) dropEntries(match func(outgoing) bool) {
 	})
 }
 
-// finish ends the lane. Only control messages are still worth sending.
-func (l *lane) finish() {
+// finish ends the stream. Only control messages are still worth sending.
+func (l *sendQueue) finish() {
 	l.drop(func(wire.Message) bool { return l.id != wire.Control })
 	l.mu.Lock()
 	l.finished = true
@@ -159,7 +159,7 @@ func (l *lane) finish() {
 	l.wake()
 }
 
-func (l *lane) wake() { signal(l.woken) }
+func (l *sendQueue) wake() { signal(l.woken) }
 
 func signal(c chan struct{}) {
 	select {
@@ -168,10 +168,10 @@ func signal(c chan struct{}) {
 	}
 }
 
-// write feeds the lane's stream until the lane is finished or fails.
-func (l *lane) write() error {
+// write feeds the stream until the queue is finished or fails.
+func (l *sendQueue) write() error {
 	c := l.conn
-	s, err := c.openStream(l.id, laneProtocols[l.id])
+	s, err := c.openStream(l.id, streamProtocols[l.id])
 	if err != nil {
 		return err
 	}
@@ -196,7 +196,7 @@ func (l *lane) write() error {
 }
 
 // next trades a batch that has been written for the one that follows it.
-func (l *lane) next(written []outgoing) (batch []outgoing, finished bool) {
+func (l *sendQueue) next(written []outgoing) (batch []outgoing, finished bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, o := range written {
@@ -246,10 +246,10 @@ func (n *Network) writeFrames(s Stream, batch []outgoing) error {
 
 // openStream proposes a protocol and does not wait for the answer, which would
 // cost a round trip, as it does in the host's NewStream. A peer that declines resets the stream.
-func (c *conn) openStream(priority wire.Lane, protocol string) (Stream, error) {
+func (c *conn) openStream(priority wire.Stream, protocol string) (Stream, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	s, err := c.hosted.NewStream(context.WithValue(ctx, laneKey{}, priority))
+	s, err := c.hosted.NewStream(context.WithValue(ctx, priorityKey{}, priority))
 	if err != nil {
 		return nil, err
 	}

@@ -79,15 +79,15 @@ func (s *session) As(target any) bool {
 	return s.CapableConn.As(target)
 }
 
-// laneKey finds, in the context of a new stream, the lane whose priority it has.
-type laneKey struct{}
+// priorityKey finds the priority of a new stream in its context.
+type priorityKey struct{}
 
 var errNoQuestions = errors.New("this node does not ask peers to identify themselves")
 
 // OpenStream refuses the host's own streams, which are those of identify. The hello
 // says all that the node needs, and the host would keep whatever a stranger answered.
 func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
-	lane, ours := ctx.Value(laneKey{}).(wire.Lane)
+	priority, ours := ctx.Value(priorityKey{}).(wire.Stream)
 	// Defence: it keeps nothing that a peer says about itself (CVE-2023-40583).
 	if !ours {
 		return nil, errNoQuestions
@@ -96,7 +96,7 @@ func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	if err != nil || s.quic == nil {
 		return opened, err
 	}
-	opened.(quicStreamControls).SetPriority(int8(lane), false)
+	opened.(quicStreamControls).SetPriority(int8(priority), false)
 	return quicStream{opened, s.unread}, nil
 }
 

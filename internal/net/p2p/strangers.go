@@ -80,7 +80,7 @@ func (n *Network) weighStrangers() {
 	}
 }
 
-// mayAnswer reports whether c may use the bulk lane. Nothing has been asked of a
+// mayAnswer reports whether c may use the bulk stream. Nothing has been asked of a
 // stranger, and the mere length of an answer would allocate a megabyte.
 func (c *conn) mayAnswer() (may bool) {
 	c.network.Call(func() { may = !c.peer.Stranger })

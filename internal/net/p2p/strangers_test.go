@@ -16,7 +16,7 @@ func startWary(t *testing.T, cfg Config) *host {
 func TestAStrangerCannotBeginAnAnswer(t *testing.T) {
 	victim := startWary(t, Config{})
 	begun := append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk))
-	intrude(t, Config{}, victim).mustOpen(t, laneProtocols[wire.Bulk]).Write(begun)
+	intrude(t, Config{}, victim).mustOpen(t, streamProtocols[wire.Bulk]).Write(begun)
 	victim.await("the end", func() bool { return victim.left == 1 && len(victim.garbled) == 0 })
 }
 
@@ -28,7 +28,7 @@ func TestStrangersShareOneBudgetOfBytesAndTheQuietOnesStay(t *testing.T) {
 		// A kind of a later version is skipped, so the machine never hears of it.
 		unknown := append(append(binary.AppendUvarint(nil, 1<<20), 250), make([]byte, 1<<20-1)...)
 		for range loud {
-			s := intrude(t, cfg, victim).mustOpen(t, laneProtocols[wire.Live])
+			s := intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Live])
 			for range each >> 20 {
 				s.Write(unknown)
 			}

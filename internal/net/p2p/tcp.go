@@ -22,7 +22,7 @@ import (
 )
 
 // unsentBytes is how much the kernel may hold back unsent. What it holds can be
-// neither recalled nor overtaken by a more urgent lane.
+// neither recalled nor overtaken by a more urgent stream.
 const unsentBytes = 32 << 10
 
 // listenTCP adds libp2p's TCP with Noise and yamux, for where UDP is blocked.

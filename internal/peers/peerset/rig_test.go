@@ -277,12 +277,12 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 	return nil
 }
 
-func (r *rig) Push(*machine.Peer, wire.Message, uint64)                 {}
-func (r *rig) Allot(*machine.Peer, float64)                             {}
-func (r *rig) Link() machine.Link                                       { return machine.Link{Up: 1e6, Down: 1e6} }
-func (r *rig) Recall(*machine.Peer, wire.Lane, func(wire.Message) bool) {}
-func (r *rig) Queued(*machine.Peer, wire.Lane) int                      { return 0 }
-func (r *rig) Arrived(p *machine.Peer, _ wire.Lane) int64               { return r.byPeer[p].arrived }
+func (r *rig) Push(*machine.Peer, wire.Message, uint64)                   {}
+func (r *rig) Allot(*machine.Peer, float64)                               {}
+func (r *rig) Link() machine.Link                                         { return machine.Link{Up: 1e6, Down: 1e6} }
+func (r *rig) Recall(*machine.Peer, wire.Stream, func(wire.Message) bool) {}
+func (r *rig) Queued(*machine.Peer, wire.Stream) int                      { return 0 }
+func (r *rig) Arrived(p *machine.Peer, _ wire.Stream) int64               { return r.byPeer[p].arrived }
 
 func (r *rig) Do(job machine.Job, done func()) {
 	r.After(0, func() { job.Run(); done() })

@@ -115,7 +115,7 @@ func (t *table) deliver(c *conn, m wire.Message) {
 	case c.phase == joined:
 		t.part.Received(c.Peer, m)
 	// Defence: an answer before any request is not held.
-	case m.Kind().Lane() == wire.Bulk:
+	case m.Kind().Stream() == wire.Bulk:
 		// Nothing has been asked for yet, and an answer can pin a megabyte of
 		// padding that its size does not show.
 		t.drop(c, wire.ByeFlooding)

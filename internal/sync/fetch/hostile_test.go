@@ -114,7 +114,7 @@ func TestAnAnswerIsUsedHoweverLateItComes(t *testing.T) {
 		blocks := w.grow(nil, 3, kb)
 		n, slow := w.holder(nil), w.holder(tip(blocks))
 		slow.tamper = func(m wire.Message, send sender) {
-			if m.Kind().Lane() != wire.Bulk {
+			if m.Kind().Stream() != wire.Bulk {
 				send(m)
 				return
 			}

@@ -16,7 +16,7 @@ type tap struct {
 
 func (t *tap) Now() time.Time { return t.now }
 
-func (t *tap) Arrived(*machine.Peer, wire.Lane) int64 { return t.now.UnixMilli() << 10 }
+func (t *tap) Arrived(*machine.Peer, wire.Stream) int64 { return t.now.UnixMilli() << 10 }
 
 func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 	link := &tap{now: time.UnixMilli(0)}

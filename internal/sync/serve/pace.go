@@ -21,7 +21,7 @@ const (
 
 // pace decides when history may be sent.
 type pace struct {
-	tick time.Duration // until the lanes are looked at again
+	tick time.Duration // until the streams are looked at again
 
 	upload tokenbucket.Bucket // in bytes; an answer may overdraw it
 

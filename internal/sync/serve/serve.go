@@ -103,7 +103,7 @@ type client struct {
 	queue      []*job
 	wants      int
 	reading    []*job
-	unsent     int       // bytes in its lane, as last seen
+	unsent     int       // bytes in its stream, as last seen
 	served     uint64    // when it last had a turn, counted in answers
 	sharedAt   time.Time // when an archive last began to send it final blocks
 	holdersAt  time.Time

@@ -89,21 +89,21 @@ func (b *bench) After(d time.Duration, f func()) machine.Timer {
 }
 
 func (b *bench) Send(p *machine.Peer, m wire.Message) {
-	if p == b.deaf && m.Kind().Lane() == wire.Bulk {
+	if p == b.deaf && m.Kind().Stream() == wire.Bulk {
 		b.unread = append(b.unread, m)
 	} else {
 		b.replies[p] = append(b.replies[p], m)
 	}
 }
 
-func (b *bench) Queued(p *machine.Peer, _ wire.Lane) int {
+func (b *bench) Queued(p *machine.Peer, _ wire.Stream) int {
 	if p == b.deaf {
 		return len(b.unread) * blockBytes
 	}
 	return 0
 }
 
-func (b *bench) Recall(p *machine.Peer, _ wire.Lane, match func(wire.Message) bool) {
+func (b *bench) Recall(p *machine.Peer, _ wire.Stream, match func(wire.Message) bool) {
 	if p == b.deaf {
 		b.unread = slices.DeleteFunc(b.unread, match)
 	}
@@ -167,7 +167,7 @@ func TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody(t *testing.T) {
 		b.ask(b.deaf, 1, false)
 		b.run(time.Millisecond)
 	}
-	if held := len(b.unread) * blockBytes; held > laneBytes+wire.MaxAnswerBytes || b.wants > maxQueued {
+	if held := len(b.unread) * blockBytes; held > streamBytes+wire.MaxAnswerBytes || b.wants > maxQueued {
 		t.Errorf("%d bytes of answers and %d requests wait for it", held, b.wants)
 	}
 	other := &machine.Peer{Group: 1}

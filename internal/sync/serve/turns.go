@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	// laneBytes may wait in a peer's lane: 1 Gbit/s for longer than pumpTick.
-	// Once all lanes together have totalLaneBytes, only empty ones are filled.
-	laneBytes      = 2 << 20
-	totalLaneBytes = 16 << 20
-	// History waits while lanes hold herdBytes, so that an honest herd is slowed well
+	// streamBytes may wait in a peer's stream: 1 Gbit/s for longer than pumpTick.
+	// Once all streams together have totalStreamBytes, only empty ones are filled.
+	streamBytes      = 2 << 20
+	totalStreamBytes = 16 << 20
+	// History waits while streams hold herdBytes, so that an honest herd is slowed well
 	// before the Env would drop peers for their memory. An answer older than
 	// herdTimeout does not count, or peers that never read could stop all service.
 	// Those are left to the Env.
 	herdBytes   = 64 << 20
 	herdTimeout = 5 * time.Second
-	// The transport does not say when it has drained a lane, so it is polled:
+	// The transport does not say when it has drained a stream, so it is polled:
 	// quickly at first, and less often while nothing moves.
 	pumpTick    = 10 * time.Millisecond
 	maxPumpTick = 80 * time.Millisecond
@@ -89,7 +89,7 @@ func (s *Server) next(now time.Time) *client {
 		}
 		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
 		// Defence: a peer that never reads is read no more answers.
-		if held > 0 && (held >= laneBytes || total >= totalLaneBytes) {
+		if held > 0 && (held >= streamBytes || total >= totalStreamBytes) {
 			continue
 		}
 		// A group cannot save up turns while it asks for nothing.

@@ -79,7 +79,7 @@ func TestHistoryNeverTakesTheLastReaderFromTheTip(t *testing.T) {
 // slowReaders is an Env whose peers never take their answers.
 type slowReaders struct{ *bench }
 
-func (s slowReaders) Queued(p *machine.Peer, _ wire.Lane) int { return s.answers(p) * blockBytes }
+func (s slowReaders) Queued(p *machine.Peer, _ wire.Stream) int { return s.answers(p) * blockBytes }
 
 func TestAHerdWaitsForItsAnswersButPeersThatNeverReadCannotStopThem(t *testing.T) {
 	const atOnce = herdBytes/blockBytes + maxReading

@@ -5,15 +5,15 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// The library has one stream to each peer, so all of these share a lane.
+// The library has one stream to each peer, so all of these share a stream.
 const (
 	KindBlock wire.Kind = 160 + iota
 	kindControl
 )
 
 func init() {
-	wire.Register(wire.Spec{Name: "gossip-block", Lane: wire.Live, MaxBytes: 2 * chain.MaxPayloadBytes, New: func() wire.Message { return new(block) }})
-	wire.Register(wire.Spec{Name: "gossip-control", Lane: wire.Live, MaxBytes: 1 << 18, New: func() wire.Message { return new(control) }})
+	wire.Register(wire.Spec{Name: "gossip-block", Stream: wire.Live, MaxBytes: 2 * chain.MaxPayloadBytes, New: func() wire.Message { return new(block) }})
+	wire.Register(wire.Spec{Name: "gossip-control", Stream: wire.Live, MaxBytes: 1 << 18, New: func() wire.Message { return new(control) }})
 }
 
 type block chain.Block
