@@ -70,11 +70,12 @@ func shippedArgs(cfg node.Config) ([]string, error) {
 		os.WriteFile(filepath.Join(cfg.DataDir, "node.key"), key, 0o600),
 		os.WriteFile(genesisFile, genesis, 0o644),
 	)
-	history := strconv.FormatUint(cfg.History, 10)
+	args := []string{"node", "--genesis", genesisFile, "--datadir", cfg.DataDir, "--listen", cfg.Listen, "--group-file", cfg.GroupFile}
 	if cfg.History == node.AllHistory {
-		history = "all"
+		args = append(args, "--history", "all")
+	} else if cfg.History > 0 {
+		args = append(args, "--history", strconv.FormatUint(cfg.History, 10))
 	}
-	args := []string{"node", "--genesis", genesisFile, "--datadir", cfg.DataDir, "--listen", cfg.Listen, "--group-file", cfg.GroupFile, "--history", history}
 	for _, allowed := range cfg.AllowNet {
 		args = append(args, "--allow-net", allowed.String())
 	}

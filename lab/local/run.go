@@ -198,6 +198,8 @@ func (r *run) prepare(ctx context.Context) error {
 		r.chain.Postpone(r.zero)
 	} else if late := time.Since(r.Start); late > 0 && earlier == nil {
 		r.warn("a host was ready %.0f s after the start time", late.Seconds())
+	} else if earlier == nil {
+		r.say("ready %.0f s before the start time", -late.Seconds())
 	}
 	for _, m := range r.members {
 		m.follow()
