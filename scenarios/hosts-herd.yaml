@@ -1,6 +1,5 @@
 about: herd-outage for many hosts, which cannot agree on a point of progress, so the reorg has a time.
 warmup: 40s
-blocks: 45
 nodes:
   - {name: bystanders, count: 799}
   - {name: herd, count: 200, offline: true, behind: 125}
