@@ -31,6 +31,8 @@ type Peer struct {
 	// Stalled holds while the transport has sent to it and heard nothing for several
 	// round trips.
 	Stalled bool
+	// Unasked holds while the fetcher awaits no answer from it.
+	Unasked bool
 
 	// Slowed is the latest reason for which the Env or a policy has made the peer
 	// wait, and Dropped the limit for which the Env has ended the connection. Both

@@ -111,7 +111,12 @@ type vote struct {
 // own, but none escapes the shared queue. So liars must be two thirds of a round to
 // invent a queue, and a third to hide one; an overflow shows even then. A peer that the
 // node chose is believed alone if it sees less, since most others may have thin uplinks.
+// Between blocks liars can have whole rounds to themselves, so the estimate falls only
+// if a share of the chosen peers bears that out too.
 type Bottleneck struct {
+	// ChosenVoters is how many of the voters this node dialled. The owner keeps it up to date.
+	ChosenVoters int
+
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
 	calm      time.Duration // for which the limit has held traffic back from an empty queue
@@ -129,7 +134,7 @@ type Bottleneck struct {
 	// anchor is where the queue began to grow. The link has been busy ever since.
 	anchor    point
 	anchored  bool
-	witnesses PeerSet // that have voted since
+	witnesses Witnesses // that have voted since
 
 	round  round
 	losses losses
@@ -149,6 +154,27 @@ func (s PeerSet) IsShare(voters int) bool {
 	return s.Len() >= max(int(float64(min(voters, 64))*witnessShare), min(voters, Quorum), 1)
 }
 
+// Witnesses are the peers that have seen a delay or a loss.
+type Witnesses struct {
+	PeerSet
+	chosen PeerSet
+}
+
+// Add takes in a peer.
+func (w *Witnesses) Add(peer uint32, chosen bool) {
+	w.PeerSet.Add(peer)
+	if chosen {
+		w.chosen.Add(peer)
+	}
+}
+
+// Trusts reports whether enough of some witnesses are peers that this node chose. Anyone
+// can make up the numbers of the others, by dialling it.
+func (b *Bottleneck) Trusts(w Witnesses) bool {
+	// Defence: peers that dialled a node cannot by themselves lower its estimates.
+	return w.chosen.Len() >= int(float64(b.ChosenVoters)*witnessShare)
+}
+
 type round struct {
 	start    point
 	votes    []vote // one for each peer
@@ -160,8 +186,8 @@ type round struct {
 
 type losses struct {
 	packets, lost int
-	late          int     // of the lost, those whose bytes had been counted as delivered
-	peers         PeerSet // that lost any
+	late          int       // of the lost, those whose bytes had been counted as delivered
+	peers         Witnesses // that lost any
 	senders       PeerSet
 	queue         time.Duration
 	rate          float64 // of the quickest round
@@ -250,7 +276,7 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	r.inferred = r.inferred || s.Inferred
 	if s.Votes {
 		r.vote(vote{now, s.Peer, s.Chosen})
-		b.witnesses.Add(s.Peer)
+		b.witnesses.Add(s.Peer, s.Chosen && s.Queue >= fullQueue) // or liars could add to a short queue that is real
 	}
 	b.losses.add(s)
 	if !r.complete(now, voters) {
@@ -262,9 +288,9 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 }
 
 // AddLate takes in the loss of packets that a sample had counted as delivered.
-func (b *Bottleneck) AddLate(peer uint32, lost int) {
+func (b *Bottleneck) AddLate(peer uint32, chosen bool, lost int) {
 	before := b.losses.lost
-	b.losses.add(Sample{Peer: peer, Lost: lost})
+	b.losses.add(Sample{Peer: peer, Chosen: chosen, Lost: lost})
 	b.losses.late += b.losses.lost - before
 }
 
@@ -353,13 +379,13 @@ func (b *Bottleneck) watchGrowth(voters int) {
 			return
 		}
 		// The end of a burst may be left to a few peers, whose own paths are narrow.
-		if !b.witnesses.IsShare(voters) {
+		if !b.witnesses.IsShare(voters) || !b.Trusts(b.witnesses) {
 			return
 		}
 		b.settle(bytes / span.Seconds())
 	}
 	b.anchor, b.anchored = p, p.queue > queueNoise
-	b.witnesses = 0
+	b.witnesses = Witnesses{}
 }
 
 func (l *losses) add(s Sample) {
@@ -374,7 +400,7 @@ func (l *losses) add(s Sample) {
 	lost := min(s.Lost, lossSample/Quorum)
 	l.packets += lost
 	l.lost += lost
-	l.peers.Add(s.Peer)
+	l.peers.Add(s.Peer, s.Chosen)
 }
 
 // watchLosses finds out whether the queue has overflowed, and then how much it holds.
@@ -395,7 +421,7 @@ func (b *Bottleneck) watchLosses(bytes float64, span time.Duration, voters int) 
 	if float64(l.lost) > tolerated*float64(l.packets) {
 		// Without a queue, only losses that spare hardly anyone point to this link.
 		widespread := queued || float64(l.peers.Len()) >= policedShare*float64(l.senders.Len())
-		if widespread && l.peers.IsShare(voters) {
+		if widespread && l.peers.IsShare(voters) && b.Trusts(l.peers) {
 			b.overflowed(queued)
 		} else if l.packets < maxLossSample {
 			return

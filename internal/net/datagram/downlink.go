@@ -74,13 +74,16 @@ func (d *downlink) allot(l *Link, share float64) {
 // countVoters lets fewer than a quorum of parents speak for the link only if most of
 // it is theirs. Otherwise their own narrow paths would pass for it.
 func (d *downlink) countVoters() {
-	d.voters = 0
+	d.voters, d.ChosenVoters = 0, 0
 	shares, all := 0.0, 0.0
 	for _, l := range d.parents {
 		all += l.in.share
 		if l.in.votes() {
 			d.voters++
 			shares += l.in.share
+		}
+		if l.in.votes() && l.peer.Outbound {
+			d.ChosenVoters++
 		}
 	}
 	d.mostlyAllotted = all >= mostOfLink
@@ -112,7 +115,9 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 		d.heldAt = arrival
 	}
 	s.Inferred = r.Tunnelled // a stream delivers in bunches
-	if d.voters == 0 && (r.Class == History || (r.Class == Tip && l.in.share > 0 && d.mostlyAllotted)) {
+	// Defence: history that nobody asked for says nothing of the downlink.
+	answer := r.Class == History && !l.peer.Unasked
+	if d.voters == 0 && (answer || (r.Class == Tip && l.in.share > 0 && d.mostlyAllotted)) {
 		d.throughput.Add(&d.Bottleneck, arrival, s.Bytes, congestion.EvidenceOf(queue, r.Class == History && !r.Tunnelled))
 		s.Held = s.Held && !d.throughput.Full(arrival)
 	}

@@ -77,16 +77,20 @@ type record struct {
 // activePeers counts the peers that were sent pieces directly, in this period and in the last.
 type activePeers struct {
 	counts [2]int
+	chosen [2]int // of those, the ones that this node dialled
 	since  time.Duration
 }
 
 func (a *activePeers) add(now time.Duration, l *Link) {
 	if now-a.since >= activeFor {
-		*a = activePeers{counts: [2]int{0, a.counts[0]}, since: now}
+		*a = activePeers{counts: [2]int{0, a.counts[0]}, chosen: [2]int{0, a.chosen[0]}, since: now}
 	}
 	if l.route.direct() && l.out.activeAt < a.since {
 		a.counts[0]++
 		l.out.activeAt = now
+		if l.peer.Outbound {
+			a.chosen[0]++
+		}
 	}
 }
 
@@ -159,6 +163,7 @@ func (u *uplink) spend(now time.Duration, bytes int, paced bool) {
 // log records a run of pieces, and returns its number.
 func (u *uplink) log(now time.Duration, l *Link, r *Run, buffered bool) uint64 {
 	u.active.add(now, l)
+	u.ChosenVoters = max(u.active.chosen[0], u.active.chosen[1])
 	u.advance(now)
 	u.records.push(record{
 		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes() + u.unlogged, Packets: r.Datagrams(), Held: u.held, Chosen: l.peer.Outbound, Inferred: true},
@@ -182,7 +187,7 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 	r := u.find(f)
 	if r == nil {
 		if !excused {
-			u.AddLate(l.id, lost)
+			u.AddLate(l.id, l.peer.Outbound, lost)
 		}
 		return
 	}

@@ -50,7 +50,7 @@ type proof struct {
 // ceiling is the highest rate that the delays of a period leave possible. Only
 // its longest bursts count, since a short one leaves any rate possible.
 type ceiling struct {
-	witnesses congestion.PeerSet
+	witnesses congestion.Witnesses
 	proved    [2]float64 // the best proof of this period and of the last
 	bytes     int        // the shortest that counts
 	rate      float64
@@ -121,7 +121,7 @@ func (u *uplink) disprove(r *record) {
 		*c = ceiling{since: r.at, proved: [2]float64{0, c.proved[0]}}
 	}
 	if r.Queue > jitterError { // which the peer does not put down to its own downlink
-		c.witnesses.Add(r.Peer)
+		c.witnesses.Add(r.Peer, r.Chosen)
 	}
 	bytes := u.burstBytes - r.arrived // the run's own time is part of the standing delay
 	if bytes > 2*c.bytes {
@@ -141,7 +141,7 @@ func (u *uplink) applyCeiling() {
 	}
 	rate := max(c.rate, c.proved[0], c.proved[1])
 	switch {
-	case c.witnesses.Len() >= congestion.Quorum:
+	case c.witnesses.Len() >= congestion.Quorum && u.Trusts(c.witnesses):
 		u.Lower(rate)
 	case u.active.voters() < congestion.Quorum:
 		u.Lower(max(rate, u.Rate()/maxDisproof))

@@ -132,6 +132,7 @@ func New(env machine.Env, chain Chain, peers Peers, log *slog.Logger, config Con
 // Joined starts the exchange of status with a new peer.
 func (f *Fetcher) Joined(p *machine.Peer) {
 	s := &supplier{peer: p}
+	p.Unasked = true
 	f.suppliers, p.Notes[machine.Fetcher] = append(f.suppliers, s), s
 	f.sendStatus(s, f.holdings(), false)
 }

@@ -53,6 +53,7 @@ func (f *Fetcher) open(r *request) {
 		s.busySince = now
 	}
 	s.requests = append(s.requests, r)
+	s.peer.Unasked = false
 	s.answersLeft++
 	s.openBytes += r.bytes
 	s.awaited += awaitedFactor * r.bytes
@@ -92,6 +93,7 @@ func (f *Fetcher) retire(r *request) {
 	}
 	f.release(r)
 	s.requests = slices.Delete(s.requests, i, i+1)
+	s.peer.Unasked = len(s.requests) == 0
 	s.openBytes -= r.bytes
 	s.awaited = min(s.awaited, awaitedFactor*s.openBytes)
 	i = slices.Index(f.requests, r)
