@@ -15,9 +15,12 @@
   never: 'c != nil && genesis.VerifyCertificate(c) != nil'
   test: TestOneSlowHonestPeerIsEnough
 - name: A peer's claims cause few signature checks
-  old: 'wait := verifyGap -'
-  new: 'wait := 0 -'
+  old: 'wait := gap -'
+  new: 'wait := 0*gap -'
   test: TestAFloodOfClaimsCausesFewSignatureChecks
+- name: A crowd's claims share one rate of signature checks
+  never: 'f.claims.Available(tokenbucket.At(f.env.Now()), claimRate) < 1'
+  test: TestACrowdsClaimsShareOneRateOfSignatureChecks
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing
@@ -453,6 +456,12 @@
 - name: One parent cannot make a downlink look full
   always: 'shares >= mostOfLink'
   test: TestOneParentThatCreditHoldsBackDoesNotMakeTheDownlinkLookFull
+- name: Peers that dialled a node cannot by themselves lower its estimates
+  always: 'w.chosen.Len() >= int(float64(b.ChosenVoters)*witnessShare)'
+  test: TestPeersThatDialledANodeCannotLowerItsUplink
+- name: History that nobody asked for says nothing of the downlink
+  always: '!l.peer.Unasked'
+  test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem

@@ -33,6 +33,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -107,6 +108,7 @@ type Fetcher struct {
 	stateBytes float64   // the size of the snapshot, judged by its last chunk
 	stateAt    time.Time // when a chunk was last imported, or the first was asked for
 	slivers    sliverBudget
+	claims     tokenbucket.Bucket // checks of all peers' headers and certificates
 
 	scheduler scheduler
 	site      site

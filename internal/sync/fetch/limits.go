@@ -1,6 +1,10 @@
 package fetch
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+)
 
 // Sizes of requests, and how many are open at once.
 const (
@@ -133,6 +137,9 @@ const (
 	certificateFanout = 3
 	certificateGap    = 500 * time.Millisecond
 )
+
+// claimRate, and as much again in equal shares, holds all peers' claims to 5% of a core.
+var claimRate = tokenbucket.Limit{Rate: 200, Burst: 400}
 
 // Archives and the search for holders.
 const (

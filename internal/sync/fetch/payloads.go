@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -100,17 +102,37 @@ func (r *round) offers(s *supplier, height uint64) uint64 {
 // beyondHerd is the first height, from the given one up, that only archives claim.
 // Three archives would otherwise each send the herd a copy.
 func (r *round) beyondHerd(height uint64) uint64 {
-	for moved := true; moved; {
-		moved = false
-		for _, s := range r.suppliers {
-			for _, span := range s.blocks {
-				if span.Has(height) && span.Last < math.MaxUint64 && !s.archive && s.strikes < 2 {
-					height, moved = span.Last+1, true
-				}
+	if r.herd == nil {
+		r.herd = r.herdSpans()
+	}
+	i := sort.Search(len(r.herd), func(i int) bool { return r.herd[i].Last >= height })
+	if i < len(r.herd) && r.herd[i].Has(height) {
+		return r.herd[i].Last + 1
+	}
+	return height
+}
+
+// herdSpans is what all peers but archives claim, as rising spans that do not touch. It is not
+// nil. Peers choose these spans, so following them one by one could take seconds for each block.
+func (r *round) herdSpans() []wire.Span {
+	var claims []wire.Span
+	for _, s := range r.suppliers {
+		for _, span := range s.blocks {
+			if span.Last < math.MaxUint64 && !s.archive && s.strikes < 2 {
+				claims = append(claims, span)
 			}
 		}
 	}
-	return height
+	slices.SortFunc(claims, func(a, b wire.Span) int { return cmp.Compare(a.First, b.First) })
+	merged := []wire.Span{}
+	for _, span := range claims {
+		if last := len(merged) - 1; last >= 0 && span.First <= merged[last].Last+1 {
+			merged[last].Last = max(merged[last].Last, span.Last)
+		} else {
+			merged = append(merged, span)
+		}
+	}
+	return merged
 }
 
 func (r *round) fitFor(s *supplier, h *chain.Header) fit {

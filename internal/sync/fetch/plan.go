@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // round is one plan: a single pass that gives out work, most urgent first.
@@ -22,6 +23,8 @@ type round struct {
 	all       load // and at strangers too
 	widen     bool // one more peer may be put to work, whatever the budget
 	exploring bool // a request to a peer drawn at random is open
+
+	herd []wire.Span // see herdSpans; filled in on first use
 
 	copies int // further copies that the most urgent request may have
 

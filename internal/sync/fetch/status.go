@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -136,15 +137,21 @@ func (f *Fetcher) takeStatus(s *supplier, m *wire.Status) {
 }
 
 // verifyClaims checks the signatures on a peer's latest header and certificate.
-// A peer causes one such job in verifyGap, however many it sends.
+// A peer causes one such job in verifyGap, however many it sends. Once all peers
+// together have spent claimRate, each has an equal share of that.
 func (f *Fetcher) verifyClaims(s *supplier) {
 	h, c := s.unverifiedBest, s.unverifiedCertificate
 	if s.verifying || s.gone || (h == nil && c == nil) {
 		return
 	}
 	s.verifying = true
+	gap := verifyGap
+	// Defence: a crowd's claims share one rate of signature checks.
+	if f.claims.Available(tokenbucket.At(f.env.Now()), claimRate) < 1 {
+		gap = max(gap, seconds(float64(len(f.suppliers))/claimRate.Rate))
+	}
 	// Defence: a peer's claims cause few signature checks.
-	if wait := verifyGap - f.env.Now().Sub(s.verifiedAt); wait > 0 {
+	if wait := gap - f.env.Now().Sub(s.verifiedAt); wait > 0 {
 		f.env.After(wait, func() {
 			s.verifying = false
 			f.verifyClaims(s)
@@ -152,6 +159,7 @@ func (f *Fetcher) verifyClaims(s *supplier) {
 		return
 	}
 	s.verifiedAt, s.unverifiedBest, s.unverifiedCertificate = f.env.Now(), nil, nil
+	f.claims.Allow(f.env.Now(), claimRate)
 	cost := machine.Cost{Signatures: 1}
 	if h != nil && c != nil {
 		cost.Signatures++
