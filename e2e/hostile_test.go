@@ -40,9 +40,14 @@ type victim struct {
 }
 
 func (n *network) newVictim(t *testing.T, start func(args ...string) *process, flags ...string) *victim {
+	return n.newVictimThat(t, liveAt(n.tip(t)), start, flags...)
+}
+
+// newVictimThat returns as soon as the node's status is as wanted.
+func (n *network) newVictimThat(t *testing.T, wanted func(api.Status) bool, start func(args ...string) *process, flags ...string) *victim {
 	v := &victim{place: newPlace(t, n.Genesis), devnet: n}
 	v.process = start(v.args(append(flags, "--bootstrap", n.Bootstrap[0])...)...)
-	status := awaitStatus(t, v.Client, "the victim", liveAt(n.tip(t)))
+	status := awaitStatus(t, v.Client, "the victim", wanted)
 	text, err := os.ReadFile(n.Genesis)
 	check(t, err)
 	genesis, err := chain.ParseGenesis(text)

@@ -81,6 +81,9 @@ func peerAttacks(blocks []chain.Ref) []peerAttack {
 		{"empty-tunnels", 4, tcp, plain((*intruder.Conn).EmptyTunnels)},
 		{"tip-splinters", 2, quic, plain(func(c *intruder.Conn) { c.Splinter(datagram.Tip) })},
 		{"history-splinters", 2, quic, plain(func(c *intruder.Conn) { c.Splinter(datagram.History) })},
+		{"swamp", 2, quic, plain((*intruder.Conn).Swamp)},
+		{"false-queues", 4, quic, plain((*intruder.Conn).InventQueue)},
+		{"requeues", 4, quic, plain(func(c *intruder.Conn) { c.Requeue(blocks[0]) })},
 		{"fidgets", 4, quic, plain((*intruder.Conn).Fidget)},
 		{"bombs", 2, quic, plain((*intruder.Conn).Bomb)},
 	}
@@ -290,5 +293,36 @@ func TestASiege(t *testing.T) {
 		if underCallers && (lag.median > calm.median+mostAddedLag || lag.worst > calm.worst+mostAddedLag) {
 			t.Errorf("%s: lag rose by more than %v", phase, mostAddedLag)
 		}
+	}
+}
+
+// TestASiegeOfANodeThatIsCatchingUp makes every attack of peers on a new node, from its
+// start. The length of the siege is also how long it may take to reach the tip.
+func TestASiegeOfANodeThatIsCatchingUp(t *testing.T) {
+	if *siegeFor == 0 {
+		t.Skip("it needs -siege")
+	}
+	n := startDevnet(t, "--nodes", "1", "--history", fmt.Sprint(*history), "--block-bytes", fmt.Sprint(chain.MaxPayloadBytes))
+	awaitStatus(t, n.nodes[0], "the devnet", liveAt(*history))
+	first, err := n.sequencer.Header(t.Context(), api.AtHeight(1))
+	check(t, err)
+	for _, phase := range []string{"calm", "peers"} {
+		t.Run(phase, func(t *testing.T) {
+			began := time.Now()
+			v := n.newVictimThat(t, func(s api.Status) bool { return len(s.Addresses) > 0 }, func(args ...string) *process {
+				return launchOn(t, *siegeCores, program, args...)
+			}, "--memory", fmt.Sprint(*siegeMemory))
+			orders{v.address, v.network, v.rpc, []chain.Ref{first.Ref()}, phase}.launch(t)
+			resident := 0.0
+			for arrived := false; !arrived; time.Sleep(250 * time.Millisecond) {
+				status, err := v.Status(t.Context())
+				check(t, err)
+				arrived, resident = liveAt(*history)(status), max(resident, v.metric(t, "process_resident_memory_bytes"))
+				if time.Since(began) > *siegeFor || resident > float64(*siegeMemory+marginBytes) {
+					t.Fatalf("after %v its head is %d, and it takes %.0f MiB", time.Since(began), status.Head.Height, resident/(1<<20))
+				}
+			}
+			t.Logf("it reached the tip in %.1f s, and took %.0f MiB", time.Since(began).Seconds(), resident/(1<<20))
+		})
 	}
 }

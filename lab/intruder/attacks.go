@@ -75,3 +75,15 @@ func (c *Conn) Dangle() {
 	c.Write(wire.Bulk, append(begun, make([]byte, size-2)...))
 	<-c.Done()
 }
+
+// Requeue takes no answers, so that its requests wait. It then sends and cancels 450
+// a second, each of which makes the server look for a peer to serve.
+func (c *Conn) Requeue(block chain.Ref) {
+	c.Deaf.Store(true)
+	c.every(100*time.Millisecond, func(count uint64) (batch []wire.Message) {
+		for id := count * 45; id < (count+1)*45; id++ {
+			batch = append(batch, &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: block, Body: true}}}, &wire.Cancel{ID: id - 1})
+		}
+		return batch
+	})
+}

@@ -1,6 +1,8 @@
 package intruder
 
 import (
+	"math"
+	"sync"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/datagram"
@@ -15,6 +17,7 @@ type forger struct {
 	conn    *Conn
 	encoder datagram.Encoder
 	sealer  *datagram.Sealer // nil for the tunnel
+	opener  *datagram.Opener // likewise
 	seq     uint64           // the last that was used
 	frames  []byte           // that wait for flush
 }
@@ -36,6 +39,7 @@ func (c *Conn) direct() *forger {
 	secrets, err := state.ExportKeyingMaterial(datagram.ExporterLabel, nil, 2*datagram.SecretBytes)
 	if err == nil {
 		f.sealer = datagram.NewSealer([datagram.SecretBytes]byte(secrets))
+		f.opener = datagram.NewOpener([datagram.SecretBytes]byte(secrets[datagram.SecretBytes:]))
 	}
 	return f
 }
@@ -127,5 +131,68 @@ func (c *Conn) Hoard(stripe int) {
 	f.every(100*time.Millisecond, func(count uint64) {
 		f.send(datagram.Run{Class: datagram.Signal, Report: &datagram.Report{Grant: tokenbucket.Limit{Rate: grant, Burst: grant}}})
 		c.Send(subscription(count, stripe))
+	})
+}
+
+// Swamp sends 20,000 of the shortest sealed datagrams a second. They ask for nothing.
+func (c *Conn) Swamp() {
+	f := c.direct()
+	f.every(5*time.Millisecond, func(uint64) {
+		for range 100 {
+			f.send(datagram.Run{Class: datagram.Signal})
+		}
+	})
+}
+
+// receipts records which of the node's datagrams have come. It is safe for concurrent use.
+type receipts struct {
+	mu      sync.Mutex
+	largest uint64
+	gaps    [][2]uint64 // the first number that is missing, and the next that is not
+}
+
+func (r *receipts) add(seq uint64) {
+	const keptGaps = 32
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if seq > r.largest+1 {
+		r.gaps = append(r.gaps[max(len(r.gaps)-keptGaps, 0):], [2]uint64{r.largest + 1, seq})
+	}
+	r.largest = max(r.largest, seq)
+}
+
+// report is true, so that it never names a number that was skipped.
+func (r *receipts) report() *datagram.Report {
+	const covers = 256
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	report := &datagram.Report{Largest: uint32(r.largest), Covers: covers}
+	for _, g := range r.gaps {
+		if back := r.largest - g[0]; back < math.MaxUint16 {
+			report.Gaps = append(report.Gaps, datagram.Gap{Back: uint16(back), Count: uint16(g[1] - g[0])})
+		}
+	}
+	return report
+}
+
+// InventQueue has the node send it a trickle of headers in datagrams, and reports that
+// they met a growing queue. All intruders report the same one, as if it were the node's
+// uplink's. It needs QUIC.
+func (c *Conn) InventQueue() {
+	const period, steepness, grant = time.Second, 3, 1e9
+	f, got := c.direct(), new(receipts)
+	take := func(packet []byte) {
+		if seq, _, ok := f.opener.Open(packet); ok {
+			got.add(seq)
+		}
+	}
+	c.session.(quicSession).tap.datagrams.Store(&take)
+	f.every(20*time.Millisecond, func(count uint64) {
+		now, report := time.Now(), got.report()
+		report.Queue, report.Grant = steepness*now.Sub(now.Truncate(period)), tokenbucket.Limit{Rate: grant, Burst: grant}
+		f.send(datagram.Run{Class: datagram.Signal, Report: report})
+		if count%20 == 0 {
+			c.Send(&wire.GetHeaders{ID: count, First: 1, Count: 12})
+		}
 	})
 }

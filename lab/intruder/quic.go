@@ -14,6 +14,7 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/quic-go/quic-go"
 
+	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -30,6 +31,8 @@ type tap struct {
 	net.PacketConn
 	secretName string // of the line in TLS's key log that has this end's secret
 	taken      atomic.Bool
+	// datagrams, if set, gets the packets of the node's datagram transport.
+	datagrams atomic.Pointer[func([]byte)]
 
 	mu           sync.Mutex
 	secret       []byte
@@ -72,6 +75,10 @@ func (t *tap) WriteTo(packet []byte, to net.Addr) (int, error) {
 func (t *tap) ReadFrom(packet []byte) (int, net.Addr, error) {
 	for {
 		n, from, err := t.PacketConn.ReadFrom(packet)
+		if take := t.datagrams.Load(); take != nil && n > 0 && packet[0] == datagram.Mark {
+			(*take)(packet[:n])
+			continue
+		}
 		if err != nil || !t.taken.Load() {
 			return n, from, err
 		}

@@ -167,7 +167,7 @@ func FuzzLiarsSpoilNothingForHonestPeers(f *testing.F) {
 				size := h.rand.IntN([]int{1000, 16_000, 60_000}[class])
 				switch h.rand.IntN(6) {
 				case 0:
-					e.Recall(wire.Lane(class), func(wire.Message) bool { return h.rand.IntN(2) == 0 })
+					e.Recall(wire.Stream(class), func(wire.Message) bool { return h.rand.IntN(2) == 0 })
 				case 1:
 					e.Allot(float64(h.rand.IntN(3)) / 10)
 				case 2:
