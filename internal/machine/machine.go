@@ -139,6 +139,9 @@ type Link struct {
 	DownBusy bool
 	// UpBacklog is how long the uplink needs for what has been pushed and not sent.
 	UpBacklog time.Duration
+	// UpJam is how long everything that the node sends has been delayed for the last second
+	// or more, if that is a tenth of a second at least. The uplink then carries far less than Up.
+	UpJam time.Duration
 }
 
 // Yielding is the least priority of Push that leaves some of a full uplink to history.

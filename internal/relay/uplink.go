@@ -319,11 +319,12 @@ func (u *uplink) sendGrant(p *peer) {
 }
 
 // forward pushes a chunk that is new here. From is nil if it did not come from a peer.
+// A stalled child gets it too: if only its uplink has failed, it needs nothing else.
 func (u *uplink) forward(pt *part, m *wire.Chunk, from *peer) {
 	stripe := m.Chunk.Stripe()
 	u.publisher.push(pt, m)
 	for i, p := range u.children[stripe] {
-		if p != from && !p.Stalled && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
+		if p != from && !(p.child.dealt | pt.served[p] | pt.done[p]).Has(stripe) {
 			u.push(p, m, priority(1+p.child.tierOf(stripe), pt, i))
 		}
 	}

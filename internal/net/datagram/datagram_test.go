@@ -101,6 +101,42 @@ func TestASilentPeerIsStalledUntilItIsHeardAndThenGetsDatagramsAgain(t *testing.
 	}
 }
 
+// A peer whose uplink is full answers neither way, and a stream to it would soon stand still.
+func TestAPeerThatIsSilentBothWaysStillGetsDatagrams(t *testing.T) {
+	w, a, b := pair(t, true)
+	b.fate, b.streamDelay = lost, time.Minute
+	for i := range uint64(10) {
+		a.send(Tip, i, chunkBytes)
+		w.run(time.Second)
+	}
+	b.hasAll(Tip, 10)
+	if !a.Direct() || a.tunnels > 1 {
+		t.Errorf("direct is %v after %d runs through the tunnel", a.Direct(), a.tunnels)
+	}
+}
+
+func TestReportsAreMergedWhileTheUplinkIsJammed(t *testing.T) {
+	const jam = time.Second
+	w, a, b := pair(t, true)
+	b.fate = func(*Run) []time.Duration { return []time.Duration{jam} }
+	reports := 0
+	b.tamper = func(r *Run) {
+		if r.Class == Signal && r.Report != nil && w.now > 6*time.Second {
+			reports++
+		}
+	}
+	for i := range uint64(100) {
+		a.send(Tip, i, 100)
+		if i%10 == 0 {
+			b.send(Control, i/10, 100)
+		}
+		w.run(100 * time.Millisecond)
+	}
+	if got := b.node.Measured(w.now).UpJam; got < jam*9/10 || reports > 10 {
+		t.Errorf("it sees a jam of %v, and sent %d reports in 5 s", got, reports)
+	}
+}
+
 func TestNumbersWrapAndKeysChange(t *testing.T) {
 	w, a, b := pair(t, true)
 	const start = 1<<32 - 500 // the end of an epoch as well

@@ -94,7 +94,7 @@ const (
 	// Each round of polls has one more than the last, up to maxPollsAtOnce.
 	maxPollsAtOnce = 3
 	// A peer is stalled once polls have gone unanswered for stalledTrips round trips.
-	// After deadAfter more, which is longer than any queue, the link falls back to its tunnel.
+	// After deadAfter more, which is longer than any queue, the link tries its tunnel.
 	stalledTrips = 2
 	deadAfter    = 3 * time.Second
 	// It also falls back after deadRun pieces in a row are lost while reports still

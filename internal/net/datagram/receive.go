@@ -24,6 +24,7 @@ type receiver struct {
 
 	base            congestion.BaseDelay
 	queue, downlink time.Duration // as in a Report
+	pieceAt         time.Duration // when a piece last came
 
 	unreported int // datagrams that need a report
 	reportAt   time.Duration
@@ -46,7 +47,7 @@ type receiver struct {
 }
 
 func newReceiver(now time.Duration) receiver {
-	return receiver{reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor}
+	return receiver{reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor, pieceAt: now - gapMemory}
 }
 
 type gap struct {
@@ -133,6 +134,10 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	}
 	d.add(l, r, arrival, queue, recent)
 	if r.inPieces() {
+		in.pieceAt = now
+	}
+	// Reports can be lost, so a piece's delay is repeated for as long as a gap is.
+	if r.inPieces() || now-in.pieceAt > gapMemory {
 		in.queue, in.downlink = queue, min(d.Queue(arrival), queue)
 	}
 
@@ -200,6 +205,12 @@ func (in *receiver) owesReport() bool { return in.reportAt != never }
 func (l *Link) reportIfDue(now time.Duration) {
 	in := &l.in
 	if now < in.dueAt() {
+		return
+	}
+	// Reports that would only queue behind each other are merged. Their peers poll while
+	// they wait, so otherwise the answers alone could keep the uplink full.
+	if at := in.reportedAt + l.node.up.standing.jam(now); now < at {
+		in.reportAt, in.truncatedAt = onTick(at), max(in.truncatedAt, onTick(at))
 		return
 	}
 	// Defence: polls cannot fill the uplink with reports.

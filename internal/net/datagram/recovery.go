@@ -25,10 +25,6 @@ func (l *Link) poll(now time.Duration) {
 	if silence >= stalledTrips*roundTrip {
 		l.peer.Stalled = true
 	}
-	if silence >= stalledTrips*roundTrip+deadAfter && l.route.direct() {
-		l.fallBack(now)
-		l.sendControl(now)
-	}
 	s.polls++
 	if !l.route.direct() {
 		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: true})
@@ -37,6 +33,10 @@ func (l *Link) poll(now time.Duration) {
 	}
 	for range min(s.polls, maxPollsAtOnce) {
 		l.transmit(now, Run{Class: Signal, Poll: true})
+	}
+	if silence >= stalledTrips*roundTrip+deadAfter && !l.route.suspect {
+		l.route.suspect = true
+		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: true})
 	}
 	s.pollAt = onTick(now + max(roundTrip, silence)/3)
 }
@@ -105,7 +105,10 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	if !in.Tunnelled {
 		l.route.confirm(&a)
+	} else if l.route.suspect {
+		l.fallBack(now)
 	}
+	standing := n.up.standing.add(now, r.Queue)
 	// Losses say nothing of the uplink if the receiver's own queue was full, or the path was dead.
 	overflowed := r.Overflowing && 2*r.Downlink > r.Queue
 	wasDead := s.polls > 0 && now-s.silentSince > l.peer.RTT+outage
@@ -128,7 +131,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 			n.up.settle(l, f, lost, excused || !a.covers(f.seq))
 		}
 	}
-	l.learn(now, r, &tallies[Tip], &tallies[History])
+	l.learn(now, r, standing, &tallies[Tip], &tallies[History])
 
 	if tallies[Tip].delivered > 0 && s.refreshAt == never && now-s.baseAt >= baseInterval {
 		// Links differ in their waits, so that some find both access links idle.
@@ -196,14 +199,14 @@ func (l *Link) land(f flight, arrived uint32) int {
 }
 
 // learn passes what a report has shown to the congestion controllers.
-func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
+func (l *Link) learn(now time.Duration, r *Report, standing time.Duration, tip, history *tally) {
 	n, s := l.node, &l.out
 	newest := tip.newest
 	if history.newest.seq > newest.seq {
 		newest = history.newest
 	}
 	if newest.message != nil {
-		n.up.measure(now, tip.bytes+history.bytes, newest, r)
+		n.up.measure(now, tip.bytes+history.bytes, newest, r, standing)
 	}
 	n.up.advance(now)
 	if r.Overflowing || n.up.Overflowing(now) {

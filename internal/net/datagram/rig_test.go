@@ -109,6 +109,8 @@ type end struct {
 	tamper func(r *Run)
 	stuck  bool // its stream takes nothing
 
+	streamDelay time.Duration
+
 	got                [Signal][]uint64
 	datagrams, tunnels int // that it has sent
 	bytes              int
@@ -176,7 +178,7 @@ func (e *end) Transmit(r *Run) bool {
 
 func (e *end) Stream(m wire.Message) {
 	encoded := wire.Append(nil, m)
-	e.world.after(oneWay, func() {
+	e.world.after(oneWay+e.streamDelay, func() {
 		m, err := wire.Decode(encoded)
 		if err != nil {
 			e.world.Fatal(err)

@@ -10,6 +10,9 @@ import (
 type route struct {
 	udp      bool // whether there is a direct way to try
 	datagram int  // the size that it is known to carry, or zero
+	// suspect says that the direct way has long been silent, and the tunnel has been polled.
+	// If that is silent too, the fault is the peer's or an access link's, and no route helps.
+	suspect bool
 
 	probe      uint64 // the latest poll that has tried it
 	probeBytes int
@@ -45,6 +48,7 @@ func (l *Link) probe(now time.Duration) {
 
 // confirm hears a report that came directly, and so proves the way back as well.
 func (r *route) confirm(a *acks) {
+	r.suspect = false
 	if r.probe != 0 && a.arrived(r.probe, 1) != 0 {
 		r.datagram, r.probe, r.probes = r.probeBytes, 0, 0
 	}

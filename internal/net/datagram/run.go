@@ -151,7 +151,8 @@ type Report struct {
 	// Truncated says that the rest of the run that Largest belongs to is lost.
 	Truncated bool
 
-	// Queue is the queueing delay of the newest piece, and Downlink the part of it that
+	// Queue is the queueing delay of the newest piece, or of any datagram if none has
+	// come lately, and Downlink the part of it that
 	// was the receiver's own.
 	Queue, Downlink time.Duration
 	// Overflowing says that the receiver's downlink is to blame for the gaps.

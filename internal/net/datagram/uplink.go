@@ -201,8 +201,7 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 }
 
 // measure takes in how many bytes a report has shown to be delivered, and the delay of the newest flight.
-func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report) {
-	standing := u.standing.add(now, report.Queue)
+func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report, standing time.Duration) {
 	if u.active.voters() == 0 {
 		u.throughput.Add(&u.Bottleneck, now, bytes, f.delayEvidence(report))
 	}
