@@ -10,7 +10,7 @@ import (
 
 // The mesh.
 const (
-	// slotCount is how many stripes a node takes. The spare ones let it skip its latest
+	// slotCount is how many stripes a node takes at least. The spare ones let it skip its latest
 	// parents, and cost a tenth more bytes.
 	slotCount = segment.Needed + 3
 	// tickEvery is how often offers may go out, and planEvery how often routes may move.
@@ -30,6 +30,22 @@ const (
 	// slots that only chance can win.
 	headerSuppliers       = 6
 	randomHeaderSuppliers = 2
+)
+
+// Spare stripes.
+const (
+	// A node takes sparesPerStraggler for each chunk that straggles in the mean segment, since
+	// they straggle in groups. The mean is over stragglerMemory segments, of up to maxStragglers each.
+	sparesPerStraggler = 8
+	stragglerMemory    = 32
+	maxStragglers      = 8
+	// It takes at most maxSlots stripes, which leaves it some to choose from.
+	maxSlots = 48
+	// Those beyond slotCount may add spareTime to the downlink's longest queue, and may bring
+	// the mean of the last blockMemory blocks up to cheapBlockBytes.
+	spareTime       = 30 * time.Millisecond
+	cheapBlockBytes = 120 << 10
+	blockMemory     = 64
 )
 
 // The cost of a route.

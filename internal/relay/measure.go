@@ -179,6 +179,7 @@ func (m *mesh) completed(pt *part) {
 	}
 	m.env.After(judgeAfter, func() {
 		m.repair.learn(pt)
+		m.countStragglers(pt)
 		m.measure(pt)
 		m.judgeParents(pt)
 		m.cancel(pt, everyPeer)

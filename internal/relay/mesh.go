@@ -20,7 +20,7 @@ type mesh struct {
 	repair *repair // knows which segments are still wanted
 
 	following bool
-	slots     [slotCount]slot
+	slots     []slot                // from slotCount to maxSlots
 	parents   [segment.Chunks]*peer // of the slots' routes, by stripe
 
 	// whole is the mean age at which a segment has been complete, or never.
@@ -32,6 +32,8 @@ type mesh struct {
 	// dealt is the mean age of each stripe that the publisher pushes here unasked.
 	dealt   stripeAges
 	weights weights
+	// stragglers is the mean number of chunks in a segment that have not come when expected.
+	stragglers float64
 
 	plannedAt time.Time
 	fadedAt   time.Time
@@ -107,9 +109,10 @@ func (m *mesh) tick(publishing bool) {
 			m.prune(s)
 		}
 	}
-	due := m.urgent || m.subscribed() < slotCount || now.Sub(m.plannedAt) >= planEvery
+	due := m.urgent || m.subscribed() < len(m.slots) || now.Sub(m.plannedAt) >= planEvery
 	if due && m.following && !publishing {
 		m.plannedAt, m.urgent = now, false
+		m.resize()
 		m.plan()
 	}
 	m.flush()
@@ -243,7 +246,7 @@ func (m *mesh) subscribe(p *peer, noHeaders bool) {
 // allot gives a peer the share of the downlink that its stripes and pulls need.
 func (m *mesh) allot(p *peer) {
 	chunks := p.parent.stripes.Len() + p.parent.pulled
-	share := min(float64(chunks)/slotCount, 1)
+	share := min(float64(chunks)/float64(len(m.slots)), 1)
 	if share != p.parent.share && !p.gone {
 		p.parent.share = share
 		m.env.Allot(p.Peer, share)

@@ -32,6 +32,40 @@ func TestANodeTakesEachStripeFromOneParentAndPrefersTheEarly(t *testing.T) {
 	}
 }
 
+func TestANodeTakesMoreStripesOfSmallBlocksWhileChunksAreLost(t *testing.T) {
+	const smallBlock, largeBlock = 20_000, 200_000
+	n := newWorld(t).newNode()
+	parents := n.suppliers(16, 20*ms)
+	stripesAfter := func(size int, loss float64) int {
+		for _, p := range parents {
+			p.passes = func(*segment.Chunk) bool { return n.Rand().Float64() >= loss }
+		}
+		for range 100 {
+			n.serve(size, parents...)
+		}
+		return stripesOf(parents...)
+	}
+	usual := stripesAfter(smallBlock, 0)
+	if got := stripesAfter(smallBlock, 0.05); got < usual+5 {
+		t.Errorf("it takes %d stripes with losses, and %d without", got, usual)
+	}
+	if got := stripesAfter(largeBlock, 0.05); got > usual+1 {
+		t.Errorf("it takes %d stripes of large blocks, and usually %d", got, usual)
+	}
+}
+
+func TestAChildThatSeemsStalledIsStillPushedItsStripes(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents, child := n.suppliers(8, 20*ms), n.chosen()
+	n.settle(parents...)
+	child.subscribe(segment.Only(3))
+	child.peer.Stalled = true
+	n.serve(large, parents...)
+	if len(heardOf[*wire.Chunk](child)) == 0 {
+		t.Error("it was sent nothing")
+	}
+}
+
 func TestARootOffersAStripeThatItIsDealtThoughItHasNotSubscribed(t *testing.T) {
 	n := newWorld(t).newNode()
 	others, publisher := n.suppliers(8, 300*ms), n.stranger()

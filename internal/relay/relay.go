@@ -7,7 +7,8 @@
 // segment is coded into 64 chunks, and chunk i of every segment forms stripe i.
 //
 //   - A node subscribes to a few more stripes than it needs, each from one parent,
-//     who pushes the chunk the moment it has it (mesh.go, uplink.go).
+//     who pushes the chunk the moment it has it (mesh.go, uplink.go). Where chunks are
+//     often lost and blocks are small, it takes many more (spares.go).
 //   - Neighbours offer the times at which they expect each stripe, and a node grafts
 //     the earliest, as in distance-vector routing. The times are worked out from
 //     round trips and link rates, so they need no quiet gap in which to measure
@@ -124,7 +125,7 @@ type peer struct {
 // New makes a relay, which follows the stream until it is told otherwise.
 func New(env machine.Env, judge machine.Judge, c Chain, log *slog.Logger, config Config) *Relay {
 	h := &host{env: env, judge: judge, chain: c, log: log, config: config}
-	r := &Relay{host: h, headers: newHeaders(h), mesh: &mesh{host: h, following: true, whole: never}}
+	r := &Relay{host: h, headers: newHeaders(h), mesh: &mesh{host: h, following: true, slots: make([]slot, slotCount), whole: never}}
 	r.uplink = newUplink(h, r.mesh)
 	r.repair = &repair{host: h, mesh: r.mesh, margin: newMargin()}
 	r.mesh.repair = r.repair

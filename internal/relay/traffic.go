@@ -33,6 +33,10 @@ type traffic struct {
 	periodBytes [3]float64 // of the current period, and the two before it
 	periodAge   time.Duration
 
+	// blockBytes is the mean that a block takes on a stripe, over the last so many blocks.
+	blockBytes float64
+	blocks     int
+
 	// saved is the share of recent blocks' bytes that compression has taken off.
 	saved float64
 }
@@ -95,12 +99,15 @@ func (t *traffic) burstTime(stripes int, bytesPerSecond float64) time.Duration {
 	return seconds(float64(stripes) * t.burstBytes / bytesPerSecond)
 }
 
-// assembled notes how well a block's segments were compressed.
+// assembled notes how large a block was, and how well its segments were compressed.
 func (t *traffic) assembled(h *chain.Header, segments []*segment.Segment) {
-	saved := 0
+	saved, bytes := 0, 0.0
 	for _, s := range segments {
 		saved += s.Len() - s.Bytes()
+		bytes += wireBytes(s.Manifest)
 	}
+	t.blocks = min(t.blocks+1, blockMemory)
+	t.blockBytes += (bytes - t.blockBytes) / float64(t.blocks)
 	// Each block moves the mean by its part of a full block.
 	t.saved += (float64(saved) - t.saved*float64(h.PayloadBytes())) / chain.MaxPayloadBytes
 	t.saved = min(max(t.saved, 0), 1)
