@@ -145,7 +145,9 @@ func CheckWrites(raw []byte) (count int, _ error) {
 // takes several times as long.
 func repeatsAKey(raw []byte, count int) bool {
 	// Each slot is where a key starts, or zero. Half stay free.
-	slots, seed, at := make([]uint32, 1<<bits.Len(uint(2*count))), maphash.MakeSeed(), WriteOverheadBytes
+	slots := make([]uint32, 1<<bits.Len(uint(2*count)))
+	seed := maphash.MakeSeed()
+	at := WriteOverheadBytes
 	mask := uint64(len(slots) - 1)
 	for w := range WritesOf(raw) {
 		i := maphash.Bytes(seed, w.Key) & mask

@@ -136,7 +136,8 @@ func (n *Node) openDisk(policies *core.Config) error {
 	}
 	n.closers = append(n.closers, store.Close)
 	if cfg.Key == nil {
-		if cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}); err != nil {
+		cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile})
+		if err != nil {
 			return err
 		}
 	}
@@ -164,7 +165,8 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	collector := newQuietCollector()
 	n.onClose(collector.stop)
 	honest := func(env machine.Env) machine.Machine {
-		if n.core, err = core.New(env, policies); err != nil {
+		n.core, err = core.New(env, policies)
+		if err != nil {
 			return absent{env}
 		}
 		n.feed = feed.New(stages.Applied{View: n.core.Stages.View()})

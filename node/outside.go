@@ -91,13 +91,18 @@ func (n *Node) startMonitor() (err error) {
 func (n *Node) sample() (s monitor.Sample, err error) {
 	err = n.call(func() error {
 		c := n.core
-		s.Chain, s.Peers, s.Fetch, s.Serve = c.Stages.Status(), c.Peers.Status(), c.Fetcher.Status(), c.Server.Counters()
+		s.Chain = c.Stages.Status()
+		s.Peers = c.Peers.Status()
+		s.Fetch = c.Fetcher.Status()
+		s.Serve = c.Server.Counters()
 		if r, ok := c.Propagation.(interface{ Status() relay.Status }); ok {
 			s.Relay = r.Status()
 		}
 		return nil
 	})
-	s.At, s.Traffic, s.Addresses = time.Now(), n.network.Traffic(), n.Addresses()
+	s.At = time.Now()
+	s.Traffic = n.network.Traffic()
+	s.Addresses = n.Addresses()
 	if usage, err := seams.Of(&n.cfg).FS.GetDiskUsage(n.cfg.DataDir); err == nil {
 		s.Disk = monitor.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
 	}

@@ -39,7 +39,8 @@ func (c *Config) policies() (core.Config, error) {
 		p.Stages.Checkpoint = *c.Checkpoint
 	}
 	var err error
-	if p.Peers.Advertise, err = parseAdvertised(c.Advertise); err != nil {
+	p.Peers.Advertise, err = parseAdvertised(c.Advertise)
+	if err != nil {
 		return p, err
 	}
 	p.Peers.Groups, err = c.groups()
@@ -62,7 +63,8 @@ func parseAdvertised(multiaddr string) (netip.AddrPort, error) {
 // groups is nil if no file is named.
 func (c *Config) groups() (groups *addrbook.Groups, err error) {
 	if c.GroupFile != "" {
-		if groups, err = readGroups(c.GroupFile); err != nil {
+		groups, err = readGroups(c.GroupFile)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -73,7 +75,8 @@ func (c *Config) groups() (groups *addrbook.Groups, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the asmap: %w", err)
 	}
-	if groups, err = groups.WithASMap(data); err != nil {
+	groups, err = groups.WithASMap(data)
+	if err != nil {
 		return nil, fmt.Errorf("%s is not an asmap in Bitcoin Core's binary format: %w", c.ASMap, err)
 	}
 	return groups, nil

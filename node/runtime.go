@@ -80,7 +80,8 @@ func (r *heapRoom) adjust(status stages.Status) {
 	if live == r.live {
 		return
 	}
-	switch r.live = live; {
+	r.live = live
+	switch {
 	case os.Getenv("GOGC") != "":
 	case live:
 		debug.SetGCPercent(liveGCPercent)

@@ -59,7 +59,9 @@ func (c *callersCommand) under(names string) error {
 	ctx, stop := context.WithCancel(context.Background())
 	var probing sync.WaitGroup
 	probing.Go(func() { p.run(ctx) })
-	first, cpuBefore, start := c.others.Workload.Height+1, c.cpu(), time.Now()
+	first := c.others.Workload.Height + 1
+	cpuBefore := c.cpu()
+	start := time.Now()
 	err = c.publish(c.Blocks)
 	cores, peak := float64(c.cpu()-cpuBefore)/float64(time.Since(start)), c.peakResidentBytes()
 	stop()

@@ -78,7 +78,8 @@ func startNeighbours(dir string, count int, bursts bool) (*neighbours, error) {
 func listenAt(a netip.Addr) string { return fmt.Sprintf("/ip4/%s/udp/7340/quic-v1", a) }
 
 func (n *neighbours) load(dir string) (err error) {
-	if n.plan, err = readPlan(dir); err != nil {
+	n.plan, err = readPlan(dir)
+	if err != nil {
 		return err
 	}
 	store, err := openBlocks(dir)

@@ -55,7 +55,9 @@ func (c *partsCommand) Run() error {
 			runtime.GC()
 			time.Sleep(c.Pause)
 			for pass, work := range passes(tree, b, splits[i%len(splits)]) {
-				key, start, used := [2]int{i % len(splits), pass}, time.Now(), ownCPU()
+				key := [2]int{i % len(splits), pass}
+				start := time.Now()
+				used := ownCPU()
 				err = work()
 				wall[key], cpu[key] = append(wall[key], time.Since(start)), append(cpu[key], ownCPU()-used)
 				time.Sleep(5 * time.Millisecond)

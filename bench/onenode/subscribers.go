@@ -52,7 +52,9 @@ func (c *subscribeCommand) Run() error {
 	defer cancel()
 	node, workload := client.New(c.URL), refchain.New(1, refchain.Reference)
 	workload.Keys = c.Keys
-	told, matches, failures := make([][]time.Time, c.Count), make([]int, c.Count), make([]error, c.Count)
+	told := make([][]time.Time, c.Count)
+	matches := make([]int, c.Count)
+	failures := make([]error, c.Count)
 	random := rand.New(rand.NewPCG(1, 1))
 	var subscribers sync.WaitGroup
 	dialling := make(chan struct{}, 64)

@@ -62,7 +62,8 @@ func (c *runCommand) withNode(measure func() error) error {
 		return err
 	}
 	unix.Sync() // or the copy would hold up the node's first fsyncs
-	if c.others, err = startNeighbours(dir, c.Neighbours, c.Bursts); err != nil {
+	c.others, err = startNeighbours(dir, c.Neighbours, c.Bursts)
+	if err != nil {
 		return err
 	}
 	if c.Cold {
@@ -113,7 +114,8 @@ func (c *runCommand) streamedPhase() error {
 // awaitNode waits for the node to open its data directory.
 func (c *runCommand) awaitNode() (err error) {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if _, err = c.node.Status(context.Background()); err == nil {
+		_, err = c.node.Status(context.Background())
+		if err == nil {
 			break
 		}
 	}

@@ -22,7 +22,9 @@ func (c *backlogCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	head, workload, shape := s.Head().Height, refchain.New(c.Seed, refchain.Reference), refchain.History
+	head := s.Head().Height
+	workload := refchain.New(c.Seed, refchain.Reference)
+	shape := refchain.History
 	for range head {
 		workload.Skip(shape)
 	}

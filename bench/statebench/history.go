@@ -34,7 +34,10 @@ func (c *historyCommand) Run() (err error) {
 	if err != nil {
 		return err
 	}
-	out, workload, shape, batch := bufio.NewWriter(file), refchain.New(c.Seed, refchain.Reference), refchain.History, 5000
+	out := bufio.NewWriter(file)
+	workload := refchain.New(c.Seed, refchain.Reference)
+	shape := refchain.History
+	batch := 5000
 	if c.NearEmpty {
 		shape, batch = refchain.NearEmpty, 1<<15
 	}
@@ -82,7 +85,8 @@ func readHistory(path string, blocks uint64, writes *int) state.Blocks {
 		in := bufio.NewReaderSize(file, 16<<10)
 		for height := uint64(1); height <= blocks; height++ {
 			var head [36]byte
-			if _, err = io.ReadFull(in, head[:]); err == io.EOF {
+			_, err = io.ReadFull(in, head[:])
+			if err == io.EOF {
 				return
 			}
 			raw := make([]byte, binary.BigEndian.Uint32(head[32:]))

@@ -25,7 +25,9 @@ func (c *replayCommand) Run() error {
 		return err
 	}
 	s.Finalize(c.Blocks)
-	writes, peakDisk, start := 0, int64(0), used()
+	writes := 0
+	peakDisk := int64(0)
+	start := used()
 	summary := func(what string) {
 		report(what, slices.Concat([]any{"blocks", s.Head().Height, "writes", writes}, start.since(), sizes(s))...)
 	}

@@ -83,7 +83,8 @@ func (c *reportCommand) Run(out io.Writer) error {
 	}
 	run := parts[0]
 	if len(parts) > 1 {
-		if run, err = record.Merge(parts); err != nil {
+		run, err = record.Merge(parts)
+		if err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,8 @@ func (*genesisCommand) Help() string {
 
 func (c *genesisCommand) Run(out io.Writer) (err error) {
 	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli())}}
-	if genesis.FinalityKey, err = publicKey(c.Finality); err != nil {
+	genesis.FinalityKey, err = publicKey(c.Finality)
+	if err != nil {
 		return fmt.Errorf("--finality: %w", err)
 	}
 	for _, text := range c.Sequencer {
@@ -59,7 +60,8 @@ func (c *genesisCommand) Run(out io.Writer) (err error) {
 		if from, err := strconv.ParseUint(height, 10, 64); err == nil && key != "" {
 			sequencer.FromHeight, text = from, key
 		}
-		if sequencer.PublicKey, err = publicKey(text); err != nil {
+		sequencer.PublicKey, err = publicKey(text)
+		if err != nil {
 			return fmt.Errorf("--sequencer: %w", err)
 		}
 		genesis.Sequencers = append(genesis.Sequencers, sequencer)

@@ -121,7 +121,8 @@ func (c *peersCommand) change(ctx context.Context, from *sources, out io.Writer,
 		return errors.New("that needs the node's admin socket: name the node with --datadir or --config, as the user that runs it")
 	}
 	if given, ok := params["id"].(string); ok {
-		if params["id"], err = wholeID(given, r); err != nil {
+		params["id"], err = wholeID(given, r)
+		if err != nil {
 			return err
 		}
 	}

@@ -147,7 +147,8 @@ func (c *checkpoint) UnmarshalText(text []byte) error {
 	height, hash, _ := strings.Cut(string(text), ":")
 	var block chain.Ref
 	var err error
-	if block.Height, err = strconv.ParseUint(height, 10, 64); err == nil {
+	block.Height, err = strconv.ParseUint(height, 10, 64)
+	if err == nil {
 		err = block.Hash.UnmarshalText([]byte("0x" + strings.TrimPrefix(hash, "0x")))
 	}
 	if err != nil {
@@ -187,7 +188,8 @@ func (h history) String() string {
 type cidr struct{ netip.Prefix }
 
 func (c *cidr) UnmarshalText(text []byte) (err error) {
-	if c.Prefix, err = netip.ParsePrefix(string(text)); err != nil {
+	c.Prefix, err = netip.ParsePrefix(string(text))
+	if err != nil {
 		return fmt.Errorf("%q is not a range such as 10.0.0.0/8", text)
 	}
 	return nil

@@ -156,7 +156,10 @@ func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {
 	if a.does(scenario.FalseCapacity) {
 		// It has every stripe a little before its true first, over an idle, huge uplink.
 		lie.Ready, lie.Whole, lie.BaseMs = [segment.Chunks]wire.Delay{}, 0, m.BaseMs-100
-		lie.UploadKbps, lie.Load, lie.Spare, lie.Following = boastedKbps, 0, segment.Chunks, true
+		lie.UploadKbps = boastedKbps
+		lie.Load = 0
+		lie.Spare = segment.Chunks
+		lie.Following = true
 	}
 	if a.does(scenario.Hoard) {
 		lie.UploadKbps = boastedKbps

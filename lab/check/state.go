@@ -115,7 +115,8 @@ func (t *trie) hashAt(b *block) (present uint8, hash chain.Hash) {
 	default:
 		nLeft, left := t.children[0].hashAt(b)
 		nRight, right := t.children[1].hashAt(b)
-		switch t.present = min(nLeft+nRight, 2); {
+		t.present = min(nLeft+nRight, 2)
+		switch {
 		case t.present == 2:
 			t.hash = hashOf(1, left, right)
 		case nLeft == 1:

@@ -98,7 +98,8 @@ func flip(path string, offset int64) error {
 		return err
 	}
 	var b [1]byte
-	if _, err = f.ReadAt(b[:], offset); err == nil {
+	_, err = f.ReadAt(b[:], offset)
+	if err == nil {
 		_, err = f.WriteAt([]byte{^b[0]}, offset)
 	}
 	return errors.Join(err, f.Close())

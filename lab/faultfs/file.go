@@ -64,7 +64,8 @@ func (f *FS) open(name string, open func() (vfs.File, error), made ...string) (v
 	}
 	opened := &file{fs: f, name: name}
 	err := f.rename(func() (err error) {
-		if opened.File, err = open(); err != nil || f.opts.Root == "" {
+		opened.File, err = open()
+		if err != nil || f.opts.Root == "" {
 			return err
 		}
 		info, err := os.Stat(name)

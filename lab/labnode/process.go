@@ -76,7 +76,8 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	if slices.ContainsFunc(p.plan.Events, func(e scenario.Event) bool { return e.Do == scenario.PowerCut || e.Do == scenario.FailFsync }) {
 		disk.Root = p.DataDir
 	}
-	if p.disk, err = faultfs.New(disk); err != nil {
+	p.disk, err = faultfs.New(disk)
+	if err != nil {
 		return err
 	}
 	p.attack = p.Faults.Attack

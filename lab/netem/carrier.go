@@ -63,7 +63,8 @@ func splitBundle(b []byte, now int64, yield func(packet)) {
 	if sent := int64(be.Uint64(b[6:])); sent != 0 {
 		now = sent
 	}
-	for b = b[bundleHeaderBytes:]; len(b) >= packetHeaderBytes; {
+	b = b[bundleHeaderBytes:]
+	for len(b) >= packetHeaderBytes {
 		n, wait := int(be.Uint16(b)), int64(be.Uint32(b[2:]))*1000
 		b = b[packetHeaderBytes:]
 		if n > len(b) {

@@ -204,7 +204,9 @@ func (v view) copies() (*Copies, *Figure) {
 			upload = higher(upload, out/signed)
 			continue // it is handed its blocks, and would flatter the mean
 		}
-		sumIn, sumSigned, copies.Max = sumIn+in, sumSigned+signed, max(copies.Max, Figure(in/signed))
+		sumIn = sumIn + in
+		sumSigned = sumSigned + signed
+		copies.Max = max(copies.Max, Figure(in/signed))
 	}
 	if sumSigned == 0 {
 		return nil, upload

@@ -40,7 +40,10 @@ type chart struct {
 
 func newChart(title, x, y string) *chart {
 	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text, p.Legend.Top = title, x, y, true
+	p.Title.Text = title
+	p.X.Label.Text = x
+	p.Y.Label.Text = y
+	p.Legend.Top = true
 	for _, style := range []*draw.TextStyle{
 		&p.Title.TextStyle, &p.Legend.TextStyle, &p.X.Label.TextStyle, &p.Y.Label.TextStyle, &p.X.Tick.Label, &p.Y.Tick.Label,
 	} {
@@ -73,7 +76,11 @@ func (c *chart) bars(name string, colour color.Color, offset vg.Length, values p
 	if err != nil {
 		return // no values, or an infinite one: the table says so
 	}
-	b.Color, b.Offset, b.Horizontal, b.LineStyle.Width, c.filled = colour, offset, true, 0, true
+	b.Color = colour
+	b.Offset = offset
+	b.Horizontal = true
+	b.LineStyle.Width = 0
+	c.filled = true
 	c.Add(b)
 	if name != "" {
 		c.Legend.Add(name, b)

@@ -71,7 +71,10 @@ func (c *chart) dots(name string, colour color.Color, points plotter.XYs) {
 	if err != nil || len(points) == 0 {
 		return
 	}
-	s.Color, s.Shape, s.Radius, c.filled = colour, draw.CircleGlyph{}, 2, true
+	s.Color = colour
+	s.Shape = draw.CircleGlyph{}
+	s.Radius = 2
+	c.filled = true
 	c.Add(s)
 	c.Legend.Add(name, s)
 }

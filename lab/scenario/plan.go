@@ -105,7 +105,9 @@ func deal[T any](n int, choices []T, share func(T) float64, r *rand.Rand) []int 
 		total += share(c)
 	}
 	dealt := make([]int, n)
-	offset, choice, upTo := r.Float64(), 0, share(choices[0])
+	offset := r.Float64()
+	choice := 0
+	upTo := share(choices[0])
 	for i := range dealt {
 		for (float64(i)+offset)/float64(n)*total >= upTo && choice < len(choices)-1 {
 			choice++

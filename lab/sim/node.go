@@ -150,7 +150,8 @@ func (n *node) start() {
 
 func (n *node) build(env machine.Env, cfg core.Config) (m machine.Machine, err error) {
 	honest := func(env machine.Env) machine.Machine {
-		if n.core, err = core.New(env, cfg); err == nil {
+		n.core, err = core.New(env, cfg)
+		if err == nil {
 			n.core.Stages.Listen(stages.Listener{Fatal: func(err error) { env.After(0, func() { n.failed(err) }) }})
 		}
 		return n.core

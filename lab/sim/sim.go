@@ -255,7 +255,9 @@ func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
 // hand gives the publisher what is new, after whatever else it lacks of the
 // signer's chain: it may have been down, or not the publisher, at the time.
 func (s *simulation) hand(fresh []signer.Signed) {
-	n, c, certificate := s.publisher, s.publisher.core, s.signer.Certificate()
+	n := s.publisher
+	c := s.publisher.core
+	certificate := s.signer.Certificate()
 	if c == nil || n.host.Paused() {
 		return
 	}

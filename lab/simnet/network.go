@@ -121,7 +121,10 @@ func (n *Network) add(node *scenario.Node, r *rand.Rand) {
 	}
 	s := n.shards[place%len(n.shards)]
 	h.shard, h.slot = s, len(s.hosts)
-	h.up.free, h.down.free, h.stackFree, h.sendFree = n.now, n.now, n.now, n.now
+	h.up.free = n.now
+	h.down.free = n.now
+	h.stackFree = n.now
+	h.sendFree = n.now
 	h.policiesFree = n.now
 	h.SetLink(node.Link)
 	h.Move(AddressOf(node.Subnet, node.Host, node.Identity))

@@ -76,7 +76,11 @@ func (c *conn) signal(kind trainKind) { c.transmit(c.newTrain(kind), int(signalB
 // kind of packet is sent by this call, and arrives in train.land.
 func (c *conn) transmit(t *train, bytes int) {
 	h := c.host
-	t.bytes, t.head, t.tail, t.inSite, t.queued = int32(bytes), 0, 0, false, false
+	t.bytes = int32(bytes)
+	t.head = 0
+	t.tail = 0
+	t.inSite = false
+	t.queued = false
 	if t.turnedAway(&h.up, h, (*uplinkRetry)(t)) {
 		return
 	}
@@ -142,7 +146,9 @@ func (c *conn) applyRules(t *train, path *Rule) {
 // lose drops packets at random, in bursts of the network's mean length. Acks are
 // never lost by chance, since the next one repeats what they say.
 func (c *conn) lose(t *train, loss float64) {
-	r, burst, packets := c.host.rand, c.host.net.paths.LossBurst, t.packets()
+	r := c.host.rand
+	burst := c.host.net.paths.LossBurst
+	packets := t.packets()
 	chance := loss / burst
 	for i := 0; i < packets; i++ {
 		if c.lossRun == 0 {
@@ -151,7 +157,8 @@ func (c *conn) lose(t *train, loss float64) {
 				break
 			}
 			i += int(gap)
-			for c.lossRun = 1; burst > 1 && r.Float64()*burst > 1; {
+			c.lossRun = 1
+			for burst > 1 && r.Float64()*burst > 1 {
 				c.lossRun++
 			}
 		}
@@ -253,7 +260,11 @@ func (c *conn) receive(t *train) {
 		in.add(t.slice(first, run))
 		mask &^= lowBits(first + run)
 	}
-	t.kind, t.host, t.to, t.from, t.savedAck = ack, c.farHost, c.far, c, false
+	t.kind = ack
+	t.host = c.farHost
+	t.to = c.far
+	t.from = c
+	t.savedAck = false
 	c.transmit(t, c.acks(bits.OnesCount64(t.mask))*ackBytes)
 	if in.have > before {
 		c.deliver(stream)

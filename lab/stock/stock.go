@@ -65,7 +65,8 @@ func Over(network *p2p.Network, degree int) func(*core.Core) core.Propagation {
 }
 
 func (m *Mesh) join(ctx context.Context, degree int) (err error) {
-	if m.host, err = newHost(m.network); err != nil {
+	m.host, err = newHost(m.network)
+	if err != nil {
 		return err
 	}
 	router, err := pubsub.NewGossipSub(ctx, m.host,
@@ -91,7 +92,8 @@ func (m *Mesh) join(ctx context.Context, degree int) (err error) {
 	if err := router.RegisterTopicValidator(topicName, m.validate, pubsub.WithValidatorInline(true)); err != nil {
 		return err
 	}
-	if m.topic, err = router.Join(topicName); err != nil {
+	m.topic, err = router.Join(topicName)
+	if err != nil {
 		return err
 	}
 	_, err = m.topic.Relay() // the validator delivers, so there is no subscription to drain

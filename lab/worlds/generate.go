@@ -107,13 +107,17 @@ func drawMap(d dice) siteMap {
 	const leastRTTMs, mostRTTMs = 2, 400
 	sites := d.count(1, 40)
 	m := siteMap{nodes: d.count(100, 400), shares: d.shares(sites), sequencer: d.IntN(sites), rttMs: make([][]float64, sites)}
-	sideMs, detour, skew := d.even(10, 300), d.even(1, 2), 1.0
+	sideMs := d.even(10, 300)
+	detour := d.even(1, 2)
+	skew := 1.0
 	if d.heads() {
 		skew = d.even(1, 1.5)
 	}
 	x, y := make([]float64, sites), make([]float64, sites)
 	for a := range sites {
-		x[a], y[a], m.rttMs[a] = d.Float64()*sideMs, d.Float64()*sideMs, make([]float64, sites)
+		x[a] = d.Float64() * sideMs
+		y[a] = d.Float64() * sideMs
+		m.rttMs[a] = make([]float64, sites)
 		m.rttMs[a][a] = d.logEven(leastRTTMs, 20)
 		for b := range a {
 			route := (m.rttMs[a][a]+m.rttMs[b][b])/2 + math.Hypot(x[a]-x[b], y[a]-y[b])*d.even(1, detour)
@@ -245,7 +249,9 @@ func (w *draft) drawLinks(d dice) {
 	}
 	up := d.rate(max(sequencerCopies*w.chain.meanRate(), slowestUplink), fastestLink)
 	w.publisher = tier{count: 1, link: scenario.Link{Down: max(up, w.leastDownlink()), Up: up, Queue: drawQueue(d)}}
-	w.loss, w.lossBurst, w.queue = d.even(0, 0.02), 1, drawQueue(d)
+	w.loss = d.even(0, 0.02)
+	w.lossBurst = 1
+	w.queue = drawQueue(d)
 	if d.heads() {
 		w.lossBurst = d.even(2, 5)
 	}

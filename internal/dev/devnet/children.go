@@ -87,13 +87,17 @@ func (d *devnet) startChild(i int, bootstrap []string) (*child, error) {
 	}
 	defer log.Close()
 	command := exec.Command(c.Command[0], c.Command[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, endWithParent()
+	command.Stdout = log
+	command.Stderr = log
+	command.SysProcAttr = endWithParent()
 	// Settings meant for the operator's real node must not reach these.
 	command.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TESSEL_") })
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("starting %s: %w", c.name, err)
 	}
-	c.log, c.process, c.PID = log.Name(), command.Process, command.Process.Pid
+	c.log = log.Name()
+	c.process = command.Process
+	c.PID = command.Process.Pid
 	go func() { // stopChildren waits for it
 		_ = command.Wait() // its log says why
 		close(c.exited)

@@ -61,7 +61,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer dir.close()
 	d := &devnet{Config: cfg, dir: dir}
-	if d.network, err = dir.network(cfg); err != nil {
+	d.network, err = dir.network(cfg)
+	if err != nil {
 		return err
 	}
 	log, err := dir.openLog("sequencer")

@@ -43,7 +43,8 @@ func openDirectory(name string, fresh bool) (*directory, error) {
 	if err := os.MkdirAll(root, 0o755); err != nil {
 		return nil, err
 	}
-	if d.lock, err = vfs.Default.Lock(d.path(lockName)); err != nil {
+	d.lock, err = vfs.Default.Lock(d.path(lockName))
+	if err != nil {
 		return nil, fmt.Errorf("a devnet is running in %s already: stop it, or choose another --dir (%w)", name, err)
 	}
 	stale := contents[:1] // whoever waits for devnet.json must not read the last run's
@@ -83,7 +84,8 @@ func (d *directory) network(cfg Config) (refchain.Network, error) {
 		return network, err
 	}
 	finalityKey := network.Genesis.FinalityKey
-	if network.Genesis, err = chain.ParseGenesis(data); err != nil {
+	network.Genesis, err = chain.ParseGenesis(data)
+	if err != nil {
 		return network, fmt.Errorf("%s: %w", d.path("genesis.json"), err)
 	}
 	if !bytes.Equal(network.Genesis.FinalityKey, finalityKey) {

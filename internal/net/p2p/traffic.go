@@ -41,7 +41,9 @@ func (c *counter) add(bytes int) {
 func (n *Network) Traffic() Traffic {
 	t := Traffic{Received: byName(&n.traffic.received), Sent: byName(&n.traffic.sent), HeldBytes: n.memory.used()}
 	n.Call(func() {
-		t.WireIn, t.WireOut, t.Datagrams = n.traffic.closedIn, n.traffic.closedOut, n.transport.Counters()
+		t.WireIn = n.traffic.closedIn
+		t.WireOut = n.traffic.closedOut
+		t.Datagrams = n.transport.Counters()
 		for _, c := range n.conns {
 			in, out := c.wireBytes()
 			t.WireIn, t.WireOut = t.WireIn+in, t.WireOut+out

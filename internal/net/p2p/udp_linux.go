@@ -144,7 +144,10 @@ func (s *moderatedUDP) receive(messages []ipv4.Message) (int, error) {
 	}
 	for i := range n {
 		m, h := &messages[i], &s.headers[i]
-		m.N, m.NN, m.Flags, m.Addr = int(h.length), int(h.Controllen), int(h.Flags), decodeName(&s.names[i])
+		m.N = int(h.length)
+		m.NN = int(h.Controllen)
+		m.Flags = int(h.Flags)
+		m.Addr = decodeName(&s.names[i])
 	}
 	return int(n), nil
 }

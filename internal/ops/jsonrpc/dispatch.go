@@ -133,7 +133,8 @@ func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {
 		return nil, api.ErrParse
 	}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(message))
-	for _, err = decoder.ReadToken(); err == nil && decoder.PeekKind() != ']'; {
+	_, err = decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != ']' {
 		if len(calls) == MaxBatchCalls {
 			return nil, api.ErrLimit.With("a batch holds at most %d calls", MaxBatchCalls)
 		}

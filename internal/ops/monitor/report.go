@@ -106,7 +106,9 @@ func connections(peers []peerset.PeerStatus, private bool) []api.Peer {
 			out[i].Transport = "tcp"
 		}
 		if private {
-			out[i].ID, out[i].Address, out[i].Group = p2p.LibP2PID(p.ID).String(), p.Remote.String(), p.Group
+			out[i].ID = p2p.LibP2PID(p.ID).String()
+			out[i].Address = p.Remote.String()
+			out[i].Group = p.Group
 		}
 	}
 	return out

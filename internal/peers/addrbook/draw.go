@@ -188,7 +188,8 @@ func (u *urn) take(x float64) (int, bool) {
 	if n == 0 || u.sums[1] == 0 {
 		return 0, false
 	}
-	for x *= u.sums[1]; i < n; {
+	x *= u.sums[1]
+	for i < n {
 		i *= 2
 		if x >= u.sums[i] && u.sums[i+1] > 0 {
 			x -= u.sums[i]

@@ -115,7 +115,8 @@ func (a *Applier) validate(after *node, path []*node, wins bool) {
 // advance runs in a job. It returns the branch unless that has ended.
 func (a *Applier) advance(branch storage.Branch, fork uint64, blocks state.Blocks, commit bool) (_ storage.Branch, err error) {
 	if branch == nil {
-		if branch, err = a.state.Branch(fork); err != nil {
+		branch, err = a.state.Branch(fork)
+		if err != nil {
 			return nil, err
 		}
 	}

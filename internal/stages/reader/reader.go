@@ -46,7 +46,9 @@ func New(env machine.Env, l *loop.Loop, store storage.Store, st storage.State, t
 // Held lists what is saved on the offered chain: its headers, and its whole blocks in
 // at most wire.MaxSpans rising spans. It takes time in proportion to the window.
 func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
-	last, whole, tip := r.view.Latest().Saved.Headers, r.saver.WholeHeight(), r.head.Offered()
+	last := r.view.Latest().Saved.Headers
+	whole := r.saver.WholeHeight()
+	tip := r.head.Offered()
 	if r.snapshot.Active() {
 		last = max(last, r.saver.FinalRun().Last, whole)
 	}
@@ -205,7 +207,8 @@ func (a *answer) fill(wants []wire.Want) error {
 			return nil
 		}
 		if b.Body == nil {
-			if b, err = storage.ReadBlock(a.store, b.Header, partsOf(w)); err != nil {
+			b, err = storage.ReadBlock(a.store, b.Header, partsOf(w))
+			if err != nil {
 				return err
 			}
 		}
@@ -248,7 +251,8 @@ func (a *answer) find(wants []wire.Want) (_ *chain.Block, err error) {
 		for ahead+1 < min(len(wants), readAhead) && wants[ahead+1].Block.Height == block.Height+uint64(ahead)+1 {
 			ahead++
 		}
-		if a.entries, err = a.store.Entries(block.Height, block.Height+uint64(ahead)); err != nil {
+		a.entries, err = a.store.Entries(block.Height, block.Height+uint64(ahead))
+		if err != nil {
 			return nil, err
 		}
 	}

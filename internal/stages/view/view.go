@@ -105,7 +105,8 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	if at.Height != nil {
 		height = *at.Height
 	} else if *at.Hash != v.genesis.Header.Hash() {
-		if height, err = v.store.Find(*at.Hash); err != nil {
+		height, err = v.store.Find(*at.Hash)
+		if err != nil {
 			return nil, v.unknown(err)
 		}
 	}

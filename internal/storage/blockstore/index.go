@@ -66,7 +66,8 @@ func (p *page) note(r *record) {
 	if !found {
 		p.slots = slices.Insert(p.slots, i, slot{id: r.id, offset: uint16(r.height % pageHeights)})
 	}
-	switch p.dirty = true; r.kind {
+	p.dirty = true
+	switch r.kind {
 	case kindDiscard:
 		p.slots = slices.Delete(p.slots, i, i+1)
 	case kindInvalid, kindFinal:
@@ -95,7 +96,10 @@ func decodePage(b []byte) *page {
 	p := &page{slots: make([]slot, len(b)/slotBytes)}
 	for i := range p.slots {
 		s := &p.slots[i]
-		s.offset, s.id, s.marks, b = be.Uint16(b), id(b[2:18]), Parts(b[18]), b[19:]
+		s.offset = be.Uint16(b)
+		s.id = id(b[2:18])
+		s.marks = Parts(b[18])
+		b = b[19:]
 		for k := range s.places {
 			s.places[k], b = place{segment(be.Uint32(b)), be.Uint32(b[4:]), be.Uint32(b[8:])}, b[12:]
 		}
@@ -193,7 +197,8 @@ func (x *index) note(records []record) error {
 		if p == nil || number != r.height/pageHeights {
 			var err error
 			number = r.height / pageHeights
-			if p, err = x.page(number, true); err != nil {
+			p, err = x.page(number, true)
+			if err != nil {
 				return err
 			}
 			delete(x.prints, number)

@@ -117,7 +117,8 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 			_, err := s.index.forget(&r)
 			return err
 		}
-		switch r.data, err = s.logs.data(r); {
+		r.data, err = s.logs.data(r)
+		switch {
 		case errors.Is(err, ErrDamaged):
 			return nil // whoever reads it next will find it gone
 		case r.kind.isPayload() && !keep.Slice.Has(r.height):
@@ -157,7 +158,8 @@ func (s *Store) appendKept(records []record) (err error) {
 			s.kept.file.Close() // already synced
 		}
 		s.last++
-		if s.kept, err = s.logs.createSegment(s.last | keptBit); err != nil {
+		s.kept, err = s.logs.createSegment(s.last | keptBit)
+		if err != nil {
 			return err
 		}
 	}

@@ -98,7 +98,9 @@ func (b *builder) derive(v *version, u *update, handles []handle) (*version, []h
 // successor is a copy of a version with the tree that an update has made.
 func (b *builder) successor(v *version, u *update, root ref) *version {
 	next := *v
-	next.root, next.treeEnd, next.undoEnd = root, b.disk.tree.end.Load(), b.disk.undo.end.Load()
+	next.root = root
+	next.treeEnd = b.disk.tree.end.Load()
+	next.undoEnd = b.disk.undo.end.Load()
 	next.unpublishedWrites += u.writes
 	next.buckets += u.buckets.Load()
 	next.liveBytes += u.liveBytes.Load()

@@ -90,7 +90,9 @@ func readBuckets(tree *log, newest []address, space *scratch) ([]bucketRecords, 
 }
 
 func (f *fetcher) round(tree *log, space *scratch, age int) error {
-	start, last, misses := time.Now(), time.Duration(0), 0
+	start := time.Now()
+	last := time.Duration(0)
+	misses := 0
 	if f.cold {
 		misses = missesToHint
 		prefetch(tree, f.wanted)

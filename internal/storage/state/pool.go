@@ -61,7 +61,11 @@ func (t *task) reset() {
 	clear(t.owed)
 	clear(t.pages)
 	clear(t.values)
-	t.writes, t.level, t.placed, t.owed, t.pages = t.writes[:0], t.level[:0], t.placed[:0], t.owed[:0], t.pages[:0]
+	t.writes = t.writes[:0]
+	t.level = t.level[:0]
+	t.placed = t.placed[:0]
+	t.owed = t.owed[:0]
+	t.pages = t.pages[:0]
 	t.drafts, t.items, t.entries, t.overwritten = wiped(t.drafts), wiped(t.items), wiped(t.entries), wiped(t.overwritten)
 	t.reverse, t.changes = nil, t.changes[:0]
 	t.timelines.reset()

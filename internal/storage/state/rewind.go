@@ -93,7 +93,8 @@ func (u *update) drop(refs []ref, lost *growth, space *scratch) error {
 // firstBucket finds the leftmost bucket of a subtree.
 func firstBucket(tree *log, refs []ref, space *scratch) (_ *ref, err error) {
 	for refs[0].isPage {
-		if refs, err = refs[0].open(tree, space); err != nil {
+		refs, err = refs[0].open(tree, space)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -68,7 +68,8 @@ func (t *task) visitBucket(old *ref, at position, writes []write) (err error) {
 	t.bucketsSeen++
 	d := draft{ref: ref{at: old.at, epoch: old.epoch, undo: old.undo}}
 	if t.rewinds(old) {
-		if writes, d.undo, err = t.reversal(old.undo); err != nil {
+		writes, d.undo, err = t.reversal(old.undo)
+		if err != nil {
 			return err
 		}
 	}
@@ -284,7 +285,9 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 		h.older, h.deletions = d.at, deletions
 		d.at, d.pending = t.encodeBucket(h, furtherPatch, r, &revised), d.pending|needsAddress
 	default:
-		d.at, d.epoch, d.pending = t.encodeBucket(h, wholeBucket, r, &revised), noEpoch, d.pending|needsAddress
+		d.at = t.encodeBucket(h, wholeBucket, r, &revised)
+		d.epoch = noEpoch
+		d.pending = d.pending | needsAddress
 	}
 	t.grown.buckets++
 	t.grown.liveBytes += liveBytes(r.size)

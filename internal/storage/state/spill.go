@@ -82,7 +82,8 @@ func fitting(runs []*run, s stretch, memoryBytes int) int {
 func createSpill(fs vfs.FS, dir string, size *atomic.Int64) (*spill, error) {
 	s := &spill{fs: fs, path: fs.PathJoin(dir, spillName), size: size}
 	var err error
-	if s.file, err = fs.Create(s.path, vfs.WriteCategoryUnspecified); err != nil {
+	s.file, err = fs.Create(s.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, fmt.Errorf("spilling a window of blocks: %w", err)
 	}
 	vfs.RandomReadsOption.Apply(s.file)

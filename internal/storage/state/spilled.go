@@ -141,7 +141,9 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 			return err
 		}
 		these, first := diffs, len(w.blocks)-len(diffs)
-		diffs, bytes, adding = nil, 0, u.later(func() (outcome, error) { return outcome{}, w.add(sorter.sort(these, first)) })
+		diffs = nil
+		bytes = 0
+		adding = u.later(func() (outcome, error) { return outcome{}, w.add(sorter.sort(these, first)) })
 		w.progress(sortingShare * float64(len(w.blocks)) / float64(last-height))
 		return nil
 	}

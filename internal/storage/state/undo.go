@@ -67,7 +67,8 @@ func walkUndo(undo *log, at link, m mark, visit func(body []byte)) (_ link, err 
 	for m.precedes(at) {
 		var body []byte
 		space.reset()
-		if at, body, err = readUndo(undo, at, space); err != nil {
+		at, body, err = readUndo(undo, at, space)
+		if err != nil {
 			return 0, err
 		}
 		visit(body)
@@ -148,7 +149,8 @@ func entriesAt(undo *log, entries []entry, newest link, m mark) ([]entry, link, 
 		if body[0] == allEntries {
 			entries = entries[:0]
 		}
-		for body = body[1:]; len(body) > 0; {
+		body = body[1:]
+		for len(body) > 0 {
 			var e entry
 			e, body = cutEntry(body)
 			if i := indexOfKey(entries, e.key); i >= 0 {

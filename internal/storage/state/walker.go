@@ -62,7 +62,11 @@ func (w *walker) close() {
 	}
 	clear(w.fetched)
 	w.space.reset()
-	w.View, w.nodes, w.top, w.scanning, w.err = nil, w.nodes[:0], nil, false, nil
+	w.View = nil
+	w.nodes = w.nodes[:0]
+	w.top = nil
+	w.scanning = false
+	w.err = nil
 	w.rehashedBytes = 0
 	walkers.Put(w)
 }

@@ -14,7 +14,8 @@ func (t *task) warm(refs []ref, depth int, writes []write) {
 	for i := range writes {
 		level = append(level, warming{refAlong(refs, depth, &writes[i].path), &writes[i].path})
 	}
-	for t.level = level; len(level) > 0; {
+	t.level = level
+	for len(level) > 0 {
 		var last *ref
 		held := level[:0]
 		for _, w := range level {

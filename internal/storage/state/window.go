@@ -110,7 +110,9 @@ func (w *window) gather(writes []write, handles []handle) []write {
 	// branches, they have many misses in flight at once.
 	for i, h := range handles {
 		p := w.placeOf(h)
-		writes[i].path, writes[i].block, writes[i].key = p.path, int32(p.block), w.diffs[p.block][p.offset:]
+		writes[i].path = p.path
+		writes[i].block = int32(p.block)
+		writes[i].key = w.diffs[p.block][p.offset:]
 	}
 	for i := range writes {
 		writes[i].entry = decodeWrite(writes[i].key)

@@ -64,7 +64,8 @@ func (c *workerPool) cut(p *piece) (err error) {
 		return nil
 	}
 	var inner []ref
-	if p.refs, inner, err = c.unfold(p.refs, p.at); err != nil {
+	p.refs, inner, err = c.unfold(p.refs, p.at)
+	if err != nil {
 		return err
 	}
 	left, right := &piece{at: p.at.child(0), parent: p}, &piece{at: p.at.child(1), parent: p}
