@@ -222,7 +222,7 @@ type Query struct {
 	Proof    bool          `json:"proof,omitzero"`
 	MaxAgeMs *uint64       `json:"maxAgeMs,omitzero"`
 	// MinHeight makes the node wait for its head to get there, for WaitMs or else
-	// for a second. Pass the greatest height seen so far, never to read backwards.
+	// for a second. Pass the greatest height seen so far, and no answer is older than the last.
 	MinHeight uint64  `json:"minHeight,omitzero"`
 	WaitMs    *uint64 `json:"waitMs,omitzero"`
 }

@@ -36,7 +36,7 @@ type Report struct {
 	Bans           []Ban  `json:"bans,omitzero"` // private
 
 	Reorgs []Reorg `json:"reorgs"` // the latest few, oldest first
-	// History is there if it was asked for.
+	// History is nil unless it was asked for.
 	History *History `json:"history,omitzero"`
 }
 

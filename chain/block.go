@@ -141,8 +141,8 @@ func CheckWrites(raw []byte) (count int, _ error) {
 	return count, nil
 }
 
-// repeatsAKey is on every new block's way to the head, and a map of strings
-// takes several times as long.
+// repeatsAKey reports whether any key is written twice. It has its own hash table, because
+// it is on every new block's way to the head and a map of strings takes several times as long.
 func repeatsAKey(raw []byte, count int) bool {
 	// Each slot is where a key starts, or zero. Half stay free.
 	slots := make([]uint32, 1<<bits.Len(uint(2*count)))
@@ -157,7 +157,8 @@ func repeatsAKey(raw []byte, count int) bool {
 				return true
 			}
 		}
-		slots[i], at = uint32(at), at+w.EncodedBytes()
+		slots[i] = uint32(at)
+		at += w.EncodedBytes()
 	}
 	return false
 }
@@ -167,7 +168,7 @@ func repeatsAKey(raw []byte, count int) bool {
 type Body struct {
 	raw    []byte
 	hash   Hash
-	formed int // bytes, up to the first malformed transaction
+	formed int // how many bytes come before the first malformed transaction
 }
 
 // BodyOf takes ownership of encoded bytes, which need not be well formed.
@@ -179,7 +180,7 @@ func BodyOf(raw []byte) *Body {
 	return b
 }
 
-// PayloadOf is BodyOf and DiffOf, side by side if both are large.
+// PayloadOf is BodyOf and DiffOf. If both are large it hashes them in parallel.
 func PayloadOf(body, diff []byte) (b *Body, d *Diff) {
 	const worthACore = 128 << 10
 	if min(len(body), len(diff)) < worthACore {

@@ -36,7 +36,7 @@ func (n Network) append(b []byte) []byte {
 	return append(b, n.GenesisHash[:]...)
 }
 
-// Block0 is the part of the first block that the rest of the genesis leaves open.
+// Block0 is the one field of the first block that does not follow from the rest of the genesis.
 type Block0 struct {
 	TimeMs uint64 `json:"time"`
 }

@@ -143,7 +143,7 @@ func (h *Header) Child() Fields {
 // PayloadBytes is the length of body and diff together.
 func (h *Header) PayloadBytes() int { return int(h.BodyLen) + int(h.DiffLen) }
 
-// Beats is fork choice between two heads: the heavier, then the lower hash.
+// Beats reports whether fork choice prefers h to other: the heavier wins, then the lower hash.
 func (h *Header) Beats(other *Header) bool {
 	if h.Weight != other.Weight {
 		return h.Weight > other.Weight

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// A name that fails is looked up again after firstResolveRetry, and then ever less
-	// often, down to once in resolveEvery. One that works is too, since nodes move.
+	// A name that fails is looked up again after firstResolveRetry, and the wait doubles up
+	// to resolveEvery. One that works is looked up once in resolveEvery, since nodes move.
 	firstResolveRetry = time.Second
 	resolveEvery      = time.Minute
 	resolveTimeout    = 10 * time.Second

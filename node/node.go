@@ -45,11 +45,11 @@ type Node struct {
 	metrics  *prometheus.Registry
 	timeline *monitor.Timeline
 	monitor  *monitor.Monitor
-	live     atomic.Bool // when the head last moved
-	feed     *feed.Feed  // nil if core is
+	live     atomic.Bool // whether the node was live when its head last moved
+	feed     *feed.Feed  // nil if core is nil
 	server   *rpc.Server // touched only within network.Call; nil until it serves
 	ports    ports
-	listened []string // the addresses, less any mapped one
+	listened []string // the node's multiaddrs, except one from port mapping
 
 	submitted submitted
 
@@ -99,8 +99,11 @@ func (n *Node) open() error {
 	if err := n.openPorts(); err != nil {
 		return configError{err}
 	}
-	n.network, err = p2p.Listen(p2p.Config{Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet, NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams,
-		PortMapping: cfg.PortMapping, MemoryBytes: cfg.peerBytes(), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log})
+	n.network, err = p2p.Listen(p2p.Config{
+		Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
+		NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
+		MemoryBytes: cfg.peerBytes(), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
+	})
 	if err != nil {
 		return configError{err}
 	}
@@ -113,7 +116,7 @@ func (n *Node) open() error {
 		return err
 	}
 	n.followNames(names)
-	// Until then, the head may be lower than one that was reported before a crash.
+	// Serve nothing until recovery has ended: the head may be lower than one that was reported before a crash.
 	select {
 	case <-n.core.Stages.View().Recovered():
 	case <-n.ctx.Done():
@@ -149,7 +152,8 @@ func (n *Node) openDisk(policies *core.Config) error {
 		return err
 	}
 	n.closers = append(n.closers, tree.Close)
-	policies.Store, policies.State = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}, tree
+	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
+	policies.State = tree
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
 	return nil
 }
@@ -228,7 +232,7 @@ func (n *Node) Close() error {
 		n.reads.Lock()
 		defer n.reads.Unlock()
 		for _, closer := range slices.Backward(n.closers) {
-			// What follows from the first failure would only bury it.
+			// Only the first failure is reported. Later ones usually follow from it.
 			if err := closer(); n.err == nil {
 				n.err = err
 			}

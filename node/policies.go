@@ -21,7 +21,7 @@ func (c *Config) stateBytes() int   { return c.MemoryBytes / 8 * 5 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
 func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 
-// policies translates the configuration, as far as needs no disk and no port.
+// policies fills in those of the policies' settings that need no open disk or port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},

@@ -16,11 +16,11 @@ import (
 const (
 	// compactDelay is several times what applying a full block takes.
 	compactDelay = 150 * time.Millisecond
-	// quietDelay after a new head, the block has been passed on and the state has
-	// cleaned up after it, and the next one is still a second away.
+	// quietDelay is the time from a new head to the quietest moment: the block has been
+	// passed on, the state has cleaned up, and the next block is still a second away.
 	quietDelay = 700 * time.Millisecond
-	// Go starts to collect when the heap has used up some of its room to grow,
-	// but never less than this share.
+	// earliestTrigger is the least share of its room to grow that the heap uses up
+	// before Go starts to collect.
 	earliestTrigger = 0.7
 	// blockMargin allows for the next block allocating more than the last.
 	blockMargin = 1.25
@@ -50,7 +50,7 @@ func (s patientStore) Compact(keep blockstore.Retention) error {
 // the tree is copied under the write barrier, on fewer cores.
 type quietCollector struct {
 	timer     *time.Timer
-	allocated atomic.Uint64 // by the last quiet moment
+	allocated atomic.Uint64 // the total of bytes at the last quiet moment
 }
 
 func newQuietCollector() *quietCollector {

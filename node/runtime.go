@@ -26,17 +26,17 @@ const (
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
 const tipHeapBytes = 320 << 20
 
-// spareBytes of a small container stay out of the budget, or else half of it. With
-// less, what the budget does not count left the collector a third of the processor
-// once the state had filled its share.
+// spareBytes of a container's memory, or half of it if that is less, stay out of the
+// budget. With less to spare, the collector took a third of the processor once the
+// state had filled its share.
 const spareBytes = 400 << 20
 
 // heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
 // budget, however much garbage peers and callers cause.
 const heapMarginBytes = 208 << 20
 
-// tipThreads read sockets while a new block is hashed on every core. Go would
-// leave a packet waiting for up to 10 ms, and the kernel does not.
+// tipThreads is how many more threads than cores run, to read sockets while a new block
+// is hashed on every core. Go's scheduler would leave a packet waiting for up to 10 ms.
 const tipThreads = 2
 
 // TuneRuntime sets up Go's collector and scheduler for a process that is only
@@ -55,7 +55,7 @@ func (c *Config) TuneRuntime() {
 	if heap := c.fitMemory(allowed); os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
 	}
-	// The system may keep all of those resident, so they are well within the budget.
+	// The system may keep every huge page resident, so ask for well under the budget.
 	hugepages.Prefer(min(tipHeapBytes, c.MemoryBytes/3))
 }
 
@@ -90,7 +90,7 @@ func (r *heapRoom) adjust(status stages.Status) {
 	}
 }
 
-// farBehindBlocks is when replay keeps every core busy for more than a moment.
+// farBehindBlocks is the backlog from which replay keeps every core busy for more than a moment.
 const farBehindBlocks = 1000
 
 // spareThreads keeps the network served while replay and signature checks fill
@@ -100,7 +100,7 @@ const farBehindBlocks = 1000
 // than workers the kernel decides, and it favours a thread that has just woken.
 type spareThreads struct {
 	allowed bool
-	cores   int // zero while there are none
+	cores   int // GOMAXPROCS without the spare threads; zero while there are none
 }
 
 // newSpareThreads makes none if the operator has set GOMAXPROCS.

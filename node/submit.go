@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/segment"
 )
 
-// busyPause is how often a signer that outruns the disk is tried again.
+// busyPause is the wait between tries to submit a block while saving has fallen behind.
 const busyPause = 5 * time.Millisecond
 
 // SubmitBlock publishes a block that the caller has signed. It checks all that

@@ -7,8 +7,8 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// MaxPrefixBits is deep enough for any chunk: to overfill one, more than a
-// dozen keys would have to be ground to share 64 bits of their hash.
+// MaxPrefixBits is deep enough for any chunk: to overfill one, an attacker would have
+// to find more than a dozen keys whose hashes share 64 bits.
 const MaxPrefixBits = 64
 
 // Prefix names a subtree: the paths that start with the Len highest of Bits.

@@ -99,7 +99,7 @@ func newShards(m *Manifest) (buffer []byte, shards [][]byte) {
 	return buffer, shards
 }
 
-// encode codes packed content, and sets the manifest's root.
+// encode erasure-codes packed content into chunks, and sets the manifest's root.
 func encode(m *Manifest, packed []byte) *Segment {
 	buffer, shards := newShards(m)
 	copy(buffer, packed)

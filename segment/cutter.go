@@ -14,7 +14,8 @@ const (
 	MaxAttemptBytes = 2 * chain.MaxPayloadBytes
 	// maxEarlySegments leaves enough indexes for all that an attempt can still hold.
 	maxEarlySegments = MaxPerAttempt - 2*MaxAttemptBytes/CutBytes
-	// fullBytes are cut at once. The margin keeps them, as a rule, in one segment.
+	// fullBytes of waiting content are cut without delay. They are a little under
+	// CutBytes, so that they usually still fit one segment.
 	fullBytes = CutBytes - CutBytes/16
 )
 
@@ -63,7 +64,7 @@ func NewCutter(pace Pace, now, deadline time.Time) *Cutter {
 }
 
 // Hurry is for a block that replaces an abandoned one, and so has less time to cross a thin
-// link. Its first cut comes after half a period, and each later one by twice the age of the last.
+// link. Its first cut comes after half a period, and each later one before the block's age has doubled.
 func (c *Cutter) Hurry() { c.hurried = true }
 
 // Append copies transactions and writes into the block: all of them, or with an
@@ -140,7 +141,7 @@ func (c *Cutter) Cut(now time.Time) []Content {
 	return c.cutAll()
 }
 
-// Finish returns the block's last contents. Every block has at least one in all.
+// Finish returns the block's last contents. Even an empty block gets one segment.
 func (c *Cutter) Finish() []Content {
 	if c.uncut.Len() == 0 && c.count > 0 {
 		return nil

@@ -137,7 +137,7 @@ func (b *Block) end(sealing bool) bool {
 	}
 	close(b.writes)
 	for range b.writes {
-		// What has not been begun is cheaper as part of the last pass.
+		// Drop the writes that the state has not begun on. Applying them with the whole block is cheaper.
 	}
 	return true
 }

@@ -66,7 +66,8 @@ type Sequencer struct {
 	state *state.Store
 	head  *chain.Header // the block that the state is at
 	open  *Block        // nil unless a block is being built
-	// begunOn is the parent of the last block that was begun. While that is the head, the block was not sealed.
+	// begunOn is the parent of the last block that was begun. If it is still the head,
+	// that block was not sealed.
 	begunOn *chain.Header
 }
 
@@ -219,7 +220,8 @@ func (s *Sequencer) produce(ctx context.Context, drafts []seal.Draft, sign func(
 		sealed, parent = append(sealed, block), block.Header
 		return parent.Ref(), nil
 	})
-	// After an error the state may be short of what was signed. Nobody has seen those.
+	// After an error the state may stop short of the last blocks that were signed. Nobody
+	// has seen those, so they can be forgotten.
 	sealed = sealed[:s.state.Head().Height-s.head.Height]
 	if len(sealed) > 0 {
 		s.head = sealed[len(sealed)-1].Header

@@ -51,8 +51,8 @@ func (s *stream) run(ctx context.Context, parent chain.Ref) {
 	s.submitted = refused == nil
 }
 
-// finish hands over the signed block after the last of its segments, and gives it
-// those. A node that lacks any, perhaps because it has restarted, gets all again.
+// finish waits for the last segment, fills in block.Segments, and submits the header.
+// A node that lacks a segment, perhaps because it has restarted, gets them all again.
 func (s *stream) finish(ctx context.Context, block *seal.Sealed) error {
 	select {
 	case <-s.done:

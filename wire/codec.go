@@ -79,6 +79,7 @@ func (c *Codec) advance(n int) bool {
 	return true
 }
 
+// take consumes bytes field n, if that comes next.
 func (c *Codec) take(n Number) ([]byte, bool) {
 	if !c.seek(n, protowire.BytesType) {
 		return nil, false
@@ -143,7 +144,9 @@ func (c *Codec) Bytes(n Number, v *[]byte, limit int) {
 // Fixed is a bytes field of exactly len(v) bytes, left out if all are zero.
 func (c *Codec) Fixed(n Number, v []byte) {
 	if c.mode == decoding {
-		if b, ok := c.take(n); ok && (copy(v, b) != len(v) || len(b) != len(v)) {
+		b, ok := c.take(n)
+		copy(v, b)
+		if ok && len(b) != len(v) {
 			c.Fail(fmt.Errorf("field %d must have %d bytes", n, len(v)))
 		}
 		return

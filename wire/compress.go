@@ -44,6 +44,7 @@ func (m *Payloads) Compress() {
 	c := Codec{mode: encoding, buf: make([]byte, 0, size)}
 	m.parts(&c)
 	packed := encoder.EncodeAll(c.buf, nil)
+	// An answer that compresses too well is padded, or its reader would refuse it.
 	if lacking := len(c.buf)/maxExpansion + 1 - len(packed); lacking > 0 {
 		packed = binary.LittleEndian.AppendUint32(packed, skippableMagic)
 		packed = binary.LittleEndian.AppendUint32(packed, uint32(lacking))

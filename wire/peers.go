@@ -58,7 +58,7 @@ type Hello struct {
 	Nonce      uint64         // to be echoed, so that a round trip cannot seem shorter than it is
 	Echo       uint64         // the dialler's nonce, from the listener
 	Purpose    Purpose        // from the dialler
-	ListenPort uint16         // 0 if the sender is not to be dialled or spoken of
+	ListenPort uint16         // 0 if the sender is not to be dialled, nor its address passed on
 	Observed   netip.AddrPort // where the sender sees the receiver
 	TimeMs     uint64         // the sender's clock
 	Weight     uint64         // of the sender's head: a hint, never trusted
@@ -227,12 +227,12 @@ func decodeIP(b []byte) (netip.Addr, error) {
 // maxTunnelBytes holds sixteen full datagrams.
 const maxTunnelBytes = 24 << 10
 
-// Tunnel carries datagrams over a path that does not. The transport makes it and
-// takes it, and no policy sees one.
+// Tunnel carries datagrams on a stream, where the path lets no UDP through. Only the
+// transport sends and receives it, and no policy sees one.
 type Tunnel struct {
 	Seq       uint64 // of the first datagram
 	Count     uint64
-	Datagrams []byte // of equal length, neither sealed nor headed
+	Datagrams []byte // of equal length, without encryption or headers
 }
 
 func (*Tunnel) Kind() Kind { return KindTunnel }

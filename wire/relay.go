@@ -95,7 +95,7 @@ type Done struct{ Segment segment.ID }
 func (*Done) Kind() Kind        { return KindDone }
 func (m *Done) Fields(c *Codec) { segmentFields(c, 1, &m.Segment) }
 
-// segmentFields takes two numbers.
+// segmentFields lists a segment's id as two fields, numbered first and first+1.
 func segmentFields(c *Codec, first Number, id *segment.ID) {
 	var attempt [8]byte
 	binary.BigEndian.PutUint64(attempt[:], id.Attempt)
@@ -128,7 +128,7 @@ func (d Delay) Duration() time.Duration {
 //
 // The sender has a stripe of a segment when its own clock reads about the segment's
 // time, plus BaseMs, plus the stripe's entry in Ready. Clocks need not agree: ClockMs
-// tells the receiver how theirs differ, with the flight between them included.
+// tells the receiver how far theirs differ, plus the one-way delay between them.
 type Offer struct {
 	Serial     uint32                // a higher one replaces a lower
 	Weight     uint64                // of the best header that the sender has relayed

@@ -25,7 +25,7 @@ const (
 
 // Limits of the messages about saved data.
 const (
-	MaxSpans   = 32   // a window of download has holes; more than this are left unsaid
+	MaxSpans   = 32   // a node that is downloading has holes; it leaves out any further spans
 	MaxHeaders = 2048 // about 640 KB
 	MaxWants   = 2048 // so that near-empty blocks need no more requests than their headers
 	MaxHolders = 8
@@ -206,7 +206,7 @@ var wantFormat = Nested(func(w *Want, c *Codec) {
 type GetPayloads struct {
 	ID    uint64
 	Wants []Want
-	// Insist says that the asker has no other source, and rules out Shared.
+	// Insist says that the asker has no other supplier, so the reply must not be Shared.
 	Insist bool
 	// Compress says that the asker can read a compressed answer.
 	Compress bool

@@ -15,7 +15,7 @@ func (s *Stages) Stop() { s.loop.Stop() }
 // Listen adds a listener.
 func (s *Stages) Listen(l Listener) { s.loop.Listen(l) }
 
-// View is the face of the stages that any goroutine may use.
+// View is the read-only side of the stages, which any goroutine may use.
 func (s *Stages) View() *View { return s.view.View() }
 
 // Status is the same as View().Status().
@@ -50,8 +50,8 @@ func (s *Stages) Holds(block chain.Ref) bool {
 	return n != nil && n.Notes.Held().Has(blockstore.Payload)
 }
 
-// Replaying reports that the head stands still for the node's own work: many
-// saved blocks are being applied, or gathered to be.
+// Replaying reports that the head stands still because of the node's own work, and not
+// its peers: many saved blocks are being applied, or are waiting to fill a batch.
 func (s *Stages) Replaying() bool {
 	const many = 8
 	working := s.loop.StateBusy() || s.applier.Gathering()

@@ -212,7 +212,7 @@ func (s *Stages) handleError(err error) {
 	}
 }
 
-// markRecovered says, the first time, that the start has nothing left to replay.
+// markRecovered announces, once, that the node has replayed all that it had saved before its start.
 func (s *Stages) markRecovered() {
 	if !s.head.Recovered() {
 		s.head.MarkRecovered()

@@ -80,9 +80,9 @@ func (s *Stages) reportStages(status *Status) {
 	bytes.Target = s.chainBytesAt(status.Target.Height)
 }
 
-// chainBytesAt is the payload of the best chain up to a height. It takes the blocks
-// beyond those in memory to be like the ones whose headers have passed through to the
-// disk, or after a restart like those in memory.
+// chainBytesAt is the payload of the best chain up to a height. For blocks whose headers
+// are not in memory it is an estimate, from the mean size of those that were evicted to
+// disk or, if none has been, of those in memory.
 func (s *Stages) chainBytesAt(height uint64) uint64 {
 	best, root := s.tree.Best(), s.tree.Root()
 	if height < best.Height {

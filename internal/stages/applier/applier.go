@@ -68,8 +68,8 @@ type Applier struct {
 	replayer   replayer
 	side       sideBranch
 	speculator speculator
-	// The state on disk may be on a branch that left the chain at forkHeight,
-	// until it has been written at a height above forkUntil.
+	// After a reorg the state's last checkpoint may be on the branch that lost, which left
+	// the chain at forkHeight. That is ruled out once a checkpoint is above forkUntil.
 	forkHeight, forkUntil uint64
 	counters              Counters
 }
@@ -81,7 +81,7 @@ type Counters struct {
 	Began          time.Time // of the move that is under way, if one is; Spent leaves it out
 }
 
-// New makes the stage. So many readers may read blocks back for the state at once.
+// New makes the stage. Readers is how many goroutines may read saved blocks for the state at once.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
 	hist *history.History, h *headers.Stage, p *payloads.Stage, live *liveness.Monitor, v *view.Writer, readers int) *Applier {
 	return &Applier{
@@ -90,7 +90,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	}
 }
 
-// Counters returns them.
+// Counters reports the work done since the start.
 func (a *Applier) Counters() Counters { return a.counters }
 
 // Step has the head follow what has been applied, and starts on what comes next.
@@ -134,8 +134,8 @@ func (a *Applier) Step() {
 	}
 }
 
-// oneBatchReaches reports whether the last final blocks can go with those above
-// them. Their undo is wasted, but a replay of their own would read the state again.
+// oneBatchReaches reports whether the remaining final blocks fit one batch with those above
+// finality. That writes needless undo records, but two batches would read the state twice.
 func (a *Applier) oneBatchReaches(target *node) bool {
 	at := a.head.Applied()
 	fits := target.Height-at.Height <= maxBatch && target.BytesSince(at) <= int64(a.state.WindowBytes())
@@ -237,7 +237,8 @@ type invalidBlock struct {
 	error
 }
 
-// Blame lays an error from applying Blocks, if there is one, on the block or on the disk.
+// Blame handles an error from applying Blocks, if there is one: it rejects an invalid
+// block, and passes anything else to the loop as a fault of the disk.
 func (a *Applier) Blame(err error) {
 	var wrong *state.WrongRootError
 	var invalid *invalidBlock
@@ -319,7 +320,7 @@ func (a *Applier) unwind() {
 	})
 }
 
-// writesToUndo counts those between a block and one of its ancestors.
+// writesToUndo counts the writes of the blocks from one block down to its ancestor.
 func writesToUndo(from, to *node) (writes int) {
 	for ; from != to; from = from.Previous() {
 		writes += from.Notes.Writes()

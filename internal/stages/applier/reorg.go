@@ -86,10 +86,11 @@ func (a *Applier) validated(fork, tip *node) *node {
 	return fork
 }
 
-// validate takes the branch along a path that follows a block, and if that wins,
-// makes it the state. If the branch is not at that block, it is begun there.
+// validate applies a path, which follows the block after, to the side branch. If the
+// branch is elsewhere it starts a new one there. If the path wins, the branch becomes the state.
 func (a *Applier) validate(after *node, path []*node, wins bool) {
-	branch, from, height := a.side.branch, a.head.Applied(), after.Height
+	branch := a.side.branch
+	from, height := a.head.Applied(), after.Height
 	a.side.branch = nil
 	blocks, cost := a.Blocks(path)
 	if branch != nil && a.side.at != after {

@@ -116,7 +116,7 @@ func (a *Applier) beginBatch(path []*node) *batch {
 	return b
 }
 
-// watchBatch keeps the status fresh while nothing else may be happening.
+// watchBatch wakes the loop until a batch ends, so that its progress is published even if nothing else happens.
 func (a *Applier) watchBatch(b *batch) {
 	if a.replayer.batch == b {
 		a.loop.After(shareInterval, func() { a.watchBatch(b) })

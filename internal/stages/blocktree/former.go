@@ -29,8 +29,8 @@ func (h *Head) LoseState() {
 // Rebuilding reports whether the head has yet to get back to where LoseState left it.
 func (h *Head) Rebuilding() bool { return h.former != nil }
 
-// EndRebuild ends a rebuild if the head is as good as it was. It takes the highest
-// height that is known to be final.
+// EndRebuild ends a rebuild once the head is at least as good as the best block of the
+// former chain that is still alive. Final is the highest height known to be final.
 func (h *Head) EndRebuild(final uint64) {
 	former := h.former
 	if former == nil {

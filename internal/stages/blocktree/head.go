@@ -51,7 +51,7 @@ func NewHead(l *loop.Loop, tree *Tree) *Head {
 // Node is the head.
 func (h *Head) Node() *Node { return h.head }
 
-// Height is the head's.
+// Height is the head's height.
 func (h *Head) Height() uint64 { return h.head.Height }
 
 // Applied is the block that the state is at.
@@ -75,7 +75,7 @@ func (h *Head) Recovered() bool { return h.recovered }
 // MarkRecovered makes Recovered true.
 func (h *Head) MarkRecovered() { h.recovered = true }
 
-// Reorgs counts them since the start.
+// Reorgs counts the reorgs since the start.
 func (h *Head) Reorgs() uint64 { return h.reorgs }
 
 // BlocksUnwound counts the blocks that reorgs have removed.
@@ -174,5 +174,5 @@ func (h *Head) FinishImport(base *chain.Header) {
 	h.notify(loop.HeadChange{Head: base, Added: []*chain.Header{base}})
 }
 
-// Unroot notes that recovery has to look for the state, or a snapshot to begin.
+// Unroot notes that the state's place is unknown, until recovery finds it or a snapshot begins.
 func (h *Head) Unroot() { h.phase = noState }

@@ -28,8 +28,8 @@ const (
 	// maxRuns bounds the certificates that wait for their headers. Leaving one
 	// out loses nothing for long, as the highest implies it.
 	maxRuns = 16
-	// maxAudits bounds the disk reads that replayed certificates can cause.
-	maxAudits = 2
+	// maxLookups bounds the disk reads that old certificates, sent again, can cause at once.
+	maxLookups = 2
 )
 
 // Tracker owns the runs of final headers and the highest certificate.
@@ -54,7 +54,7 @@ type Tracker struct {
 	certificate *chain.Certificate
 	conflict    *chain.Certificate
 	halt        string
-	audits      int // under way
+	lookups     int // under way
 
 	leaving []*blocktree.Node // final, and too far from the head to stay in memory
 	evicted Extent
@@ -71,14 +71,14 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 	}
 }
 
-// Resume links the saved headers, and holds the checkpoint and the saved certificates against them.
+// Resume links the saved headers, and checks the checkpoint and the saved certificates against them.
 func (t *Tracker) Resume() {
 	t.Link()
 	if t.checkpoint != (chain.Ref{}) {
 		t.finalize(t.checkpoint, nil)
 	}
 	conflict := t.conflict
-	t.conflict = nil // until it proves to conflict still
+	t.conflict = nil // finalize sets it again if it still conflicts
 	for _, c := range []*chain.Certificate{t.certificate, conflict} {
 		if c != nil {
 			t.finalize(c.Block, c)
@@ -137,12 +137,12 @@ func (t *Tracker) finalize(block chain.Ref, c *chain.Certificate) {
 		t.compare(block, runs[i].Parent, c)
 		return
 	case i >= 0 && block.Height >= runs[i].First:
-		t.audit(block, c)
+		t.lookUp(block, c)
 		return
 	case i >= 0 && len(runs) >= maxRuns/2:
-		return
+		return // a higher certificate implies it
 	case i < 0 && len(runs) >= maxRuns && runs[len(runs)-1].Empty():
-		runs = runs[:len(runs)-1]
+		runs = runs[:len(runs)-1] // the new certificate implies the one that it replaces
 	}
 	if i < 0 {
 		i = len(runs)
@@ -153,8 +153,8 @@ func (t *Tracker) finalize(block chain.Ref, c *chain.Certificate) {
 	t.Link()
 }
 
-// audit compares a block that is said to be final with the one that is.
-func (t *Tracker) audit(block chain.Ref, c *chain.Certificate) {
+// lookUp finds the final block at a height inside a run, and halts if it is not the one claimed.
+func (t *Tracker) lookUp(block chain.Ref, c *chain.Certificate) {
 	for n := range t.tree.At(block.Height) {
 		if n.Notes.Final() {
 			t.compare(block, n.Hash(), c)
@@ -162,16 +162,16 @@ func (t *Tracker) audit(block chain.Ref, c *chain.Certificate) {
 		}
 	}
 	run, ok := storage.RunAt(t.saver.Durable().Final, block.Height)
-	if !ok || t.audits >= maxAudits {
+	if !ok || t.lookups >= maxLookups {
 		return
 	}
-	t.audits++
+	t.lookups++
 	var line []blockstore.Entry
 	var err error
 	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() {
 		line, err = storage.ReadFinal(t.store, run, block.Height, block.Height)
 	}, func() {
-		t.audits--
+		t.lookups--
 		if t.loop.Succeeded(err) {
 			t.compare(block, line[0].Header.Hash(), c)
 		}
@@ -217,7 +217,7 @@ func (t *Tracker) haltWith(reason string) {
 // Halted reports whether finality has been contradicted.
 func (t *Tracker) Halted() bool { return t.halt != "" }
 
-// HaltReason says how, for an operator.
+// HaltReason tells an operator what the contradiction is.
 func (t *Tracker) HaltReason() string { return t.halt }
 
 // Certificate is the highest that has been offered, or nil.
@@ -227,4 +227,4 @@ func (t *Tracker) Certificate() *chain.Certificate { return t.certificate }
 func (t *Tracker) Checkpoint() chain.Ref { return t.checkpoint }
 
 // Reading reports whether a job is reading final headers from disk.
-func (t *Tracker) Reading() bool { return t.loading || t.audits > 0 }
+func (t *Tracker) Reading() bool { return t.loading || t.lookups > 0 }

@@ -89,7 +89,7 @@ func (t *Tracker) Load() {
 // cannot move, or nil. It must not be changed.
 func (t *Tracker) Lost() *storage.LostHeaders { return t.lost }
 
-// Lose has such headers fetched again. The caller has checked Unreadable.
+// Lose sets Lost, so that those headers are fetched again. The caller has checked Unreadable.
 func (t *Tracker) Lose(lost storage.LostHeaders) { t.lost = &lost }
 
 // Unreadable reports that reading final headers from disk would fail again, because

@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// Runs lists them, lowest first, saved or not. The slice is the tracker's.
+// Runs lists the runs of final headers, lowest first, saved or not. The slice must not be changed.
 func (t *Tracker) Runs() []blockstore.Run { return t.runs }
 
 // Top is the highest block that is known to be final.
@@ -61,7 +61,10 @@ func (t *Tracker) Add(e blockstore.Entry) *blocktree.Node {
 func (t *Tracker) Link() {
 	for i := len(t.runs) - 1; i > 0; i-- {
 		run, below := &t.runs[i], &t.runs[i-1]
-		for run.First-1 > below.Last && t.descend(run) {
+		for run.First-1 > below.Last {
+			if !t.descend(run) {
+				break
+			}
 		}
 		switch {
 		case run.First-1 > below.Last:
@@ -117,7 +120,7 @@ func (t *Tracker) SkipTo(index int) {
 // HasEarlier reports whether a skip has left runs below the first.
 func (t *Tracker) HasEarlier() bool { return len(t.earlier) > 0 }
 
-// ForgetEarlier gives up linking the first run to those.
+// ForgetEarlier gives up linking the first run to the runs that a skip has left below it.
 func (t *Tracker) ForgetEarlier() {
 	t.earlier = nil
 	t.saver.SaveProgress()

@@ -59,7 +59,7 @@ type Tree[T any] struct {
 	heights map[uint64]*Node[T]
 	size    int
 	version uint64
-	tips    []*Node[T] // alive, with no child that is
+	tips    []*Node[T] // alive, with no living child
 	bottoms []*Node[T] // alive, with no parent; not the root
 
 	line  []*Node[T] // from the root to Best, as of the last call to choose
@@ -121,8 +121,12 @@ func (t *Tree[T]) Add(h *chain.Header) *Node[T] {
 	n.parent = t.Get(chain.Ref{Height: h.Height - 1, Hash: h.Parent})
 	if n.parent != nil {
 		n.dead = h.CheckParent(n.parent.Header) != nil
-	} else if n.dead = h.Height == t.root.Height+1 || h.CheckLimits() != nil; !n.dead {
-		t.bottoms = append(t.bottoms, n)
+	} else {
+		// Just above the root, a block whose parent is not in the tree is on a branch that has lost.
+		n.dead = h.Height == t.root.Height+1 || h.CheckLimits() != nil
+		if !n.dead {
+			t.bottoms = append(t.bottoms, n)
+		}
 	}
 	t.adopt(n)
 	return n
@@ -140,7 +144,8 @@ func (t *Tree[T]) insert(h *chain.Header) *Node[T] {
 func (t *Tree[T]) adopt(n *Node[T]) {
 	for c := t.heights[n.Height+1]; c != nil; c = c.rival {
 		if c.parent == nil && c.Parent == n.Hash() {
-			c.parent, c.dead = n, c.dead || c.CheckParent(n.Header) != nil
+			c.parent = n
+			c.dead = c.dead || c.CheckParent(n.Header) != nil
 			t.bottoms = without(t.bottoms, c)
 			t.flow(c)
 		}
@@ -210,7 +215,8 @@ func (t *Tree[T]) unlink(n *Node[T]) {
 	} else {
 		delete(t.heights, n.Height)
 	}
-	n.parent, n.rival, n.dead, n.ready = nil, nil, true, false
+	n.parent, n.rival = nil, nil
+	n.dead, n.ready = true, false
 	t.size--
 	t.version++
 }
@@ -271,13 +277,21 @@ func (t *Tree[T]) flow(n *Node[T]) {
 		n, stack = stack[len(stack)-1], stack[:len(stack)-1]
 		t.inherit(n)
 		for c := t.heights[n.Height+1]; c != nil; c = c.rival {
-			if c.parent == n && ((n.dead && !c.dead) || c.attached != n.attached || c.ready != (n.ready && c.whole && !c.dead)) {
+			if c.parent == n && c.lagsParent() {
 				stack = append(stack, c)
 			}
 		}
 	}
 }
 
+// lagsParent reports whether inherit would change any of the three facts.
+func (n *Node[T]) lagsParent() bool {
+	p := n.parent
+	ready := p.ready && n.whole && !n.dead
+	return (p.dead && !n.dead) || n.attached != p.attached || n.ready != ready
+}
+
+// inherit gives n its parent's facts, and drops the cached choices that this may change.
 func (t *Tree[T]) inherit(n *Node[T]) {
 	attached, ready := n == t.root, n == t.root
 	if p := n.parent; p != nil {
@@ -299,6 +313,7 @@ func (t *Tree[T]) inherit(n *Node[T]) {
 	}
 }
 
+// retip adds n to the tips or removes it, by whether it is alive and has no living child.
 func (t *Tree[T]) retip(n *Node[T]) {
 	tip := !n.dead
 	for c := t.heights[n.Height+1]; c != nil && tip; c = c.rival {

@@ -100,6 +100,7 @@ func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
 	return gaps
 }
 
+// urgency puts the gaps that are filled from the top down first, the highest of them first.
 func urgency(g Gap) uint64 {
 	if g.Rising {
 		return 0
@@ -136,7 +137,7 @@ func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (g
 	}
 	last := min(tip.Height, max(floor+reach, q.horizon))
 	for last < tip.Height && q.onlyDeadAt(last) {
-		last++ // they show nothing about tip's chain, and will never make room
+		last++ // dead headers show nothing about tip's chain, and the head will never pass them to make room
 	}
 	if gap, ok := q.hole(tip, floor, last); ok {
 		gap.Rising = !gap.Forked
@@ -164,7 +165,7 @@ func (q search) hole(tip chain.Ref, low, last uint64) (Gap, bool) {
 		gap.First, gap.Forked = low, true
 		return gap, last == tip.Height
 	case last < tip.Height && q.fragmentBetween(last, tip.Height):
-		return gap, false // that one's gap is the same
+		return gap, false // the gap below that fragment covers these heights
 	}
 	for gap.First > low && !q.tree.Has(gap.First-1) {
 		gap.First--

@@ -97,7 +97,7 @@ func (h *History) Applied() uint64 { return h.applied }
 func (h *History) NoteApplied(height uint64) { h.applied = max(h.applied, height) }
 
 // SetBase records where a snapshot's state is. A node that has had a state before keeps
-// its blocks, and takes any that it has not applied for a gap until it has read them.
+// its blocks. Those that it never applied count as a gap until it has read them back.
 func (h *History) SetBase(base *chain.Header, skipped bool) {
 	if h.applied == 0 && !skipped {
 		h.finality.ForgetEarlier()

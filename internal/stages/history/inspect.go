@@ -27,8 +27,8 @@ type inspection struct {
 	lowest       *chain.Header        // the one at first, unless lostHeaders is set
 	lostHeaders  *storage.LostHeaders // if set, nothing else was checked
 	lostPayloads []storage.LostPayload
-	rewrites     []blockstore.Put // what is lost, but needs no peer
-	rivals       []chain.Ref      // of headers that are being linked
+	rewrites     []blockstore.Put // headers and marks that are lost on disk, but known without asking a peer
+	rivals       []chain.Ref      // saved blocks that the linking has shown not to be final
 }
 
 // newInspection covers at most count heights from last down. It returns nil if

@@ -43,10 +43,10 @@ type Repairer struct {
 	reports      uint64
 }
 
-// Gaps lists them.
+// Gaps lists the heights that have yet to be repaired.
 func (r *Repairer) Gaps() blockstore.Spans { return r.gaps }
 
-// WantedHeaders is those that the present step wants, or nil. It must not be changed.
+// WantedHeaders is the headers that the present step wants from peers, or nil. It must not be changed.
 func (r *Repairer) WantedHeaders() *storage.LostHeaders { return r.headers }
 
 // WantedPayloads is the same for payloads.
@@ -201,7 +201,7 @@ func (r *Repairer) awaitPeers() {
 // awaitCommit holds the next step until all that has been put is saved.
 func (r *Repairer) awaitCommit() { r.resumeAt = r.saver.Flush() }
 
-// rewrite saves again what an inspection has missed on disk, but has in hand.
+// rewrite saves again what an inspection found missing on disk, but knows without a peer.
 func (r *Repairer) rewrite(in *inspection) {
 	for _, put := range in.rewrites {
 		r.saver.Put(nil, put)

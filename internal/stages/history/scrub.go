@@ -30,7 +30,7 @@ type Scrubber struct {
 // step. It is saved along with other changes of progress.
 func (s *Scrubber) Position() uint64 { return s.position }
 
-// Bytes counts those that it has read.
+// Bytes counts the bytes of payload that it has read since the start.
 func (s *Scrubber) Bytes() uint64 { return s.bytes }
 
 // Step takes the next step, at a moment when no block is being saved or applied.

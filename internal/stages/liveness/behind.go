@@ -28,8 +28,8 @@ func isFar(tip, fork *chain.Header) bool {
 	return blocks > distantBlocks || (blocks > blocktree.TipBlocks && span > uint64(distantTime.Milliseconds()))
 }
 
-// latestFork is the last block that n's chain shares with the head's. For a
-// fragment it is the last that they could share.
+// latestFork is the last block that n's chain shares with the head's. If n is not
+// attached yet, it is the highest that they could turn out to share.
 func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
 	head := m.head.Node()
 	var fork *blocktree.Node
@@ -146,8 +146,8 @@ func firstMissing(n *blocktree.Node) *blocktree.Node {
 	return n
 }
 
-// stillWithheld reports whether the heaviest chain needs, or may need, the block
-// for which a refusal has lapsed.
+// stillWithheld reports whether the heaviest chain needs, or may need, the block whose
+// data never came during the last refusal. Such a chain causes no new refusal.
 func (m *Monitor) stillWithheld() bool {
 	w, tip := m.withheld, m.tree.Heaviest()
 	if w == nil || w.Dead() || w.Ready() {
@@ -158,8 +158,9 @@ func (m *Monitor) stillWithheld() bool {
 	return mayDescend || m.tree.Ancestor(tip, w.Height) == w
 }
 
-// onlyWithheldIsLeft reports whether the data that renewed the refusal was for a
-// chain that has now been applied, and not for the one that has had its time.
+// onlyWithheldIsLeft reports whether the node is behind only a withheld chain, for which
+// it has already refused queries once. The data that renewed the refusal was then for
+// another chain, which has now been applied.
 func (m *Monitor) onlyWithheldIsLeft() bool {
 	last := m.lastBlock
 	if last == nil || m.withheld == nil || m.inDoubt() || !m.stillWithheld() {

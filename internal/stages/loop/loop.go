@@ -51,10 +51,10 @@ func New(env machine.Env, log *slog.Logger, hooks Hooks) *Loop {
 	return &Loop{Log: log, env: env, hooks: hooks, ctx: ctx, stop: stop}
 }
 
-// Now is the Env's.
+// Now is the Env's clock.
 func (l *Loop) Now() time.Time { return l.env.Now() }
 
-// Rand is the Env's.
+// Rand is the Env's source of chance.
 func (l *Loop) Rand() *rand.Rand { return l.env.Rand() }
 
 // Context ends when Stop is called. Long jobs watch it.
@@ -88,8 +88,8 @@ func (l *Loop) Succeeded(err error) bool {
 	return err == nil
 }
 
-// React follows an event that came as a call from another policy. That policy may be
-// a listener, so the listeners are told in a later turn.
+// React runs Hooks.Work after an event that came as a call from another policy. That
+// policy may be a listener, so the listeners are told in a later turn.
 func (l *Loop) React() {
 	l.hooks.Work()
 	if l.scheduled {

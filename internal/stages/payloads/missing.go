@@ -66,8 +66,8 @@ func (s *Stage) Missing() iter.Seq[Need] {
 }
 
 // wantedTips lists the tips whose chains are wanted: the best, and its rivals
-// once it has stalled. Their order is then random, because a peer rests after a
-// refusal, and would never get beyond a first chain that nobody has.
+// once it has stalled. Their order is then random: the fetcher backs off from a peer after
+// each refusal, so in a fixed order it would never get past a first chain that nobody has.
 func (s *Stage) wantedTips() []*blocktree.Node {
 	tips := []*blocktree.Node{s.tree.Best()}
 	if !s.stall.stalled {

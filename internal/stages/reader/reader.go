@@ -166,7 +166,8 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 		}
 	}
 	a := answer{store: r.store, cached: cached, room: maxBytes}
-	r.read(machine.Cost{ReadBytes: min(cost, max(maxBytes, chain.MaxPayloadBytes))}, func() error { return a.fill(wants) }, func() { done(a.bodies, a.diffs) })
+	cost = min(cost, max(maxBytes, chain.MaxPayloadBytes))
+	r.read(machine.Cost{ReadBytes: cost}, func() error { return a.fill(wants) }, func() { done(a.bodies, a.diffs) })
 }
 
 func partsOf(w wire.Want) (parts blockstore.Parts) {
@@ -212,8 +213,8 @@ func (a *answer) fill(wants []wire.Want) error {
 				return err
 			}
 		}
-		// The header of an invalid block may understate, and a peer takes an answer
-		// that is too long for garbage.
+		// The header of an invalid block may understate its lengths, and a peer would ban
+		// this node for an answer that is too long.
 		carried := 0
 		if w.Body {
 			carried += len(b.Body.Bytes())

@@ -24,10 +24,10 @@ type search struct {
 	genesis  *chain.Header
 	progress blockstore.Progress
 
-	reset         bool    // first empty the state
-	stepBack      bool    // first undo its last block
-	skippedFrom   *uint64 // first set it aside; see Recovery.skippedFrom
-	needsSnapshot bool    // one has been begun, and only its end will do
+	reset         bool    // before searching, empty the state
+	stepBack      bool    // before searching, undo the state's last block
+	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
+	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
 }
 
 // point is what a search finds.

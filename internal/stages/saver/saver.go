@@ -213,7 +213,7 @@ func (s *Saver) Durable() blockstore.Progress { return s.durable }
 // FinalRun is the saved run of final headers that the state builds on.
 func (s *Saver) FinalRun() blockstore.Run { return s.durable.Final[0] }
 
-// Counters returns them.
+// Counters reports what has been saved since the start.
 func (s *Saver) Counters() Counters { return s.counters }
 
 // Committing reports whether a commit is under way.
@@ -236,5 +236,6 @@ func (s *Saver) Busy() bool {
 	return slow || s.bytesInMemory() >= s.memoryBytes
 }
 
-// Full reports that more has arrived since Busy than can have been asked for.
+// Full reports that more has arrived since Busy turned true than can have been asked for.
+// Further payloads are then dropped, except at the tip.
 func (s *Saver) Full() bool { return s.bytesInMemory() >= s.memoryBytes+inFlightBytes }

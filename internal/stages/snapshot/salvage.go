@@ -99,7 +99,8 @@ func (s *Syncer) Salvage() {
 		s.endSalvage(d)
 		return
 	}
-	at, prefixes, size := v.at, v.next(), 0
+	at, prefixes := v.at, v.next()
+	size := 0
 	for _, p := range prefixes {
 		size += int(v.expectedBytes(p))
 	}

@@ -119,7 +119,7 @@ func (s *Syncer) Active() bool { return s.download != nil }
 // Unfinished reports that a snapshot has been begun since the start, and none has ended since.
 func (s *Syncer) Unfinished() bool { return s.unfinished }
 
-// Counters returns them.
+// Counters reports what has been imported since the start.
 func (s *Syncer) Counters() Counters { return s.counters }
 
 // Height is the highest block that an imported chunk is of, or zero.

@@ -1,4 +1,4 @@
-// Package view is the face of the stages that any goroutine may use. After each event
+// Package view is the read-only side of the stages, for any goroutine. After each event
 // the stages publish one unchanging picture of the chain, and readers go by the latest.
 package view
 
@@ -175,7 +175,8 @@ func (v *View) awaitNext(p *Picture, deadline *<-chan time.Time) bool {
 	}
 }
 
-// unknown words an error from the store for a client.
+// unknown turns the store's error for a missing or damaged record into ErrUnknown, and
+// leaves any damage for the stages to repair.
 func (v *View) unknown(err error) error {
 	if storage.IsDamage(err) {
 		v.damage.Store(&err)

@@ -54,7 +54,7 @@ func (w *Writer) View() *View { return w.view }
 // Latest is the picture that readers go by, or nil before the first. Any goroutine may call it.
 func (w *Writer) Latest() *Picture { return w.view.latest.Load() }
 
-// Publish replaces it, and wakes the readers that wait for that.
+// Publish replaces the latest picture, and wakes the readers that wait for a new one.
 func (w *Writer) Publish(p *Picture) {
 	if old := w.frozen; old != nil {
 		p.Recent, p.Finalized, p.Head = old.Recent, old.Finalized, old.Head
@@ -102,7 +102,7 @@ func (w *Writer) TakeDamage() error {
 // several reorgs as deep as the usual finality lag, in about 2 MB.
 const maxLeft = 4096
 
-// leftSince adds the blocks that p no longer has to those that had left before.
+// leftSince returns the blocks that reorgs had removed by an earlier picture, and those removed since.
 func (p *Picture) leftSince(before *Picture) []*chain.Header {
 	left := slices.Clip(before.left) // readers share it
 	for _, h := range slices.Backward(before.Recent) {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// replaysAhead times the diffs that are replayed at once are downloaded ahead of the
-	// head. With bodies of the usual size, that is the blocks of two replays.
+	// The download may run ahead of the head by replaysAhead times the diffs of one batch of
+	// replay. With bodies of the usual size, that is the whole blocks of two batches.
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
@@ -70,11 +70,11 @@ func (w *Window) Resume(plan state.Plan, amidSpills bool) {
 	w.SetPlan(plan, blocktree.UsualBlockBytes)
 }
 
-// Resuming reports that the node is starting with a state that is amid spilled replays.
-// Such a state is no lower than it ever was, so the start need not replay anything.
+// Resuming reports that the node is starting with a state whose last change was a spilled
+// batch. Each of those is durable, so the head has not fallen and the start need replay nothing.
 func (w *Window) Resuming() bool { return w.resuming && !w.head.Recovered() }
 
-// BaseHeaders is Headers without those of any plan.
+// BaseHeaders is Headers without the extra ones that a spilled batch needs.
 func (w *Window) BaseHeaders() uint64 { return uint64(w.config.Headers) }
 
 // Headers is how many above the head are wanted in memory: besides the usual, those
