@@ -131,7 +131,7 @@
 - **Worlds 9097 and 9186 break promise 5.** Most nodes are behind NAT with about 1 Mbit/s up, and some stand still to the end. A listener does not limit handshakes by its uplink, and a thin one keeps as many peers as any ([relay-worlds.md](relay-worlds.md#what-fresh-worlds-showed)).
 - **A network that falls behind as a whole may never recover** (world 5179, and `thin-all` on seed 31). Nearly all nodes leave the relay, and fetching is slower than the chain.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
-- In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The cause is not known ([results](../results/real-machines.md)).
+- In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
 - `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
 - No unit test holds the correction of an uplink by late losses, the fair queueing of history by whole messages, the uplink that is set aside for upkeep, or the quicker measuring of new routes.

@@ -38,3 +38,9 @@ Where a link's rate steps down and cross traffic comes on top, a node is left 50
 | That reports are too small to matter. Late reports drew polls, and each poll drew a report | While all peers report a delay of 100 ms or more, a node leaves that delay between its reports to a peer |
 
 With the spare stripes, world 9194 went from 1,567 to 125 ms, 9094 from 2,734 to 261, and 9082 to 463.
+
+## A stall of the sender
+
+On real machines two blocks were once 250 ms late everywhere, just after the publisher's node had been slow. Pausing the publisher for 100 to 300 ms in the simulator did not change its estimate of its uplink,
+because a simulated turn takes no time. A real one does, and all the datagrams of a turn had carried the time at which it began. So a process that was short of processor time in the middle of a burst showed every peer a growing delay.
+In a unit test, 2 ms for each chunk took the estimate from over a gigabit to 30 Mbit/s. Each run of pieces now reads the clock. That this was the cause on the real machines is likely, but not proved.

@@ -124,7 +124,7 @@ func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, a
 // messages of one call share packets, as they do behind a real writer.
 func (h *Host) settle() {
 	if h.process != nil {
-		h.process.transport.Flush(h.Now())
+		h.process.transport.Flush(h.Now)
 	}
 	for _, c := range h.unsent {
 		c.unsent = false

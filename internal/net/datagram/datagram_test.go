@@ -137,6 +137,35 @@ func TestReportsAreMergedWhileTheUplinkIsJammed(t *testing.T) {
 	}
 }
 
+func TestASenderThatIsShortOfProcessorTimeDoesNotBlameItsUplink(t *testing.T) {
+	w := newWorld(t)
+	hub := w.newNode()
+	var children []*end
+	var sendTime time.Duration
+	for range 24 {
+		a, b := w.connect(hub, w.newNode(), true)
+		b.Allot(1)
+		a.tamper = func(*Run) { w.stall += sendTime }
+		children = append(children, a)
+	}
+	w.run(time.Second)
+	burst := func() float64 {
+		for i := range 4 * len(children) {
+			children[i%len(children)].send(Tip, uint64(i), chunkBytes)
+		}
+		w.run(2 * time.Second)
+		return hub.Measured(w.now).Up
+	}
+	var before float64
+	for range 10 {
+		before = burst()
+	}
+	sendTime = 2 * time.Millisecond
+	if after := burst(); after < before {
+		t.Errorf("the estimate fell from %.0f to %.0f Mbit/s", before*8e-6, after*8e-6)
+	}
+}
+
 func TestNumbersWrapAndKeysChange(t *testing.T) {
 	w, a, b := pair(t, true)
 	const start = 1<<32 - 500 // the end of an epoch as well

@@ -108,8 +108,11 @@ func (n *Node) Measured(now time.Duration) machine.Link {
 	}
 }
 
-// Flush does what has come due, and sends what may be sent.
-func (n *Node) Flush(now time.Duration) {
+// Flush does what has come due, and sends what may be sent. It reads the clock for each
+// run of pieces. With one timestamp for all, a process that stalled in the middle of a burst
+// would look to every peer like a queue that grows, and the uplink would be blamed.
+func (n *Node) Flush(clock func() time.Duration) {
+	now := clock()
 	if len(n.touched) == 0 && now < n.alarm {
 		return
 	}
@@ -133,14 +136,15 @@ func (n *Node) Flush(now time.Duration) {
 	}
 	clear(n.touched)
 	n.touched = n.touched[:0]
-	n.pump(now)
+	n.pump(clock)
 	n.arm()
 }
 
 // pump sends the most urgent pieces, as far as the uplink's pace allows.
-func (n *Node) pump(now time.Duration) {
+func (n *Node) pump(clock func() time.Duration) {
 	n.paceAt = never
 	for n.tip.len()+n.history.len() > 0 {
+		now := clock()
 		room, wait := n.up.room(now)
 		if room == 0 {
 			n.paceAt = now + max(wait, paceTick)

@@ -54,6 +54,7 @@ const (
 type world struct {
 	testing.TB
 	now    time.Duration
+	stall  time.Duration // that the present turn has taken so far
 	rand   *rand.Rand
 	events []event
 	nodes  []*Node
@@ -74,7 +75,8 @@ func (w *world) after(d time.Duration, do func()) {
 
 func (w *world) flush() {
 	for _, n := range w.nodes {
-		n.Flush(w.now)
+		n.Flush(func() time.Duration { return w.now + w.stall })
+		w.now, w.stall = w.now+w.stall, 0
 	}
 }
 
@@ -82,10 +84,10 @@ func (w *world) run(d time.Duration) {
 	end := w.now + d
 	for w.flush(); len(w.events) > 0 && w.events[0].at <= end; w.flush() {
 		e := w.events[0]
-		w.events, w.now = w.events[1:], e.at
+		w.events, w.now = w.events[1:], max(w.now, e.at)
 		e.do()
 	}
-	w.now = end
+	w.now = max(w.now, end)
 }
 
 func (w *world) newNode() *Node {
@@ -170,7 +172,7 @@ func (e *end) Transmit(r *Run) bool {
 		e.datagrams++
 		e.bytes += len(packet) + UDPBytes
 		for _, late := range e.fate(r) {
-			e.world.after(oneWay+late, func() { e.far.open(bytes.Clone(packet)) })
+			e.world.after(e.world.stall+oneWay+late, func() { e.far.open(bytes.Clone(packet)) })
 		}
 	}
 	return true

@@ -164,10 +164,10 @@ func (n *Network) Call(f func()) bool {
 		return false
 	}
 	f()
-	n.transport.Flush(transportTime())
+	n.transport.Flush(transportTime)
 	for i := 0; i < len(n.soon); i++ {
 		n.soon[i]()
-		n.transport.Flush(transportTime())
+		n.transport.Flush(transportTime)
 	}
 	// Waking writers only now lets all that a turn sends a peer share packets.
 	for _, l := range n.written {
