@@ -60,7 +60,7 @@ func (p *page) find(height uint64, block id) (int, bool) {
 	return i, false
 }
 
-// note takes in a record. Doing so twice does no harm.
+// note updates the page for a record. Doing so twice does no harm.
 func (p *page) note(r *record) {
 	i, found := p.find(r.height, r.id)
 	if !found {
@@ -183,7 +183,7 @@ func (x *index) evict() {
 	}
 }
 
-// note takes in records that are durable.
+// note updates the index for records that are durable.
 func (x *index) note(records []record) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -287,7 +287,7 @@ func (x *index) flush(newest segment) (map[uint64]uint64, error) {
 	defer x.mu.Unlock()
 	for _, number := range x.numbers {
 		if p := x.pages[number]; p != nil && p.dirty {
-			// By following the segments, it rises even if the manifest has been lost.
+			// The generation follows the segments' numbers, so it rises even if the manifest has been lost.
 			generation := max(x.generations[number]+1, uint64(newest)<<32)
 			data := p.encode(generation)
 			x.mu.Unlock()

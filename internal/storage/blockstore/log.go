@@ -216,14 +216,15 @@ func (l *logs) close() {
 }
 
 // scan visits the sound frames of a segment in order, without their data.
-// Skipped says that something else lay before this one.
+// Skipped tells visit that unreadable bytes lay just before its frame.
 func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
 	buffer := make([]byte, scanBytes)
 	var ahead []byte
 	for at, skipped := (place{segment: s, offset: identityBytes}), false; ; {
 		if len(ahead) < frameBytes {
 			var err error
-			if ahead, err = l.readAt(s, at.offset, buffer); err != nil || len(ahead) < frameBytes {
+			ahead, err = l.readAt(s, at.offset, buffer)
+			if err != nil || len(ahead) < frameBytes {
 				return err
 			}
 		}
@@ -235,7 +236,9 @@ func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
 			}
 			step = r.place.end() - at.offset
 		}
-		at.offset, ahead, skipped = at.offset+step, ahead[min(int(step), len(ahead)):], !ok
+		at.offset += step
+		ahead = ahead[min(int(step), len(ahead)):]
+		skipped = !ok
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 	return s.index.forgetAll(s.last+1, func(at place) bool { return harmed[at.segment] != nil && !harmed[at.segment][at] })
 }
 
-// resize accepts a segment's loss, so that it is reported once.
+// resize records a segment's shorter size, so that its loss is reported only once.
 func (s *Store) resize(seg segment, size uint32) {
 	if seg&keptBit != 0 {
 		s.keptFiles[seg] = keptExtent{size, size}

@@ -10,8 +10,8 @@ const (
 	// maxRetired bounds the segments pruned in one call, which holds up commits.
 	// The log grows by at most one between calls, so a backlog drains.
 	maxRetired = 4
-	// strayHeights is how far beyond the bulk of a segment its highest block must
-	// be to be moved rather than waited for. In catch-up, blocks from the tip land
+	// A block more than strayHeights above the bulk of its segment is moved when the rest
+	// is pruned, so that the segment need not wait for it. In catch-up, blocks from the tip land
 	// among those of history, and would otherwise pin every segment.
 	strayHeights = 4096
 )
@@ -41,7 +41,8 @@ func (t *tally) add(records []record) {
 		if r.kind == kindCommit {
 			continue
 		}
-		t.low, t.high = min(cmp.Or(t.low, r.height), r.height), max(t.high, r.height)
+		t.low = min(cmp.Or(t.low, r.height), r.height)
+		t.high = max(t.high, r.height)
 		if !r.kind.isPayload() {
 			continue
 		}
@@ -63,7 +64,8 @@ func (t *tally) summary(seg segment) summary {
 		if 2*bulk > total && w.height > m.Due+strayHeights {
 			break
 		}
-		bulk, m.Due = bulk+w.bytes, w.height
+		bulk += w.bytes
+		m.Due = w.height
 	}
 	return m
 }
@@ -110,7 +112,7 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 			return nil
 		}
 		slot, err := s.index.slot(r.height, r.id)
-		if err != nil || !slot.restsOn(r) {
+		if err != nil || !slot.dependsOn(r) {
 			return err
 		}
 		if r.kind.isPayload() && !keep.Keeps(r.height) {
@@ -137,8 +139,8 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 	return err
 }
 
-// restsOn reports whether a slot would differ if it were built without a record.
-func (s *slot) restsOn(r record) bool {
+// dependsOn reports whether a slot would differ if it were built without a record.
+func (s *slot) dependsOn(r record) bool {
 	switch r.kind {
 	case kindInvalid, kindFinal:
 		return s.marks.Has(r.kind.part())

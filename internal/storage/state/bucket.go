@@ -48,7 +48,8 @@ func appendEntry(b []byte, e entry) []byte {
 
 func cutEntry(b []byte) (e entry, rest []byte) {
 	valueLen, n := binary.Uvarint(b[1:])
-	key, value := 1+n, 1+n+int(b[0])+1
+	key := 1 + n
+	value := key + int(b[0]) + 1
 	end := value + int(valueLen)
 	e.key = b[key:value]
 	if valueLen > 0 {
@@ -73,9 +74,10 @@ func findEntry(run, key []byte) (value []byte, found bool) {
 // its hash, the length of its entries as a uvarint, and the entries. A record
 // that names an older one is a patch, and holds only what changed.
 type bucketHeader struct {
-	older          address
-	size, count    int // of the whole bucket's entries
-	deletions      int // in this patch and the older ones, at most
+	older       address
+	size, count int // of the whole bucket's entries
+	deletions   int // an upper bound on those in this patch and the older ones
+	// present has a bit for each group in this record, and alone for each that has one key.
 	present, alone uint8
 }
 
@@ -111,7 +113,8 @@ type group struct {
 }
 
 func (b *bucket) decode(records *bucketRecords) {
-	for *b = (bucket{}); b.records < len(records) && records[b.records] != nil; b.records++ {
+	*b = bucket{}
+	for ; b.records < len(records) && records[b.records] != nil; b.records++ {
 		h, rest := cutBucketHeader(records[b.records])
 		if b.records == 0 {
 			b.size, b.count, b.deletions = h.size, h.count, h.deletions
@@ -145,8 +148,8 @@ func (b *bucket) patchBytes() (n int) {
 	return n
 }
 
-// overlay appends what the newest so many records hold of the group, deletions
-// included, but for the keys that all has from start on.
+// overlay appends the group's entries from its newest so many records, deletions included.
+// It skips any key that is already in all[start:], so the newest entry of each key wins.
 func (g *group) overlay(all []entry, start, records int) []entry {
 	for _, run := range g.runs[:records] {
 		for newer := all[start:]; len(run) > 0; {

@@ -21,13 +21,14 @@ type builder struct {
 	growthBytes atomic.Int64
 }
 
-// name completes a version that extend has made of its parent, once the blocks are known.
+// name gives a version that extend has made the ref of its last block, and indexes the
+// undo of the others. A sequencer knows those refs only after extend has given it the roots.
 func (b *builder) name(v, parent *version, blocks []Block, roots []hashedMoment, keptUndo bool) (*version, error) {
 	last := blocks[len(blocks)-1].Ref
 	if !keptUndo {
 		v.nameFinal(last)
 		b.noteGrowth(parent, v)
-	} else if err := v.plantWithin(b.disk.undo, blocks, roots); err != nil {
+	} else if err := v.indexWithin(b.disk.undo, blocks, roots); err != nil {
 		return nil, err
 	}
 	v.block = last
@@ -38,9 +39,9 @@ func (v *version) nameFinal(block chain.Ref) { v.block, v.oldest = block, block.
 
 // extend applies diffs to a version, and returns the root after each.
 func (b *builder) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBytes int64) (_ *version, _ []hashedMoment, err error) {
-	planted := *v
+	indexed := *v
 	if keepUndo {
-		planted.back, err = v.plant(b.disk.undo, nil)
+		indexed.back, err = v.writeIndex(b.disk.undo, nil)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -49,10 +50,10 @@ func (b *builder) extend(v *version, diffs []*chain.Diff, keepUndo bool, cleanBy
 	for i, d := range diffs {
 		raw[i], counts[i] = d.Bytes(), d.Len()
 	}
-	return b.pass(&planted, raw, counts, keepUndo, cleanBytes)
+	return b.pass(&indexed, raw, counts, keepUndo, cleanBytes)
 }
 
-// pass is extend for encoded writes, once any undo index entry has been planted.
+// pass is extend for encoded writes, once any undo index entry has been written.
 func (b *builder) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, cleanBytes int64) (*version, []hashedMoment, error) {
 	window, handles := newWindow(diffs, counts, b.disk.workers)
 	u := b.newUpdate(v, len(handles)+int(cleanBytes/movedBytesPerWrite))

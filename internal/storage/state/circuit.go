@@ -35,12 +35,15 @@ const (
 )
 
 func (c *circuit) reset() {
-	c.hashes, c.gates, c.values = append(c.hashes[:0], chain.Hash{}), append(c.gates[:0], gate{}), c.values[:0]
+	c.hashes = append(c.hashes[:0], chain.Hash{})
+	c.gates = append(c.gates[:0], gate{})
+	c.values = c.values[:0]
 	for i := range c.levels {
 		c.levels[i] = c.levels[i][:0]
 	}
 }
 
+// given adds a cell whose hash is known already.
 func (c *circuit) given(hash *chain.Hash) cell {
 	c.hashes, c.gates = append(c.hashes, *hash), append(c.gates, gate{})
 	return cell(len(c.gates) - 1)
@@ -92,7 +95,7 @@ func (c *circuit) compute() {
 	}
 }
 
-// beforehand is the block of a timeline's first moment.
+// beforehand stands for the block of a timeline's first moment, before the window.
 const beforehand = -1
 
 // moment is a subtree as one block of a window left it.
@@ -145,10 +148,13 @@ func (t *timelines) merge() {
 			block = t.moments[i].block
 		}
 		if j < end && t.moments[j].block <= block {
-			right, block, j = t.moments[j], t.moments[j].block, j+1
+			right = t.moments[j]
+			block = right.block
+			j++
 		}
 		if i < mid && t.moments[i].block == block {
-			left, i = t.moments[i], i+1
+			left = t.moments[i]
+			i++
 		}
 		m := t.join(block, left, right)
 		t.want(m.hash)

@@ -11,7 +11,7 @@ import (
 // An update is cut into tasks on the guess that keys are spread evenly and that
 // values are of like size. A chain's users can make both false. So a task weighs
 // what it takes on, gives up before it has written anything if that is too much,
-// and is then done in pieces: a subtree by halves, and a bucket's writes in turns.
+// and is then done in pieces: a subtree by halves, and a bucket's writes a part at a time.
 // Only one write to one bucket cannot be divided, and that is always small.
 
 const (
@@ -82,8 +82,8 @@ func (t *task) byHalves(refs []ref, at position, handles []handle) (outcome, err
 	return t.joinHalves(refs, at, left, right)
 }
 
-// inTurns gives a bucket the earlier half of its writes, and whatever it has
-// then become the later half. One block may have writes in both.
+// inTurns applies the earlier half of a bucket's writes, and then the later half to
+// the result, which may by then be several buckets. One block may have writes in both.
 func (t *task) inTurns(bucket []ref, at position, handles []handle) (outcome, error) {
 	slices.SortFunc(handles, func(a, b handle) int {
 		return cmp.Or(cmp.Compare(t.window.placeOf(a).block, t.window.placeOf(b).block), cmp.Compare(uint32(a), uint32(b)))
@@ -106,6 +106,7 @@ func (o outcome) followedBy(next outcome) outcome {
 	if len(later) > 0 && later[0].block == history[len(history)-1].block {
 		history = history[:len(history)-1]
 	}
-	// Of two changes of one slot in one block, a page's undo record goes by the last.
+	// If a block changes one slot twice, the last entry of the page's undo record wins.
+	// That must be the oldest value, so the earlier changes go last.
 	return outcome{next.refs, append(history, later...), append(next.changes, o.changes...)}
 }

@@ -21,6 +21,21 @@
 //	scrubber      its place in checking the whole state
 //	upkeep        when cleaning, checkpoints and the scrub run
 //
+// # Words
+//
+//	ref       a pointer to a subtree, with its hash. Some refs "tile" a subtree if they
+//	          cover it from left to right without overlap
+//	window    consecutive blocks that are applied in one pass
+//	timeline  a subtree's hash before a window, and after each block that wrote to it.
+//	          Each of those is a "moment"
+//	circuit   hashing that is first described, and then done in batches. A "cell" is one
+//	          hash in it
+//	draft     a new ref whose hash and addresses are not known yet
+//	mark      a block's position in the undo log
+//	epoch     1 MiB of a log, as a measure of a record's age
+//	cleaning  moving the live records out of the oldest epochs, as in a log-structured
+//	          file system
+//
 // # How it is stored
 //
 // The bottom of the binary tree is cut into buckets of a few dozen entries
@@ -55,7 +70,8 @@
 // window of blocks it visits each bucket once, replays the bucket's own
 // timeline, and merges timelines upward (circuit.go), which yields the root
 // after every block, and above finality what each block overwrote. The tip is a
-// window of one (workerpool.go), begun before the block is whole (speculate.go). Deep in catch-up a window is
-// a share of the state (plan.go) and so many times the memory: it is sorted to
-// disk (spill.go), and the pass loads it a subtree at a time (spilled.go).
+// window of one (workerpool.go), begun before the block is whole (speculate.go).
+// Deep in catch-up a window is a share of the state (plan.go), and so many times the
+// size of memory. It is then sorted to disk (spill.go), and the pass loads it a
+// subtree at a time (spilled.go).
 package state

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// Records this close are fetched together. Copying the first gap costs
-	// about one system call, and reading the second about one disk operation.
+	// Records this close are fetched together. Copying readGapBytes costs about
+	// one system call, and reading prefetchGapBytes about one disk operation.
 	readGapBytes     = 1 << 10
 	prefetchGapBytes = 8 << 10
 	maxSpanBytes     = 128 << 10
@@ -89,6 +89,8 @@ func readBuckets(tree *log, newest []address, space *scratch) ([]bucketRecords, 
 	return f.buckets, err
 }
 
+// round reads the wanted records, which are each bucket's record of one age. Once reads
+// turn out to be slow, it has the kernel prefetch the rest.
 func (f *fetcher) round(tree *log, space *scratch, age int) error {
 	start := time.Now()
 	last := time.Duration(0)

@@ -15,8 +15,8 @@ type hashedMoment struct {
 	keys  population
 }
 
-// longHistory is where merging by mergeHistories is worth a second, short merge
-// in a circuit.
+// longHistory is the number of moments from which mergeHistories pays, although the
+// first and last must still be merged in a circuit.
 const longHistory = 16
 
 // mergeHistories makes a parent's history of its children's. Near the root they

@@ -248,7 +248,8 @@ func (l *log) verify(offset uint64, bytes int) (next uint64, err error) {
 	if err != nil {
 		return offset, err
 	}
-	for next = offset; ; {
+	next = offset
+	for {
 		body, intact := salt.contentsOf(data[next-offset:], next)
 		if !intact {
 			break
@@ -297,7 +298,7 @@ func (l *log) sync() error {
 	return nil
 }
 
-// writeBack starts unsynced bytes on their way. Left to pile up until a
+// writeBack has the kernel start writing unsynced bytes. Left to pile up until a
 // checkpoint, they would hold up the fsync of some block.
 func (l *log) writeBack() error {
 	for _, s := range *l.segments.Load() {

@@ -24,7 +24,8 @@ const (
 	// At the tip, one part in copiesShare of the budget is left for copies.
 	copiesShare = 8
 
-	// coldFrom times the budget is more than the memory of the machine that it suits.
+	// A state of coldFrom times the budget will not fit in the page cache of a machine
+	// that the budget was chosen for.
 	coldFrom = 16
 
 	// fullPageOverhead is for the quarters and the allocator. A page of few refs has

@@ -22,7 +22,7 @@ const (
 	noEpoch = math.MaxUint32
 )
 
-// population is as much as hashing needs to know of the keys in a subtree.
+// population is the number of keys in a subtree, as far as hashing needs to know it.
 type population uint8
 
 const (

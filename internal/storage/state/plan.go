@@ -4,11 +4,12 @@ package state
 // stays linear only if windows grow with the state, and what bounds them is the
 // disk that they need while they run.
 const (
-	// maxSpillShare of the live data is where reading the state becomes a minor cost.
+	// maxSpillShare bounds a window's diffs, as a share of the live data. At that size
+	// reading the state is already a minor cost.
 	maxSpillShare = 0.25
 	// minSpillShare keeps replay moving when the disk goal cannot be met anyway.
 	minSpillShare = 1.0 / 32
-	// spillFrom times a window in memory is cheaper spilled than as two of those.
+	// From spillFrom times the diffs that fit in memory, one spilled window is cheaper than two in memory.
 	spillFrom = 1.5
 	// diskPerDiffByte is what a window takes at its peak: its spill, the new
 	// records beside the old, and its own blocks and the next window's.

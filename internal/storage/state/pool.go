@@ -11,10 +11,10 @@ const (
 	// state does not fit in memory. maxTasks bounds the memory of them all.
 	tasksPerWorker = 4
 	maxTasks       = 32
-	// budgetBytesPerTask of the memory budget allow one task. Tasks come near
+	// One task may run for each budgetBytesPerTask of the memory budget. Tasks come near
 	// their limits only when values are very large.
 	budgetBytesPerTask = 6 << 20
-	// maxIdleTaskBytes lets the buffers of an unusually large task go.
+	// A task whose buffers have grown past maxIdleTaskBytes is not kept for reuse.
 	maxIdleTaskBytes = 4 << 20
 )
 
@@ -33,10 +33,10 @@ func newPool(workers, memoryBytes int) *pool {
 
 func (p *pool) size() int { return cap(p.turns) }
 
-// wait waits for a turn. A task never waits for another, so one comes.
+// wait blocks until another task may start. No task waits for another, so it cannot deadlock.
 func (p *pool) wait() { p.turns <- struct{}{} }
 
-// take uses a turn. The later that is, the warmer the buffers.
+// take returns a task, after wait. The later it is called, the likelier its buffers are in a cache.
 func (p *pool) take(u *update) (t *task) {
 	p.mu.Lock()
 	if n := len(p.idle); n > 0 {
@@ -66,7 +66,10 @@ func (t *task) reset() {
 	t.placed = t.placed[:0]
 	t.owed = t.owed[:0]
 	t.pages = t.pages[:0]
-	t.drafts, t.items, t.entries, t.overwritten = wiped(t.drafts), wiped(t.items), wiped(t.entries), wiped(t.overwritten)
+	t.drafts = wiped(t.drafts)
+	t.items = wiped(t.items)
+	t.entries = wiped(t.entries)
+	t.overwritten = wiped(t.overwritten)
 	t.reverse, t.changes = nil, t.changes[:0]
 	t.timelines.reset()
 	t.space.reset()
@@ -88,7 +91,7 @@ func (p *pool) put(t *task) {
 	<-p.turns
 }
 
-// wiped empties a buffer of unknown use, or drops one that a rare large bucket
+// wiped clears a buffer's whole capacity, or drops one that a rare large bucket
 // has made too long to wipe after every task.
 func wiped[T any](s []T) []T {
 	if cap(s) > 128 {

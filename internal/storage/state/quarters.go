@@ -6,9 +6,9 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// A write changes one ref of each page above it, and the page's hash then takes
-// fifteen more. So a full page in memory also keeps the hashes of its quarters,
-// which makes it six. They are never written to disk.
+// A write changes one ref of each page above it, and hashing that page again takes
+// fifteen hashes. So a full page in memory also keeps the hashes of its quarters,
+// which cuts that to six. They are never written to disk.
 
 const (
 	quarterSlots = pageSlots / 4
@@ -88,7 +88,7 @@ func (t *task) visitQuarters(old *ref, refs []ref, at position, writes []write) 
 	return cells, nil
 }
 
-// owedQuarters are a new page's, until finish has computed them.
+// owedQuarters are a new page's quarters, whose hashes finish has yet to compute.
 type owedQuarters struct {
 	hashes *[4]chain.Hash
 	cells  [4]cell

@@ -3,8 +3,8 @@ package state
 import "sync/atomic"
 
 const (
-	// From one write for so many buckets, reading the whole log in order is
-	// quicker than seeking out the records that are needed.
+	// Once there is a write for every denseBucketsPerWrite buckets, reading the whole log
+	// in order is quicker than seeking out the records that are needed.
 	denseBucketsPerWrite = 8
 	// extentBits gives a disk requests long enough for its full speed. Extents do
 	// not straddle segments, which start on an epoch.

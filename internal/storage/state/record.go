@@ -25,8 +25,8 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// address is a record's offset in a log, above a hint of its size that lets
-// one read fetch it. Addresses sort as offsets do, and zero is no record. The
+// address is a record's offset in a log. Its low bits are a hint of the size, so that
+// one read can fetch it. Addresses sort as offsets do, and zero is no record. The
 // 52 bits of offset last for decades of full blocks.
 type address uint64
 
@@ -37,7 +37,7 @@ func addressOf(offset uint64, size int) address {
 func (a address) offset() uint64 { return uint64(a >> hintBits) }
 func (a address) sizeHint() int  { return int(a&(1<<hintBits-1)) * hintUnit }
 
-// from turns an address within some records into one in the log that took them.
+// from turns an address within a run of records into one in the log, once the run has been appended at base.
 func (a address) from(base uint64) address { return a + address(base<<hintBits) }
 
 // records is a run of framed records on their way to disk.

@@ -41,8 +41,11 @@ func (u *update) openPage(r *ref, space *scratch) (openedPage, error) {
 		}
 		if n == 1 && now[0].isPage == then[i].isPage {
 			then[i] = now[0]
-		} else if then[i], err = u.unsplit(now[:n], then[i].depth, &p.lost); err != nil {
-			return openedPage{}, err
+		} else {
+			then[i], err = u.unsplit(now[:n], then[i].depth, &p.lost)
+			if err != nil {
+				return openedPage{}, err
+			}
 		}
 		now = now[n:]
 	}

@@ -146,7 +146,8 @@ func (t *task) revise(depth int, opened uint8, writes []write) revision {
 				i++
 			}
 			if i == stored {
-				i, r.items = len(r.items), append(r.items, item{path: writes[0].path, before: entry{key: writes[0].key}})
+				i = len(r.items)
+				r.items = append(r.items, item{path: writes[0].path, before: entry{key: writes[0].key}})
 			}
 			it := &r.items[i]
 			it.writes, writes = writes[:n], writes[n:]
@@ -177,7 +178,7 @@ func sortItems(items []item) {
 }
 
 // split makes as many buckets, and pages above them, as the items need. They
-// count as made by the block first, and keep undo for the blocks after it.
+// count as made by the block numbered first, and keep undo for the blocks after it.
 func (t *task) split(d draft, at position, items []item, first int32) {
 	r := revision{old: &noBucket, items: items, opened: 1<<groups - 1}
 	for i := range items {
@@ -262,10 +263,14 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 		}
 		if r.opened>>g&1 == 0 {
 			t.push(t.known(old.hash, old.keys), old.keys)
-		} else if t.replay(items[:n], at.depth+groupBits); r.old != &noBucket {
-			t.top()[0].hash = t.known(old.hash, old.keys)
+		} else {
+			t.replay(items[:n], at.depth+groupBits)
+			if r.old != &noBucket {
+				t.top()[0].hash = t.known(old.hash, old.keys)
+			}
 		}
 		revised[g], items = revisedGroup{t.latest(), items[:n]}, items[n:]
+		// Each trailing 1 in the group's number completes a pair of siblings.
 		for done := g; done&1 == 1; done >>= 1 {
 			t.merge()
 		}
@@ -280,14 +285,16 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 		d.at, d.epoch = 0, noEpoch
 	case patchable && t.keepUndo && t.limits.patches > 0 && t.solePatchShare(d.at)*(patchBytes+r.old.patchBytes()) < r.size:
 		h.older, h.deletions = cmp.Or(r.old.base, d.at), deletions
-		d.at, d.pending = t.encodeBucket(h, solePatch, r, &revised), d.pending|needsAddress
+		d.at = t.encodeBucket(h, solePatch, r, &revised)
+		d.pending |= needsAddress
 	case patchable && !t.keepUndo && r.old.records <= t.limits.patches && 2*patchBytes < r.size:
 		h.older, h.deletions = d.at, deletions
-		d.at, d.pending = t.encodeBucket(h, furtherPatch, r, &revised), d.pending|needsAddress
+		d.at = t.encodeBucket(h, furtherPatch, r, &revised)
+		d.pending |= needsAddress
 	default:
 		d.at = t.encodeBucket(h, wholeBucket, r, &revised)
 		d.epoch = noEpoch
-		d.pending = d.pending | needsAddress
+		d.pending |= needsAddress
 	}
 	t.grown.buckets++
 	t.grown.liveBytes += liveBytes(r.size)
@@ -308,11 +315,11 @@ const (
 )
 
 const (
-	// cachedPatchShare is the part of a bucket at which rewriting it whole costs no
-	// more than rewriting the patch again and again.
+	// Once a patch is one part in cachedPatchShare of its bucket, rewriting the bucket
+	// costs no more than rewriting the patch again and again.
 	cachedPatchShare = 3
-	// coldPatchShare is for a patch that will cost a read from the disk. It allows
-	// about one write in four to make one, and those that save most writing.
+	// coldPatchShare is the same for a patch that will cost a read from the disk. Only about
+	// one write in four then makes a patch: those for which it saves the most writing.
 	coldPatchShare = 48
 )
 

@@ -43,12 +43,12 @@ type speculator struct {
 func (s *speculator) add(head *version, attempt uint64, writes [][]byte) (err error) {
 	if s.after(head) == nil || s.current.attempt != attempt {
 		s.drop()
-		planted := *head
-		planted.back, err = head.plant(s.builder.disk.undo, nil)
+		indexed := *head
+		indexed.back, err = head.writeIndex(s.builder.disk.undo, nil)
 		if err != nil {
 			return err
 		}
-		s.current = &speculation{attempt: attempt, head: head, next: &planted, values: map[string][]byte{}}
+		s.current = &speculation{attempt: attempt, head: head, next: &indexed, values: map[string][]byte{}}
 	}
 	sp := s.current
 	diff, count := sp.record(writes)

@@ -17,7 +17,7 @@ const (
 	// spillName is never synced, and Open removes it: saved diffs are the only
 	// record of a window until it has been applied.
 	spillName = "window.spill"
-	// A spill tells apart the subtrees at partBits. That is enough for a window
+	// A spill is sorted into parts, the subtrees at depth partBits. That is enough for a window
 	// some hundreds of times its memory, with an index of 12 KB for each run.
 	partBits = 10
 	parts    = 1 << partBits
@@ -49,7 +49,7 @@ type run struct {
 	edges  [parts + 1]edge
 }
 
-// edge is how much of a run lies before a part. The checksum runs on from one
+// edge is how much of a run lies before a part. The checksum continues from one
 // edge to the next, so any stretch of parts can be checked in one go.
 type edge struct{ bytes, writes, checksum uint32 }
 
@@ -169,7 +169,8 @@ func resized[T any](s []T, n int) []T {
 // add appends a run. It waits for the disk to take the one before, so that
 // unwritten pages never crowd the cache.
 func (s *spill) add(r *run, data []byte) error {
-	r.offset, s.runs = s.size.Load(), append(s.runs, r)
+	r.offset = s.size.Load()
+	s.runs = append(s.runs, r)
 	_, err := s.file.Write(data)
 	if err == nil {
 		_, err = s.file.SyncTo(s.size.Add(int64(len(data))))
@@ -188,8 +189,8 @@ type loader struct {
 	batch   batchhash.Batch
 }
 
-// load reads a stretch of some runs, without the blocks from end on. The window
-// has each run's bytes in place of every one of that run's diffs.
+// load reads a stretch of some runs, without the blocks from end on. In the window that
+// it makes, each block's "diff" is all the bytes of its run, and its places point into those.
 func (l *loader) load(s *spill, runs []*run, part stretch, end int) error {
 	bytes, writes := 0, 0
 	for _, r := range runs {
@@ -199,7 +200,8 @@ func (l *loader) load(s *spill, runs []*run, part stretch, end int) error {
 			_ = s.file.Prefetch(r.offset+int64(r.edges[part.from].bytes), int64(size)) // only a hint
 		}
 	}
-	l.data, l.bytes, l.diffs = resized(l.data, bytes), bytes, resized(l.diffs, end)
+	l.data, l.bytes = resized(l.data, bytes), bytes
+	l.diffs = resized(l.diffs, end)
 	l.places, l.handles = resized(l.places, writes)[:0], resized(l.handles, writes)[:0]
 	clear(l.diffs)
 	rest := l.data
@@ -222,7 +224,8 @@ func (l *loader) index(data []byte, end int) {
 	for offset := 0; offset < len(data); {
 		block, e := le.Uint32(data[offset:]), decodeWrite(data[offset+tagBytes:])
 		if int(block) < end {
-			l.diffs[block], l.places = data, append(l.places, place{block: block, offset: uint32(offset + tagBytes)})
+			l.diffs[block] = data
+			l.places = append(l.places, place{block: block, offset: uint32(offset + tagBytes)})
 			l.batch.Add((*[32]byte)(&l.places[len(l.places)-1].path), e.key)
 		}
 		offset += tagBytes + encodedBytes(e)

@@ -130,8 +130,8 @@ func (w *spilledWindow) pathsOf(block int) (paths []chain.Hash, _ error) {
 	return paths, nil
 }
 
-// fill spills the blocks above a height. If their source fails, that is stopped,
-// and the blocks before it are still good.
+// fill spills the blocks above a height. If reading one fails, that error is returned
+// as stopped, and the blocks before it can still be applied.
 func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (stopped, err error) {
 	var sorter sorter
 	var diffs []*chain.Diff

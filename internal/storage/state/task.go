@@ -26,7 +26,7 @@ type task struct {
 	ahead                  fetcher
 	pages                  []openedPage
 	bucketsSeen, pagesSeen int
-	waited                 bool // for the disk, to judge by the time
+	waited                 bool // the reads took so long that they must have gone to the disk
 
 	// Reused from one bucket to the next.
 	old         bucket
@@ -123,7 +123,8 @@ func (t *task) work(refs []ref, at position, handles []handle) error {
 	return t.visit(refs, at, writes)
 }
 
-// survey goes the way that visit will, to open its pages and list its buckets.
+// survey walks the subtree as visit will, to open its pages and list its buckets, so
+// that the buckets can be read together.
 func (t *task) survey(refs []ref, depth int, writes []write) error {
 	if len(writes) == 0 && !t.sweepsAny(refs) {
 		return nil
@@ -278,7 +279,7 @@ func (t *task) addDraft(d draft, at position) {
 	t.drafts = append(t.drafts, d)
 }
 
-// place gives drafts their lasting place in memory.
+// place copies drafts into a new page, and notes which of its refs finish must complete.
 func (t *task) place(drafts []draft, withQuarters bool) []ref {
 	var refs page
 	if withQuarters {
@@ -378,7 +379,7 @@ func (t *task) evict(leaving []*ref) error {
 
 func (t *task) evictLevel(level []*ref) error {
 	// Pages below may still be in memory from when the tree was smaller. Older
-	// versions share them, so they leave as copies.
+	// versions share them, so it is copies of them that are evicted.
 	var stragglers []*ref
 	for _, r := range level {
 		for i := range r.held() {

@@ -21,7 +21,7 @@ import (
 // descendants, no record is larger than a bucket, and whoever follows a list
 // holds no more than a bucket at a time.
 
-// link is an undo record's offset, above the place of its block in their window.
+// link is an undo record's offset. Its low bits are the place of its block in the window.
 // Zero ends a list.
 type link uint64
 
@@ -41,7 +41,7 @@ func linkTo(offset uint64, place int32) link { return link(offset<<placeBits | u
 func (l link) offset() uint64 { return uint64(l &^ backwards >> placeBits) }
 func (l link) place() int32   { return int32(l & (1<<placeBits - 1)) }
 
-// from turns a link within some records into one in the log that took them.
+// from turns a link within a run of records into one in the log, once the run has been appended at base.
 func (l link) from(base uint64) link { return l + link(base<<placeBits) }
 
 func readUndo(undo *log, at link, space *scratch) (older link, body []byte, err error) {
@@ -116,13 +116,15 @@ func (t *task) addBucketUndo(d *draft, items []item, since int32) {
 		}
 	}
 	slices.SortFunc(all, func(a, b overwritten) int { return cmp.Compare(a.block, b.block) })
-	for t.overwritten = all; len(all) > 0; t.undone.end() {
+	t.overwritten = all
+	for len(all) > 0 {
 		block := all[0].block
 		t.beginUndo(d, block)
 		t.undone.b = append(t.undone.b, overwrittenEntries)
 		for ; len(all) > 0 && all[0].block == block; all = all[1:] {
 			t.undone.b = appendEntry(t.undone.b, all[0].entry)
 		}
+		t.undone.end()
 	}
 }
 
@@ -196,7 +198,7 @@ type hashedChange struct {
 	hash chain.Hash
 }
 
-// noteChanges stacks those that the blocks after since made to the ref whose
+// noteChanges stacks the changes that the blocks after since made to the ref whose
 // timeline is on top.
 func (t *task) noteChanges(at *position, isPage bool, since int32) {
 	if !t.keepUndo {
@@ -228,12 +230,15 @@ func (t *task) noteChange(at *position, isPage bool, block int32, before moment)
 func (t *task) addPageUndo(d *draft, first int) {
 	all := t.changes[first:]
 	slices.SortStableFunc(all, func(a, b change) int { return cmp.Compare(a.block, b.block) })
-	for t.changes = t.changes[:first]; len(all) > 0; t.undone.end() {
+	t.changes = t.changes[:first]
+	for len(all) > 0 {
 		block := all[0].block
-		for t.beginUndo(d, block); len(all) > 0 && all[0].block == block; all = all[1:] {
+		t.beginUndo(d, block)
+		for ; len(all) > 0 && all[0].block == block; all = all[1:] {
 			t.undone.b = append(t.undone.b, all[0].tag, all[0].depth)
 			t.undone.leaveHole(all[0].hash)
 		}
+		t.undone.end()
 	}
 }
 

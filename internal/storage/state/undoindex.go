@@ -57,9 +57,9 @@ func decodeUndoIndex(b []byte) undoIndex {
 	return l
 }
 
-// plant writes the undo index entry, with its mark if that is within a window, and
+// writeIndex writes the undo index entry, with its mark if that is within a window, and
 // returns the links that its child needs.
-func (l *undoIndex) plant(undo *log, within *mark) ([skipLevels]address, error) {
+func (l *undoIndex) writeIndex(undo *log, within *mark) ([skipLevels]address, error) {
 	var out records
 	out.begin()
 	out.b = l.append(out.b)
@@ -77,14 +77,14 @@ func (l *undoIndex) plant(undo *log, within *mark) ([skipLevels]address, error) 
 	return back, err
 }
 
-// plantWithin writes the undo index entries of all but the last of the blocks of the
+// indexWithin writes the undo index entries of all but the last of the blocks of the
 // window that made a version.
-func (v *version) plantWithin(undo *log, blocks []Block, roots []hashedMoment) (err error) {
+func (v *version) indexWithin(undo *log, blocks []Block, roots []hashedMoment) (err error) {
 	within := mark{from: v.back[0].offset(), to: v.undoEnd}
 	for i := 0; err == nil && i < len(blocks)-1; i++ {
 		within.place = int32(i)
 		l := undoIndex{blocks[i].Ref, ref{hash: roots[i].hash, keys: roots[i].keys, isPage: true}, v.back}
-		v.back, err = l.plant(undo, &within)
+		v.back, err = l.writeIndex(undo, &within)
 	}
 	v.undoEnd = undo.end.Load()
 	return err
@@ -93,7 +93,9 @@ func (v *version) plantWithin(undo *log, blocks []Block, roots []hashedMoment) (
 // ancestor finds the undo index entry and the mark of a retained height.
 func (l undoIndex) ancestor(undo *log, height uint64) (_ undoIndex, m mark, err error) {
 	var space scratch
-	for m = unchanged; l.block.Height > height; space.reset() {
+	m = unchanged
+	for l.block.Height > height {
+		space.reset()
 		i := skipLevels - 1
 		for (l.block.Height-1)>>(i*skipBits)<<(i*skipBits) < height {
 			i--

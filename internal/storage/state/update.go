@@ -10,9 +10,9 @@ const (
 	// maxTaskWrites keeps a task's hashes in a core's own cache, and gives a
 	// block enough tasks to keep every core busy to the end.
 	maxTaskWrites = 160
-	// minTaskWrites are worth waking a core for.
+	// minTaskWrites is the least work that is worth waking a core for.
 	minTaskWrites = 32
-	// maxTaskMoves of buckets by the cleaner are one task, however scattered they are.
+	// maxTaskMoves is how many buckets the cleaner moves in one task, however scattered they are.
 	maxTaskMoves = 64
 	// maxTaskBytes is what a task is planned to hold before it writes; see divide.go.
 	maxTaskBytes = 1 << 20
@@ -25,7 +25,7 @@ type update struct {
 	*disk
 	window   *window
 	resident residency
-	writes   int // that would copy as many pages
+	writes   int // the update's size: the number of writes that would copy as many pages
 
 	cold       bool   // see memoryBudget.isCold
 	keepUndo   bool   // write undo records
@@ -85,12 +85,12 @@ func (u *update) sizeTasks(writes int) {
 	if writes > 0 {
 		u.taskWrites = min(maxTaskWrites, 1+maxTaskBytes*writes/u.window.bytes)
 	}
-	if u.atTip() { // the last task leaves the other cores idle
+	if u.atTip() { // tasks are smaller, since the other cores are idle during the last one
 		u.taskWrites = min(u.taskWrites, maxTaskWrites/2, max(writes/(8*u.workers), minTaskWrites))
 	}
 }
 
-// sweeps says whether the update visits a subtree even without writes to it.
+// sweeps says whether the update visits a subtree even without writes to it: to clean it, or to undo blocks.
 func (u *update) sweeps(r *ref) bool { return r.epoch < u.cleanBelow || u.rewinds(r) }
 
 func (u *update) sweepsAny(refs []ref) bool {
@@ -108,7 +108,7 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 	if depth+pageBits > handleBits {
 		return false
 	}
-	if len(refs) == 1 && !refs[0].isPage { // which a chunk is sure to split
+	if len(refs) == 1 && !refs[0].isPage { // a bucket is one task, unless a snapshot's chunk is sure to split it
 		return u.importing && refs[0].keys == none && writes > max(u.taskWrites, u.limits.bucketEntries)
 	}
 	if writes > u.taskWrites {
@@ -183,7 +183,7 @@ func (u *update) subtree(refs []ref, at position, handles []handle) promise {
 	return u.both(refs, at, left, u.subtree(rightRefs, at.child(1), rightHandles))
 }
 
-// asTask uses a turn to update a subtree as one task, and says whether that
+// asTask updates a subtree as one task, after pool.wait, and says whether that
 // waited for the disk.
 func (u *update) asTask(refs []ref, at position, handles []handle) (out outcome, waited bool, err error) {
 	t := u.tasks.take(u)
@@ -198,8 +198,8 @@ func (u *update) asTask(refs []ref, at position, handles []handle) (out outcome,
 	return out, t.waited, err
 }
 
-// unfold returns two or more refs that tile the same subtree as some others. It
-// returns those too, or the same again unless they lie in a page of their own.
+// unfold opens a subtree so that it can be halved. Inner is two or more refs that tile
+// it. Outer is the one ref of their page if they have a page to themselves, and otherwise inner.
 func (u *update) unfold(refs []ref, at position) (outer, inner []ref, err error) {
 	switch {
 	case len(refs) > 1:
@@ -260,7 +260,7 @@ func (t *task) joinHalves(refs []ref, at position, left, right outcome) (outcome
 	return out, err
 }
 
-// worse prefers corruption, which calls for more than other errors do.
+// worse chooses between two errors. It prefers corruption, for which the state must be rebuilt.
 func worse(a, b error) error {
 	if a == nil || errors.Is(b, ErrCorrupt) {
 		return b

@@ -140,15 +140,18 @@ func (w *walker) overParts(at position, first, parts int, fill func(i int, part 
 	return n
 }
 
-// overQuarters is for a page that keeps them, and is as it was at the view's block.
+// overQuarters builds a page's node from the stored hashes of its quarters. The page
+// must be unchanged since the view's block.
 func (w *walker) overQuarters(at position, page *ref) *node {
 	return w.overParts(at, 0, len(page.quarters()), func(q int, n *node) {
 		n.now = page.held()[q*quarterSlots:][:quarterSlots]
-		n.then, n.quarter, n.hash, n.keys = n.now, true, page.quarters()[q], keysOf(n.now)
+		n.then, n.quarter = n.now, true
+		n.hash, n.keys = page.quarters()[q], keysOf(n.now)
 	})
 }
 
-// overGroups is for a bucket that is as it was at the view's block.
+// overGroups builds a bucket's node from the stored hashes of its groups. The bucket
+// must be unchanged since the view's block.
 func (w *walker) overGroups(at position, refs []ref) *node {
 	b := w.bucket(&refs[0])
 	if w.err != nil {
@@ -167,8 +170,10 @@ func (w *walker) unfold(n *node) *node {
 	if len(n.then) != 1 && !n.quarter && n.group == nil {
 		return n
 	}
-	// A scan unfolds everything, which is quicker in larger pieces.
-	full, asThen := &node{}, !w.scanning && len(n.now) == 1 && !w.mark.precedes(n.now[0].undo) && n.now[0].isPage == n.then[0].isPage
+	// The stored hashes of quarters and groups serve if nothing has changed since the view's
+	// block. A scan does not use them: it unfolds everything, which is quicker in larger pieces.
+	useStored := !w.scanning && len(n.now) == 1 && !w.mark.precedes(n.now[0].undo) && n.now[0].isPage == n.then[0].isPage
+	full := &node{}
 	switch {
 	case w.err != nil || n.keys == none:
 	case n.quarter:
@@ -176,9 +181,9 @@ func (w *walker) unfold(n *node) *node {
 	case n.group != nil:
 		leaves, entries := byPath(&w.batch, n.group.entries(nil))
 		full = w.withinBucket(n.at, leaves, entries)
-	case asThen && n.now[0].quarters() != nil:
+	case useStored && n.now[0].quarters() != nil:
 		full = w.overQuarters(n.at, &n.now[0])
-	case asThen && !n.now[0].isPage:
+	case useStored && !n.now[0].isPage:
 		full = w.overGroups(n.at, n.now)
 	case n.then[0].isPage:
 		var now, then []ref

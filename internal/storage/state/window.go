@@ -26,8 +26,8 @@ type place struct {
 	block, offset uint32
 }
 
-// handle is the first 32 bits of a write's path above its index in places, so
-// that handles sort by path, nearly, and then by block.
+// handle is the first 32 bits of a write's path, followed by its index in places. So
+// handles sort by path, except where those bits are equal, and then by block.
 type handle uint64
 
 const handleBits = 32
@@ -40,7 +40,7 @@ func (h handle) bitsAt(depth, n int) int { return int(h << depth >> (64 - n)) }
 
 func (w *window) placeOf(h handle) *place { return &w.places[uint32(h)] }
 
-// write is one write at hand.
+// write is one write, decoded.
 type write struct {
 	path  chain.Hash
 	block int32
@@ -106,7 +106,7 @@ func partition(handles []handle, depth int) (left, right []handle) {
 func (w *window) gather(writes []write, handles []handle) []write {
 	slices.Sort(handles)
 	writes = slices.Grow(writes[:0], len(handles))[:len(handles)]
-	// Both loops miss the cache on every turn. Being short and free of
+	// Both loops miss the cache on every iteration. Being short and free of
 	// branches, they have many misses in flight at once.
 	for i, h := range handles {
 		p := w.placeOf(h)

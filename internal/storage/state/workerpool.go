@@ -11,8 +11,8 @@ import (
 // it. So it is cut up beforehand, and a worker for each core takes the pieces in
 // turn: none is ever put to sleep or woken, and no stack has to grow again.
 
-// lastPiecesFrom is the first byte of the paths whose pieces are a quarter of the
-// size, so that the workers finish together.
+// Paths whose first byte is lastPiecesFrom or above are taken last. Their pieces are a
+// quarter of the size, so that the workers finish together.
 const lastPiecesFrom = 0xe0
 
 // piece is a subtree that is one task, or whose halves are pieces.
@@ -31,23 +31,23 @@ type workerPool struct {
 	*update
 	pieces  []*piece // that are tasks, in path order
 	next    atomic.Int32
-	hired   atomic.Int32
+	started atomic.Int32
 	working sync.WaitGroup
 
 	mu  sync.Mutex
 	err error
 }
 
-// byWorkerPool is subtree for the whole tree.
+// byWorkerPool updates the whole tree with a lone block.
 func (u *update) byWorkerPool(root ref, handles []handle) (outcome, error) {
 	c, top := &workerPool{update: u}, &piece{refs: []ref{root}, handles: handles}
 	if err := c.cut(top); err != nil {
 		return outcome{}, err
 	}
-	// With this goroutine that is one more than the cores. The kernel sometimes
+	// With this goroutine there is one more worker than cores. The kernel sometimes
 	// leaves two on one core for milliseconds, and another would then stand idle.
 	for i := 0; u.workers > 1 && i < min(u.workers, len(c.pieces)-1); i++ {
-		c.hire()
+		c.addWorker()
 	}
 	c.work()
 	c.working.Wait()
@@ -76,8 +76,8 @@ func (c *workerPool) cut(p *piece) (err error) {
 	return cmp.Or(c.cut(left), c.cut(right))
 }
 
-func (c *workerPool) hire() {
-	if int(c.hired.Add(1)) < c.tasks.size() {
+func (c *workerPool) addWorker() {
+	if int(c.started.Add(1)) < c.tasks.size() {
 		c.working.Go(c.work)
 	}
 }
@@ -100,9 +100,13 @@ func (c *workerPool) do(p *piece) (err error) {
 	// A worker that waits for the disk leaves its core idle.
 	p.out, waited, err = c.asTask(p.refs, p.at, p.handles)
 	if waited && c.workers > 1 {
-		c.hire()
+		c.addWorker()
 	}
-	for p = p.parent; err == nil && p != nil && p.waiting.Add(-1) == 0; p = p.parent {
+	for err == nil && p.parent != nil {
+		p = p.parent
+		if p.waiting.Add(-1) > 0 {
+			break
+		}
 		p.out, err = c.parent(p.refs, p.at, p.halves[0].out, p.halves[1].out)
 	}
 	return err
