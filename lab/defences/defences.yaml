@@ -647,6 +647,10 @@
   old: 'jobBytes*seeks(j.request)'
   new: 'jobBytes'
   test: TestScatteredWantsArePaidForThoughTheyYieldNothing
+- name: Seeks that yield nothing are rate-limited
+  old: 'jobBytes*int(seeks(j.request))'
+  new: 'jobBytes'
+  test: TestOneHostCausesFewSeeksThatYieldNothing
 - name: History waits for a new block
   never: 'yielding && class != ofTip'
   test: TestHistoryWaitsForANewBlockButNotForLong

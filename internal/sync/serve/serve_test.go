@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -269,26 +270,42 @@ func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
 	})
 }
 
+// scatteredWants ask for no parts: a seek each, and an empty answer.
+func scatteredWants() *wire.GetPayloads {
+	wants := make([]wire.Want, wire.MaxWants)
+	for i := range wants {
+		wants[i].Block.Height = topHeight + 1 + 2*uint64(i)
+	}
+	return &wire.GetPayloads{Wants: wants}
+}
+
+// Each request comes from a new host, so the limit on a host's waste does not stop it.
 func TestScatteredWantsArePaidForThoughTheyYieldNothing(t *testing.T) {
-	b := newBench(Config{})
-	scattered := make([]wire.Want, wire.MaxWants) // of no parts: a seek each, and an empty answer
-	for i := range scattered {
-		scattered[i].Block.Height = topHeight + 1 + 2*uint64(i)
-	}
+	b, scattered := newBench(Config{}), scatteredWants()
 	honest := &machine.Peer{Group: 1}
-	var seekers []*machine.Peer
-	for group := range uint64(maxReading) {
-		seekers = append(seekers, &machine.Peer{Group: 2 + group})
-	}
-	for range 500 {
-		for _, p := range seekers {
-			b.Received(p, &wire.GetPayloads{Wants: scattered})
+	for round := range 200 {
+		for group := range maxReading {
+			host := netip.AddrFrom4([4]byte{10, byte(group), 0, byte(round)})
+			b.Received(&machine.Peer{Group: 2 + uint64(group), Remote: netip.AddrPortFrom(host, 1)}, scattered)
 		}
 		b.ask(honest, 1, false)
 		b.run(time.Millisecond)
 	}
-	if answers, each := b.answers(honest), int(b.Counters().NotHeld)/len(seekers); answers < each {
-		t.Errorf("an honest peer got %d reads, and each of the others %d times %d", answers, each, len(scattered))
+	if answers, each := b.answers(honest), int(b.Counters().NotHeld)/maxReading; answers < each {
+		t.Errorf("an honest peer got %d reads, and each of the other groups %d times %d", answers, each, wire.MaxWants)
+	}
+}
+
+func TestOneHostCausesFewSeeksThatYieldNothing(t *testing.T) {
+	const duration = 20 * time.Second
+	b, scattered, p := newBench(Config{}), scatteredWants(), peerAt(1)
+	for range duration / (100 * time.Millisecond) {
+		b.Received(p, scattered)
+		b.run(100 * time.Millisecond)
+	}
+	most := int((duration+wasteGrace).Seconds())*hostWasteBytesPerSec/(jobBytes*wire.MaxWants) + 1
+	if reads := int(b.Counters().NotHeld); reads == 0 || reads > most {
+		t.Errorf("%d requests were read, of at most %d", reads, most)
 	}
 }
 

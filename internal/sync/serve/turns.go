@@ -222,6 +222,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	if sent == 0 {
 		s.waste.charge(now, c.peer, work)
 	}
+	// Defence: seeks that yield nothing are rate-limited.
 	s.waste.charge(now, c.peer, jobBytes*int(seeks(j.request))-size)
 	c.group.bytes = c.group.bytes + uint64(work) - wire.MaxAnswerBytes
 	s.pace.upload.Refund(float64(wire.MaxAnswerBytes - size))
