@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// MaxAfter is several times the usual distance from the head to finality.
+	// MaxAfter bounds the blocks that a subscriber may name to resume from. It is several
+	// times the usual distance from the head to finality.
 	MaxAfter = 4096
 
-	// heavyWrites take about ten times as long to send as an event with none.
+	// An event with more than heavyWrites counts as heavy work. It takes about ten times
+	// as long to send as one with none.
 	heavyWrites = 500
 
 	// What an event and its JSON take, for each byte of the diff and for each write.
@@ -127,7 +129,7 @@ func (c *Changes) step(ctx context.Context) (api.ChangeEvent, error) {
 	if !canonical {
 		return c.undoOne(ctx, status)
 	}
-	if len(c.undo.steps) > 0 { // the chain has come back
+	if len(c.undo.steps) > 0 { // a second reorg has brought back the branch that was being undone
 		c.undo = undoPlan{}
 		_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
 	}

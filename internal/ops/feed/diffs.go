@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// cacheBytes is some twenty full blocks, more than subscribers that keep up are apart.
+	// cacheBytes holds some twenty full blocks. Subscribers that keep up are closer together than that.
 	cacheBytes = 16 << 20
 	// indexedWriteBytes is what an indexedDiff adds to each write, and cachedDiffBytes
 	// what the cache adds to each diff.

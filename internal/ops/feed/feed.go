@@ -75,7 +75,7 @@ func (f *Feed) wake() {
 	f.changed = make(chan struct{})
 }
 
-// Refusal gives an error of the stages its code.
+// Refusal turns an error of the stages into an *api.Error with the matching code.
 func Refusal(err error) error {
 	switch {
 	case errors.Is(err, stages.ErrNotLive):

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// valuesPerStep are read between two turns of other callers.
+	// valuesPerStep is how many values are read before other callers have a turn.
 	valuesPerStep = 8
 	// What a plan keeps for each block, and for each write beside its bytes.
 	undoBlockBytes = 512
@@ -84,7 +84,7 @@ func keepAndYield(ctx context.Context, bytes int) error {
 func (c *Changes) planUndo(ctx context.Context) (undoPlan, error) {
 	plan, err := c.branchOf(ctx, c.at)
 	if err == nil && len(plan.steps) == 0 {
-		err = errNoEvent // the chain has come back
+		err = errNoEvent // a second reorg has brought the subscriber's block back
 	}
 	written := map[string]*chain.Bytes{} // by the blocks so far; nil is a delete
 	for i := 0; i < len(plan.steps) && err == nil; i++ {

@@ -79,7 +79,8 @@ func (t *callerTable) add(c *conn) {
 	t.connections = append(t.connections, c)
 }
 
-// leastDeserving is, of a sample, the quietest connection of the caller with the most.
+// leastDeserving samples the connections. Of the caller that has most, it picks the one
+// that has been quiet longest.
 func (t *callerTable) leastDeserving() *conn {
 	worst := t.connections[rand.N(len(t.connections))]
 	for range evictionSample {
@@ -130,8 +131,8 @@ func (t *callerTable) unlist(c *conn) {
 	}
 }
 
-// recount takes in a change of what a connection holds. If that has grown, it makes
-// room where it can, and reports whether the caller is then within its share.
+// recount updates the table after a connection's memory has changed. If that has grown,
+// it evicts others where it may, and reports whether the caller is then within its share.
 func (t *callerTable) recount(c *conn, grown bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -175,8 +176,8 @@ func (t *callerTable) victimFor(needy *conn) (worst *conn) {
 	return worst
 }
 
-// mustYield holds if a connection's caller has far more than the needy one's, or
-// has no less and is stalling.
+// mustYield reports whether c may be closed for needy's sake: if c's caller holds over
+// twice as much memory, or holds no less and c is stalled.
 func mustYield(c, needy *conn, now time.Time) bool {
 	if c.caller.bytes > 2*needy.caller.bytes {
 		return true

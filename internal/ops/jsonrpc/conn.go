@@ -229,14 +229,18 @@ func (c *conn) awaitSent(ctx context.Context) error {
 // caller over its share.
 func (c *conn) charge(bytes int) bool {
 	after := int(c.bytes.Add(int64(bytes)))
-	if bytes == 0 || max(after, after-bytes) <= freeBytes || c.server.callers.recount(c, bytes > 0) {
+	if bytes == 0 || max(after, after-bytes) <= freeBytes {
+		return true
+	}
+	if c.server.callers.recount(c, bytes > 0) {
 		return true
 	}
 	c.charge(-bytes)
 	return false
 }
 
-// stalled reports whether it is the caller that keeps the connection's memory held.
+// stalled reports whether the connection's memory is held up by its caller, who has not
+// read a reply or finished a request.
 func (c *conn) stalled(now time.Time) bool {
 	queuedAt := c.queuedAt.Load()
 	if queuedAt != 0 && now.Sub(time.Unix(0, queuedAt)) >= stalledAfter {

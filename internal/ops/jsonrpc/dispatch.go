@@ -47,7 +47,7 @@ func Typed[P, R any](f func(context.Context, P) (R, error)) Method {
 	}
 }
 
-// explain words a decoding error for someone who has never seen our Go types.
+// explain rewords a decoding error for someone who has never seen our Go types.
 func explain(err error) string {
 	semantic, ok := errors.AsType[*json.SemanticError](err)
 	if !ok {
@@ -115,6 +115,7 @@ func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsont
 	return nil
 }
 
+// payToDecode charges the caller for the time and memory that decoding a message will take.
 func (s *Server) payToDecode(ctx context.Context, message []byte) error {
 	if s.limited && bytes.Count(message, []byte(",")) > maxValues {
 		return api.ErrLimit.With("a request holds at most %d values", maxValues)
@@ -174,7 +175,7 @@ func (s *Server) answerOne(ctx context.Context, out *bytes.Buffer, message jsont
 		err = api.ErrNoMethod.With("%.80q", call.Method)
 	} else if out.Len() > maxReplyBytes {
 		err = api.ErrLimit.With("the batch's reply is too large; send fewer calls")
-	} else if !first { // or a quick query that was merely paused would count as heavy
+	} else if !first { // yielding before the first call would count a query that was merely paused as heavy
 		err = Yield(ctx)
 	}
 	if err == nil {

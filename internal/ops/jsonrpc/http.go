@@ -49,7 +49,7 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 	return s.serveUnknown(w, head)
 }
 
-// serveKnown is serveRequest for a plain call, once its head has been read.
+// serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
 func (s *Server) serveKnown(w *response, bodyBytes int) bool {
 	body := new(bytes.Buffer)
 	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, body)
@@ -62,9 +62,10 @@ func (s *Server) serveKnown(w *response, bodyBytes int) bool {
 	return w.send()
 }
 
-// serveUnknown is serveRequest once a head is in the buffer.
+// serveUnknown parses and serves a request whose head is in the buffer.
 func (s *Server) serveUnknown(w *response, head []byte) bool {
-	c, headBytes, kept := w.conn, len(head), ""
+	c, headBytes := w.conn, len(head)
+	kept := ""
 	if headBytes <= maxKeptHeadBytes {
 		kept = string(head)
 	}
@@ -91,7 +92,8 @@ func (s *Server) serveUnknown(w *response, head []byte) bool {
 	return !w.hijacked && w.send()
 }
 
-// refuse is send for a request whose body could not be read.
+// refuse answers a request whose body could not be read, if the error is one to tell the
+// caller of. Like send, it reports whether the connection can take another request.
 func (w *response) refuse(err error) bool {
 	status, refused := refusalStatus[err]
 	if !refused {
@@ -129,7 +131,7 @@ func awaitHead(c *conn, in *bufio.Reader, timeout time.Duration) ([]byte, error)
 }
 
 // wellFormed makes the checks that http.Server adds to http.ReadRequest. A proxy that
-// read an odd header otherwise than we do could be made to smuggle a request.
+// read an odd header differently from us could be made to smuggle a request.
 func wellFormed(r *http.Request) bool {
 	for name := range r.Header {
 		if !httpguts.ValidHeaderFieldName(name) {

@@ -9,7 +9,7 @@ const (
 	MaxRequestBytes = 1280 << 10
 	// MaxBatchCalls bounds the errors that one message can ask for.
 	MaxBatchCalls = 100
-	// MaxSubscriptions is for each connection. Filters make a few enough.
+	// MaxSubscriptions is for each connection. A few are enough, since one filter can name many keys.
 	MaxSubscriptions = 8
 
 	// maxHeadBytes bounds a request's line and headers, and is each connection's
@@ -17,8 +17,8 @@ const (
 	maxHeadBytes = 8 << 10
 	// maxHeaders is several times what a browser and a proxy send together.
 	maxHeaders = 100
-	// maxValues in a message are more than fit if they are keys of the usual size, and
-	// take some milliseconds to decode. A server with no limit on workers allows more.
+	// maxValues bounds the JSON values in a message, to some milliseconds of decoding. Keys of
+	// the usual size reach MaxRequestBytes first. A server with no limit on workers allows more.
 	maxValues = 20_000
 	// maxIDBytes bounds the one part of a request that is echoed.
 	maxIDBytes = 256
@@ -31,8 +31,8 @@ const (
 	// quantum is how long a task keeps a worker while others wait. It is some tens
 	// of ordinary queries, so that changing tasks costs little.
 	quantum = time.Millisecond
-	// heavyWhileYielding is the costly work that is done each time that the node has
-	// urgent work. A few honest callers never use it up, and so never wait.
+	// heavyWhileYielding is how much costly work may still be done for callers while the
+	// node applies a block. A few honest callers never use it up, and so never wait.
 	heavyWhileYielding = 10 * time.Millisecond
 	// lightTurn is about what an ordinary query takes.
 	lightTurn = 50 * time.Microsecond
@@ -47,7 +47,8 @@ const (
 	// gone. One that closes only its sending side looks the same, and still gets
 	// any quick answer.
 	hangUpCheckAfter = 10 * time.Millisecond
-	// acceptsPerWorker, each second, cost about a sixth of a core.
+	// acceptsPerWorker is how many connections a second are accepted for each worker.
+	// That costs about a sixth of a core.
 	acceptsPerWorker = 3000
 	acceptBurst      = 128
 )
@@ -57,9 +58,9 @@ const (
 	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are kept
 	// with less memory, or if they would take over three quarters of the open files.
 	MaxConnections = 12_288
-	// FullMemoryBytes is a node's memory from which callers get MaxConnections and all of
-	// budgetBytes. With less they get less in proportion, or the collector would thrash,
-	// but always enough for any block: their share at leastMemoryBytes.
+	// A node with FullMemoryBytes or more gives callers MaxConnections and all of budgetBytes.
+	// A smaller one gives less in proportion, or the collector would thrash. They always get
+	// at least their share of leastMemoryBytes, which is enough for any block.
 	FullMemoryBytes  = 1 << 30
 	leastMemoryBytes = FullMemoryBytes / 4
 	// evictionSample is how many connections are compared to find one to close. An

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A client's calls differ in the length of their bodies, and in nothing else
-	// before them. A connection remembers keptHeads of up to maxKeptHeadBytes.
+	// A head is a request's line and headers. Those of one client's calls differ only in
+	// Content-Length. A connection remembers keptHeads of them, each up to maxKeptHeadBytes.
 	keptHeads        = 4
 	maxKeptHeadBytes = 512
 )

@@ -82,7 +82,7 @@ func (s *scheduler) admitsHeavy() bool {
 	return s.runningHeavy < max(1, s.workers-1)
 }
 
-// count adds to the tasks that are running.
+// count changes the number of a class's tasks that are running.
 func (s *scheduler) count(class *account, tasks int) {
 	s.running += tasks
 	switch class {
@@ -98,7 +98,7 @@ func (s *scheduler) acquire(leaf *account) (waited bool) {
 	s.mu.Lock()
 	if s.admits(leaf.class()) {
 		s.count(leaf.class(), 1)
-		// Time that nobody else wanted is not held against an account.
+		// Nobody is waiting, so the account is forgiven the time that it has used.
 		for a := leaf; a.parent != nil; a = a.parent {
 			a.used = a.parent.clock
 		}
@@ -199,7 +199,7 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 		}
 		a.used += held
 		// Newcomers all start at the clock, so a stream of them would starve every account
-		// that is ahead of it. It therefore also creeps on, at half the pace of a fair share.
+		// that is ahead of it. So the clock also advances by itself, at half the pace of a fair share.
 		a.parent.clock += held / time.Duration(2*(len(a.parent.queue)+s.running))
 		if a.queued {
 			heap.Fix(&a.parent.queue, a.index)

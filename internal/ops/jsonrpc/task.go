@@ -28,11 +28,11 @@ type task struct {
 	// costly. So ordinary queries do not queue behind costly ones from the same
 	// address, which behind a proxy is everybody's.
 	light, heavy, account *account
-	// patient is set for a subscription, whose work is slowed but never refused.
+	// patient is set for a subscription, whose work may be slowed but is never refused.
 	patient bool
 
 	since  time.Time     // when it got its worker; zero without one
-	paused time.Duration // the server's pauses until then
+	paused time.Duration // the pauseMeter's total at that time
 	worked time.Duration // for this message, less the turn in progress
 	waited time.Duration // for this message
 	held   int           // bytes, until this message has been sent
@@ -130,7 +130,7 @@ func (t *task) resize(count *int, bytes int) error {
 	return nil
 }
 
-// grow is resize, but waits a while for others to give memory back.
+// grow is resize, but waits for others to give memory back until the task's timeout.
 func (t *task) grow(ctx context.Context, count *int, bytes int) error {
 	timeout := t.conn.server.timeout - t.waited
 	if t.patient {

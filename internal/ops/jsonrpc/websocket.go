@@ -48,7 +48,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	if err != nil {
 		return
 	}
-	*r = http.Request{} // nothing of it is charged for from here on
+	*r = http.Request{} // free the request, whose memory is no longer charged for
 	ws.SetReadLimit(-1) // readMessage has its own
 	c := w.conn
 	sock := &socket{conn: c, ws: ws, subscriptions: map[uint64]*subscription{}}
@@ -57,7 +57,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	defer cutOff(nil)
 	ctx := context.WithValue(c.ctx, socketKey{}, sock)
 	defer func() {
-		for _, sub := range sock.subscriptions { // all at once, or some would work on while one ends
+		for _, sub := range sock.subscriptions { // stop all first, or the rest would go on working while each is waited for
 			if sub.stop != nil {
 				sub.stop()
 			}

@@ -14,10 +14,10 @@ const (
 	// settleTime is how long a node may take to find a peer and a fresh block
 	// before the lack of them means something.
 	settleTime = 8 * time.Second
-	// fewOutbound is where chance alone could make all of a node's picks hostile.
+	// With fewer than fewOutbound outbound peers, chance alone could make all of them hostile.
 	fewOutbound = 4
-	// A clock that is off by wrongClock spoils figures for lag. By a part of
-	// --max-head-age, it makes the node misjudge its head.
+	// A clock that is off by wrongClock spoils the figures for lag. One that is off by
+	// half of --max-head-age also makes the node misjudge whether its head is stale.
 	wrongClock = 2 * time.Second
 	// recentDrop is how long the dropping of a peer is worth mentioning.
 	recentDrop = 5 * time.Minute
@@ -43,7 +43,7 @@ type evidence struct {
 	first    Sample // at the start
 	lag      *api.Lag
 	saveTime time.Duration
-	losing   *slowness // if the tip is the faster
+	losing   *slowness // nil unless the chain grows faster than the node catches up
 	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
 	diskLackingBytes float64
 }
@@ -52,7 +52,8 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh, invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
+		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh,
+		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -71,7 +72,7 @@ func (e evidence) settled() bool { return e.At.Sub(e.first.At) >= settleTime }
 
 func (e evidence) clockIsOff() bool { return e.Peers.ClockOffset.Abs() >= wrongClock }
 
-// headAge is by the peers' clocks.
+// headAge is the age of the head by the peers' clocks, in case this machine's is wrong.
 func (e evidence) headAge() time.Duration {
 	return e.At.Add(-e.Peers.ClockOffset).Sub(time.UnixMilli(int64(e.Chain.Head.TimeMs)))
 }

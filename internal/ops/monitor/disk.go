@@ -5,8 +5,8 @@ import "time"
 const (
 	// measureDiskEvery keeps the cost low on an archive, which has thousands of files.
 	measureDiskEvery = 5 * time.Second
-	// So large a share of a catch-up shows how fast it fills the disk, and so many bytes
-	// outweigh what a node writes only once.
+	// There is no forecast until leastForecastShare of a catch-up is done, and until
+	// leastForecastBytes have been written, which outweigh what a node writes only once.
 	leastForecastShare = 0.005
 	leastForecastBytes = 128 << 20
 )

@@ -19,9 +19,10 @@ const (
 	// losingAfter is how long a node must have been catching up before it is said to
 	// be slower than the chain.
 	losingAfter = time.Minute
-	// nearBlocks behind the tip, a download is only waiting for new blocks.
+	// Within nearBlocks of the tip, a download is only waiting for new blocks.
 	nearBlocks = 3
-	// A target that gains more blocks than this in a second is news of an older tip.
+	// If the target gains more blocks than this in a second, the node has only just learned
+	// of them. They do not count towards the chain's rate.
 	fastestTip = 32
 )
 
@@ -171,6 +172,7 @@ func applying(s Sample) time.Duration {
 	return s.Chain.Applying + max(s.At.Sub(s.Chain.ApplyingSince), 0)
 }
 
+// linked is how many of the headers up to the target are held.
 func linked(c stages.Status) uint64 { return minus(c.Target.Height, c.HeadersMissing) }
 
 func savedHeight(c stages.Status) uint64 { return min(c.Saved.Bodies, c.Saved.Diffs) }

@@ -26,7 +26,7 @@ import (
 const (
 	// keptSeconds is how much of the past the status page draws.
 	keptSeconds = 300
-	// sampleLife bounds how often callers can make the policies stop to be sampled.
+	// sampleLife is how long a sample is reused, since taking one interrupts the policies.
 	sampleLife = 100 * time.Millisecond
 )
 

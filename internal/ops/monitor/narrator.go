@@ -30,7 +30,7 @@ type narrator struct {
 	live     bool
 	behind   time.Time            // since when; zero at the tip
 	told     map[string]time.Time // by finding
-	open     []string             // findings told of, and not yet of their end
+	open     []string             // findings that have been logged, and whose end has not
 }
 
 func newNarrator(log *slog.Logger, now time.Time) narrator {

@@ -11,7 +11,7 @@ import (
 // snapshotUnits is the whole of a snapshot, whose size is not known beforehand.
 const snapshotUnits = 1_000_000
 
-// progress follows one catch-up. The next owes nothing to it.
+// progress follows one catch-up, and starts afresh for the next.
 type progress struct {
 	from *chain.Header // the head when the node was last at the tip, or when it started
 	estimate

@@ -8,7 +8,7 @@ import (
 // longestPriority ends the priority of a block that is slow, or turns out invalid.
 const longestPriority = 500 * time.Millisecond
 
-// publicWorkers leaves a core for relaying and serving, which cannot be foreseen.
+// publicWorkers leaves one core free for relaying and serving, whose work comes without warning.
 func publicWorkers(cores int) int { return max(1, cores-1) }
 
 // blockPriority makes the public port yield from when a new block is announced until
@@ -51,7 +51,8 @@ func (p *blockPriority) end() {
 		return
 	}
 	p.timer.Stop()
-	p.timer, p.restUntil = nil, time.Now().Add(time.Since(p.since))
+	p.timer = nil
+	p.restUntil = time.Now().Add(time.Since(p.since))
 	p.port.SetYielding(false)
 }
 

@@ -18,7 +18,7 @@ const (
 	MaxKeys = 1024
 	// maxAnswerBytes bounds an answer's values and proofs.
 	maxAnswerBytes = 8 << 20
-	// heldPerByte counts each of those bytes once as it is, and twice as hex.
+	// heldPerByte is the memory for each byte of an answer: one as it is, and two as hex.
 	heldPerByte = 3
 
 	// A query is read in steps, between which other callers have their turn. One
@@ -145,6 +145,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 	return found, nil
 }
 
+// goneUnlessFailed gives the error for a later step that did not find the first step's block.
 func goneUnlessFailed(err error) error {
 	if err == nil || errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
 		return errBlockGone

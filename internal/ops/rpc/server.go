@@ -51,7 +51,7 @@ type Config struct {
 	Feed    *feed.Feed
 	// Cores is how many the node has, of which the public port leaves one to each new block.
 	Cores int
-	// MemoryBytes is the node's budget, with which the public port's shrinks.
+	// MemoryBytes is the node's budget. A small one shrinks the public port's too.
 	MemoryBytes int
 	Report      func(private, history bool) api.Report
 	// WithPeers runs f on the policies' turn, unless the node has stopped.

@@ -1,5 +1,5 @@
 // Package addrbook remembers where nodes listen, and draws from them in a way
-// that an attacker cannot tilt by talking more.
+// that an attacker cannot bias by sending more addresses.
 //
 // Addresses are free to invent, so the book does not try to keep lies out. It
 // bounds what they weigh:
@@ -37,11 +37,11 @@ const (
 	MaxTried = MaxEntries / 2
 	// MaxPerSource is two full answers.
 	MaxPerSource = 2 * wire.MaxAddresses
-	// MaxPerGroup holds once the book has roomyBelow entries, so that a small
+	// MaxPerGroup applies only once the book has roomyBelow entries, so that a small
 	// network inside one subnet still finds all of itself.
 	MaxPerGroup = 32
 	roomyBelow  = 256
-	// MaxPerHost then holds for inbound peers too, or a few hosts could dial from
+	// MaxPerHost then applies to inbound peers too, or a few hosts could dial from
 	// enough ports to push every other one out of a bootstrap's book.
 	MaxPerHost = 2
 	// GroupWeight is how many members of a group count.
@@ -58,6 +58,7 @@ const Inbound Lineage = 0
 // Onward is the lineage of what a node of lineage l says.
 func (l Lineage) Onward() Lineage { return l &^ 1 }
 
+// standing is how well an address is known.
 type standing uint8
 
 const (
@@ -92,7 +93,8 @@ func (e *entry) host() uint64 {
 	return binary.BigEndian.Uint64(e.ip[8:])
 }
 
-// source is the record of one group's word.
+// source counts the entries that one group has told of, and how many answered or failed
+// when first dialled.
 type source struct{ entries, alive, dead uint16 }
 
 // trust estimates the share of the source's addresses that answer.
@@ -146,9 +148,11 @@ func (b *Book) Heard(a wire.Address, from netip.Addr, l Lineage) {
 	e := b.find(a)
 	if e == nil {
 		b.add(a, teller, l, heard)
-		// Defence: a liar cannot bury an address by naming it first.
-	} else if e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust() {
-		// Otherwise a known liar could bury honest addresses by naming them first.
+		return
+	}
+	// An address weighs as much as its source is trusted, so the better source takes it over.
+	// Defence: a liar cannot bury an address by naming it first.
+	if e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust() {
 		b.count(e, -1)
 		e.source = teller
 		b.count(e, +1)
@@ -195,7 +199,7 @@ func (b *Book) Answered(a wire.Address) {
 	}
 }
 
-// Failed records a dial that did not.
+// Failed records a dial that reached no node of this network.
 func (b *Book) Failed(a wire.Address) {
 	if e := b.find(a); e != nil {
 		b.judgeSource(e, false)
@@ -203,7 +207,7 @@ func (b *Book) Failed(a wire.Address) {
 	}
 }
 
-// judgeSource scores the first test of a piece of hearsay.
+// judgeSource credits or debits whoever told of an address, when that is first dialled.
 func (b *Book) judgeSource(e *entry, alive bool) {
 	if e.standing != heard || e.failures > 0 {
 		return
@@ -279,7 +283,7 @@ func (b *Book) insert(e entry) {
 // displace removes the least valuable of some entries if the newcomer is worth
 // as much, and reports whether it did.
 func (b *Book) displace(first, end int, newcomer *entry) bool {
-	value := func(e *entry) float32 { return b.promise(e) / float32(b.lineages[e.lineage]+1) }
+	value := func(e *entry) float32 { return b.answerChance(e) / float32(b.lineages[e.lineage]+1) }
 	worst, least := -1, value(newcomer)
 	for i := first; i < end; i++ {
 		e := &b.entries[i]

@@ -46,7 +46,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 		}
 		n := float32(b.lineages[e.lineage])
 		// Defence: each bootstrap's lineage has an equal chance.
-		weight := b.promise(e) * min(n, lineageWeight) / n
+		weight := b.answerChance(e) * min(n, lineageWeight) / n
 		return weight * e.lineage.weight()
 	}, nil)
 	defer urns.Put(u)
@@ -116,8 +116,8 @@ func (l Lineage) weight() float32 {
 	return 1
 }
 
-// promise estimates the chance that e answers.
-func (b *Book) promise(e *entry) float32 {
+// answerChance estimates the chance that e answers a dial.
+func (b *Book) answerChance(e *entry) float32 {
 	// Having answered earns no more than good hearsay. The nodes that are up
 	// and answer fastest may be the attacker's.
 	p := float32(0.5)
@@ -137,7 +137,7 @@ var urns = sync.Pool{New: func() any { return new(urn) }}
 // fillUrn weighs the entries, so that no host weighs more than its heaviest
 // entry, and no group more than GroupWeight of its heaviest host. Counting
 // entries instead would let a crowd of worthless ones dilute a good neighbour.
-// Favour, if not nil, multiplies the result.
+// Favour, if not nil, multiplies each weight after those limits.
 func (b *Book) fillUrn(weigh, favour func(*entry) float32) *urn {
 	u, n := urns.Get().(*urn), len(b.entries)
 	u.sums = slices.Grow(u.sums[:0], 2*n)[:2*n]
@@ -217,7 +217,7 @@ const (
 	luckyFrom  = 1<<64 - 1<<64/luckyOneIn
 )
 
-// Lucky reports an Affinity that even a besieged listener will honour.
+// Lucky reports an Affinity so high that even a listener flooded with attackers will keep the pair.
 func Lucky(a, b netip.Addr) bool { return Affinity(a, b) >= luckyFrom }
 
 func ticket(ip netip.Addr) uint64 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 )
 
 // savedBytes is an entry's id, IP address, port, source, lineage, standing and
@@ -29,7 +30,7 @@ func (b *Book) Restore(data []byte) error {
 		return errors.New("the address book has an impossible length")
 	}
 	b.key = binary.BigEndian.Uint64(data)
-	for data = data[8:]; len(data) > 0; data = data[savedBytes:] {
+	for data := range slices.Chunk(data[8:], savedBytes) {
 		e := entry{
 			id:       [32]byte(data),
 			ip:       [16]byte(data[32:]),

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// liveBlocks below the best header count as the tip: a reorg or a short
-	// backlog, which other nodes' tip lag depends on.
+	// The liveBlocks below the best header are served as urgently as the tip. A peer needs
+	// them after a reorg or a short backlog, and its tip lag depends on them.
 	liveBlocks = 32
 	// maxYield bounds the pause for one new block, and yieldGap how often there
 	// is one, so that a withheld block or a fast chain cannot stop all service.

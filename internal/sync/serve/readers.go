@@ -1,6 +1,6 @@
 package serve
 
-// maxReading answers at once keep a disk busy, and bound their memory.
+// maxReading is how many answers are read at once: enough to keep a disk busy, in bounded memory.
 const maxReading = 4
 
 // class is what a request is about.

@@ -27,14 +27,14 @@ import (
 )
 
 const (
-	// maxQueued requests a peer is more than a fetcher keeps open.
+	// maxQueued bounds the requests that wait for one peer. It is more than a fetcher keeps open.
 	maxQueued = 64
 	// maxQueuedWants bounds a peer's queue to about 800 KB, and maxTotalWants all
 	// of them to 25 MB. A peer's first request is always taken.
 	maxQueuedWants = 8 * wire.MaxWants
 	maxTotalWants  = 256 * wire.MaxWants
-	// busyAfter is the wait at the front of a peer's queue beyond which it is
-	// better off asking elsewhere, and the time after which it may ask again.
+	// Once a peer's oldest request has waited for busyAfter, it is better off asking
+	// elsewhere, and further ones are refused. It may ask again after a quarter of that.
 	busyAfter = 2 * time.Second
 	// A request for a block that is on its way here waits for up to maxAwait. A header is
 	// quicker than its block, so a peer that fetches at the tip always asks too early.
@@ -86,7 +86,7 @@ type Server struct {
 	clients []*client // the peers that have asked for something, in that order
 	wants   int       // in all queues
 	reading readers
-	turn    uint64 // the bytes that the group last served had had
+	turn    uint64 // the virtual time of fair queueing: the last served group's bytes, before that answer
 	timer   machine.Timer
 
 	pace      pace
@@ -111,6 +111,7 @@ type client struct {
 	gone       bool
 }
 
+// group is a network group's account. The one with the fewest bytes is served next.
 type group struct{ bytes uint64 }
 
 type job struct {

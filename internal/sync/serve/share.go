@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// An archive remembers what it has sent for between one and two of these:
+	// An archive remembers what it has sent for between one and two shareTimes:
 	// longer than the slowest member of a herd trails the fastest.
 	shareTime = 10 * time.Minute
 	// claimTime is long enough for a peer to receive a block and say that it has it.

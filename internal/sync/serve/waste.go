@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// hostWasteBytesPerSec lets an honest peer lose the race for every block of the
-	// chain twice over. At workBytesPerSec it is 2% of a core.
+	// hostWasteBytesPerSec is twice the chain's rate, so an honest peer may cancel every
+	// block because another supplier was quicker. At workBytesPerSec it is 2% of a core.
 	hostWasteBytesPerSec = 1 << 20
 	// totalWasteBytesPerSec is shared by all hosts that are in debt.
 	totalWasteBytesPerSec = 8 << 20
 	// wasteGrace is the debt that a host may have without waiting.
 	wasteGrace = 8 * time.Second
-	// maxWasteDebt bounds a wait, and with the rate of admissions, the table.
+	// maxWasteDebt bounds a wait. Since peers are admitted at a limited rate, it bounds the table too.
 	maxWasteDebt = time.Minute
 )
 
