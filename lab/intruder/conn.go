@@ -54,6 +54,8 @@ type Conn struct {
 	Rude atomic.Bool
 	// Answers counts the answers that have come, and Refusals the requests that were refused.
 	Answers, Refusals atomic.Int64
+	// UploadKbps is the node's estimate of its uplink, in the last offer that came on a stream.
+	UploadKbps atomic.Uint32
 
 	announced atomic.Pointer[chain.Header] // the latest
 
@@ -260,6 +262,8 @@ func (c *Conn) readControl(r *bufio.Reader) error {
 			c.Refusals.Add(1)
 		case *wire.Ping:
 			go c.Send(&wire.Pong{Echo: m.Nonce}) // the streams may be held up
+		case *wire.Offer:
+			c.UploadKbps.Store(m.UploadKbps)
 		case *wire.Announce:
 			c.announced.Store(m.Header)
 		case *wire.Goodbye:
