@@ -207,7 +207,7 @@
   always: 'r.dialBacks.Allow(now, dialBackLimit)'
   test: TestInboundPeersCannotMakeANodeDialWithoutBound
 - name: An inbound peer cannot advertise a private or forbidden address
-  always: 'r.cfg.allowed(a) && plausible(a, from)'
+  always: 'r.cfg.allowed(a) && addrbook.Plausible(a, from)'
   test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
 - name: An advertised address is hearsay until it answers
   old: 'r.book.Heard(a, from, addrbook.Inbound)'
@@ -235,7 +235,7 @@
   never: '!p.dialer.acceptable(now, m.Peer)'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: No hole is opened towards a private network for a stranger
-  never: '!plausible(m.Peer, from.Remote.Addr())'
+  never: '!addrbook.Plausible(m.Peer, from.Remote.Addr())'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: Only peers that have supplied a node introduce it
   never: 'slices.ContainsFunc(p.table.peers, (*conn).hasServed)'
@@ -462,6 +462,9 @@
 - name: History that nobody asked for says nothing of the downlink
   always: '!l.peer.Unasked'
   test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
+- name: Short datagrams count as tiny frames
+  never: 'len(packet) < paidFrameBytes'
+  test: TestAFloodOfShortDatagramsEndsTheConnection
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem
@@ -637,6 +640,13 @@
 - name: A peer's requests are bounded
   never: 'len(c.queue) > 0'
   test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
+- name: A stranger cannot name a holder in a private network
+  never: '!addrbook.Plausible(h.Address, s.peer.Remote.Addr())'
+  test: TestHoldersInAPrivateNetworkAreNeitherTakenFromAStrangerNorNamedToOne
+- name: Referrals are rate-limited
+  old: 'c.peer, jobBytes'
+  new: 'c.peer, 0'
+  test: TestReferralsAreRateLimited
 - name: Searches for holders are rate-limited
   never: 'now.Sub(c.holdersAt) < holdersGap'
   test: TestSearchesForHoldersAreRateLimited

@@ -260,6 +260,10 @@ func (k *carrier) receive(packet []byte) {
 	if !ok {
 		return
 	}
+	// Defence: short datagrams count as tiny frames.
+	if len(packet) < paidFrameBytes {
+		k.conn.account.chargeFrames(1)
+	}
 	run, content, ok := datagram.Parse(seq, plain)
 	if !ok {
 		return

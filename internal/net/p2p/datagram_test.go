@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -186,6 +187,23 @@ func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
 	})
 	forge(a, toB, 1, &note{stream: wire.Bulk})
 	b.await("the verdict", func() bool { return len(b.garbled) == 1 && len(b.notes) == 0 })
+}
+
+func TestAFloodOfShortDatagramsEndsTheConnection(t *testing.T) {
+	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
+	toB, toA := connect(a, b)
+	var packet []byte
+	a.Call(func() {
+		packet = new(datagram.Encoder).AppendSealed(nil, &datagram.Run{Seq: 1, Class: datagram.Signal}, a.conns[toB].carrier.sealer)
+	})
+	var c *conn
+	b.Call(func() { c = b.conns[toA] })
+	for range 10 * unpaidFrameBurst {
+		b.quic.divert(bytes.Clone(packet))
+	}
+	if cause := context.Cause(c.account.ended); cause != errFragmenting {
+		t.Errorf("the connection has ended with: %v", cause)
+	}
 }
 
 // BenchmarkDatagrams moves data between two hosts, and reports the CPU time of both.

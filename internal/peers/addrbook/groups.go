@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tessel-network/tessel/wire"
 )
 
 // Groups sorts IP addresses into network groups, the unit in which addresses
@@ -125,4 +127,17 @@ func embedded(ip netip.Addr) netip.Addr {
 		return netip.AddrFrom4([4]byte(b[2:6]))
 	}
 	return ip.Unmap()
+}
+
+// Plausible reports whether an address means the same to a node at other as it
+// does here. It stops a stranger from aiming dials at a private network.
+func Plausible(a wire.Address, other netip.Addr) bool {
+	switch ip := a.At.Addr(); {
+	case ip.IsLoopback():
+		return other.IsLoopback()
+	case ip.IsPrivate():
+		// Defence: private addresses are taken only from private peers.
+		return other.IsPrivate() || other.IsLoopback()
+	}
+	return true
 }

@@ -36,19 +36,6 @@ func (c *Config) addressOf(peer *conn) (wire.Address, bool) {
 	return a, c.allowed(a)
 }
 
-// plausible reports whether an address means the same to a node at other as it
-// does here. It stops a stranger from aiming dials at a private network.
-func plausible(a wire.Address, other netip.Addr) bool {
-	switch ip := a.At.Addr(); {
-	case ip.IsLoopback():
-		return other.IsLoopback()
-	case ip.IsPrivate():
-		// Defence: private addresses are taken only from private peers.
-		return other.IsPrivate() || other.IsLoopback()
-	}
-	return true
-}
-
 // rotation takes turns among the addresses of one name.
 type rotation struct {
 	list []wire.Address

@@ -70,7 +70,7 @@ func (d *discovery) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses,
 func (d *discovery) sampleFor(now time.Time, asker *conn) []wire.Address {
 	ip, inTurn := asker.Remote.Addr(), now.Sub(d.started) < launch
 	return d.book.Share(wire.MaxAddresses, ip, inTurn, func(a wire.Address) bool {
-		return a.ID != asker.ID && !d.judge.banned(now, a.ID) && plausible(a, ip)
+		return a.ID != asker.ID && !d.judge.banned(now, a.ID) && addrbook.Plausible(a, ip)
 	})
 }
 
@@ -84,7 +84,7 @@ func (d *discovery) learn(c *conn, list []wire.Address) {
 		d.book.Heard(c.dial.to, from, lineage)
 	}
 	for _, a := range list {
-		if d.cfg.allowed(a) && plausible(a, from) {
+		if d.cfg.allowed(a) && addrbook.Plausible(a, from) {
 			d.book.Heard(a, from, lineage)
 		}
 	}

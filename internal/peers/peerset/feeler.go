@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -115,7 +116,7 @@ func (f *feelers) askForLeads(now time.Time) {
 func (f *feelers) onAddresses(c *conn, list []wire.Address) {
 	if c.askedLeads {
 		c.askedLeads = false
-		f.leads = slices.DeleteFunc(slices.Clone(list), func(a wire.Address) bool { return !plausible(a, c.Remote.Addr()) })
+		f.leads = slices.DeleteFunc(slices.Clone(list), func(a wire.Address) bool { return !addrbook.Plausible(a, c.Remote.Addr()) })
 	}
 }
 

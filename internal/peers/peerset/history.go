@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -36,7 +37,7 @@ type sought struct {
 }
 
 func (h *historySlots) seek(now time.Time, a wire.Address) {
-	if h.dialer.pending(now, wire.ForHistory) >= h.slots.history || !plausible(a, h.own.ip) {
+	if h.dialer.pending(now, wire.ForHistory) >= h.slots.history || !addrbook.Plausible(a, h.own.ip) {
 		return
 	}
 	var last sought

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -83,7 +84,7 @@ func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
 		if now.Sub(lastMet(c, dialler)) < reintroduceAfter {
 			return false
 		}
-		return plausible(c.endpoint(), dialler.Remote.Addr()) && plausible(dialler.endpoint(), c.Remote.Addr())
+		return addrbook.Plausible(c.endpoint(), dialler.Remote.Addr()) && addrbook.Plausible(dialler.endpoint(), c.Remote.Addr())
 	})
 	if len(waiting) == 0 {
 		return nil

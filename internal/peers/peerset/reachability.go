@@ -120,7 +120,7 @@ func (r *reachability) onInbound(now time.Time, c *conn, m *wire.Hello) {
 	if c.elsewhere {
 		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}
 		// Defence: an inbound peer cannot advertise a private or forbidden address.
-		ok = r.cfg.allowed(a) && plausible(a, from)
+		ok = r.cfg.allowed(a) && addrbook.Plausible(a, from)
 	}
 	if !ok {
 		return

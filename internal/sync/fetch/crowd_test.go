@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -83,4 +84,34 @@ func TestClaimsThatAreChainedBackwardsDoNotHangAPlan(t *testing.T) {
 			t.Fatalf("planning has taken %v", took)
 		}
 	}
+}
+
+func TestHoldersInAPrivateNetworkAreNeitherTakenFromAStrangerNorNamedToOne(t *testing.T) {
+	private, public := netip.MustParseAddrPort("10.0.0.1:22"), netip.MustParseAddrPort("20.0.0.1:7400")
+	w := newWorld(t, 3)
+	blocks := w.grow(nil, 5, kb)
+	n, stranger, neighbour := w.holder(nil), w.holder(nil), w.holder(tip(blocks))
+	asked := false
+	stranger.tamper = func(m wire.Message, send sender) {
+		if answer, ok := m.(*wire.Holders); ok {
+			asked = true
+			send(&wire.Holders{ID: answer.ID, Holders: []wire.Holder{{Address: wire.Address{ID: wire.PeerID{1}, At: private}}}})
+		}
+	}
+	stranger.dial(n)
+	w.run(time.Second)
+	n.peers[0].Remote = public
+	n.host.Call(func() { n.stages.OfferHeaders(tip(blocks)) })
+	w.run(20 * time.Second)
+	if !asked || len(n.sought) > 0 {
+		t.Errorf("it searched: %v, and dialled %v", asked, n.sought)
+	}
+	neighbour.dial(n)
+	w.reach(tip(blocks), 20*time.Second, n)
+	n.peers[1].Remote = private
+	n.host.Call(func() {
+		if named := n.fetcher.Holders(1, n.peers[0]); len(named) > 0 {
+			t.Errorf("the stranger is told of %v", named)
+		}
+	})
 }

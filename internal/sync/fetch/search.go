@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -139,6 +140,10 @@ func (f *Fetcher) takeHolders(s *supplier, m *wire.Holders) {
 	}
 	for _, archive := range []bool{false, true} {
 		for _, h := range m.Holders {
+			// Defence: a stranger cannot name a holder in a private network.
+			if !addrbook.Plausible(h.Address, s.peer.Remote.Addr()) {
+				continue
+			}
 			connected := func(s *supplier) bool { return s.peer.ID == h.Address.ID }
 			if h.Archive == archive && (!archive || f.search.orArchives) && !slices.ContainsFunc(f.suppliers, connected) {
 				f.peers.Seek(h.Address)
@@ -160,7 +165,7 @@ func (f *Fetcher) Holders(height uint64, asker *machine.Peer) []wire.Holder {
 		if s.peer == asker || !s.holds(height) {
 			continue
 		}
-		if address, ok := f.peers.Address(s.peer); ok {
+		if address, ok := f.peers.Address(s.peer); ok && addrbook.Plausible(address, asker.Remote.Addr()) {
 			holders = append(holders, wire.Holder{Address: address, Archive: s.archive})
 			if len(holders) == wire.MaxHolders {
 				break

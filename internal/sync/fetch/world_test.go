@@ -98,6 +98,7 @@ type node struct {
 	fetcher *fetch.Fetcher
 	server  *serve.Server
 	peers   []*machine.Peer
+	sought  []wire.Address
 
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper   func(m wire.Message, send func(wire.Message))
@@ -237,7 +238,11 @@ func (n *node) Served(*machine.Peer, int)        {}
 func (n *node) Failed(p *machine.Peer, _ string) { n.failed[p.ID] = true }
 func (n *node) Lied(p *machine.Peer, _ string)   { n.liars[p.ID] = true }
 func (n *node) Score(*machine.Peer) float64      { return 0 }
-func (n *node) Seek(a wire.Address)              { n.Dial(a, func(*machine.Peer, error) {}) }
+
+func (n *node) Seek(a wire.Address) {
+	n.sought = append(n.sought, a)
+	n.Dial(a, func(*machine.Peer, error) {})
+}
 
 func (n *node) Address(p *machine.Peer) (wire.Address, bool) {
 	return wire.Address{ID: p.ID, At: p.Remote}, true

@@ -217,6 +217,21 @@ func TestAnArchiveRefersRepeatsUnlessTheAskerInsists(t *testing.T) {
 	}
 }
 
+// Each referral may search all peers for a holder.
+func TestReferralsAreRateLimited(t *testing.T) {
+	b := newBench(Config{Archive: true})
+	first, second := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}
+	b.ask(first, 5, false)
+	for range 4000 {
+		b.run(time.Millisecond)
+		b.ask(second, 5, false)
+		b.ask(second, 5, false)
+	}
+	if referrals := b.Counters().Shared; referrals == 0 || referrals > 4000 {
+		t.Errorf("%d referrals in four seconds", referrals)
+	}
+}
+
 func TestAnArchiveDoesNotReferToAPeerThatHasPrunedTheBlock(t *testing.T) {
 	b := newBench(Config{Archive: true})
 	fast, slow := &machine.Peer{Group: 1}, &machine.Peer{Group: 2}

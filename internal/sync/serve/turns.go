@@ -122,6 +122,8 @@ func (s *Server) start(c *client, j *job) {
 	c.served = s.counters.Answers + 1
 	if m, ok := j.request.(*wire.GetPayloads); ok && s.refer(c, m) {
 		c.group.bytes += jobBytes
+		// Defence: referrals are rate-limited.
+		s.waste.charge(s.env.Now(), c.peer, jobBytes) // each may search all peers for a holder
 		return
 	}
 	// The size is not known until the data is read, so the most is charged now.
