@@ -495,11 +495,11 @@
   new: 'if !ours && false {'
   test: TestTheHostKeepsNothingThatAPeerSaysAboutItself
 - name: The transport reads little of a stream of another protocol
-  old: 'io.LimitReader(s, maxBriefBytes)'
+  old: 'io.LimitReader(s, maxNegotiationBytes)'
   new: 's'
   test: TestAFloodOfPingsIsCutShort
 - name: The transport reads little of a handshake on TCP
-  never: 's.read >= maxBriefBytes'
+  never: 's.read >= maxNegotiationBytes'
   test: TestEndlessProposalsBeforeAHandshakeAreNotAnswered
 - name: The port that dials accepts only a node that has been introduced
   always: 's.port == n.quic.listening'

@@ -88,6 +88,8 @@ func (c *clock) Push(x any) {
 func (c *clock) Pop() any {
 	last := len(c.timers) - 1
 	t := c.timers[last]
-	c.timers[last], c.timers, t.index = nil, c.timers[:last], -1
+	t.index = -1
+	c.timers[last] = nil
+	c.timers = c.timers[:last]
 	return t
 }

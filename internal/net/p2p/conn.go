@@ -28,7 +28,7 @@ type conn struct {
 
 	// These belong to the turn.
 	closing bool // nothing more is sent or delivered
-	gone    bool // the machine has been told so
+	gone    bool // the machine has been told that the connection has ended
 }
 
 var (
@@ -61,7 +61,7 @@ func (n *Network) connected(_ network.Network, c network.Conn) {
 	})
 }
 
-// adoptOrClose runs a turn, and closes s unless it was adopted in that.
+// adoptOrClose runs a turn, and closes s unless that turn adopted it.
 func (n *Network) adoptOrClose(s *session, turn func()) {
 	n.Call(turn)
 	if s.adopted.Load() == nil {
@@ -122,7 +122,7 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 		})
 	}
 	s.adopted.Store(c)
-	n.routines.Go(c.reap)
+	n.routines.Go(c.awaitEnd)
 	return c
 }
 
@@ -135,7 +135,8 @@ func (c *conn) fail(err error) {
 	c.cancel(err)
 }
 
-func (c *conn) reap() {
+// awaitEnd cleans up once either the node or the transport has ended the connection.
+func (c *conn) awaitEnd() {
 	select {
 	case <-c.ctx.Done():
 	case <-c.account.ended.Done():
@@ -200,7 +201,7 @@ func (n *Network) Close(p *machine.Peer) {
 	n.After(lingerTimeout, func() { c.cancel(errClosed) })
 }
 
-// abandon stops all traffic with the machine, and tells it so as the turn ends.
+// abandon stops sending and delivering at once. The machine hears of it as the turn ends.
 func (c *conn) abandon() {
 	c.closing = true
 	c.network.soon = append(c.network.soon, c.forget)

@@ -39,8 +39,8 @@ type dial struct {
 // dialKey finds the dial in the context that a transport is given.
 type dialKey struct{}
 
-// dials holds the one dial to each node that is under way. The host would merge two,
-// and answer both with the fate of either address.
+// dials allows one dial to each node at a time. The host would merge two dials to
+// different addresses of a node, and give both the result of one.
 type dials struct{ byID sync.Map }
 
 func (ds *dials) find(id peer.ID) *dial {
@@ -85,14 +85,14 @@ func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 	}
 	d.connected = func(s *session) {
 		n.adoptOrClose(s, func() {
-			if !answered { // or it has come just after the dial was given up
+			if !answered { // a session may arrive just after the dial has timed out
 				answer(n.adopt(s, d.punchFrom != nil))
 			}
 		})
 	}
 	n.routines.Go(func() {
 		err := n.connect(d)
-		if err == nil { // if the connection was the dial's own, it has been answered
+		if err == nil { // Either d.connected has answered, or the peer dialled first.
 			err = machine.ErrConnected
 		}
 		n.Call(func() { answer(nil, err) })
@@ -148,8 +148,8 @@ func (n *Network) connect(d *dial) error {
 	return err
 }
 
-// awaitLingering outwaits the connections that the machine has closed. The host would
-// answer a dial with one of those.
+// awaitLingering waits for the end of connections that the machine has closed. The host
+// would otherwise answer a dial with one of those.
 func (n *Network) awaitLingering(id peer.ID) {
 	for _, c := range n.host.Network().ConnsToPeer(id) {
 		if s := sessionOf(c); s.forgotten.Load() {

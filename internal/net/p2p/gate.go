@@ -14,7 +14,7 @@ import (
 // one that stalls cannot be told from one that is slow. So the places for them
 // are of two kinds. Anyone may take an open one. The rest are reserved for
 // sources that have proved their address and have lately held places for next
-// to no time, which is true of nearly every honest caller. Keeping those full
+// to no time, which is true of nearly every honest node. Keeping those full
 // takes reservedHandshakes * restFactor addresses, which is 46,000.
 const (
 	// maxHandshakes bounds the inbound handshakes under way on each transport.
@@ -23,11 +23,11 @@ const (
 	reservedHandshakes = 384
 	// maxSourceHandshakes lets a rack of nodes behind one address start together.
 	maxSourceHandshakes = 32
-	// maxProviderHandshakes is an IPv6 /32's share of the reserve. It has sources without number.
+	// maxProviderHandshakes is the share of the reserve for one IPv6 /32, which has 16 million sources.
 	maxProviderHandshakes = 16
 
 	// A source is charged for the time that it holds a place, whether or not the
-	// handshake ends well, and earns one second back in every restFactor. It is light
+	// handshake ends well, and earns one second back in every restFactor. It is "light"
 	// until it has used up lightHold: half a dozen handshakes from the far side of
 	// the world, or twenty from nearby.
 	restFactor = 120
@@ -35,7 +35,7 @@ const (
 	lightHold  = 2 * time.Second
 
 	// A handshake costs about a millisecond of CPU, so one source can take 2%
-	// of a core at most, and all that are not light 20%.
+	// of a core at most, and all heavy sources (those that are not light) 20%.
 	sourceHandshakesPerSecond = 20
 	sourceHandshakeBurst      = 64
 	heavyHandshakesPerSecond  = 200
@@ -169,7 +169,7 @@ func (s *source) charge(held time.Duration) {
 	s.hold.Charge(tokenbucket.At(time.Now()), holdLimit, max(held, leastHold).Seconds(), handshakeTimeout.Seconds())
 }
 
-// sweep forgets the sources that are as good as new.
+// sweep forgets the sources that hold no place and owe no time.
 func (g *gate) sweep(now time.Time) {
 	if now.Sub(g.sweptAt) >= sweepEvery {
 		g.sweptAt = now

@@ -75,7 +75,7 @@ func (n *Network) openHost() error {
 
 // newResourceManager bounds only the growth of receive windows. Its limits on
 // connections would refuse the newest, and so let a few addresses shut everyone out.
-// Those are left to the gate and the strangers' budget, which drop others instead.
+// Connections are limited by the gate and in strangers.go, which make room for newcomers.
 func newResourceManager() (network.ResourceManager, error) {
 	// Windows have a priority that gets them about half of the limit.
 	limits := rcmgr.PartialLimitConfig{System: rcmgr.ResourceLimits{Memory: 2 * windowBudget}}
@@ -136,7 +136,7 @@ func (n *Network) serveProtocols(connections *swarm.Swarm) {
 	negotiate := connections.StreamHandler()
 	connections.SetStreamHandler(func(s network.Stream) {
 		// Defence: the transport reads little of a stream of another protocol.
-		negotiate(&briefStream{s, io.LimitReader(s, maxBriefBytes)})
+		negotiate(&limitedStream{s, io.LimitReader(s, maxNegotiationBytes)})
 	})
 	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves
 	for id := range wire.Streams {
@@ -144,21 +144,21 @@ func (n *Network) serveProtocols(connections *swarm.Swarm) {
 	}
 }
 
-// handle serves a protocol whose streams last, on goroutines that Shutdown waits for.
+// handle serves a protocol with long-lived streams, on goroutines that Shutdown waits for.
 func (n *Network) handle(name string, serve func(*conn, Stream)) {
 	n.host.SetStreamHandler(protocol.ID(name), func(s network.Stream) {
 		c := sessionOf(s.Conn()).adopted.Load()
-		if c != nil { // or the connection is being closed
-			n.spawn(func() { serve(c, s.(*briefStream).Stream) })
+		if c != nil { // nil if the connection was refused and is being closed
+			n.spawn(func() { serve(c, s.(*limitedStream).Stream) })
 		}
 	})
 }
 
-// briefStream is a stream that a peer has opened, as the host sees it. The host itself
-// would answer any number of proposals and pings.
-type briefStream struct {
+// limitedStream ends a peer's stream after maxNegotiationBytes. The host itself would
+// answer any number of protocol proposals and pings. Our own protocols unwrap it.
+type limitedStream struct {
 	network.Stream
 	limited io.Reader
 }
 
-func (s *briefStream) Read(b []byte) (int, error) { return s.limited.Read(b) }
+func (s *limitedStream) Read(b []byte) (int, error) { return s.limited.Read(b) }

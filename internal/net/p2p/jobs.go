@@ -11,8 +11,8 @@ import (
 // every core.
 const readWorkers = 4
 
-// jobQueue is as long as the policies make it: Do cannot block, so each of
-// them bounds the jobs that it has outstanding.
+// jobQueue is unbounded, because Do cannot block. Each policy bounds the jobs that
+// it has outstanding.
 type jobQueue struct {
 	mu      sync.Mutex
 	ready   sync.Cond

@@ -29,13 +29,13 @@ const (
 
 // What one connection can make the node hold or do.
 const (
-	// maxStreams leaves room beside the three of the protocol for identify and ping.
+	// maxStreams is the protocol's three streams, with room for identify and ping.
 	// Defence: streams are bounded.
 	maxStreams       = 8
 	streamsPerSecond = 4
-	// maxBriefBytes is read of a stream of another protocol, and of a handshake on TCP.
-	// It holds a few proposals, and a ping a second for as long as libp2p answers them.
-	maxBriefBytes = 2 << 10
+	// maxNegotiationBytes is the most that is read of a handshake on TCP, or of a stream that is
+	// not ours. It holds a few protocol proposals, or a ping a second for as long as libp2p answers.
+	maxNegotiationBytes = 2 << 10
 	// streamMessagesPerSecond is above a gigabit of chunks. A flood of tiny
 	// messages is read no faster, so it cannot crowd others out of their turns.
 	streamMessagesPerSecond = 10_000
@@ -45,7 +45,8 @@ const (
 	ownMessagesPerSecond     = 100
 	ownMessageBurst          = 1000
 	surplusMessagesPerSecond = 10_000
-	// Small tunnels share that surplus too. A peer's own rate is above that of its reports.
+	// Small Tunnel messages draw on that surplus too. This rate is above that at which an
+	// honest peer acknowledges datagrams.
 	ownSmallTunnelsPerSecond = 200
 	// maxUnknownBytes bounds a message of a later version, which is skipped.
 	maxUnknownBytes = 4 << 20

@@ -18,13 +18,13 @@ const (
 	// crowd of others then cannot have it dropped. The peer set bounds those connections.
 	dialledReserveBytes = 1536 << 10
 	// Any other connection keeps leastReserveBytes, which is more than an idle one holds.
-	// Those few bytes are old, and would weigh more than a sudden crowd's megabytes. All
-	// connections' reserves together are half of the least budget.
+	// Without it, an idle peer's few old bytes would outweigh a sudden crowd's megabytes in
+	// memoryBudget.worst. All these reserves together are half of the least budget.
 	leastReserveBytes = leastMemoryBytes / 2 / maxConnections
 
-	// A frame costs about as much time as paidFrameBytes do, so frames beyond one
-	// for that many bytes are unpaid. An honest peer sends one for each small
-	// message at most, and a quarter as many messages get it dropped anyway.
+	// Handling a frame takes about as long as handling paidFrameBytes of data, so that many
+	// bytes "pay" for one frame. An honest peer sends at most one unpaid frame for each
+	// small message, and a quarter of this rate of messages gets it dropped anyway.
 	paidFrameBytes        = 128
 	unpaidFramesPerSecond = 4000
 	// unpaidFrameBurst lets an honest peer repeat all that it lost in a blackout.
@@ -128,7 +128,7 @@ func (a *account) change(bytes int64, now time.Time) {
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }
 
-// worst is nil if every account is within its reserve.
+// worst is the account with the most byte-seconds above its reserve, or nil if none is above it.
 func (b *memoryBudget) worst() (worst *account) {
 	now, most := time.Now(), 0.0
 	for a := range b.accounts {
@@ -166,10 +166,10 @@ func (a *account) chargeFrames(unpaid int) {
 const (
 	// streamRecordBytes is about what a record of a stream takes.
 	streamRecordBytes = 256
-	// The tables that frames wait in never shrink, so each place in them stays
-	// charged. Places for frames of fullFrameBytes or more do not: the windows bound
-	// those, and a long download would come to look like an attack. Nor do two small
-	// frames for each of those, since a sender often splits a frame that it repeats.
+	// The transports' tables of waiting frames never shrink, so a place that a small frame
+	// has taken stays charged. Frames of fullFrameBytes or more are exempt: the windows bound
+	// those, and a long download would come to look like an attack. So are two small frames
+	// for each full one, since a sender often splits a frame that it retransmits.
 	tablePlaceBytes = 100
 	fullFrameBytes  = 1000
 )
@@ -191,8 +191,8 @@ type unreadStream struct {
 	read, received int64         // offsets
 	frames         []unreadFrame // in order of arrival
 	small          int           // how many of them are not full
-	mostFull       int           // the most that ever were
-	places         int           // that stay charged
+	mostFull       int           // the most full frames that ever waited at once
+	places         int           // places in the transport's table that stay charged
 }
 
 type unreadFrame struct {

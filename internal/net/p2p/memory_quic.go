@@ -20,8 +20,7 @@ const (
 	// reorderedPackets is far more than quic-go lets a packet be overtaken by
 	// before it sends the data again.
 	reorderedPackets = 64
-	// closingPause slows a connection whose account has been closed, until the
-	// connection has been too.
+	// closingPause slows a connection between the closing of its account and its own end.
 	closingPause = time.Millisecond
 )
 

@@ -8,7 +8,8 @@
 // The machine has no goroutine of its own. Whichever goroutine has an event
 // for it, a stream's reader, the clock or a worker, takes a turn under one lock.
 // A chunk is thus relayed by the goroutine that read it, and a busy machine
-// holds up its readers and so, through flow control, its peers.
+// holds up its readers and so, through flow control, its peers. What "belongs to
+// the turn" may be touched only while that lock is held.
 package p2p
 
 import (
@@ -61,7 +62,7 @@ type Network struct {
 	cfg       Config
 	self      wire.Address
 	host      *basichost.BasicHost
-	closers   []io.Closer    // of what the host stands on
+	closers   []io.Closer    // what the host was built from, closed after it
 	quic      *quicPorts     // nil without UDP
 	tcp       *gatedUpgrader // nil without TCP
 	dials     dials
@@ -70,7 +71,7 @@ type Network struct {
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate
 	traffic   meter
 	mapped    atomic.Pointer[netip.AddrPort]
-	udpMisses atomic.Int32 // connections in a row that only TCP could make
+	udpMisses atomic.Int32 // dials in a row that failed over QUIC and succeeded over TCP
 
 	started  chan struct{}
 	ctx      context.Context
@@ -88,12 +89,12 @@ type Network struct {
 	strangers strangers
 	transport transport
 	soon      []func()     // to run before this turn ends
-	written   []*sendQueue // whose writers are to be woken when it does
+	written   []*sendQueue // whose writers are woken when this turn ends
 }
 
 var _ machine.Env = (*Network)(nil)
 
-// Listen takes the port. Nobody is let in until Start.
+// Listen binds the port. No peer is accepted until Start.
 func Listen(cfg Config) (*Network, error) {
 	if cfg.NoUDP && cfg.NoTCP {
 		return nil, errors.New("UDP and TCP cannot both be turned off")

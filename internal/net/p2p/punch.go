@@ -18,7 +18,7 @@ import (
 // sends a few bytes that mean nothing, while the other dials. Each uses the port of its
 // connection to the introducer, since that port's mapping is the one that it has seen.
 
-// openingTimes are when the end that is dialled sends. One packet would do, if none were lost.
+// openingTimes are when the end that will be dialled opens its NAT. It repeats in case of loss.
 var openingTimes = []time.Duration{0, 50 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond, 1400 * time.Millisecond}
 
 // introductionSkew is how much later one end may hear from the introducer than the other.

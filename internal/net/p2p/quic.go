@@ -66,7 +66,7 @@ func (n *Network) listenQUIC(connections *swarm.Swarm, key crypto.PrivKey) error
 		if _, err := manager.LendTransport(family, q, wildcardSocket{}); err != nil {
 			return err
 		}
-		// It gives back what has no user for ten seconds, so this one stays.
+		// The manager drops a lent transport that has had no user for ten seconds. This user never leaves.
 		if _, err := manager.TransportForDial(family, nil); err != nil {
 			return err
 		}
@@ -120,12 +120,12 @@ func openDialSocket(cfg Config) (udpSocket, error) {
 	return listenUDP(at)
 }
 
-// leaveKey finds, in a connection's context, its way out of the gate.
+// leaveKey finds, in a connection's context, the function that frees its place at the gate.
 type leaveKey struct{}
 
 func (q *quicPorts) newPort(socket net.PacketConn, resetKey *quic.StatelessResetKey, welcome func(netip.Addr) bool) *udpPort {
 	return &udpPort{socket, &quic.Transport{
-		Conn:                polite(socket, q.divert),
+		Conn:                yielding(socket, q.divert),
 		StatelessResetKey:   resetKey,
 		VerifySourceAddress: func(net.Addr) bool { return q.gate.mustVerify(&q.handshakes) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {

@@ -26,8 +26,9 @@ type garbled struct{ error }
 
 func (c *conn) serveStream(id wire.Stream, s Stream) {
 	var err error = garbled{errStreamTwice}
+	l := &c.streams[id]
 	// Defence: a stream is opened once.
-	if l := &c.streams[id]; !l.reading.Swap(true) {
+	if !l.reading.Swap(true) {
 		err = c.read(id, bufio.NewReaderSize(counted{s, &l.arrived}, readBufferBytes))
 	}
 	if g, ok := err.(garbled); ok {
@@ -112,8 +113,8 @@ func (c *conn) read(stream wire.Stream, r *bufio.Reader) error {
 	}
 }
 
-// isSmallTunnel reports whether a message takes a turn that neither its bytes pay for,
-// nor the peer set counts.
+// isSmallTunnel reports whether m is a Tunnel with next to nothing in it. Each costs a
+// turn, and the peer set, which limits other small messages, never sees it.
 func isSmallTunnel(m wire.Message) bool {
 	t, ok := m.(*wire.Tunnel)
 	return ok && len(t.Datagrams) < paidFrameBytes

@@ -46,7 +46,7 @@ type outgoing struct {
 	message wire.Message
 	size    int
 	since   time.Duration
-	// Chunks are not charged for: all peers share the same ones, and they expire.
+	// shared marks a chunk. It is not charged for: all peers share one copy, and it expires.
 	shared bool
 }
 
@@ -62,7 +62,7 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	}
 }
 
-// stream queues a message in its stream.
+// stream queues a message for the stream of its kind, bypassing the datagrams.
 func (c *conn) stream(m wire.Message, size int) { c.streams[m.Kind().Stream()].add(m, size) }
 
 func (l *sendQueue) add(m wire.Message, size int) {
@@ -195,7 +195,7 @@ func (l *sendQueue) write() error {
 	}
 }
 
-// next trades a batch that has been written for the one that follows it.
+// next releases the batch that has been written, and takes the following one.
 func (l *sendQueue) next(written []outgoing) (batch []outgoing, finished bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -222,7 +222,7 @@ func (n *Network) writeFrames(s Stream, batch []outgoing) error {
 	for _, o := range batch {
 		size += binary.MaxVarintLen32 + o.size
 	}
-	// A slow reader must hold an answer only once, and the pool would round it up.
+	// A slow reader may hold a large buffer for long, and the pool would round its size up.
 	var frames []byte
 	if size > writePiece {
 		frames = make([]byte, 0, size)

@@ -23,17 +23,17 @@ import (
 type session struct {
 	libp2ptransport.CapableConn
 	*unread
-	id      wire.PeerID
-	remote  netip.AddrPort
-	rtt     time.Duration        // of the handshake; zero if unknown
-	streams *tokenbucket.Limiter // that the peer opens
+	id     wire.PeerID
+	remote netip.AddrPort
+	rtt    time.Duration        // of the handshake; zero if unknown
+	opens  *tokenbucket.Limiter // how fast the peer may open streams
 
 	quic  *quic.Conn // nil over TCP
 	port  *udpPort
 	yamux *yamuxMeter // nil over QUIC
 
 	dial      *dial  // nil if the peer dialled
-	leaveGate func() // nil unless it did
+	leaveGate func() // nil if this node dialled
 
 	hosted    network.Conn // the same connection, as the host has it
 	adopted   atomic.Pointer[conn]
@@ -56,7 +56,7 @@ func (n *Network) newSession(c libp2ptransport.CapableConn, d *dial) (*session, 
 		c.Close()
 		return nil, err
 	}
-	s := &session{CapableConn: c, id: id, dial: d, streams: tokenbucket.NewLimiter(streamsPerSecond, maxStreams)}
+	s := &session{CapableConn: c, id: id, dial: d, opens: tokenbucket.NewLimiter(streamsPerSecond, maxStreams)}
 	if c.As(&s.quic) {
 		n.quic.describe(s)
 	} else {
@@ -101,7 +101,7 @@ func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 }
 
 func (s *session) AcceptStream() (network.MuxedStream, error) {
-	if err := s.streams.Wait(s.account.ended, 1); err != nil {
+	if err := s.opens.Wait(s.account.ended, 1); err != nil {
 		return nil, err
 	}
 	accepted, err := s.CapableConn.AcceptStream()

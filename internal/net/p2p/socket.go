@@ -12,16 +12,16 @@ import (
 
 // yieldPackets is well under the 256 packets that quic-go holds for a connection.
 //
-// It reads the socket on one goroutine, and drops what a connection's own
+// quic-go reads the socket on one goroutine, and drops what a connection's own
 // goroutine has no room for. When every core is busy, as in catch-up, the reader
 // wakes late to a full socket and empties it before any connection has run. The
 // senders take that for congestion, and on a long path need minutes to recover.
 // So the reader steps aside, and the backlog waits in the socket's larger buffer.
 const yieldPackets = 32
 
-type manners struct{ packets int }
+type yielder struct{ packets int }
 
-func (y *manners) count(packets int) {
+func (y *yielder) count(packets int) {
 	y.packets += packets
 	if y.packets >= yieldPackets {
 		y.packets = 0
@@ -29,25 +29,25 @@ func (y *manners) count(packets int) {
 	}
 }
 
-// polite wraps a socket, keeping the methods by which quic-go finds its features.
+// yielding wraps a socket, keeping the methods by which quic-go finds its features.
 // Packets that divert takes are not passed on.
-func polite(socket net.PacketConn, divert func([]byte) bool) net.PacketConn {
+func yielding(socket net.PacketConn, divert func([]byte) bool) net.PacketConn {
 	switch s := socket.(type) {
 	case udpSocket:
-		return &politeUDP{s, politePlain{PacketConn: s, divert: divert}}
+		return &yieldingUDP{s, yieldingPlain{PacketConn: s, divert: divert}}
 	case tunable:
-		return &politeOther{s, politePlain{PacketConn: socket, divert: divert}}
+		return &yieldingOther{s, yieldingPlain{PacketConn: socket, divert: divert}}
 	}
-	return &politePlain{PacketConn: socket, divert: divert}
+	return &yieldingPlain{PacketConn: socket, divert: divert}
 }
 
-type politePlain struct {
+type yieldingPlain struct {
 	net.PacketConn
 	divert func([]byte) bool
-	manners
+	yielder
 }
 
-func (s *politePlain) ReadFrom(b []byte) (int, net.Addr, error) {
+func (s *yieldingPlain) ReadFrom(b []byte) (int, net.Addr, error) {
 	for {
 		s.count(1)
 		if n, from, err := s.PacketConn.ReadFrom(b); err != nil || !s.divert(b[:n]) {
@@ -71,24 +71,28 @@ func listenUDP(at *net.UDPAddr) (udpSocket, error) {
 	return adoptUDP(c)
 }
 
-type politeUDP struct {
+type yieldingUDP struct {
 	udpSocket
-	plain politePlain
+	plain yieldingPlain
 }
 
-func (s *politeUDP) ReadFrom(b []byte) (int, net.Addr, error) { return s.plain.ReadFrom(b) }
+func (s *yieldingUDP) ReadFrom(b []byte) (int, net.Addr, error) { return s.plain.ReadFrom(b) }
 
-func (s *politeUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, err error) {
-	for n := 0; kept == 0 && err == nil; s.plain.count(n) {
+func (s *yieldingUDP) ReadBatch(messages []ipv4.Message, flags int) (kept int, err error) {
+	for kept == 0 && err == nil {
+		var n int
 		n, err = s.udpSocket.ReadBatch(messages, flags)
 		for _, m := range messages[:max(n, 0)] {
 			if !s.plain.divert(m.Buffers[0][:m.N]) {
-				to := &messages[kept] // whose buffers quic-go knows by their place
-				to.N, to.NN = copy(to.Buffers[0], m.Buffers[0][:m.N]), copy(to.OOB, m.OOB[:m.NN])
+				// quic-go finds its buffers by index, so the bytes must move and not the slices.
+				to := &messages[kept]
+				to.N = copy(to.Buffers[0], m.Buffers[0][:m.N])
+				to.NN = copy(to.OOB, m.OOB[:m.NN])
 				to.Addr, to.Flags = m.Addr, m.Flags
 				kept++
 			}
 		}
+		s.plain.count(n)
 	}
 	return kept, err
 }
@@ -99,20 +103,20 @@ type tunable interface {
 	SetWriteBuffer(int) error
 }
 
-type politeOther struct {
+type yieldingOther struct {
 	tunable
-	politePlain
+	yieldingPlain
 }
 
-// eagerSocket sends a run of equal datagrams without ever waiting. It reports
+// nonblockingSocket sends a run of equal datagrams without ever waiting. It reports
 // false if it had room for none of them; any other failure is a loss.
-type eagerSocket interface {
+type nonblockingSocket interface {
 	offer(datagrams []byte, each int, to *net.UDPAddr) bool
 }
 
-// send is eagerSocket.offer for any socket.
+// send is nonblockingSocket.offer for any socket.
 func (p *udpPort) send(datagrams []byte, each int, to *net.UDPAddr) bool {
-	if eager, ok := p.socket.(eagerSocket); ok {
+	if eager, ok := p.socket.(nonblockingSocket); ok {
 		return eager.offer(datagrams, each, to)
 	}
 	for one := range slices.Chunk(datagrams, each) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A connection that the machine has yet to admit, or has closed, costs its maker
+// A stranger is a connection that the machine has yet to admit, or has closed. It costs its maker
 // nothing but a handshake. So all of them share one budget of places and one
 // of bytes, and when either runs out it is one of them that goes. Refusing the
 // next instead would let a few addresses shut everyone out.
@@ -16,7 +16,7 @@ const (
 	// strangersBytes is several times what as many handshakes and hellos take.
 	// It keeps them from using up the memory and the time that are meant for peers.
 	strangersBytes = 24 << 20
-	weighEvery     = 100 * time.Millisecond
+	trimEvery      = 100 * time.Millisecond
 )
 
 var (
@@ -27,7 +27,7 @@ var (
 // strangers belongs to the turn.
 type strangers struct {
 	conns    []*conn // oldest first
-	weighing bool
+	trimming bool
 }
 
 // watchStranger counts c among the strangers until it is admitted or has ended.
@@ -46,9 +46,9 @@ func (n *Network) watchStranger(c *conn) {
 		}
 		s.conns[i].cancel(errCrowded)
 	}
-	if !s.weighing {
-		s.weighing = true
-		n.After(weighEvery, n.weighStrangers)
+	if !s.trimming {
+		s.trimming = true
+		n.After(trimEvery, n.trimStrangers)
 	}
 }
 
@@ -56,14 +56,14 @@ func (s *strangers) prune() {
 	s.conns = slices.DeleteFunc(s.conns, func(c *conn) bool { return (!c.peer.Stranger && !c.closing) || c.ctx.Err() != nil })
 }
 
-// weighStrangers ends the connections that have been sent the most, until the
+// trimStrangers ends the connections that have sent the most, until the
 // rest are within their budget.
-func (n *Network) weighStrangers() {
+func (n *Network) trimStrangers() {
 	s := &n.strangers
 	s.prune()
-	s.weighing = len(s.conns) > 0
-	if s.weighing {
-		n.After(weighEvery, n.weighStrangers)
+	s.trimming = len(s.conns) > 0
+	if s.trimming {
+		n.After(trimEvery, n.trimStrangers)
 	}
 	received, total := make([]uint64, len(s.conns)), uint64(0)
 	for i, c := range s.conns {
@@ -76,7 +76,8 @@ func (n *Network) weighStrangers() {
 	for total > strangersBytes {
 		i := slices.Index(received, slices.Max(received))
 		s.conns[i].cancel(errTooEarly)
-		total, received[i] = total-received[i], 0
+		total -= received[i]
+		received[i] = 0
 	}
 }
 

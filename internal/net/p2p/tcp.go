@@ -140,7 +140,7 @@ func (l gatedListener) Accept() (manet.Conn, network.ConnManagementScope, error)
 	}
 }
 
-// gatedScope carries a connection's way out of the gate through the handshake.
+// gatedScope carries, through libp2p's handshake, the function that frees a place at the gate.
 type gatedScope struct {
 	network.ConnManagementScope
 	leave func()
@@ -165,7 +165,7 @@ type gatedSocket struct {
 
 func (s *gatedSocket) Read(b []byte) (int, error) {
 	// Defence: the transport reads little of a handshake on TCP.
-	if s.read >= maxBriefBytes {
+	if s.read >= maxNegotiationBytes {
 		<-s.left
 		return s.tcpSocket.Read(b)
 	}

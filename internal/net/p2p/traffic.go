@@ -46,7 +46,8 @@ func (n *Network) Traffic() Traffic {
 		t.Datagrams = n.transport.Counters()
 		for _, c := range n.conns {
 			in, out := c.wireBytes()
-			t.WireIn, t.WireOut = t.WireIn+in, t.WireOut+out
+			t.WireIn += in
+			t.WireOut += out
 		}
 	})
 	return t

@@ -18,8 +18,8 @@ import (
 // moderatedUDP is a socket that Go's poller does not watch. That poller wakes a
 // thread for every packet that arrives or has left, whether or not anyone waits,
 // and each of Go's system calls wakes its monitor thread as well. So the calls
-// here are raw, which they may be as they never block, and the reader waits on a
-// gate that opens for a packet or for a tick, as the moderator chooses.
+// here are raw, which they may be as they never block, and the reader waits on an
+// epoll set of its own, for a packet or for a tick, as the moderator chooses.
 type moderatedUDP struct {
 	local  *net.UDPAddr
 	v6     bool
@@ -28,11 +28,11 @@ type moderatedUDP struct {
 	socket syscall.RawConn
 
 	// The rest belongs to the one reader.
-	gate      *os.File // an epoll set of the timer and, while it is armed, the socket
+	epoll     *os.File // holds the timer and, while armed is true, the socket
 	waits     syscall.RawConn
-	fd, timer int // open for as long as the gate is
+	fd, timer int // open for as long as epoll is
 	armed     bool
-	emptied   bool
+	emptied   bool // the last read left nothing in the socket
 	moderator
 	headers [8]multiHeader
 	vectors [8]unix.Iovec
@@ -50,7 +50,8 @@ func adoptUDP(c *net.UDPConn) (_ udpSocket, err error) {
 	defer c.Close()
 	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr), timer: -1}
 	raw, _ := c.SyscallConn() // fails only for a nil socket
-	if failed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); failed != nil || err != nil {
+	failed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if failed != nil || err != nil {
 		return nil, errors.Join(failed, err)
 	}
 	err = unix.SetNonblock(s.fd, false) // or the file would be given to the poller
@@ -60,32 +61,34 @@ func adoptUDP(c *net.UDPConn) (_ udpSocket, err error) {
 	s.v6 = family == unix.AF_INET6
 	_, noGSO := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.gso.Store(noGSO == nil)
-	if err := errors.Join(err, familyErr, s.openGate()); err != nil {
+	if err := errors.Join(err, familyErr, s.openEpoll()); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *moderatedUDP) openGate() error {
-	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+func (s *moderatedUDP) openEpoll() error {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return err
 	}
-	err = unix.SetNonblock(gate, true)
-	s.gate = os.NewFile(uintptr(gate), "udp gate")
-	s.waits, _ = s.gate.SyscallConn()
+	err = unix.SetNonblock(epoll, true)
+	s.epoll = os.NewFile(uintptr(epoll), "udp epoll")
+	s.waits, _ = s.epoll.SyscallConn()
 	if err == nil {
 		s.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	}
 	if err != nil {
 		return err
 	}
-	return unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, s.timer, &unix.EpollEvent{Events: unix.EPOLLIN})
+	return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, s.timer, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
 func (s *moderatedUDP) Close() error {
-	if s.gate.Close() == nil && s.timer >= 0 { // the first time, and once the reader has left
+	// Closing epoll waits for the reader to leave, and succeeds only once.
+	first := s.epoll.Close() == nil
+	if first && s.timer >= 0 {
 		unix.Close(s.timer)
 	}
 	return s.file.Close()
@@ -94,7 +97,7 @@ func (s *moderatedUDP) Close() error {
 // ReadBatch waits for packets, and reads each into the first buffer of a message.
 func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
 	messages = messages[:min(len(messages), len(s.headers))]
-	failed := s.waits.Read(func(gate uintptr) (done bool) {
+	failed := s.waits.Read(func(epoll uintptr) (done bool) {
 		now := time.Since(clockZero)
 		pause := s.pauseUntil(now)
 		if !s.emptied || pause == 0 {
@@ -104,7 +107,7 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 		if n > 0 {
 			s.received(now, n)
 		} else if err == nil {
-			err = s.arm(int(gate), pause)
+			err = s.arm(int(epoll), pause)
 		}
 		return n > 0 || err != nil
 	})
@@ -114,15 +117,15 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 	return n, err
 }
 
-// arm makes the gate open at a time or, if that is zero, at a packet.
-func (s *moderatedUDP) arm(gate int, at time.Duration) (err error) {
+// arm has the reader woken at a time or, if that is zero, by the next packet.
+func (s *moderatedUDP) arm(epoll int, at time.Duration) (err error) {
 	if wanted := at == 0; wanted != s.armed {
 		change := unix.EPOLL_CTL_DEL
 		s.armed = wanted
 		if wanted {
 			change = unix.EPOLL_CTL_ADD
 		}
-		err = unix.EpollCtl(gate, change, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
+		err = unix.EpollCtl(epoll, change, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
 	}
 	if err == nil && at != 0 {
 		// A timer of Go's would wake a thread to be set, and is only good to a millisecond.
@@ -183,7 +186,7 @@ func (s *moderatedUDP) encodeName(name *unix.RawSockaddrInet6, to *net.UDPAddr) 
 	return unix.SizeofSockaddrInet6
 }
 
-// send makes one call, and if it is patient, as many more as the link takes to make room.
+// send writes one packet. If the socket is full, it waits for room only if patient is set.
 func (s *moderatedUDP) send(b, oob []byte, to *net.UDPAddr, patient bool) (errno syscall.Errno, err error) {
 	err = s.socket.Control(func(fd uintptr) {
 		var name unix.RawSockaddrInet6
@@ -196,7 +199,7 @@ func (s *moderatedUDP) send(b, oob []byte, to *net.UDPAddr, patient bool) (errno
 	return errno, err
 }
 
-// offer implements eagerSocket.
+// offer implements nonblockingSocket.
 func (s *moderatedUDP) offer(datagrams []byte, each int, to *net.UDPAddr) bool {
 	if len(datagrams) > each && s.gso.Load() {
 		oob := make([]byte, unix.CmsgSpace(2))
@@ -207,7 +210,7 @@ func (s *moderatedUDP) offer(datagrams []byte, each int, to *net.UDPAddr) bool {
 		if errno, _ := s.send(datagrams, oob, to, false); errno != unix.EIO {
 			return errno != unix.EAGAIN
 		}
-		s.gso.Store(false) // the device cannot
+		s.gso.Store(false) // the device cannot segment
 	}
 	for at := 0; at < len(datagrams); at += each {
 		if errno, _ := s.send(datagrams[at:at+each], nil, to, false); errno == unix.EAGAIN {
@@ -255,5 +258,5 @@ func (s *moderatedUDP) SetWriteBuffer(bytes int) error        { return s.setOpti
 func (s *moderatedUDP) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
 func (s *moderatedUDP) LocalAddr() net.Addr                   { return s.local }
 func (s *moderatedUDP) SetDeadline(t time.Time) error         { return s.SetReadDeadline(t) }
-func (s *moderatedUDP) SetReadDeadline(t time.Time) error     { return s.gate.SetReadDeadline(t) }
+func (s *moderatedUDP) SetReadDeadline(t time.Time) error     { return s.epoll.SetReadDeadline(t) }
 func (s *moderatedUDP) SetWriteDeadline(time.Time) error      { return os.ErrNoDeadline }
