@@ -2,10 +2,9 @@
 
 ## The block store and the stages
 
-- A pruned node without `--checkpoint` whose state is damaged fetches it again, and reports a base above 0. The promises do not allow for that, so `audit --damage` can fail ([T](../results/audit.md#after-the-stages-were-split-and-the-host-replaced)).
+- A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
+  It then drops what it has salvaged, so a `--checkpoint` that is given later fetches the whole state.
 - A stray socket in a data directory, after a node is ended while it starts, makes the audit fail to copy it (seed 9344).
-- A state does not record its own base. If the block store loses the record of a snapshot, the node takes the state's present height as its base; if it loses the record of a *skip*,
-  it goes on reporting its earlier base.
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
 - A truncated newest log looks like a crash. It is reported only if the state turns out to be ahead of it.
 - Two logs that have been swapped are treated as lost, though each could be renamed back.

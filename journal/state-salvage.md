@@ -20,11 +20,30 @@ Nothing depends on the old files, so any part of them may be lost at any time. S
 
 ## Never stuck where it was not before
 
-- **One 65,536th is always left to peers.** Damage to an undo file alone leaves every key readable, and the snapshot would end at the old block. A node that had also been away for too long would then wait
+- **One 65,536th is left to peers**, if the base may move. Damage to an undo file alone leaves every key readable, and the snapshot would end at the old block. A node that had also been away for too long would then wait
   for its next block for ever, where an emptied one went to the tip. A peer's chunk puts the base near the tip, and the rule that gives up a hopeless snapshot does the rest.
   `TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip` fails without it.
 - **The old files go before the disk fills**, and the rest is fetched.
 - **A node with all its blocks replays them, as before.** It needs no peer for that, and keeps block 0 as its base.
+
+## The base
+
+The audit's seed 9342 found that a pruned node without `--checkpoint` reported a base of 120 after a repair. The report was true, and the repair was wrong: the node had taken the state at a block
+above its former head, so the roots in between were never checked, and a wrong one that the next block heals would have passed. The stages' ordeal missed it because it never looked at the base.
+
+| Option | |
+|---|---|
+| Allow the new base | Quick, but the operator chose to have every root checked, and nobody asked again |
+| Check the roots in between from the later chunks | Impossible. A key in a damaged bucket that one of those blocks overwrote has no old value anywhere |
+| Always replay from block 0 | Right and simple, but one flipped bit then needs an archive even if the repair would take a second |
+| **Take chunks only of blocks that the node had checked, and replay if that fails** | The base stays at 0 either way |
+
+The progress now names the last head (`Checked`), in the commits that it had anyway. A snapshot may end at that block or at an ancestor of it. It is given up when finality passes that
+height while parts are missing, or when the block turns out to be on a branch that has lost. A record that is stale after a crash can only make the node replay.
+
+The state now records its own base, so a block store that has lost the record of a skip no longer makes the node claim roots that it never checked.
+Two more faults showed on this path. A node with `--allow-stale-start` that restarted in mid-rebuild went live at a head below blocks that it had reported final, once its refusal had lapsed.
+And after a rebuild by replay, subscribers were not told of the blocks between the former head and the new finalized one.
 
 ## What it costs
 

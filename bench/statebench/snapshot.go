@@ -111,7 +111,7 @@ func (c *importCommand) Run() error {
 	if len(errs) > 0 {
 		err = <-errs
 	} else if err == io.EOF {
-		err = s.FinishImport(context.Background(), state.Each(), base, root)
+		err = s.FinishImport(context.Background(), state.Each(), base, root, base)
 	}
 	report("import", slices.Concat([]any{"chunk_mb", bytes / megabyte}, start.since(), sizes(s))...)
 	return errors.Join(err, closeStore())

@@ -248,6 +248,9 @@ func (o *ordeal) probe(height uint64) {
 	if status.Mode == stages.Halted || o.fatal != nil || o.invalid[head] || o.final.at(status.Finalized.Height).ref() != status.Finalized.Ref() {
 		o.t.Fatalf("%v: %+v", o.fatal, status)
 	}
+	if o.config.Checkpoint.Height == 0 && status.Base.Height > 0 {
+		o.t.Fatalf("the base is %s without a checkpoint", status.Base)
+	}
 	want := head.at(height)
 	if h, err := o.View().Header(stages.Selector{Height: &height}); err == nil && h.Ref() != want.ref() {
 		o.t.Fatalf("header %d is said to be %s, not %s", height, h.Ref(), want.ref())

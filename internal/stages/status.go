@@ -21,6 +21,8 @@ func (s *Stages) publish() {
 	p.Mode, p.Reason = s.liveness.Decide(liveness.Activity{
 		Snapshot:           s.snapshot.Describe(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
+		BelowApplied:       s.head.Height() < s.history.Applied(),
+		Refetching:         s.head.Height()+1 < s.history.Kept().From,
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	})

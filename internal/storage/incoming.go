@@ -73,8 +73,8 @@ func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
 }
 
 // FinishImport implements State.
-func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error {
-	if err := d.Store().FinishImport(ctx, blocks, base, root); err != nil || !d.incoming {
+func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
+	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
 		return err
 	}
 	d.swap.Lock()

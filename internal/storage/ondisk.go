@@ -108,6 +108,9 @@ func (d *OnDisk) Branch(height uint64) (Branch, error) {
 // Head implements State.
 func (d *OnDisk) Head() chain.Ref { return d.Store().Head() }
 
+// Base implements State.
+func (d *OnDisk) Base() chain.Ref { return d.Store().Base() }
+
 // Durable implements State.
 func (d *OnDisk) Durable() chain.Ref { return d.Store().Durable() }
 

@@ -45,6 +45,7 @@ type Store interface {
 // time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
+	Base() chain.Ref
 	Apply(ctx context.Context, blocks state.Blocks) error
 	Speculate(attempt uint64, writes ...[]byte)
 	// Branch starts a private line of blocks at the head's ancestor at a height.
@@ -80,7 +81,7 @@ type State interface {
 	DropIncoming() error
 	Import(chunks ...*proof.Chunk) error
 	Importing() (state.Progress, bool)
-	FinishImport(ctx context.Context, blocks state.Blocks, base chain.Ref, root chain.Hash) error
+	FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
 }
 
 // Branch is a line of blocks that readers do not see until it is committed.

@@ -24,6 +24,10 @@
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing
+- name: A node without a checkpoint never passes over a root that it has not checked
+  old: '|| s.history.MayMoveBase():'
+  new: '|| true:'
+  test: TestANodeWithoutACheckpointReplaysRatherThanPassOverRootsThatItHasNotChecked
 - name: Headers that attach to nothing are bounded
   old: 'room := s.roomFor(headers)'
   new: 'room := true'

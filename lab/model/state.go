@@ -36,6 +36,9 @@ func (s *State) Clone() *State { return &State{s.chain, s.durable, s.durable, s.
 // Head is the last block applied.
 func (s *State) Head() chain.Ref { return s.head.Header.Ref() }
 
+// Base is zero, as this state takes no snapshots.
+func (s *State) Base() chain.Ref { return chain.Ref{} }
+
 // Durable is the head after a power cut.
 func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
 
@@ -181,6 +184,6 @@ func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
 func (s *State) Importing() (state.Progress, bool) { return state.Progress{}, false }
 
 // FinishImport always fails.
-func (s *State) FinishImport(context.Context, state.Blocks, chain.Ref, chain.Hash) error {
+func (s *State) FinishImport(context.Context, state.Blocks, chain.Ref, chain.Hash, chain.Ref) error {
 	return errNoSnapshots
 }

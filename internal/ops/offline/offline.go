@@ -128,7 +128,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		p.Certificate = nil
 	}
 	p.Final, p.Conflict, p.Kept.From = []blockstore.Run{run}, nil, min(p.Kept.From, height+1)
-	p.Applied = min(p.Applied, height)
+	p.Applied, p.Checked = min(p.Applied, height), chain.Ref{}
 	// From the top down, and the progress last: headers that are final need not
 	// fit in memory, but any others that a node finds must.
 	for top := d.store.Top(); top > height && ctx.Err() == nil; top -= min(stride, top-height) {

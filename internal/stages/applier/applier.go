@@ -116,6 +116,7 @@ func (a *Applier) Step() {
 	if a.head.Finalize(final) {
 		a.history.NoteApplied(a.tree.Root().Height)
 	}
+	a.history.NoteHead()
 	a.history.Prune()
 
 	target := a.tree.BestReady()

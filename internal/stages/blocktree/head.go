@@ -1,6 +1,7 @@
 package blocktree
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -116,6 +117,7 @@ func (h *Head) Follow() bool {
 	change.Added = slices.Clip(h.recent[keep:])
 	h.head = h.applied
 	h.notify(change)
+	h.EndRebuild(math.MaxUint64) // now, while the blocks that listeners have missed are above the root
 	return true
 }
 

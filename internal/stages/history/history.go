@@ -61,13 +61,14 @@ type History struct {
 	base    chain.Ref
 	start   uint64
 	applied uint64
+	checked chain.Ref
 	kept    blockstore.Retention
 }
 
 // New starts from the saver's durable progress.
 func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
 	d, p := deps{l, store, tree, head, sv, f}, sv.Durable()
-	h := &History{deps: d, blocks: config.Blocks, base: p.Base, start: p.Start, applied: p.Applied, kept: p.Kept}
+	h := &History{deps: d, blocks: config.Blocks, base: p.Base, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps}
 	return h, h.repairer, &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 }
@@ -77,11 +78,12 @@ func (h *History) Record(p *blockstore.Progress) {
 	p.Base = h.base
 	p.Start = h.start
 	p.Applied = h.applied
+	p.Checked = h.checked
 	p.Kept = h.kept
 	p.Gaps = h.repairer.gaps
 }
 
-// Base is the block at which the last snapshot was complete, or zero.
+// Base is the block from which every state root has been checked, or zero for block 0.
 func (h *History) Base() chain.Ref { return h.base }
 
 // Start is the height above which the node has ever had payloads.
@@ -96,9 +98,40 @@ func (h *History) Applied() uint64 { return h.applied }
 // NoteApplied raises Applied to a height.
 func (h *History) NoteApplied(height uint64) { h.applied = max(h.applied, height) }
 
+// NoteHead records that the head's root has been checked.
+func (h *History) NoteHead() {
+	if h.head.Height() > h.applied {
+		h.checked = h.head.Node().Ref()
+	}
+}
+
+// MayMoveBase reports whether the node may take the state at a block whose ancestors'
+// roots it has not checked. Only a checkpoint allows that, now or at an earlier start.
+func (h *History) MayMoveBase() bool {
+	return h.finality.Checkpoint().Height > 0 || h.base.Height > 0 || h.finality.Runs()[0].First > 0
+}
+
+// CheckedHeight is the height above which HasChecked is false.
+func (h *History) CheckedHeight() uint64 { return max(h.applied, h.checked.Height) }
+
+// HasChecked reports whether every root from the base up to a final block has been checked.
+func (h *History) HasChecked(final *blocktree.Node) bool {
+	if final.Height <= h.applied {
+		return true
+	}
+	head := h.tree.Get(h.checked)
+	return head != nil && head.Attached() && head.Height >= final.Height && h.tree.Ancestor(head, final.Height) == final
+}
+
+// ForgetChecked lowers CheckedHeight to Applied.
+func (h *History) ForgetChecked() {
+	h.checked = chain.Ref{}
+	h.saver.SaveProgress()
+}
+
 // SetBase records where a snapshot's state is. A node that has had a state before keeps
 // its blocks. Those that it never applied count as a gap until it has read them back.
-func (h *History) SetBase(base *chain.Header, skipped bool) {
+func (h *History) SetBase(base chain.Ref, skipped bool) {
 	if h.applied == 0 && !skipped {
 		h.finality.ForgetEarlier()
 		h.start = base.Height
@@ -106,7 +139,7 @@ func (h *History) SetBase(base *chain.Header, skipped bool) {
 	} else {
 		h.repairer.AddGap(h.applied+1, base.Height)
 	}
-	h.base = base.Ref()
+	h.base = base
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()

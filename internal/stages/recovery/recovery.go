@@ -77,6 +77,12 @@ func (r *Recovery) Resume() {
 
 // Step looks for it again in a job, if the node has lost its state.
 func (r *Recovery) Step() {
+	if r.snapshot.Futile() && !r.loop.StateBusy() {
+		r.snapshot.GiveUp()
+		r.history.ForgetChecked()
+		r.head.Unroot()
+		r.corrupt = true
+	}
 	if r.due() {
 		run, done := r.attempt()
 		r.loop.DoState(machine.Cost{}, run, done)
@@ -87,10 +93,11 @@ func (r *Recovery) Step() {
 func (r *Recovery) StateDamaged(err error) {
 	r.repairer.Report(err)
 	r.head.LoseState()
+	r.saver.SaveProgress() // with the last block that was checked
 	r.corrupt = true
 }
 
-// Corrupt reports that StateDamaged has been called, and the state is yet to be emptied.
+// Corrupt reports that the state has been given up, and is yet to be emptied.
 func (r *Recovery) Corrupt() bool { return r.corrupt }
 
 // AwaitedCertificate is the height that finality must reach before the state can be used, or zero.
@@ -108,6 +115,7 @@ func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
+		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(),
 	}
 	r.corrupt, r.unvouched = false, false
 	r.head.Unroot()
@@ -150,9 +158,15 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	r.head.ResumeAt(at)
 	r.view.Thaw()
-	if r.history.Base().Height == 0 && r.finality.Runs()[0].First > 0 {
-		// The state came from a snapshot, and the record of its base has been lost.
-		r.history.SetBase(p.root, false)
+	first := r.finality.Runs()[0].First
+	switch {
+	case p.base.Height > r.history.Base().Height: // the store has lost the record of a snapshot
+		r.history.SetBase(p.base, first == 0)
+	case r.history.Base().Height == 0 && first > 0: // the state is older than the store's headers
+		r.history.SetBase(p.root.Ref(), false)
+	}
+	if p.refetches {
+		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)
 	}
 	if r.awaited > 0 {
 		r.awaited = 0

@@ -28,11 +28,16 @@ type search struct {
 	stepBack      bool    // before searching, undo the state's last block
 	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
+
+	mayMoveBase   bool // see history.History for both
+	checkedHeight uint64
 }
 
 // point is what a search finds.
 type point struct {
 	at         chain.Ref       // the state's block
+	base       chain.Ref       // the state's own record of its base
+	refetches  bool            // replay needs blocks that have been pruned
 	root       *chain.Header   // the highest final block at or below that; nil for a new snapshot
 	snapshot   *snapshot.Start // if replay cannot go on from there
 	ahead      bool            // the state cannot go back, and finality has not reached it
@@ -53,7 +58,7 @@ func (s *search) run() (p point, err error) {
 	if err != nil || p.ahead {
 		return p, err
 	}
-	if p, err = s.locate(); err != nil {
+	if p, err = s.locate(); err != nil || p.ahead {
 		return p, err
 	}
 	return p, s.useRemains(&p)
@@ -91,14 +96,20 @@ func (s *search) clearForSnapshot(height uint64) error {
 // locate decides between replay and a snapshot, and finds the final block to start from.
 func (s *search) locate() (p point, err error) {
 	run := s.progress.Final[0]
-	p.at = s.state.Head()
+	p.at, p.base = s.state.Head(), s.state.Base()
 	height := min(p.at.Height, run.Last)
 	belowStart := height < max(run.First, s.progress.Base.Height)
-	if s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) {
+	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height)
+	switch {
+	case cannotReplay && s.maySnapshot():
 		p.snapshot = &snapshot.Start{}
 		if err := s.state.KeepAside(); err != nil {
 			return p, err
 		}
+	case p.base.Height > run.Last:
+		return point{at: p.base, ahead: true}, nil
+	default:
+		p.refetches = cannotReplay
 	}
 	imported, importing := s.state.Importing()
 	if importing && imported.Lowest < run.First { // it began before a skip
@@ -123,6 +134,15 @@ func (s *search) locate() (p point, err error) {
 	}
 	p.root, err = s.finalHeader(height)
 	return p, err
+}
+
+// maySnapshot reports whether the node may move its base, or else whether it has lost its
+// state and can hope to get it back, from peers or from the remains, at a block that it checked.
+func (s *search) maySnapshot() bool {
+	if s.mayMoveBase || s.state.Head().Height > 0 {
+		return s.mayMoveBase
+	}
+	return s.progress.Final[0].Last <= s.checkedHeight || s.salvageBlock(s.state.Remains(), 0) != nil
 }
 
 func (s *search) finalHeader(height uint64) (*chain.Header, error) {

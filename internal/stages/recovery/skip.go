@@ -58,7 +58,7 @@ func (r *Recovery) skipTarget() int {
 	hasState, head := r.head.HasState(), r.head.Height()
 	linked := slices.IndexFunc(r.finality.Runs(), func(run blockstore.Run) bool { return run.First <= checkpoint && checkpoint <= run.Last })
 	switch {
-	case r.finality.Halted() || !r.head.Recovered():
+	case r.finality.Halted() || !r.head.Recovered() || !r.history.MayMoveBase():
 		return -1
 	case linked > 0, linked == 0 && hasState && head < checkpoint:
 		return linked

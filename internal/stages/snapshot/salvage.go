@@ -26,8 +26,8 @@ const (
 	coarseDepth   = 10
 )
 
-// peersPart is a 65,536th of the state that is always left to peers. Their chunk
-// puts the base near the tip, so a node that has also been away for too long finds
+// peersPart is a 65,536th of the state that is left to peers if the base may move. Their
+// chunk puts the base near the tip, so a node that has also been away for too long finds
 // that out, and begins the snapshot again instead of waiting at an old base for ever.
 var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 
@@ -43,10 +43,14 @@ type salvage struct {
 	losses    int
 }
 
-func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix) *salvage {
+func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix, mayMoveBase bool) *salvage {
 	v := &salvage{at: at, liveBytes: liveBytes}
 	for _, p := range missing {
-		v.untried = append(v.untried, p.Without(peersPart)...)
+		if mayMoveBase {
+			v.untried = append(v.untried, p.Without(peersPart)...)
+		} else {
+			v.untried = append(v.untried, p)
+		}
 	}
 	return v
 }

@@ -4,6 +4,9 @@
 // moving tip never restarts the download. The first chunk's block becomes the
 // root of the tree, and the blocks above it are fetched as usual. When every
 // chunk is in, their diffs roll all chunks forward to the highest: the base.
+//
+// A node without a checkpoint must check every root from block 0. It takes a snapshot
+// only to replace a lost state at a block that it had checked, and its base stays.
 package snapshot
 
 import (
@@ -96,7 +99,7 @@ type Start struct {
 func (s *Syncer) Begin(from Start) {
 	d := &download{Progress: from.Imported, anchored: from.Rooted && from.SalvageAt == nil}
 	if from.SalvageAt != nil {
-		d.salvage = newSalvage(from.SalvageAt, from.SalvageBytes, d.Missing)
+		d.salvage = newSalvage(from.SalvageAt, from.SalvageBytes, d.Missing, s.history.MayMoveBase())
 	}
 	if from.Rooted {
 		s.head.BeginImport()
@@ -112,6 +115,23 @@ func (s *Syncer) Begin(from Start) {
 
 // Abandon stops the download. What has been imported stays on disk.
 func (s *Syncer) Abandon() { s.download = nil }
+
+// Futile reports that the node may not move its base, and that the snapshot cannot end at a
+// block that it has checked. Peers have no state below their finalized block.
+func (s *Syncer) Futile() bool {
+	d := s.download
+	switch {
+	// Defence: a node without a checkpoint never passes over a root that it has not checked.
+	case d == nil || d.salvage != nil || len(d.importing) > 0 || s.history.MayMoveBase():
+		return false
+	case len(d.Missing) > 0:
+		return s.saver.FinalRun().Last > s.history.CheckedHeight()
+	}
+	return s.complete() && !s.history.HasChecked(s.tree.BestAt(d.Highest))
+}
+
+// GiveUp is Abandon for a snapshot that nothing will replace.
+func (s *Syncer) GiveUp() { s.download, s.unfinished = nil, false }
 
 // Active reports whether the state is being fetched.
 func (s *Syncer) Active() bool { return s.download != nil }
@@ -260,26 +280,31 @@ func importCost(bytes int) machine.Cost {
 	return machine.Cost{SavedBytes: bytes, StateWrites: bytes / chunkEntryBytes / 16}
 }
 
-// Finish rolls a complete snapshot forward to its base, once it has the diffs.
-func (s *Syncer) Finish() {
+// complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
+func (s *Syncer) complete() bool {
 	d := s.download
-	if d == nil || len(d.Missing) > 0 || len(d.importing) > 0 || s.loop.StateBusy() || s.finality.Halted() {
+	imported := d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
+	return imported && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
+}
+
+// Finish rolls a complete snapshot forward to the block of its highest chunk.
+func (s *Syncer) Finish() {
+	if !s.complete() || s.Futile() || s.loop.StateBusy() || s.finality.Halted() {
 		return
 	}
-	if s.saver.FinalRun().Last < d.Highest || s.saver.WholeHeight() < d.Highest {
-		return
-	}
+	d := s.download
 	top := s.tree.BestAt(d.Highest)
-	base := top.Header
-	if s.history.Base() != base.Ref() {
-		s.history.SetBase(base, s.view.Frozen() != nil)
+	end := top.Header
+	if s.history.MayMoveBase() && s.history.Base() != end.Ref() {
+		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
 	}
-	if s.saver.Durable().Base != base.Ref() {
-		return // once the import has ended, nothing else would tell a restart where it did
+	base := s.history.Base()
+	if s.saver.Durable().Base != base {
+		return // a restart must find the gap or the start that goes with the new base
 	}
 	blocks, cost := s.applier.Blocks(forkchoice.Path(s.tree.BestAt(d.Lowest), top))
 	var err error
-	s.loop.DoState(cost, func() { err = s.state.FinishImport(s.loop.Context(), blocks, base.Ref(), base.StateRoot) }, func() {
+	s.loop.DoState(cost, func() { err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base) }, func() {
 		if err != nil {
 			s.applier.Blame(err)
 			return
@@ -287,7 +312,8 @@ func (s *Syncer) Finish() {
 		s.download = nil
 		s.unfinished = false
 		s.view.Thaw()
-		s.head.FinishImport(base)
-		s.loop.Log.Info("the state is complete", "base", base.Ref())
+		s.history.NoteApplied(end.Height)
+		s.head.FinishImport(end)
+		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
 	})
 }

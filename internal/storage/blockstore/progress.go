@@ -22,6 +22,9 @@ type Progress struct {
 	Earlier []Run
 	// Applied is the highest block that has been both final and applied.
 	Applied uint64
+	// Checked is the last head that was above Applied. Its root, and those of its
+	// ancestors down to the base, stay checked even if the state is lost.
+	Checked chain.Ref
 	// Payloads are promised to peers if they are above Start, named by Kept, and
 	// not in Gaps. Start is the first snapshot's base, if the node began with one.
 	Start uint64

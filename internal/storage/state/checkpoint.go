@@ -22,7 +22,7 @@ import (
 // of the file, and the length and salt of every segment.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = "tessel/state\x03"
+	checkpointFormat = "tessel/state\x04"
 	// headerSalt is the only salt that a reader knows without being told.
 	headerSalt salt = 0
 )
@@ -35,6 +35,7 @@ type checkpoint struct {
 
 func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
 	b = c.undoIndex.append(append(b, checkpointFormat...))
+	b = append(le.AppendUint64(b, c.base.Height), c.base.Hash[:]...)
 	for _, n := range []uint64{uint64(pages), c.oldest, uint64(c.buckets), uint64(c.liveBytes), c.treeEnd, c.undoEnd} {
 		b = le.AppendUint64(b, n)
 	}
@@ -64,6 +65,8 @@ func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 		n, b = le.Uint64(b), b[8:]
 		return n
 	}
+	c.base.Height = next()
+	b = b[copy(c.base.Hash[:], b):]
 	pages = salt(next())
 	c.oldest, c.buckets, c.liveBytes, c.treeEnd, c.undoEnd = next(), int64(next()), int64(next()), next(), next()
 	for _, listed := range []*[]segmentRef{&c.tree, &c.undo} {

@@ -316,7 +316,7 @@ func (l *life) finishSnapshot() {
 				return err
 			}
 		}
-		return l.store.FinishImport(l.t.Context(), state.Each(), l.base.Ref, l.base.Root)
+		return l.store.FinishImport(l.t.Context(), state.Each(), l.base.Ref, l.base.Root, l.base.Ref)
 	})
 }
 

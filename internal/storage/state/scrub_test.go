@@ -107,7 +107,7 @@ func TestAValidBlockIsNotBlamedForAHashThatChangedInMemory(t *testing.T) {
 		},
 		"after a snapshot": func(s *Store, blocks Blocks) error {
 			s.versions.head.importing = &Progress{Lowest: 1, Highest: 1}
-			return s.FinishImport(t.Context(), blocks, tip.Ref, tip.Root)
+			return s.FinishImport(t.Context(), blocks, tip.Ref, tip.Root, tip.Ref)
 		},
 	} {
 		noticed := 0

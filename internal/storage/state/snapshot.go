@@ -132,19 +132,20 @@ func (p Progress) with(chunks []*proof.Chunk) *Progress {
 }
 
 // FinishImport rolls every chunk forward with the blocks from Lowest+1 up to
-// base, which is at or above Highest, and checks the whole state against root.
-// The base is then the head, durably. After an error it can be tried again.
+// end, which is at or above Highest, and checks the whole state against root.
+// That block is then the head, durably, and base is the store's Base. After an
+// error it can be tried again.
 //
 // Writes do not depend on what they overwrite, so a chunk comes to no harm from
 // the blocks that it already reflects.
-func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref, root chain.Hash) error {
+func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
 	p, ok := s.Importing()
-	if !ok || len(p.Missing) > 0 || base.Height < p.Highest {
-		return errors.New("the snapshot is not complete up to its base")
+	if !ok || len(p.Missing) > 0 || end.Height < p.Highest {
+		return errors.New("the snapshot is not complete up to its last block")
 	}
 	err := s.writer.advance(func(v *version, _ int64) (*version, error) {
 		height := p.Lowest
-		err := s.writer.inWindows(ctx, blocks, base.Height, func(window []Block, _ int) (err error) {
+		err := s.writer.inWindows(ctx, blocks, end.Height, func(window []Block, _ int) (err error) {
 			diffs := make([]*chain.Diff, len(window))
 			for i, b := range window {
 				height++
@@ -159,14 +160,15 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, base chain.Ref,
 		switch {
 		case err != nil:
 			return nil, err
-		case height != base.Height:
-			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to its base %s", height, base)
+		case height != end.Height:
+			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to block %s", height, end)
 		case v.root.hash != root:
-			return nil, s.blameBase(ctx, v, &WrongRootError{base, root, v.root.hash})
+			return nil, s.blameBase(ctx, v, &WrongRootError{end, root, v.root.hash})
 		}
 		done := *v
 		done.importing = nil
-		done.nameFinal(base)
+		done.base = base
+		done.nameFinal(end)
 		return &done, nil
 	}, 0)
 	if err != nil {

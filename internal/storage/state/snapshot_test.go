@@ -56,10 +56,10 @@ func TestChunksOfManyHeightsRollForwardToOneStateAcrossPowerCuts(t *testing.T) {
 
 		base := tip.at(progress.Highest + random.Uint64N(2))
 		blocks, wrong := Each(base.after(progress.Lowest)...), new(WrongRootError)
-		if err := client.FinishImport(t.Context(), blocks, base.Ref, base.Ref.Hash); !errors.As(err, &wrong) {
+		if err := client.FinishImport(t.Context(), blocks, base.Ref, base.Ref.Hash, base.Ref); !errors.As(err, &wrong) {
 			t.Fatalf("finished with a wrong root: %v", err)
 		}
-		must(t, client.FinishImport(t.Context(), blocks, base.Ref, base.Root))
+		must(t, client.FinishImport(t.Context(), blocks, base.Ref, base.Root, base.Ref))
 		client = openTiny(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		must(t, client.Apply(t.Context(), Each(tip.after(base.Ref.Height)...)))
 		checkHeight(t, client, base, random, modelKeys)
@@ -75,7 +75,7 @@ func TestAnIncompleteSnapshotCannotBeFinished(t *testing.T) {
 	server, client := openTiny(t, vfs.NewMem()), openTiny(t, vfs.NewMem())
 	must(t, server.Apply(t.Context(), Each(block.Block)))
 	must(t, client.Import(export(t, server, 1, proof.Prefix{Len: 1}, proof.MaxChunkBytes)))
-	if client.FinishImport(t.Context(), Each(), block.Ref, block.Root) == nil {
+	if client.FinishImport(t.Context(), Each(), block.Ref, block.Root, block.Ref) == nil {
 		t.Fatal("finished with half of the keys")
 	}
 	if client.Apply(t.Context(), Each(block.Block)) == nil {

@@ -190,6 +190,10 @@ func (s *Store) Flush() error { return s.checkpointer.flush() }
 // Head is the last block applied.
 func (s *Store) Head() chain.Ref { return s.versions.latest().block }
 
+// Base is the block from which every root up to the head has been checked, as
+// FinishImport was told. It is zero for a state that was replayed from block 0.
+func (s *Store) Base() chain.Ref { return s.versions.latest().base }
+
 // Oldest is the lowest height that can be read or unwound to.
 func (s *Store) Oldest() uint64 { return s.versions.oldest() }
 

@@ -12,7 +12,8 @@ import (
 // version is the state at one block. It never changes.
 type version struct {
 	undoIndex
-	oldest             uint64 // undo reaches no lower
+	oldest             uint64    // undo reaches no lower
+	base               chain.Ref // see Store.Base
 	buckets, liveBytes int64
 	importing          *Progress
 	// unpublishedWrites have made this version since the last that was the head.
