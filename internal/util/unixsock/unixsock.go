@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 // maxPath is the longest address that both Linux and macOS take.
@@ -35,28 +36,45 @@ func Listen(path string) (net.Listener, error) {
 		conn.Close()
 		return nil, fmt.Errorf("another process listens at %s", path)
 	}
-	// The socket is made in a private directory and then moved, so that there
-	// is no moment at which others could connect.
-	private, err := os.MkdirTemp(filepath.Dir(path), ".")
-	if err != nil {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	defer os.RemoveAll(private)
-	made := filepath.Join(private, "s")
-	var socket *net.UnixListener
-	err = shortened(made, func(short string) (err error) {
-		socket, err = net.ListenUnix("unix", &net.UnixAddr{Name: short})
+	var socket net.Listener
+	err := shortened(path, func(short string) (err error) {
+		socket, err = listenPrivately(short)
 		return err
 	})
 	if err != nil {
+		return nil, fmt.Errorf("listening at %s: %w", path, err)
+	}
+	return listener{socket.(*net.UnixListener), path}, nil
+}
+
+// listenPrivately sets the socket's mode after it has its name and before it listens,
+// which package net cannot do. So others can never connect, and a process that is
+// killed meanwhile leaves no file but the one that the next Listen replaces.
+func listenPrivately(path string) (net.Listener, error) {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fd)
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
 		return nil, err
 	}
-	socket.SetUnlinkOnClose(false)
-	if err := errors.Join(os.Chmod(made, 0o600), os.Rename(made, path)); err != nil {
-		socket.Close()
+	file := os.NewFile(uintptr(fd), path)
+	defer file.Close() // the listener has a copy
+	if err := syscall.Bind(fd, &syscall.SockaddrUnix{Name: path}); err != nil {
 		return nil, err
 	}
-	return listener{socket, path}, nil
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, err
+	}
+	if err := syscall.Listen(fd, syscall.SOMAXCONN); err != nil {
+		return nil, err
+	}
+	return net.FileListener(file)
 }
 
 type listener struct {

@@ -1,6 +1,7 @@
 package unixsock
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -40,5 +41,31 @@ func TestASocketIsPrivateAndTakesOverOnlyFromTheDead(t *testing.T) {
 	os.WriteFile(path, []byte("precious"), 0o644)
 	if _, err := Listen(path); err == nil {
 		t.Error("a file was replaced")
+	}
+}
+
+// Whatever is in the directory at some instant is what a kill would leave there.
+func TestListeningNeverMakesAnotherFile(t *testing.T) {
+	dir, done := t.TempDir(), make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < 2000 && err == nil; i++ {
+			var socket net.Listener
+			if socket, err = Listen(filepath.Join(dir, "s")); err == nil {
+				err = socket.Close()
+			}
+		}
+		done <- err
+	}()
+	others := map[string]bool{}
+	for len(done) == 0 {
+		files, _ := os.ReadDir(dir)
+		for _, file := range files {
+			others[file.Name()] = true
+		}
+	}
+	delete(others, "s")
+	if err := <-done; err != nil || len(others) > 0 {
+		t.Fatalf("%d other files were seen: %v", len(others), err)
 	}
 }
