@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/faultfs"
@@ -148,6 +150,128 @@ func TestSpansNeverLoseAHeightAndStayFew(t *testing.T) {
 			if got := spans.Has(height); (got != want && (want || heights < maxSpans)) || len(spans) > maxSpans {
 				t.Fatalf("height %d: %t among %d spans", height, got, len(spans))
 			}
+		}
+	}
+}
+
+// wantAll opens a store, and checks that it has every block but some. It returns its log.
+func wantAll(t *testing.T, fs vfs.FS, puts []Put, mayLose int) string {
+	t.Helper()
+	var log strings.Builder
+	s, err := Open(Options{FS: fs, Dir: "data/blocks", Log: slog.New(slog.NewTextHandler(&log, nil))})
+	must(t, err)
+	for _, p := range puts {
+		if held(t, s, p) != Whole {
+			mayLose--
+		}
+	}
+	must(t, s.Close())
+	if mayLose < 0 {
+		t.Fatalf("%d blocks too many are lost: %s", -mayLose, &log)
+	}
+	return log.String()
+}
+
+// killed is the files of a process that has died, while its machine has not.
+func killed(fs *vfs.MemFS) *vfs.MemFS {
+	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+func TestLosingTheEndOfTheNewestLogIsReportedOnceAndAKillIsNot(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	puts := fill(t, s, 20, 1, keepAll)
+	if log := wantAll(t, killed(fs), puts, 0); log != "" {
+		t.Fatal(log)
+	}
+	name := s.active.segment.name()
+	sound, err := s.logs.read(name)
+	must(t, err)
+	zeroed := func(from int) []byte { return slices.Concat(sound[:from], make([]byte, 100), sound[from+100:]) }
+	for how, data := range map[string][]byte{
+		"cut short":             sound[:len(sound)/2],
+		"its last batch zeroed": zeroed(len(sound) - 200),
+		"a frame zeroed":        zeroed(int(identityBytes)),
+	} {
+		d := dir{fs: killed(fs), path: s.logs.path}
+		must(t, d.replace(name, slices.Clone(data)))
+		if log := wantAll(t, d.fs, nil, 0) + wantAll(t, d.fs, nil, 0); strings.Count(log, name) != 1 {
+			t.Errorf("%s, the log is %q", how, log)
+		}
+	}
+}
+
+func TestLogsThatWereSwappedOrRenamedGetTheirNamesBackThroughAnyPowerCut(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := open(t, sound)
+	var puts []Put
+	for height := range uint64(60) {
+		puts = append(puts, put(height+1, 0, 2000+int(height)))
+		must(t, s.Commit(&Batch{Puts: puts[height:]}), s.Compact(Retention{}))
+	}
+	first, second := (*s.sealed.Load())[1].Segment.name(), (*s.sealed.Load())[2].Segment.name()
+	for _, other := range []string{second, s.active.segment.name(), manifestName, pageName(0), "nothing"} {
+		fs := killed(sound)
+		a, b := s.logs.join(first), s.logs.join(other)
+		must(t, fs.Rename(a, "data/x"))
+		_ = fs.Rename(b, a) // if there is one
+		must(t, fs.Rename("data/x", b), dir{fs: fs, path: s.logs.path}.sync())
+		var cuts []*vfs.MemFS
+		log := wantAll(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRename {
+				cuts = append(cuts, fs.CrashClone(vfs.CrashCloneCfg{}), killed(fs))
+			}
+			return nil
+		})), puts, 0)
+		if !strings.Contains(log, first) {
+			t.Errorf("swapped with %s, the log is %q", other, log)
+		}
+		for _, fs := range cuts {
+			wantAll(t, fs, puts, 0)
+		}
+	}
+}
+
+// badSector fails the reads of a file from a sector on, as a kernel does: what lies before it is returned.
+type badSector struct {
+	vfs.FS
+	name   string
+	offset int64
+}
+
+func (b badSector) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := b.FS.Open(name, opts...)
+	if err != nil || b.PathBase(name) != b.name {
+		return f, err
+	}
+	return badFile{f, b.offset}, nil
+}
+
+type badFile struct {
+	vfs.File
+	offset int64
+}
+
+func (badFile) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if offset >= f.offset+sectorBytes || offset+int64(n) <= f.offset {
+		return n, err
+	}
+	return int(max(0, f.offset-offset)), syscall.EIO
+}
+
+func TestABadSectorInAnyFileCostsOnlyWhatWasInItAndStopsNoPruning(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	puts := fill(t, open(t, sound), 100, 1, keepAll)
+	names, _ := sound.List("data/blocks")
+	for _, name := range names {
+		for _, offset := range []int64{0, 5 * sectorBytes} {
+			fs := badSector{killed(sound), name, offset}
+			wantAll(t, fs, puts, 2)
+			s := open(t, fs)
+			must(t, s.Compact(Retention{From: 100}), s.Close())
 		}
 	}
 }

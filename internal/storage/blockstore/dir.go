@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -90,10 +91,10 @@ func (d dir) replaceChecked(name string, data []byte) error {
 	return d.replace(name, binary.BigEndian.AppendUint32(data, d.fileSum(name, data)))
 }
 
-// readChecked reads what replaceChecked wrote, or fails with ErrDamaged.
+// readChecked reads what replaceChecked wrote, or fails with ErrDamaged. So does a bad sector.
 func (d dir) readChecked(name string) ([]byte, error) {
 	data, err := d.read(name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	end := len(data) - crc32.Size

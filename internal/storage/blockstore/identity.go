@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -67,7 +68,7 @@ func (i identity) check(genesis chain.Hash) error {
 // if it is new. It writes the FORMAT file again if that is lost or wrong.
 func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, error) {
 	file, err := s.logs.read(identityName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return identity{}, err
 	}
 	votes, err := s.witnesses(segments)
@@ -100,7 +101,7 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 func (s *Store) witnesses(segments []segment) (found []identity, err error) {
 	for _, seg := range slices.Backward(segments) {
 		start, err := s.logs.readAt(seg, 0, make([]byte, identityBytes))
-		if err != nil {
+		if err != nil && !errors.Is(err, syscall.EIO) {
 			return nil, err
 		}
 		if i, ok := decodeIdentity(start); ok {

@@ -29,6 +29,7 @@ const frameBytes = 4 + 1 + 8 + len(id{}) + 4 + 4
 const (
 	bufferBytes = 256 << 10 // of writing
 	scanBytes   = 32 << 10  // of reading frames, most of which lie far apart
+	sectorBytes = 512
 	// maxOpenFiles is far more segments than replay and peers read at once.
 	maxOpenFiles = 64
 )
@@ -206,6 +207,16 @@ func (l *logs) remove(s segment) error {
 	return nil
 }
 
+// closeFiles has later reads open the segments again by their names.
+func (l *logs) closeFiles() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, f := range l.files {
+		f.Close()
+	}
+	clear(l.files)
+}
+
 func (l *logs) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -224,7 +235,16 @@ func (l *logs) scan(s segment, visit func(r record, skipped bool) error) error {
 		if len(ahead) < frameBytes {
 			var err error
 			ahead, err = l.readAt(s, at.offset, buffer)
-			if err != nil || len(ahead) < frameBytes {
+			if errors.Is(err, syscall.EIO) && len(ahead) < frameBytes {
+				// What was before the bad sector has been read, so the search goes on after it.
+				at.offset = (at.offset+uint32(len(ahead)))/sectorBytes*sectorBytes + sectorBytes
+				ahead, skipped = nil, true
+				if size, err := l.size(s); err != nil || at.offset >= size {
+					return err
+				}
+				continue
+			}
+			if (err != nil && !errors.Is(err, syscall.EIO)) || len(ahead) < frameBytes {
 				return err
 			}
 		}

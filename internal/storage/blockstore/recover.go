@@ -110,8 +110,23 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	if err := s.restoreNames(m, names); err != nil {
+		return err
+	}
+	if names, err = s.logs.fs.List(s.logs.path); err != nil {
+		return err
+	}
+	segments = segmentsIn(names)
+	tail, err := s.readTail()
+	if err != nil {
+		return err
+	}
 	s.adopt(m)
-	if m.Active && !slices.Contains(segments, m.Next) {
+	s.last = max(s.last, tail.segment)
+	if tail.segment >= m.Next && !slices.Contains(segments, tail.segment) {
+		s.checkTail(tail, 0)
+	}
+	if m.Active && m.Next != tail.segment && !slices.Contains(segments, m.Next) {
 		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
 	}
 	for _, seg := range segments {
@@ -129,7 +144,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 			err = s.logs.remove(seg) // retired just before a crash
 		default:
 			replayed = true
-			doubtful, err = s.replay(seg, doubtful)
+			doubtful, err = s.replay(seg, tail, doubtful)
 		}
 		if err != nil {
 			return err
@@ -231,13 +246,16 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 // durable, if the process died before its fsync or the fsync failed; and syncing
 // it again would prove nothing. So what is sound in it is added to doubtful, to
 // be written afresh.
-func (s *Store) replay(seg segment, doubtful []record) ([]record, error) {
+func (s *Store) replay(seg segment, tail place, doubtful []record) ([]record, error) {
 	var batch []record
 	var count tally
 	torn := false
 	err := s.logs.scan(seg, func(r record, skipped bool) error {
 		if n := len(batch); n > 0 && batch[n-1].kind == kindCommit {
 			count.add(batch)
+			if torn {
+				s.report(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged))
+			}
 			if err := errors.Join(s.index.note(batch), s.readProgress(batch[n-1])); err != nil {
 				return err
 			}
@@ -254,10 +272,15 @@ func (s *Store) replay(seg segment, doubtful []record) ([]record, error) {
 	if _, err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
 		return nil, err
 	}
-	return s.salvage(batch, torn, doubtful)
+	doubtful, end, err := s.salvage(batch, torn, doubtful)
+	if seg == tail.segment && err == nil {
+		s.checkTail(tail, max(count.end, end))
+	}
+	return doubtful, err
 }
 
-func (s *Store) salvage(batch []record, torn bool, doubtful []record) ([]record, error) {
+// salvage adds to doubtful what is sound in a last batch. If all is, it also says where that ends.
+func (s *Store) salvage(batch []record, torn bool, doubtful []record) (_ []record, end uint32, _ error) {
 	var discards []record
 	for _, r := range batch {
 		var err error
@@ -265,16 +288,16 @@ func (s *Store) salvage(batch []record, torn bool, doubtful []record) ([]record,
 		case errors.Is(err, ErrDamaged):
 			torn = true
 		case err != nil:
-			return nil, err
+			return nil, 0, err
 		case r.kind == kindDiscard || r.kind == kindPardon:
 			discards = append(discards, r)
 		case r.kind != kindCommit:
 			doubtful = append(doubtful, r)
 		case !torn:
-			return append(doubtful, discards...), s.readProgress(r)
+			return append(doubtful, discards...), r.place.end(), s.readProgress(r)
 		}
 	}
-	return doubtful, nil
+	return doubtful, 0, nil
 }
 
 func (s *Store) readProgress(commit record) error {

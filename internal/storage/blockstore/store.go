@@ -74,6 +74,7 @@ type Store struct {
 
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
+	tail         vfs.File // see tailName
 	keptFiles    map[segment]keptExtent
 	tally        tally // of active
 	last         segment
@@ -101,7 +102,7 @@ func Open(o Options) (*Store, error) {
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
 	s.index.rebuild = s.rebuildPage
-	if err := s.recover(o.Genesis); err != nil {
+	if err := inOrder(func() error { return s.recover(o.Genesis) }, s.createTail); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
 	}
@@ -117,7 +118,7 @@ func (s *Store) Close() error {
 	case errClosed:
 		return nil
 	case nil:
-		err = inOrder(s.seal, func() error { return s.checkpoint(nil) })
+		err = inOrder(s.seal, func() error { return s.checkpoint(nil) }, s.removeTail)
 	}
 	s.failed = errClosed
 	return errors.Join(err, s.release())
@@ -128,6 +129,9 @@ func (s *Store) release() error {
 		if a != nil {
 			a.file.Close() // all that matters in it has been synced
 		}
+	}
+	if s.tail != nil {
+		s.tail.Close()
 	}
 	s.logs.close()
 	return s.lock.Close()
@@ -174,7 +178,7 @@ func (s *Store) Commit(b *Batch) error {
 				return err
 			}
 		}
-		return s.append(records, b.Progress)
+		return inOrder(func() error { return s.append(records, b.Progress) }, s.writeTail)
 	})
 }
 
