@@ -126,6 +126,13 @@ func (s *Stages) Speculate(parent chain.Ref, attempt uint64, index int, writes [
 	s.applier.Speculate(parent, attempt, index, writes)
 }
 
+// RepairFrom turns the repair of old blocks to those at and below a height, for a
+// supplier that has none above it.
+func (s *Stages) RepairFrom(height uint64) {
+	s.repairer.TurnTo(height)
+	s.loop.React()
+}
+
 // Heard notes that some peer has sent something, whatever it was.
 func (s *Stages) Heard() { s.recovery.Heard() }
 

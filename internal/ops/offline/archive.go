@@ -28,6 +28,9 @@ var archiveMagic = [16]byte([]byte("tessel/archive\x00\x02"))
 // importBytes is how much of a file is saved with one fsync.
 const importBytes = 16 << 20
 
+// markBlocks bounds the headers that are read again to find an earlier payload.
+const markBlocks = 64
+
 // Export writes the blocks of the head's chain from first to last, and returns
 // those bounds. Zero stands for the oldest that is kept, and for the head.
 func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uint64, uint64, error) {
@@ -79,6 +82,9 @@ type archive struct {
 	// The payload of block next starts at offset.
 	next   uint64
 	offset int64
+	// marks are the offsets of every markBlocks-th payload that has been passed, from the
+	// first on. Gaps are repaired from the top down, so reading must be able to go back.
+	marks []int64
 }
 
 // Import offers the blocks in an archive file to the node's own stages, so that
@@ -97,8 +103,11 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 		if !fed && err == nil {
 			before := r.Head()
 			r.OfferHeaders(tip)
-			err = r.settle(ctx)
-			fed = r.Head() != before
+			r.RepairFrom(a.Last)
+			if err = r.settle(ctx); err == nil {
+				fed, err = a.feed(ctx, r)
+			}
+			fed = fed || r.Head() != before
 		}
 		fed = fed && err == nil
 	}
@@ -183,7 +192,7 @@ func (a *archive) missingBlocks(r *runner) (blocks []*chain.Block, err error) {
 		h := need.Header
 		if size > importBytes {
 			break
-		} else if h.Height < a.next || h.Height > a.Last {
+		} else if h.Height < a.First || h.Height > a.Last {
 			continue
 		}
 		b, err := a.block(h.Height)
@@ -198,9 +207,15 @@ func (a *archive) missingBlocks(r *runner) (blocks []*chain.Block, err error) {
 	return blocks, nil
 }
 
-// block reads on to a height.
+// block reads the one at a height.
 func (a *archive) block(height uint64) (*chain.Block, error) {
+	if mark := (height - a.First) / markBlocks; mark < uint64(len(a.marks)) && height != a.next {
+		a.next, a.offset = a.First+mark*markBlocks, a.marks[mark]
+	}
 	for {
+		if a.next == a.First+uint64(len(a.marks))*markBlocks {
+			a.marks = append(a.marks, a.offset)
+		}
 		headers, err := a.headers(a.next, a.next)
 		if err != nil {
 			return nil, err

@@ -141,9 +141,8 @@ func TestCheckFindsDamageAndRepairHasItFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
-	const height = 1500
-	d, _, _ := syncedTo(t, height)
+// ruined is the data of a node whose every diff is damaged, after a repair.
+func ruined(t *testing.T, d *Data) *Data {
 	must(t, d.Close())
 	fs := d.FS.(*vfs.MemFS)
 	names, _ := fs.List("blocks")
@@ -155,6 +154,27 @@ func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
 	report, err := d.Check(t.Context())
 	must(t, err)
 	must(t, d.Repair(report))
+	return d
+}
+
+func TestAnImportRepairsAllOfAGapThatItsFileHas(t *testing.T) {
+	d, _, _ := syncedTo(t, 1500)
+	middle, all := export(t, d, 301, 1000), export(t, d, 0, 0)
+	d = ruined(t, d)
+	wantImport(t, d, middle, 1490, "") // the blocks above finality have to be applied again
+	if report, err := d.Check(t.Context()); err != nil || report.Heights.Count() != 790 {
+		t.Fatalf("%v are still damaged: %v", report.Heights, err)
+	}
+	wantImport(t, d, all, 1500, "")
+	if report, err := d.Check(t.Context()); err != nil || !report.Sound() {
+		t.Fatalf("%v are still damaged: %v", report.Heights, err)
+	}
+}
+
+func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
+	const height = 1500
+	d, _, _ := syncedTo(t, height)
+	d = ruined(t, d)
 	r, err := d.run(t.Context())
 	must(t, err)
 	for fed := true; fed; {
@@ -168,7 +188,7 @@ func TestRepairLeavesEveryDamagedBlockToBeFetched(t *testing.T) {
 		must(t, r.settle(t.Context()))
 		fed = len(needs) > 0
 	}
-	if report, err = d.Check(t.Context()); err != nil || !report.Sound() || report.Blocks != height {
+	if report, err := d.Check(t.Context()); err != nil || !report.Sound() || report.Blocks != height {
 		t.Fatalf("%d blocks are still damaged: %v", report.DamagedBlocks, err)
 	}
 }

@@ -74,6 +74,12 @@ func (r *Repairer) StopWaiting() {
 	r.headers, r.payloads, r.timeout = nil, nil, nil
 }
 
+// TurnTo has the next step begin at the highest gap that is not above a height.
+func (r *Repairer) TurnTo(height uint64) {
+	r.StopWaiting()
+	r.next = height
+}
+
 // AddGap notes heights at which something is lost.
 func (r *Repairer) AddGap(first, last uint64) {
 	r.gaps = r.gaps.With(first, last)
