@@ -26,6 +26,12 @@ Nothing depends on the old files, so any part of them may be lost at any time. S
 - **The old files go before the disk fills**, and the rest is fetched.
 - **A node with all its blocks replays them, as before.** It needs no peer for that, and keeps block 0 as its base.
 
+## A damaged checkpoint
+
+The file `checkpoint` holds the top pages of the tree, so one flipped bit in it used to cost the whole state. A second copy would double a fifth of the state's writing. The previous checkpoint is free, but cleaning has
+by then deleted files that it needs, and those hold buckets from all over the tree. So the remains are read page by page, and each sound page finds its parent by its hash. In a state of 1,992,639 bytes with a checkpoint
+of 14 kB, a flipped bit then cost 124,363 bytes of chunks, and zeroing a sixteenth of the file 249,250. A lost file, header or top page still costs everything.
+
 ## The base
 
 The audit's seed 9342 found that a pruned node without `--checkpoint` reported a base of 120 after a repair. The report was true, and the repair was wrong: the node had taken the state at a block

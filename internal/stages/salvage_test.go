@@ -136,6 +136,31 @@ func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
 	}
 }
 
+func TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"a flipped bit", "a zeroed stretch", "a zeroed end"} {
+		n, from, tip := pruned(t, 300)
+		n.stop()
+		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("state/checkpoint")
+		switch harm {
+		case "a flipped bit":
+			data[len(data)/2] ^= 1
+		case "a zeroed stretch":
+			clear(data[len(data)/3:][:len(data)/16])
+		default:
+			clear(data[len(data)-len(data)/16:])
+		}
+		n.damaged = true
+		n.mustBoot()
+		fetched := n.supply(from, tip, 20*time.Second)
+		t.Logf("%s in %d bytes cost %d bytes of %d", harm, len(data), fetched, stateBytes(tip))
+		if fetched > stateBytes(tip)/4 {
+			t.Error("that is over a quarter")
+		}
+		n.wantState(tip)
+	}
+}
+
 func TestAPowerCutAnywhereInASalvageLosesNothing(t *testing.T) {
 	t.Parallel()
 	first, from, tip := pruned(t, 30)
@@ -258,7 +283,7 @@ func (o *ordeal) flipBit() {
 	for _, dir := range []string{"state", "state/damaged"} {
 		names, _ := o.fs.List(dir)
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			if strings.HasSuffix(name, ".tree") || strings.HasSuffix(name, ".undo") {
+			if strings.HasSuffix(name, ".tree") || strings.HasSuffix(name, ".undo") || name == "checkpoint" {
 				paths = append(paths, dir+"/"+name)
 			}
 		}

@@ -144,8 +144,13 @@ func (w *checkpointWriter) flush() {
 	w.out.b = w.out.b[:0]
 }
 
-// loadCheckpoint returns the checkpoint and its size.
+// loadCheckpoint returns the checkpoint and its size. If only its pages are damaged, it
+// returns the rest with the error.
 func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
+	return readCheckpoint(fs, dir, (*checkpointReader).pages)
+}
+
+func readCheckpoint(fs vfs.FS, dir string, readPages func(*checkpointReader, *ref) error) (*checkpoint, int64, error) {
 	path := fs.PathJoin(dir, checkpointName)
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -159,7 +164,7 @@ func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	r := checkpointReader{in: bufio.NewReaderSize(file, 64<<10), path: path, size: uint64(info.Size()), salt: headerSalt}
+	r := checkpointReader{file: file, in: bufio.NewReaderSize(file, 64<<10), path: path, size: uint64(info.Size()), salt: headerSalt}
 	header, err := r.next()
 	if err != nil {
 		return nil, 0, err
@@ -169,11 +174,12 @@ func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
 		return nil, 0, fmt.Errorf("%s: %w", path, err)
 	}
 	r.salt = pages
-	err = r.pages(&c.root)
+	err = readPages(&r, &c.root)
 	return c, int64(r.offset), err
 }
 
 type checkpointReader struct {
+	file         vfs.File
 	in           *bufio.Reader
 	path         string
 	salt         salt

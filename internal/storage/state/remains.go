@@ -13,10 +13,10 @@ import (
 
 // SetAside gives the files of a damaged state, which is not open, second names in
 // another directory, in place of whatever was there. They then outlive a Reset. It
-// does nothing unless the checkpoint can be read and is of a whole state.
+// does nothing unless the checkpoint's header can be read and is of a whole state.
 func SetAside(fs vfs.FS, dir, aside string) error {
-	c, _, err := loadCheckpoint(fs, dir)
-	if err != nil || c.importing != nil || c.block.Height == 0 {
+	c, _, _ := loadCheckpoint(fs, dir)
+	if c == nil || c.importing != nil || c.block.Height == 0 {
 		return nil
 	}
 	if err := fs.RemoveAll(aside); err != nil {
@@ -47,10 +47,10 @@ type Remains struct {
 	versions *versions
 }
 
-// OpenRemains opens what SetAside has kept. It needs only the checkpoint: a file
-// that is lost or short fails the chunks that had records there.
+// OpenRemains opens what SetAside has kept. It needs only the checkpoint's header: a page
+// or a file that is lost fails the chunks that had records there.
 func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
-	c, _, err := loadCheckpoint(fs, dir)
+	c, _, err := readCheckpoint(fs, dir, (*checkpointReader).soundPages)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +58,67 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
 	return &Remains{d, newVersions(c.version)}, nil
+}
+
+// soundPages is pages for a file that may be damaged. The order of its records then does
+// not say where each belongs, so they are matched to their parents by their hashes. A
+// page with fewer than two keys has no hash of its own, and is taken only if it comes
+// straight after its predecessor.
+func (r *checkpointReader) soundPages(root *ref) error {
+	const sectorBytes = 4 << 10
+	data := make([]byte, r.size)
+	for offset := 0; offset < len(data); offset += sectorBytes {
+		_, _ = r.file.ReadAt(data[offset:min(offset+sectorBytes, len(data))], int64(offset)) // the checksums will tell
+	}
+	pageAt := func(offset int) (p page, end int) {
+		body, intact := r.salt.contentsOf(data[offset:min(len(data), offset+frameBytes+pageSlots*refBytes)], uint64(offset))
+		if !intact || len(body) == 0 || len(body)%refBytes != 0 {
+			return nil, offset + 1
+		}
+		return decodePage(body), offset + frameBytes + len(body)
+	}
+	byHash := map[chain.Hash]int{}
+	for offset := int(r.offset); offset < len(data); {
+		p, end := pageAt(offset)
+		if p != nil {
+			hash, _ := hashOfTiles(p, int(p[0].depth-1)/pageBits*pageBits)
+			byHash[hash] = offset
+		}
+		offset = end
+	}
+	next := int(r.offset) // zero after a page that is lost
+	var attach func(at *ref)
+	attach = func(at *ref) {
+		if !at.isPage || at.at != 0 {
+			return
+		}
+		if at.keys == many {
+			next = byHash[at.hash]
+		}
+		p, end := pageAt(next)
+		if next == 0 || p == nil {
+			next = 0
+			return
+		}
+		next = end
+		at.holdWithQuarters(p)
+		for i := range at.held() {
+			attach(&at.held()[i])
+		}
+	}
+	attach(root)
+	return nil
+}
+
+// hashOfTiles hashes the subtree at a depth from the refs that tile it.
+func hashOfTiles(refs []ref, depth int) (chain.Hash, population) {
+	if len(refs) == 1 {
+		return refs[0].hash, refs[0].keys
+	}
+	leftRefs, rightRefs := halves(refs, depth)
+	left, leftKeys := hashOfTiles(leftRefs, depth+1)
+	right, rightKeys := hashOfTiles(rightRefs, depth+1)
+	return parentHash(left, right, leftKeys, rightKeys)
 }
 
 func openWhatIsLeft(fs vfs.FS, dir, suffix string, listed []segmentRef) *log {
