@@ -187,5 +187,8 @@ func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
 	if len(sealed) == 0 {
 		return nil, err
 	}
+	if err := s.save(sealed); err != nil {
+		return sealed[0], err
+	}
 	return sealed[0], b.stream.finish(ctx, sealed[0])
 }

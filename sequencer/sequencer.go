@@ -51,8 +51,12 @@ type Config struct {
 	// Dir holds the state tree. Empty keeps it in memory, so that every Open replays
 	// the whole chain, which the node must then have kept.
 	Dir string
-	FS  vfs.FS // nil means the operating system's
-	// Replayed, if set, hears of each block that Open takes from the node.
+	// Journal is a directory in which each block is saved before it is handed over, until
+	// Finalize passes it. That adds two fsyncs to every block's lag. Empty saves nothing, so
+	// that after a crash a block which the node had not saved may get a rival.
+	Journal string
+	FS      vfs.FS // of both directories; nil means the operating system's
+	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	Replayed func(*chain.Block)
 
 	// Stream publishes each block's contents while it is being built.
@@ -62,29 +66,35 @@ type Config struct {
 
 // Sequencer extends one chain. It and its open block are for one goroutine at a time.
 type Sequencer struct {
-	cfg   Config
-	state *state.Store
-	head  *chain.Header // the block that the state is at
-	open  *Block        // nil unless a block is being built
+	cfg     Config
+	state   *state.Store
+	journal *journal
+	head    *chain.Header // the block that the state is at
+	open    *Block        // nil unless a block is being built
 	// begunOn is the parent of the last block that was begun. If it is still the head,
 	// that block was not sealed.
 	begunOn *chain.Header
 }
 
-// Open carries on from the node's head. Blocks that were signed above that are
-// forgotten, and would get rivals: if you have saved any, submit them first.
+// Open carries on from the node's head, or from the last block in the journal if that is
+// better. It then hands the node the blocks that it lacks.
 func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 	cfg.Pace = cmp.Or(cfg.Pace, segment.DefaultPace)
+	if cfg.FS == nil {
+		cfg.FS = vfs.Default
+	}
+	journal, err := openJournal(cfg.FS, cfg.Journal)
+	if err != nil {
+		return nil, fmt.Errorf("opening the sequencer's journal: %w", err)
+	}
 	if cfg.Dir == "" {
 		cfg.FS, cfg.Dir = vfs.NewMem(), "state"
-	} else if cfg.FS == nil {
-		cfg.FS = vfs.Default
 	}
 	store, err := state.Open(state.Options{FS: cfg.FS, Dir: cfg.Dir, Genesis: cfg.Genesis.Block().Header.Ref()})
 	if err != nil {
 		return nil, err
 	}
-	s := &Sequencer{cfg: cfg, state: store}
+	s := &Sequencer{cfg: cfg, state: store, journal: journal}
 	if err := s.catchUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("bringing the sequencer's state to its node's head: %w", err), store.Close())
 	}
@@ -96,13 +106,28 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.rejoin(ctx, status.Head.Height); err != nil {
+	unadopted, err := s.journal.unadopted(ctx, &s.cfg, status)
+	if err != nil {
+		return err
+	}
+	shared := status.Head.Height
+	if len(unadopted) > 0 {
+		shared = unadopted[0].Header.Height - 1
+	}
+	if err := s.rejoin(ctx, shared); err != nil {
 		return err
 	}
 	s.state.Finalize(status.Finalized.Height)
 	return s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
-		for s.head.Height < status.Head.Height {
-			block, err := s.nextOfNode(ctx)
+		for s.head.Height < shared+uint64(len(unadopted)) {
+			var block *chain.Block
+			var err error
+			if s.head.Height < shared {
+				block, err = s.nextOfNode(ctx)
+			} else {
+				block = unadopted[s.head.Height-shared]
+				err = errors.Join(block.Header.CheckParent(s.head), s.cfg.Node.SubmitBlock(ctx, block))
+			}
 			if err != nil {
 				yield(state.Block{}, err)
 				return
@@ -155,8 +180,11 @@ func (s *Sequencer) abandon() {
 func (s *Sequencer) Head() *chain.Header { return s.head }
 
 // Finalize gives up unwinding below a height. Until then the state keeps what
-// each block overwrote.
-func (s *Sequencer) Finalize(height uint64) { s.state.Finalize(height) }
+// each block overwrote, and the journal keeps the block.
+func (s *Sequencer) Finalize(height uint64) {
+	s.state.Finalize(height)
+	s.journal.forget(height)
+}
 
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
 
@@ -187,16 +215,27 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 // go much faster together than one by one.
 //
 // It returns the blocks that were signed, even with an error. The last is the head.
-// Any that the node did not take must be handed over again with SubmitTo.
+// Any that the node did not take must be handed over again with SubmitTo. It is given
+// none that the journal has failed to save.
 func (s *Sequencer) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
 	s.abandon()
 	sealed, err := s.produce(ctx, drafts, seal.Sequencer{Key: s.cfg.Key}.Seal)
+	if saveErr := s.save(sealed); saveErr != nil {
+		return sealed, errors.Join(err, saveErr)
+	}
 	for _, block := range sealed {
 		if submitErr := block.SubmitTo(ctx, s.cfg.Node); submitErr != nil {
 			return sealed, errors.Join(err, submitErr)
 		}
 	}
 	return sealed, err
+}
+
+func (s *Sequencer) save(sealed []*seal.Sealed) error {
+	if err := s.journal.save(sealed); err != nil {
+		return fmt.Errorf("saving block %s in the journal: %w", s.head.Ref(), err)
+	}
+	return nil
 }
 
 // produce moves the head over drafts, signing each once its root is known.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -314,6 +316,56 @@ func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
 		r.open()
 		if r.seal(r.build()).Header.Height != 4 || replayed != 2 {
 			r.Fatalf("replayed %d blocks, and is at %s", replayed, r.Head().Ref())
+		}
+	})
+}
+
+// journalled opens the sequencer again with a journal, on a disk that can lose power.
+func (r *rig) journalled() *vfs.MemFS {
+	r.check(r.Close())
+	fs := vfs.NewCrashableMem()
+	r.cfg.FS, r.cfg.Journal = fs, "journal"
+	r.open()
+	return fs
+}
+
+func TestBlocksThatTheNodeLostInAPowerCutGetNoRivals(t *testing.T) {
+	for _, stream := range []bool{false, true} {
+		withRig(t, stream, func(r *rig) {
+			fs := r.journalled()
+			fork := r.seal(r.build()).Header
+			atFork := r.state
+			r.seal(r.build())
+			saved := slices.Clone(r.node.blocks)
+			r.check(r.Unwind(fork))
+			r.state = atFork
+			r.seal(r.build())
+			last := r.seal(r.build()).Header
+			r.Finalize(fork.Height)
+
+			r.cfg.FS, r.node.blocks = fs.CrashClone(vfs.CrashCloneCfg{}), saved
+			r.check(r.Close())
+			r.open()
+			if next := r.seal(r.build()).Header; next.ParentRef() != last.Ref() {
+				r.Fatalf("it had signed %s, and now builds on %s", last.Ref(), next.ParentRef())
+			}
+		})
+	}
+}
+
+func TestTheJournalShrinksWithFinalityAndStopsASequencerWhoseNodeIsFarBehind(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		fs := r.journalled()
+		for range 4 {
+			r.Finalize(r.seal(r.build()).Header.Height)
+		}
+		if names, _ := fs.List("journal"); len(names) != 1 {
+			r.Fatal("the journal has", names)
+		}
+		cfg := r.cfg
+		cfg.Dir, r.node.blocks = "", r.node.blocks[:2]
+		if _, err := sequencer.Open(r.Context(), cfg); err == nil || !strings.Contains(err.Error(), "caught up") {
+			r.Fatal(err)
 		}
 	})
 }

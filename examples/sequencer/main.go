@@ -26,6 +26,7 @@ var (
 	submit       = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
 	genesisFile  = flag.String("genesis", "genesis.json", "the chain's genesis file")
 	stream       = flag.Bool("stream", false, "publish transactions while their block is being built")
+	journal      = flag.String("journal", "", "a directory that keeps signed blocks, so that a crash gives none a rival")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")
 )
@@ -51,7 +52,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	node := client.New(*submit)
-	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream})
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal})
 	if err != nil {
 		return err
 	}
