@@ -39,6 +39,14 @@ manifest, so every crash between the two would look like damage. Nothing that is
 The old lists of 64 and 1,024 damaged heights became one set of spans, saved with the progress. When it has 256 spans the closest are joined, so it may name sound blocks but never loses a damaged one.
 A height leaves the set only when it has been read back. Damage, `db check --repair` and [a skip](returning-nodes.md) all just add to it, and so does the scrub.
 
+### Losses that went unreported, or cost too much
+
+- **The end of the newest log.** No file said how long it should be, so its loss looked like a torn write. Syncing a length with each commit would add an fsync to every block. `TAIL` is instead written after the
+  commit and never synced: it can only understate, so it raises no false alarm, and it is exact after a kill. Damage in the middle of that log was skipped in silence too, though a later batch proves that it is no torn write.
+- **Swapped logs.** A frame's checksum covers its log's number, so a file says which log it is. Only when some log has the wrong length and the wrong first frame are the other files looked at.
+- **A bad sector.** Reads of records took `EIO` for damage, but a scan did not, nor did reads of the small files. One sector in the wrong place kept a node from starting, or stopped it at each pruning.
+- **`db import`** could only read on, while gaps are filled from the top down. It now remembers where every 64th block is, and turns the repair to the heights that its file has.
+
 ## What it costs
 
 Real, on one core of a machine that was heavily shared, from `BenchmarkCatchUp` and `BenchmarkScrub` in `internal/stages`:

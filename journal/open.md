@@ -4,11 +4,9 @@
 
 - A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
   It then drops what it has salvaged, so a `--checkpoint` that is given later fetches the whole state.
-- A stray socket in a data directory, after a node is ended while it starts, makes the audit fail to copy it (seed 9344).
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
-- A truncated newest log looks like a crash. It is reported only if the state turns out to be ahead of it.
-- Two logs that have been swapped are treated as lost, though each could be renamed back.
-- `tessel db import` reads its file upwards and gaps are filled downwards, so one import repairs only the top 256 heights of a gap.
+- After a power cut, a loss in what the newest log gained in its last seconds still looks like a crash, since `TAIL` is not synced.
+- Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
 - The swarm has not run a full 10,000 seeds since the last fix to the stages.
@@ -69,7 +67,7 @@
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
 - Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
-- Package `sequencer` does not save what it signs. After a crash it carries on from its node's head, and may sign a rival of a block that the node never saved.
+- The journal of package `sequencer` is off by default, and the devnet does not use it. What its two fsyncs add to the lag has not been measured.
 
 ## The state
 
@@ -78,7 +76,7 @@
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A damaged state is [salvaged](state-salvage.md) only by a node that would otherwise fetch it. One that holds all its blocks still replays them all: that takes no download, but as long as its first replay.
 - Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
-- Nothing is salvaged if `checkpoint` is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
+- Nothing is salvaged if `checkpoint` is lost, or its header or top page is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
 - A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched. That has not been measured.
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
