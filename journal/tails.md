@@ -35,7 +35,7 @@ Where a link's rate steps down and cross traffic comes on top, a node is left 50
 |---|---|
 | That a child which does not report is dead | It is pushed its stripes until the transport's bound on unreported bytes stops that |
 | That when datagrams go unanswered, the stream will do better. A stream needs acknowledgements, and the way back to datagrams takes padded probes | The link falls back only if a poll through the tunnel is answered first |
-| That reports are too small to matter. Late reports drew polls, and each poll drew a report | While all peers report a delay of 100 ms or more, a node leaves that delay between its reports to a peer |
+| That reports are too small to matter. Late reports drew polls, and each poll drew a report | While all peers report a delay of 400 ms or more, a node leaves that delay between its reports to a peer, and polls more seldom |
 
 With the spare stripes, world 9194 went from 1,567 to 125 ms, 9094 from 2,734 to 261, and 9082 to 463.
 

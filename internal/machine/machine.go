@@ -139,8 +139,8 @@ type Link struct {
 	DownBusy bool
 	// UpBacklog is how long the uplink needs for what has been pushed and not sent.
 	UpBacklog time.Duration
-	// UpJam is how long everything that the node sends has been delayed for the last second
-	// or more, if that is a tenth of a second at least. The uplink then carries far less than Up.
+	// UpJam is how long all that the node sends now waits for the uplink, if that is several
+	// tenths of a second, and otherwise zero. The uplink then carries far less than Up.
 	UpJam time.Duration
 }
 

@@ -118,17 +118,26 @@ func TestAPeerThatIsSilentBothWaysStillGetsDatagrams(t *testing.T) {
 func TestReportsAreMergedWhileTheUplinkIsJammed(t *testing.T) {
 	const jam = time.Second
 	w, a, b := pair(t, true)
-	b.fate = func(*Run) []time.Duration { return []time.Duration{jam} }
+	jammed := []*end{b}
+	for range 3 {
+		other, _ := w.connect(b.node, w.newNode(), true)
+		other.send(Control, 0, 100)
+		jammed = append(jammed, other)
+	}
+	w.run(time.Second)
+	for _, e := range jammed {
+		e.fate = func(*Run) []time.Duration { return []time.Duration{jam} }
+	}
 	reports := 0
 	b.tamper = func(r *Run) {
-		if r.Class == Signal && r.Report != nil && w.now > 6*time.Second {
+		if r.Class == Signal && r.Report != nil && w.now > 7*time.Second {
 			reports++
 		}
 	}
 	for i := range uint64(100) {
 		a.send(Tip, i, 100)
-		if i%10 == 0 {
-			b.send(Control, i/10, 100)
+		for _, e := range jammed[1:] {
+			e.send(Control, i+1, 100)
 		}
 		w.run(100 * time.Millisecond)
 	}

@@ -136,6 +136,10 @@ const (
 	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.
 	longestBurst = time.Second
 	historyShare = 0.2
+	// The uplink is jammed once peers report delays of leastJam, and none has reported less
+	// than clearQueue for as long. Pacing keeps its queue far below either.
+	leastJam   = 400 * time.Millisecond
+	clearQueue = 100 * time.Millisecond
 	// paceTick is the shortest wait for the uplink. It is also that for a full socket.
 	paceTick = time.Millisecond
 )

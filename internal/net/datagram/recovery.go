@@ -26,9 +26,10 @@ func (l *Link) poll(now time.Duration) {
 		l.peer.Stalled = true
 	}
 	s.polls++
-	if !l.route.direct() {
-		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: true})
-		s.pollAt = onTick(now + max(roundTrip, silence))
+	// A tunnel loses nothing, and behind a jam more polls would only lengthen it.
+	if jam := l.node.up.jam.delay(now); jam > 0 || !l.route.direct() {
+		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: !l.route.direct()})
+		s.pollAt = onTick(now + max(roundTrip, silence, 2*jam))
 		return
 	}
 	for range min(s.polls, maxPollsAtOnce) {
@@ -108,7 +109,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	} else if l.route.suspect {
 		l.fallBack(now)
 	}
-	standing := n.up.standing.add(now, r.Queue)
+	n.up.jam.add(now, l.id, r.Queue-r.Downlink)
 	// Losses say nothing of the uplink if the receiver's own queue was full, or the path was dead.
 	overflowed := r.Overflowing && 2*r.Downlink > r.Queue
 	wasDead := s.polls > 0 && now-s.silentSince > l.peer.RTT+outage
@@ -131,7 +132,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 			n.up.settle(l, f, lost, excused || !a.covers(f.seq))
 		}
 	}
-	l.learn(now, r, standing, &tallies[Tip], &tallies[History])
+	l.learn(now, r, &tallies[Tip], &tallies[History])
 
 	if tallies[Tip].delivered > 0 && s.refreshAt == never && now-s.baseAt >= baseInterval {
 		// Links differ in their waits, so that some find both access links idle.
@@ -199,14 +200,14 @@ func (l *Link) land(f flight, arrived uint32) int {
 }
 
 // learn passes what a report has shown to the congestion controllers.
-func (l *Link) learn(now time.Duration, r *Report, standing time.Duration, tip, history *tally) {
+func (l *Link) learn(now time.Duration, r *Report, tip, history *tally) {
 	n, s := l.node, &l.out
 	newest := tip.newest
 	if history.newest.seq > newest.seq {
 		newest = history.newest
 	}
 	if newest.message != nil {
-		n.up.measure(now, tip.bytes+history.bytes, newest, r, standing)
+		n.up.measure(now, tip.bytes+history.bytes, newest, r)
 	}
 	n.up.advance(now)
 	if r.Overflowing || n.up.Overflowing(now) {

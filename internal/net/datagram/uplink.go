@@ -33,6 +33,7 @@ type uplink struct {
 	congestion.Bottleneck
 	throughput congestion.Throughput // while there are no voters
 	standing   standingQueue
+	jam        jam
 	credit     tokenbucket.Bucket
 	control    tokenbucket.Bucket // paces bundles
 	charged    tokenbucket.Bucket // bounds what they and signals take from credit
@@ -99,7 +100,7 @@ func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
 func newUplink(now time.Duration) uplink {
 	return uplink{
 		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkTargetDelay),
-		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now},
+		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now}, jam: jam{clearAt: now},
 	}
 }
 
@@ -201,7 +202,8 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 }
 
 // measure takes in how many bytes a report has shown to be delivered, and the delay of the newest flight.
-func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report, standing time.Duration) {
+func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report) {
+	standing := u.standing.add(now, report.Queue)
 	if u.active.voters() == 0 {
 		u.throughput.Add(&u.Bottleneck, now, bytes, f.delayEvidence(report))
 	}

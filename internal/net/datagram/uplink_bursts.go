@@ -40,16 +40,6 @@ func (s *standingQueue) add(now, queue time.Duration) time.Duration {
 	return min(s.current, s.previous)
 }
 
-// jam is the queue if it is longer than pacing ever makes it, and otherwise zero. A liar
-// cannot invent one while any honest peer reports.
-func (s *standingQueue) jam(now time.Duration) time.Duration {
-	least := min(s.current, s.previous)
-	if now-s.since > 2*ceilingPeriod || least < reportSpread {
-		return 0
-	}
-	return least
-}
-
 // proof is the highest rate that one peer alone has vouched for.
 type proof struct {
 	peer uint32
