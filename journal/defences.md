@@ -51,3 +51,15 @@ say only what the test says, and holds one rule at a time. Such a test shows tha
 Running the whole list again after other changes found three more that had failed by luck or had since been covered by another rule: the strike for a broken word,
 junk in place of an answer, and the flood test on a loaded machine, where its vandals were dropped before they had joined. A fourth run found the pace of a backlog likewise. Each has a direct test now. Other
 entries that name a test of a whole mesh may be as lucky, which is a reason to run the list again after any change to the relay.
+
+## Three that had lost their tests
+
+We expected some of these to be spare. None was.
+
+| Defence | Why its test passed without it | With it, and without (simulated) |
+|---|---|---|
+| Each seek is charged for | The limit on one host's fruitless seeks covered for it | Each has a test now, and the first uses a new host for each request |
+| The block that holds up the window is asked of a second peer | A peer that has just proved fast is asked in any case | A full block that drips arrives from an untried peer after 2.0 s, and 5.1 s |
+| Strangers cannot pass the most urgent block among themselves | It timed the end of the download, and the honest peer is kept busy either way | The head trails the download by up to 42 blocks, and 199 |
+
+The second rule needs the node to know that its own link is wide. A new node whose first supplier drips at 400 kbit/s takes that for its link, and has the block after 15.8 s either way.

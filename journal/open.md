@@ -15,8 +15,6 @@
 
 ## The code
 
-- Three entries of `lab/defences` are held by no test: "Each seek is charged for", and since 6e8239b "The block that holds up the window is asked of a second peer" and
-  "Strangers cannot pass the most urgent block among themselves". Either the rules are spare, or their tests need harder cases.
 - The stages' packages have no tests of their own. Those of `internal/stages` drive them together.
 - Beside a peer's one score, the relay and the fetcher each keep their own measures of its speed.
 - The GitHub workflow has never been run.

@@ -625,13 +625,13 @@
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
 - name: The block that holds up the window is asked of a second peer
   always: 'remaining < 2*r.inflow.drain(flowing)+hedgeAfter'
-  test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+  test: TestABlockThatDripsIsAskedOfAnUntriedPeerBeforeItTimesOut
 - name: The next block at the tip is soon asked of another, however done it looks
   never: 'r.holdsUpTip(need, a.latest, flowing)'
   test: TestJunkInPlaceOfABlockDoesNotPassForProgress
 - name: Strangers cannot pass the most urgent block among themselves
   never: 'r.strangersFailed >= strangersDoubted'
-  test: TestAStreamOfNewStrangersDoesNotHoldUpTheOnlyHonestPeer
+  test: TestTheHeadKeepsUpWithTheDownloadWhileStrangersTakeTurnsAtWithholding
 - name: Peers that drip in concert do not hide an honest one
   always: '!r.crawling()'
   test: TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget
