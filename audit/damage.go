@@ -121,6 +121,6 @@ func (c *checker) fetchedAnew(l *life, from, to *link) *link {
 
 // admitsLoss reports whether a node that refused a block said that it is damaged, or listed it in a gap.
 func (b bracket) admitsLoss(ask call, l *link) bool {
-	return strings.Contains(ask.Message, "damaged") || l != nil && slices.ContainsFunc(slices.Concat(b.before.Gaps, b.after.Gaps),
-		func(g gap) bool { return g.First <= l.Height && l.Height <= g.Last })
+	hasBlock := func(g gap) bool { return l != nil && g.First <= l.Height && l.Height <= g.Last }
+	return strings.Contains(ask.Message, "damaged") || slices.ContainsFunc(slices.Concat(b.before.Gaps, b.after.Gaps), hasBlock)
 }

@@ -163,7 +163,9 @@ func (a *Adversary) Disconnected(p *machine.Peer) {
 }
 
 func (a *Adversary) join(c *contact) {
-	c.joined, c.RTT, c.Random = true, a.env.Now().Sub(c.greeted), c.Outbound
+	c.joined = true
+	c.RTT = a.env.Now().Sub(c.greeted)
+	c.Random = c.Outbound
 	a.joined = append(a.joined, c)
 	a.core.Parts.Joined(c.Peer)
 	if c.victim && a.does(scenario.HoldBack) {

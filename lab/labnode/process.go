@@ -152,7 +152,9 @@ func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
 }
 
 func (p *process) policies(cfg *core.Config, network *p2p.Network) {
-	p.p2p, cfg.Passed, cfg.Propagation = network, p.timeSteps(cfg.Passed), nil
+	p.p2p = network
+	cfg.Passed = p.timeSteps(cfg.Passed)
+	cfg.Propagation = nil
 	if p.plan.Relay == scenario.GossipSub {
 		cfg.Propagation = stock.Over(network, p.plan.Degree)
 	}

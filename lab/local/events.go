@@ -199,7 +199,8 @@ func (m *member) backUp(number int) {
 
 func (m *member) spoilDisk(how scenario.Action, number int) {
 	var err error
-	switch m.disk = check.DiskReplaced; how {
+	m.disk = check.DiskReplaced
+	switch how {
 	case scenario.Wipe:
 		err = os.RemoveAll(m.dir)
 	case scenario.OldDisk:

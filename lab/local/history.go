@@ -111,8 +111,12 @@ func (t *template) finalize(ctx context.Context) error {
 
 func (t *template) start(ctx context.Context) (err error) {
 	spec := t.r.members[0].spec()
-	spec.Alone, spec.DataDir, spec.Checkpoint, spec.Profile = true, t.dir, nil, ""
-	if t.process, err = spawn(t.r.Command, spec, t.dir+".log", func(labnode.Note) {}); err != nil {
+	spec.Alone = true
+	spec.DataDir = t.dir
+	spec.Checkpoint = nil
+	spec.Profile = ""
+	t.process, err = spawn(t.r.Command, spec, t.dir+".log", func(labnode.Note) {})
+	if err != nil {
 		return err
 	}
 	select {

@@ -43,7 +43,8 @@ func (j *journal) statusesPath() string { return filepath.Join(j.dir, "statuses"
 // each node's last status.
 func openJournal(dir string) (j *journal, earlier *record.Run, last map[int]entry, err error) {
 	j, last = &journal{dir: dir}, make(map[int]entry)
-	if earlier, err = record.Read(j.recordPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	earlier, err = record.Read(j.recordPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil, err
 	}
 	if f, err := os.Open(j.statusesPath()); err == nil {
@@ -55,7 +56,8 @@ func openJournal(dir string) (j *journal, earlier *record.Run, last map[int]entr
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, nil, nil, err
 	}
-	if j.file, err = os.Create(j.statusesPath()); err != nil {
+	j.file, err = os.Create(j.statusesPath())
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	j.entries = gob.NewEncoder(j.file)
@@ -123,7 +125,10 @@ func (r *run) resume(earlier *record.Run, last map[int]entry) {
 		m.observe(cut, record.Down, m.head)
 	}
 	now := r.record
-	now.Bans, now.Violations, now.Warnings, now.Checked = earlier.Bans, earlier.Violations, earlier.Warnings, earlier.Checked
+	now.Bans = earlier.Bans
+	now.Violations = earlier.Violations
+	now.Warnings = earlier.Warnings
+	now.Checked = earlier.Checked
 	now.SavedBytesRequested, r.host = earlier.SavedBytesRequested, earlier.Hosts[0]
 	maps.Copy(now.BytesByKind, earlier.BytesByKind)
 	now.Marks = append(earlier.Marks, record.Mark{At: cut, Name: "host-down", What: "a host lost power"})

@@ -76,7 +76,8 @@ func watchHeads(ctx context.Context, c *client.Client, moved chan<- struct{}) {
 			case moved <- struct{}{}:
 			default:
 			}
-			if _, err = heads.Next(ctx); err != nil {
+			_, err = heads.Next(ctx)
+			if err != nil {
 				heads.Close()
 			}
 		}

@@ -39,7 +39,8 @@ func spawn(command []string, spec labnode.Spec, log string, heard func(labnode.N
 	if err != nil {
 		return nil, err
 	}
-	if p.input, err = p.cmd.StdinPipe(); err != nil {
+	p.input, err = p.cmd.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	if err := p.cmd.Start(); err != nil {

@@ -172,7 +172,8 @@ func (r *run) prepare(ctx context.Context) error {
 	var statuses map[int]entry
 	if r.Journal != "" {
 		var err error
-		if r.journal, earlier, statuses, err = openJournal(r.Journal); err != nil {
+		r.journal, earlier, statuses, err = openJournal(r.Journal)
+		if err != nil {
 			return err
 		}
 	}
@@ -187,7 +188,9 @@ func (r *run) prepare(ctx context.Context) error {
 	for i := range r.plan.Nodes {
 		if r.layout.HostOf(i) == r.Index {
 			m := newMember(r, &r.plan.Nodes[i])
-			r.members, r.byIndex[i], r.record.Nodes = append(r.members, m), m, append(r.record.Nodes, m.record)
+			r.members = append(r.members, m)
+			r.byIndex[i] = m
+			r.record.Nodes = append(r.record.Nodes, m.record)
 		}
 	}
 	if err := r.loadHistory(ctx, earlier == nil); err != nil {
@@ -267,7 +270,9 @@ func (r *run) say(format string, args ...any) {
 func (r *run) showProgress(ctx context.Context) {
 	const every = 10 * time.Second
 	for at := -r.plan.Warmup + every; r.sleepUntil(ctx, at-r.plan.Chain.Interval/10); at = max(at, r.now().Truncate(every)) + every {
-		states, lowest, highest := make(map[record.State]int), ^uint32(0), uint32(0)
+		states := make(map[record.State]int)
+		lowest := ^uint32(0)
+		highest := uint32(0)
 		for _, m := range r.members {
 			last := m.lastStep()
 			if !m.Honest() {

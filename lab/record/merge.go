@@ -57,8 +57,12 @@ func (r *Run) add(p *Run, correct func(*time.Duration)) {
 			correct(&n.Steps[i].At)
 		}
 	}
-	r.Blocks, r.Nodes, r.Bans = append(r.Blocks, p.Blocks...), append(r.Nodes, p.Nodes...), append(r.Bans, p.Bans...)
-	r.Hosts, r.Violations, r.Warnings = append(r.Hosts, p.Hosts...), append(r.Violations, p.Violations...), append(r.Warnings, p.Warnings...)
+	r.Blocks = append(r.Blocks, p.Blocks...)
+	r.Nodes = append(r.Nodes, p.Nodes...)
+	r.Bans = append(r.Bans, p.Bans...)
+	r.Hosts = append(r.Hosts, p.Hosts...)
+	r.Violations = append(r.Violations, p.Violations...)
+	r.Warnings = append(r.Warnings, p.Warnings...)
 	r.Marks, r.SavedBytesRequested = append(r.Marks, p.Marks...), r.SavedBytesRequested+p.SavedBytesRequested
 	for kind, bytes := range p.BytesByKind {
 		r.BytesByKind[kind] += bytes

@@ -40,7 +40,9 @@ func summariseHosts(run *record.Run) *Hosts {
 	var cpu time.Duration
 	for _, host := range run.Hosts {
 		busy, waiting := mean(host.CPU), mean(host.Waiting)
-		h.Cores, cpu, h.BusyMax = h.Cores+host.Cores, cpu+host.NodeCPU, max(h.BusyMax, busy)
+		h.Cores += host.Cores
+		h.BusyMax = max(h.BusyMax, busy)
+		cpu += host.NodeCPU
 		h.BusyMean, h.WaitingMean = h.BusyMean+busy/Figure(h.Count), h.WaitingMean+waiting/Figure(h.Count)
 		h.StolenMean, h.DiskWaitingMean = h.StolenMean+mean(host.Stolen)/Figure(h.Count), h.DiskWaitingMean+mean(host.DiskWaiting)/Figure(h.Count)
 		h.BusyPercent = strings.TrimSpace(fmt.Sprintf("%s %.0f", h.BusyPercent, 100*float64(busy)))

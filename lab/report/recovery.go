@@ -63,7 +63,9 @@ func (v view) linkUse() (mean, least *Figure) {
 			}
 		}
 		use := float64(advanced) * 8 / 1e6 / downlinkOf(l.Node).megabits(during)
-		total, count, lowest = total+use, count+1, min(lowest, use)
+		total += use
+		count++
+		lowest = min(lowest, use)
 	}
 	if count == 0 {
 		return nil, nil

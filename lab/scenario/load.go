@@ -110,7 +110,9 @@ func (s *Scenario) Complete() error {
 func (s *Scenario) completeGroup(g *Group) {
 	g.Role = cmp.Or(g.Role, Full)
 	g.Name = cmp.Or(g.Name, string(g.Role))
-	g.Count, g.Identities, g.Cores = cmp.Or(g.Count, 1), cmp.Or(g.Identities, 1), cmp.Or(g.Cores, 4)
+	g.Count = cmp.Or(g.Count, 1)
+	g.Identities = cmp.Or(g.Identities, 1)
+	g.Cores = cmp.Or(g.Cores, 4)
 	g.Data = cmp.Or(g.Data, AllData)
 	if g.Role == Sequencer {
 		if g.Region == "" && s.region("us-east") >= 0 {

@@ -94,7 +94,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record
 		}
 		if options.MaxEvents > 0 && s.net.Events() > options.MaxEvents {
 			end = s.net.Now()
-			s.run.CutShort, s.run.To, s.run.End = true, min(s.run.To, s.now()), s.now()
+			s.run.CutShort = true
+			s.run.To = min(s.run.To, s.now())
+			s.run.End = s.now()
 			break
 		}
 		next := s.agenda[0]

@@ -15,7 +15,10 @@ var protocols = []protocol.ID{pubsub.GossipSubID_v12}
 // degree of 8. The bounds scale with another degree.
 func meshParams(degree int) pubsub.GossipSubParams {
 	p := pubsub.DefaultGossipSubParams()
-	p.D, p.Dlo, p.Dhi, p.Dlazy = degree, degree*3/4, degree*3/2, 6
+	p.D = degree
+	p.Dlo = degree * 3 / 4
+	p.Dhi = degree * 3 / 2
+	p.Dlazy = 6
 	p.Dscore, p.Dout = degree/2, degree/4
 	p.HeartbeatInterval = 700 * time.Millisecond
 	p.HistoryLength, p.HistoryGossip = 12, 3

@@ -114,7 +114,8 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 	c.carrier = newCarrier(c)
 	for id := range wire.Streams {
 		l := &c.streams[id]
-		l.conn, l.id, l.woken = c, id, make(chan struct{}, 1)
+		l.conn, l.id = c, id
+		l.woken = make(chan struct{}, 1)
 		n.routines.Go(func() {
 			if err := l.write(); err != nil {
 				c.fail(err)
