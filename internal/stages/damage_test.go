@@ -140,6 +140,37 @@ func TestARivalThatIsAloneOnDiskIsNotTakenForTheFinalBlock(t *testing.T) {
 	n.wantBlocks(tip, 1, 10)
 }
 
+func TestListenersHearOfAHeadThatIsFoundOnlyAfterTheStart(t *testing.T) {
+	_, n, tip := following(t, 10)
+	n.certify(tip.at(8))
+	n.stop()
+	n.spoil("blocks", tip.at(8).Header.Encode())
+	n.mustBoot()
+	n.wantHead(n.world.genesis)
+	n.serve()
+	n.wantHead(tip)
+	if n.announced == nil || n.announced.Ref() != tip.ref() {
+		t.Fatal("they heard", n.changes)
+	}
+}
+
+func TestEveryLossThatAReadHasMetIsAdmittedAndRepaired(t *testing.T) {
+	_, n, tip := following(t, 20)
+	n.certify(tip.at(18))
+	for _, height := range []uint64{3, 6, 9} {
+		n.spoil("blocks", tip.at(height).Header.Encode())
+	}
+	if _, err := n.store.Entries(1, 20); err != nil { // as for a peer that asks for all
+		t.Fatal(err)
+	}
+	hash := tip.at(6).ref().Hash
+	if _, err := n.View().Header(stages.Selector{Hash: &hash}); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Error("a client is told:", err)
+	}
+	n.sync(n, tip, 2*time.Minute)
+	n.wantBlocks(tip, 1, 20)
+}
+
 func TestTheScrubFindsAndRepairsWhatNobodyReads(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 100)

@@ -135,6 +135,9 @@ func (n *node) stop() {
 // checkKept holds a node that has just recovered to its earlier promises.
 func (n *node) checkKept(p promises) {
 	status := n.Status()
+	if stats, _ := n.store.Stats(); stats.Damaged > 0 {
+		n.t.Fatal("the block store takes a sound disk for a damaged one")
+	}
 	if status.Certified.Height < p.certified {
 		n.t.Fatalf("the certificate fell from %d to %d", p.certified, status.Certified.Height)
 	}

@@ -24,11 +24,13 @@ type Store interface {
 	// Entries lists the saved headers from one height to another, both
 	// included, lowest first. It leaves out any that are damaged.
 	Entries(first, last uint64) ([]blockstore.Entry, error)
-	// Find looks up the height of a saved header, or fails with ErrNotFound.
+	// Find looks up the height of a block of which anything is saved, or fails with ErrNotFound.
 	Find(hash chain.Hash) (uint64, error)
 	// Body and Diff fail with blockstore.ErrNotFound or ErrDamaged.
 	Body(block chain.Ref) (*chain.Body, error)
 	Diff(block chain.Ref) (*chain.Diff, error)
+	// TakeLost returns, without waiting, the heights at which reads have found damage since the last call.
+	TakeLost() blockstore.Spans
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
 	// Compact does upkeep, and may drop the payloads that keep does not name.

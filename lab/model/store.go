@@ -121,6 +121,9 @@ func (s *Store) Find(hash chain.Hash) (uint64, error) {
 	return b.Header.Height, nil
 }
 
+// TakeLost returns none, as this store is never damaged.
+func (s *Store) TakeLost() blockstore.Spans { return nil }
+
 // Body reads a saved body.
 func (s *Store) Body(block chain.Ref) (*chain.Body, error) {
 	b, err := s.find(block.Hash, blockstore.Body)

@@ -164,6 +164,9 @@ func (h *Head) ResumeAt(at *Node) {
 	}
 	h.applied, h.head = at, at
 	h.phase = hasState
+	if h.recovered && at.Height > 0 { // the node has started without a state, and shown block 0 as its head
+		h.notify(loop.HeadChange{Head: at.Header, Added: []*chain.Header{at.Header}})
+	}
 }
 
 // BeginImport notes that a snapshot's chunks are of the root or of blocks above it.

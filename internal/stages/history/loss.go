@@ -1,6 +1,8 @@
 package history
 
 import (
+	"fmt"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -15,6 +17,21 @@ func (r *Repairer) Report(err error) {
 
 // Reports counts the calls of Report.
 func (r *Repairer) Reports() uint64 { return r.reports }
+
+// takeLosses adds to the gaps whatever the store has found damaged up to the head. Above
+// that, a loss is met by the stage that needs the block.
+func (r *Repairer) takeLosses() {
+	if !r.head.HasState() {
+		return
+	}
+	for _, span := range r.store.TakeLost() {
+		span.Last = min(span.Last, r.head.Height())
+		if span.First <= span.Last && r.gaps.With(span.First, span.Last).Count() > r.gaps.Count() {
+			r.Report(fmt.Errorf("blocks %s are %w", span, blockstore.ErrDamaged))
+			r.AddGap(span.First, span.Last)
+		}
+	}
+}
 
 // LoseHeaders has final headers fetched again: as a gap if the head has passed them,
 // and otherwise at once.

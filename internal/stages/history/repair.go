@@ -106,6 +106,7 @@ func (r *Repairer) forgetUpTo(height uint64) {
 
 // Step takes the next step, once the last has ended.
 func (r *Repairer) Step() {
+	r.takeLosses()
 	r.forgetUnwanted()
 	if len(r.gaps) == 0 || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !r.history.caughtUp() {
 		return

@@ -272,7 +272,7 @@ func (x *index) search(number uint64, block id) (height uint64, found bool, err 
 	prints = make([]uint32, len(p.slots))
 	for i, s := range p.slots {
 		prints[i] = binary.BigEndian.Uint32(s.id[:])
-		if s.id == block && s.parts().Has(Header) {
+		if s.id == block && s.parts() != 0 {
 			height, found = number*pageHeights+uint64(s.offset), true
 		}
 	}

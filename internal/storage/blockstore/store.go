@@ -72,6 +72,9 @@ type Store struct {
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
+	lostMu sync.Mutex
+	lost   Spans // see TakeLost
+
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
 	tail         vfs.File // see tailName
@@ -269,9 +272,22 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 		} else if current {
 			s.suspects.Store(r.place.segment, true)
 			s.report(err)
+			s.lostMu.Lock()
+			s.lost = s.lost.With(height, height)
+			s.lostMu.Unlock()
 			return nil, err
 		}
 	}
+}
+
+// TakeLost returns the heights at which reads have found records damaged since the last
+// call. A reader may not say so itself: Entries only leaves them out.
+func (s *Store) TakeLost() Spans {
+	s.lostMu.Lock()
+	defer s.lostMu.Unlock()
+	lost := s.lost
+	s.lost = nil
+	return lost
 }
 
 // report counts and logs damage. After the first few cases it logs only when the count has doubled.
@@ -342,8 +358,8 @@ func (s *Store) appendEntries(entries []Entry, base uint64, slots []slot) ([]Ent
 	return entries, nil
 }
 
-// Find looks up the height of a saved header, or fails with ErrNotFound. Recent
-// blocks are found soonest.
+// Find looks up the height of a block of which anything is saved, even if its header has
+// been lost, or fails with ErrNotFound. Recent blocks are found soonest.
 func (s *Store) Find(hash chain.Hash) (uint64, error) {
 	for _, number := range slices.Backward(s.index.between(0, math.MaxUint64)) {
 		if height, found, err := s.index.search(number, idOf(hash)); found || err != nil {
