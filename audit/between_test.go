@@ -36,3 +36,14 @@ func TestAHeadMayFallOnlyByWayOfAnAnnouncedRivalThatFinalityRuledOut(t *testing.
 		}
 	}
 }
+
+func TestAHeadThatFallsForDamageExcusesNoOlderAnswer(t *testing.T) {
+	c := check(sample(t))
+	head := c.tip.at(c.tip.Height - 1)
+	before, after := &view{head: head}, &view{head: c.tip.at(0)}
+	before.State, after.State = "live", "syncing"
+	sound, damaged := bracket{new(life), before, after}, bracket{&life{settings: settings{Damaged: true}}, before, after}
+	if !c.meant(damaged, nil, head) || c.meant(damaged, nil, head.parent) || c.meant(sound, nil, head) {
+		t.Error("only the head of a damaged node may pass for its latest block")
+	}
+}

@@ -71,11 +71,14 @@ func (c *checker) meant(b bracket, param json.RawMessage, l *link) bool {
 	if fixed := c.fixed(b, param); fixed != nil {
 		return l == fixed
 	}
+	// A node that has found its state damaged since it answered shows a lower head, which bounds nothing.
+	lost := b.before.live() && b.rebuilding(b.after) && b.after.head.Height < b.before.head.Height
 	switch string(param) {
 	case "", `"latest"`:
-		return c.mayFollow(b.before.head, l, b.after.Got) && c.mayFollow(l, b.after.head, b.after.Got)
+		return c.mayFollow(b.before.head, l, b.after.Got) && (lost || c.mayFollow(l, b.after.head, b.after.Got))
 	case `"finalized"`:
-		return l.contains(b.before.final) && b.after.final.contains(l)
+		wasFinal := lost && c.tip.contains(l) && c.mayBeFinal(l.Height, b.after.Got)
+		return l.contains(b.before.final) && (wasFinal || b.after.final.contains(l))
 	}
 	return string(param) == string(encode(l.Height)) && !b.still()
 }
