@@ -141,6 +141,7 @@ type Link struct {
 	UpBacklog time.Duration
 	// UpJam is how long all that the node sends now waits for the uplink, if that is several
 	// tenths of a second, and otherwise zero. The uplink then carries far less than Up.
+	// It is the peers' word, and that of liars alone while the honest ones have nothing to report.
 	UpJam time.Duration
 }
 

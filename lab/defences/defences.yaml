@@ -469,6 +469,10 @@
 - name: Short datagrams count as tiny frames
   never: 'len(packet) < paidFrameBytes'
   test: TestAFloodOfShortDatagramsEndsTheConnection
+- name: A liar cannot hold back the reports to another peer
+  old: 'l.out.claimed'
+  new: 'never'
+  test: TestALiarCannotHoldBackTheReportsToAnotherPeer
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem

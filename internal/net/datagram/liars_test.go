@@ -187,3 +187,27 @@ func FuzzLiarsSpoilNothingForHonestPeers(f *testing.F) {
 		}
 	})
 }
+
+// The node only downloads, so its honest peer has nothing to report.
+func TestALiarCannotHoldBackTheReportsToAnotherPeer(t *testing.T) {
+	const messages = 40
+	w := newWorld(t)
+	node := w.newNode()
+	honest, toHonest := w.connect(w.newNode(), node, true)
+	for range 3 {
+		_, toLiar := w.connect(w.newNode(), node, true)
+		var lie func()
+		lie = func() {
+			toLiar.forge(Run{Class: Signal, Report: &Report{Queue: 4 * time.Second, Grant: tokenbucket.Limit{Rate: 1e6, Burst: 1e4}}}, nil)
+			w.after(100*time.Millisecond, lie)
+		}
+		lie()
+	}
+	toHonest.send(Control, 0, 20) // so that the path has long been probed
+	w.run(5 * time.Second)
+	for number := range uint64(messages) {
+		honest.send(History, number, 256<<10)
+	}
+	w.run(10 * time.Second)
+	toHonest.hasAll(History, messages)
+}

@@ -209,7 +209,8 @@ func (l *Link) reportIfDue(now time.Duration) {
 	}
 	// Reports that would only queue behind each other are merged. Their peers poll while
 	// they wait, so otherwise the answers alone could keep the uplink full.
-	if at := in.reportedAt + l.node.up.jam.delay(now); now < at {
+	// Defence: a liar cannot hold back the reports to another peer.
+	if at := in.reportedAt + min(l.node.up.jam.delay(now), l.out.claimed); now < at {
 		in.reportAt, in.truncatedAt = onTick(at), max(in.truncatedAt, onTick(at))
 		return
 	}

@@ -98,6 +98,7 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	a := acks{r, s.seq - behind}
 	s.heard, s.parity, s.queue, s.grant = in.Seq, r.Parity, min(r.Queue, time.Second), r.Grant
+	s.claimed = r.Queue
 	s.credit.Forgive(s.tipLimit())
 	// Defence: a receiver cannot claim a wider path than it has.
 	if l.route.claimsSkipped(&a) {

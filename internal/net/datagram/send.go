@@ -37,7 +37,8 @@ type sender struct {
 
 	heard       uint64 // the datagram that brought the newest report
 	reads       tokenbucket.Bucket
-	queue       time.Duration // on the path, as last reported
+	queue       time.Duration // on the path, as last reported, up to a second
+	claimed     time.Duration // the same without that bound
 	pollAt      time.Duration
 	polls       int // since the last report
 	lostInARow  int
