@@ -473,6 +473,9 @@
   old: 'l.out.claimed'
   new: 'never'
   test: TestALiarCannotHoldBackTheReportsToAnotherPeer
+- name: Answers that a liar denies take little of the uplink
+  never: 's.bundled.Available(now, bundleRate) < 0'
+  test: TestAnswersThatALiarDeniesTakeLittleOfTheUplink
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem

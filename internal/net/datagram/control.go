@@ -39,7 +39,8 @@ func (l *Link) sendControl(now time.Duration) {
 	}
 	s.bundleAt = never
 	for rest := s.bundle; len(rest) > 0; {
-		if !l.route.direct() || s.open.has(s.number) {
+		// Defence: answers that a liar denies take little of the uplink.
+		if !l.route.direct() || s.open.has(s.number) || s.bundled.Available(now, bundleRate) < 0 {
 			l.carrier.Stream(rest[0].message)
 			rest = rest[1:]
 			continue

@@ -211,3 +211,23 @@ func TestALiarCannotHoldBackTheReportsToAnotherPeer(t *testing.T) {
 	w.run(10 * time.Second)
 	toHonest.hasAll(History, messages)
 }
+
+// Many of the relay's messages get a short answer. Its repeats are not paced, and go before all chunks.
+func TestAnswersThatALiarDeniesTakeLittleOfTheUplink(t *testing.T) {
+	const count, gap = 5000, 4 * time.Millisecond
+	w, node, liar := pair(t, true)
+	liar.tamper = func(r *Run) {
+		if r.Report != nil {
+			r.Report.Covers = 0
+		}
+	}
+	for number := range uint64(count) {
+		node.send(Control, number, 10)
+		w.run(gap)
+	}
+	w.run(5 * time.Second)
+	liar.hasAll(Control, count)
+	if rate := float64(node.bytes) / (count * gap).Seconds(); rate > 10_000 {
+		t.Errorf("they took %.0f bytes a second", rate)
+	}
+}

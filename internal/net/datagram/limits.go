@@ -60,6 +60,9 @@ var (
 	// sent, since they can arrive in bunches.
 	reportRate = tokenbucket.Limit{Rate: 150, Burst: 64}
 	readRate   = reportRate.Scale(2)
+	// Bundles go before all pieces, and a peer decides how often they are repeated. Beyond
+	// bundleRate bytes, control messages take the stream. That is the headers of ten blocks a second.
+	bundleRate = tokenbucket.Limit{Rate: 5000, Burst: 24_000}
 	// Reports go before everything and are not paced, so they may take only as many bytes
 	// as the peer's messages have brought, and unpaidReports more. That is 25 plain ones a second.
 	unpaidReports = tokenbucket.Limit{Rate: 2000, Burst: 24_000}

@@ -20,9 +20,10 @@ type sender struct {
 	flights fifo[flight] // in order of seq
 	flying  [Signal]int  // bytes of each class in flights
 
-	bundle   []bundled      // control messages that have not left
-	bundleAt time.Duration  // when those may leave
-	control  fifo[*message] // bundles to repeat
+	bundle   []bundled          // control messages that have not left
+	bundled  tokenbucket.Bucket // the bytes of bundles, repeats included
+	bundleAt time.Duration      // when those may leave
+	control  fifo[*message]     // bundles to repeat
 
 	tip      fifo[*message] // by rank
 	tipBytes int            // unsent
@@ -409,7 +410,9 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 		l.addBacklog(-count * m.pieceBytes())
 		s.held = false
 	}
-	if m.class != Control {
+	if m.class == Control {
+		s.bundled.Spend(float64(r.wireBytes()))
+	} else {
 		f.buffered = r.Tunnelled && s.flying[Tip]+s.flying[History] > streamWindow
 		f.record = n.up.log(now, l, &r, f.buffered)
 	}
