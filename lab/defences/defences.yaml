@@ -476,6 +476,9 @@
 - name: Answers that a liar denies take little of the uplink
   never: 's.bundled.Available(now, bundleRate) < 0'
   test: TestAnswersThatALiarDeniesTakeLittleOfTheUplink
+- name: Chunks that liars deny do not keep their place in the queue
+  never: 'm.class == Tip'
+  test: TestChunksThatLiarsDenyDoNotKeepTheirPlaceInTheQueue
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem

@@ -19,6 +19,7 @@ type hub struct {
 	honest    []*end // the hub's ends
 	liars     []*end
 	number    uint64
+	priority  uint64 // of the blocks
 }
 
 func newHub(t testing.TB, rate float64, honest, liars int) *hub {
@@ -55,7 +56,8 @@ func (h *hub) block(chunks int) time.Duration {
 	start, want := h.now, arrived()+chunks
 	for i := range chunks {
 		h.number++
-		h.honest[i%len(h.honest)].send(Tip, h.number, chunkBytes)
+		m := newNote(Tip, h.number, chunkBytes)
+		h.honest[i%len(h.honest)].Push(h.now, m, wire.Size(m), h.priority)
 	}
 	for arrived() < want && h.now-start < MaxAge {
 		h.run(5 * time.Millisecond)
@@ -229,5 +231,29 @@ func TestAnswersThatALiarDeniesTakeLittleOfTheUplink(t *testing.T) {
 	liar.hasAll(Control, count)
 	if rate := float64(node.bytes) / (count * gap).Seconds(); rate > 10_000 {
 		t.Errorf("they took %.0f bytes a second", rate)
+	}
+}
+
+// The relay grants no more than the uplink carries, but it counts each chunk once.
+func TestChunksThatLiarsDenyDoNotKeepTheirPlaceInTheQueue(t *testing.T) {
+	const rate, chunks = 20e6 / 8, 40
+	var took [2]time.Duration
+	for lies := range took {
+		h := newHub(t, rate, 10, chunks)
+		h.block(chunks)
+		h.run(time.Second)
+		for _, e := range h.liars {
+			e.far.tamper = func(r *Run) {
+				if r.Report != nil && lies == 1 {
+					r.Report.Covers = 0
+				}
+			}
+			e.send(Tip, 0, chunkBytes)
+		}
+		h.priority = 1
+		took[lies] = h.block(chunks)
+	}
+	if took[1] > 7*took[0]/4 {
+		t.Errorf("the chunks behind theirs took %v in place of %v", took[1], took[0])
 	}
 }

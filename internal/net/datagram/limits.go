@@ -41,6 +41,8 @@ const (
 	// A message is sent at most maxCopies times over, whatever a peer reports. What is
 	// missing after that goes through the tunnel, once.
 	maxCopies = 4
+	// After urgentCopies a chunk waits behind all others.
+	urgentCopies = 2
 	// One number in skipEvery is skipped. The receiver takes it for a loss, so it is
 	// rarer than chance losses are.
 	skipEvery = 1024

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -195,6 +196,10 @@ func (l *Link) land(f flight, arrived uint32) int {
 		m.spare = false
 	}
 	if repeat != 0 && !m.dropped {
+		// Defence: chunks that liars deny do not keep their place in the queue.
+		if m.class == Tip && m.unsent == 0 && int(m.sent) >= urgentCopies*int(m.Count) {
+			m.rank.priority = math.MaxUint64
+		}
 		l.enqueue(m, repeat)
 	}
 	l.finishIfDone(m)
