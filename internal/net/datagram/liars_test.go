@@ -210,7 +210,7 @@ func TestALiarCannotHoldBackTheReportsToAnotherPeer(t *testing.T) {
 	for number := range uint64(messages) {
 		honest.send(History, number, 256<<10)
 	}
-	w.run(10 * time.Second)
+	w.run(3 * time.Second)
 	toHonest.hasAll(History, messages)
 }
 

@@ -209,8 +209,9 @@ func (l *Link) reportIfDue(now time.Duration) {
 	}
 	// Reports that would only queue behind each other are merged. Their peers poll while
 	// they wait, so otherwise the answers alone could keep the uplink full.
+	jam := l.node.up.jam.delay(now)
 	// Defence: a liar cannot hold back the reports to another peer.
-	if at := in.reportedAt + min(l.node.up.jam.delay(now), l.out.claimed); now < at {
+	if at := in.reportedAt + min(jam, l.out.claimed); now < at {
 		in.reportAt, in.truncatedAt = onTick(at), max(in.truncatedAt, onTick(at))
 		return
 	}
@@ -221,6 +222,7 @@ func (l *Link) reportIfDue(now time.Duration) {
 		return
 	}
 	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct}
+	r.Poll = jam > 0 && l.out.claimed < leastJam // the answer bears the jam out, or ends it
 	in.unpaid.Spend(float64(r.wireBytes()))
 	l.transmit(now, r)
 }
