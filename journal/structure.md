@@ -40,6 +40,34 @@ The simulator's reports are equal before (3162d6a) and after for five scenarios 
 `state.Store` had 79 methods and three locks. It now has 23, all but one public, and joins ten types that [its package comment](../internal/storage/state/doc.go) lists.
 They stay in one package, since they share the unexported versions, pages and logs, and exporting those would have hidden less.
 
+## Spare code
+
+`deadcode -test` finds one unused function, which the `bench` module calls. We read about 150 pairs that a clone detector flagged: 129 are only declarations, imports or constants,
+and the rest are the setup of tests and the handling of errors. None was worth merging.
+
+## What it cost
+
+CPU seconds, user and system, on real processes on a busy machine (load 50 to 80 on 32 cores). Wall times varied fourfold between runs, so we do not give them.
+
+| Benchmark | Before | After |
+|---|---|---|
+| stages: `CatchUp`, 200,000 blocks | 2.8 to 3.0 | 2.7 to 3.0 |
+| p2p: `Block/TCP`, 200 blocks | 1.6 to 1.9 | 1.6 to 2.0 |
+| p2p: `Block/QUIC`, 100 blocks | 2.1 to 2.5 | 2.1 to 2.6 |
+| p2p: `Datagrams/history`, 320 MiB | 1.8 to 2.0 | 1.8 to 1.9 |
+| rpc: `Query`, 100,000 queries | 7.0 to 7.9 | 7.1 to 8.1 |
+| `statebench replay`, 6,000 blocks | 6.9 to 7.3 | 6.9 to 7.3 |
+| `statebench tip`, 140 full blocks, queries and an unwind | 10.5 | 10.5 to 11.2 |
+
+The Go benchmarks are five alternating runs each of 3162d6a and 6d7cf6a, and `statebench` three of 0893356 and aa7d929. Other work landed between those commits.
+A block on QUIC's streams now takes 15% more allocations, all of which came with the smaller packets of 852b4b6.
+
+## Comments
+
+The commonest fault was a field's comment that went on from its name, or from the line above: `leaveGate // nil unless it did`. The next was a package's own words, such as *run* or *toll*,
+used everywhere and defined nowhere. Those packages now define them in their package comments. Side effects in `if` headers, bare mixes of `&&` and `||`, and assignments of several unrelated things
+were found by a throwaway program over the syntax tree. It is not a lint rule, because the few cases that remain read well.
+
 ## Folders and words
 
 `internal/` had over 30 packages side by side. They are now in twelve folders, and a test reads the diagram on the architecture page and compares it with the imports. The move and the renames were one script,

@@ -43,7 +43,7 @@ func (c *completionCommand) Run(command *kong.Context, out io.Writer) error {
 }
 
 func completions(at *kong.Node, typed []string, partial string) (offered []string) {
-	var awaiting *kong.Flag // its value
+	var awaiting *kong.Flag // the flag whose value comes next
 	for _, word := range typed {
 		flags := slices.Concat(at.AllFlags(true)...)
 		if awaiting != nil && word != "=" {

@@ -111,7 +111,7 @@ func (s *sources) load(ctx *kong.Context) error {
 	return nil
 }
 
-// blame says where a value came from that the parser takes for a flag's.
+// blame names the variable or file that a bad value came from. The parser would blame a flag.
 func (s *sources) blame(err error) error {
 	flag, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "--"), ":")
 	if origin := s.origin[flag]; origin != "" {

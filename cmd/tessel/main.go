@@ -43,7 +43,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // so that a second signal kills at once
 	// The library's warning would break a JSON log. The node gives its own.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
-	if os.Getenv("GOLOG_LOG_LEVEL") == "" { // and so would libp2p's log
+	if os.Getenv("GOLOG_LOG_LEVEL") == "" { // libp2p's own log would break it too
 		gologshim.SetDefaultHandler(slog.DiscardHandler)
 	}
 	args := asFlags(os.Args[1:])

@@ -98,7 +98,7 @@ func attend(ctx context.Context, n *node.Node, screen *screen, hangups <-chan os
 	}
 }
 
-// besideBars leaves out the lines that bars stand in for.
+// besideBars leaves out the log lines that the progress bars replace.
 type besideBars struct{ slog.Handler }
 
 func (h besideBars) Handle(ctx context.Context, r slog.Record) error {

@@ -42,7 +42,7 @@ type link struct {
 	admin bool
 }
 
-// find prefers the admin socket, unless it might be another node's than the one meant.
+// find prefers the admin socket, unless that might belong to a different node.
 func (t *target) find(ctx context.Context, from *sources) link {
 	socket, named := adminSocket(t.AdminSocket, t.datadir()), t.Datadir != "" || t.AdminSocket != ""
 	byRPC := t.RPC != "" && t.RPC != "off"

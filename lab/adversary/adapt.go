@@ -31,12 +31,12 @@ const (
 type dealings struct {
 	subscribes, grants, offers numbering
 
-	offer     *wire.Offer // the core's latest
-	granted   segment.Set // by the core
-	taken     segment.Set // from the peer, or asked of it
+	offer     *wire.Offer // the latest that the honest core has made
+	granted   segment.Set // the stripes that the core has granted
+	taken     segment.Set // the stripes that are taken from the peer, or asked of it
 	spare     int         // how many more it has offered
-	subscribe uint32      // the serial of the victim's latest
-	ambushed  uint64      // the attempt
+	subscribe uint32      // the serial of the victim's latest Subscribe
+	ambushed  uint64      // the latest attempt that was ambushed
 	revoked   bool        // the victim knows less than the core has granted
 	tokens    []segment.ID
 }

@@ -26,7 +26,7 @@ import (
 type Config struct {
 	Roster *Roster
 	Index  int            // in the plan
-	At     netip.AddrPort // which is not the roster's once the node has moved
+	At     netip.AddrPort // its present address, which differs from the roster's once it has moved
 	// Rotate, if not nil, starts the node again under a new identity.
 	Rotate func()
 }

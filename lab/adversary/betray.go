@@ -25,7 +25,7 @@ const (
 	maxDripWait = 30 * time.Second
 )
 
-// betray is the way of every message from the honest core to a victim.
+// betray handles every message from the honest core to a victim.
 func (a *Adversary) betray(c *contact, m wire.Message, send func(wire.Message)) {
 	if announce, ok := m.(*wire.Announce); ok {
 		a.announcing(c, announce.Header)

@@ -36,7 +36,7 @@ type member struct {
 	faults     labnode.Faults
 	changes    scenario.LinkChanges
 	diskFailed atomic.Bool // since it started, which excuses a clean stop
-	flipped    bool        // ever, so that an old copy of its disk may be damaged too
+	flipped    bool        // its disk has had bytes flipped, so an old copy may be damaged too
 	pauses     int
 	rotations  int
 
@@ -46,7 +46,7 @@ type member struct {
 	head   chain.Ref
 	state  record.State // apart from being paused
 	paused bool
-	live   bool // has been, since its last start
+	live   bool // it has been live since its last start
 	total  record.Count
 	cpu    time.Duration
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A live node is asked at each new head, so polling only has to notice it
-	// leave that state. Otherwise polling times its return.
+	// A live node is asked at each new head, so polling only has to notice that it is no
+	// longer live. Any other node is polled more often, to time its return.
 	pollLive    = 500 * time.Millisecond
 	pollSyncing = 50 * time.Millisecond
 	// progressEvery thins out the record of a long catch-up.

@@ -16,7 +16,7 @@ const (
 
 	// MaxCarrierMTU suits loopback.
 	MaxCarrierMTU = 60000
-	// bundleWait is how long a packet may wait for company. It is well under
+	// bundleWait is how long a packet may wait for others to share its datagram. It is well under
 	// the delay of any path on which it is used, so it adds nothing to it.
 	bundleWait = 3 * time.Millisecond
 )

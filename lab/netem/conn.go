@@ -118,7 +118,7 @@ func (c *Conn) send(b []byte, to netip.AddrPort) {
 	}
 }
 
-// carry hands a packet to the carrier, now or after waiting for company.
+// carry hands a packet to the carrier, now or after bundleWait.
 func (c *Conn) carry(f *flow, p packet) {
 	room := c.cfg.CarrierMTU - HeaderBytes - bundleHeaderBytes
 	if f.bytes+packetHeaderBytes+p.len > room {

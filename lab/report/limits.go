@@ -93,7 +93,7 @@ func (v view) metric(name string) *Figure {
 	return values[name]
 }
 
-// relativeMax adds to a limit's Max its multiples of par and of the calm before
+// relativeMax adds to a limit's Max its multiples of par and of the same figure before
 // the window. It is nil if one that it needs was not measured, or is infinite.
 func (v view) relativeMax(l scenario.Limit) *Figure {
 	limit := *l.Max

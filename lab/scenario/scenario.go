@@ -48,7 +48,7 @@ type Scenario struct {
 // Duration is the length of the measured time.
 func (s *Scenario) Duration() time.Duration { return time.Duration(s.Blocks) * s.Chain.Interval }
 
-// Machines are so many computers alike, to which the nodes are dealt in turn, as
+// Machines are a number of equal computers, to which the nodes are dealt in turn, as
 // real ones are to hosts. With none, every node has idle cores of its own.
 type Machines struct {
 	Count int `yaml:"count"`
@@ -106,7 +106,7 @@ type Group struct {
 	Identities int     `yaml:"identities"` // nodes that share each address
 
 	History Retention `yaml:"history"`
-	// NoSlice nodes keep no share of the history that is older than that.
+	// NoSlice nodes keep no share of the history that they have pruned.
 	NoSlice bool `yaml:"no_slice"`
 	// UploadLimit, unless zero, caps the serving of saved blocks.
 	UploadLimit Rate `yaml:"upload_limit"`

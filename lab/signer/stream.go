@@ -158,7 +158,7 @@ func (s *Signer) misbehave(rival *attempt, from, until time.Duration) []Early {
 	case signAnother:
 		open.all = rival.all
 		open.after = rival.after
-	case signLess: // than was streamed, and applied speculatively
+	case signLess: // sign less than was streamed, and applied speculatively
 		open.all[i].Writes = nil
 	}
 	return early

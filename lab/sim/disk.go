@@ -75,7 +75,7 @@ func (d *modelDisk) Commit(b *blockstore.Batch) error {
 	return d.Store.Commit(b)
 }
 
-// crash loses the same either way, since the state flushes from memory.
+// crash loses as much in a kill as in a power cut, since the state flushes from memory.
 func (d *modelDisk) crash(ending, []func()) { d.state.PowerCut() }
 
 func (d *modelDisk) clone() disk {

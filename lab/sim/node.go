@@ -35,7 +35,7 @@ type node struct {
 
 	disk    disk
 	found   check.Disk // what the next start will find
-	flipped bool       // bytes on its disk have been, at some time
+	flipped bool       // bytes on its disk have been flipped at some time
 	failing bool       // the disk has been made to fail, so stopping is right
 	core    *core.Core // nil while it is down
 	hostile *adversary.Adversary

@@ -124,7 +124,7 @@ func (n *node) listening() bool {
 // progressEvery spaces the points of the plot of a catch-up.
 const progressEvery = time.Second
 
-// changed passes over the instant for which a node is halted on its way down
+// changed ignores the instant for which a node is halted on its way down
 // from a disk failure. One that stayed halted would be seen at the next signing.
 func (n *node) changed() {
 	if !n.failing || n.core.Stages.Status().Mode != stages.Halted {

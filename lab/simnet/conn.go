@@ -31,7 +31,7 @@ type conn struct {
 	process *process
 	delay   time.Duration // one way
 	state   connState
-	known   bool           // to the machine
+	known   bool           // the machine has been told of it
 	unsent  bool           // listed in host.unsent
 	waiting uint8          // a bit for each stream that has something to send
 	link    *datagram.Link // nil until it is needed
@@ -41,8 +41,8 @@ type conn struct {
 
 	heard       time.Duration
 	ackDue      time.Duration // until then, one packet waits to be acknowledged
-	lastArrival time.Duration // of what this end sent, which is never overtaken
-	pathFree    time.Duration // for a rule's rate
+	lastArrival time.Duration // when this end's latest train arrives; no later one may overtake it
+	pathFree    time.Duration // when the path is idle again, if a Rule caps its rate
 
 	flight       []flight
 	fewFlights   [2]flight // at first the array behind flight

@@ -19,15 +19,15 @@ type Host struct {
 	loss   float64
 	jitter time.Duration
 	slot   int      // in shard.hosts
-	_      [16]byte // keeps them on a cache line that is not written
+	_      [16]byte // keeps the fields above on a cache line that is not written
 
 	net          *Network
 	now          time.Duration
 	rand         *rand.Rand
 	up, down     link
 	stackFree    time.Duration // when the network stack has handled what has arrived
-	sendFree     time.Duration // and what is to leave, if the cores are shared
-	computer     *computer     // nil if they are not
+	sendFree     time.Duration // when it has handled what is to leave, if the cores are shared
+	computer     *computer     // nil unless the cores are shared
 	site         *site         // nil if its region has no bottleneck
 	policiesFree time.Duration // when the policies have handled what they were given
 	zero         time.Time     // what its clock reads at time zero

@@ -1,9 +1,10 @@
 // Package simnet runs state machines on a simulated network, in virtual time.
 //
 // Each host has an uplink and a downlink that all its connections share, with
-// tail-drop queues, perhaps a bottleneck that it shares with its region, and cores and a disk that its jobs wait for. Connections
-// behave like quic-go's. Messages pass by pointer and are charged their encoded
-// size. The unit of work is a train: packets that leave a connection together.
+// tail-drop queues. It may also share a bottleneck with its region, and its jobs
+// wait for its cores and its disk. Connections behave like quic-go's. Messages pass
+// by pointer and are charged their encoded size. The unit of work is a train: packets
+// that leave a connection together.
 //
 // No packet arrives sooner than the least one-way delay, so within a window of
 // that length hosts cannot affect each other, and they run in parallel. The

@@ -38,7 +38,7 @@ type desk struct {
 	soon     agenda  // what the running host has added
 	unsorted []entry
 	starts   []int
-	_        [cacheLine]byte // keeps workers from sharing one
+	_        [cacheLine]byte // keeps workers from sharing a cache line
 }
 
 // letter lets a shard file a train without reading it.

@@ -272,7 +272,7 @@ func (c *conn) receive(t *train) {
 	}
 }
 
-// acks is how many some packets cause. Every second packet is acknowledged, and an
+// acks counts the acknowledgements that some packets cause. Every second packet is acknowledged, and an
 // odd one after a wait, unless another comes or goes first. That ack is counted now.
 func (c *conn) acks(packets int) int {
 	counted := 0

@@ -2,9 +2,9 @@ package devnet
 
 import "syscall"
 
-// endWithParent leaves no node behind, even if the devnet is killed. The group
-// of its own spares a node the terminal's Ctrl-C, which with the devnet's
-// SIGTERM would be the second signal that means "at once".
+// endWithParent leaves no node behind, even if the devnet is killed. Each node gets its own
+// process group, so that the terminal's Ctrl-C does not reach it. The devnet's SIGTERM
+// would then be a second signal, which stops a node without flushing.
 func endWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
 }

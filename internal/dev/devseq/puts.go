@@ -31,7 +31,7 @@ func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	}
 	height := s.head().Height + uint64(len(s.puts))
 	if s.open != nil {
-		height++ // which has its puts already
+		height++ // the open block has its puts already
 	}
 	return height, nil
 }

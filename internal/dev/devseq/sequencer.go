@@ -148,7 +148,7 @@ func (s *Sequencer) Step(ctx context.Context) error {
 	return s.failed
 }
 
-// shapeBeside is what some puts leave of a block for the reference workload.
+// shapeBeside is the room that puts leave in a block for the reference workload.
 func (s *Sequencer) shapeBeside(puts putBatch) refchain.Shape {
 	return refchain.Sized(max(s.cfg.BlockBytes-puts.bytes, 1))
 }

@@ -16,7 +16,7 @@ const feedPeriod = 10 * time.Millisecond
 type openBlock struct {
 	*sequencer.Block
 	steps    []refchain.Step
-	appended int // of the steps
+	appended int // how many steps have been appended
 	puts     putBatch
 	doomed   bool // to be abandoned half-way
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// LateShare of the block is learnt only at signing.
 	LateShare = 0.05
-	// AbandonEvery so many blocks, one is abandoned half-way and begun again.
+	// One block in AbandonEvery is abandoned half-way and begun again.
 	AbandonEvery = 50
 )
 

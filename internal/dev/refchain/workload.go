@@ -176,8 +176,8 @@ func (w *Workload) advance(s Shape) (plan, *rand.PCG) {
 	return p, source
 }
 
-// untaken draws a key number that is not in taken. It appends to repeats what taken
-// has for the numbers that it drew before.
+// untaken draws a key number that is not in taken. For each draw that hits a taken number,
+// it appends that number's entry in taken to repeats.
 func untaken(rng *rand.Rand, z zipf, taken map[uint64]int, repeats []int) (uint64, []int) {
 	for try := 0; ; try++ {
 		if try == zipfRedraws {

@@ -207,7 +207,7 @@ func (a *archive) missingBlocks(r *runner) (blocks []*chain.Block, err error) {
 	return blocks, nil
 }
 
-// block reads the one at a height.
+// block reads the block at a height.
 func (a *archive) block(height uint64) (*chain.Block, error) {
 	if mark := (height - a.First) / markBlocks; mark < uint64(len(a.marks)) && height != a.next {
 		a.next, a.offset = a.First+mark*markBlocks, a.marks[mark]

@@ -38,7 +38,7 @@ func (r *runner) settle(ctx context.Context) error {
 
 // env runs each job on the caller's goroutine. Its clock moves only when told.
 type env struct {
-	machine.Env // the stages use no more than is below
+	machine.Env // nil: the stages call only the methods below
 	now         time.Time
 	due         []*event // in order
 }

@@ -31,7 +31,7 @@ const (
 type identity struct {
 	format  int
 	genesis string
-	salt    uint32 // of every checksum
+	salt    uint32 // mixed into every checksum
 }
 
 // identityBytes is the length of an encoded identity.

@@ -27,8 +27,8 @@ import (
 const frameBytes = 4 + 1 + 8 + len(id{}) + 4 + 4
 
 const (
-	bufferBytes = 256 << 10 // of writing
-	scanBytes   = 32 << 10  // of reading frames, most of which lie far apart
+	bufferBytes = 256 << 10 // the buffer for writing
+	scanBytes   = 32 << 10  // the buffer for scanning frames, most of which lie far apart
 	sectorBytes = 512
 	// maxOpenFiles is far more segments than replay and peers read at once.
 	maxOpenFiles = 64
@@ -82,7 +82,7 @@ func parseSegment(name string) (segment, bool) {
 // place is where a record is. The zero place is nowhere.
 type place struct {
 	segment        segment
-	offset, length uint32 // of the frame; of the data
+	offset, length uint32 // where the frame begins, and how long its data is
 }
 
 func (p place) end() uint32 { return p.offset + uint32(frameBytes) + p.length }

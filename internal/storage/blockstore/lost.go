@@ -19,7 +19,7 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 	for seg, extent := range s.keptFiles {
 		needed[seg] = extent.Needed
 	}
-	harmed := map[segment]map[place]bool{} // and what is left in each
+	harmed := map[segment]map[place]bool{} // the records that are left in each harmed segment
 	for _, seg := range slices.Sorted(maps.Keys(needed)) {
 		size, err := s.logs.size(seg)
 		if err != nil {

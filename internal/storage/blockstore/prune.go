@@ -19,7 +19,7 @@ const (
 // summary describes a sealed segment.
 type summary struct {
 	Segment   segment
-	Bytes     uint32 // that are durable, and that the index may refer to
+	Bytes     uint32 // how much of it is durable, and may be referred to by the index
 	Low, High uint64 // the heights of its records
 	// Due is the height that pruning must pass before the segment is retired, or
 	// zero if it holds nothing that can be pruned.

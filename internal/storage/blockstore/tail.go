@@ -37,10 +37,10 @@ func (s *Store) createTail() (err error) {
 	return err
 }
 
-// removeTail follows a checkpoint that leaves no active segment.
+// removeTail is called after a checkpoint that leaves no active segment.
 func (s *Store) removeTail() error { return s.logs.fs.RemoveAll(s.logs.join(tailName)) }
 
-// writeTail follows a commit.
+// writeTail is called after each commit.
 func (s *Store) writeTail() error {
 	be := binary.BigEndian
 	data := be.AppendUint32(be.AppendUint32(nil, uint32(s.active.segment)), s.active.size)
