@@ -209,8 +209,9 @@ func TestALiarCannotHoldBackTheReportsToAnotherPeer(t *testing.T) {
 	w.run(5 * time.Second)
 	for number := range uint64(messages) {
 		honest.send(History, number, 256<<10)
+		w.run(100 * time.Millisecond)
 	}
-	w.run(3 * time.Second)
+	w.run(300 * time.Millisecond)
 	toHonest.hasAll(History, messages)
 }
 
