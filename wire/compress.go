@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,8 +52,22 @@ func (m *Payloads) Compress() {
 		packed = append(packed, make([]byte, lacking)...)
 	}
 	if len(packed) < len(c.buf)-len(c.buf)/leastSaving {
-		m.compressed = packed
+		m.compressed = bytes.Clone(packed) // the compressor leaves room for the plain bytes
 	}
+}
+
+// Shed returns an answer with the same encoding that is fit to wait in a queue. If it is
+// compressed it lacks the parts, which may take eight times the memory.
+func (m *Payloads) Shed() *Payloads {
+	if m.compressed == nil {
+		return m
+	}
+	return &Payloads{ID: m.ID, compressed: m.compressed, shedBytes: m.PlainBytes()}
+}
+
+// PlainBytes is the size of the answer's parts without compression.
+func (m *Payloads) PlainBytes() int {
+	return max(Size(&Payloads{Bodies: m.Bodies, Diffs: m.Diffs}), m.shedBytes)
 }
 
 // decompress fills in the parts. It allocates only what the frame declares, and

@@ -229,6 +229,7 @@ type Payloads struct {
 	Diffs  []*chain.Diff
 
 	compressed []byte // if set, it is encoded in place of the parts; see Compress
+	shedBytes  int    // see Shed
 }
 
 func (*Payloads) Kind() Kind { return KindPayloads }

@@ -479,6 +479,10 @@
 - name: Chunks that liars deny do not keep their place in the queue
   never: 'm.class == Tip'
   test: TestChunksThatLiarsDenyDoNotKeepTheirPlaceInTheQueue
+- name: A compressed answer that waits does not keep its parts
+  old: '; ok'
+  new: '; ok && false'
+  test: TestACompressedAnswerThatWaitsDoesNotKeepItsParts
 - name: Polls cannot fill the uplink with reports
   never: 'in.unpaid.Available(now, unpaidReports) < 0'
   test: TestReportsTakeFewerBytesThanCausedThem

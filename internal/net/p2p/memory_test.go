@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/quic-go/quic-go/qlog"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -165,4 +168,21 @@ func TestASourceThatWasDroppedForTinyFramesCannotDialStraightBack(t *testing.T) 
 	if err == nil && time.Since(began) < 5*time.Second {
 		t.Error("it was let in")
 	}
+}
+
+// An answer is charged by the size of its encoding, and its parts may be eight times that.
+func TestACompressedAnswerThatWaitsDoesNotKeepItsParts(t *testing.T) {
+	a, b := start(t, Config{}), start(t, Config{})
+	toB, _ := upgrade(a, b)
+	var body weak.Pointer[chain.Body]
+	a.Call(func() { // nothing leaves before the turn ends
+		answer := &wire.Payloads{ID: 1, Bodies: []*chain.Body{chain.BodyOf(make([]byte, wire.MaxAnswerBytes))}}
+		answer.Compress()
+		body = weak.Make(answer.Bodies[0])
+		a.Send(toB, answer)
+		runtime.GC()
+		if body.Value() != nil {
+			t.Error("they are still held")
+		}
+	})
 }

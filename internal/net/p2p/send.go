@@ -56,6 +56,10 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	if c == nil {
 		return
 	}
+	// Defence: a compressed answer that waits does not keep its parts.
+	if answer, ok := m.(*wire.Payloads); ok {
+		m = answer.Shed()
+	}
 	size := wire.Size(m)
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)

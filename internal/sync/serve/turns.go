@@ -190,7 +190,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 // plainBytes is what was read for an answer with payloads, before any compression.
 func plainBytes(answer wire.Message) int {
 	if m, ok := answer.(*wire.Payloads); ok {
-		return wire.Size(&wire.Payloads{Bodies: m.Bodies, Diffs: m.Diffs})
+		return m.PlainBytes()
 	}
 	return 0
 }
