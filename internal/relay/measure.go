@@ -177,13 +177,27 @@ func (m *mesh) completed(pt *part) {
 		quiet := 2*leastMargin + seconds(slotCount*wireBytes(pt.manifest)/link.Down)
 		m.cancel(pt, func(p *peer) bool { return now.Sub(p.parent.heardAt) < quiet })
 	}
-	m.env.After(judgeAfter, func() {
+	// Defence: a quicker stranger gets no parent blamed.
+	m.env.After(judgeAfter+m.headStart(pt), func() {
 		m.repair.learn(pt)
 		m.countStragglers(pt)
 		m.measure(pt)
 		m.judgeParents(pt)
 		m.cancel(pt, everyPeer)
 	})
+}
+
+// headStart is how long before the parents' usual time a segment has been completed by
+// others. Anyone can send it unasked, and that makes no parent late.
+func (m *mesh) headStart(pt *part) time.Duration {
+	var ages []time.Duration
+	for s := range m.owing(pt) {
+		ages = append(ages, s.arrival)
+	}
+	if len(ages) == 0 || 2*pt.arrivals.came.Len() > segment.Needed {
+		return 0
+	}
+	return min(max(median(ages)-age(pt.manifest, pt.completeAt), 0), longestWait)
 }
 
 func everyPeer(*peer) bool { return true }

@@ -85,3 +85,22 @@ func TestANodeThatIsFarBehindPassesOnNoReplayedHistory(t *testing.T) {
 		t.Errorf("%d headers and %d chunks were passed on", len(headers), len(chunks))
 	}
 }
+
+// Two failures in a row cost a peer its slot, so an attacker that is near the sequencer
+// could otherwise have a distant node drop one honest peer after another.
+func TestParentsThatKeepToTheirOffersAreNotBlamedBecauseAStrangerIsQuicker(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents, quick := n.suppliers(12, 600*ms), n.stranger()
+	n.settle(parents...)
+	for range 5 {
+		b := n.w.sign(large)
+		for _, p := range parents {
+			p.relay(b)
+		}
+		quick.hand(b)
+		n.w.run(interval)
+	}
+	if count := blamed(parents); count > 0 {
+		t.Errorf("%d of 12 honest parents are blamed", count)
+	}
+}

@@ -727,6 +727,10 @@
 - name: A node that is far behind passes on no replayed history
   never: 'h.best != nil'
   test: TestANodeThatIsFarBehindPassesOnNoReplayedHistory
+- name: A quicker stranger gets no parent blamed
+  old: 'm.headStart(pt)'
+  new: '0'
+  test: TestParentsThatKeepToTheirOffersAreNotBlamedBecauseAStrangerIsQuicker
 - name: Parents are not blamed for segments from before their time
   never: 's.since.Before(pt.noticedAt)'
   test: TestParentsAreNotBlamedForSegmentsFromBeforeTheirTime
