@@ -167,6 +167,9 @@
 - name: Anchors are dialled first after a restart
   never: 'len(r.anchors) > 0'
   test: TestAnchorsAndBansSurviveAPowerCut
+- name: Naming an honest node at wrong addresses does not keep it from being dialled
+  always: '!d.prompted()'
+  test: TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled
 - name: Dials are rate-limited
   always: 'dl.rate.Allow(now, limit)'
   test: TestDialsAreRateLimitedHoweverOftenPeersHangUp

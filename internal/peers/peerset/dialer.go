@@ -36,8 +36,11 @@ type dial struct {
 // holdsSlot reports whether the dial is young enough to keep others from its slot.
 func (d *dial) holdsSlot(now time.Time) bool { return now.Sub(d.began) < hedgeAfter }
 
+// prompted reports that a peer has chosen both the address and the moment.
+func (d *dial) prompted() bool { return d.purpose == wire.ForHistory || d.introducer != nil }
+
 // dialer makes every dial, within limits, and tells the book how each went.
-// There is at most one dial to an id at a time.
+// There is at most one dial to an id at a time, and one more that a peer had prompted before it.
 type dialer struct {
 	*base
 	table *table
@@ -60,7 +63,10 @@ type avoidance struct {
 
 // free reports whether an address may be dialled now.
 func (dl *dialer) free(now time.Time, a wire.Address) bool {
-	return dl.acceptable(now, a) && dl.dialTo(a.ID) == nil
+	return dl.acceptable(now, a) && !slices.ContainsFunc(dl.dials, func(d *dial) bool {
+		// Defence: naming an honest node at wrong addresses does not keep it from being dialled.
+		return d.to.ID == a.ID && (d.to == a || !d.prompted())
+	})
 }
 
 // acceptable reports whether the node at an address could become a peer now.
@@ -139,6 +145,8 @@ func (dl *dialer) startAfter(wait time.Duration, d *dial) {
 func (dl *dialer) permits(now time.Time, d *dial) bool {
 	switch {
 	case !dl.running || !dl.free(now, d.to):
+		return false
+	case d.prompted() && dl.dialTo(d.to.ID) != nil:
 		return false
 	case dl.cfg.Hidden && d.purpose != wire.ForPin:
 		return false

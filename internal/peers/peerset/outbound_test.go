@@ -257,3 +257,25 @@ func TestBeingFullDoesNotCountAgainstAnAddress(t *testing.T) {
 		t.Errorf("the node vouches for %d of the full nodes", len(got))
 	}
 }
+
+// A dial to a wrong address hangs for seconds, and whoever named it knows when it ends.
+func TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled(t *testing.T) {
+	r := newRig(t)
+	honest := r.crowd(1, 1, far)[0]
+	honest.silent = true
+	r.boot(Config{}, honest)
+	port := honest.At.Port()
+	var name func()
+	name = func() {
+		port++
+		r.Seek(wire.Address{ID: honest.ID, At: netip.AddrPortFrom(honest.At.Addr(), port)})
+		r.After(time.Millisecond, name)
+	}
+	name()
+	r.run(12 * time.Second)
+	honest.silent = false
+	r.run(40 * time.Second)
+	if !r.has(honest) {
+		t.Errorf("it is not a peer, after dials to %v", r.dialled)
+	}
+}
