@@ -54,8 +54,10 @@ type uplink struct {
 	burstEnd   time.Duration // when all of it had arrived
 	burstLost  bool          // any, so that what has not been reported may be too
 	burstBytes int           // that have got through since
-	proof      proof
-	ceiling    ceiling
+	// burstBuffered is the bytes that tunnels were given meanwhile, and may have held back.
+	burstBuffered int
+	proof         proof
+	ceiling       ceiling
 }
 
 // record is a run of pieces in the uplink's log.
@@ -100,7 +102,8 @@ func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
 func newUplink(now time.Duration) uplink {
 	return uplink{
 		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkTargetDelay),
-		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now}, jam: jam{clearAt: now},
+		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now},
+		jam: jam{clearAt: now}, ceiling: ceiling{since: now},
 	}
 }
 

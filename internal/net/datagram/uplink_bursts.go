@@ -61,13 +61,14 @@ type ceiling struct {
 // back what it was given, so tunnels count only on a node that has nothing else.
 func (u *uplink) followBurst(r *record) {
 	if r.first {
-		u.burstStart, u.burstEnd, u.burstBytes, u.burstLost = r.busySince, r.at, 0, false
+		u.burstStart, u.burstEnd, u.burstBytes, u.burstBuffered, u.burstLost = r.busySince, r.at, 0, 0, false
 	}
 	u.burstLost = u.burstLost || r.Lost > 0
-	if r.unsettled > 0 && (u.burstLost || r.buffered) {
+	if r.buffered && u.active.voters() > 0 {
+		u.burstBuffered += r.before + r.arrived
 		return
 	}
-	if r.buffered && u.active.voters() > 0 {
+	if r.unsettled > 0 && (u.burstLost || r.buffered) {
 		return
 	}
 	u.burstBytes += r.before + r.arrived
@@ -117,13 +118,14 @@ func (u *uplink) prove(r *record) {
 func (u *uplink) disprove(r *record) {
 	c := &u.ceiling
 	if r.at-c.since > ceilingPeriod {
-		u.applyCeiling()
+		u.applyCeiling(r.at)
 		*c = ceiling{since: r.at, proved: [2]float64{0, c.proved[0]}}
 	}
 	if r.Queue > jitterError { // which the peer does not put down to its own downlink
 		c.witnesses.Add(r.Peer, r.Chosen)
 	}
-	bytes := u.burstBytes - r.arrived // the run's own time is part of the standing delay
+	// What tunnels were given may have crossed too. The run's own time is part of the standing delay.
+	bytes := u.burstBytes + u.burstBuffered - r.arrived
 	if bytes > 2*c.bytes {
 		c.rate, c.bytes = 0, bytes
 	}
@@ -134,8 +136,13 @@ func (u *uplink) disprove(r *record) {
 	c.rate = max(c.rate, float64(bytes)/took.Seconds())
 }
 
-func (u *uplink) applyCeiling() {
+// applyCeiling leaves alone an estimate that was measured on a full link, unless there are too few
+// peers to measure it again. The bursts of a busy node have gaps, so they make it look slower.
+func (u *uplink) applyCeiling(now time.Duration) {
 	c := &u.ceiling
+	if u.Measured(now) && u.active.voters() >= congestion.Quorum && c.rate > u.Rate()/maxDisproof {
+		return
+	}
 	if c.bytes < minDisproof || c.rate >= disproofShare*u.Rate() {
 		return
 	}
