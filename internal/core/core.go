@@ -77,13 +77,13 @@ type Core struct {
 	Server  *serve.Server
 
 	passed func(Step, *chain.Header)
-	uplink func() int // in bytes a second, if Propagation measures it
+	uplink func() int // in bytes a second, which Propagation may lower
 }
 
 // New recovers what was saved and starts the policies.
 func New(env machine.Env, cfg Config) (*Core, error) {
 	c := &Core{Env: env, Genesis: cfg.Stages.Genesis, Log: cfg.Log, passed: cfg.Passed}
-	c.uplink = func() int { return 0 }
+	c.uplink = func() int { return int(env.Link().Up) }
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}

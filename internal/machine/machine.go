@@ -145,6 +145,19 @@ type Link struct {
 	UpJam time.Duration
 }
 
+// Upkeep is the bytes a second that one chore may take, such as dialling or keeping all
+// peers informed. Chores grow when blocks are late, so without a bound they would keep
+// a thin link full, and the blocks late.
+func (l Link) Upkeep() float64 {
+	const share = 0.05
+	return share * min(l.Up, l.Down)
+}
+
+// UpkeepTime is how often a chore of so many bytes may be repeated.
+func (l Link) UpkeepTime(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / l.Upkeep() * float64(time.Second))
+}
+
 // Yielding is the least priority of Push that leaves some of a full uplink to history.
 const Yielding = 1 << 56
 

@@ -116,6 +116,8 @@ const (
 // Offers.
 const (
 	heartbeatEvery = 5000 * time.Millisecond
+	// offerBytes is about what one takes on a link, with its report.
+	offerBytes = 220
 	// An offer goes out sooner if its times have changed by offerChange, plus
 	// offerChangeShare of the time from the first chunk to the last.
 	offerChange      = 10 * time.Millisecond
@@ -170,6 +172,8 @@ const (
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0
 	publishedRate    = 2.0e6
+	// It takes as many inbound peers as a node with publisherSpareShare of its uplink.
+	publisherSpareShare = 1.0 / 8
 	// It announces a header to as many peers as its uplink serves in announceTime.
 	announceTime = 2 * time.Millisecond
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.

@@ -9,7 +9,7 @@ import (
 )
 
 // offers tells the neighbours when this node expects each stripe: as a heartbeat,
-// and sooner when that has changed enough to matter to them.
+// and sooner when that has changed enough to matter to them and the link can spare it.
 type offers struct {
 	*host
 	mesh    *mesh
@@ -20,6 +20,7 @@ type offers struct {
 // sentOffer is the last offer that a peer was sent.
 type sentOffer struct {
 	offer *wire.Offer
+	at    time.Time
 	dueAt time.Time
 	stale bool // the peer has used up what was spare
 }
@@ -30,7 +31,11 @@ func (o *offers) send() {
 	common.ClockMs = now.UnixMilli()
 	o.fillTimes(&common)
 	quota := o.uplink.quota()
+	leastGap := min(link.UpkeepTime(len(o.peers)*offerBytes), heartbeatEvery)
 	for _, p := range o.peers {
+		if now.Sub(p.offered.at) < leastGap {
+			continue
+		}
 		offer := common
 		o.uplink.fillOffer(&offer, p, &quota)
 		last := p.offered.offer
@@ -43,7 +48,7 @@ func (o *offers) send() {
 			sent.Serial += last.Serial
 		}
 		// Heartbeats drift apart, so that a node hears from some neighbour at every moment.
-		p.offered = sentOffer{offer: &sent, dueAt: now.Add(scale(heartbeatEvery, 0.75+o.env.Rand().Float64()/2))}
+		p.offered = sentOffer{offer: &sent, at: now, dueAt: now.Add(scale(heartbeatEvery, 0.75+o.env.Rand().Float64()/2))}
 		o.env.Send(p.Peer, &sent)
 	}
 }

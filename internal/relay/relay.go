@@ -244,10 +244,10 @@ func (r *Relay) Status() Status {
 }
 
 // Uplink is the rate, in bytes a second, at which the node can relay for further
-// neighbours. A publisher has none to spare, however wide its link.
+// neighbours. A publisher spares little, since every node waits for what its roots are sent.
 func (r *Relay) Uplink() int {
 	if r.uplink.publishing() {
-		return 0
+		return int(publisherSpareShare * r.env.Link().Up)
 	}
 	return int(r.env.Link().Up)
 }

@@ -329,3 +329,30 @@ func TestThePeersThatStillFollowDoNotInheritEveryRoot(t *testing.T) {
 		t.Errorf("4 of 24 peers have %d of %d roots", got, before)
 	}
 }
+
+func TestAPublisherSparesLittleOfItsUplinkForInboundPeers(t *testing.T) {
+	n := newWorld(t).newNode()
+	relaying := n.Uplink()
+	n.publish(n.w.sign(large))
+	if publishing := n.Uplink(); publishing == 0 || publishing > relaying/4 {
+		t.Errorf("it spares %d bytes a second while it relays, and %d while it publishes", relaying, publishing)
+	}
+}
+
+func TestOffersTakeLittleOfAThinUplinkHoweverOftenTheyChange(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Up = 1e6 / 8
+	var peers []*puppet
+	for range 60 {
+		peers = append(peers, n.stranger())
+	}
+	const seconds = 20
+	for i := range 4 * seconds {
+		n.Follow(i%2 == 0)
+		n.w.run(time.Second / 4)
+	}
+	offers := heardOf[*wire.Offer](peers...)
+	if share := float64(len(offers)*wire.Size(offers[0])) / seconds / n.link.Up; share > 0.05 || len(offers) < 4*len(peers) {
+		t.Errorf("%d offers took %.2f of the uplink", len(offers), share)
+	}
+}

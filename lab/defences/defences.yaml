@@ -265,8 +265,12 @@
 
 # Inbound slots.
 - name: A full node evicts for a newcomer
-  always: '!in.displacing.Allow(now, displacementLimit)'
+  always: '!in.displacing.Allow(now, limit)'
   test: TestAFullNodeAdmitsANewcomer
+- name: An uplink that is made to look thin still has inbound slots
+  old: 'minInboundSlots'
+  new: '1'
+  test: TestAThinUplinkShedsInboundPeersButKeepsItsSupplierAndSomeRoom
 - name: Without a better claim, newcomers displace one peer a second
   always: 'better && !in.crowded(c.Group)'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky

@@ -169,9 +169,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 // rateLimit is the dials that the link can spare. On thin links a search for peers
 // would otherwise delay the blocks, which would make every node search harder.
 func (dl *dialer) rateLimit() tokenbucket.Limit {
-	link := dl.env.Link()
-	perSecond := min(link.Up, link.Down) * dialShare / handshakeBytes
-	perSecond = min(max(perSecond, leastDialsPerSecond), dialsPerSecond)
+	perSecond := min(max(dl.env.Link().Upkeep()/dialBytes, leastDialsPerSecond), dialsPerSecond)
 	return dialLimit.Scale(perSecond / dialsPerSecond)
 }
 

@@ -16,7 +16,7 @@ const (
 	protectOldest = 8
 	protectNewest = 8
 	// A newcomer with no better claim than any peer displaces one at this rate,
-	// which gives it protectNewest seconds to prove useful.
+	// which gives it protectNewest seconds to prove useful. With fewer slots, both shrink.
 	displacementsPerSecond = 1
 	displacementBurst      = 32
 	// crowdedGroup is how many inbound peers a group has before it pays first.
@@ -25,6 +25,10 @@ const (
 
 // InboundSlotsFor is how many inbound peers a node keeps if it can relay so many bytes a second.
 func InboundSlotsFor(uplink int) int {
+	if thin := uplink / uplinkPerThinSlot; thin < InboundSlots {
+		// Defence: an uplink that is made to look thin still has inbound slots.
+		return max(thin, minInboundSlots)
+	}
 	return min(max(InboundSlots, uplink/uplinkPerSlot), maxInboundSlots)
 }
 
@@ -51,6 +55,16 @@ func (in *inboundSlots) capacity() int {
 		slots = InboundSlotsFor(in.cfg.Uplink())
 	}
 	return min(slots, in.leftOfMaxPeers())
+}
+
+// review sheds the peers that the uplink no longer carries. Its estimate wavers, so a
+// quarter too many may stay, and only a quarter of the rest go at a time.
+func (in *inboundSlots) review(now time.Time) {
+	slots := in.capacity()
+	surplus := len(in.holders()) - slots - slots/4
+	for range (surplus + 3) / 4 {
+		in.evict(now)
+	}
 }
 
 // leftOfMaxPeers is what the outbound peers leave of Config.MaxPeers. It is at least 1.
@@ -87,8 +101,9 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 	if better && !in.crowded(c.Group) {
 		return false
 	}
+	limit := displacementLimit.Scale(float64(min(max(in.capacity(), minInboundSlots), InboundSlots)) / InboundSlots)
 	// Defence: a full node evicts for a newcomer.
-	return !in.displacing.Allow(now, displacementLimit)
+	return !in.displacing.Allow(now, limit)
 }
 
 func (in *inboundSlots) crowded(group uint64) bool {

@@ -32,6 +32,10 @@ const (
 	// So a node has one for each uplinkPerSlot bytes a second, up to maxInboundSlots.
 	uplinkPerSlot   = 2_500_000 / 8
 	maxInboundSlots = 3 * InboundSlots
+	// A peer's upkeep is about 1.5 KB a second, so a thin uplink has one for each four times
+	// that. It always has enough for each rule of eviction to protect one peer.
+	uplinkPerThinSlot = 6000
+	minInboundSlots   = InboundSlots / protectNewest
 	// nearInbound stops a popular node from being everyone's near peer.
 	nearInbound = 5 * NearSlots / 2
 	// anchorCount random peers are dialled first after a restart, so that
@@ -63,10 +67,8 @@ const (
 	dialsPerSecond = 24
 	dialBurst      = 64
 	maxDials       = 96
-	// A handshake takes about handshakeBytes each way, and dials may take dialShare of
-	// the link. That slows only links under 24 Mbit/s.
-	handshakeBytes      = 10_000
-	dialShare           = 0.08
+	// A dial takes about dialBytes of the link's upkeep. That slows only links under 24 Mbit/s.
+	dialBytes           = 6000
 	leastDialsPerSecond = 1
 	// After deadStreak dials in a row have failed, the book is dead or the link is
 	// down, and haste would only keep up a storm. One answer lifts this.

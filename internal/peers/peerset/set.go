@@ -153,6 +153,7 @@ func (s *Set) review(now time.Time) {
 	s.own.countVotes(s.bootstraps.reports())
 	s.reach.review(now)
 	s.history.review(now)
+	s.inbound.review(now)
 	s.near.review(now)
 	s.random.review(now)
 }
