@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,11 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/faultfs"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "of TestHarmToFilesCostsOnlyWhatWasInThem")
+	seeds     = flag.Uint64("seeds", 40, "how many seeds it runs")
 )
 
 func TestALostOrGarbledFormatFileLosesNothingAndIsWrittenAgain(t *testing.T) {
@@ -74,7 +80,7 @@ func TestALostSegmentIsNamedOnceAndItsHeightsAreLeftToBeFetched(t *testing.T) {
 
 // The model is naive: a part must be there unless its bytes were in a harmed segment.
 func TestHarmToFilesCostsOnlyWhatWasInThem(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		r, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
 		vandal := faultfs.Vandal{Dirs: []string{"data/blocks"}}
 		s, keep := open(t, fs), Retention{Slice: Slice{Blocks: 1, Every: 3}}

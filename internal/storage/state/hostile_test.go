@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed of TestHostileChainsAndDamagedFiles")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestHostileChainsAndDamagedFiles")
 	seeds     = flag.Uint64("seeds", 8, "how many seeds it runs")
 )
 
@@ -456,7 +456,7 @@ func (l *life) step(choice int, faults bool) {
 
 // TestHostileChainsAndDamagedFiles runs a few seeds. For more:
 //
-//	go test ./internal/storage/state -run HostileChains -seed 1000 -seeds 500
+//	go test ./internal/storage/state -run HostileChains -first-seed 1000 -seeds 500
 func TestHostileChainsAndDamagedFiles(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { liveOnce(t, seed) })
