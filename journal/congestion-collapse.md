@@ -71,6 +71,17 @@ of the chain for each of them, and they keep over a hundred flows in it, some of
 
 We had guessed that this would leave fewer constants. It removed three absolute rates and sizes and added more than that, most of them for auditions.
 
+## A test that passed by luck
+
+The test of an honest peer among 80 drippers passed or failed with any small change. Run with the honest peer arriving at 24 different times, it missed its limit of 108 s in 9. There were two causes.
+
+- **The remains of a withdrawn answer counted towards the peer's next one.** A dripper then looked nearly done for 35 s, and its block was not asked of the idle honest peer.
+  We first blamed the wait before a hedge, and shortening that changed nothing for the better.
+- **Each round of trials was compared with an intake that included the round before.** The intake then did not rise, the link passed for full, and trials paused for 30 s.
+
+The first fix left 5 misses. With both there are none, and the time fell from about 100 s to about 46.
+A trial that does find the link full now also lowers the belief. On 16 links of 1.3 to 2 Mbit/s that took a download from 1.49 times the link's time to 1.43, on average. Its test allows 1.5, so that margin is still thin.
+
 ## Sharing a site's bottleneck, the second time
 
 The first try drew a chance in each plan, and with fifty plans a second that held nobody back. Now the choice is fixed (`site.go`). A node that has not gained for 4 s

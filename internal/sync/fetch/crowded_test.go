@@ -68,12 +68,17 @@ func TestDrippersThatPassForAThinLinkDoNotHideAnHonestPeer(t *testing.T) {
 
 func TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget(t *testing.T) {
 	const drip, honest = 200e3, 20e6
-	w := newWorld(t, 82)
-	blocks := w.grow(nil, 60, 1000*kb)
-	n := w.holder(nil)
-	n.holders(60, tip(blocks), drip)
-	w.run(40 * time.Second)
-	n.holders(1, tip(blocks), honest)
-	n.holders(20, tip(blocks), drip)
-	w.reach(tip(blocks), 2*linkTime(60*1000*kb, honest)+time.Minute, n)
+	// The honest peer comes at different points in the round of trials.
+	for _, after := range []time.Duration{40 * time.Second, 42800 * time.Millisecond, 51200 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			w := newWorld(t, 82)
+			blocks := w.grow(nil, 60, 1000*kb)
+			n := w.holder(nil)
+			n.holders(60, tip(blocks), drip)
+			w.run(after)
+			n.holders(1, tip(blocks), honest)
+			n.holders(20, tip(blocks), drip)
+			w.reach(tip(blocks), 2*linkTime(60*1000*kb, honest)+time.Minute, n)
+		})
+	}
 }

@@ -51,6 +51,8 @@ func (f *Fetcher) open(r *request) {
 	r.dueAt = now.Add(min(minOverdue+overdueFactor*s.expected(r.bytes), limit+2*s.peer.RTT))
 	if len(s.requests) == 0 {
 		s.busySince = now
+		f.listen(s, now)
+		s.whole = s.arrived // the remains of a withdrawn answer are no part of this one
 	}
 	s.requests = append(s.requests, r)
 	s.peer.Unasked = false

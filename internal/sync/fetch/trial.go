@@ -37,7 +37,8 @@ func (r *round) startTrials() {
 		}
 		needs = append(needs, need)
 	}
-	// Those that this node dialled come first: anyone can be a caller, many times over.
+	toBeat := r.intakeWithoutTrials()
+	// Those that this node dialled come first: anyone can connect to it, many times over.
 	for _, outbound := range []bool{true, false} {
 		for _, s := range slices.Backward(r.suppliers) {
 			if room <= 0 || len(needs) == 0 || (!outbound && room <= places/2) {
@@ -54,7 +55,7 @@ func (r *round) startTrials() {
 			s.triedAt = r.now
 			q := &request{supplier: s, needs: []stages.Need{need}, bytes: needBytes(need)}
 			if !withheld {
-				q.toBeat = r.inflow.rate(r.now)
+				q.toBeat = toBeat
 			}
 			r.open(q)
 			want := wire.Want{Block: need.Header.Ref(), Body: need.Body, Diff: need.Diff}
@@ -62,6 +63,19 @@ func (r *round) startTrials() {
 			room--
 		}
 	}
+}
+
+// intakeWithoutTrials leaves out what the peers that failed the last trial have sent.
+// Their successors would only take their place, and the link would seem to be full.
+func (r *round) intakeWithoutTrials() float64 {
+	rate := r.inflow.rate(r.now)
+	for _, s := range r.suppliers {
+		failed := !slices.ContainsFunc(s.requests, func(q *request) bool { return !q.cancelled })
+		if failed && r.now.Sub(s.triedAt) < 2*trialGap {
+			rate -= s.inflow.rate(r.now)
+		}
+	}
+	return max(rate, 1)
 }
 
 // crawling reports that an answer has long been on its way, and that the link may have room.
@@ -74,7 +88,7 @@ func (r *round) crawling() bool {
 
 // judgeTrial withdraws a request whose peer is slower than the node's whole intake
 // was without it. If the link is full, every peer is. The intake has then not risen
-// either, and the next trial can wait.
+// either, so it is believed to be all that the link carries, and the next trial can wait.
 func (f *Fetcher) judgeTrial(q *request, now time.Time) {
 	s := q.supplier
 	if q.toBeat == 0 || now.Sub(q.sentAt) < hedgeAfter+2*s.peer.RTT {
@@ -86,6 +100,7 @@ func (f *Fetcher) judgeTrial(q *request, now time.Time) {
 	}
 	if f.inflow.rate(now) < noticeable*q.toBeat {
 		f.nextTrial = now.Add(beliefDoubling)
+		f.inflow.believe(min(f.inflow.believed, q.toBeat))
 	}
 	q.toBeat = 0
 }
