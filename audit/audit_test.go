@@ -170,6 +170,30 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"codes", "an internal error", refused("tessel_getState", -32603, 0)},
 		{"ready", "a steady node not ready", refused("/readyz", 503, 0)},
 		{"live-only", "an answer while syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
+		{"live-only", "live on a head from before its start", func(r *record) {
+			lived(func(l *life) { l.AllowStaleStart = false })(r)
+			for i := range r.Probes {
+				rewrite(&r.Probes[i].After.Result, func(s *status) { s.State, s.Reason = "live", "" })
+			}
+		}},
+		{"cut-off", "a refusal that never lapses", func(r *record) {
+			lived(func(l *life) { l.Cuts = []outage{{span{l.Start, l.End}, true}} })(r)
+			reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })(r)
+		}},
+		{"repaired", "a gap that stays", func(r *record) { r.Sweeps = []sweep{{Gaps: []gap{{1, 2}}}} }},
+		{"repaired", "a block that stays lost", func(r *record) { r.Sweeps = []sweep{{Refused: []call{{Code: -32002}}}} }},
+		{"verdicts", "an honest peer banned", func(r *record) { r.Sweeps = []sweep{{Banned: 1}} }},
+		{"verdicts", "a valid block blamed", lived(func(l *life) { l.Alarms = []string{"the sequencer signed an invalid block"} })},
+		{"sound", "a sound disk blamed", lived(func(l *life) { l.Alarms = []string{"the block store is damaged"} })},
+		{"reported", "a loss that is not named", lived(func(l *life) { l.Lost = "MANIFEST" })},
+		{"resumes", "no resumption after the head", func(r *record) {
+			p := *target(r, false)
+			var s status
+			_ = decode(p.After.Result, &s)
+			p.Ask.Code, p.Ask.Params.After = -32004, []blob{s.Head.Hash}
+			r.Feeds = []*feed{{Node: p.Node, Refusal: &p}}
+		}},
+		{"exits", "a full disk with the code of any failure", lived(func(l *life) { l.Fault, l.Quit, l.ExitCode, l.Output = diskFills, true, 1, "no space" })},
 		{"saved", "a head that falls", reported(func(r *record, s *status) { s.Head = back(r, s.Head, 2) })},
 		{"saved", "a head that is not saved", reported(func(_ *record, s *status) { s.Saved.Diffs-- })},
 		{"saved", "a disk lost in a restart", lived(func(l *life) { l.Disk = "kept" })},
@@ -189,7 +213,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"exits", "a node that ends by itself", lived(func(l *life) { l.Quit = true })},
 		{"exits", "a panic", lived(func(l *life) { l.Output = "panic: oh\n" })},
 		{"exits", "an unclean stop", lived(func(l *life) { l.Fault, l.ExitCode = "stop", 1 })},
-		{"exits", "a full disk that is not named", lived(func(l *life) { l.Fault, l.Quit, l.ExitCode, l.Output = diskFills, true, 1, "disk0/x: EOF" })},
+		{"exits", "a full disk that is not named", lived(func(l *life) { l.Fault, l.Quit, l.ExitCode, l.Output = diskFills, true, 73, "disk0/x: EOF" })},
 		{"exits", "a failed disk and a happy exit", lived(func(l *life) { l.Fault, l.Quit, l.Output = diskFails, true, "input/output error" })},
 		{"survives", "a last answer that is then lost", func(r *record) {
 			l, last := restarted(r), *target(r, false)

@@ -46,4 +46,9 @@ func TestAHeadThatFallsForDamageExcusesNoOlderAnswer(t *testing.T) {
 	if !c.meant(damaged, nil, head) || c.meant(damaged, nil, head.parent) || c.meant(sound, nil, head) {
 		t.Error("only the head of a damaged node may pass for its latest block")
 	}
+	before.final, after.final, after.Got = head.at(head.Height-c.FinalityLag-1), c.tip.at(0), now()
+	final := encode("finalized")
+	if !c.meant(damaged, final, before.final) || c.meant(damaged, final, before.final.parent) || c.meant(damaged, final, head) {
+		t.Error("only a final block, and no older one, may pass for its finalized block")
+	}
 }

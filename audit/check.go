@@ -57,7 +57,9 @@ func check(r *record) *checker {
 	}
 	for _, l := range r.Lives {
 		c.exits(l)
+		c.complaints(l)
 	}
+	c.repairs()
 	c.survival()
 	c.spills()
 	c.hold("available", c.counts["values"] > 0, "no query was answered")
@@ -139,12 +141,17 @@ func (c *checker) lifeOf(node int, from, to int64) *life {
 	return nil
 }
 
-// undisturbed returns for how long the process has run without a pause.
+// undisturbed returns for how long the process has run without a pause or a cut.
 func (l *life) undisturbed(at int64) int64 {
 	since := l.Start
 	for _, p := range l.Pauses {
 		if p.From <= at {
 			since = p.To
+		}
+	}
+	for _, each := range l.Cuts {
+		if each.From <= at {
+			since = max(since, each.To)
 		}
 	}
 	return at - since
@@ -196,6 +203,9 @@ func (c *checker) report(w io.Writer) error {
 	for _, l := range c.Lives {
 		faults["start on "+l.Disk+" disk"]++
 		faults["pause"] += len(l.Pauses)
+		if len(l.Cuts) > 0 {
+			faults[cutOff] += len(l.Cuts)
+		}
 		if l.Fault == powerCut || l.Fault == diskFails || l.Fault == diskFills {
 			faults[l.Fault]++
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -11,6 +12,9 @@ var (
 	namesDisk = regexp.MustCompile(`(?i)no space|disk\b|input/output|read-only`)
 )
 
+// diskExitCodes are those of a full disk and a failed one, from docs/operating.md.
+var diskExitCodes = []int{73, 74}
+
 // exits checks that a process ended only when it had to, and then cleanly.
 func (c *checker) exits(l *life) {
 	c.node, c.when = l.Node, l.End
@@ -18,7 +22,7 @@ func (c *checker) exits(l *life) {
 	last := lines[len(lines)-1]
 	c.hold("exits", !crashed.MatchString(l.Output), "it crashed: %.300s", l.Output)
 	if l.Fault == diskFails || l.Fault == diskFills {
-		c.hold("exits", !l.Quit || (l.ExitCode > 0 && namesDisk.MatchString(last)), "when the %s it exited with %d: %s", l.Fault, l.ExitCode, last)
+		c.hold("exits", !l.Quit || (slices.Contains(diskExitCodes, l.ExitCode) && namesDisk.MatchString(last)), "when the %s it exited with %d: %s", l.Fault, l.ExitCode, last)
 	} else {
 		c.hold("exits", !l.Quit, "it ended by itself: %s", last)
 	}

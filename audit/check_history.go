@@ -103,6 +103,7 @@ func (c *checker) history(node int) {
 			}
 			c.status(l, v)
 			c.liveness(l, v, lastLive)
+			c.isolation(l, v, lastLive)
 			if l.rebuilding(v) {
 				continue // once it is live again, it is held to what it showed before
 			}
@@ -157,7 +158,7 @@ func (c *checker) progress(was, is *view) {
 func (c *checker) liveness(l *life, v, lastLive *view) {
 	calm := l.undisturbed(v.Got) - (v.Got - v.Sent)
 	if v.live() && lastLive == nil {
-		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start, "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
+		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start || c.unwoundFromFresh(l, v), "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
 	}
 	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
 		need := l.rebuilding(v) || c.fellBehind(l, lastLive, v.Got) || (v.State == "unwinding" && !c.tip.contains(lastLive.head))
@@ -177,6 +178,14 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 	c.hold("tip", !missed || justDamaged || c.justUnwound(l, v), "%s at %v, over %d ms behind: %s", v.State, v.Head, followMs, v.Reason)
 	c.hold("final", !v.live() || !c.signed(func(b *link) bool { return b.seen < v.Sent-followMs && b.Height > v.Finalized.Height+c.FinalityLag+1 }),
 		"finality is stuck at %v", v.Finalized)
+}
+
+// unwoundFromFresh reports whether the process has shown a better head that was signed after
+// its start, and that finality has ruled out since. Statuses can miss that it was live there.
+func (c *checker) unwoundFromFresh(l *life, v *view) bool {
+	return slices.ContainsFunc(c.heads[l], func(was *view) bool {
+		return was.head.Time >= l.Start && was.head.beats(v.head) && c.mayBeRuledOut(was.head, v.Got)
+	})
 }
 
 // justUnwound reports whether finality has lately taken a better head from the

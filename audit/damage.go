@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -17,28 +18,40 @@ const damageStopped, damageRunning = "damage", "damage while running"
 // damageUnderfoot harms a running node's files, and leaves it time to meet the damage.
 func (v *victim) damageUnderfoot(ctx context.Context) error {
 	v.life.DamagedAt = now()
-	err := v.damage()
+	_, err := v.damage()
 	sleep(ctx, between(v.rng, 1, 10))
 	return err
 }
 
-// damage harms one to three of the files in blocks/ and state/, and notes how in the node's log.
-func (v *victim) damage() error {
+// damage harms one to three of a node's files, and notes how in its log. If all that it did
+// was to delete a file that a cleanly stopped node must miss, it returns that file's name.
+func (v *victim) damage() (lost string, _ error) {
 	var done []string
 	for range 1 + v.rng.IntN(3) {
-		files, _ := filepath.Glob(filepath.Join(v.datadir(), pick(v.rng, "blocks", "state"), "*")) // a valid pattern
+		pattern := pick(v.rng, "blocks/*", "blocks/*", "blocks/*.log", "state/*", "state/*", "state/*/*", "peers", "[bs]*")
+		files, _ := filepath.Glob(filepath.Join(v.datadir(), pattern)) // a valid pattern
 		if len(files) == 0 {
 			continue
 		}
-		path, how := pick(v.rng, files...), pick(v.rng, "deleted", "cut short", "flipped", "flipped", "zeroed", "stale", "replaced")
-		if info, err := os.Stat(path); err != nil || info.IsDir() || info.Size() == 0 {
+		path := pick(v.rng, files...)
+		how := pick(v.rng, "deleted", "deleted", "cut short", "flipped", "flipped", "zeroed", "stale", "abandoned", "foreign", "replaced", "swapped", "lengthened")
+		info, err := os.Stat(path)
+		if err != nil || info.Size() == 0 {
 			continue
 		}
-		// A running node may delete a file first, and the older copy may lack it.
-		if err := v.harm(path, how, pick(v.rng, files...)); err == nil {
-			done = append(done, filepath.Base(path)+" "+how)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+		harm := v.harm
+		if info.IsDir() {
+			harm = v.harmDir
+		}
+		// A running node may delete a file first, and the other copy may lack it.
+		if err := harm(path, how, pick(v.rng, files...)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		done, lost = append(done, strings.TrimPrefix(path, v.datadir())+" "+how), ""
+		if len(done) == 1 && how == "deleted" && missed.MatchString(path) && info.Size() > emptyLogBytes {
+			lost = info.Name()
 		}
 	}
 	v.mu.Lock()
@@ -46,10 +59,36 @@ func (v *victim) damage() error {
 	v.mu.Unlock()
 	log, err := os.OpenFile(v.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
-		return err
+		return "", err
 	}
 	fmt.Fprintln(log, "---", clock(now()), strings.Join(done, ", "))
-	return log.Close()
+	return lost, log.Close()
+}
+
+// missed matches the files that a node cannot have done without, if they hold more than emptyLogBytes.
+var missed = regexp.MustCompile(`(blocks/(FORMAT|MANIFEST|\w+\.log)|state/(checkpoint|\w+\.tree))$`)
+
+const emptyLogBytes = 200
+
+// otherCopy is where the same file is in an older copy, in an abandoned one, or in another node's directory.
+func (v *victim) otherCopy(path, how string) string {
+	dirs := map[string]string{"stale": v.backupDir(), "abandoned": v.abandonedDir(), "foreign": v.net.Nodes[len(v.net.Nodes)-1].Datadir}
+	if dirs[how] == "" {
+		return ""
+	}
+	return filepath.Join(dirs[how], strings.TrimPrefix(path, v.datadir()))
+}
+
+// harmDir deletes a whole directory of a node that is down, or replaces it with another copy.
+func (v *victim) harmDir(path, how, _ string) error {
+	if !v.gone(0) {
+		return fs.ErrNotExist
+	}
+	other := v.otherCopy(path, how)
+	if _, err := os.Stat(other); err != nil {
+		return os.RemoveAll(path)
+	}
+	return copyDir(other, path)
 }
 
 // harm changes a file in place, so that a node which has it open sees the change.
@@ -57,8 +96,13 @@ func (v *victim) harm(path, how, sibling string) error {
 	switch how {
 	case "deleted":
 		return os.Remove(path)
-	case "stale":
-		return overwrite(path, filepath.Join(v.backupDir(), strings.TrimPrefix(path, v.datadir())))
+	case "stale", "abandoned", "foreign":
+		return overwrite(path, v.otherCopy(path, how))
+	case "swapped":
+		if info, err := os.Stat(sibling); err != nil || info.IsDir() || path == sibling {
+			return fs.ErrNotExist
+		}
+		return errors.Join(os.Rename(path, path+"~"), os.Rename(sibling, path), os.Rename(path+"~", sibling))
 	case "replaced":
 		return overwrite(path, sibling)
 	}
@@ -75,6 +119,8 @@ func (v *victim) harm(path, how, sibling string) error {
 	switch how {
 	case "cut short":
 		return file.Truncate(at)
+	case "lengthened":
+		return file.Truncate(info.Size() + at)
 	case "zeroed":
 		_, err = file.WriteAt(make([]byte, min(info.Size()-at, pick[int64](v.rng, 512, 1<<16))), at)
 		return err

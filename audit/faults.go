@@ -48,6 +48,12 @@ func (v *victim) torment(ctx context.Context) error {
 		if v.powerCuts || v.damages || v.spilling() {
 			down /= 4 // so that there is time for many faults
 		}
+		if fault == cutOff {
+			if err := v.cutOff(ctx); err != nil {
+				return err
+			}
+			continue
+		}
 		if fault == damageRunning {
 			if err := v.damageUnderfoot(ctx); err != nil || ctx.Err() != nil {
 				return err
@@ -91,6 +97,9 @@ func (v *victim) nextFault(ctx context.Context) string {
 	if v.powerCuts {
 		faults = append(faults, powerCut, powerCut, powerCut, powerCut, powerCut, diskFails, diskFills)
 	}
+	if v.cutOffs {
+		faults = append(faults, slices.Repeat([]string{cutOff}, 5)...)
+	}
 	if v.damages {
 		faults = append(faults, slices.Repeat([]string{damageStopped, damageStopped, damageRunning}, 3)...)
 	}
@@ -122,12 +131,18 @@ func (v *victim) datadir() string {
 
 func (v *victim) backupDir() string { return v.net.Nodes[v.index].Datadir + ".old" }
 
+// abandonedDir has the disk that the older copy last replaced. Its files have the same
+// names as the node's, and other contents.
+func (v *victim) abandonedDir() string { return v.net.Nodes[v.index].Datadir + ".abandoned" }
+
 // strike ends the process, and leaves its disk as the fault would.
 func (v *victim) strike(fault string) (err error) {
 	v.life.Fault, v.life.Spilling = fault, v.spilling()
 	switch fault {
 	case "stop":
 		return v.end(syscall.SIGTERM)
+	case damageStopped:
+		return v.end(pick(v.rng, syscall.SIGKILL, syscall.SIGTERM))
 	case powerCut:
 		// Dying first flushes nothing, and keeps the node from seeing its disk fail.
 		return errors.Join(v.end(syscall.SIGKILL), v.disk.fail(), v.disk.repair())
@@ -168,7 +183,10 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 	var err error
 	switch {
 	case fault == damageStopped:
-		err = v.damage()
+		var lost string
+		if lost, err = v.damage(); !v.life.damaged(v.life.End) && v.exited != nil && v.life.ExitCode == 0 {
+			next.Lost = lost
+		}
 	case fault == "add-checkpoint":
 		next.Checkpoint = &tip.Finalized
 	case fault == "wipe" || fault == "checkpoint":
@@ -179,7 +197,7 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		err = os.RemoveAll(dir)
 	case fault == "old" && v.backup != nil:
 		next.Disk, next.settings = "old", *v.backup
-		err = copyDir(backup, dir)
+		err = errors.Join(copyDir(dir, v.abandonedDir()), copyDir(backup, dir))
 	case v.backup == nil || fault == "stop":
 		saved := next.settings
 		v.backup = &saved
@@ -223,13 +241,19 @@ func (v *victim) end(signal syscall.Signal) error {
 	if !v.gone(30_000) {
 		return errors.Join(fmt.Errorf("still running 30 s after the signal %q", signal), v.process.Kill())
 	}
-	if text, err := os.ReadFile(v.logPath()); err == nil { // the devnet keeps the first life's log
+	if v.exited == nil { // the devnet keeps the first life's log
+		text, err := os.ReadFile(filepath.Join(v.dir, "devnet", "logs", filepath.Base(v.logPath())))
+		v.life.Alarms = alarm.FindAllString(string(text), -1)
+		return err
+	}
+	if text, err := os.ReadFile(v.logPath()); err == nil {
 		text = text[v.logged:]
 		from := max(0, len(text)-1000)
 		if at := crashed.FindIndex(text); at != nil {
 			from = at[0]
 		}
 		v.life.Output = fmt.Sprintf("%.1000s", text[from:])
+		v.life.Alarms = alarm.FindAllString(string(text), -1)
 		v.logged += int64(len(text))
 	}
 	return nil

@@ -5,17 +5,27 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
 )
 
-// A feed is one subscription to changes, without a filter.
+// A feed is one subscription to changes.
 type feed struct {
 	Node   int
 	Open   span
 	After  []blob
 	Events []json.RawMessage
+
+	Keys, Prefixes []blob
+	Refusal        *probe // if the node would not begin
+}
+
+// selects reports whether the filter lets a key through.
+func (f *feed) selects(key blob) bool {
+	begins := func(prefix blob) bool { return strings.HasPrefix(string(key), string(prefix)) }
+	return len(f.Keys)+len(f.Prefixes) == 0 || slices.Contains(f.Keys, key) || slices.ContainsFunc(f.Prefixes, begins)
 }
 
 type event struct {
@@ -31,10 +41,17 @@ func (r *run) followChanges(ctx context.Context, rng *rand.Rand) {
 	var applied []blob // newest first
 	for sleep(ctx, 50*time.Millisecond) {
 		f := &feed{Node: rng.IntN(r.nodes), After: applied}
+		for range pick(rng, 0, 0, 1, 6) {
+			if rng.IntN(2) == 0 {
+				f.Keys = append(f.Keys, ownKey(rng))
+			} else {
+				f.Prefixes = append(f.Prefixes, pick(rng, ownKey(rng), be(rng.Int64(), 1)))
+			}
+		}
 		stay, leave := context.WithTimeout(ctx, pick(rng, between(rng, 0.1, 2), between(rng, 2, 8), 25*time.Second))
 		applied = r.readFeed(stay, f)
 		leave()
-		if f.Open.From != 0 {
+		if f.Open.From != 0 || f.Refusal != nil {
 			r.mu.Lock()
 			r.rec.Feeds = append(r.rec.Feeds, f)
 			r.mu.Unlock()
@@ -51,11 +68,18 @@ func (r *run) readFeed(ctx context.Context, f *feed) []blob {
 	}
 	defer conn.CloseNow()
 	conn.SetReadLimit(1 << 26)
-	request := call{Method: "tessel_subscribe", Params: params{Topic: "changes", After: f.After}}
+	before, _ := statusOf(url)
+	request := call{Method: "tessel_subscribe", Sent: now(), Params: params{Topic: "changes", After: f.After, Keys: f.Keys, Prefixes: f.Prefixes}}
 	if conn.Write(ctx, websocket.MessageText, request.request(1)) != nil {
 		return applied
 	}
-	if _, raw, err := conn.Read(ctx); err != nil || request.read(raw, 1) != nil || !request.ok() {
+	if _, raw, err := conn.Read(ctx); err != nil || request.read(raw, 1) != nil {
+		return applied
+	}
+	if request.Got = now(); !request.ok() {
+		after, s := statusOf(url)
+		r.witness(s.Head.Hash, url)
+		f.Refusal = &probe{f.Node, before, request, after}
 		return applied
 	}
 	f.Open.From = now()
@@ -101,6 +125,10 @@ func (r *run) queryAhead(ctx context.Context, rng *rand.Rand) {
 // feed checks that a subscriber who stores what it is sent has the signed state after every event.
 func (c *checker) feed(f *feed) {
 	c.node, c.when = f.Node, f.Open.From
+	if f.Refusal != nil {
+		c.refusedFeed(*f.Refusal)
+		return
+	}
 	var at *link
 	for _, raw := range f.Events {
 		var e event
@@ -116,7 +144,7 @@ func (c *checker) feed(f *feed) {
 		c.hold("changes", follows && e.Parent == block.Parent && (e.Type == "apply" || e.Type == "undo"), "%s of %v does not follow the last event", e.Type, e.ref)
 		final := c.links[e.Finalized.Hash]
 		c.hold("changes", to.contains(final) && c.tip.contains(final), "%s of %v has %v as final", e.Type, e.ref, e.Finalized)
-		c.hold("changes", exactChanges(e, block), "%s of %v has other writes than the block", e.Type, e.ref)
+		c.hold("changes", f.exactChanges(e, block), "%s of %v has other writes than the block", e.Type, e.ref)
 		at = to
 	}
 	if l := c.lifeOf(f.Node, f.Open.From, f.Open.To); l != nil && !l.damaged(f.Open.To) &&
@@ -128,11 +156,30 @@ func (c *checker) feed(f *feed) {
 	}
 }
 
-// exactChanges reports whether an event has every key that its block wrote and no other,
+// refusedFeed checks that a node had none of the blocks to resume after, and gave the right reason.
+func (c *checker) refusedFeed(p probe) {
+	c.when = p.Ask.Got
+	b := bracket{c.lifeOf(p.Node, p.Before.Sent, p.After.Got), c.view(p.Before), c.view(p.After)}
+	if b.life == nil || b.before == nil || b.after == nil || !b.still() || !b.before.live() || !b.after.live() || b.damaged(p.Ask.Got) {
+		return
+	}
+	fits := slices.ContainsFunc(p.Ask.Params.After, func(id blob) bool {
+		l := c.links[id]
+		return l != nil && b.after.head.contains(l) && l.Height >= b.after.Base.Height &&
+			(b.History == 0 || l.Height >= min(b.after.Finalized.Height, c.peak(b)-b.History))
+	})
+	dropped := p.Ask.Code == -32001 && c.fellBehind(b.life, b.before, p.Ask.Got)
+	c.hold("resumes", (p.Ask.Code == -32004 && !fits) || dropped, "refused at %v with %d: %s", b.after.Head, p.Ask.Code, p.Ask.Message)
+}
+
+// exactChanges reports whether an event has every selected key that its block wrote and no other,
 // with the block's value, or for an undo the parent's.
-func exactChanges(e event, block *link) bool {
+func (f *feed) exactChanges(e event, block *link) bool {
 	want := map[blob]blob{}
 	for _, w := range block.diff {
+		if !f.selects(w.Key) {
+			continue
+		}
 		want[w.Key] = orEmpty(w.Value)
 		if e.Type == "undo" {
 			want[w.Key] = block.parent.state.get(w.Key)

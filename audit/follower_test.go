@@ -33,6 +33,7 @@ func TestDoctoredChangesAreCaught(t *testing.T) {
 		"a wrong value":                func(_ *feed, e []event) []event { e[0].Changes[0].Value = &zero; return e },
 		"an undo with the new values":  func(_ *feed, e []event) []event { e[3].Changes = e[2].Changes; return e },
 		"finality ahead of the events": func(_ *feed, e []event) []event { e[0].Finalized = e[1].ref; return e },
+		"a key outside the filter":     func(f *feed, e []event) []event { f.Keys = []blob{"unwritten"}; return e },
 		"a start after another block":  func(f *feed, e []event) []event { f.After[0] = e[1].Hash; return e },
 	} {
 		r := sample(t)

@@ -23,7 +23,7 @@ import (
 
 type options struct {
 	keep, badSigner, powerCuts, amid, stream bool
-	damages                                  bool
+	damages, cutOffs                         bool
 	tessel, dir, saved, spillAt              string
 	seed                                     uint64
 	nodes, clients, blockBytes, history, lag int
@@ -68,6 +68,7 @@ func main() {
 	flag.IntVar(&o.floods, "floods", 0, "further clients, which send batches and pipelined queries as fast as they can")
 	flag.IntVar(&o.followers, "followers", 0, "further clients, which move between nodes, resume a subscription to changes and query with minHeight")
 	flag.BoolVar(&o.damages, "damage", false, "also delete, cut short, corrupt and replace the files of nodes, both stopped and running")
+	flag.BoolVar(&o.cutOffs, "cut-offs", false, "also cut nodes off from their peers, one way or both (needs Linux, root and unshare -n)")
 	flag.BoolVar(&o.powerCuts, "power-cuts", false, "put nodes on disks that lose power, fail and fill (needs Linux and root)")
 	flag.StringVar(&o.spillAt, "spill-at", "", "give nodes this --memory, and aim faults at the windows that they spill to disk; needs a long --history")
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
@@ -109,6 +110,11 @@ func (o options) audit(ctx context.Context) (err error) {
 		o.tessel = filepath.Join(o.dir, "tessel")
 		if out, err := exec.Command("go", "build", "-o", o.tessel, "./cmd/tessel").CombinedOutput(); err != nil {
 			return fmt.Errorf("building the node: %w: %s", err, out)
+		}
+	}
+	if o.cutOffs {
+		if err := prepareCuts(); err != nil {
+			return err
 		}
 	}
 	if o.badSigner {
@@ -205,6 +211,10 @@ func (r *run) drive(ctx context.Context, started int64) error {
 	}
 	<-loaded.Done()
 	ended := now()
+	group.Wait()
+	for _, v := range victims {
+		group.Go(func() { v.sweep(ctx) })
+	}
 	group.Wait()
 	_, tip := statusOf(r.net.Sequencer.RPC)
 	r.witness(tip.Head.Hash, r.net.Sequencer.RPC)

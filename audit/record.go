@@ -23,6 +23,7 @@ type record struct {
 	Probes      []probe
 	Streams     []*stream
 	Feeds       []*feed
+	Sweeps      []sweep
 
 	History       int64 // blocks signed before the nodes started
 	CatchUpMs     int64 // if a long history needs more than catchUpMs
@@ -53,15 +54,18 @@ type life struct {
 	Node       int
 	Start, End int64 // End is when it was signalled, or its disk was broken
 	Pauses     []span
+	Cuts       []outage
 	Disk       string // what it found: kept, wiped, old or damaged
 	DamagedAt  int64  // when its files were damaged while it ran, if they were
+	Lost       string // the only file that was damaged before its start, if it was deleted and must be missed
 	settings
 
 	Fault    string // what ended it
 	Spilling bool   // a window was on disk then
 	Quit     bool   // it exited before any signal
 	ExitCode int
-	Output   string // its last words
+	Output   string   // its last words
+	Alarms   []string // its warnings and errors
 }
 
 // settings go with a disk, as they would in an operator's file.
@@ -97,6 +101,7 @@ func (c call) ok() bool { return c.Failure == "" && c.Code == 0 }
 type params struct {
 	Block       json.RawMessage `json:"block,omitempty"`
 	Keys        []blob          `json:"keys,omitempty"`
+	Prefixes    []blob          `json:"prefixes,omitempty"`
 	Proof       bool            `json:"proof,omitempty"`
 	MaxAgeMs    int64           `json:"maxAgeMs,omitempty"`
 	MinHeight   int64           `json:"minHeight,omitempty"`

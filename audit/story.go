@@ -79,7 +79,7 @@ func (s *story) launch(ctx context.Context) error {
 		s.net.Nodes = append(s.net.Nodes, member{RPC: "http://" + rpc, Submit: "http://" + submit, Datadir: dir, Command: append([]string{
 			s.tessel, "node", "--genesis", path, "--datadir", dir, "--rpc", rpc, "--submit", submit, "--allow-net", "127.0.0.0/8", "--memory", "256MiB",
 			"--listen", fmt.Sprintf("/ip4/127.%d.0.1/udp/%d/quic-v1", 1+i, port+1)}, bootstrap...)})
-		v := &victim{run: s.run, index: i}
+		v := &victim{run: s.run, index: i, rng: rand.New(rand.NewPCG(s.seed, uint64(1000+i)))}
 		if s.powerCuts {
 			v.disk = disk(dir)
 			if err := v.disk.create(); err != nil {
@@ -163,6 +163,9 @@ func (s *story) certify(r ref) error {
 
 func (s *story) step(ctx context.Context) (string, error) {
 	rng, head := s.signer.rng, s.head.link
+	if s.damages && rng.IntN(3) == 0 {
+		return "damage", s.damage(1 + rng.IntN(len(s.nodes)-1))
+	}
 	if s.stream && rng.IntN(4) > 0 {
 		return s.stepStreamed(ctx)
 	}
@@ -253,6 +256,22 @@ func (s *story) restart(node int) error {
 		return fmt.Errorf("node %d had ended by itself: %s", node, l.Output)
 	}
 	return s.nodes[node].start(storyLife(node))
+}
+
+// damage restarts a node with harmed files. Its disk is sometimes copied first, to supply stale ones later.
+func (s *story) damage(node int) error {
+	v := s.nodes[node]
+	err := v.strike(damageStopped)
+	if v.life.Quit {
+		return fmt.Errorf("node %d had ended by itself: %s", node, v.life.Output)
+	}
+	if err == nil && v.rng.IntN(4) == 0 {
+		err = copyDir(v.datadir(), v.backupDir())
+	}
+	if err == nil {
+		_, err = v.damage()
+	}
+	return errors.Join(err, v.start(storyLife(node)))
 }
 
 // settle waits until every node is live on the heaviest valid chain that contains the final block.

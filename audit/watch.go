@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 )
 
 // watch reads from a node all through a story, with proofs: at its head, at
@@ -59,6 +60,8 @@ func (s *story) judge(before status, ask call, after status) error {
 	switch {
 	case garbled(ask.Failure), ask.Code != 0 && ask.Code != -32001 && !ask.notHeld():
 		return fmt.Errorf("it gave %d %s%s", ask.Code, ask.Message, ask.Failure)
+	case ask.notHeld() && s.damages && ask.Method != "tessel_getState" && (strings.Contains(ask.Message, "damaged") || len(before.Gaps)+len(after.Gaps) > 0):
+		return nil
 	case ask.notHeld() && meant != nil && meant.Height >= after.Finalized.Height && (!ask.Params.Proof || meant.Height > head.Height-32):
 		return fmt.Errorf("it must hold %v, but: %s", meant.ref, ask.Message)
 	case !ask.ok():
