@@ -473,6 +473,9 @@
 - name: History that nobody asked for says nothing of the downlink
   always: '!l.peer.Unasked'
   test: TestHistoryThatNobodyAskedForSaysNothingOfTheDownlink
+- name: A replayed datagram does not count against its first sender
+  always: 'k.replays.Admit(seq)'
+  test: TestReplayingAPeersDatagramCostsThatPeerNothing
 - name: Short datagrams count as tiny frames
   never: 'len(packet) < paidFrameBytes'
   test: TestAFloodOfShortDatagramsEndsTheConnection

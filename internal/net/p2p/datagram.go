@@ -47,6 +47,7 @@ type carrier struct {
 
 	opening sync.Mutex // anyone can send a packet with the id to either socket
 	opener  *datagram.Opener
+	replays datagram.ReplayFilter
 
 	// The rest belongs to the turn.
 	link           *datagram.Link
@@ -256,6 +257,8 @@ func (k *carrier) receive(packet []byte) {
 	arrival := transportTime()
 	k.opening.Lock()
 	seq, plain, ok := k.opener.Open(packet)
+	// Defence: a replayed datagram does not count against its first sender.
+	ok = ok && k.replays.Admit(seq)
 	k.opening.Unlock()
 	if !ok {
 		return

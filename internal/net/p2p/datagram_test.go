@@ -192,18 +192,42 @@ func TestAStrangersDatagramsAreIgnoredAndAPeersNonsenseIsGarbled(t *testing.T) {
 func TestAFloodOfShortDatagramsEndsTheConnection(t *testing.T) {
 	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
 	toB, toA := connect(a, b)
-	var packet []byte
-	a.Call(func() {
-		packet = new(datagram.Encoder).AppendSealed(nil, &datagram.Run{Seq: 1, Class: datagram.Signal}, a.conns[toB].carrier.sealer)
-	})
 	var c *conn
 	b.Call(func() { c = b.conns[toA] })
-	for range 10 * unpaidFrameBurst {
-		b.quic.divert(bytes.Clone(packet))
+	for _, packet := range signals(a, toB, 10*unpaidFrameBurst) {
+		b.quic.divert(packet)
 	}
 	if cause := context.Cause(c.account.ended); cause != errFragmenting {
 		t.Errorf("the connection has ended with: %v", cause)
 	}
+}
+
+// signals seals the shortest datagrams, numbered from 1.
+func signals(from *host, to *machine.Peer, count uint64) (packets [][]byte) {
+	from.Call(func() {
+		for i := range count {
+			run := &datagram.Run{Seq: i + 1, Class: datagram.Signal}
+			packets = append(packets, new(datagram.Encoder).AppendSealed(nil, run, from.conns[to].carrier.sealer))
+		}
+	})
+	return packets
+}
+
+// Anyone who has overheard a datagram can send it again, from any address.
+func TestReplayingAPeersDatagramCostsThatPeerNothing(t *testing.T) {
+	a, b := start(t, Config{NoTCP: true}), start(t, Config{NoTCP: true})
+	toB, toA := connect(a, b)
+	overheard := signals(a, toB, 1)[0]
+	var c *conn
+	b.Call(func() { c = b.conns[toA] })
+	for range 10 * unpaidFrameBurst {
+		b.quic.divert(bytes.Clone(overheard))
+	}
+	b.Call(func() {
+		if cause := context.Cause(c.account.ended); cause != nil || c.carrier.received > 10_000 { // the link sends a few of its own
+			t.Errorf("%d bytes were counted, and the connection has ended with: %v", c.carrier.received, cause)
+		}
+	})
 }
 
 // BenchmarkDatagrams moves data between two hosts, and reports the CPU time of both.

@@ -249,3 +249,25 @@ func TestOnePeerCannotUseUpEveryonesRequestsToListen(t *testing.T) {
 		t.Errorf("it was given %d introductions", got)
 	}
 }
+
+// A failed dial to a node that has just been introduced keeps further ones out of the punch's way.
+func TestAnIntroducerCannotKeepAnHonestNodeFromBeingDialled(t *testing.T) {
+	r, introducers, _ := behindNAT(t, 8)
+	honest := r.crowd(1, 1, far)[0]
+	wrong := wire.Address{ID: honest.ID, At: netip.AddrPortFrom(honest.At.Addr(), honest.At.Port()+1)}
+	for _, x := range introducers {
+		x.friends = nil
+	}
+	r.run(time.Minute)
+	r.Seek(wrong)
+	r.Received(introducers[0].peer, &wire.Introduction{Peer: wrong})
+	r.run(15 * time.Second)
+	if !slices.Contains(r.dialled, wrong) {
+		t.Fatal("the wrong port was not dialled")
+	}
+	r.Seek(honest.Address)
+	r.run(time.Second)
+	if !r.has(honest) {
+		t.Error("its open port is not dialled")
+	}
+}
