@@ -247,6 +247,10 @@
 - name: Only peers that have supplied a node introduce it
   never: 'slices.ContainsFunc(p.table.peers, (*conn).hasServed)'
   test: TestOnlyChosenPeersThatHaveSuppliedAreAskedToIntroduce
+- name: A failure at one port does not stop dials to another
+  old: 'avoid(d.to,'
+  new: 'avoid(wire.Address{ID: d.to.ID},'
+  test: TestAnIntroducerCannotKeepAnHonestNodeFromBeingDialled
 - name: One introducer chooses few peers
   never: 'len(brought) >= perIntroducer'
   test: TestOneIntroducerChoosesFewPeers

@@ -57,7 +57,7 @@ type dialer struct {
 }
 
 type avoidance struct {
-	id    wire.PeerID
+	node  wire.Address // without an endpoint, all of the node's
 	until time.Time
 }
 
@@ -91,20 +91,22 @@ func (dl *dialer) dialTo(id wire.PeerID) *dial {
 	return nil
 }
 
-// avoid leaves a node undialled for a while, except by a hole punch or to ask it to dial back.
-func (dl *dialer) avoid(id wire.PeerID, d time.Duration) {
-	dl.avoided = appendRecent(dl.avoided, avoidance{id, dl.env.Now().Add(d)}, maxAvoided)
+// avoid leaves an address undialled for a while, except by a hole punch or to ask it to dial back.
+func (dl *dialer) avoid(node wire.Address, d time.Duration) {
+	dl.avoided = appendRecent(dl.avoided, avoidance{node, dl.env.Now().Add(d)}, maxAvoided)
 }
 
-func (dl *dialer) avoids(now time.Time, id wire.PeerID) bool {
-	return slices.ContainsFunc(dl.avoided, func(a avoidance) bool { return a.id == id && now.Before(a.until) })
+func (dl *dialer) avoids(now time.Time, to wire.Address) bool {
+	return slices.ContainsFunc(dl.avoided, func(a avoidance) bool {
+		return (a.node == to || a.node == wire.Address{ID: to.ID}) && now.Before(a.until)
+	})
 }
 
 // draw picks an acceptable address that may be dialled now.
 func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) bool) (wire.Address, bool) {
 	q := addrbook.Query{Now: now, MaxRetryWait: maxRetryWait, Self: dl.own.likely()}
 	q.Accept = func(a wire.Address) bool {
-		return dl.free(now, a) && !dl.avoids(now, a.ID) && !dl.pins.has(a.ID) && accept(a)
+		return dl.free(now, a) && !dl.avoids(now, a) && !dl.pins.has(a.ID) && accept(a)
 	}
 	if affine {
 		// Defence: most random peers are drawn for their lottery number.
@@ -150,7 +152,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 		return false
 	case dl.cfg.Hidden && d.purpose != wire.ForPin:
 		return false
-	case dl.avoids(now, d.to.ID) && !d.dialBack && d.introducer == nil:
+	case dl.avoids(now, d.to) && !d.dialBack && d.introducer == nil:
 		return false
 	}
 	most := maxDials

@@ -171,7 +171,8 @@ func (p *puncher) onIntroduction(now time.Time, from *conn, m *wire.Introduction
 	// The book may hold the closed port of the same node, and a dial to that keeps a punch
 	// out. Only its failure stops further ones, so an introducer cannot hide an open port.
 	if d := p.dialer.dialTo(m.Peer.ID); d != nil && d.introducer == nil && !d.configured {
-		d.unreached = func() { p.dialer.avoid(d.to.ID, 3*reintroduceAfter) }
+		// Defence: a failure at one port does not stop dials to another.
+		d.unreached = func() { p.dialer.avoid(d.to, 3*reintroduceAfter) }
 	}
 	if m.Listen {
 		p.expected = append(p.expected, expectation{m.Peer.ID, from.Peer, now.Add(machine.PunchWindow)})

@@ -76,7 +76,7 @@ func (r *reachability) review(now time.Time) {
 	r.table.drop(c, wire.ByeDone)
 	r.releases++
 	r.releasedAt = now
-	r.dialer.avoid(c.ID, releaseFor)
+	r.dialer.avoid(wire.Address{ID: c.ID}, releaseFor)
 	r.dialer.startAfter(time.Second, &dial{to: c.dial.to, dialBack: true})
 }
 
