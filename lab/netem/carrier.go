@@ -8,7 +8,7 @@ import (
 )
 
 // A carrier datagram is the emulated source (IPv4 address and port), the
-// sender's clock in nanoseconds or zero if the receiver does not share it, and
+// sender's clock in nanoseconds, negated if the receiver does not share it, and
 // then packets: each behind its length and the microseconds until it arrives.
 const (
 	bundleHeaderBytes = 4 + 2 + 8
@@ -19,6 +19,8 @@ const (
 	// bundleWait is how long a packet may wait for others to share its datagram. It is well under
 	// the delay of any path on which it is used, so it adds nothing to it.
 	bundleWait = 3 * time.Millisecond
+	// orderSlack covers the rounding of a packet's time to microseconds.
+	orderSlack = int64(time.Microsecond)
 )
 
 type packet struct {
@@ -43,7 +45,7 @@ func appendBundle(b []byte, from netip.AddrPort, now int64, sameClock bool, pack
 	if sameClock {
 		b = be.AppendUint64(b, uint64(now))
 	} else {
-		b = be.AppendUint64(b, 0)
+		b = be.AppendUint64(b, uint64(-now))
 	}
 	for _, p := range packets {
 		b = be.AppendUint16(b, uint16(p.len))
@@ -53,16 +55,29 @@ func appendBundle(b []byte, from netip.AddrPort, now int64, sameClock bool, pack
 	return b
 }
 
+// order keeps a sender's packets in the order that it meant. Where it has another clock,
+// each is delayed by the carrier too, and differences in that would reorder them.
+type order map[netip.AddrPort]arrival
+
+// arrival is when a packet was meant to arrive, by its sender's clock, and when it does.
+type arrival struct{ meant, at int64 }
+
+func (o order) keep(from netip.AddrPort, a arrival) int64 {
+	if last := o[from]; a.meant+orderSlack >= last.meant {
+		a.at = max(a.at, last.at)
+		o[from] = a
+	}
+	return a.at
+}
+
 // splitBundle yields a datagram's packets, as far as it is well formed.
-func splitBundle(b []byte, now int64, yield func(packet)) {
+func splitBundle(b []byte, now int64, o order, yield func(packet)) {
 	if len(b) < bundleHeaderBytes {
 		return
 	}
 	be := binary.BigEndian
 	from := netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), be.Uint16(b[4:]))
-	if sent := int64(be.Uint64(b[6:])); sent != 0 {
-		now = sent
-	}
+	sent := int64(be.Uint64(b[6:]))
 	b = b[bundleHeaderBytes:]
 	for len(b) >= packetHeaderBytes {
 		n, wait := int(be.Uint16(b)), int64(be.Uint32(b[2:]))*1000
@@ -70,7 +85,11 @@ func splitBundle(b []byte, now int64, yield func(packet)) {
 		if n > len(b) {
 			return
 		}
-		yield(newPacket(now+wait, from, b[:n]))
+		at := sent + wait
+		if sent < 0 {
+			at = o.keep(from, arrival{meant: -sent + wait, at: now + wait})
+		}
+		yield(newPacket(at, from, b[:n]))
 		b = b[n:]
 	}
 }

@@ -158,14 +158,14 @@ func (c *Conn) flush(f *flow) {
 }
 
 func (c *Conn) readCarrier() {
-	buf := make([]byte, 1<<16)
+	buf, senders := make([]byte, 1<<16), make(order)
 	for {
 		n, _, err := c.carrier.ReadFromUDPAddrPort(buf)
 		if err != nil {
 			return
 		}
 		c.receiving.Lock()
-		splitBundle(buf[:n], time.Now().UnixNano(), func(p packet) {
+		splitBundle(buf[:n], time.Now().UnixNano(), senders, func(p packet) {
 			if len(c.coming.packets) >= maxInFlight || !c.admits(p) {
 				p.free()
 			} else if c.coming.add(p) {

@@ -108,7 +108,7 @@ func TestPacketsArriveInOrderAndNoSoonerThanPathAndDownlinkAllow(t *testing.T) {
 		}
 		for i := range 40 {
 			n, from, err := b.ReadFrom(buf)
-			if err != nil || n != len(buf) || from.String() != a.LocalAddr().String() || (sameClock && buf[0] != byte(i)) {
+			if err != nil || n != len(buf) || from.String() != a.LocalAddr().String() || buf[0] != byte(i) {
 				t.Fatalf("packet %d: got %d bytes of packet %d from %v: %v", i, n, buf[0], from, err)
 			}
 			if took, least := time.Since(start), time.Duration(30+i)*time.Millisecond; took < least {
@@ -119,6 +119,24 @@ func TestPacketsArriveInOrderAndNoSoonerThanPathAndDownlinkAllow(t *testing.T) {
 		if _, out := a.Bytes(); in != 40*1250 || out != in {
 			t.Fatalf("counted %d bytes out and %d in", out, in)
 		}
+	}
+}
+
+func TestTheCarriersOwnDelaysReorderNothing(t *testing.T) {
+	const ms = int64(time.Millisecond)
+	from, senders := netip.MustParseAddrPort("127.0.0.1:1"), make(order)
+	carry := func(sent, meant, received int64) (at int64) {
+		bundle := appendBundle(nil, from, sent, false, []packet{newPacket(meant, from, []byte{1})})
+		splitBundle(bundle, received, senders, func(p packet) { at = p.at })
+		return at
+	}
+	slow := carry(100*ms, 150*ms, 1009*ms)
+	if quick := carry(108*ms, 151*ms, 1009*ms); quick < slow {
+		t.Errorf("a packet arrived at %v, and the one after it at %v", time.Duration(slow), time.Duration(quick))
+	}
+	heldBack := carry(200*ms, 260*ms, 1101*ms)
+	if next := carry(201*ms, 251*ms, 1102*ms); next >= heldBack {
+		t.Error("a packet that the path held back was not overtaken")
 	}
 }
 
