@@ -178,7 +178,7 @@ func TestASenderThatIsShortOfProcessorTimeDoesNotBlameItsUplink(t *testing.T) {
 func TestNumbersWrapAndKeysChange(t *testing.T) {
 	w, a, b := pair(t, true)
 	const start = 1<<32 - 500 // the end of an epoch as well
-	a.out.seq, b.in.largest, b.in.floor, a.route.skipAt = start, start, start, 0
+	a.out.seq, b.in.largest, b.in.gaps.floor, a.route.skipAt = start, start, start, 0
 	for epoch := range uint64(start>>epochBits + 1) {
 		b.opener.Follow(min(epoch<<epochBits|1<<(epochBits-1), start))
 	}
@@ -386,4 +386,71 @@ func TestATunnelLosesNothingHoweverFastItIs(t *testing.T) {
 	b.in.begun.Spend(messageRate.Rate) // as after a flood
 	w.run(time.Second)
 	b.hasAll(Tip, 1)
+}
+
+// jitter delays each datagram by itself, so that many overtake others.
+func (w *world) jitter(most time.Duration) func(*Run) []time.Duration {
+	return func(*Run) []time.Duration { return []time.Duration{time.Duration(w.rand.Int64N(int64(most)))} }
+}
+
+func TestReorderingIsNotTakenForLoss(t *testing.T) {
+	w, a, b := pair(t, true)
+	a.fate = w.jitter(3 * time.Millisecond)
+	sent := 0
+	block := func() {
+		for range 60 {
+			a.send(Tip, uint64(sent), chunkBytes)
+			sent++
+		}
+		w.run(time.Second)
+	}
+	block()
+	repeated, overflows := a.node.Counters().Repeated, b.node.down.Overflows()
+	for range 10 {
+		block()
+	}
+	b.hasAll(Tip, sent)
+	if more := a.node.Counters().Repeated - repeated; more > 0 {
+		t.Errorf("%d more were repeated, though nothing was lost", more)
+	}
+	if b.node.down.Overflows() > overflows || b.node.down.Rate() < downlinkGuess || b.wantsParity() {
+		t.Errorf("the receiver saw %d overflows, estimates %.0f Mbit/s, and wants parity: %v", b.node.down.Overflows(), b.node.down.Rate()*8e-6, b.wantsParity())
+	}
+}
+
+func TestALossIsRepairedSoonAfterReorderingAndAtOnceWithout(t *testing.T) {
+	w, a, b := pair(t, true)
+	sent := 0
+	// repair sends a chunk whose second piece is lost, and returns how long it takes.
+	repair := func() time.Duration {
+		piece, start := 0, w.now
+		a.fate = func(r *Run) []time.Duration {
+			if r.Class == Tip {
+				piece++
+			}
+			if r.Class == Tip && piece == 2 {
+				return nil
+			}
+			return arrives
+		}
+		a.send(Tip, uint64(sent), chunkBytes)
+		for sent++; len(b.got[Tip]) < sent && w.now-start < time.Second; {
+			w.run(time.Millisecond)
+		}
+		return w.now - start
+	}
+	prompt := repair()
+	a.fate = w.jitter(10 * time.Millisecond)
+	for range 10 {
+		a.send(Tip, uint64(sent), chunkBytes)
+		sent++
+		w.run(time.Second)
+	}
+	if took := repair(); took <= prompt || took > prompt+maxReorder+tick {
+		t.Errorf("after reordering a repair took %v, and before it %v", took, prompt)
+	}
+	w.run(reorderMemory)
+	if took := repair(); took > prompt {
+		t.Errorf("long after reordering a repair took %v, and before it %v", took, prompt)
+	}
 }

@@ -92,6 +92,12 @@ const (
 	gapMemory  = time.Second
 	gapRepeats = 3
 	maxGaps    = 48
+	// On a path that has reordered datagrams within reorderMemory, a gap may be filled for
+	// up to maxReorder. A repair would come as soon on most paths.
+	maxReorder    = 5 * tick
+	reorderMemory = time.Minute
+	// maxOpenGaps may wait to be filled. A gigabit carries as many datagrams in 3 ms.
+	maxOpenGaps = 256
 
 	// A report is overdue pollSlack after it could have come. A poll queues behind the
 	// data, so a hasty one costs only itself.

@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"crypto/subtle"
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -14,13 +13,12 @@ import (
 
 // receiver is the receiving half of a link.
 type receiver struct {
-	// Every datagram above floor and up to largest has come, but for those in gaps.
-	floor, largest uint64
-	gaps           []gap
-	heardAt        time.Duration
-	truncatedAt    time.Duration // when the rest of the newest run counts as lost
-	tunnelled      bool          // the way that the newest came
-	direct         bool          // the way that reports go, which is that of the last that needed one
+	largest     uint64 // every datagram up to it has come, but for those in gaps
+	gaps        gaps
+	heardAt     time.Duration
+	truncatedAt time.Duration // when the rest of the newest run counts as lost
+	tunnelled   bool          // the way that the newest came
+	direct      bool          // the way that reports go, which is that of the last that needed one
 
 	base            congestion.BaseDelay
 	queue, downlink time.Duration // as in a Report
@@ -50,22 +48,16 @@ func newReceiver(now time.Duration) receiver {
 	return receiver{reportAt: never, truncatedAt: never, reportedAt: now - minReportGap, heldAt: now - activeFor, pieceAt: now - gapMemory}
 }
 
-type gap struct {
-	first, count uint64
-	since        time.Duration
-	reports      int // that have named it
-}
-
 // partial is a message of which some pieces have come.
 type partial struct {
 	Shape
-	number uint16
-	held   Pieces
-	late   bool // a piece came after a later one
-	ends   bool
-	since  time.Duration
-	body   *Body  // in the simulator
-	bytes  []byte // in a node: a place for every piece
+	number   uint16
+	held     Pieces
+	repaired bool // a piece was sent again
+	ends     bool
+	since    time.Duration
+	body     *Body  // in the simulator
+	bytes    []byte // in a node: a place for every piece
 }
 
 // Arrived counts the bytes that have come in a stream, those of incomplete messages included.
@@ -96,6 +88,8 @@ func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out [
 	} else if r.Tunnelled && r.Poll {
 		in.direct = false
 		in.reportBy(now)
+	} else if !r.Tunnelled && in.gaps.fill(now, r) {
+		l.hearOvertaken(now, arrival, r)
 	}
 	if r.Report != nil {
 		l.reported(now, r)
@@ -107,19 +101,13 @@ func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out [
 // when to report them.
 func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	in, d := &l.in, &l.node.down
-	missing := r.Seq - in.largest - 1
-	if missing > 0 {
-		in.addGap(now, in.largest+1, missing)
-	}
 	// The two ways overtake each other, which is no loss.
-	if r.Tunnelled || in.tunnelled {
-		missing = 0
+	direct := !r.Tunnelled && !in.tunnelled
+	if missing := r.Seq - in.largest - 1; missing > 0 {
+		// What was lost in a long silence was not lost to a queue that is full now.
+		in.gaps.add(gap{first: in.largest + 1, count: missing, since: now, congestion: direct && arrival-in.heardAt <= outage})
 	}
-	// What was lost in a long silence was not lost to a queue that is full now.
-	recent := int(min(missing, math.MaxInt16))
-	if arrival-in.heardAt > outage {
-		recent = 0
-	}
+	lost := in.gaps.expire(now) && direct
 	in.heardAt = arrival
 	in.largest = r.Seq + uint64(r.Datagrams()) - 1
 	if in.tunnelled != r.Tunnelled {
@@ -132,7 +120,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	if r.Held {
 		in.heldAt = now
 	}
-	d.add(l, r, arrival, queue, recent)
+	d.add(l, r, arrival, queue, in.gaps.takeLosses())
 	if r.inPieces() {
 		in.pieceAt = now
 	}
@@ -144,9 +132,21 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	in.truncatedAt = never
 	if !r.Last && !r.Tunnelled && r.inPieces() {
 		// The datagram's own delay includes the time that it took on the narrowest link.
-		in.truncatedAt = onTick(now + max(quietAfter, 2*(queue-in.downlink)))
+		in.truncatedAt = onTick(now + max(quietAfter, 2*(queue-in.downlink)) + in.gaps.window)
 	}
+	l.oweReport(now, r, lost)
+}
 
+// hearOvertaken notes datagrams that have come after later ones, but not too late.
+func (l *Link) hearOvertaken(now, arrival time.Duration, r *Run) {
+	least, _ := l.in.base.Least()
+	l.node.down.add(l, r, arrival, l.in.base.Queue(now, r.Sent.before(arrival, least)), 0)
+	l.oweReport(now, r, l.in.gaps.expire(now))
+}
+
+// oweReport decides when to report a run, and any loss that it has shown.
+func (l *Link) oweReport(now time.Duration, r *Run, lost bool) {
+	in := &l.in
 	if r.Class == Signal && !r.Poll {
 		return
 	}
@@ -156,7 +156,7 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	in.direct = !r.Tunnelled
 	in.unreported += r.Datagrams()
 	switch {
-	case r.Poll || missing > 0:
+	case r.Poll || lost:
 		in.reportBy(now)
 	case in.unreported >= reportEvery:
 		in.reportBy(onTick(now))
@@ -177,33 +177,21 @@ func reportWait(c Class, held bool) time.Duration {
 	}
 }
 
-func (in *receiver) addGap(now time.Duration, first, count uint64) {
-	if len(in.gaps) == maxGaps {
-		in.forgetGaps(1)
-	}
-	in.gaps = append(in.gaps, gap{first: first, count: count, since: now})
-}
-
-// forgetGaps raises the floor above the oldest gaps. A sender that has not heard of
-// what lies below it sends that again, which is safe.
-func (in *receiver) forgetGaps(count int) {
-	if count > 0 {
-		last := in.gaps[count-1]
-		in.floor = last.first + last.count - 1
-		in.gaps = slices.Delete(in.gaps, 0, count)
-	}
-}
-
 func (in *receiver) reportBy(at time.Duration) {
 	in.reportAt = min(in.reportAt, max(at, in.reportedAt+minReportGap))
 }
 
-func (in *receiver) dueAt() time.Duration { return min(in.reportAt, in.truncatedAt) }
+func (in *receiver) dueAt() time.Duration {
+	return min(in.reportAt, in.truncatedAt, in.gaps.closesAt())
+}
 
 func (in *receiver) owesReport() bool { return in.reportAt != never }
 
 func (l *Link) reportIfDue(now time.Duration) {
 	in := &l.in
+	if in.gaps.expire(now) {
+		in.reportBy(now)
+	}
 	if now < in.dueAt() {
 		return
 	}
@@ -230,27 +218,19 @@ func (l *Link) reportIfDue(now time.Duration) {
 // report makes a report, which the caller sends.
 func (l *Link) report(now time.Duration) *Report {
 	in, d := &l.in, &l.node.down
-	stale := 0
-	for i, g := range in.gaps {
-		if (g.reports >= gapRepeats && now-g.since >= gapMemory) || in.largest-g.first >= math.MaxUint16 {
-			stale = i + 1
-		}
-	}
-	in.forgetGaps(stale)
 	in.granted = d.grant(now, in.share)
 	in.unreported, in.reportAt, in.reportedAt = 0, never, now
 	r := &Report{
-		Largest: uint32(in.largest), Covers: uint16(min(in.largest-in.floor, math.MaxUint16)),
 		Queue: in.queue, Downlink: in.downlink, Overflowing: d.Overflowing(now),
 		Grant: in.granted, Parity: l.wantsParity(),
 	}
-	if now >= in.truncatedAt {
+	in.gaps.describe(now, in.largest, r)
+	if len(in.gaps.open) > 0 {
+		// Another report must follow, for what has come after the open gaps.
+		in.reportAt = onTick(max(in.gaps.closesAt(), now+minReportGap))
+		in.truncatedAt = max(in.truncatedAt, in.reportAt)
+	} else if now >= in.truncatedAt {
 		r.Truncated, in.truncatedAt = true, never
-	}
-	for i := range in.gaps {
-		g := &in.gaps[i]
-		g.reports++
-		r.Gaps = append(r.Gaps, Gap{Back: uint16(in.largest - g.first), Count: uint16(g.count)})
 	}
 	if in.history != nil {
 		r.Fragments, r.HasFragments = in.history.limit(), true
@@ -286,6 +266,7 @@ func (l *Link) take(now time.Duration, r *Run, content []byte, out []Delivery) (
 	if p.Shape != r.Shape {
 		return out, false
 	}
+	p.repaired = p.repaired || (r.Seq > in.largest && r.Pieces&-r.Pieces < p.held)
 	in.buffered += p.add(r, content)
 	if !p.whole() {
 		return out, true
@@ -334,7 +315,6 @@ func (p *partial) add(r *Run, content []byte) (allocated int) {
 		copy(p.place(r.Pieces), content)
 	}
 	p.body = r.Body
-	p.late = p.late || r.Pieces&-r.Pieces < p.held
 	p.held |= r.Pieces
 	return allocated
 }
@@ -382,7 +362,7 @@ func (l *Link) countLoss(now time.Duration, p *partial) {
 	if p.Count < minForParity || d.Overflowing(now) {
 		return
 	}
-	damaged := p.late || p.held&p.data() != p.data()
+	damaged := p.repaired || p.held&p.data() != p.data()
 	l.in.loss.add(damaged, linkLossMemory)
 	if l.in.share > 0 {
 		d.loss.add(damaged, nodeLossMemory)
