@@ -108,3 +108,17 @@ func TestAPathThatKeepsLosingIsNarrowedForAWhile(t *testing.T) {
 		t.Error("it stayed narrow")
 	}
 }
+
+func TestASmallWindowBacksOffFromLossesThoughItSeesNoQueue(t *testing.T) {
+	const rtt = 10 * time.Millisecond
+	var w Window
+	w.Resume(0)
+	for i := range 200 {
+		now := time.Duration(i) * 3 * rtt
+		w.Held()
+		w.Add(now, Feedback{Delivered: 2, Lost: 2, Sent: now - rtt, RTT: rtt})
+	}
+	if rate := w.Limit(rtt).Rate; rate > 2*MinRate {
+		t.Errorf("it loses half of its packets, and still sends %.0f bytes a second", rate)
+	}
+}

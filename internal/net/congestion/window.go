@@ -19,7 +19,9 @@ const (
 	streamQueue = 128 << 10
 
 	initialWindow = 32 * PacketBytes // QUIC's own
-	minWindow     = 2 * PacketBytes
+	// The least window is minWindow, or what MinRate needs if that is less. On a short path
+	// two packets are megabits a second, and a bottleneck may have to carry a hundred flows.
+	minWindow = 2 * PacketBytes
 	// minReview gives a short path time to show what the last change did.
 	minReview = 20 * time.Millisecond
 	// The window grows by growthStep more in each review that finds no queue, up to maxGrowth.
@@ -30,6 +32,9 @@ const (
 	// The others are chance, and are remembered for about chanceMemory packets.
 	lossQueue    = 3 * time.Millisecond
 	chanceMemory = 4096
+	// It is an overflow too once maxExcess more have been lost than chance can take. They
+	// are counted across reviews, since a small window never has so many in one.
+	maxExcess = lossSample / Quorum
 	// After an overflow the window keeps overflowShare, and then grows by renoGrowth a
 	// round trip, which together take as much as Reno does (RFC 9438, section 4.3).
 	// That lasts for renoReviews, or until chance shows that Reno could not fill the path.
@@ -68,6 +73,7 @@ type Window struct {
 	found  bool      // the path's rate, so that slow start is over
 	cut    bool      // by the last review
 	reno   int       // reviews for which it still grows as Reno does
+	excess float64   // packets lost beyond a share of overflowLoss, as a cumulative sum
 	chance lossCount // where there was no queue
 
 	// The rest is of the present review, which ends when something sent in it is reported.
@@ -113,7 +119,7 @@ func (w *Window) Resume(now time.Duration) {
 	}
 	if halvings := (now - w.since) / idleHalfLife; halvings > 0 {
 		kept := max(math.Ldexp(w.bytes, -int(halvings)), min(w.bytes, initialWindow))
-		*w = Window{bytes: kept, since: now, chance: w.chance}
+		*w = Window{bytes: kept, since: now, chance: w.chance, excess: w.excess}
 	}
 }
 
@@ -133,12 +139,13 @@ func (w *Window) Add(now time.Duration, f Feedback) {
 	}
 	w.delivered += f.Delivered
 	w.lost += f.Lost
+	w.excess = max(w.excess+float64(f.Lost)-overflowLoss*float64(f.Delivered+f.Lost), 0)
 	if f.Sent < w.since || now-w.since < minReview {
 		return
 	}
 	w.review()
 	w.since, w.delivered, w.lost, w.held = now, 0, 0, false
-	w.queued = lossCount{}
+	w.queued, w.excess = lossCount{}, min(w.excess, maxExcess)
 }
 
 func (w *Window) review() {
@@ -169,7 +176,7 @@ func (w *Window) review() {
 		w.shrink(max(float64(rtt+target/2)/float64(rtt+queue), 0.5))
 	case queue > target/2:
 		w.found, w.growth = true, 0
-	case !w.held:
+	case !w.held, w.excess > maxExcess/2:
 	case !w.found:
 		w.bytes *= 2
 	case w.reno > 0:
@@ -182,8 +189,8 @@ func (w *Window) review() {
 
 // overflowed reports whether more was lost in this review than chance explains.
 func (w *Window) overflowed() bool {
-	if float64(w.lost) > overflowLoss*float64(w.delivered+w.lost)+lossSample/Quorum {
-		return true // even without a queue, as behind a policer
+	if w.excess > maxExcess {
+		return true // even without a queue, as behind a policer, or one that never drains and so cannot be seen
 	}
 	expected := 2 * w.queued.packets * w.chance.lost / max(w.chance.packets, 1)
 	return w.queued.lost > expected+4*math.Sqrt(expected)
@@ -202,6 +209,6 @@ func (w *Window) addChance(f Feedback) {
 }
 
 func (w *Window) shrink(share float64) {
-	w.bytes = max(w.bytes*share, minWindow)
+	w.bytes = max(w.bytes*share, min(minWindow, MinRate*max(w.latest.RTT, time.Millisecond).Seconds()))
 	w.found, w.cut, w.growth = true, true, 0
 }
