@@ -39,6 +39,9 @@ func (in *intake) observe(now time.Time, link machine.Link) {
 
 func (in *intake) believe(rate float64) { in.believed = max(rate, in.rate(in.seenAt), thinnestLink) }
 
+// room is the bytes a second that are worth trying for.
+func (in *intake) room() float64 { return min(in.believed, in.link.Down) }
+
 // doubt is called when work is asked for again although its first answer is on its way.
 func (in *intake) doubt() { in.believe(in.believed / 2) }
 

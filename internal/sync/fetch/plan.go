@@ -97,7 +97,7 @@ func (r *round) tooFullToExplore() bool {
 	if thin && link.DownBusy {
 		return true
 	}
-	if r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > link.Down/2 {
+	if r.budget < chain.MaxPayloadBytes && r.inflow.rate(r.now) > r.inflow.room()/2 {
 		return true
 	}
 	return r.budget < firstPeers*chain.MaxPayloadBytes && r.fills(0.5)
@@ -119,7 +119,7 @@ func (r *round) underused() bool {
 			peers++
 		}
 	}
-	return peers > 0 && peers < firstPeers && r.budget < firstPeers*chain.MaxPayloadBytes && r.inflow.rate(r.now) < fullShare*r.inflow.link.Down
+	return peers > 0 && peers < firstPeers && r.budget < firstPeers*chain.MaxPayloadBytes && r.inflow.rate(r.now) < fullShare*r.inflow.room()
 }
 
 // load is some open requests.

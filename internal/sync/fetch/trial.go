@@ -80,7 +80,9 @@ func (r *round) intakeWithoutTrials() float64 {
 
 // crawling reports that an answer has long been on its way, and that the link may have room.
 func (r *round) crawling() bool {
-	if r.fills(trialShare) || r.now.Before(r.nextTrial) {
+	// Rounds of trials that overlapped would share the link, and all lose.
+	trying := slices.ContainsFunc(r.requests, func(q *request) bool { return q.toBeat > 0 })
+	if trying || r.fills(trialShare) || r.now.Before(r.nextTrial) {
 		return false
 	}
 	return slices.ContainsFunc(r.requests, func(q *request) bool { return !q.cancelled && q.flows(r.now) && r.now.Sub(q.sentAt) > crawlTime })
