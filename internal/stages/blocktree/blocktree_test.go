@@ -1,0 +1,77 @@
+package blocktree_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// heard collects the moves of the head.
+func heard(p *stagetest.Parts) *[]loop.HeadChange {
+	changes := new([]loop.HeadChange)
+	p.Loop.Listen(loop.Listener{Head: func(c loop.HeadChange) { *changes = append(*changes, c) }})
+	return changes
+}
+
+// follow saves some blocks, and moves the head to the last as if they had been applied.
+func follow(p *stagetest.Parts, blocks stagetest.Chain) bool {
+	p.Offer(blocks...)
+	p.Head.SetApplied(p.Tree.Get(blocks.Tip().Ref()))
+	moved := p.Head.Follow()
+	p.Offer()
+	return moved
+}
+
+func TestTheHeadWaitsUntilItsBlocksAreSaved(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2)
+	p.Stuck[machine.Save] = true
+	if follow(p, blocks) || p.Head.Height() != 0 {
+		t.Fatal("the head has moved to an unsaved block")
+	}
+	p.Stuck[machine.Save] = false
+	if !follow(p, blocks) || p.Head.Height() != 2 {
+		t.Fatal("the head has not moved to a saved block")
+	}
+}
+
+func TestAReorgNamesBothBranchesAndLeavesTheReadersListAlone(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 3)
+	rival := stagetest.Grow(blocks[0], 2, stagetest.Heavier)
+	follow(p, blocks)
+	shared, changes := p.Head.Recent(), heard(p)
+	follow(p, rival)
+	if len(*changes) != 1 || !slices.Equal((*changes)[0].Removed, blocks[1:].Headers()) || !slices.Equal((*changes)[0].Added, rival.Headers()) {
+		t.Fatalf("listeners heard %+v", *changes)
+	}
+	if !slices.Equal(shared[1:], blocks.Headers()) {
+		t.Fatal("the reorg has overwritten a list that readers hold")
+	}
+}
+
+func TestListenersHearNothingOfARebuildButOneMoveAtItsEnd(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 4)
+	follow(p, blocks[:3])
+	changes := heard(p)
+	p.Head.LoseState()
+	p.Head.ResumeAt(p.Tree.Root())
+	follow(p, blocks[:2])
+	follow(p, blocks)
+	if len(*changes) != 1 || len((*changes)[0].Removed) > 0 || !slices.Equal((*changes)[0].Added, blocks[3:].Headers()) {
+		t.Fatalf("listeners heard %+v", *changes)
+	}
+}
+
+func TestAPartThatIsDiscardedWhileItIsBeingSavedDoesNotCountAsSaved(t *testing.T) {
+	var notes blocktree.Notes
+	notes.Hold(blockstore.Whole)
+	notes.Discard()
+	notes.MarkSaved(blockstore.Whole)
+	if notes.Saved() != 0 {
+		t.Fatalf("parts %b are saved", notes.Saved())
+	}
+}

@@ -1,0 +1,51 @@
+package headers_test
+
+import (
+	"testing"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/stages/window"
+)
+
+func TestWhatIsMissingFollowsEveryHeaderThatArrives(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
+	want := func(first, last uint64) {
+		t.Helper()
+		if gaps := p.Headers.Missing(); len(gaps) != 1 || gaps[0].First != first || gaps[0].Last != last {
+			t.Fatalf("the gaps are %+v, not %d to %d", gaps, first, last)
+		}
+	}
+	p.Headers.Offer(blocks.Tip())
+	want(1, 8)
+	p.Headers.Offer(blocks[:3].Headers()...)
+	want(4, 8)
+	p.Headers.Offer(blocks[6:].Headers()...)
+	want(4, 6)
+	if kept := p.Headers.Offer(blocks.Headers()...); kept != 3 || len(p.Headers.Missing()) > 0 {
+		t.Fatalf("%d headers were kept, and the gaps are %+v", kept, p.Headers.Missing())
+	}
+}
+
+func TestAHeaderThatSkipsAHeightIsInvalidAndNotAFragment(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{})
+	p.Headers.Offer(stagetest.Grow(stagetest.Genesis, 1, func(f *chain.Fields) { f.Height = 5 }).Tip())
+	if p.Headers.Rejected() != 1 || len(p.Headers.Missing()) > 0 {
+		t.Fatalf("%d were rejected, and the gaps are %+v", p.Headers.Rejected(), p.Headers.Missing())
+	}
+}
+
+func TestAFullTreeRefusesFarHeadersButRemembersTheBestAndTakesTheNext(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 12}}), stagetest.Grow(stagetest.Genesis, 1)
+	var last *chain.Header
+	for i := range uint64(100) {
+		last = stagetest.Grow(blocks[0], 1, func(f *chain.Fields) { f.Height, f.Weight = 1e6+2*i, 1e6+2*i }).Tip()
+		p.Headers.Offer(last)
+	}
+	if p.Tree.Len() > 13 || p.Headers.Heaviest() != last {
+		t.Fatalf("the tree has %d headers, and the heaviest is %s", p.Tree.Len(), p.Headers.Heaviest().Ref())
+	}
+	if p.Headers.Offer(blocks.Tip()) != 1 {
+		t.Fatal("there is no room for the head's child")
+	}
+}

@@ -1,0 +1,69 @@
+package history_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+func wantPromised(t *testing.T, p *stagetest.Parts, want blockstore.Spans) {
+	t.Helper()
+	if got := p.History.Promised(p.Head.Height()); !slices.Equal(got, want) {
+		t.Fatalf("blocks %v are promised, not %v", got, want)
+	}
+}
+
+func TestOldBlocksArePrunedButNoneAboveFinality(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{History: history.Config{Blocks: 3}}), stagetest.Grow(stagetest.Genesis, 10)
+	p.Apply(blocks...)
+	p.Finalize(blocks[1])
+	wantPromised(t, p, blockstore.Spans{{First: 3, Last: 10}})
+	p.Finalize(blocks[9])
+	wantPromised(t, p, blockstore.Spans{{First: 8, Last: 10}})
+}
+
+// badSector cannot read the diff at one height until it is written again.
+type badSector struct {
+	storage.Store
+	height uint64
+}
+
+func (s *badSector) Diff(block chain.Ref) (*chain.Diff, error) {
+	if block.Height == s.height {
+		return nil, blockstore.ErrDamaged
+	}
+	return s.Store.Diff(block)
+}
+
+func TestTheScrubFindsADamagedBlockWhichIsNotPromisedUntilItIsRepaired(t *testing.T) {
+	disk, blocks := &badSector{}, stagetest.Grow(stagetest.Genesis, 10)
+	p := stagetest.New(t, stagetest.Config{History: history.Config{ScrubBytesPerSecond: 1 << 20}, Store: func(s storage.Store) storage.Store {
+		disk.Store = s
+		return disk
+	}})
+	repeat := func(step func()) {
+		for range 10 {
+			step()
+			p.Pass(time.Second)
+		}
+	}
+	p.Apply(blocks...)
+	p.Finalize(blocks[7])
+	disk.height = 4
+	repeat(p.Scrubber.Step)
+	repeat(p.Repairer.Step)
+	wantPromised(t, p, blockstore.Spans{{First: 1, Last: 3}, {First: 5, Last: 10}})
+	if wanted := p.Repairer.WantedParts(blocks[3].Header.Ref()); wanted != blockstore.Diff {
+		t.Fatalf("parts %b are wanted", wanted)
+	}
+	disk.height = 0
+	p.Offer(blocks[3])
+	repeat(p.Repairer.Step)
+	wantPromised(t, p, blockstore.Spans{{First: 1, Last: 10}})
+}

@@ -1,0 +1,81 @@
+package liveness_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+)
+
+func start(t *testing.T, allowStale bool) *stagetest.Parts {
+	return stagetest.New(t, stagetest.Config{Liveness: liveness.Config{MaxHeadAge: time.Minute, AllowStaleStart: allowStale}})
+}
+
+func want(t *testing.T, p *stagetest.Parts, mode liveness.Mode) {
+	t.Helper()
+	if got, why := p.Liveness.Decide(liveness.Activity{}); got != mode {
+		t.Fatalf("the node is %s (%s), not %s", got, why, mode)
+	}
+}
+
+func TestANodeGoesLiveAtAHeadSignedSinceItsStartAndStaysLiveWhenThatGrowsOld(t *testing.T) {
+	p := start(t, false)
+	old := stagetest.Grow(stagetest.Genesis, 1, func(f *chain.Fields) { f.TimeMs = uint64(stagetest.Start.UnixMilli()) - 1 })
+	p.Apply(old...)
+	want(t, p, liveness.Syncing)
+	p.Apply(stagetest.Grow(old[0], 1)...)
+	want(t, p, liveness.Live)
+	p.Pass(time.Hour)
+	want(t, p, liveness.Live)
+}
+
+func TestAHeadThatIsAlreadyTooOldDoesNotMakeANodeLive(t *testing.T) {
+	p := start(t, false)
+	p.Pass(2 * time.Minute)
+	p.Apply(stagetest.Grow(stagetest.Genesis, 1)...)
+	want(t, p, liveness.Syncing)
+}
+
+func TestOnlyAChainThatIsFarAheadInBlocksOrInTimeCausesARefusal(t *testing.T) {
+	for _, c := range []struct {
+		blocks   int
+		interval time.Duration
+		mode     liveness.Mode
+	}{
+		{3, time.Minute, liveness.Live},
+		{6, time.Second, liveness.Live},
+		{7, time.Second, liveness.Syncing},
+		{64, time.Millisecond, liveness.Live},
+		{65, time.Millisecond, liveness.Syncing},
+	} {
+		p, head := start(t, true), stagetest.Grow(stagetest.Genesis, 1)
+		p.Apply(head...)
+		paced := func(f *chain.Fields) { f.TimeMs = head.Tip().TimeMs + (f.Height-1)*uint64(c.interval.Milliseconds()) }
+		p.Headers.Offer(stagetest.Grow(head[0], c.blocks, paced).Headers()...)
+		if mode, _ := p.Liveness.Decide(liveness.Activity{}); mode != c.mode {
+			t.Errorf("%d blocks behind, at one in %v, the node is %s", c.blocks, c.interval, mode)
+		}
+	}
+}
+
+func TestARefusalLapsesTenSecondsAfterTheLastDataWhateverHeadersCome(t *testing.T) {
+	p, blocks := start(t, true), stagetest.Grow(stagetest.Genesis, 100)
+	p.Headers.Offer(blocks[:80].Headers()...)
+	want(t, p, liveness.Syncing)
+	p.Pass(9 * time.Second)
+	p.Liveness.DataArrived(p.Node(blocks[1]))
+	p.Pass(9 * time.Second)
+	p.Headers.Offer(blocks.Headers()...)
+	want(t, p, liveness.Syncing)
+	p.Pass(time.Second)
+	want(t, p, liveness.Live)
+}
+
+func TestANodeWhoseHeadFinalityRulesOutIsUnwinding(t *testing.T) {
+	p := start(t, true)
+	p.Apply(stagetest.Grow(stagetest.Genesis, 2, stagetest.Heavier)...)
+	p.Finality.Offer(stagetest.Certify(stagetest.Grow(stagetest.Genesis, 1)[0]))
+	want(t, p, liveness.Unwinding)
+}

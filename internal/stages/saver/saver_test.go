@@ -1,0 +1,82 @@
+package saver_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+func TestWhatArrivesDuringACommitSharesTheNextAndIsNotSavedBefore(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{})
+	p.Stuck[machine.Save] = true
+	for _, b := range stagetest.Grow(stagetest.Genesis, 5) {
+		p.Offer(b)
+	}
+	if height := p.Saver.WholeHeight(); height != 0 {
+		t.Fatalf("%d blocks are saved before any commit has returned", height)
+	}
+	p.Stuck[machine.Save] = false
+	p.Pass(0)
+	if p.Saver.WholeHeight() != 5 || p.Saver.Counters().Commits != 2 {
+		t.Fatalf("%d blocks took %+v", p.Saver.WholeHeight(), p.Saver.Counters())
+	}
+}
+
+func TestALoneHeaderWaitsForItsPayloadButNotForASecond(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 1)
+	p.Headers.Offer(blocks.Tip())
+	p.Pass(100 * time.Millisecond)
+	if p.Saver.Headers().Height != 0 {
+		t.Fatal("the header has had an fsync to itself at once")
+	}
+	p.Pass(900 * time.Millisecond)
+	if p.Saver.Headers().Height != 1 {
+		t.Fatal("the header is still not saved")
+	}
+}
+
+func TestASlowDiskPausesDownloadsWithinTwoSeconds(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{})
+	p.Stuck[machine.Save] = true
+	p.Offer(stagetest.Grow(stagetest.Genesis, 1)...)
+	before := p.Saver.Busy()
+	p.Pass(2 * time.Second)
+	if before || !p.Saver.Busy() {
+		t.Fatalf("busy at first: %v; later: %v", before, p.Saver.Busy())
+	}
+}
+
+type fullDisk struct{ storage.Store }
+
+var errFull = errors.New("the disk is full")
+
+func (fullDisk) Commit(*blockstore.Batch) error { return errFull }
+
+func TestAFailedCommitSavesNothingAndStopsTheStages(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{Store: func(s storage.Store) storage.Store { return fullDisk{s} }})
+	p.Offer(stagetest.Grow(stagetest.Genesis, 1)...)
+	if p.Saver.WholeHeight() != 0 || !errors.Is(p.Loop.Err(), errFull) {
+		t.Fatalf("%d blocks are saved, and the error is %v", p.Saver.WholeHeight(), p.Loop.Err())
+	}
+}
+
+func TestTheCursorsUnwindToTheForkAndComeBackWithTheirBranch(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 8)
+	want := func(height uint64) {
+		t.Helper()
+		if got := p.Saver.WholeHeight(); got != height {
+			t.Fatalf("blocks are saved up to %d, not %d", got, height)
+		}
+	}
+	p.Offer(blocks[:4]...)
+	want(4)
+	p.Headers.Offer(stagetest.Grow(blocks[0], 3, stagetest.Heavier).Headers()...)
+	want(1)
+	p.Headers.Offer(blocks[4:].Headers()...)
+	want(4)
+}
