@@ -53,17 +53,12 @@ func (d dir) create() error {
 // replace swaps in a file's contents in one step, which is durable after the
 // next sync. It may overwrite data.
 func (d dir) replace(name string, data []byte) error {
-	f, err := d.fs.Create(d.join(name+tempSuffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(data); err == nil {
-		err = f.SyncData()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return d.fs.Rename(d.join(name+tempSuffix), d.join(name))
+	return durable.Replace(d.fs, d.join(name+tempSuffix), d.join(name), func(f vfs.File) error {
+		if _, err := f.Write(data); err != nil {
+			return err
+		}
+		return f.SyncData()
+	})
 }
 
 func (d dir) read(name string) ([]byte, error) {

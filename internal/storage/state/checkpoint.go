@@ -84,30 +84,26 @@ func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 }
 
 // save replaces the checkpoint file and returns its size.
-func (c *checkpoint) save(fs vfs.FS, dir string) (int64, error) {
-	draft := fs.PathJoin(dir, checkpointName+".new")
-	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	w, pages := checkpointWriter{file: file, salt: headerSalt}, newSalt()
-	w.out.begin()
-	w.out.b = c.appendHeader(w.out.b, pages)
-	w.out.end()
-	w.flush()
-	w.salt = pages
-	w.pages(&c.root)
-	w.flush()
-	// The first sync of the directory is for new segments, which must be there
-	// whenever the new checkpoint is.
-	err = errors.Join(w.err, file.Sync(), file.Close(), durable.SyncDir(fs, dir))
-	if err == nil {
-		err = fs.Rename(draft, fs.PathJoin(dir, checkpointName))
-	}
+func (c *checkpoint) save(fs vfs.FS, dir string) (size int64, err error) {
+	path := fs.PathJoin(dir, checkpointName)
+	err = durable.Replace(fs, path+".new", path, func(file vfs.File) error {
+		w, pages := checkpointWriter{file: file, salt: headerSalt}, newSalt()
+		w.out.begin()
+		w.out.b = c.appendHeader(w.out.b, pages)
+		w.out.end()
+		w.flush()
+		w.salt = pages
+		w.pages(&c.root)
+		w.flush()
+		size = int64(w.offset)
+		// This sync of the directory is for new segments, which must be there
+		// whenever the new checkpoint is.
+		return errors.Join(w.err, file.Sync(), durable.SyncDir(fs, dir))
+	})
 	if err == nil {
 		err = durable.SyncDir(fs, dir)
 	}
-	return int64(w.offset), err
+	return size, err
 }
 
 type checkpointWriter struct {
