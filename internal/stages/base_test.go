@@ -162,3 +162,20 @@ func TestAStateKnowsItsBaseWhenTheBlockStoreHasForgottenASkip(t *testing.T) {
 		t.Fatalf("the base is %s, but the roots below 80 were never checked", base)
 	}
 }
+
+func TestANodeThatFetchesItsStateAgainIsNotLiveBelowItsFormerHead(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
+	n.loseState()
+	n.firstBlock = 81 // so it cannot replay
+	n.mustBoot()
+	n.Listen(stages.Listener{Changed: func() {
+		if status := n.Status(); status.Mode == stages.Live && status.Head.Height < 80 {
+			t.Fatalf("it is live at %s", status.Head.Ref())
+		}
+	}})
+	n.pass(5 * time.Minute) // so that no block is fresh
+	n.certify(tip.at(78))
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+}

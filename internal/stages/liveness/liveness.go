@@ -110,7 +110,12 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Unwinding, "leaving a branch that finality has ruled out"
 	case m.awaitsHeavierChain():
 		return Syncing, m.behindReason(a) + a.DiskAdvice
-	case m.config.AllowStaleStart || m.wasLive:
+	case m.wasLive:
+		return Live, ""
+	case m.config.AllowStaleStart && !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
+		// A state that has been fetched again may be below the head from before the start.
+		return Syncing, "replaying saved blocks"
+	case m.config.AllowStaleStart:
 		return Live, ""
 	case !m.headIsFresh():
 		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"

@@ -79,3 +79,11 @@ func TestANodeWhoseHeadFinalityRulesOutIsUnwinding(t *testing.T) {
 	p.Finality.Offer(stagetest.Certify(stagetest.Grow(stagetest.Genesis, 1)[0]))
 	want(t, p, liveness.Unwinding)
 }
+
+func TestAStaleStartWaitsUntilTheBlocksThatAreHeldHaveBeenApplied(t *testing.T) {
+	p := start(t, true)
+	p.Offer(stagetest.Grow(stagetest.Genesis, 2)...)
+	want(t, p, liveness.Syncing)
+	p.Apply()
+	want(t, p, liveness.Live)
+}
