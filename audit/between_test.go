@@ -52,3 +52,12 @@ func TestAHeadThatFallsForDamageExcusesNoOlderAnswer(t *testing.T) {
 		t.Error("only a final block, and no older one, may pass for its finalized block")
 	}
 }
+
+func TestAPauseExcusesOnlyAPortThatIsNotYetOpen(t *testing.T) {
+	const resumed = 2 * catchUpMs
+	l := &life{Pauses: []span{{100, resumed}}}
+	refused := func(at int64) call { return call{Sent: at, Failure: "connect: connection refused"} }
+	if !l.mayFailToReply(refused(resumed-1)) || l.mayFailToReply(refused(resumed+catchUpMs)) || l.mayFailToReply(call{Sent: resumed + 1, Failure: "EOF"}) {
+		t.Error("only a refused connection is excused, and only while the process has not run for long")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -139,6 +140,18 @@ func (c *checker) lifeOf(node int, from, to int64) *life {
 		}
 	}
 	return nil
+}
+
+// mayFailToReply excuses a process that has just started. One that was paused before
+// it could open its port goes on refusing connections until it has run for as long.
+func (l *life) mayFailToReply(ask call) bool {
+	ran := ask.Sent - l.Start
+	if strings.Contains(ask.Failure, "connection refused") {
+		for _, p := range l.Pauses {
+			ran -= max(0, min(p.To, ask.Sent)-p.From)
+		}
+	}
+	return ran < catchUpMs
 }
 
 // undisturbed returns for how long the process has run without a pause or a cut.

@@ -98,7 +98,7 @@ func (c *checker) probe(p probe) {
 	}
 	if ask.Failure != "" {
 		l := c.lifeOf(p.Node, ask.Sent, ask.Got)
-		c.hold("available", l == nil || ask.Sent-l.Start < catchUpMs, "%s got no reply: %s", ask.Method, ask.Failure)
+		c.hold("available", l == nil || l.mayFailToReply(ask), "%s got no reply: %s", ask.Method, ask.Failure)
 		return
 	}
 	if ask.WantCode != 0 {
