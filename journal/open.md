@@ -15,7 +15,6 @@
 
 ## The code
 
-- The stages' packages have no tests of their own. Those of `internal/stages` drive them together.
 - Beside a peer's one score, the relay and the fetcher each keep their own measures of its speed.
 - The GitHub workflow has never been run.
 
