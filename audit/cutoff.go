@@ -55,11 +55,13 @@ func (v *victim) cutOff(ctx context.Context) (err error) {
 	return err
 }
 
-// isolation checks that a node which has been live, and hears nothing, answers again.
+// isolation checks that a node which has been live, and hears nothing, answers again,
+// unless it may have a certificate that it cannot link to its head.
 func (c *checker) isolation(l *life, v, lastLive *view) {
 	for _, each := range l.Cuts {
 		if each.Deaf && each.From+lapseMs < v.Sent && v.Got < each.To && lastLive != nil {
-			c.hold("cut-off", v.live() || l.rebuilding(v), "%s after %d ms without data: %s", v.State, v.Sent-each.From, v.Reason)
+			unlinked := c.mayBeRuledOut(v.head, each.From) || c.mayBeFinal(v.head.Height+4, each.From)
+			c.hold("cut-off", v.live() || l.rebuilding(v) || unlinked, "%s after %d ms without data: %s", v.State, v.Sent-each.From, v.Reason)
 			c.hold("outages", v.head.Time <= each.From, "the cut let %v through", v.Head)
 		}
 	}

@@ -78,6 +78,42 @@ func TestAStartWaitsUntilItsHeadIsKnownToAgreeWithFinality(t *testing.T) {
 	n.wantMode(stages.Live)
 }
 
+func TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse(t *testing.T) {
+	for name, count := range map[string]int{"a certificate below the head": 2, "one far above it": 20} {
+		t.Run(name, func(t *testing.T) {
+			w, n, heavy := following(t, 10)
+			final := w.grow(heavy.at(4), count)
+			n.OfferCertificate(final.certificate())
+			n.pass(time.Minute) // and the headers that would show the fork are withheld
+			n.wantMode(stages.Syncing)
+			n.config.AllowStaleStart = true
+			n.cutPower()
+			n.pass(time.Minute)
+			n.wantMode(stages.Syncing)
+			n.announce(final)
+			n.wantHead(final)
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestAStaleStartWaitsUntilANewCheckpointIsFinal(t *testing.T) {
+	w, n, tip := following(t, 10)
+	n.config.AllowStaleStart, n.config.Checkpoint = true, tip.at(5).ref()
+	n.stop()
+	n.mustBoot()
+	if s := n.Status(); s.Mode == stages.Live && s.Finalized.Height < 5 {
+		t.Errorf("it is live with block %d final", s.Finalized.Height)
+	}
+	n.pass(time.Second)
+	n.wantMode(stages.Live)
+
+	n.config.Checkpoint = w.grow(tip.at(8), 3).ref()
+	n.cutPower()
+	n.pass(time.Minute)
+	n.wantMode(stages.Syncing)
+}
+
 func TestANodeNeverBeginsToAnswerAtAHeadFromBeforeItsStart(t *testing.T) {
 	w := newWorld()
 	n := start(t, w, stages.Config{})

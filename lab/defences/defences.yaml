@@ -38,6 +38,9 @@
 - name: An answer is measured by its bytes, so an honest server is never banned
   never: 'a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes)'
   test: TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer
+- name: Withholding headers never makes a node answer from a branch that may be ruled out
+  never: 'm.mayContradictFinality()'
+  test: TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse
 - name: A withheld chain costs 10 s of refusals
   old: 'return left > 0'
   new: 'return true'

@@ -110,17 +110,18 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Unwinding, "leaving a branch that finality has ruled out"
 	case m.awaitsHeavierChain():
 		return Syncing, m.behindReason(a) + a.DiskAdvice
+	// Defence: withholding headers never makes a node answer from a branch that may be ruled out.
+	case m.mayContradictFinality():
+		return Syncing, "linking the head to the latest certificate"
 	case m.wasLive:
 		return Live, ""
-	case m.config.AllowStaleStart && !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
+	case !m.config.AllowStaleStart && !m.headIsFresh():
+		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
+	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
 		return Syncing, "replaying saved blocks"
-	case m.config.AllowStaleStart:
-		return Live, ""
-	case !m.headIsFresh():
-		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
-	case m.unlinkedBlocks() > 0:
-		return Syncing, "linking the head to the latest certificate"
+	case m.tree.Root().Height < m.finality.Checkpoint().Height:
+		return Syncing, "reaching the checkpoint"
 	}
 	return Live, ""
 }
