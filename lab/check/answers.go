@@ -200,6 +200,8 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
+		} else if s.Unlinked && t.mayBeUnlinked(head) {
+			n.dataAt = at
 		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
@@ -225,6 +227,11 @@ func (t *blockTree) hasFarBetter(head *block) bool {
 			return true
 		}
 	}
+	return t.mayBeUnlinked(head)
+}
+
+// mayBeUnlinked reports whether a certificate exists that could leave a node in doubt of its head.
+func (t *blockTree) mayBeUnlinked(head *block) bool {
 	return t.excluded(head) || t.final.Height > head.Height+mayLagBlocks
 }
 

@@ -235,6 +235,12 @@ func TestStories(t *testing.T) {
 				s.says(syncing, s.a[1], func(st *Status) { st.Headers = 3 + height })
 			}
 		}},
+		{"refusing for a certificate that nobody has signed", "3: still refuses", func(s *story) {
+			s.says(live, s.a[1])
+			for range 8 {
+				s.says(syncing, s.a[1], func(st *Status) { st.Unlinked = true })
+			}
+		}},
 		{"answering while far behind", "3: live at", func(s *story) {
 			s.says(live, s.a[1], func(st *Status) { st.Headers = 10 })
 			s.says(live, s.a[2], func(st *Status) { st.Headers = 10 })

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -37,7 +38,12 @@ type Status struct {
 	Head, Finalized, Base  chain.Ref
 	Headers, Bodies, Diffs uint64        // saved
 	Took                   time.Duration // from asking to hearing; zero in a simulation
+	Unlinked               bool          // see SaysUnlinked
 }
+
+// SaysUnlinked reports whether a node's reason for refusing is the one that never
+// lapses: its head is not known to agree with finality.
+func SaysUnlinked(reason string) bool { return strings.HasPrefix(reason, "linking the head") }
 
 // Disk says what a node finds when it starts.
 type Disk uint8

@@ -103,6 +103,7 @@ func (m *member) askStatus(ctx context.Context, c *client.Client, rng *rand.Rand
 	status := check.Status{
 		State: state, Head: s.Head, Finalized: s.Finalized, Base: s.Base,
 		Headers: s.Saved.Headers, Bodies: s.Saved.Bodies, Diffs: s.Saved.Diffs, Took: at - asked,
+		Unlinked: check.SaysUnlinked(s.Reason),
 	}
 	m.checker.Status(at, status)
 	m.r.journal.note(entry{m.Index, at, status})

@@ -141,6 +141,7 @@ func (n *node) observe() {
 	seen := check.Status{
 		State: record.StateNamed(string(status.Mode)), Head: status.Head.Ref(), Base: status.Base,
 		Headers: status.Saved.Headers, Bodies: status.Saved.Bodies, Diffs: status.Saved.Diffs,
+		Unlinked: check.SaysUnlinked(status.Reason),
 	}
 	if status.Finalized != nil {
 		seen.Finalized = status.Finalized.Ref()
