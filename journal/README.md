@@ -20,12 +20,12 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
 | [relay-downlink.md](relay-downlink.md) | How twenty parents avoid overrunning one thin link |
 | [relay-diff-first.md](relay-diff-first.md) | Why any of the diff early is worth 20 ms, and all of it early is worth nothing |
-| [relay-source.md](relay-source.md) | What the sequencer's node sends first, and when it sends more |
+| [relay-publisher.md](relay-publisher.md) | What the sequencer's node sends first, and when it sends more |
 | [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
 | [relay-attacks.md](relay-attacks.md) | What adversaries that adapt did to the relay of segments, and the rules that answer them |
 | [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
-| [spray.md](spray.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
-| [detour.md](detour.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
+| [chunks-in-datagrams.md](chunks-in-datagrams.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
+| [history-in-datagrams.md](history-in-datagrams.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
 | **Peers** | |
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |

@@ -21,7 +21,7 @@ threads than workers (`node/runtime.go`). Together they moved the early rate and
 
 **What worked: a new connection.** quic-go's congestion control cannot be replaced or reset from outside, but a new connection starts slow start again. While a long download from a few distant archives
 has work to give out and budget to spare, the node reconnects to the slowest every 4 s, and ever more rarely if that gains nothing. It never drops its only archive.
-That was a workaround, and went in `76508c1`: a [detour](detour.md) does not slow down for one hiccup.
+That was a workaround, and went in `76508c1`: a [detour](history-in-datagrams.md) does not slow down for one hiccup.
 
 At 0.1% loss, 3,000 blocks took 30 s with renewal and 48 s without (loaded machine, one run each). That is about 60 and 40 Mbit/s.
 

@@ -2,7 +2,7 @@
 
 **Decision.** The relay's messages, its chunks and history all go through one datagram transport with three priorities ([the rules](../docs/protocol/datagram.md)). A sender paces everything
 at its uplink's rate, and each receiver shares out its own downlink as standing token buckets. The relay estimates no rates and does no pacing. This replaces
-[chunks in datagrams](spray.md), [detours](detour.md), and the relay's own rules for [uplinks](relay-uplink.md) and [downlinks](relay-downlink.md).
+[chunks in datagrams](chunks-in-datagrams.md), [detours](history-in-datagrams.md), and the relay's own rules for [uplinks](relay-uplink.md) and [downlinks](relay-downlink.md).
 
 All figures are single runs with seed 1, on a machine shared with a load of 30 to 120. *Real* means `lab/bottleneck`: real sockets and one emulated link in a network namespace.
 

@@ -5,7 +5,7 @@ Two hundred nodes need 2.3 GB that three archives hold. Figures are simulated un
 ## The archive hands out each block once
 
 "Ask archives last" is not enough. All two hundred want the same next block at the same moment, when nobody else has it, so every archive's neighbour takes its own copy.
-And before [detours](detour.md) one lossy connection carried 5 to 20 Mbit/s, so no single leader could draw the history fast enough for the rest.
+And before [detours](history-in-datagrams.md) one lossy connection carried 5 to 20 Mbit/s, so no single leader could draw the history fast enough for the rest.
 
 So an archive that has lately sent a final block answers "shared", with the next height that it has sent nobody. Its neighbours draw different blocks side by side, and swap.
 An asker that gets under 768 KB/s from others for 4 s insists, and is served. A liar can therefore slow a node to that rate, but not stop it.

@@ -85,7 +85,7 @@ Without the wait it would probably be met, and the lag would move; we chose the 
 
 A block's CPU fell by a third, and is still 230 to 350 ms against a limit of 150. About 100 is the state, and most of the rest is QUIC and the threads that it wakes for a few thousand packets.
 Meeting the limit with 55 connections needs a cheaper transport as well as a cheaper state.
-Later, [a block was applied in parts](block-in-parts.md), which also freed the queries, and chunks [left QUIC](spray.md).
+Later, [a block was applied in parts](block-in-parts.md), which also freed the queries, and chunks [left QUIC](chunks-in-datagrams.md).
 
 ## Wrong guesses
 

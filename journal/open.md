@@ -105,7 +105,7 @@
 
 ## The datagram transport
 
-- History is too meek beside a flow that keeps a queue: one sender gets 0.6 to 1.4 of 20 Mbit/s, which is below the chain's rate, and four get 2.4 to 5.8. The detour had Reno's share.
+- History is too meek beside a flow that keeps a queue: one sender gets 0.6 to 1.4 of 20 Mbit/s, which is below the chain's rate, and four get 2.4 to 5.8. An earlier transport for history had Reno's share.
   A node that is behind, has one supplier and shares its link with a download may so not catch up. A receiver could divide one budget of queue among its senders.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
 - With 20 ms of jitter history gets a third of a 10 Mbit/s path (simulated), and on a machine whose processes stall it got a third of a gigabit. Both look like a queue.

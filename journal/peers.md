@@ -116,7 +116,7 @@ Fresh seeds then showed two more, which seed 1 had hidden:
 7. On a path slower than the chain the head never moved at all: new blocks' chunks have priority, and filled it. A starved node that is behind now declines them.
    That also took `one-honest-peer` from 267 s to 244.
 
-We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain. That took a [detour](detour.md).
+We had also believed that `one-honest-peer` was met. Seed 1 puts the honest peer in the victim's own region; from any other, one QUIC connection at 0.1% loss is about as slow as the chain. That took a [detour](history-in-datagrams.md).
 
 ## Bootstraps can be knocked to death
 

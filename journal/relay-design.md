@@ -85,7 +85,7 @@ mesh with one reputation, and a simulator that runs the shipped code and no mode
 - We did not expect the danger to be in measuring one's own uplink: see [relay-uplink.md](relay-uplink.md)
   and [relay-under-attack.md](relay-under-attack.md).
 - We thought that chunks as bare datagrams would gain 30 ms. With no congestion window and no pacing at all, by an oracle, 1,000 simulated nodes
-  gained 15 (p99 397 to 382), though 110 at 1% loss. [Built in earnest](spray.md), they gained the same.
+  gained 15 (p99 397 to 382), though 110 at 1% loss. [Built in earnest](chunks-in-datagrams.md), they gained the same.
 
 ## Where the tail's time goes
 

@@ -47,7 +47,7 @@ Three of those 8 moves are trials. We kept the second, which also acts on stripe
 sooner after sleepers turned (p99 ten blocks later, two seeds: 478 and 470 ms, against 462 and 621, and 648 and 660 before).
 It changes nothing in peace (1,000 nodes: 393 against 397).
 
-With it alone the full-size run that had missed gave 703 ms. The rest was the source: [relay-source.md](relay-source.md).
+With it alone the full-size run that had missed gave 703 ms. The rest was the source: [relay-publisher.md](relay-publisher.md).
 
 ## Wrong guesses
 

@@ -30,7 +30,7 @@ Sleepers that earn standing and then all turn (400 nodes, the block of the betra
 
 The source cannot tell who relays, since anything that its peers tell it can be faked by those who do not. So when the
 peers that it chose starve, it uploads up to four times as much, to everyone. Sybils can trigger that, and gain
-only an upload that its link can carry. The first sign of starving was late pulls, which [proved blind](relay-source.md#when-the-first-hop-swallows).
+only an upload that its link can carry. The first sign of starving was late pulls, which [proved blind](relay-publisher.md#when-the-first-hop-swallows).
 
 ## Wrong guesses
 

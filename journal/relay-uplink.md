@@ -40,12 +40,12 @@ ordered by standing and emptied when a peer is done.
   from 866 to between 600 and 730 ms (200 nodes).
 - In networks of 8 to 32 nodes a gigabit source believed in 40 Mbit/s, in real processes too (24 nodes, seed 2: p99 811 ms).
   Everyone had dialled it first, so only two peers were familiar, and they measured their own paths. A source with fewer
-  than 8 then heard strangers as well, and [now any source does](relay-source.md). Simulated p99 on four seeds: 12 nodes, 504 to 912 ms → 421 to 493; 32 nodes, 385 to 1,126 →
+  than 8 then heard strangers as well, and [now any source does](relay-publisher.md). Simulated p99 on four seeds: 12 nodes, 504 to 912 ms → 421 to 493; 32 nodes, 385 to 1,126 →
   335 to 385; 24 nodes at 1% loss, about 2,000 → 900. `scenarios/tip-24.yaml` holds it.
 
 ## What is left
 
-Since chunks went into datagrams, [lost bytes correct the estimate](spray.md#congestion), and 20 Mbit/s is measured as 19 to 21. Before that:
+Since chunks went into datagrams, [lost bytes correct the estimate](chunks-in-datagrams.md#congestion), and 20 Mbit/s is measured as 19 to 21. Before that:
 
 Thin uplinks are overrated by a tenth to a half, since the estimate starts at 50 Mbit/s and falls only when pressed. With all links at 20 Mbit/s (200 nodes),
 none of these moved p99 beyond the spread between seeds: the least round trip ever in place of the recent one, leaving out chunks that came out of turn,

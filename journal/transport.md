@@ -22,7 +22,7 @@ All turns together take 3 ms for a full block (24 nodes, loaded).
 
 ## QUIC or TCP for new blocks
 
-Over QUIC, chunks have since moved to [datagrams beside the connection](spray.md).
+Over QUIC, chunks have since moved to [datagrams beside the connection](chunks-in-datagrams.md).
 
 24 senders each push 3 chunks every 2 s to one node on 100 Mbit/s at 90 ms. The time is until 64 have arrived; the link alone needs about 135 ms.
 
@@ -46,7 +46,7 @@ So the choice is closer than it looks here, and would be worth reopening if CPU 
 
 ## Catch-up on a path that loses packets
 
-The detour over TCP that this section describes has since given way to [one in datagrams](detour.md). TCP alone still has its governor.
+The detour over TCP that this section describes has since given way to [one in datagrams](history-in-datagrams.md). TCP alone still has its governor.
 
 Here the answer is the other way round, by a factor of twenty. Four senders, 1 Gbit/s, 90 ms:
 

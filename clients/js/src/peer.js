@@ -9,7 +9,7 @@ import { verifyPayload } from './chain.js'
 import { STREAMS, decodeFrames, encodeFrame, protocolOf } from './wire.js'
 
 const PURPOSE_RANDOM = 1
-const PATIENCE_MS = 30_000
+const TIMEOUT_MS = 30_000
 const RETRIES = 8
 const RETRY_MS = 250
 
@@ -20,7 +20,7 @@ async function retried (ask) {
       return await ask()
     } catch (error) {
       if (!error.refusal || left === 0) throw error
-      await sleep(Math.min(Math.max(error.refusal.retryMs, RETRY_MS), PATIENCE_MS))
+      await sleep(Math.min(Math.max(error.refusal.retryMs, RETRY_MS), TIMEOUT_MS))
     }
   }
 }
@@ -93,13 +93,13 @@ export class Peer extends EventEmitter {
   }
 
   async #first (what, matches) {
-    const patience = AbortSignal.timeout(PATIENCE_MS)
+    const timeout = AbortSignal.timeout(TIMEOUT_MS)
     try {
-      for await (const event of on(this, 'message', { signal: AbortSignal.any([this.ended, patience]) })) {
+      for await (const event of on(this, 'message', { signal: AbortSignal.any([this.ended, timeout]) })) {
         if (matches(...event)) return event
       }
     } catch (error) {
-      throw patience.aborted ? new Error(`no ${what} came`) : error.cause ?? error
+      throw timeout.aborted ? new Error(`no ${what} came`) : error.cause ?? error
     }
   }
 

@@ -100,7 +100,7 @@ func TestTheGuideExplainsEveryFinding(t *testing.T) {
 
 func TestAFindingThatComesAndGoesCannotFillTheLog(t *testing.T) {
 	var log bytes.Buffer
-	n := newNarrator(slog.New(slog.NewTextHandler(&log, nil)), epoch)
+	n := newStatusLog(slog.New(slog.NewTextHandler(&log, nil)), epoch)
 	for second := range 3600 {
 		var r api.Report
 		if second%2 == 0 {

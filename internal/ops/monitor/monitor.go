@@ -68,13 +68,13 @@ type Monitor struct {
 	facts    Facts
 	sample   func() (Sample, error)
 
-	mu       sync.Mutex
-	first    Sample
-	latest   Sample
-	seconds  []second
-	progress progress
-	disk     diskForecast
-	narrator narrator
+	mu        sync.Mutex
+	first     Sample
+	latest    Sample
+	seconds   []second
+	progress  progress
+	disk      diskForecast
+	statusLog statusLog
 }
 
 // second is what is kept of a sample.
@@ -89,7 +89,7 @@ func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, narrator: newNarrator(log, first.At)}
+	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, statusLog: newStatusLog(log, first.At)}
 	m.disk = diskForecast{archive: facts.Archive, measure: facts.DataBytes}
 	m.record(first)
 	return m, metrics.Register(collector{m})
@@ -114,7 +114,7 @@ func (m *Monitor) tick() {
 	defer m.mu.Unlock()
 	if s, err := m.sample(); err == nil {
 		m.record(s)
-		m.narrator.tell(s.At, m.report(true))
+		m.statusLog.tell(s.At, m.report(true))
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	remindEvery = 5 * time.Minute
 )
 
-// narrator writes the part of the log that says how the node is doing.
-type narrator struct {
+// statusLog writes the part of the log that says how the node is doing.
+type statusLog struct {
 	log      *slog.Logger
 	lastLine time.Time
 	live     bool
@@ -33,34 +33,34 @@ type narrator struct {
 	open     []string             // findings that have been logged, and whose end has not
 }
 
-func newNarrator(log *slog.Logger, now time.Time) narrator {
-	return narrator{log: log, lastLine: now, told: map[string]time.Time{}}
+func newStatusLog(log *slog.Logger, now time.Time) statusLog {
+	return statusLog{log: log, lastLine: now, told: map[string]time.Time{}}
 }
 
-func (n *narrator) tell(now time.Time, r api.Report) {
-	n.tellFindings(now, r.Findings)
+func (l *statusLog) tell(now time.Time, r api.Report) {
+	l.tellFindings(now, r.Findings)
 	peers := r.Peers.Inbound + r.Peers.Outbound
-	wasLive := n.live
-	n.live = r.State == api.Live
-	if n.live && !wasLive {
-		n.log.Info("live, and answering queries", "head", r.Head.Height, "peers", peers)
+	wasLive := l.live
+	l.live = r.State == api.Live
+	if l.live && !wasLive {
+		l.log.Info("live, and answering queries", "head", r.Head.Height, "peers", peers)
 	}
 	if r.State != api.Syncing || r.Target.Height <= r.Head.Height {
-		n.behind = time.Time{}
-		following := n.live && !r.Stale && peers > 0
-		if following && now.Sub(n.lastLine) >= quietEvery && r.Lag != nil {
-			n.lastLine = now
-			n.log.Info("following the tip", "head", r.Head.Height, "finalized", r.Finalized.Height, "lag", units.Ms(r.Lag.Median), "peers", peers)
+		l.behind = time.Time{}
+		following := l.live && !r.Stale && peers > 0
+		if following && now.Sub(l.lastLine) >= quietEvery && r.Lag != nil {
+			l.lastLine = now
+			l.log.Info("following the tip", "head", r.Head.Height, "finalized", r.Finalized.Height, "lag", units.Ms(r.Lag.Median), "peers", peers)
 		}
 		return
 	}
-	if n.behind.IsZero() {
-		n.behind, n.lastLine = now, now // a moment behind is not worth a line
+	if l.behind.IsZero() {
+		l.behind, l.lastLine = now, now // a moment behind is not worth a line
 	}
-	if now.Sub(n.lastLine) < min(max(progressEvery, now.Sub(n.behind)/20), quietEvery) {
+	if now.Sub(l.lastLine) < min(max(progressEvery, now.Sub(l.behind)/20), quietEvery) {
 		return
 	}
-	n.lastLine = now
+	l.lastLine = now
 	var attrs []any
 	for _, s := range r.Stages {
 		text := fmt.Sprintf("%d/%d", s.Done, s.Total)
@@ -78,29 +78,29 @@ func (n *narrator) tell(now time.Time, r api.Report) {
 	if r.EtaMs != nil {
 		eta = "about " + units.Left(*r.EtaMs)
 	}
-	n.log.Info(ProgressMessage, append(attrs, "download", units.Bytes(r.Traffic.In)+"/s", "peers", peers, "eta", eta)...)
+	l.log.Info(ProgressMessage, append(attrs, "download", units.Bytes(r.Traffic.In)+"/s", "peers", peers, "eta", eta)...)
 }
 
-func (n *narrator) tellFindings(now time.Time, findings []api.Finding) {
-	n.open = slices.DeleteFunc(n.open, func(code string) bool {
+func (l *statusLog) tellFindings(now time.Time, findings []api.Finding) {
+	l.open = slices.DeleteFunc(l.open, func(code string) bool {
 		over := !slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Code == code })
 		if over {
-			n.log.Info("an earlier finding has ended, or given way to another", "finding", code)
+			l.log.Info("an earlier finding has ended, or given way to another", "finding", code)
 		}
 		return over
 	})
 	for _, f := range findings {
-		if now.Sub(n.told[f.Code]) < remindEvery {
+		if now.Sub(l.told[f.Code]) < remindEvery {
 			continue
 		}
-		n.told[f.Code] = now
-		if !slices.Contains(n.open, f.Code) {
-			n.open = append(n.open, f.Code)
+		l.told[f.Code] = now
+		if !slices.Contains(l.open, f.Code) {
+			l.open = append(l.open, f.Code)
 		}
 		attrs := []any{"finding", f.Code, "advice", f.Advice}
 		if f.Detail != "" {
 			attrs = append(attrs, "detail", f.Detail)
 		}
-		n.log.Warn(f.Summary, attrs...)
+		l.log.Warn(f.Summary, attrs...)
 	}
 }
