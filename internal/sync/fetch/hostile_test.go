@@ -144,7 +144,7 @@ func TestAWithheldBlockAtTheTipIsSoonAskedOfAnother(t *testing.T) {
 func TestJunkInPlaceOfABlockDoesNotPassForProgress(t *testing.T) { answerWithJunk(t, 0, 2*time.Second) }
 
 func TestJunkDoesNotPassForProgressBelowTheTipEither(t *testing.T) {
-	answerWithJunk(t, 40, 4*time.Second)
+	answerWithJunk(t, 40, 1500*time.Millisecond) // before the request would time out
 }
 
 // answerWithJunk has a hostile peer announce a full block and some small ones.
