@@ -195,6 +195,9 @@ func (p *Parts) Apply(blocks ...*chain.Block) {
 // Publish shows readers the head's chain, and returns their side.
 func (p *Parts) Publish(mode liveness.Mode) *view.View {
 	status := view.Status{Mode: mode, Head: p.Head.Node().Header, Finalized: p.Tree.Root().Header}
+	if c := p.Saver.Durable().Certificate; c != nil {
+		status.Certified = c.Block
+	}
 	p.View.Publish(&view.Picture{Status: status, HasState: true, Recent: p.Head.Recent(), Final: p.Saver.Durable().Final})
 	return p.View.View()
 }

@@ -149,7 +149,7 @@ func (v *View) Block(at Selector) (*chain.Block, error) {
 		switch {
 		case err == nil:
 			return b, nil
-		case unsettled && p.recentAt(Selector{Hash: &hash}) == nil:
+		case unsettled && h.Height <= p.Certified.Height && p.recentAt(Selector{Hash: &hash}) == nil:
 			return nil, ErrPruned // a reorg removed it, and finality has discarded it
 		case !unsettled || !v.awaitNext(p, &deadline):
 			return nil, v.unknown(err)

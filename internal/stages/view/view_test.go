@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 var keys = [][]byte{stagetest.Key}
@@ -51,5 +55,27 @@ func TestABlockThatAReorgRemovedIsFoundByHashButOneThatNeverLedIsNot(t *testing.
 		if _, err := v.Block(view.Selector{Hash: &hash}); !errors.Is(err, want) {
 			t.Errorf("block %s: %v, not %v", hash.Short(), err, want)
 		}
+	}
+}
+
+type withoutDiffs struct{ storage.Store }
+
+func (withoutDiffs) Diff(chain.Ref) (*chain.Diff, error) { return nil, blockstore.ErrDamaged }
+
+func TestARemovedBlockThatCannotBeReadIsDamageUntilFinalityHasDiscardedIt(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{Store: func(s storage.Store) storage.Store { return withoutDiffs{s} }})
+	removed, winner := stagetest.Grow(stagetest.Genesis, 1), stagetest.Grow(stagetest.Genesis, 1, stagetest.Heavier)
+	p.Apply(removed...)
+	p.Publish(liveness.Live)
+	p.Apply(winner...)
+	hash := removed.Tip().Hash()
+	_, err := p.Publish(liveness.Live).Block(view.Selector{Hash: &hash})
+	if !errors.Is(err, view.ErrUnknown) || !strings.Contains(err.Error(), "damaged") || p.View.TakeDamage() == nil {
+		t.Fatal("the damage is not reported:", err)
+	}
+	p.Finality.Offer(stagetest.Certify(winner[0]))
+	p.Pass(time.Second)
+	if _, err = p.Publish(liveness.Live).Block(view.Selector{Hash: &hash}); !errors.Is(err, view.ErrPruned) {
+		t.Fatal("once its rival is final:", err)
 	}
 }
