@@ -139,10 +139,6 @@ type Link struct {
 	DownBusy bool
 	// UpBacklog is how long the uplink needs for what has been pushed and not sent.
 	UpBacklog time.Duration
-	// UpJam is how long all that the node sends now waits for the uplink, if that is several
-	// tenths of a second, and otherwise zero. The uplink then carries far less than Up.
-	// It is the peers' word, and that of liars alone while the honest ones have nothing to report.
-	UpJam time.Duration
 }
 
 // Upkeep is the bytes a second that one chore may take, such as dialling or keeping all

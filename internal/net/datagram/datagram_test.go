@@ -141,7 +141,7 @@ func TestReportsAreMergedWhileTheUplinkIsJammed(t *testing.T) {
 		}
 		w.run(100 * time.Millisecond)
 	}
-	if got := b.node.Measured(w.now).UpJam; got < jam*9/10 || reports > 10 {
+	if got := b.node.up.jam.delay(w.now); got < jam*9/10 || reports > 10 {
 		t.Errorf("it sees a jam of %v, and sent %d reports in 5 s", got, reports)
 	}
 }

@@ -103,7 +103,6 @@ func (n *Node) Measured(now time.Duration) machine.Link {
 		Up:        n.up.Rate(),
 		Down:      n.down.Rate(),
 		DownBusy:  n.down.busy(now),
-		UpJam:     n.up.jam.delay(now),
 		UpBacklog: congestion.Time(float64(n.backlog), n.up.Rate()),
 	}
 }

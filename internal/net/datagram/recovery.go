@@ -108,11 +108,14 @@ func (l *Link) reported(now time.Duration, in *Run) {
 	}
 	if !in.Tunnelled {
 		l.route.confirm(&a)
-		// The delays of a tunnel are mostly those of its own congestion control.
-		n.up.jam.add(now, l.id, r.Queue-r.Downlink)
 	} else if l.route.suspect {
 		l.fallBack(now)
 	}
+	// A report with no news repeats an old delay, and a tunnel's are its own congestion control's.
+	if a.largest > s.reported && !in.Tunnelled {
+		n.up.jam.add(now, l.id, r.Queue-r.Downlink)
+	}
+	s.reported = a.largest
 	// Losses say nothing of the uplink if the receiver's own queue was full, or the path was dead.
 	overflowed := r.Overflowing && 2*r.Downlink > r.Queue
 	wasDead := s.polls > 0 && now-s.silentSince > l.peer.RTT+outage

@@ -37,6 +37,7 @@ type sender struct {
 	history *historySender // nil until there is some
 
 	heard       uint64 // the datagram that brought the newest report
+	reported    uint64 // the largest that it named
 	reads       tokenbucket.Bucket
 	queue       time.Duration // on the path, as last reported, up to a second
 	claimed     time.Duration // the same without that bound
