@@ -58,6 +58,9 @@ const (
 	minGain = 0.8
 	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
 	probeRamp = 400 * time.Millisecond
+	// An uplink hears of its queue a round trip late, when a burst has mostly left. So one
+	// that has been measured is probed at no more than measuredProbe times its estimate.
+	measuredProbe = 1.15
 
 	// maxUnproved is longer than a block takes on any link that keeps up.
 	maxUnproved = 1500 * time.Millisecond
@@ -361,7 +364,11 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 		b.calm = min(b.calm+span, probeRamp)
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp
-		b.probe = max(b.probe, min(min(delivered, b.probe)*step, maxRate))
+		most := maxRate
+		if r.inferred && !doubted && b.Measured(b.last.left) {
+			most = min(b.rate*measuredProbe, maxRate)
+		}
+		b.probe = max(b.probe, min(min(delivered, b.probe)*step, most))
 	case !doubted && b.queued.queue > empty+queueNoise:
 		b.calm = 0
 		b.probe = max(min(b.probe, delivered), b.rate)

@@ -43,6 +43,15 @@ func TestAGrowingQueueShowsTheRateThoughAFifthOfThePeersHideIt(t *testing.T) {
 	expectRate(t, &b, linkRate)
 }
 
+func TestAMeasuredUplinkIsProbedInSmallSteps(t *testing.T) {
+	b := NewBottleneck(0, 10*linkRate, 5*time.Millisecond)
+	burst(&b, 0, 2*linkRate, func(s *Sample) { s.Inferred = true })
+	burst(&b, 2*time.Second, linkRate, func(s *Sample) { s.Inferred, s.Held = true, true })
+	if got := b.Limit(4 * time.Second).Rate; got <= b.Rate() || got > 1.25*linkRate {
+		t.Errorf("a link of %.0f may be sent %.0f", linkRate, got)
+	}
+}
+
 func TestHalfOfThePeersCannotInventAQueue(t *testing.T) {
 	b := NewBottleneck(0, linkRate, 100*time.Millisecond)
 	burst(&b, 0, linkRate/4, func(s *Sample) {
