@@ -57,9 +57,6 @@ const (
 	// queueWait. A child also pays queueToll, for making the other children wait.
 	queueWait = 0.15
 	queueToll = 0.4
-	// A stripe from afar pays importToll of the time that the stream queues for the
-	// downlink. That queue may be at a bottleneck which the whole site shares.
-	importToll = 0.7
 	// crowdingToll for each stripe from one parent spreads the risk over many.
 	crowdingToll = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
@@ -72,6 +69,21 @@ const (
 	childLoyalty = 20 * time.Millisecond
 	// assumedUplink, in bytes a second, stands in until a peer has made an offer.
 	assumedUplink = 20e6 / 8
+)
+
+// A site behind a shared link.
+const (
+	// A stripe from afar pays siteToll times the delay at that link, or downlinkToll of the
+	// time that the stream queues for the node's downlink.
+	siteToll     = 6
+	downlinkToll = 0.7
+	// The delay counts up to maxSiteDelay, and is remembered with a half-life of siteHalfLife.
+	maxSiteDelay = 500 * time.Millisecond
+	siteHalfLife = time.Minute
+	// A site is crowded from a delay of crowdedDelay.
+	crowdedDelay = 30 * time.Millisecond
+	// Round trips within a site differ by a quarter, plus roundTripNoise.
+	roundTripNoise = 2 * time.Millisecond
 )
 
 // Measuring.
@@ -184,6 +196,10 @@ const (
 	believedUplink = 100e6 / 8
 	// A root's cost includes rootDistanceToll of its round trip.
 	rootDistanceToll = 0.1
+	// A root without datagrams pays tcpRootToll, since each loss on its stream holds up a whole tree.
+	tcpRootToll = time.Second
+	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.
+	rootShare = 0.25
 	// One root moves in a tick, if another peer is better by rootGainShare.
 	rootGainShare = 0.4
 )

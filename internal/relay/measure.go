@@ -57,6 +57,7 @@ func (w *weights) add(bytes, limit float64, now time.Time) float64 {
 
 func (m *mesh) arrived(p *peer, pt *part, stripe int) {
 	if p.parent.deals(stripe) && !pt.held.Has(stripe) {
+		m.setDealer(p)
 		pt.arrivals.dealt.stripes |= segment.Only(stripe)
 		pt.arrivals.dealt.age[stripe] = age(pt.manifest, m.env.Now())
 	}

@@ -31,7 +31,9 @@ type mesh struct {
 	usualClaim time.Duration
 	// dealt is the mean age of each stripe that the publisher pushes here unasked.
 	dealt   stripeAges
+	dealer  *peer // that last did so, or nil
 	weights weights
+	site    site
 	// stragglers is the mean number of chunks in a segment that have not come when expected.
 	stragglers float64
 
@@ -172,6 +174,9 @@ func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
 }
 
 func (m *mesh) left(p *peer) {
+	if p == m.dealer {
+		m.dealer = nil
+	}
 	for i := range m.slots {
 		s := &m.slots[i]
 		if s.parent == p {
@@ -243,10 +248,23 @@ func (m *mesh) subscribe(p *peer, noHeaders bool) {
 	m.env.Send(p.Peer, msg)
 }
 
+// setDealer notes who deals stripes to this node. Anyone can claim to, so only one is believed.
+func (m *mesh) setDealer(p *peer) {
+	old := m.dealer
+	m.dealer = p
+	m.allot(p)
+	if old != nil {
+		m.allot(old)
+	}
+}
+
 // allot gives a peer the share of the downlink that its stripes and pulls need.
 func (m *mesh) allot(p *peer) {
 	chunks := p.parent.stripes.Len() + p.parent.pulled
 	share := min(float64(chunks)/float64(len(m.slots)), 1)
+	if p == m.dealer {
+		share = max(share, rootShare)
+	}
 	if share != p.parent.share && !p.gone {
 		p.parent.share = share
 		m.env.Allot(p.Peer, share)

@@ -89,6 +89,9 @@ func TestARootOffersAStripeThatItIsDealtThoughItHasNotSubscribed(t *testing.T) {
 	if lead := last.Whole.Duration() - last.Ready[stripe].Duration(); lead < 250*ms {
 		t.Errorf("it offers the stripe only %v before the whole segment", lead)
 	}
+	if publisher.share < 0.2 {
+		t.Errorf("the publisher is allotted %.2f of the downlink", publisher.share)
+	}
 }
 
 func TestBehindAQueueANodeTakesItsStripesFromItsOwnSiteThoughThatIsALittleLater(t *testing.T) {
@@ -105,6 +108,36 @@ func TestBehindAQueueANodeTakesItsStripesFromItsOwnSiteThoughThatIsALittleLater(
 	n.settle(slices.Concat(far, near)...)
 	if stripesOf(far...) > 2 {
 		t.Errorf("it takes %d stripes from afar and %d from nearby", stripesOf(far...), stripesOf(near...))
+	}
+}
+
+// importsBehindASlowLink counts the stripes that a node with a wide downlink takes from far
+// parents, which all miss their offers. Its near peers have each stripe later still.
+func importsBehindASlowLink(t *testing.T, quickNeighbour bool) int {
+	n := newWorld(t).newNode()
+	far, near := n.suppliers(12, 20*ms), n.suppliers(8, 500*ms)
+	for _, p := range far {
+		p.peer.RTT, p.ready = 40*ms, 220*ms
+	}
+	for _, p := range near {
+		p.peer.RTT = 4 * ms
+		p.offer.Whole = wire.DelayOf(100 * ms)
+	}
+	if quickNeighbour {
+		p := n.suppliers(1, 20*ms)[0]
+		p.peer.RTT, p.offer.Spare = 4*ms, 0
+	}
+	n.settle(slices.Concat(far, near)...)
+	n.settle(slices.Concat(far, near)...)
+	return stripesOf(far...)
+}
+
+func TestANodeLeavesImportingToItsNeighboursOnlyIfTheWholeSiteIsLate(t *testing.T) {
+	if got := importsBehindASlowLink(t, false); got > 2 {
+		t.Errorf("behind a shared link it imports %d stripes", got)
+	}
+	if got := importsBehindASlowLink(t, true); got < segment.Needed {
+		t.Errorf("beside a neighbour that is on time it imports only %d stripes", got)
 	}
 }
 

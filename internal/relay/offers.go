@@ -68,9 +68,15 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 		ages[stripe] = whole
 	}
 	for i := range o.mesh.slots {
-		if s := &o.mesh.slots[i]; s.parent != nil && s.parent.parent.proven() {
-			ages[s.stripe] = min(o.mesh.expected(s), whole)
+		s := &o.mesh.slots[i]
+		if s.parent == nil || !s.parent.parent.proven() {
+			continue
 		}
+		// Neighbours would take a stripe that was only rebuilt for one that they need not import.
+		if p := &s.parent.parent; o.mesh.site.crowded() && p.offer.Following && p.rebuilds(s.stripe) {
+			continue
+		}
+		ages[s.stripe] = min(o.mesh.expected(s), whole)
 	}
 	// A root need not have subscribed, and nobody else can start its stripe's tree.
 	for stripe := range o.mesh.dealt.stripes.Stripes() {

@@ -82,6 +82,9 @@ func (p *parent) deals(stripe int) bool {
 	return p.offer != nil && !p.offer.Following && p.offer.Ready[stripe] == 0
 }
 
+// rebuilds reports that it offers a stripe no sooner than it has the whole segment.
+func (p *parent) rebuilds(stripe int) bool { return p.offer.Ready[stripe] >= p.offer.Whole }
+
 func (p *parent) proven() bool { return p.window > 0 }
 
 // useful follows a chunk that was needed. In a backlog a parent would wait seconds for

@@ -24,7 +24,6 @@ type planner struct {
 	leastCost, trialCost time.Duration
 	best                 [segment.Chunks]candidate
 
-	nearest    time.Duration                 // the least round trip to any peer
 	fullImport time.Duration                 // the toll on a stripe from far away
 	arrival    [segment.Chunks]time.Duration // expected, of each stripe that has a slot
 }
@@ -36,12 +35,10 @@ type candidate struct {
 
 func (m *mesh) plan() {
 	m.compareParents()
+	m.watchSite()
 	// Defence: parents that have yet to deliver get only the spare stripes.
 	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
-	p.nearest, p.fullImport = never, scale(m.traffic.queueTime(m.env.Link().Down), importToll)
-	for _, peer := range m.peers {
-		p.nearest = min(p.nearest, max(peer.RTT, time.Millisecond))
-	}
+	p.fullImport = m.importToll()
 	for _, s := range m.slots {
 		if s.parent != nil {
 			p.arrival[s.stripe] = m.expected(&s)
@@ -128,12 +125,10 @@ func (p *planner) cost(s *slot) time.Duration {
 // it. None of them would be quicker for moving alone. A stripe that its parent only
 // rebuilds pays in full, or every node would leave the importing to the others.
 func (p *planner) imported(r route) time.Duration {
-	offer := r.parent.parent.offer
-	if offer.Ready[r.stripe] >= offer.Whole {
+	if r.parent.parent.rebuilds(r.stripe) {
 		return p.fullImport
 	}
-	nearness := float64(p.nearest) / float64(max(r.parent.RTT, p.nearest))
-	return scale(p.fullImport, 1-nearness)
+	return scale(p.fullImport, p.site.farness(r.parent))
 }
 
 // survey finds the best new parent for some stripes.

@@ -116,6 +116,9 @@ func canBeRoot(p *peer) bool {
 func (pb *publisher) rootCost(p *peer, more int) time.Duration {
 	n := p.child.dealt.Len() + more
 	passOn := pb.traffic.burstTime(n*rootFanOut, min(p.parent.uplink(), believedUplink))
+	if p.TCP {
+		passOn += tcpRootToll
+	}
 	return passOn + scale(p.RTT, rootDistanceToll) + time.Duration(n)*pb.crowding(p)/2
 }
 

@@ -356,3 +356,17 @@ func TestOffersTakeLittleOfAThinUplinkHoweverOftenTheyChange(t *testing.T) {
 		t.Errorf("%d offers took %.2f of the uplink", len(offers), share)
 	}
 }
+
+func TestAPublisherDealsNoStripeOverTCPWhileOtherPeersCanTakeIt(t *testing.T) {
+	n := newWorld(t).newNode()
+	chosen := n.suppliers(24, 20*ms)
+	for _, p := range chosen[:4] {
+		p.peer.TCP = true
+	}
+	n.w.run(time.Second)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	if got := len(heardOf[*wire.Chunk](chosen[:4]...)); got > 0 {
+		t.Errorf("peers without datagrams were dealt %d chunks", got)
+	}
+}
