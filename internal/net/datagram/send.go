@@ -269,7 +269,7 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 	if class == History && s.history == nil {
 		return nil, never
 	}
-	if !l.route.direct() && l.carrier.TunnelBacklog() > maxTunnelBacklog {
+	if !l.route.direct() && l.carrier.TunnelBacklog() > s.tunnelRoom() {
 		// Nothing says when the stream has drained, so it is asked ever less often.
 		s.cloggedAt = min(s.cloggedAt, now)
 		return nil, now + min(paceTick+(now-s.cloggedAt)/2, heldDelay)
@@ -279,6 +279,16 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 		return l.nextHistory(now)
 	}
 	return l.nextTip(now)
+}
+
+// tunnelRoom is how many bytes may wait in the tunnel's stream, where they cannot be recalled.
+// A slow one is given a run at a time. Otherwise the streams into a jammed site would keep
+// it jammed for half a minute, with chunks that nobody wants any more.
+func (s *sender) tunnelRoom() int {
+	if s.polls > 0 || s.queue > clearQueue {
+		return 0
+	}
+	return maxTunnelBacklog
 }
 
 // tipLimit always has room for one datagram, and for a timer that fires a little late.
