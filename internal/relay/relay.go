@@ -235,6 +235,14 @@ func (r *Relay) Rate() float64 { return slotCount * r.traffic.rate() }
 // it fetches. It needs only the header, so a node that does not follow can tell too.
 func (r *Relay) Cost(h *chain.Header) (pushed, fetched float64) { return r.traffic.cost(h) }
 
+// UplinkOf is the rate, in bytes a second, that a peer claims for its uplink.
+func (r *Relay) UplinkOf(mp *machine.Peer) float64 {
+	if p := machine.Note[peer](mp, machine.Relay); p != nil {
+		return p.parent.uplink()
+	}
+	return assumedUplink
+}
+
 // Saved tells the relay that the chain has a block, by whatever way.
 func (r *Relay) Saved(h *chain.Header) { r.window.Saved(h) }
 

@@ -163,6 +163,9 @@ func (m *Mesh) copyScores() {
 // Rate is not measured.
 func (m *Mesh) Rate() float64 { return 0 }
 
+// UplinkOf is the same for every peer, since GossipSub does not tell it.
+func (m *Mesh) UplinkOf(*machine.Peer) float64 { return 100e6 / 8 }
+
 // Cost is unknown too.
 func (m *Mesh) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 

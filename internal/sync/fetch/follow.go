@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 )
 
 // Relay is the other way in which blocks come: pushed, as they are published.
@@ -15,6 +16,8 @@ type Relay interface {
 	Deliver(h *chain.Header) bool
 	// Rate is the bytes a second that following took when it was last on, or zero if unknown.
 	Rate() float64
+	// UplinkOf is the bytes a second that a peer claims for its uplink, or a usual rate if it has not said.
+	UplinkOf(p *machine.Peer) float64
 	// Cost is about the bytes that a block takes if it is pushed, and if it is fetched.
 	Cost(h *chain.Header) (pushed, fetched float64)
 }

@@ -41,6 +41,10 @@ const (
 	// strangerRate, in bytes a second, is assumed until a peer has delivered. It
 	// is low so that a stream of new identities cannot win the urgent work.
 	strangerRate = 256 << 10
+	// A stranger is also expected to need slowStartTrips more round trips, and to share
+	// its uplink among askersOfAPeer. Its claim can only put it behind other strangers.
+	slowStartTrips = 3
+	askersOfAPeer  = 4
 )
 
 // Timeouts.

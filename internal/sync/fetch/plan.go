@@ -244,6 +244,9 @@ func (r *round) cost(s *supplier, bytes int, fit fit) float64 {
 	if !s.proven() {
 		// Peers are measured while they share the link, so on a thin one a stranger would beat them all.
 		expected = max(expected, idleShare*r.inflow.drain(bytes))
+		// Among strangers, those that are near and claim a wide uplink go first. Others ask them too.
+		uplink := min(r.config.Relay.UplinkOf(s.peer)/askersOfAPeer, askersOfAPeer*strangerRate)
+		expected += slowStartTrips*s.peer.RTT + seconds(float64(bytes)/uplink)
 	}
 	cost := expected.Seconds() * (1 + 0.25*r.env.Rand().Float64())
 	cost *= float64(1+s.strikes) * (1 - 0.5*r.peers.Score(s.peer))

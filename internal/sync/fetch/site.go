@@ -11,12 +11,16 @@ const (
 	siteFactor = 2
 	// The site is jammed if leastMates such peers are behind, and the node has not gained for jammedAfter.
 	leastMates  = 2
-	jammedAfter = 4 * time.Second
+	jammedAfter = 2 * time.Second
+	// Mates with an uplink of leaderCopies times the chain's rate lead before those without.
+	leaderCopies = 8
 	// In a jam the node must gain on the tip in each jamShareTimeout, which lets the queues drain
-	// first. Otherwise it asks everyone again for as long, and then for twice as long each time.
+	// first. Otherwise jamGrowth times as many nodes lead. A leader that does not gain ends the
+	// jam, and sees no other for as long, and then for twice as long each time.
 	jamShareTimeout = 30 * time.Second
-	// After a second jam it stays with its mates at the tip for up to jamStay, and longer after
-	// each further one. So they return to the relay one by one, and find parents among each other.
+	jamGrowth       = 4
+	// At the tip it stays with its mates for up to jamStay, and jamGrowth times as long after each
+	// further jam. So they return to the relay one by one, and find parents among each other.
 	jamStay = 30 * time.Second
 )
 
@@ -24,20 +28,25 @@ const (
 //
 // A node cannot see that bottleneck. It sees that it is behind with an idle link, that its
 // nearest peers are behind too, and that the others are not. Those near peers become its
-// mates, and all leave the relay. A node with a mate of a greater id then asks only its
-// mates, so the few with the greatest ids have the bottleneck to themselves.
+// mates, and all leave the relay. They are ranked by their uplinks and ids. All but the first
+// ask only their mates, so the few that lead have the bottleneck to themselves.
 //
-// Near peers that lie can take half of the time of a node that was falling behind in any
-// case, and a smaller share each time. To take more they must supply it with blocks.
+// Near peers that lie can cost a node that was falling behind in any case 30 s, or two minutes
+// if there are over sixty of them. To take more they must supply it with blocks.
 type site struct {
 	jammed    bool
-	deferring bool // to a mate with a greater id
+	deferring bool          // to mates that rank higher
+	radius    time.Duration // the round trip within which a peer may be a mate
+	// moreLeaders is how many mates may rank above a node that leads. It grows in steps, since
+	// the site would collapse again if all its nodes lost their patience at once.
+	moreLeaders int
 
 	lag     uint64 // in blocks
 	notedAt time.Time
 
-	returnAt  time.Time // to the relay; zero until the node has been at the tip in this jam
-	nextStay  time.Duration
+	returnAt  time.Time // to the relay; zero until the node is at the tip
+	stay      time.Duration
+	jammedAt  time.Time // when it last was
 	barredFor time.Duration
 	barredAt  time.Time
 }
@@ -50,12 +59,32 @@ func (r *round) reviewSite(old bool) {
 	if t.jammed {
 		judged = r.judgeJam(old, lag < t.lag)
 	} else {
+		// The relay is given long to deliver, but at a bottleneck each second of that fills the queues.
+		old = old || (lag > followingSlack && signedAfter(r.chain.Best(), r.status.Head) > shortBacklogTime)
 		judged = r.lookForJam(!old || lag < t.lag)
 	}
 	if judged {
 		t.lag, t.notedAt = lag, r.now
 	}
-	t.deferring = t.jammed && slices.ContainsFunc(r.suppliers, r.leads)
+	t.deferring = t.jammed && r.rankAmongMates() > t.moreLeaders
+}
+
+// rankAmongMates counts the mates that lead before this node. Near peers that have
+// joined or fallen behind since the jam began become mates too.
+func (r *round) rankAmongMates() (rank int) {
+	_, chainRate := r.scheduler.forecast.rates()
+	wide := r.inflow.link.Up > leaderCopies*chainRate
+	for _, s := range r.suppliers {
+		s.mate = s.mate || (s.peer.RTT < r.site.radius && !s.following)
+		leads := r.config.Relay.UplinkOf(s.peer) > leaderCopies*chainRate
+		if leads == wide {
+			leads = bytes.Compare(s.peer.ID[:], r.config.Self[:]) > 0
+		}
+		if s.mate && leads {
+			rank++
+		}
+	}
+	return rank
 }
 
 // lookForJam reports false while it is too early to say.
@@ -71,7 +100,11 @@ func (r *round) lookForJam(gaining bool) bool {
 	if !r.findMates() {
 		return true
 	}
+	if r.now.Sub(t.jammedAt) > maxHoldOff {
+		t.stay = 0
+	}
 	t.jammed, t.returnAt = true, time.Time{}
+	t.moreLeaders /= jamGrowth
 	r.log.Info("this node and its nearest peers are behind, perhaps at a bottleneck; they will share one download")
 	for _, q := range r.requests {
 		if len(q.needs) > 0 && !q.supplier.mate {
@@ -86,15 +119,19 @@ func (r *round) lookForJam(gaining bool) bool {
 func (r *round) judgeJam(old, gained bool) bool {
 	t := &r.site
 	if !old && t.returnAt.IsZero() {
-		t.returnAt = r.now.Add(time.Duration(r.env.Rand().Float64() * float64(t.nextStay)))
-		t.nextStay = min(2*t.nextStay+jamStay, maxHoldOff)
+		t.stay = min(max(jamGrowth*t.stay, jamStay), maxHoldOff)
+		t.returnAt = r.now.Add(time.Duration(r.env.Rand().Float64() * float64(t.stay)))
 	}
+	t.jammedAt = r.now
 	switch {
-	case !old && !t.deferring, !t.returnAt.IsZero() && r.now.After(t.returnAt):
-		t.jammed = false
 	case !old:
+		t.jammed = t.deferring && r.now.Before(t.returnAt)
+	case !t.returnAt.IsZero() && r.now.Sub(t.notedAt) > 2*jammedAfter:
+		t.returnAt = time.Time{} // those that have returned were too many
 	case r.now.Sub(t.notedAt) < jamShareTimeout:
 		return false
+	case !gained && t.deferring:
+		t.moreLeaders = jamGrowth*(t.moreLeaders+1) - 1
 	case !gained:
 		t.jammed = false
 		t.barredAt, t.barredFor = r.now, min(max(2*t.barredFor, jamShareTimeout), maxHoldOff)
@@ -126,10 +163,7 @@ func (r *round) findMates() bool {
 	}
 	// If as many peers that are just as near have kept up, the site is not to blame.
 	slices.Sort(behind)
-	keptUp, _ := slices.BinarySearch(atTip, siteFactor*behind[(len(behind)-1)/2])
+	r.site.radius = siteFactor * behind[(len(behind)-1)/2]
+	keptUp, _ := slices.BinarySearch(atTip, r.site.radius)
 	return keptUp < len(behind)
-}
-
-func (r *round) leads(s *supplier) bool {
-	return s.mate && bytes.Compare(s.peer.ID[:], r.config.Self[:]) > 0
 }

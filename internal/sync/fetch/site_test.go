@@ -4,17 +4,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/wire"
 )
 
-func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
-	w := newWorld(t, 6)
+// jammedSite has a node fall behind with some near peers that never get a block, and claim an
+// uplink. It returns once the far peers have been willing to answer for 15 s.
+func jammedSite(t *testing.T, mates int, uplink float64) (*world, *node, *chain.Header) {
+	w := newWorld(t, 4+mates)
 	blocks := w.grow(nil, 1, 64*kb)
 	for range 10 {
 		w.run(2 * time.Second)
 		blocks = append(blocks, w.grow(tip(blocks), 1, 64*kb)...)
 	}
 	n := w.holder(nil) // its id is taken as zero, so every mate leads
+	n.peerUplink = uplink
 	jammed := true
 	for range 3 {
 		far := w.holder(tip(blocks))
@@ -27,10 +31,15 @@ func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
 		n.dial(far)
 	}
 	w.run(500 * time.Millisecond)
+	n.host.Call(func() {
+		for _, b := range blocks {
+			n.fetcher.Announced(n.peers[0], b.Header) // which shows the chain's rate
+		}
+	})
 	for _, p := range n.peers {
 		p.RTT = 300 * time.Millisecond
 	}
-	for range 2 {
+	for range mates {
 		near := w.holder(nil)
 		near.tamper = func(m wire.Message, send sender) {
 			switch said := m.(type) {
@@ -46,8 +55,27 @@ func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
 	w.run(10 * time.Second)
 	jammed = false
 	w.run(15 * time.Second)
+	return w, n, tip(blocks)
+}
+
+func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
+	w, n, head := jammedSite(t, 2, 100e6/8)
 	if height := n.stages.Head().Height; height > 0 || !n.pruned {
 		t.Fatalf("it fetched %d blocks from afar, and has left the relay: %v", height, n.pruned)
 	}
-	w.reach(tip(blocks), 20*time.Second, n)
+	w.reach(head, 20*time.Second, n)
+}
+
+func TestTheNodesOfASiteLoseTheirPatienceInOrderOfRank(t *testing.T) {
+	w, n, head := jammedSite(t, 8, 100e6/8)
+	w.run(20 * time.Second)
+	if height := n.stages.Head().Height; height > 0 {
+		t.Fatalf("it ranks ninth, and fetched %d blocks from afar as soon as the second would", height)
+	}
+	w.reach(head, 30*time.Second, n)
+}
+
+func TestANodeDoesNotWaitForNearPeersWithThinUplinks(t *testing.T) {
+	w, n, head := jammedSite(t, 2, 1e6/8)
+	w.reach(head, 0, n)
 }

@@ -30,7 +30,8 @@ func (f *Fetcher) noteHoldings() {
 	if best := f.chain.Best(); best != t.best {
 		t.best, t.movedAt = best, f.env.Now()
 	}
-	following := status.Mode == stages.Live && t.best.Height <= status.Head.Height+followingSlack
+	// In a jam, blocks pass through the site one by one, so the mates must know who has which.
+	following := status.Mode == stages.Live && t.best.Height <= status.Head.Height+followingSlack && !f.site.jammed
 	if following != t.following {
 		t.following, t.flipped = following, !t.flipped
 		t.alarm.within(0)

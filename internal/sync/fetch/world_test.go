@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -101,13 +102,14 @@ type node struct {
 	sought  []wire.Address
 
 	// tamper, if set, sees what the node sends, and passes on what it likes.
-	tamper   func(m wire.Message, send func(wire.Message))
-	estimate *machine.Link // if set, in place of the transport's
-	stream   float64       // the rate that following takes
-	copies   float64       // of a block that following takes
-	relaying bool
-	pruned   bool       // the fetcher has told the relay not to follow the tip
-	replayed chain.Hash // a block that the relay is receiving in any case
+	tamper     func(m wire.Message, send func(wire.Message))
+	estimate   *machine.Link // if set, in place of the transport's
+	stream     float64       // the rate that following takes
+	copies     float64       // of a block that following takes
+	peerUplink float64       // that every peer claims
+	relaying   bool
+	pruned     bool       // the fetcher has told the relay not to follow the tip
+	replayed   chain.Hash // a block that the relay is receiving in any case
 
 	checked       int // signatures
 	liars, failed map[wire.PeerID]bool
@@ -149,6 +151,8 @@ func (n *node) boot() {
 
 // Rate, Cost, Follow and Deliver make the node its own fetch.Relay.
 func (n *node) Rate() float64 { return n.stream }
+
+func (n *node) UplinkOf(*machine.Peer) float64 { return cmp.Or(n.peerUplink, 100e6/8) }
 
 func (n *node) Cost(h *chain.Header) (pushed, fetched float64) {
 	return n.copies * float64(h.PayloadBytes()), float64(h.PayloadBytes())

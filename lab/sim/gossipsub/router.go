@@ -94,6 +94,9 @@ func (r *Router) Left(p *machine.Peer) {
 // Rate is not measured.
 func (r *Router) Rate() float64 { return 0 }
 
+// UplinkOf is the same for every peer, since GossipSub does not tell it.
+func (r *Router) UplinkOf(*machine.Peer) float64 { return 100e6 / 8 }
+
 // Cost is unknown too.
 func (r *Router) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 
