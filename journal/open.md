@@ -128,7 +128,6 @@
 - In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
 - `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
-- No unit test holds the correction of an uplink by late losses, the fair queueing of history by whole messages, the uplink that is set aside for upkeep, or the quicker measuring of new routes.
 - It has 3,300 lines and the transport under it 4,100. They had 85 and 116 constants when those were last counted, and have gained a few. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
@@ -144,8 +143,7 @@
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
-- No test fails without the limit on the first round of pulls, the rule for pulls in a long backlog, or the longer keeping of rebuilt segments. The last changed nothing in the runs that were made.
-- No test fails without the toll for revoking, the floor under a forecast, or the distrust of wild offers. Only scenarios have shown a use for the last two, and none for the first.
+- No test fails without the longer keeping of rebuilt segments, which changed nothing in the runs that were made.
 - Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
 
 ## The download

@@ -72,6 +72,7 @@ func (m *mesh) arrived(p *peer, pt *part, stripe int) {
 // measured, it is believed to be no earlier than the node's other routes.
 func (m *mesh) forecast(r route) time.Duration {
 	claim := m.claimed(r)
+	// Defence: a wild offer is not passed on before it has been measured.
 	return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival()), m.whole+longestWait)
 }
 

@@ -152,6 +152,7 @@ func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
 		if s.parent == p && !grant.Stripes.Has(s.stripe) {
 			m.prune(s)
 			p.parent.spare = 0
+			// Defence: revoked stripes are not grafted again at once.
 			p.parent.lateness = max(p.parent.lateness, 0) + revocationToll
 		}
 		switch {

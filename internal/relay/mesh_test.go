@@ -393,6 +393,87 @@ func TestANodeDoesNotRepeatAnOfferThatIsTooGoodToBeTrue(t *testing.T) {
 	}
 }
 
+func TestANodeDoesNotRepeatAWildOfferForARouteThatItHasYetToMeasure(t *testing.T) {
+	n := newWorld(t).newNode()
+	all, child := n.suppliers(8, 20*ms), n.stranger()
+	n.settle(all...)
+	liars := n.suppliers(4, 20*ms)
+	for _, p := range liars {
+		p.offerAll(-5 * time.Second)
+	}
+	for _, p := range all {
+		n.drop(p.end)
+	}
+	n.w.run(interval)
+	n.serve(large, liars...)
+	for _, offer := range heardOf[*wire.Offer](child) {
+		if offer.BaseMs < 0 {
+			t.Fatalf("it offers chunks %d ms before they are published", -offer.BaseMs)
+		}
+	}
+}
+
+func TestAParentWhoseOffersAreWildLosesItsStripesThoughItDelivers(t *testing.T) {
+	n := newWorld(t).newNode()
+	liars, honest := n.suppliers(4, 20*ms), n.suppliers(12, 60*ms)
+	all := slices.Concat(liars, honest)
+	n.settle(all...)
+	for _, p := range liars {
+		p.offerAll(-5 * time.Second)
+	}
+	for range 10 {
+		n.serve(large, all...)
+	}
+	if held := stripesOf(liars...); held > 3 {
+		t.Errorf("parents that offer chunks 5 s before they have them keep %d stripes", held)
+	}
+}
+
+func TestWhatIsMeasuredOnANewRouteSoonOutweighsItsOffer(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents := slices.Concat(n.suppliers(1, 0), n.suppliers(8, 500*ms))
+	pass := func(blocks int) {
+		for range blocks {
+			b := n.w.sign(tiny)
+			for _, p := range parents {
+				p.relay(b)
+			}
+			n.w.run(100 * ms)
+		}
+	}
+	pass(10)
+	parents[0].offer.Spare = 0
+	pass(200)
+	boaster := n.suppliers(1, 0)[0]
+	boaster.ready = 400 * ms
+	parents = append(parents, boaster)
+	pass(6)
+	first := boaster.granted
+	pass(18)
+	child := n.stranger()
+	pass(3)
+	var latest time.Duration
+	for stripe := range (first & boaster.granted).Stripes() {
+		latest = max(latest, heardOf[*wire.Offer](child)[0].Ready[stripe].Duration())
+	}
+	if latest < boaster.ready/2 {
+		t.Errorf("after 2 s it offers at %v stripes that come at %v", latest, boaster.ready)
+	}
+}
+
+func TestAParentThatTakesItsStripesBackIsNotGivenThemAgainAtOnce(t *testing.T) {
+	n := newWorld(t).newNode()
+	fickle, steady := n.suppliers(8, 20*ms), n.suppliers(8, 60*ms)
+	n.settle(slices.Concat(fickle, steady)...)
+	for _, p := range fickle {
+		p.grant(0)
+	}
+	n.w.run(2 * interval)
+	if held := stripesOf(fickle...); held > segment.Needed/2 {
+		t.Errorf("they have %d stripes again", held)
+	}
+}
+
 func TestAParentWhoseClockIsWrongIsJudgedLikeAnyOther(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
 		n := newWorld(t).newNode()

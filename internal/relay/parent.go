@@ -158,6 +158,7 @@ func (h *host) distrust(p *peer) time.Duration {
 	if p.Stalled {
 		return 2 * worstScoreToll
 	}
+	// Defence: wild offers cost a parent its stripes.
 	misled := min(max(p.parent.lateness-wildLateness, 0), worstScoreToll)
 	return misled + scale(worstScoreToll, max(-h.judge.Score(p.Peer), 0))
 }

@@ -32,6 +32,40 @@ func TestOnlyWhatASegmentLacksIsPulled(t *testing.T) {
 	}
 }
 
+func TestTheFirstRoundOfPullsAsksForLittleHoweverMuchIsLacking(t *testing.T) {
+	n := newWorld(t).newNode()
+	all := n.suppliers(10, 20*ms)
+	n.settle(all...)
+	b := n.w.sign(large)
+	all[0].announce(b)
+	n.w.await("it pulls", time.Second, func() bool { return len(heardOf[*wire.Pull](all...)) > 0 })
+	asked := 0
+	for _, pull := range heardOf[*wire.Pull](all...) {
+		asked += int(pull.Count)
+	}
+	if asked > segment.Needed/4 {
+		t.Errorf("it asked for %d chunks, which its parents may be about to push", asked)
+	}
+}
+
+func TestInALongBacklogOnlyTheOldestSegmentIsPulled(t *testing.T) {
+	for segments, want := range map[int]int{4: 4, 40: 1} {
+		n := newWorld(t).newNode()
+		all := n.suppliers(10, 20*ms)
+		n.settle(all...)
+		b := n.w.sign(slices.Repeat([]int{tiny}, segments)...)
+		all[0].announce(b)
+		n.w.run(time.Second)
+		pulled := map[segment.ID]bool{}
+		for _, pull := range heardOf[*wire.Pull](all...) {
+			pulled[pull.Segment] = true
+		}
+		if len(pulled) != want || !pulled[b.segments[0].ID] {
+			t.Errorf("of %d segments that are overdue it pulled %v", segments, pulled)
+		}
+	}
+}
+
 func TestRepairFindsTheOneHonestNeighbourAmongMany(t *testing.T) {
 	n := newWorld(t).newNode()
 	liars := n.suppliers(60, 0)

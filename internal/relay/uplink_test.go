@@ -182,6 +182,24 @@ func relayOn(t *testing.T, uplink float64) (n *node, parents []*puppet) {
 	return n, parents
 }
 
+func TestAThinUplinkKeepsRoomForTheUpkeepOfEachPeer(t *testing.T) {
+	granted := func(idlePeers int) (count int) {
+		n, _ := relayOn(t, 2e6/8)
+		for range idlePeers {
+			n.stranger()
+		}
+		for range 12 {
+			n.stranger().insist(16)
+		}
+		n.w.run(time.Second)
+		return n.Status().Granted
+	}
+	few, many := granted(0), granted(100)
+	if many == 0 || many > few/2 {
+		t.Errorf("on 2 Mbit/s it grants %d stripes, and %d with a hundred more peers", few, many)
+	}
+}
+
 func TestLeechesCannotBookMoreThanTheUplinkCarries(t *testing.T) {
 	const thinStripes = 100
 	n, parents := relayOn(t, thinStripes*large/segment.Needed/interval.Seconds())

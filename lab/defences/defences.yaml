@@ -828,6 +828,18 @@
 - name: Roots do not pass to the few peers that claim to follow
   never: 'chosen >= leastChosenRoots'
   test: TestThePeersThatStillFollowDoNotInheritEveryRoot
+- name: A wild offer is not passed on before it has been measured
+  old: 'return min(max(claim+m.correction(r.parent)-m.drained(claim), m.firstArrival())'
+  new: 'return min(claim+m.correction(r.parent)-m.drained(claim)'
+  test: TestANodeDoesNotRepeatAWildOfferForARouteThatItHasYetToMeasure
+- name: Wild offers cost a parent its stripes
+  old: 'misled :='
+  new: 'misled := 0 *'
+  test: TestAParentWhoseOffersAreWildLosesItsStripesThoughItDelivers
+- name: Revoked stripes are not grafted again at once
+  old: 'p.parent.lateness = max(p.parent.lateness, 0) + revocationToll'
+  new: ''
+  test: TestAParentThatTakesItsStripesBackIsNotGivenThemAgainAtOnce
 - name: A parent that skimps is seldom given more
   always: 'now.Sub(p.skimpedAt) > skimpingPause'
   test: TestAParentThatSkimpsIsSeldomGivenMore

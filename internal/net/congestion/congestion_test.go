@@ -76,6 +76,20 @@ func TestAThirdOfThePeersCannotInventAnOverflow(t *testing.T) {
 	}
 }
 
+// A peer whose whole run was dropped reports that only when it is polled, so the samples show all as delivered.
+func TestLossesThatAreLearntOfLateLowerTheRateWhileTheyGoOn(t *testing.T) {
+	b := NewBottleneck(0, 2*linkRate, 100*time.Millisecond)
+	for i, now := 0, time.Duration(0); now < 10*time.Second; i++ {
+		peer := uint32(i * 7 % peers)
+		now += Time(chunkBytes, b.Rate())
+		b.Add(Sample{Peer: peer, Left: now, Inferred: true, Queue: 20 * time.Millisecond, Votes: true, Bytes: chunkBytes, Packets: 6}, peers)
+		b.AddLate(peer, false, int(6*max(1-linkRate/b.Rate(), 0)+0.5))
+	}
+	if b.Rate() < 0.7*linkRate || b.Rate() > 1.3*linkRate {
+		t.Errorf("the rate is taken for %.0f, and is %.0f", b.Rate(), linkRate)
+	}
+}
+
 func TestPacketsThatAStalledReaderFindsTogetherProveNoRate(t *testing.T) {
 	b := NewBottleneck(0, linkRate, 100*time.Millisecond)
 	burst(&b, 0, linkRate, func(s *Sample) {

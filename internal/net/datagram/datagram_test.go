@@ -223,6 +223,41 @@ func TestTheLowestPriorityLeavesFirstAmongAllPeersAndHistoryLast(t *testing.T) {
 	}
 }
 
+func TestPeersShareTheUplinkByWholeMessagesOfHistory(t *testing.T) {
+	const askers, size = 20, 40_000
+	w := newWorld(t)
+	hub := w.newNode()
+	var ends []*end
+	var begun, mostOpen int
+	for range askers {
+		a, _ := w.connect(hub, w.newNode(), true)
+		a.tamper = func(r *Run) {
+			if r.Class != History {
+				return
+			}
+			if r.Offset == 0 && r.Pieces&1 != 0 {
+				begun++
+			}
+			mostOpen = max(mostOpen, begun)
+			if r.Ends && r.Pieces>>(r.Count-1) != 0 {
+				begun--
+			}
+		}
+		ends = append(ends, a)
+	}
+	w.run(time.Second)
+	for _, a := range ends {
+		a.send(History, 0, size)
+	}
+	w.run(2 * time.Second)
+	for _, a := range ends {
+		a.far.hasAll(History, 1)
+	}
+	if mostOpen > askers/2 {
+		t.Errorf("%d of %d messages were on their way at once", mostOpen, askers)
+	}
+}
+
 func TestAPeerIsHeldToItsShare(t *testing.T) {
 	arrived := func(share float64) int {
 		w, a, b := pair(t, true)
