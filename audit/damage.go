@@ -28,7 +28,7 @@ func (v *victim) damageUnderfoot(ctx context.Context) error {
 func (v *victim) damage() (lost string, _ error) {
 	var done []string
 	for range 1 + v.rng.IntN(3) {
-		pattern := pick(v.rng, "blocks/*", "blocks/*", "blocks/*.log", "state/*", "state/*", "state/*/*", "peers", "[bs]*")
+		pattern := pick(v.rng, "blocks/*", "blocks/*", "blocks/*.log", "state/*", "state/*", "state/*/*", "peers", "node.key", "[bs]*")
 		files, _ := filepath.Glob(filepath.Join(v.datadir(), pattern)) // a valid pattern
 		if len(files) == 0 {
 			continue
@@ -36,7 +36,8 @@ func (v *victim) damage() (lost string, _ error) {
 		path := pick(v.rng, files...)
 		how := pick(v.rng, "deleted", "deleted", "cut short", "flipped", "flipped", "zeroed", "stale", "abandoned", "foreign", "replaced", "swapped", "lengthened")
 		info, err := os.Stat(path)
-		if err != nil || info.Size() == 0 {
+		twin := pattern == "node.key" && how == "foreign" // two nodes with one id are an operator's mistake
+		if err != nil || info.Size() == 0 || twin {
 			continue
 		}
 		harm := v.harm

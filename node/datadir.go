@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"syscall"
 
@@ -96,23 +97,27 @@ func (f file) Save(data []byte) error {
 	return durable.SyncDir(f.fs, f.dir)
 }
 
-// loadKey reads the node's identity, and makes one on the first start.
-func loadKey(f file) (ed25519.PrivateKey, error) {
+// loadKey reads the node's identity, and makes one if it is missing or damaged.
+func loadKey(f file, log *slog.Logger) (ed25519.PrivateKey, error) {
 	text, err := f.Load()
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the node's identity: %w", err)
 	}
-	if text == nil {
-		_, key, _ := ed25519.GenerateKey(nil)
-		text, _ = chain.Bytes(key.Seed()).MarshalText()
-		if err := f.Save(append(text, '\n')); err != nil {
-			return nil, fmt.Errorf("cannot save the node's identity: %w", err)
-		}
-		return key, nil
-	}
 	var seed chain.Bytes
-	if seed.UnmarshalText(bytes.TrimSpace(text)) != nil || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%s is damaged; remove it, and the node will take a new identity", f.path())
+	if seed.UnmarshalText(bytes.TrimSpace(text)) == nil && len(seed) == ed25519.SeedSize {
+		return ed25519.NewKeyFromSeed(seed), nil
 	}
-	return ed25519.NewKeyFromSeed(seed), nil
+	if text != nil {
+		kept := f.path() + ".damaged"
+		if err := f.fs.Rename(f.path(), kept); err != nil {
+			return nil, fmt.Errorf("cannot set aside the node's damaged identity: %w", err)
+		}
+		log.Error("the node's identity is damaged, so it takes a new one; if others bootstrap from it or pin it, restore the file", "file", f.path(), "kept_as", kept)
+	}
+	_, key, _ := ed25519.GenerateKey(nil)
+	text, _ = chain.Bytes(key.Seed()).MarshalText()
+	if err := f.Save(append(text, '\n')); err != nil {
+		return nil, fmt.Errorf("cannot save the node's identity: %w", err)
+	}
+	return key, nil
 }

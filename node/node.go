@@ -139,7 +139,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 	}
 	n.closers = append(n.closers, store.Close)
 	if cfg.Key == nil {
-		cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile})
+		cfg.Key, err = loadKey(file{fs, cfg.DataDir, keyFile}, cfg.Log)
 		if err != nil {
 			return err
 		}

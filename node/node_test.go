@@ -88,6 +88,27 @@ func TestAPowerCutJustAfterTheFirstStartKeepsTheIdentityAndTheHead(t *testing.T)
 	}
 }
 
+func TestADamagedIdentityIsSetAsideAndTheNodeKeepsItsHead(t *testing.T) {
+	for _, text := range []string{"", "0x12"} {
+		fs := vfs.NewMem()
+		cfg := config(fs)
+		first := run(t, cfg)
+		head := extend(t, first)
+		first.Close()
+		key := file{fs, cfg.DataDir, keyFile}
+		if err := key.Save([]byte(text)); err != nil {
+			t.Fatal(err)
+		}
+		if again := run(t, cfg); again.head().Hash() != head.Hash() {
+			t.Errorf("it came back at %s", again.head().Ref())
+		}
+		key.name += ".damaged"
+		if kept, err := key.Load(); kept == nil || string(kept) != text {
+			t.Errorf("what was kept is %q: %v", kept, err)
+		}
+	}
+}
+
 func TestAFailedDiskStopsTheNodeAndCloseSaysWhy(t *testing.T) {
 	var full atomic.Bool
 	n := run(t, config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
