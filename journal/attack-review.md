@@ -205,3 +205,36 @@ In one run of the audit a node had the best chain's headers and two honest peers
 Each refusal of that block rested a peer, for up to 8 s, and when the peer woke it was an even chance which of the two chains it was asked for first. So the wait had no bound: in a simulated test with one
 peer it was up to 36 s in 12 rounds. A peer that wakes from a long rest is now offered other work before the block that it last lacked, and the wait is at most one rest.
 Several withheld blocks at once still leave it to chance.
+
+## The second protocol, attacked from its specification
+
+Two readers who had written none of it took [the protocol pages](../docs/protocol/README.md) in turn: the datagram transport, the relay, segments and hole punching.
+The first left only commits, so the first table is drawn from their messages and tests, and its figures were not measured again. Each fix is listed in [lab/defences](../lab/defences/defences.yaml) or has the test that is named.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Replay the last minute's segments to a node that has just started | Every honest parent was blamed for withholding, and one chunk kept an old block from being fetched | A chunk is old after 8 s, and no parent owes a segment from before its grant (`85cfbca`) | `TestParentsAreNotBlamedForSegmentsFromBeforeTheirTime` |
+| Replay history to a node that is fetching headers | It passed on 2,000 headers a second, enough for its peers to drop it | Age is reckoned from the best header, linked or not (`85cfbca`) | `TestANodeThatIsFarBehindPassesOnNoReplayedHistory` |
+| Complete a segment unasked, before a distant node's parents are due | All of them were blamed at every block | They are judged only after their usual time (`d4ff5b4`) | `TestParentsThatKeepToTheirOffersAreNotBlamedBecauseAStrangerIsQuicker` |
+| Ask for history between blocks, and report false queues | Twenty liars took the estimate of a 100 Mbit/s uplink to 128 kbit/s, and a block from 130 ms to between 1 and 8 s | Only a share of the dialled peers can lower an estimate (`72f2da2`) | `TestPeersThatDialledANodeCannotLowerItsUplink` |
+| Report a queue of 4 s during a download | Reports to all peers were 4 s apart, and 3 of 40 answers came in time | A peer's reports wait no longer than the queue that it claims itself (`b58cc88`) | `TestALiarCannotHoldBackTheReportsToAnotherPeer` |
+| Ask small questions, and deny the answers | Fifty peers took a block from 370 ms to 2.4 s on 20 Mbit/s | Bundles have a rate for each peer (`720bf58`) | `TestAnswersThatALiarDeniesTakeLittleOfTheUplink` |
+| Deny every chunk | A leech got five copies ahead of the later tiers | Third and later copies go last (`18a4787`) | `TestChunksThatLiarsDenyDoNotKeepTheirPlaceInTheQueue` |
+| Chain claims of single blocks backwards through 200 peers | A catch-up stood still for tens of seconds | Spans are merged once in a plan, and checks of a `Status` share one rate (`f90fa51`) | `TestClaimsThatAreChainedBackwardsDoNotHangAPlan` |
+| Flood with the shortest datagrams, or with requests that an archive refers | 109 Mbit/s took 0.56 of a core; each referral could sort all peers | Both have a rate (`8b3ca42`) | `TestAFloodOfShortDatagramsEndsTheConnection`, `TestReferralsAreRateLimited` |
+| Name a private address as a holder, or ask for one | The node dialled it, or told it | The rule for other addresses applies (`8b3ca42`) | `TestHoldersInAPrivateNetworkAreNeitherTakenFromAStrangerNorNamedToOne` |
+| Ask for compressed answers, and read slowly | Each held up to 17 times what it was charged | Only the compressed bytes are kept (`f649fb1`) | `TestACompressedAnswerThatWaitsDoesNotKeepItsParts` |
+| Name an honest node as a holder at a wrong port, whenever the last such dial ends | A starved node never dialled it, nor a bootstrap | A dial that a peer prompted keeps no other out (`816b1d0`) | `TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled` |
+
+The second reader began with those fixes, and found a way round one and a new hole in another. Each test failed before its fix. None of these was run against a whole node.
+
+| Attack | Effect before | Fix | Test |
+|---|---|---|---|
+| Overhear one short datagram, and send it again from any address | Nothing remembered which had come, so each copy counted towards the new limit. After about 1 MB the connection ended, and the honest peer's next handshake was held off | A datagram is admitted once, by a ring of bits as in IPsec | `TestReplayingAPeersDatagramCostsThatPeerNothing` |
+| As an introducer, name an honest node as a holder at a wrong port, and introduce it while that dial hangs | The failure stopped every dial to its id for 30 s, which could be renewed | Only the address that failed is avoided | `TestAnIntroducerCannotKeepAnHonestNodeFromBeingDialled` |
+| Pass on a certificate for another branch, and withhold the headers below it | After 10 s the node answered again, from a branch that finality had ruled out. That broke promise 3 | [That refusal no longer lapses](liveness.md) | `TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse` |
+
+**Left, from reading.** A signed header that is heavier than the chain, but invalid or ruled out, becomes the relay's best, and anyone can replay it. Until the chain outweighs it, offers no longer reveal a header that a node's six suppliers withhold, and only polls do.
+
+**Looked for in vain, by reading:** a nonce used twice across the tunnel and UDP; a wrap of message numbers within the replay window; a piece or a report that indexes out of range; a key's id that displaces another connection's;
+a replayed attempt that supersedes a newer one; and an introduction that aims packets at a third party beyond the one handshake that is documented.

@@ -7,6 +7,7 @@
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
 - After a power cut, a loss in what the newest log gained in its last seconds still looks like a crash, since `TAIL` is not synced.
 - Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
+- A live node keeps answering while a certificate up to 3 blocks above its head is not linked to it, for as long as the headers are withheld ([liveness.md](liveness.md)). Promise 3 makes no such exception.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
 - The swarm has not run a full 10,000 seeds since the last fix to the stages.
@@ -44,13 +45,13 @@
 
 - `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block ([figures](../results/one-node.md#the-siege)). Callers alone now add next to nothing.
   Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
-- The intruder never has the node send it datagrams directly, so false reports over UDP have only unit tests. Nothing attacks a node while it catches up, or floods one with sealed datagrams at the link's rate.
+- The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node, but no run of either is recorded.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
 - A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
-- History that nobody asked for is put together like any other, and counts towards the estimate of the downlink of a node that has no parents.
+- History that nobody asked for is put together like any other.
 - No attack on a real node leaves data of QUIC's unacknowledged. Only a unit test holds that charge.
 - A chunk of state is dear because it is cut at the finalized block. Chunks now get half of the cores, and what that costs a node that starts from a checkpoint has not been measured.
-- Checks of the signatures in a `Status` or `Finality`, and answers with addresses, are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either: a hundred attackers that came back from a new host after each ban took 1.35 cores.
+- Answers with addresses are limited for each peer but have no limit for the node. Handshakes from sources that are new have none either: a hundred attackers that came back from a new host after each ban took 1.35 cores.
 - Tables that quic-go has grown for full frames are not charged: about 400 KB a stream at the first window.
 - The minute for which a starved node did not dial its only honest peer was not reproduced; four ways to it were closed. A peer that has never delivered, and is not asked during its trial, still waits for the rest of the book.
 
