@@ -174,7 +174,7 @@ func (s *story) step(ctx context.Context) (string, error) {
 	}
 	fork := head.at(head.Height - rng.Int64N(min(head.Height-s.final.Height, 8)+1))
 	outweigh, sound := head.Weight-fork.Weight+1, make([]string, 1+rng.IntN(6))
-	switch what := pick(rng, "extend", "extend", "heavier", "tie", "flip back", "invalid", "invalid", "finalize", "below finality", "lighter but final", "restart", "odd clock", "long rival", "long rival"); what {
+	switch what := pick(rng, "extend", "extend", "heavier", "tie", "flip back", "invalid", "invalid", "finalize", "below finality", "lighter but final", "final but withheld", "restart", "odd clock", "long rival", "long rival"); what {
 	case "long rival":
 		return s.longRival(ctx)
 	case "heavier":
@@ -206,12 +206,28 @@ func (s *story) step(ctx context.Context) (string, error) {
 		branch := s.grow(fork, 1, "")
 		s.final = branch[0]
 		return what, errors.Join(s.certify(s.final.ref), s.submit(branch))
+	case "final but withheld":
+		if head.Height-fork.Height >= 2 {
+			return what, s.withholdFinal(ctx, s.grow(fork, 1, "", ""))
+		}
 	case "restart":
 		return what, s.restart(rng.IntN(len(s.nodes)))
 	case "odd clock":
 		return what, s.submit(s.grow(head, 1, what, ""))
 	}
 	return "extend", s.submit(s.grow(head, 1+rng.Int64N(3), sound...))
+}
+
+// withholdFinal certifies the end of a rival branch long before it hands that over. The node
+// that is told cannot know how deep the fork lies, and so must refuse for all that time.
+func (s *story) withholdFinal(ctx context.Context, branch []*draft) error {
+	s.final = branch[len(branch)-1]
+	err := s.certify(s.final.ref)
+	sleep(ctx, lapseMs*time.Millisecond)
+	if _, st := statusOf(s.net.Nodes[0].RPC); st.State == "live" {
+		err = errors.Join(err, fmt.Errorf("it is live at %v, which %v rules out", st.Head, s.final.ref))
+	}
+	return errors.Join(err, s.submit(branch))
 }
 
 // longRival extends the chain by large blocks, and then hands over a longer
