@@ -139,14 +139,21 @@ type Link struct {
 	DownBusy bool
 	// UpBacklog is how long the uplink needs for what has been pushed and not sent.
 	UpBacklog time.Duration
+	// UpDoubt is the share of Up that may not be there. It is zero unless the node has
+	// only TCP, whose streams hide a full uplink.
+	UpDoubt float64
 }
+
+// SureUp is as much of Up as is not in doubt.
+func (l Link) SureUp() float64 { return l.Up * (1 - l.UpDoubt) }
 
 // Upkeep is the bytes a second that one chore may take, such as dialling or keeping all
 // peers informed. Chores grow when blocks are late, so without a bound they would keep
 // a thin link full, and the blocks late.
 func (l Link) Upkeep() float64 {
 	const share = 0.05
-	return share * min(l.Up, l.Down)
+	const thinnest = 500e3 / 8 // a lower estimate mostly shows slow peers
+	return share * max(min(l.SureUp(), l.Down), thinnest)
 }
 
 // UpkeepTime is how often a chore of so many bytes may be repeated.

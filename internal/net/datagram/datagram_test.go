@@ -489,3 +489,19 @@ func TestALossIsRepairedSoonAfterReorderingAndAtOnceWithout(t *testing.T) {
 		t.Errorf("long after reordering a repair took %v, and before it %v", took, prompt)
 	}
 }
+
+func TestANodeWithoutUDPIsSureOnlyOfTheUplinkThatItHasUsed(t *testing.T) {
+	w, direct, _ := pair(t, true)
+	if link := direct.node.Measured(w.now); link.SureUp() != link.Up {
+		t.Errorf("with UDP it is sure of %.0f of %.0f", link.SureUp(), link.Up)
+	}
+	w, a, _ := pair(t, false)
+	before := a.node.Measured(w.now).SureUp()
+	for i := range 200 {
+		a.send(Tip, uint64(i), chunkBytes)
+		w.run(10 * time.Millisecond)
+	}
+	if after := a.node.Measured(w.now).SureUp(); before > 2e6/8 || after < 1.5*before {
+		t.Errorf("it is sure of %.0f bytes a second, and then of %.0f", before, after)
+	}
+}

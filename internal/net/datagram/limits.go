@@ -126,6 +126,11 @@ const (
 	// Until they are measured, the links are taken to be those of an ordinary home.
 	uplinkGuess   = 25e6 / 8
 	downlinkGuess = 50e6 / 8
+	// A node with only TCP is sure of tunnelledGuess, or of carriedFactor times the most that
+	// it has delivered in a second. That fades by carriedFade with each second of sending.
+	tunnelledGuess = 1.5e6 / 8
+	carriedFactor  = 2
+	carriedFade    = 0.97
 	// A burst may queue for so long. The sender can keep its queue to itself, where it
 	// is ordered by priority, but a downlink's is all that joins its senders' bursts.
 	uplinkTargetDelay   = 5 * time.Millisecond

@@ -45,6 +45,7 @@ type Link struct {
 // only ever uses its tunnel.
 func (n *Node) NewLink(now time.Duration, c Carrier, peer *machine.Peer, udp bool) *Link {
 	n.links++
+	n.hasUDP = n.hasUDP || udp
 	return &Link{
 		node: n, carrier: c, peer: peer, id: n.links,
 		route: newRoute(now, udp), in: newReceiver(now), out: newSender(now),

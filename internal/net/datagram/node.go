@@ -59,6 +59,7 @@ type Node struct {
 	alarm   time.Duration
 	counted Counters
 	links   uint32 // ever made
+	hasUDP  bool   // one of those had a direct way to try
 	pushes  uint64 // orders messages of equal priority
 	backlog int    // bytes that have been pushed and not sent
 
@@ -103,8 +104,19 @@ func (n *Node) Measured(now time.Duration) machine.Link {
 		Up:        n.up.Rate(),
 		Down:      n.down.Rate(),
 		DownBusy:  n.down.busy(now),
+		UpDoubt:   n.upDoubt(),
 		UpBacklog: congestion.Time(float64(n.backlog), n.up.Rate()),
 	}
+}
+
+// upDoubt is the share of the uplink's estimate that a node without UDP has not made good.
+// Its streams repeat what a full uplink drops, so it sees no loss. It may send too few
+// pieces to see a queue either, while its acknowledgements alone fill the link.
+func (n *Node) upDoubt() float64 {
+	if n.links == 0 || n.hasUDP {
+		return 0
+	}
+	return max(1-max(tunnelledGuess, carriedFactor*n.up.carried.rate())/n.up.Rate(), 0)
 }
 
 // Flush does what has come due, and sends what may be sent. It reads the clock for each

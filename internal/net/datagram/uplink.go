@@ -32,6 +32,7 @@ const (
 type uplink struct {
 	congestion.Bottleneck
 	throughput congestion.Throughput // while there are no voters
+	carried    carried
 	standing   standingQueue
 	jam        jam
 	credit     tokenbucket.Bucket
@@ -76,6 +77,21 @@ type record struct {
 	tunnelled  bool
 	first      bool // of a burst
 }
+
+// carried is the most bytes of pieces that have lately been delivered in a second.
+type carried struct {
+	second        time.Duration
+	current, peak float64
+}
+
+func (c *carried) add(now time.Duration, bytes int) {
+	if second := now.Truncate(time.Second); second != c.second {
+		*c = carried{second: second, peak: max(c.current, c.peak*carriedFade)}
+	}
+	c.current += float64(bytes)
+}
+
+func (c *carried) rate() float64 { return max(c.current, c.peak) }
 
 // activePeers counts the peers that were sent pieces directly, in this period and in the last.
 type activePeers struct {
@@ -206,6 +222,7 @@ func (u *uplink) settle(l *Link, f flight, lost int, excused bool) {
 
 // measure takes in how many bytes a report has shown to be delivered, and the delay of the newest flight.
 func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report) {
+	u.carried.add(now, bytes)
 	standing := u.standing.add(now, report.Queue)
 	if u.active.voters() == 0 {
 		u.throughput.Add(&u.Bottleneck, now, bytes, f.delayEvidence(report))
