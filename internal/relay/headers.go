@@ -93,6 +93,10 @@ func (hs *headers) remember(h *chain.Header) *wire.Announce {
 	if forgotten := hs.relayed.add(h.Hash(), h); forgotten != nil {
 		hs.forgottenWeight = max(hs.forgottenWeight, forgotten.Weight)
 	}
+	if hs.best != nil && h.Height > hs.best.Height && h.TimeMs >= hs.best.TimeMs {
+		gap := milliseconds(int64(min((h.TimeMs-hs.best.TimeMs)/(h.Height-hs.best.Height), recentMs)))
+		hs.blockGap += (gap - hs.blockGap) / gapMemory
+	}
 	if hs.best == nil || h.Beats(hs.best) {
 		hs.best = h
 	}

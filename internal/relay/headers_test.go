@@ -198,3 +198,29 @@ func TestACrowdSharesOneBudgetOfSignatureChecks(t *testing.T) {
 		t.Errorf("%d signatures were checked in three seconds; an honest peer's block came through: %v", n.lies(), n.has(b))
 	}
 }
+
+func TestFewThinPeersAreAskedForTheHeadersOfAFastChain(t *testing.T) {
+	asked := func(uploadKbps uint32) (count int) {
+		n := newWorld(t).newNode()
+		peers := n.suppliers(20, 0)
+		for _, p := range peers {
+			p.offer.UploadKbps = uploadKbps
+		}
+		for range 60 {
+			b := n.w.sign(tiny)
+			for _, p := range peers {
+				p.relay(b)
+			}
+			n.w.run(150 * time.Millisecond)
+		}
+		for _, p := range peers {
+			if !p.subscription.NoHeaders {
+				count++
+			}
+		}
+		return count
+	}
+	if wide, thin := asked(100_000), asked(1000); wide != 6 || thin != 2 {
+		t.Errorf("%d are asked where uplinks are wide, and %d where they are thin", wide, thin)
+	}
+}

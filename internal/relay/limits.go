@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/segment"
 )
 
@@ -30,6 +31,12 @@ const (
 	// slots that only chance can win.
 	headerSuppliers       = 6
 	randomHeaderSuppliers = 2
+	// A third as many are asked among peers that could not spare announceBytes of each block for
+	// headerAskers peers. That is how many ask a listener where most nodes are behind NAT.
+	announceBytes = chain.HeaderBytes + 100
+	headerAskers  = 4 * headerSuppliers
+	// The mean time between blocks is over about gapMemory of them.
+	gapMemory = 16
 )
 
 // Spare stripes.

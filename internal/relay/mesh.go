@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -205,6 +206,9 @@ func (m *mesh) flush() {
 func (m *mesh) headerSuppliers() []*peer {
 	var list []*peer
 	add := func(p *peer, limit int) {
+		if p != nil && !m.affordsHeaders(p) {
+			limit = (limit + 2) / 3
+		}
 		if p != nil && !p.Stalled && len(list) < limit && !slices.Contains(list, p) {
 			list = append(list, p)
 		}
@@ -230,6 +234,12 @@ func (m *mesh) headerSuppliers() []*peer {
 		add(p, headerSuppliers)
 	}
 	return list
+}
+
+// affordsHeaders reports whether a peer's uplink can spare every header for many peers.
+func (m *mesh) affordsHeaders(p *peer) bool {
+	link := machine.Link{Up: p.parent.uplink(), Down: p.parent.uplink()}
+	return link.UpkeepTime(headerAskers*announceBytes) <= m.blockGap
 }
 
 func (m *mesh) subscribe(p *peer, noHeaders bool) {

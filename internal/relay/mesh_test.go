@@ -541,3 +541,25 @@ func TestANodeThatStopsFollowingPrunesItsParentsAndOffersNothingUntilItResumes(t
 		t.Errorf("the first block after resuming took %v", took)
 	}
 }
+
+func TestSpareStripesTakeLittleOfAThinUplink(t *testing.T) {
+	stripes := func(uplink float64) int {
+		n := newWorld(t).newNode()
+		n.link.Up = uplink
+		peers := n.suppliers(24, 0)
+		for _, p := range peers {
+			p.passes = func(*segment.Chunk) bool { return n.w.rand.IntN(16) > 0 }
+		}
+		for range 200 {
+			b := n.w.sign(20_000)
+			for _, p := range peers {
+				p.relay(b)
+			}
+			n.w.run(150 * time.Millisecond)
+		}
+		return n.Status().Subscribed
+	}
+	if wide, thin := stripes(100e6/8), stripes(1e6/8); wide < 41 || thin > 37 {
+		t.Errorf("%d stripes on a wide uplink, and %d on a thin one", wide, thin)
+	}
+}

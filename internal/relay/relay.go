@@ -106,6 +106,7 @@ type host struct {
 	traffic  traffic
 	counters Counters
 	best     *chain.Header // of those that were relayed, or nil
+	blockGap time.Duration // the mean time between those, as signed
 
 	signatures tokenbucket.Bucket // of all peers together
 }
@@ -124,7 +125,7 @@ type peer struct {
 
 // New makes a relay, which follows the stream until it is told otherwise.
 func New(env machine.Env, judge machine.Judge, c Chain, log *slog.Logger, config Config) *Relay {
-	h := &host{env: env, judge: judge, chain: c, log: log, config: config}
+	h := &host{env: env, judge: judge, chain: c, log: log, config: config, blockGap: time.Second}
 	r := &Relay{host: h, headers: newHeaders(h), mesh: &mesh{host: h, following: true, slots: make([]slot, slotCount), whole: never}}
 	r.uplink = newUplink(h, r.mesh)
 	r.repair = &repair{host: h, mesh: r.mesh, margin: newMargin()}
@@ -257,7 +258,7 @@ func (r *Relay) Uplink() int {
 	if r.uplink.publishing() {
 		return int(publisherSpareShare * r.env.Link().Up)
 	}
-	return int(r.env.Link().Up)
+	return int(r.env.Link().SureUp())
 }
 
 // tip is the newest header that the node knows of. The chain's best may be months

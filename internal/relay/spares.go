@@ -36,7 +36,9 @@ func (m *mesh) wantedSlots() float64 {
 	useful := segment.Needed + sparesPerStraggler*m.stragglers
 	byTime := slotCount + spareTime.Seconds()*m.env.Link().Down/max(m.traffic.peakBytes, 1)
 	byBytes := cheapBlockBytes / max(m.traffic.blockBytes, 1)
-	return max(min(useful, byTime, byBytes, maxSlots), slotCount)
+	// Chunks also straggle when uplinks are full, and then more of them make that worse.
+	byRate := slotCount + m.env.Link().Upkeep()/max(m.traffic.rate(), 1)
+	return max(min(useful, byTime, byBytes, byRate, maxSlots), slotCount)
 }
 
 // resize adds empty slots, or takes away the worst one.

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/model"
+	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/simnet"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -259,5 +261,29 @@ func TestAnswersThatAreMinutesLateAreStillUsed(t *testing.T) {
 		if late[b.Body.Hash()] && !n.saved[b.Header.Hash()] {
 			t.Fatalf("block %d arrived and was thrown away", b.Header.Height)
 		}
+	}
+}
+
+func TestStatusesTakeLittleOfAThinUplink(t *testing.T) {
+	const peers, seconds, uplink = 20, 30, 1e6 / 8
+	w := newWorld(t, 2+peers)
+	blocks := w.grow(nil, 400, 50*kb)
+	n, source := w.holder(nil), w.holder(tip(blocks))
+	n.estimate = &machine.Link{Up: uplink, Down: 100e6 / 8}
+	source.host.SetLink(scenario.Link{Down: 100e6, Up: 4e6})
+	told := 0
+	n.tamper = func(m wire.Message, send func(wire.Message)) {
+		if m.Kind() == wire.KindStatus {
+			told++
+		}
+		send(m)
+	}
+	n.dial(source)
+	for range peers {
+		n.dial(w.holder(nil))
+	}
+	w.run(seconds * time.Second)
+	if told < 5*peers || told*500 > 0.07*seconds*uplink {
+		t.Errorf("%d statuses", told)
 	}
 }

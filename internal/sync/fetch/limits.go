@@ -123,7 +123,9 @@ const (
 // Status and certificates.
 const (
 	// statusGap bounds how often a peer is sent a status, however often it polls.
-	statusGap = 400 * time.Millisecond
+	// A thin link lengthens it, since one takes about statusBytes with its header.
+	statusGap   = 400 * time.Millisecond
+	statusBytes = 500
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second

@@ -54,8 +54,9 @@ func (f *Fetcher) holdings() wire.Status {
 // tell sends a status to each peer that is due one.
 func (f *Fetcher) tell() {
 	t, now, holdings := &f.telling, f.env.Now(), f.holdings()
+	newsGap := min(max(f.env.Link().UpkeepTime(len(f.suppliers)*statusBytes), statusGap), followerGap)
 	for _, s := range f.suppliers {
-		gap, news := statusGap, !t.following && s.toldVersion != t.version
+		gap, news := newsGap, !t.following && s.toldVersion != t.version
 		if s.following && !s.owed {
 			gap = followerGap
 			news = news && !s.shown(t.best)
