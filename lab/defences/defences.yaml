@@ -174,7 +174,7 @@
   always: '!d.prompted()'
   test: TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled
 - name: Dials are rate-limited
-  always: 'dl.rate.Allow(now, limit)'
+  always: 'rate.Allow(now, limit)'
   test: TestDialsAreRateLimitedHoweverOftenPeersHangUp
 - name: Few dials are kept up against a dead book
   never: 'dl.unanswered >= deadStreak'

@@ -78,12 +78,15 @@ type entry struct {
 	lineage  Lineage
 	standing standing
 	failures uint8 // since it last answered
+	answers  uint8 // to dials that each came within revisitMemory of the last
 	named    uint8 // how often it has been shared
 }
 
 func (e *entry) address() wire.Address {
 	return wire.Address{ID: e.id, At: netip.AddrPortFrom(netip.AddrFrom16(e.ip).Unmap(), e.port)}
 }
+
+func (e *entry) lastDial() time.Time { return time.Unix(int64(e.dialled), 0) }
 
 // host is the IPv4 address, or the /64 of an IPv6 one.
 func (e *entry) host() uint64 {
@@ -172,6 +175,9 @@ func (b *Book) Met(a wire.Address) {
 // Dialling records the start of a dial, which keeps a out of draws for a while.
 func (b *Book) Dialling(a wire.Address, now time.Time) {
 	if e := b.find(a); e != nil {
+		if now.Sub(e.lastDial()) > revisitMemory {
+			e.answers = 0
+		}
 		e.dialled = uint32(now.Unix())
 	}
 }
@@ -179,7 +185,7 @@ func (b *Book) Dialling(a wire.Address, now time.Time) {
 // Dialled is when a was last dialled, if it was since the node started.
 func (b *Book) Dialled(a wire.Address) time.Time {
 	if e := b.find(a); e != nil {
-		return time.Unix(int64(e.dialled), 0)
+		return e.lastDial()
 	}
 	return time.Time{}
 }
@@ -192,7 +198,7 @@ func (b *Book) Answered(a wire.Address) {
 		return
 	}
 	b.judgeSource(e, true)
-	e.failures, e.standing = 0, max(e.standing, met)
+	e.failures, e.answers, e.standing = 0, min(e.answers+1, 16), max(e.standing, met)
 	if e.standing != tried && (b.tried < MaxTried || b.demoteFailed()) {
 		e.standing = tried
 		b.tried++

@@ -20,8 +20,10 @@ const (
 	// that names only its allies as often as through an honest one.
 	directWeight = 3
 	// firstRetry is the wait between dials of one address. It doubles with each
-	// failure.
-	firstRetry = 2 * time.Second
+	// failure. It also doubles with each answer, until the address has been left alone for
+	// revisitMemory: a node that is drawn again has refused this one, or been of no use to it.
+	firstRetry    = 2 * time.Second
+	revisitMemory = 3 * time.Minute
 )
 
 // Query says what Draw may return.
@@ -29,6 +31,8 @@ type Query struct {
 	Now time.Time
 	// MaxRetryWait caps the wait before an address that failed is drawn again.
 	MaxRetryWait time.Duration
+	// MaxRevisitWait caps it for one that keeps answering.
+	MaxRevisitWait time.Duration
 	// Accept rules out addresses, such as those already connected.
 	Accept func(wire.Address) bool
 	// BestOf, if above 1, draws so many and keeps the one with the highest
@@ -40,8 +44,9 @@ type Query struct {
 // Draw picks an address by chance. It fails only if none is acceptable.
 func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 	u := b.fillUrn(func(e *entry) float32 {
-		since := q.Now.Sub(time.Unix(int64(e.dialled), 0))
-		if since >= 0 && since < min(firstRetry<<e.failures, q.MaxRetryWait) {
+		since := q.Now.Sub(e.lastDial())
+		wait := max(min(firstRetry<<e.failures, q.MaxRetryWait), min(firstRetry<<e.answers, q.MaxRevisitWait))
+		if since >= 0 && since < wait {
 			return 0
 		}
 		n := float32(b.lineages[e.lineage])

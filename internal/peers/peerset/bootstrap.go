@@ -32,7 +32,8 @@ type bootstraps struct {
 	visits        int
 	starvedVisits int // which go to all the bootstraps together
 	visitAt       time.Time
-	needySince    time.Time // zero while the node needs no bootstrap
+	needySince    time.Time
+	needyAt       time.Time // when the node last needed a bootstrap
 }
 
 // bootstrap is one entry of the operator's list. A DNS name counts as one, however
@@ -64,22 +65,34 @@ func (bs *bootstraps) tick(now time.Time) {
 	starved := bs.tip.staleFor(now) > bootstrapWhenStale || startedEclipsed
 	visitedAll := bs.visits >= len(bs.list)
 	if !lonely && !starved && visitedAll {
-		bs.needySince = time.Time{}
 		return
 	}
-	if bs.needySince.IsZero() {
+	// A need that comes and goes is one need, and the waits go on growing.
+	anew := now.Sub(bs.needyAt) > bootstrapWhenStale
+	bs.needyAt = now
+	if anew {
 		bs.needySince, bs.visitAt = now, now
 		if visitedAll && !lonely && bs.tip.everFresh {
 			bs.visitAt = now.Add(bs.jitter(bootstrapWhenStale))
 		}
+	}
+	if startedEclipsed && visitedAll && bs.starvedVisits == 0 {
+		bs.visitAt = now
+	}
+	if len(bs.table.peers) == 0 && bs.visitAt.Sub(now) > 2*bootstrapWhenAlone {
+		bs.visitAt = now.Add(bs.jitter(bootstrapWhenAlone))
 	}
 	if len(bs.list) == 0 || now.Before(bs.visitAt) {
 		return
 	}
 	purpose := wire.ForVisit
 	if starved {
-		purpose = wire.ForFeeler
 		bs.starvedVisits++
+	}
+	// A full bootstrap refuses a feeler, and then names no addresses. It answers any
+	// visitor, and one that is alone goes on to ask for a slot all the same.
+	if starved && len(bs.table.peers) > 0 {
+		purpose = wire.ForFeeler
 	}
 	bs.visit(now, bs.list[bs.next%len(bs.list)], purpose)
 	bs.next++
@@ -97,7 +110,8 @@ func (bs *bootstraps) gap(now time.Time, lonely, starved bool) time.Duration {
 		// Defence: lonely nodes do not knock the bootstraps to death.
 		wait = min(max(wait, needy), bootstrapWhenAlone)
 	case starved && bs.starvedVisits%len(bs.list) != 0:
-	case lonely:
+	// With enough addresses, it is listeners with room that are lacking.
+	case lonely && !bs.table.canReplace():
 		wait = min(max(wait, needy/4), maxRetryWait)
 	default:
 		wait = min(max(bootstrapWhenStale/2, needy), maxRetryWait)

@@ -51,7 +51,8 @@ type dialer struct {
 
 	dials       []*dial
 	rate        tokenbucket.Bucket
-	unanswered  int // dials in a row
+	punchRate   tokenbucket.Bucket // its own, since a punch cannot wait for a search to leave it a turn
+	unanswered  int                // dials in a row
 	lastFailure string
 	avoided     []avoidance
 }
@@ -115,7 +116,20 @@ func (dl *dialer) draw(now time.Time, affine bool, accept func(wire.Address) boo
 	if dl.tip.stale(now) || len(dl.table.peers) == 0 {
 		q.MaxRetryWait = starvedMaxRetryWait
 	}
+	q.MaxRevisitWait = dl.maxRevisitWait(now)
 	return dl.book.Draw(q)
+}
+
+// maxRevisitWait is shorter for a node that has less. Where listeners are few and thin, nodes
+// that kept going round them would fill their uplinks with handshakes, and evict each other.
+func (dl *dialer) maxRevisitWait(now time.Time) time.Duration {
+	switch {
+	case len(dl.table.peers) == 0 || !dl.table.canReplace():
+		return starvedMaxRetryWait
+	case dl.judge.suppliers(now) < enoughSuppliers/2:
+		return unsuppliedRevisitWait
+	}
+	return suppliedRevisitWait
 }
 
 func anyAddress(wire.Address) bool { return true }
@@ -164,15 +178,28 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 	if d.configured {
 		return true
 	}
+	rate := &dl.rate
+	if d.introducer != nil {
+		rate = &dl.punchRate
+	}
+	// A burst that a wide estimate allowed would take a minute to pay off on a thin one.
+	rate.Forgive(limit)
 	// Defence: dials are rate-limited.
-	return len(dl.dials) < most && dl.rate.Allow(now, limit)
+	return len(dl.dials) < most && rate.Allow(now, limit)
 }
 
 // rateLimit is the dials that the link can spare. On thin links a search for peers
 // would otherwise delay the blocks, which would make every node search harder.
 func (dl *dialer) rateLimit() tokenbucket.Limit {
-	perSecond := min(max(dl.env.Link().Upkeep()/dialBytes, leastDialsPerSecond), dialsPerSecond)
-	return dialLimit.Scale(perSecond / dialsPerSecond)
+	within := func(link machine.Link) tokenbucket.Limit {
+		perSecond := min(max(link.Upkeep()/dialBytes, leastDialsPerSecond), dialsPerSecond)
+		return dialLimit.Scale(perSecond / dialsPerSecond)
+	}
+	link := dl.env.Link()
+	rate := within(link).Rate
+	// Without its first peers a node could never remove the doubt.
+	link.UpDoubt = 0
+	return tokenbucket.Limit{Rate: rate, Burst: within(link).Burst}
 }
 
 // finish takes the Env's word on a dial.

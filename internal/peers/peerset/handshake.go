@@ -150,7 +150,7 @@ func (h *handshake) admit(now time.Time, c *conn) bool {
 		h.table.drop(c, wire.ByeFull)
 		return false
 	}
-	c.mayDisplace = h.inbound.full()
+	c.mayDisplace = h.inbound.full(c)
 	return true
 }
 
@@ -164,7 +164,7 @@ func (h *handshake) onPong(now time.Time, c *conn, m *wire.Pong) {
 	}
 	// A visitor has not been judged, and the slot that another was promised may have gone.
 	// Defence: an inbound peer is judged when it takes a slot.
-	if !c.mayDisplace && h.inbound.full() && !h.admit(now, c) {
+	if !c.mayDisplace && h.inbound.full(c) && !h.admit(now, c) {
 		return
 	}
 	h.join(now, c)

@@ -43,10 +43,33 @@ type inboundSlots struct {
 	displacing tokenbucket.Bucket
 }
 
-// holders lists the peers in the slots, oldest first.
-func (in *inboundSlots) holders() []*conn {
+func (in *inboundSlots) takesSlot(c *conn) bool {
 	// Defence: a pin is never evicted.
-	return in.table.that(func(c *conn) bool { return !c.dialled() && !in.pins.has(c.ID) })
+	return !c.dialled() && !in.pins.has(c.ID)
+}
+
+// holders lists the peers in the slots, oldest first, but for those in the slots for TCP.
+func (in *inboundSlots) holders() []*conn {
+	list, _ := in.seat()
+	return list
+}
+
+// seat gives the oldest peers over TCP the slots that are kept for them. It returns all
+// other peers, and how many of those slots are left.
+func (in *inboundSlots) seat() (others []*conn, leftForTCP int) {
+	if slots := in.capacity(); in.cfg.MaxPeers == 0 {
+		leftForTCP = min(min(slots, InboundSlots)/slotsPerTCPSlot, maxInboundSlots-slots)
+	}
+	all := in.table.that(in.takesSlot)
+	others = all[:0]
+	for _, c := range all {
+		if c.TCP && leftForTCP > 0 {
+			leftForTCP--
+		} else {
+			others = append(others, c)
+		}
+	}
+	return others, leftForTCP
 }
 
 func (in *inboundSlots) capacity() int {
@@ -76,7 +99,11 @@ func (in *inboundSlots) leftOfMaxPeers() int {
 	return max(in.cfg.MaxPeers-outbound, 1)
 }
 
-func (in *inboundSlots) full() bool { return len(in.holders()) >= in.capacity() }
+// full reports whether a newcomer would have to displace a peer.
+func (in *inboundSlots) full(newcomer *conn) bool {
+	others, leftForTCP := in.seat()
+	return len(others) >= in.capacity() && (!newcomer.TCP || leftForTCP == 0)
+}
 
 // refuses reports whether a newcomer is refused a slot: one that only wants a
 // near peer can find another, and one whose host has just done badly here must
@@ -89,7 +116,7 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 		return false
 	case c.purpose == wire.ForNear && in.enoughNear(now):
 		return true
-	case !in.full():
+	case !in.full(c):
 		return false
 	// Defence: a host that has just failed displaces nobody.
 	case in.judge.doubtful(c):
@@ -102,6 +129,7 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 		return false
 	}
 	limit := displacementLimit.Scale(float64(min(max(in.capacity(), minInboundSlots), InboundSlots)) / InboundSlots)
+	in.displacing.Forgive(limit)
 	// Defence: a full node evicts for a newcomer.
 	return !in.displacing.Allow(now, limit)
 }
@@ -136,7 +164,7 @@ func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
 	}
 	// A second eviction gives back slots that the uplink no longer carries.
 	for range 2 {
-		if in.full() {
+		if in.full(newcomer) {
 			in.evict(now)
 		}
 	}

@@ -36,6 +36,9 @@ const (
 	// that. It always has enough for each rule of eviction to protect one peer.
 	uplinkPerThinSlot = 6000
 	minInboundSlots   = InboundSlots / protectNewest
+	// A node without UDP cannot punch holes, so behind NAT it has only listeners for peers.
+	// So for each slotsPerTCPSlot of InboundSlots there is a further one for a peer over TCP.
+	slotsPerTCPSlot = 3
 	// nearInbound stops a popular node from being everyone's near peer.
 	nearInbound = 5 * NearSlots / 2
 	// anchorCount random peers are dialled first after a restart, so that
@@ -97,6 +100,9 @@ const (
 	// An address that fails waits at most this long to be drawn again.
 	maxRetryWait        = 5 * time.Minute
 	starvedMaxRetryWait = 4 * time.Second
+	// One that answers, and is not kept, waits at most this long.
+	suppliedRevisitWait   = time.Minute
+	unsuppliedRevisitWait = 16 * time.Second
 )
 
 // The token buckets that those rates and bursts make.

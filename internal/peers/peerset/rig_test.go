@@ -23,6 +23,7 @@ type rig struct {
 	now    time.Time
 	rand   *rand.Rand
 	timers []*rigTimer
+	link   machine.Link
 
 	remotes  []*remote
 	byPeer   map[*machine.Peer]*remote
@@ -52,6 +53,7 @@ type remote struct {
 	rtt     time.Duration
 	silent  bool
 	full    bool
+	tcp     bool
 	arrived int64 // bytes of its answers
 	weight  uint64
 	knows   []*remote // a sample is its answer to GetAddresses
@@ -69,7 +71,7 @@ var (
 )
 
 func newRig(t testing.TB) *rig {
-	return &rig{t: t, now: time.Unix(1_900_000_000, 0), rand: rand.New(rand.NewPCG(1, 2))}
+	return &rig{t: t, now: time.Unix(1_900_000_000, 0), rand: rand.New(rand.NewPCG(1, 2)), link: machine.Link{Up: 1e6, Down: 1e6}}
 }
 
 // crowd adds n remotes in as many groups, that know each other.
@@ -143,7 +145,7 @@ func (r *rig) connect(x *remote, outbound bool) *machine.Peer {
 }
 
 func (r *rig) attach(x *remote, p *machine.Peer) *machine.Peer {
-	p.ID, p.Remote = x.ID, x.At
+	p.ID, p.Remote, p.TCP = x.ID, x.At, x.tcp
 	x.peer, r.byPeer[p] = p, x
 	r.Connected(p)
 	return p
@@ -255,7 +257,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 		if !x.peer.Outbound {
 			return &wire.Pong{Echo: m.Nonce, ListenPort: x.At.Port()}
 		}
-		if x.full {
+		if x.full && m.Purpose != wire.ForVisit {
 			return &wire.Goodbye{Reason: wire.ByeFull}
 		}
 		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
@@ -279,7 +281,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 
 func (r *rig) Push(*machine.Peer, wire.Message, uint64)                   {}
 func (r *rig) Allot(*machine.Peer, float64)                               {}
-func (r *rig) Link() machine.Link                                         { return machine.Link{Up: 1e6, Down: 1e6} }
+func (r *rig) Link() machine.Link                                         { return r.link }
 func (r *rig) Recall(*machine.Peer, wire.Stream, func(wire.Message) bool) {}
 func (r *rig) Queued(*machine.Peer, wire.Stream) int                      { return 0 }
 func (r *rig) Arrived(p *machine.Peer, _ wire.Stream) int64               { return r.byPeer[p].arrived }
