@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -192,9 +193,17 @@ func proves(proof, root, key, value blob) bool {
 	return ics23.VerifyMembership(ics23.SmtSpec, []byte(root), &p, []byte(key), []byte(value))
 }
 
+var awaitsHeavierChain = regexp.MustCompile(`^fetching (a heavier chain|headers|and applying)`)
+
+// mayHaveLapsed reports whether such a refusal had time to lapse and be renewed between
+// the two statuses, as it has when the node is paused.
+func (b bracket) mayHaveLapsed() bool {
+	return b.after.Sent-b.before.Got >= lapseMs && awaitsHeavierChain.MatchString(b.before.Reason)
+}
+
 // timely checks that the node was entitled to give a right answer.
 func (c *checker) timely(b bracket, ask call, l *link) {
-	c.hold("live-only", b.before.live() || b.after.live() || !b.still(), "answered while %s", b.after.State)
+	c.hold("live-only", b.before.live() || b.after.live() || !b.still() || b.mayHaveLapsed(), "answered while %s", b.after.State)
 	if b.still() {
 		var a answer
 		_ = json.Unmarshal(ask.Result, &a) // values has seen its shape

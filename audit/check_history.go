@@ -129,7 +129,8 @@ func (c *checker) status(l *life, v *view) {
 	c.hold("final", c.tip.contains(v.final) && (checkpoint || c.mayBeFinal(v.Finalized.Height, v.Got)), "%v is not final", v.Finalized)
 	c.hold("saved", min(v.Saved.Headers, v.Saved.Bodies, v.Saved.Diffs) >= v.Head.Height, "the head %v is above what is saved, %+v", v.Head, v.Saved)
 	if l.Checkpoint == nil {
-		c.hold("base", v.Base.Height == 0, "the base is %v without a checkpoint", v.Base)
+		copied := l.CopiedCheckpoint != nil && v.Base.Height >= l.CopiedCheckpoint.Height
+		c.hold("base", v.Base.Height == 0 || copied, "the base is %v without a checkpoint", v.Base)
 	} else if v.live() && l.Disk == "wiped" {
 		c.hold("base", v.Base.Height >= l.Checkpoint.Height, "live on the base %v, below the checkpoint %v", v.Base, *l.Checkpoint)
 	}

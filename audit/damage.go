@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,14 +19,14 @@ const damageStopped, damageRunning = "damage", "damage while running"
 // damageUnderfoot harms a running node's files, and leaves it time to meet the damage.
 func (v *victim) damageUnderfoot(ctx context.Context) error {
 	v.life.DamagedAt = now()
-	_, err := v.damage()
+	_, err := v.damage(&v.life.settings)
 	sleep(ctx, between(v.rng, 1, 10))
 	return err
 }
 
 // damage harms one to three of a node's files, and notes how in its log. If all that it did
 // was to delete a file that a cleanly stopped node must miss, it returns that file's name.
-func (v *victim) damage() (lost string, _ error) {
+func (v *victim) damage(disk *settings) (lost string, _ error) {
 	var done []string
 	for range 1 + v.rng.IntN(3) {
 		pattern := pick(v.rng, "blocks/*", "blocks/*", "blocks/*.log", "state/*", "state/*", "state/*/*", "peers", "node.key", "[bs]*")
@@ -49,6 +50,9 @@ func (v *victim) damage() (lost string, _ error) {
 			continue
 		} else if err != nil {
 			return "", err
+		}
+		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && pattern != "peers" && pattern != "node.key" {
+			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
 		}
 		done, lost = append(done, strings.TrimPrefix(path, v.datadir())+" "+how), ""
 		if len(done) == 1 && how == "deleted" && missed.MatchString(path) && info.Size() > emptyLogBytes {

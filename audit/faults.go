@@ -21,14 +21,15 @@ const powerCut, diskFails, diskFills = "power cut", "disk fails", "disk fills"
 // A victim is one node, and the only owner of its process.
 type victim struct {
 	*run
-	index   int
-	rng     *rand.Rand
-	life    *life
-	process *os.Process
-	exited  chan struct{} // nil while the process is the devnet's
-	backup  *settings
-	disk    disk  // if it has one of its own
-	logged  int64 // where this life begins in the log
+	index     int
+	rng       *rand.Rand
+	life      *life
+	process   *os.Process
+	exited    chan struct{} // nil while the process is the devnet's
+	backup    *settings
+	abandoned *settings
+	disk      disk  // if it has one of its own
+	logged    int64 // where this life begins in the log
 }
 
 func between(rng *rand.Rand, low, high float64) time.Duration {
@@ -184,7 +185,7 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 	switch {
 	case fault == damageStopped:
 		var lost string
-		if lost, err = v.damage(); !v.life.damaged(v.life.End) && v.exited != nil && v.life.ExitCode == 0 {
+		if lost, err = v.damage(&next.settings); !v.life.damaged(v.life.End) && v.exited != nil && v.life.ExitCode == 0 {
 			next.Lost = lost
 		}
 	case fault == "add-checkpoint":
@@ -197,6 +198,7 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		err = os.RemoveAll(dir)
 	case fault == "old" && v.backup != nil:
 		next.Disk, next.settings = "old", *v.backup
+		v.abandoned = &v.life.settings
 		err = errors.Join(copyDir(dir, v.abandonedDir()), copyDir(backup, dir))
 	case v.backup == nil || fault == "stop":
 		saved := next.settings

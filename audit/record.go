@@ -75,6 +75,8 @@ type settings struct {
 	MaxHeadAge      int64
 	AllowStaleStart bool
 	Damaged         bool // some file has been, since the disk was last wiped
+	// CopiedCheckpoint is that of another disk from which blocks/ or state/ has since been given files.
+	CopiedCheckpoint *ref
 }
 
 type span struct{ From, To int64 }
