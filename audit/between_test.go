@@ -61,3 +61,21 @@ func TestAPauseExcusesOnlyAPortThatIsNotYetOpen(t *testing.T) {
 		t.Error("only a refused connection is excused, and only while the process has not run for long")
 	}
 }
+
+func TestAnOldHeadIsLiveOnlyAfterAFreshOneThatItBeats(t *testing.T) {
+	root := &link{}
+	grow := func(name blob, weight, time int64) *link {
+		return &link{header: header{ref: ref{1, name}, Weight: weight, Time: time}, parent: root}
+	}
+	old, worse, better, stale := grow("old", 2, 5), grow("worse", 1, 15), grow("better", 3, 15), grow("stale", 1, 5)
+	for name, announced := range map[string][]*link{"": {worse, old}, "later": {old, worse}, "better": {better, old}, "as old": {stale, old}} {
+		l, s := &life{Start: 10, End: 30}, &stream{Open: span{From: 20}}
+		c := &checker{record: &record{Lives: []*life{l}, Streams: []*stream{s}}, links: map[blob]*link{}, notified: map[*stream][]*link{}, tip: better}
+		for _, head := range announced {
+			c.links[head.Hash], s.Notes = head, append(s.Notes, encode(head.ref))
+		}
+		if got := c.leftFreshHead(l, &view{head: old}); got != (name == "") {
+			t.Errorf("with a %q head, allowed is %v", name, got)
+		}
+	}
+}

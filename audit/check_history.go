@@ -159,7 +159,7 @@ func (c *checker) progress(was, is *view) {
 func (c *checker) liveness(l *life, v, lastLive *view) {
 	calm := l.undisturbed(v.Got) - (v.Got - v.Sent)
 	if v.live() && lastLive == nil {
-		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start || c.unwoundFromFresh(l, v), "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
+		c.hold("live-only", l.AllowStaleStart || v.head.Time >= l.Start || c.leftFreshHead(l, v), "live at %v, signed %d ms before its start", v.Head, l.Start-v.head.Time)
 	}
 	if !v.live() && lastLive != nil && lastLive.Got < v.Sent {
 		need := l.rebuilding(v) || c.fellBehind(l, lastLive, v.Got) || (v.State == "unwinding" && !c.tip.contains(lastLive.head))
@@ -181,11 +181,21 @@ func (c *checker) liveness(l *life, v, lastLive *view) {
 		"finality is stuck at %v", v.Finalized)
 }
 
-// unwoundFromFresh reports whether the process has shown a better head that was signed after
-// its start, and that finality has ruled out since. Statuses can miss that it was live there.
-func (c *checker) unwoundFromFresh(l *life, v *view) bool {
-	return slices.ContainsFunc(c.heads[l], func(was *view) bool {
-		return was.head.Time >= l.Start && was.head.beats(v.head) && c.mayBeRuledOut(was.head, v.Got)
+// leftFreshHead reports whether the process had shown, before a status, a head that was signed
+// after its start and that may give way to the status's. Statuses can miss that it was live there.
+func (c *checker) leftFreshHead(l *life, v *view) bool {
+	var shown []*link
+	for _, was := range c.heads[l] {
+		shown = append(shown, was.head)
+	}
+	for _, s := range c.Streams {
+		if c.lifeOf(s.Node, s.Open.From, s.Open.From) == l {
+			heads := c.announced(s)
+			shown = append(shown, heads[:max(slices.Index(heads, v.head), 0)]...)
+		}
+	}
+	return slices.ContainsFunc(shown, func(was *link) bool {
+		return was != nil && was.Time >= l.Start && c.mayFollow(was, v.head, v.Got)
 	})
 }
 
