@@ -108,7 +108,6 @@ type client struct {
 	sharedAt   time.Time // when an archive last began to send it final blocks
 	holdersAt  time.Time
 	answeredAt time.Time
-	busyAt     time.Time
 	gone       bool
 }
 

@@ -45,7 +45,6 @@ func (s *Server) pump() {
 		s.pace.tick = pumpTick
 		s.start(c, s.dequeue(c, 0))
 	}
-	s.turnAway(now)
 	if s.timer == nil && slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.queue) > 0 }) {
 		s.pace.tick = min(max(s.pace.tick*5/4, pumpTick), maxPumpTick)
 		s.timer = s.env.After(s.pace.tick, func() {
@@ -73,13 +72,9 @@ func (s *Server) next(now time.Time) *client {
 	}
 	// Defence: a herd waits for its answers, and is not dropped.
 	yielding = yielding || fresh >= herdBytes
-	full := s.uplinkFull()
 	var best *client
 	for _, c := range s.clients {
 		if len(c.queue) == 0 || s.awaits(c.queue[0], now) {
-			continue
-		}
-		if full && c.queue[0].wants > 0 {
 			continue
 		}
 		class := s.classOf(c.queue[0])
@@ -104,35 +99,6 @@ func (s *Server) next(now time.Time) *client {
 		}
 	}
 	return best
-}
-
-// No answer begins while the uplink has mamaxBacklog of others, and one that waits mamaxWait is refused. Both are seconds.
-const mamaxBacklog, mamaxWait = 0.25, 0.6
-
-// uplinkFull reports that another answer would only slow those that have begun.
-func (s *Server) uplinkFull() bool {
-	link, reading := s.env.Link(), 0
-	for _, c := range s.clients {
-		for _, j := range c.reading {
-			reading += min(j.wants, 1) * chain.MaxPayloadBytes
-		}
-	}
-	return link.BulkBacklog.Seconds()+float64(reading)/link.Up > maxBacklog
-}
-
-// turnAway refuses the requests for blocks that have waited long for a full uplink.
-func (s *Server) turnAway(now time.Time) {
-	if s.env.Link().BulkBacklog.Seconds() <= maxBacklog {
-		return
-	}
-	for _, c := range s.clients {
-		if c.unsent > 0 || len(c.reading) > 0 {
-			c.busyAt = now
-		}
-		for len(c.queue) > 0 && c.queue[0].wants > 0 && now.Sub(c.busyAt).Seconds() > maxWait && now.Sub(c.queue[0].at).Seconds() > maxWait {
-			s.refuse(c, s.dequeue(c, 0).id, wire.Busy)
-		}
-	}
 }
 
 // awaits reports that a request is for a block that will be here in a moment.
