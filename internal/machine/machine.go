@@ -31,6 +31,8 @@ type Peer struct {
 	// Stalled holds while the transport has sent to it and heard nothing for several
 	// round trips.
 	Stalled bool
+	// Loss is the share of its last few dozen datagrams that did not come, or that it skipped.
+	Loss float64
 	// Unasked holds while the fetcher awaits no answer from it.
 	Unasked bool
 

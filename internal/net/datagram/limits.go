@@ -147,6 +147,8 @@ const (
 	// baseInterval, up to refreshTicks after a burst.
 	baseInterval = 3 * time.Second
 	refreshTicks = 128
+	// What a peer loses is told to the policies as a mean over peerLossMemory datagrams.
+	peerLossMemory = 32
 	// A peer that is silent for outage has not just been slow to repeat what was lost.
 	outage = 500 * time.Millisecond
 	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.

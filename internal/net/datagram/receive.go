@@ -107,6 +107,11 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 		// What was lost in a long silence was not lost to a queue that is full now.
 		in.gaps.add(gap{first: in.largest + 1, count: missing, since: now, congestion: direct && arrival-in.heardAt <= outage})
 	}
+	if direct {
+		missing := float64(min(r.Seq-in.largest-1, peerLossMemory))
+		sent := missing + float64(r.Datagrams())
+		l.peer.Loss += (missing/sent - l.peer.Loss) * min(sent/peerLossMemory, 1)
+	}
 	lost := in.gaps.expire(now) && direct
 	in.heardAt = arrival
 	in.largest = r.Seq + uint64(r.Datagrams()) - 1

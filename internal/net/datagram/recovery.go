@@ -33,14 +33,20 @@ func (l *Link) poll(now time.Duration) {
 		s.pollAt = onTick(now + max(roundTrip, silence, 2*jam))
 		return
 	}
-	for range min(s.polls, maxPollsAtOnce) {
+	// Only the tip is in a hurry. Behind a queue that cannot be seen, each other message would
+	// cost thirty polls and as many reports.
+	count, gap := 1, max(roundTrip, silence)
+	if s.flying[Tip] > 0 {
+		count, gap = min(s.polls, maxPollsAtOnce), gap/3
+	}
+	for range count {
 		l.transmit(now, Run{Class: Signal, Poll: true})
 	}
 	if silence >= stalledTrips*roundTrip+deadAfter && !l.route.suspect {
 		l.route.suspect = true
 		l.transmit(now, Run{Class: Signal, Poll: true, Tunnelled: true})
 	}
-	s.pollAt = onTick(now + max(roundTrip, silence)/3)
+	s.pollAt = onTick(now + gap)
 }
 
 // refreshBase lets the peer see the delay of an empty path, which it cannot if all

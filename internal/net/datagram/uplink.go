@@ -75,6 +75,7 @@ type record struct {
 	measured   bool
 	buffered   bool // its stream may have held it back
 	tunnelled  bool
+	history    bool
 	first      bool // of a burst
 }
 
@@ -188,7 +189,7 @@ func (u *uplink) log(now time.Duration, l *Link, r *Run, buffered bool) uint64 {
 	u.records.push(record{
 		Sample:  congestion.Sample{Peer: l.id, Bytes: r.wireBytes() + u.unlogged, Packets: r.Datagrams(), Held: u.held, Chosen: l.peer.Outbound, Inferred: true},
 		arrived: r.wireBytes(), before: u.unlogged, busySince: u.busySince, reportWait: reportWait(r.Class, r.Held) - reportDelay, at: now, unsettled: r.Datagrams(), first: u.idled, tunnelled: r.Tunnelled,
-		buffered: buffered,
+		buffered: buffered, history: r.Class == History,
 	})
 	u.held, u.idled, u.unlogged = false, false, 0
 	return u.first + uint64(u.records.len()) - 1

@@ -79,7 +79,10 @@ func (u *uplink) followBurst(r *record) {
 		u.burstEnd = r.at + r.delay
 	}
 	u.prove(r)
-	u.disprove(r)
+	// History keeps a queue at the narrowest link, and a receiver without parents cannot say that it is its own.
+	if !r.history {
+		u.disprove(r)
+	}
 }
 
 // prove raises the estimate by a burst too short to fill the link. The link is first
