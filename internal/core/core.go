@@ -99,7 +99,7 @@ func New(env machine.Env, cfg Config) (*Core, error) {
 	}
 	cfg.Peers.Network, cfg.Peers.Log = c.Genesis.Block().Header.Hash(), c.Log
 	cfg.Peers.Keys = c.Genesis.KeysHash()
-	cfg.Peers.Replaying = c.Stages.Replaying
+	cfg.Peers.Replaying = func() bool { return c.Stages.Replaying() || c.Fetcher.WaitsForSite() }
 	cfg.Peers.Uplink = func() int { return c.uplink() }
 	c.Peers = peerset.New(env, cfg.Peers)
 	c.Machine = c.Peers

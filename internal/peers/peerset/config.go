@@ -35,7 +35,7 @@ type Config struct {
 
 	Store Store        // nil keeps nothing across restarts
 	Log   *slog.Logger // nil logs nothing
-	// Replaying, if not nil, reports that the head waits for the node and not for its peers.
+	// Replaying, if not nil, reports that the head waits for the node or its site, and not for its peers.
 	Replaying func() bool
 	// Uplink, if not nil, is the rate at which the node can relay, in bytes a second.
 	Uplink func() int

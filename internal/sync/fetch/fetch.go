@@ -112,6 +112,7 @@ type Fetcher struct {
 
 	scheduler scheduler
 	site      site
+	breadth   breadth
 	telling   telling
 	finality  finality
 	search    search

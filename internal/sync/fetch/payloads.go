@@ -41,7 +41,7 @@ func (r *round) planPayloads() {
 		hedged  bool
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
-	for need := range r.chain.MissingPayloads() {
+	for need := range r.spread(r.chain.MissingPayloads()) {
 		h := need.Header
 		r.missing = true
 		if _, ok := r.asked[h.Hash()]; ok {

@@ -168,7 +168,7 @@ func (r *round) hasRoom(l load) bool {
 	switch {
 	case l.bytes >= r.config.MemoryBytes:
 		return false
-	case l.bytes < r.budget:
+	case l.bytes < r.budget, l.peers < r.breadth.peers:
 		return true
 	case l.peers < r.inflow.addsUp() && !r.fills(fullShare):
 		return true

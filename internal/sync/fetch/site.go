@@ -19,6 +19,10 @@ const (
 	// jam, and sees no other for as long, and then for twice as long each time.
 	jamShareTimeout = 30 * time.Second
 	jamGrowth       = 4
+	// While far peers lose jamLoss of their datagrams, the bottleneck is still full and more
+	// leaders would only add to that. The node then waits for up to lossyShareTimeout.
+	jamLoss           = 0.1
+	lossyShareTimeout = 2 * time.Minute
 	// At the tip it stays with its mates for up to jamStay, and jamGrowth times as long after each
 	// further jam. So they return to the relay one by one, and find parents among each other.
 	jamStay = 30 * time.Second
@@ -31,8 +35,9 @@ const (
 // mates, and all leave the relay. They are ranked by their uplinks and ids. All but the first
 // ask only their mates, so the few that lead have the bottleneck to themselves.
 //
-// Near peers that lie can cost a node that was falling behind in any case 30 s, or two minutes
-// if there are over sixty of them. To take more they must supply it with blocks.
+// Near peers that lie can cost a node that was falling behind in any case a minute, or nearly three
+// if there are over sixty of them. To take more they must supply it with blocks, or also be most
+// of the far peers that it dialled, which gains them four times as long.
 type site struct {
 	jammed    bool
 	deferring bool          // to mates that rank higher
@@ -41,8 +46,10 @@ type site struct {
 	// the site would collapse again if all its nodes lost their patience at once.
 	moreLeaders int
 
-	lag     uint64 // in blocks
-	notedAt time.Time
+	// The first gain in a jam is reckoned from the worst lag, which grows while the queues drain.
+	draining bool
+	lag      uint64 // in blocks
+	notedAt  time.Time
 
 	returnAt  time.Time // to the relay; zero until the node is at the tip
 	stay      time.Duration
@@ -57,7 +64,11 @@ func (r *round) reviewSite(old bool) {
 	lag := r.status.Target.Height - min(r.status.Saved.Diffs, r.status.Target.Height)
 	var judged bool
 	if t.jammed {
+		if t.draining {
+			t.lag = max(t.lag, lag)
+		}
 		judged = r.judgeJam(old, lag < t.lag)
+		t.draining = t.draining && !judged
 	} else {
 		// The relay is given long to deliver, but at a bottleneck each second of that fills the queues.
 		old = old || (lag > followingSlack && signedAfter(r.chain.Best(), r.status.Head) > shortBacklogTime)
@@ -103,7 +114,7 @@ func (r *round) lookForJam(gaining bool) bool {
 	if r.now.Sub(t.jammedAt) > maxHoldOff {
 		t.stay = 0
 	}
-	t.jammed, t.returnAt = true, time.Time{}
+	t.jammed, t.draining, t.returnAt = true, true, time.Time{}
 	t.moreLeaders /= jamGrowth
 	r.log.Info("this node and its nearest peers are behind, perhaps at a bottleneck; they will share one download")
 	for _, q := range r.requests {
@@ -128,7 +139,7 @@ func (r *round) judgeJam(old, gained bool) bool {
 		t.jammed = t.deferring && r.now.Before(t.returnAt)
 	case !t.returnAt.IsZero() && r.now.Sub(t.notedAt) > 2*jammedAfter:
 		t.returnAt = time.Time{} // those that have returned were too many
-	case r.now.Sub(t.notedAt) < jamShareTimeout:
+	case r.now.Sub(t.notedAt) < jamShareTimeout, !gained && r.now.Sub(t.notedAt) < lossyShareTimeout && r.farPathsLose():
 		return false
 	case !gained && t.deferring:
 		t.moreLeaders = jamGrowth*(t.moreLeaders+1) - 1
@@ -137,6 +148,21 @@ func (r *round) judgeJam(old, gained bool) bool {
 		t.barredAt, t.barredFor = r.now, min(max(2*t.barredFor, jamShareTimeout), maxHoldOff)
 	}
 	return true
+}
+
+// farPathsLose goes by the median of the far peers that the node dialled, which attackers cannot choose to be.
+func (r *round) farPathsLose() bool {
+	balance := 0
+	for _, s := range r.suppliers {
+		switch {
+		case s.mate || !s.peer.Outbound || s.peer.TCP:
+		case s.peer.Loss > jamLoss:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 // findMates marks the near peers that are behind, and reports whether they point to a jam.
@@ -166,4 +192,11 @@ func (r *round) findMates() bool {
 	r.site.radius = siteFactor * behind[(len(behind)-1)/2]
 	keptUp, _ := slices.BinarySearch(atTip, r.site.radius)
 	return keptUp < len(behind)
+}
+
+// WaitsForSite reports that the node is behind a full link that it shares. A search for better
+// peers would then only fill that further. The newest headers must be coming, or it may be eclipsed.
+func (f *Fetcher) WaitsForSite() bool {
+	age := f.env.Now().Sub(time.UnixMilli(int64(f.chain.Best().TimeMs)))
+	return f.site.deferring && age < stuckAfter
 }

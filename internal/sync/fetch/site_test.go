@@ -31,11 +31,7 @@ func jammedSite(t *testing.T, mates int, uplink float64) (*world, *node, *chain.
 		n.dial(far)
 	}
 	w.run(500 * time.Millisecond)
-	n.host.Call(func() {
-		for _, b := range blocks {
-			n.fetcher.Announced(n.peers[0], b.Header) // which shows the chain's rate
-		}
-	})
+	n.hears(blocks)
 	for _, p := range n.peers {
 		p.RTT = 300 * time.Millisecond
 	}
@@ -78,4 +74,18 @@ func TestTheNodesOfASiteLoseTheirPatienceInOrderOfRank(t *testing.T) {
 func TestANodeDoesNotWaitForNearPeersWithThinUplinks(t *testing.T) {
 	w, n, head := jammedSite(t, 2, 1e6/8)
 	w.reach(head, 0, n)
+}
+
+func TestANodeWaitsLongerForItsSiteWhileFarPeersLoseMuch(t *testing.T) {
+	w, n, head := jammedSite(t, 2, 100e6/8)
+	for range 600 {
+		for _, p := range n.peers {
+			p.Loss = 0.5
+		}
+		w.run(100 * time.Millisecond)
+	}
+	if height := n.stages.Head().Height; height > 0 {
+		t.Fatalf("it fetched %d blocks through a bottleneck that overflows", height)
+	}
+	w.reach(head, 50*time.Second, n)
 }

@@ -1,0 +1,68 @@
+package fetch
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const (
+	// Only the first spreadBlocks that are missing may be taken out of order. That bounds how
+	// long the head waits, should peers lie about what they lack.
+	spreadBlocks = 128
+	// Peers within nearEnough count as about equally near.
+	nearEnough = 5 * time.Millisecond
+)
+
+// spread puts the blocks that most peers lack too behind the others, and begins with one
+// of them at random. When a whole network is behind, its nodes would otherwise all ask the
+// publisher for the same block, and have nothing to give each other.
+func (r *round) spread(needs iter.Seq[stages.Need]) iter.Seq[stages.Need] {
+	return func(yield func(stages.Need) bool) {
+		var scarce []stages.Need
+		yieldScarce := func() bool {
+			if len(scarce) == 0 {
+				return true
+			}
+			start := r.env.Rand().IntN(len(scarce))
+			for _, need := range slices.Concat(scarce[start:], scarce[:start]) {
+				if !yield(need) {
+					return false
+				}
+			}
+			scarce = nil
+			return true
+		}
+		seen := 0
+		for need := range needs {
+			seen++
+			switch {
+			case seen <= spreadBlocks && r.isScarce(need):
+				scarce = append(scarce, need)
+			case seen > spreadBlocks && !yieldScarce(), !yield(need):
+				return
+			}
+		}
+		yieldScarce()
+	}
+}
+
+// isScarce reports that a recent block has yet to be asked for, and that some peers have it but most do not.
+// Near ones count for more, since they may share a bottleneck with this node.
+func (r *round) isScarce(need stages.Need) bool {
+	h := need.Header
+	if _, asked := r.asked[h.Hash()]; asked || h.Height <= r.status.Finalized.Height || r.config.Relay.Deliver(h) {
+		return false
+	}
+	lacking, held := 0.0, false
+	for _, s := range r.suppliers {
+		weight := 1 / (s.peer.RTT + nearEnough).Seconds()
+		if s.nextBlock(h.Height) == h.Height {
+			weight, held = -weight, true
+		}
+		lacking += weight
+	}
+	return held && lacking > 0
+}
