@@ -272,7 +272,8 @@ func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 	}
 	switch ask.Method {
 	case "tessel_getHeader":
-		return b.Checkpoint == nil || l.Height >= b.Checkpoint.Height
+		from := func(checkpoint *ref) bool { return checkpoint == nil || l.Height >= checkpoint.Height }
+		return from(b.Checkpoint) && from(b.CopiedCheckpoint)
 	case "tessel_getBlock":
 		recent := b.History == 0 || l.Height > c.peak(b)-b.History || l.Height > b.after.Finalized.Height
 		return recent && l.Height > b.after.Base.Height

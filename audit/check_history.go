@@ -107,6 +107,9 @@ func (c *checker) history(node int) {
 			if l.rebuilding(v) {
 				continue // once it is live again, it is held to what it showed before
 			}
+			if len(onDisk) > 0 && l.startedWithoutBlocks(onDisk[len(onDisk)-1], v) {
+				onDisk = nil
+			}
 			for _, earlier := range slices.Backward(onDisk) {
 				if earlier.Got < v.Sent {
 					c.progress(earlier, v)

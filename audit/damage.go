@@ -159,6 +159,12 @@ func (l *life) damaged(by int64) bool { return l.Damaged || (l.DamagedAt != 0 &&
 // rebuilding reports whether a status may be that of a node which is building its damaged state again.
 func (l *life) rebuilding(v *view) bool { return l.damaged(v.Got) && v.State == "syncing" }
 
+// startedWithoutBlocks reports whether damage during a stale start has taken blocks that the process before
+// had saved. Like one that starts on a damaged disk, the node cannot know how far it had come.
+func (l *life) startedWithoutBlocks(was, is *view) bool {
+	return l.AllowStaleStart && was.Got < l.Start && l.damaged(is.Got) && min(is.Saved.Bodies, is.Saved.Diffs) < was.Head.Height
+}
+
 // fetchedAnew returns the base, above one block and on the way to another, at which
 // a node showed that it had fetched its damaged state again. Otherwise it returns nil.
 func (c *checker) fetchedAnew(l *life, from, to *link) *link {

@@ -8,6 +8,8 @@
 - After a power cut, a loss in what the newest log gained in its last seconds still looks like a crash, since `TAIL` is not synced.
 - Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
 - A live node keeps answering while a certificate up to 3 blocks above its head is not linked to it, for as long as the headers are withheld ([liveness.md](liveness.md)). Promise 3 makes no such exception.
+- A `--checkpoint` below the one that a directory was begun with is not checked, and the headers between the two are not fetched. The node still links to the earlier start's checkpoint.
+- With `--allow-stale-start`, a node that has lost its newest blocks to damage answers below its former head until it has fetched them again.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
 - The swarm has not run a full 10,000 seeds since the last fix to the stages.
