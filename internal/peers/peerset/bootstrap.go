@@ -15,8 +15,8 @@ const (
 	// When the chain halts, every node is stale at once.
 	bootstrapWhenStale = 20 * time.Second
 	// bootstrapWhenAlone is the longest that a node with no peers waits between
-	// visits. 16,000 of them then cost three bootstraps 15 Mbit/s each.
-	bootstrapWhenAlone = 30 * time.Second
+	// visits. 16,000 of them then cost three bootstraps 17 Mbit/s each.
+	bootstrapWhenAlone = 15 * time.Second
 )
 
 // bootstraps visits each bootstrap once, and again, ever less often, for as long as
