@@ -57,3 +57,25 @@ The margin is smaller than the spread of earlier runs (9.3 to 10.4), so this is 
 *Wrong guess:* that a slow checkpoint kept two windows' garbage on the disk. Writing back early changed nothing on this disk. It stays, because it costs nothing and a slower one should need it.
 
 *Not done:* counting `--history` from the highest saved block and not from the head would take off the whole 1.1 GB. But a node promises the blocks below its head, also while it catches up.
+
+## With the relay of segments: the offers of those who are behind
+
+`betrayal-in-reorg` took 10 to 12 s, though nearly all nodes needed under 9. The slowest nodes were traced tick by tick. Each had moved 15 to 23 of its 35 stripes to one parent,
+and that parent was the one *furthest behind*, with 65 segments still to send, while its other parents had finished and stood idle.
+Offers are means over segments that are complete. In a backlog a node that keeps up measures seconds of delay and says so, and one that has completed nothing still offers its calm times.
+
+Simulated at 5359e57: 128 nodes, 30% Sybils that turn, a reorg of 20 full blocks, seeds 5 to 10 (5 to 8 where there are four runs). These are trials.
+
+| | Seconds until all are on the new chain | Copies |
+|---|---|---|
+| As it was | 7.3, 7.5, 9.2, 7.9, 7.9, **12.4** | 1.37 to 1.41 |
+| No moves while the downlink is full | 6.8, **13.4**, 9.3, 8.0 | 1.33 to 1.36 |
+| Offers that include the present backlog | 8.4, 8.9, 8.4, 8.1 | 1.37 to 1.44 |
+| **The toll for each stripe from one parent grows with the backlog** | 7.4, 7.7, 7.4, 7.9, 7.8, 7.7 | 1.34 to 1.38 |
+| The same, and the toll for the parent's queue six times as high | 6.9, 8.2, 6.7, 7.3, 7.6, 7.4 | 1.35 to 1.38 |
+
+The fourth was kept, as the smallest change that removes the stragglers. It could have handed stripes to parents that drip. With half of 100 nodes dripping, four seeds took 9.2 to 16.2 s, against 8.8 to 16.7 and one run that had not recovered at its end.
+
+**Wrong guesses.** A third of what a slow node receives in a backlog is waste from moving routes, so stopping the moves looked like the cure. It saves 7% of the bytes of a calm reorg, and makes the last node later,
+because a node also cannot leave a bad parent. Honest offers looked like the cure for the cause, but they bring news to every neighbour at once, and all move together.
+Six or twelve more spare stripes during a backlog changed nothing.

@@ -327,6 +327,30 @@ func TestTheBestParentsBetrayingAtOnceCostAFewSlowBlocks(t *testing.T) {
 	}
 }
 
+func TestInABacklogStripesDoNotPileUpOnAParentWhoseOfferIsOutOfDate(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents := n.suppliers(12, 20*ms)
+	n.settle(parents...)
+	b := n.w.sign(slices.Repeat([]int{tiny}, 80)...)
+	parents[0].announce(b)
+	for _, p := range parents[1:] {
+		p.offerAll(1000 * ms)
+	}
+	most := 0
+	for _, s := range b.segments[:40] {
+		for _, p := range parents {
+			for stripe := range p.granted.Stripes() {
+				p.pass(s.Chunk(stripe))
+			}
+		}
+		n.w.run(75 * ms)
+		most = max(most, stripesOf(parents[0]))
+	}
+	if most > segment.Needed/2 {
+		t.Errorf("one parent of twelve had %d stripes", most)
+	}
+}
+
 func TestSilentParentsLoseTheirStripesBeforeABacklogIsComplete(t *testing.T) {
 	n := newWorld(t).newNode()
 	traitors, honest := n.suppliers(8, 10*ms), n.suppliers(8, 60*ms)

@@ -114,7 +114,13 @@ func (p *planner) limit(peer *peer) int {
 
 // toll is for the n-th stripe from a parent, which would then have some more.
 func (p *planner) toll(peer *peer, n, more int) time.Duration {
-	return scale(p.queue(peer, more), queueToll) + time.Duration(n)*p.crowding(peer)
+	crowding := time.Duration(n) * p.crowding(peer)
+	// In a backlog a parent must send every wanted segment of each stripe. Those that are
+	// furthest behind have yet to measure that, so their offers are the best of all.
+	if wanted := len(p.repair.watched); wanted > longBacklog {
+		crowding += time.Duration(n*wanted) * crowdingToll
+	}
+	return scale(p.queue(peer, more), queueToll) + crowding
 }
 
 func (p *planner) cost(s *slot) time.Duration {
