@@ -276,7 +276,7 @@ func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 		return from(b.Checkpoint) && from(b.CopiedCheckpoint)
 	case "tessel_getBlock":
 		recent := b.History == 0 || l.Height > c.peak(b)-b.History || l.Height > b.after.Finalized.Height
-		return recent && l.Height > b.after.Base.Height
+		return recent && l.Height > max(b.after.Base.Height, b.CopiedPruning)
 	}
 	return l.Height >= b.after.Finalized.Height && (!ask.Params.Proof || l.Height > b.after.Head.Height-32)
 }

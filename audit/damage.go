@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -53,6 +54,11 @@ func (v *victim) damage(disk *settings) (lost string, _ error) {
 		}
 		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && pattern != "peers" && pattern != "node.key" {
 			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
+			disk.CopiedPruning = max(disk.CopiedPruning, from.CopiedPruning)
+			if from.History > 0 && from.History < cmp.Or(disk.History, math.MaxInt64) {
+				_, tip := statusOf(v.net.Sequencer.RPC)
+				disk.CopiedPruning = max(disk.CopiedPruning, tip.Finalized.Height)
+			}
 		}
 		done, lost = append(done, strings.TrimPrefix(path, v.datadir())+" "+how), ""
 		if len(done) == 1 && how == "deleted" && missed.MatchString(path) && info.Size() > emptyLogBytes {

@@ -77,6 +77,8 @@ type settings struct {
 	Damaged         bool // some file has been, since the disk was last wiped
 	// CopiedCheckpoint is that of another disk from which blocks/ or state/ has since been given files.
 	CopiedCheckpoint *ref
+	// CopiedPruning is the highest block that such a disk can have pruned, if it kept less history.
+	CopiedPruning int64
 }
 
 type span struct{ From, To int64 }

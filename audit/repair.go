@@ -25,7 +25,7 @@ func (v *victim) sweep(ctx context.Context) {
 	var served []probe
 	for deadline := now() + v.catchUp.Milliseconds(); sleep(ctx, 200*time.Millisecond); {
 		_, before := statusOf(url)
-		first := before.Base.Height + 1
+		first := max(before.Base.Height, v.life.CopiedPruning) + 1
 		if v.life.History > 0 {
 			first = max(first, before.Head.Height+v.rec.FinalityLag-v.life.History+sweepMargin)
 		}
