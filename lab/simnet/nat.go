@@ -31,7 +31,27 @@ func mapped(at netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(at.Addr(), at.Port()+mappedPortOffset)
 }
 
-func (p *process) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
+// What libp2p's DCUtR was measured to add to a punch: round trips through the
+// introducer, and bytes that the introducer sends to each end.
+const (
+	circuitRoundTrips = 7
+	circuitBytes      = 1300
+)
+
+func opensCircuit(m wire.Message) bool {
+	_, introduces := m.(*wire.Introduction)
+	return useStockNAT && introduces
+}
+
+func (p *process) Punch(to wire.Address, introducer *machine.Peer, done func(*machine.Peer, error)) {
+	if useStockNAT { // The two ends are about equally far from the introducer.
+		p.After(circuitRoundTrips*2*introducer.RTT, func() { p.punch(to, done) })
+		return
+	}
+	p.punch(to, done)
+}
+
+func (p *process) punch(to wire.Address, done func(*machine.Peer, error)) {
 	far := p.host.net.seenAt(to.At)
 	if far != nil && !p.host.net.canPunch(p.host, far) {
 		far = nil
@@ -42,7 +62,11 @@ func (p *process) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Pee
 func (p *process) ExpectPunch(from wire.Address, _ *machine.Peer) {
 	now := p.host.Now()
 	p.holes = slices.DeleteFunc(p.holes, func(h hole) bool { return h.until <= now })
-	p.holes = append(p.holes, hole{from, now + machine.PunchWindow})
+	window := machine.PunchWindow
+	if useStockNAT {
+		window *= 2
+	}
+	p.holes = append(p.holes, hole{from, now + window})
 	p.host.Traffic.Sent += openingBytes
 }
 

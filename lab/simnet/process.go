@@ -100,7 +100,7 @@ func (p *process) Send(to *machine.Peer, m wire.Message) {
 	if c == nil {
 		return
 	}
-	if datagram.IsControl(m.Kind()) && p.sizedSize <= m.Kind().Spec().MaxBytes {
+	if datagram.IsControl(m.Kind()) && p.sizedSize <= m.Kind().Spec().MaxBytes && !opensCircuit(m) {
 		c.datagrams().SendControl(p.reencoded(m), p.sizedSize)
 		return
 	}
@@ -116,6 +116,9 @@ func (p *process) stream(c *conn, m wire.Message, size int) {
 	next := h.shard.parcels.get()
 	next.message, next.kind = m, kind
 	next.size = int32(size + (bits.Len(uint(size))+6)/7) // behind its length
+	if opensCircuit(m) {
+		next.size += circuitBytes
+	}
 	if size > kind.Spec().MaxBytes {
 		next.garbled = fmt.Errorf("%s: %d bytes, above the limit", kind, size)
 	} else if h.net.options.Reencode && kind != wire.KindTunnel {

@@ -21,6 +21,7 @@ type conn struct {
 	streams [wire.Streams]sendQueue
 
 	carrier *carrier
+	nat     natState
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -42,6 +43,12 @@ var (
 // connected is called by the host, which serves no stream of c until it returns.
 func (n *Network) connected(_ network.Network, c network.Conn) {
 	s := sessionOf(c)
+	if s == nil { // a circuit
+		if n.dcutr.partner(c.RemotePeer()) == nil {
+			go c.Close()
+		}
+		return
+	}
 	s.hosted = c
 	if s.dial != nil {
 		s.dial.connected(s)
@@ -83,6 +90,7 @@ func (n *Network) adopt(s *session, punched bool) (*machine.Peer, error) {
 		old.forget()
 	}
 	c := n.newConn(s, punched)
+	n.cfg.Log.Debug("connected", "remote", c.remote, "punched", punched, "outbound", s.dial != nil)
 	n.machine.Connected(c.peer)
 	if c.peer.Stranger {
 		n.watchStranger(c)

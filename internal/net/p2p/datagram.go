@@ -384,7 +384,7 @@ func (k *carrier) hand(d datagram.Delivery, messages []wire.Message, err error, 
 	}
 	for _, m := range messages {
 		if !c.closing {
-			n.machine.Received(c.peer, m)
+			c.received(m)
 		}
 	}
 }

@@ -27,8 +27,10 @@ var (
 
 // dial is one attempt to reach a node at one address.
 type dial struct {
-	to        wire.Address
-	punchFrom *udpPort // nil unless it punches a hole
+	to         wire.Address
+	punchFrom  *udpPort // nil unless it punches a hole
+	introducer wire.Address
+	direct     chan struct{} // hears that a punch has connected
 	// connected takes the session, before any of its streams is served.
 	connected func(*session)
 
@@ -84,6 +86,10 @@ func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 		}
 	}
 	d.connected = func(s *session) {
+		select {
+		case d.direct <- struct{}{}:
+		default:
+		}
 		n.adoptOrClose(s, func() {
 			if !answered { // a session may arrive just after the dial has timed out
 				answer(n.adopt(s, d.punchFrom != nil))
@@ -125,6 +131,9 @@ func (n *Network) connect(d *dial) error {
 	id := LibP2PID(d.to.ID)
 	defer n.dials.begin(id, d)()
 	n.awaitLingering(id)
+	if d.punchFrom != nil && n.dcutr != nil {
+		return n.dcutr.punch(id, d)
+	}
 	if d.punchFrom != nil {
 		return n.punch(id, d.to.At)
 	}
@@ -152,7 +161,7 @@ func (n *Network) connect(d *dial) error {
 // would otherwise answer a dial with one of those.
 func (n *Network) awaitLingering(id peer.ID) {
 	for _, c := range n.host.Network().ConnsToPeer(id) {
-		if s := sessionOf(c); s.forgotten.Load() {
+		if s := sessionOf(c); s != nil && s.forgotten.Load() {
 			<-s.account.ended.Done()
 			c.Close()
 		}

@@ -70,7 +70,10 @@ func (n *Network) openHost() error {
 	n.host.Start()
 	n.serveProtocols(connections)
 	connections.Notify(&network.NotifyBundle{ConnectedF: n.connected})
-	return n.listen(connections, key)
+	if err := n.listen(connections, key); err != nil || !useStockNAT || n.quic == nil {
+		return err
+	}
+	return errors.Join(n.startDCUtR(connections, key), n.startAutoNAT())
 }
 
 // newResourceManager bounds only the growth of receive windows. Its limits on
@@ -147,6 +150,10 @@ func (n *Network) serveProtocols(connections *swarm.Swarm) {
 // handle serves a protocol with long-lived streams, on goroutines that Shutdown waits for.
 func (n *Network) handle(name string, serve func(*conn, Stream)) {
 	n.host.SetStreamHandler(protocol.ID(name), func(s network.Stream) {
+		if s.Conn().Stat().Limited {
+			s.Reset()
+			return
+		}
 		c := sessionOf(s.Conn()).adopted.Load()
 		if c != nil { // nil if the connection was refused and is being closed
 			n.spawn(func() { serve(c, s.(*limitedStream).Stream) })

@@ -66,6 +66,8 @@ type Network struct {
 	quic      *quicPorts     // nil without UDP
 	tcp       *gatedUpgrader // nil without TCP
 	dials     dials
+	dcutr     *dcutr // nil unless useStockNAT
+	autoNAT   *autoNAT
 	gate      *gate
 	memory    *memoryBudget
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate

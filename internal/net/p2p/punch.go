@@ -36,7 +36,12 @@ func (n *Network) Punch(to wire.Address, introducer *machine.Peer, done func(*ma
 		n.After(0, func() { done(nil, errNoRoute) })
 		return
 	}
-	n.startDial(&dial{to: to, punchFrom: port}, done)
+	n.cfg.Log.Debug("punching a hole", "remote", to.At)
+	if n.dcutr != nil && n.mayDial(to) == nil {
+		n.dcutr.meet(to, n.conns[introducer])
+	}
+	through := wire.Address{ID: introducer.ID, At: introducer.Remote}
+	n.startDial(&dial{to: to, punchFrom: port, introducer: through, direct: make(chan struct{}, 1)}, done)
 }
 
 // punch dials again if it is refused. Where no NAT drops it, a handshake can arrive before
@@ -62,6 +67,11 @@ func (n *Network) ExpectPunch(from wire.Address, introducer *machine.Peer) {
 		return
 	}
 	n.quic.expected.add(from)
+	if n.dcutr != nil {
+		n.dcutr.meet(from, n.conns[introducer])
+		n.After(stockPunchWindow, func() { n.quic.expected.remove(from) })
+		return
+	}
 	n.After(machine.PunchWindow, func() { n.quic.expected.remove(from) })
 	for _, delay := range openingTimes {
 		n.After(delay, func() {

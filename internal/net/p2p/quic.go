@@ -33,7 +33,8 @@ type quicPorts struct {
 	handshakes places
 	memory     *memoryBudget
 	expected   expectedPunches
-	carriers   sync.Map // from the id of its key to a *carrier
+	portFor    func(netip.AddrPort) *udpPort // see dcutr.portFor
+	carriers   sync.Map                      // from the id of its key to a *carrier
 }
 
 // udpPort is a socket, and the QUIC connections on it.
@@ -214,8 +215,17 @@ func (q *quicPorts) Listen(security *tls.Config, config *quic.Config) (quicreuse
 	return l, nil
 }
 
-// WriteTo implements quicreuse.QUICTransport. The host sends no packets of its own.
-func (q *quicPorts) WriteTo([]byte, net.Addr) (int, error) { return 0, errors.ErrUnsupported }
+// WriteTo implements quicreuse.QUICTransport. The host sends packets of its own only to open a NAT.
+func (q *quicPorts) WriteTo(b []byte, to net.Addr) (int, error) {
+	if q.portFor == nil {
+		return 0, errors.ErrUnsupported
+	}
+	port := q.portFor(addrPortOf(to))
+	if port == nil {
+		return 0, errUnasked
+	}
+	return port.socket.WriteTo(b, to)
+}
 
 // ReadNonQUICPacket implements quicreuse.QUICTransport, which needs it only for WebRTC.
 func (q *quicPorts) ReadNonQUICPacket(context.Context, []byte) (int, net.Addr, error) {

@@ -134,7 +134,7 @@ func (c *conn) dispatch(m wire.Message) (wanted bool) {
 	default:
 		n.Call(func() {
 			if !c.closing {
-				n.machine.Received(c.peer, m)
+				c.received(m)
 			}
 			wanted = !c.closing
 		})

@@ -60,6 +60,9 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	if answer, ok := m.(*wire.Payloads); ok {
 		m = answer.Shed()
 	}
+	if n.dcutr != nil {
+		n.dcutr.sending(c, m)
+	}
 	size := wire.Size(m)
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)

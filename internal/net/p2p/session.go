@@ -89,7 +89,7 @@ var errNoQuestions = errors.New("this node does not ask peers to identify themse
 func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	priority, ours := ctx.Value(priorityKey{}).(wire.Stream)
 	// Defence: it keeps nothing that a peer says about itself (CVE-2023-40583).
-	if !ours {
+	if !ours && !fromService(ctx) {
 		return nil, errNoQuestions
 	}
 	opened, err := s.CapableConn.OpenStream(ctx)
@@ -139,7 +139,11 @@ var errUnasked = errors.New("the node has not asked for this dial")
 // has passed, whatever a service of the host may want.
 func (t sessionTransport) Dial(ctx context.Context, to ma.Multiaddr, id peer.ID) (libp2ptransport.CapableConn, error) {
 	d := t.network.dials.find(id)
-	if d == nil || endpointOf(to) != d.to.At {
+	// The end of a punch that is dialled only sends packets, and WriteTo checks where to.
+	punching, dials, _ := network.GetSimultaneousConnect(ctx)
+	if punching && !dials && isQUIC(to) {
+		d = nil
+	} else if d == nil || endpointOf(to) != d.to.At {
 		// Defence: the libp2p host dials nothing that the node has not asked for.
 		return nil, errUnasked
 	}

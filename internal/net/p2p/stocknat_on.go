@@ -1,0 +1,5 @@
+//go:build stocknat
+
+package p2p
+
+const useStockNAT = true

@@ -1,0 +1,5 @@
+//go:build stocknat
+
+package simnet
+
+const useStockNAT = true
