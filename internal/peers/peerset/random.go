@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
-	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -32,7 +31,6 @@ type randomSlots struct {
 
 	anchors      []wire.Address // from before the restart, still to be dialled
 	rotateAt     time.Time
-	swaps        tokenbucket.Bucket
 	crowdedOutAt time.Time // when a random peer last had no room for this node
 }
 
@@ -128,9 +126,6 @@ func (r *randomSlots) review(now time.Time) {
 		r.table.drop(worst, wire.ByeReplaced)
 		return
 	}
-	if r.swapIdle(now, holders[r.slots.tenured:]) {
-		return
-	}
 	// Defence: random slots are redrawn now and then.
 	if now.After(r.rotateAt) && !r.tip.stale(now) {
 		r.rotateAt = now.Add(r.jitter(rotateEvery))
@@ -139,18 +134,4 @@ func (r *randomSlots) review(now time.Time) {
 			r.table.drop(c, wire.ByeReplaced)
 		}
 	}
-}
-
-// swapIdle replaces a random peer that has supplied nothing, while few others have.
-func (r *randomSlots) swapIdle(now time.Time, untenured []*conn) bool {
-	suppliers := r.table.count(func(c *conn) bool { return now.Sub(c.record.LastServed()) < probation })
-	if suppliers == 0 || suppliers >= 2*enoughSuppliers || !r.judge.anyFailed(now) {
-		return false
-	}
-	i := slices.IndexFunc(untenured, func(c *conn) bool { return !c.hasServed() && now.Sub(c.since) > probation/3 })
-	if i < 0 || !r.swaps.Allow(now, tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: 64}) {
-		return false
-	}
-	r.table.drop(untenured[i], wire.ByeReplaced)
-	return true
 }
