@@ -269,6 +269,13 @@
 - name: Introductions are rate-limited
   never: '!c.applicant.requests.Allow(now, introductionLimit)'
   test: TestOnePeerCannotUseUpEveryonesRequestsToListen
+- name: Peers that ask for many introductions are paired with each other
+  old: 'unlike(a)-unlike(b)'
+  new: '0*(unlike(a)-unlike(b))'
+  test: TestPeersThatAskOftenOrComeAnewDoNotCrowdOutThoseThatAskLittle
+- name: A new connection does not pass for one that asks little
+  never: 'now.Sub(c.since) < settledAfter'
+  test: TestPeersThatAskOftenOrComeAnewDoNotCrowdOutThoseThatAskLittle
 
 # Inbound slots.
 - name: A full node evicts for a newcomer

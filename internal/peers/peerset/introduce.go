@@ -21,6 +21,11 @@ const (
 	// reintroduceAfter is when a pair may meet again if nobody new is waiting. One of
 	// them may have been unable to act on the first introduction.
 	reintroduceAfter = 2 * machine.PunchWindow
+	// eagerIntroductions in one probation are twice what an honest node has if its
+	// partners are of no use, since it gives each of them that long.
+	eagerIntroductions = 4
+	// settledAfter keeps a new connection from being a way to shed that record.
+	settledAfter = 5 * time.Second
 )
 
 // introducer introduces this node's inbound peers to each other, so that they can punch
@@ -73,8 +78,8 @@ func (i *introducer) onRequest(now time.Time, c *conn, m *wire.GetIntroduction) 
 	i.env.Send(c.Peer, &wire.Introduction{Peer: listener.endpoint()})
 }
 
-// listenerFor picks a waiting peer, or nil: one that is new to dialler and likely to be
-// near it, or else the one that it has not met for longest.
+// listenerFor picks a waiting peer, or nil: one that is new to dialler, of its standing and
+// likely to be near it, or else the one that it has not met for longest.
 func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
 	waiting := i.table.that(func(c *conn) bool {
 		// Defence: a node is introduced only if it has asked.
@@ -90,9 +95,44 @@ func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
 		return nil
 	}
 	i.shuffle(waiting)
+	own := standingOf(now, dialler)
+	unlike := func(c *conn) int {
+		other := standingOf(now, c)
+		return int(max(own, other) - min(own, other))
+	}
 	return slices.MinFunc(waiting, func(a, b *conn) int {
-		return cmp.Or(lastMet(a, dialler).Compare(lastMet(b, dialler)), ringsApart(dialler, a)-ringsApart(dialler, b))
+		return cmp.Or(
+			lastMet(a, dialler).Compare(lastMet(b, dialler)),
+			// Defence: peers that ask for many introductions are paired with each other.
+			unlike(a)-unlike(b),
+			ringsApart(dialler, a)-ringsApart(dialler, b),
+		)
 	})
+}
+
+// standing is what an introducer can tell of a peer that asks. An honest node is seldom
+// waiting, and a Sybil always is, so pairing by chance would give nearly every honest node a
+// Sybil. Peers of like standing are paired first, and so asking often gains nothing.
+type standing int
+
+const (
+	eager    standing = iota // it has only just come, or has had many introductions lately
+	modest                   // it asks no more often than a node that gives each partner a trial
+	supplier                 // it has supplied this node
+)
+
+func standingOf(now time.Time, c *conn) standing {
+	met := c.applicant.met
+	switch {
+	case c.hasServed():
+		return supplier
+	// Defence: a new connection does not pass for one that asks little.
+	case now.Sub(c.since) < settledAfter:
+		return eager
+	case len(met) >= eagerIntroductions && now.Sub(met[len(met)-eagerIntroductions].at) < probation:
+		return eager
+	}
+	return modest
 }
 
 func (c *conn) endpoint() wire.Address { return wire.Address{ID: c.ID, At: c.Remote} }

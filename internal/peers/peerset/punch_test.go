@@ -250,6 +250,39 @@ func TestOnePeerCannotUseUpEveryonesRequestsToListen(t *testing.T) {
 	}
 }
 
+func TestPeersThatAskOftenOrComeAnewDoNotCrowdOutThoseThatAskLittle(t *testing.T) {
+	r, _ := settled(t)
+	crowd := r.applicants(24, near)
+	suppliers, patient, greedy := crowd[:2], crowd[2:4], crowd[4:]
+	ask := func(list []*remote, listen bool) {
+		for _, x := range list {
+			r.Received(x.peer, &wire.GetIntroduction{Listen: listen})
+		}
+	}
+	for range eagerIntroductions {
+		ask(greedy, true)
+		ask(greedy, false)
+		r.run(2 * time.Second)
+	}
+	for _, x := range suppliers {
+		r.Served(x.peer, 1<<16)
+	}
+	// Those who wait are as near as can be, but for the two that should be chosen.
+	newcomers := r.crowd(20, 20, near)
+	for _, x := range newcomers {
+		r.call(x, wire.ForRandom)
+	}
+	suppliers[1].peer.RTT, patient[1].peer.RTT = far, far
+	ask(slices.Concat(greedy, newcomers, suppliers[1:], patient[1:]), true)
+	ask(newcomers[:10], false)
+	for name, pair := range map[string][]*remote{"supplied": suppliers, "asked little": patient} {
+		ask(pair[:1], false)
+		if got := sent[*wire.Introduction](pair[0]); len(got) != 1 || got[0].Peer != pair[1].Address {
+			t.Errorf("the two that have %s were not introduced: %v", name, got)
+		}
+	}
+}
+
 // A failed dial to a node that has just been introduced keeps further ones out of the punch's way.
 func TestAnIntroducerCannotKeepAnHonestNodeFromBeingDialled(t *testing.T) {
 	r, introducers, _ := behindNAT(t, 8)
