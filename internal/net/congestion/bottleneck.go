@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -39,6 +40,11 @@ const (
 	// The queue must also have reached fullQueue. Less than that can be common to all peers
 	// by chance, when their own links are thin and fill with the same block.
 	fullQueue = 25 * time.Millisecond
+	// Parents get a block at the same moment, so the queues of their uplinks grow and overflow
+	// together, and pass for the downlink's. So its queue must reach fullTarget of the target delay.
+	// And since a link that is really full says so again at once, each verdict leaves leastKept of the estimate.
+	fullTarget = 0.7
+	leastKept  = 0.5
 
 	// Losses are judged lossSample packets at a time. With a queue, a share of
 	// overflowLoss is five times what chance takes on a bad path. Without one, as
@@ -58,9 +64,14 @@ const (
 	minGain = 0.8
 	// A probe's step grows to a doubling over probeRamp of sending that met no queue.
 	probeRamp = 400 * time.Millisecond
-	// An uplink hears of its queue a round trip late, when a burst has mostly left. So one
-	// that has been measured is probed at no more than measuredProbe times its estimate.
-	measuredProbe = 1.15
+	// An uplink hears of its queue a round trip late, when a burst has mostly left. So for
+	// cautiousFor after it has built one, it is probed at cautiousProbe times its estimate,
+	// and by as much more for each maxUnproved of sending that builds none. A burst that
+	// outlasts probeRamp with no queue shows that the link has grown.
+	cautiousProbe = 1.05
+	cautiousFor   = time.Minute
+	// It has built a queue if that has grown by minGrowth within builtWithin of being empty.
+	builtWithin = time.Second
 
 	// maxUnproved is longer than a block takes on any link that keeps up.
 	maxUnproved = 1500 * time.Millisecond
@@ -119,12 +130,17 @@ type vote struct {
 type Bottleneck struct {
 	// ChosenVoters is how many of the voters this node dialled. The owner keeps it up to date.
 	ChosenVoters int
+	// Uplink says that the link is the way out. The owner sets it before the first sample.
+	Uplink bool
 
 	rate      float64       // the estimate
 	probe     float64       // what is being tried; never below rate
 	calm      time.Duration // for which the limit has held traffic back from an empty queue
 	unproved  time.Duration // for which it has held traffic back since the link was last full
 	settledAt time.Duration
+	emptyAt   time.Duration // when an uplink last had no queue
+	roomFor   time.Duration // for which this burst has been held back from an empty uplink
+	builtAt   time.Duration // when it last built one
 
 	// targetDelay is the queue that a burst may cause, as of overflowedAt.
 	targetDelay, maxTargetDelay time.Duration
@@ -203,7 +219,7 @@ type losses struct {
 func NewBottleneck(now time.Duration, guess float64, targetDelay time.Duration) Bottleneck {
 	long := point{left: now - time.Hour}
 	return Bottleneck{
-		rate: guess, probe: guess, calm: probeRamp, settledAt: long.left,
+		rate: guess, probe: guess, calm: probeRamp, settledAt: long.left, emptyAt: long.left, builtAt: long.left,
 		targetDelay: targetDelay, maxTargetDelay: targetDelay, overflowedAt: long.left, correctedAt: long.left,
 		last: long, queued: long,
 	}
@@ -259,6 +275,12 @@ func (b *Bottleneck) Lower(rate float64) {
 // Measured reports whether the estimate is the rate that the link lately had when full.
 func (b *Bottleneck) Measured(now time.Duration) bool { return now-b.settledAt < measuredFor }
 
+// NearlyFull reports whether an uplink has lately been measured, or has built a queue. Sending
+// much above its estimate would then overflow it before any report could say so.
+func (b *Bottleneck) NearlyFull(now time.Duration) bool {
+	return b.Uplink && (b.Measured(now) || now-b.builtAt < cautiousFor)
+}
+
 // Add takes in samples in the order in which they crossed the link. Voters is how
 // many peers could vote at present. It reports whether the limit may have changed.
 func (b *Bottleneck) Add(s Sample, voters int) bool {
@@ -268,7 +290,7 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	entered := s.Left - max(s.Queue, b.queued.queue)
 	if entered-b.last.left > maxGap {
 		*r = round{start: now, votes: r.votes[:0]}
-		b.anchored = false
+		b.anchored, b.roomFor = false, 0
 		b.queued.queue = 0
 	} else if entered-b.last.left > queueNoise {
 		r.idled = true
@@ -358,6 +380,9 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 		b.unproved += span
 	}
 	empty := queueNoise + Time(PacketBytes, b.rate) // a datagram's delay includes its own time
+	if b.Uplink {
+		b.watchOwnQueue(span, empty, quorate)
+	}
 	doubted := b.unproved > maxUnproved && quorate
 	switch {
 	case r.held && (doubted || (b.queued.queue <= empty && !r.delayed)):
@@ -365,13 +390,28 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 		ramp := float64(b.calm) / float64(probeRamp)
 		step := 1 + ramp*ramp
 		most := maxRate
-		if r.inferred && !doubted && b.Measured(b.last.left) {
-			most = min(b.rate*measuredProbe, maxRate)
+		if b.NearlyFull(b.last.left) && b.roomFor < probeRamp {
+			most = min(b.rate*math.Pow(cautiousProbe, 1+float64(b.unproved)/float64(maxUnproved)), maxRate)
 		}
 		b.probe = max(b.probe, min(min(delivered, b.probe)*step, most))
 	case !doubted && b.queued.queue > empty+queueNoise:
 		b.calm = 0
 		b.probe = max(min(b.probe, delivered), b.rate)
+	}
+}
+
+// watchOwnQueue ends an uplink's probe once that has built a queue. A shallow queue overflows
+// before it is long enough to measure the link by. One that never empties is another program's.
+func (b *Bottleneck) watchOwnQueue(span, empty time.Duration, quorate bool) {
+	now := b.last.left
+	b.roomFor += span
+	if !b.round.held || b.queued.queue > empty {
+		b.roomFor = 0
+	}
+	if b.queued.queue <= empty {
+		b.emptyAt = now
+	} else if quorate && b.queued.queue > empty+minGrowth && now-b.emptyAt < builtWithin {
+		b.builtAt, b.unproved, b.probe = now, 0, b.rate
 	}
 }
 
@@ -381,15 +421,16 @@ func (b *Bottleneck) watchGrowth(voters int) {
 	span := p.left - b.anchor.left
 	growth := p.queue - b.anchor.queue
 	bytes := float64(p.total - b.anchor.total)
+	full := max(fullQueue, time.Duration(fullTarget*float64(b.targetDelayAt(p.left))))
 	if b.anchored && !b.round.idled && float64(growth) > minSlope*float64(span) {
-		if growth < minGrowth || p.queue < fullQueue || span < 2*minRound || bytes < minEvidence {
+		if growth < minGrowth || p.queue < full || span < 2*minRound || bytes < minEvidence {
 			return
 		}
 		// The end of a burst may be left to a few peers, whose own paths are narrow.
 		if !b.witnesses.IsShare(voters) || !b.Trusts(b.witnesses) {
 			return
 		}
-		b.settle(bytes / span.Seconds())
+		b.settle(b.damped(bytes / span.Seconds()))
 	}
 	b.anchor, b.anchored = p, p.queue > queueNoise
 	b.witnesses = Witnesses{}
@@ -456,7 +497,7 @@ func (b *Bottleneck) overflowed(queued bool) {
 	}
 	b.targetDelay = min(max(targetDelay, b.targetDelay), b.maxTargetDelay)
 	b.overflowedAt = now
-	b.settle(rate)
+	b.settle(b.damped(rate))
 }
 
 // correct lowers a rate by the losses that it leaves out. A peer whose whole run was
@@ -476,6 +517,14 @@ func (b *Bottleneck) correct(rate float64) float64 {
 		return min(rate, b.rate)
 	}
 	return rate
+}
+
+// damped bounds what one verdict takes from the estimate of a downlink.
+func (b *Bottleneck) damped(rate float64) float64 {
+	if b.Uplink {
+		return rate
+	}
+	return max(rate, leastKept*b.rate)
 }
 
 // settle takes in the rate of the link when it was full.

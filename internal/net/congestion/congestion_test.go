@@ -43,12 +43,52 @@ func TestAGrowingQueueShowsTheRateThoughAFifthOfThePeersHideIt(t *testing.T) {
 	expectRate(t, &b, linkRate)
 }
 
+// upload sends so many chunks through an uplink of linkRate, at the pace that b allows when
+// the burst begins, and returns the longest queue.
+func upload(b *Bottleneck, start time.Duration, chunks int) (longest time.Duration) {
+	pace, free := b.Limit(start).Rate, start
+	for i := range chunks {
+		entered := start + Time(float64(i*chunkBytes), pace)
+		queue := max(free-entered, 0)
+		free, longest = entered+queue+Time(chunkBytes, linkRate), max(longest, queue)
+		b.Add(Sample{Peer: uint32(i % peers), Left: entered + queue, Queue: queue, Votes: true, Inferred: true, Held: true, Bytes: chunkBytes, Packets: 6}, peers)
+	}
+	return longest
+}
+
 func TestAMeasuredUplinkIsProbedInSmallSteps(t *testing.T) {
 	b := NewBottleneck(0, 10*linkRate, 5*time.Millisecond)
+	b.Uplink = true
 	burst(&b, 0, 2*linkRate, func(s *Sample) { s.Inferred = true })
-	burst(&b, 2*time.Second, linkRate, func(s *Sample) { s.Inferred, s.Held = true, true })
+	upload(&b, 2*time.Second, 30)
 	if got := b.Limit(4 * time.Second).Rate; got <= b.Rate() || got > 1.25*linkRate {
 		t.Errorf("a link of %.0f may be sent %.0f", linkRate, got)
+	}
+}
+
+func TestShortBurstsThatNeverMeasureAnUplinkDoNotRaiseItsPaceWithoutBound(t *testing.T) {
+	b := NewBottleneck(0, linkRate, 5*time.Millisecond)
+	b.Uplink = true
+	var longest time.Duration
+	for i := range 60 {
+		if queue := upload(&b, time.Duration(i)*time.Second, 16); i >= 10 {
+			longest = max(longest, queue)
+		}
+	}
+	if longest > fullQueue {
+		t.Errorf("a burst built a queue of %v", longest)
+	}
+}
+
+func TestOneBunchOfLateChunksDoesNotCollapseTheEstimateOfADownlink(t *testing.T) {
+	for longest, least := range map[time.Duration]float64{60 * time.Millisecond: 1, 80 * time.Millisecond: leastKept} {
+		b := NewBottleneck(0, 100*linkRate, 100*time.Millisecond)
+		for i := time.Duration(0); i*time.Millisecond <= longest; i++ {
+			b.Add(Sample{Peer: uint32(i % peers), Left: time.Second + 2*i*time.Millisecond, Queue: i * time.Millisecond, Votes: true, Bytes: chunkBytes, Packets: 6}, peers)
+		}
+		if b.Rate() < least*100*linkRate {
+			t.Errorf("parents' queues of %v left %.2f of the estimate", longest, b.Rate()/(100*linkRate))
+		}
 	}
 }
 

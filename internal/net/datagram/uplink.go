@@ -117,8 +117,10 @@ func (a *activePeers) add(now time.Duration, l *Link) {
 func (a *activePeers) voters() int { return max(a.counts[0], a.counts[1]) }
 
 func newUplink(now time.Duration) uplink {
+	link := congestion.NewBottleneck(now, uplinkGuess, uplinkTargetDelay)
+	link.Uplink = true
 	return uplink{
-		Bottleneck: congestion.NewBottleneck(now, uplinkGuess, uplinkTargetDelay),
+		Bottleneck: link,
 		newest:     now, drainedAt: now, burstStart: now, idled: true, active: activePeers{since: now},
 		jam: jam{clearAt: now}, ceiling: ceiling{since: now},
 	}
@@ -126,7 +128,7 @@ func newUplink(now time.Duration) uplink {
 
 func (u *uplink) limit(now time.Duration) tokenbucket.Limit {
 	limit := u.Limit(now)
-	if !u.Measured(now) && u.Overflows() == 0 {
+	if !u.NearlyFull(now) && u.Overflows() == 0 {
 		limit.Burst *= unmeasuredBurst
 	}
 	limit.Burst = max(limit.Burst, minBurst, 2*limit.Rate*paceTick.Seconds())
