@@ -134,6 +134,9 @@ const (
 
 // Offers.
 const (
+	// A stripe that is only rebuilt is offered rebuiltToll late. It is no spare for a neighbour
+	// that takes the same stripes as this node: when that lacks a chunk, so does this.
+	rebuiltToll    = 40 * time.Millisecond
 	heartbeatEvery = 5000 * time.Millisecond
 	// offerBytes is about what one takes on a link, with its report.
 	offerBytes = 220
@@ -201,8 +204,10 @@ const (
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6
 	believedUplink = 100e6 / 8
-	// A root's cost includes rootDistanceToll of its round trip.
+	// A root's cost includes rootDistanceToll of its round trip. With under ampleRoots every
+	// node needs nearly every stripe, so none may take a detour, and all of the round trip counts.
 	rootDistanceToll = 0.1
+	ampleRoots       = 48
 	// A root without datagrams pays tcpRootToll, since each loss on its stream holds up a whole tree.
 	tcpRootToll = time.Second
 	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.

@@ -587,3 +587,20 @@ func TestSpareStripesTakeLittleOfAThinUplink(t *testing.T) {
 		t.Errorf("%d stripes on a wide uplink, and %d on a thin one", wide, thin)
 	}
 }
+
+func TestAStripeThatIsOnlyRebuiltIsOfferedLaterThanTheWholeSegment(t *testing.T) {
+	n := newWorld(t).newNode()
+	parents := n.suppliers(8, 20*ms)
+	n.settle(parents...)
+	n.w.run(7 * time.Second)
+	offers := heardOf[*wire.Offer](parents[0])
+	last, late := offers[len(offers)-1], 0
+	for _, ready := range last.Ready {
+		if ready.Duration() > last.Whole.Duration()+20*ms {
+			late++
+		}
+	}
+	if want := segment.Chunks - n.Status().Subscribed; late != want {
+		t.Errorf("%d stripes are offered late, and %d are only rebuilt", late, want)
+	}
+}

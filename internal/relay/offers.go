@@ -53,8 +53,8 @@ func (o *offers) send() {
 	}
 }
 
-// fillTimes says when each stripe is here: by its own route, or else when the segment
-// has been rebuilt.
+// fillTimes says when each stripe is here: by its own route, or else a little after the
+// segment has been rebuilt.
 func (o *offers) fillTimes(offer *wire.Offer) {
 	whole := o.mesh.whole
 	if whole != never {
@@ -63,9 +63,10 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 	if !o.mesh.following {
 		whole = never
 	}
+	rebuilt := min(whole+rebuiltToll, never)
 	var ages [segment.Chunks]time.Duration
 	for stripe := range ages {
-		ages[stripe] = whole
+		ages[stripe] = rebuilt
 	}
 	for i := range o.mesh.slots {
 		s := &o.mesh.slots[i]
@@ -76,13 +77,13 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 		if p := &s.parent.parent; o.mesh.site.crowded() && p.offer.Following && p.rebuilds(s.stripe) {
 			continue
 		}
-		ages[s.stripe] = min(o.mesh.expected(s), whole)
+		ages[s.stripe] = min(o.mesh.expected(s), rebuilt)
 	}
 	// A root need not have subscribed, and nobody else can start its stripe's tree.
 	for stripe := range o.mesh.dealt.stripes.Stripes() {
 		ages[stripe] = min(ages[stripe], o.mesh.dealt.age[stripe])
 	}
-	base := slices.Min(ages[:]).Truncate(time.Millisecond)
+	base := min(whole, slices.Min(ages[:])).Truncate(time.Millisecond)
 	delay := func(age time.Duration) wire.Delay {
 		if age >= never/2 {
 			return wire.Never

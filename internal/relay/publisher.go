@@ -119,7 +119,11 @@ func (pb *publisher) rootCost(p *peer, more int) time.Duration {
 	if p.TCP {
 		passOn += tcpRootToll
 	}
-	return passOn + scale(p.RTT, rootDistanceToll) + time.Duration(n)*pb.crowding(p)/2
+	distance := p.RTT
+	if len(pb.roots) >= ampleRoots {
+		distance = scale(distance, rootDistanceToll)
+	}
+	return passOn + distance + time.Duration(n)*pb.crowding(p)/2
 }
 
 func (pb *publisher) push(pt *part, m *wire.Chunk) {

@@ -388,3 +388,21 @@ func TestAPublisherDealsNoStripeOverTCPWhileOtherPeersCanTakeIt(t *testing.T) {
 		t.Errorf("peers without datagrams were dealt %d chunks", got)
 	}
 }
+
+func TestAPublisherWithFewStripesToSpareDealsThemNearby(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Up = 20e6 / 8
+	near, far := n.suppliers(16, 20*ms), n.suppliers(8, 20*ms)
+	for _, p := range near {
+		p.peer.RTT = 10 * ms
+	}
+	for _, p := range far {
+		p.peer.RTT = 60 * ms
+	}
+	n.w.run(time.Second)
+	n.publish(n.w.sign(large))
+	n.w.run(interval)
+	if got := len(heardOf[*wire.Chunk](far...)); got > 0 || len(heardOf[*wire.Chunk](near...)) == 0 {
+		t.Errorf("far peers were dealt %d chunks", got)
+	}
+}
