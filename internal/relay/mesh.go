@@ -91,6 +91,9 @@ func (m *mesh) takeOffer(p *peer, offer *wire.Offer) { p.parent.takeOffer(offer,
 
 func (m *mesh) follow(on bool) {
 	m.following, m.urgent = on, true
+	if m.dealer != nil {
+		m.allot(m.dealer)
+	}
 	m.tick(false)
 }
 
@@ -273,7 +276,7 @@ func (m *mesh) setDealer(p *peer) {
 func (m *mesh) allot(p *peer) {
 	chunks := p.parent.stripes.Len() + p.parent.pulled
 	share := min(float64(chunks)/float64(len(m.slots)), 1)
-	if p == m.dealer {
+	if p == m.dealer && m.following {
 		share = max(share, rootShare)
 	}
 	if share != p.parent.share && !p.gone {

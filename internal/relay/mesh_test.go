@@ -92,6 +92,10 @@ func TestARootOffersAStripeThatItIsDealtThoughItHasNotSubscribed(t *testing.T) {
 	if publisher.share < 0.2 {
 		t.Errorf("the publisher is allotted %.2f of the downlink", publisher.share)
 	}
+	n.Follow(false)
+	if publisher.share > 0 {
+		t.Errorf("it keeps %.2f of the downlink of a node that fetches", publisher.share)
+	}
 }
 
 func TestBehindAQueueANodeTakesItsStripesFromItsOwnSiteThoughThatIsALittleLater(t *testing.T) {
