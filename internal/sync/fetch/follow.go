@@ -132,7 +132,7 @@ func (r *round) schedule() {
 	r.reviewSite(old)
 	r.reviewBreadth(old)
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
-	adrift := !long && !s.stalled && prospect.share <= fullShare && r.fewAtTip()
+	adrift := !long && !s.stalled && prospect.share <= fullShare && !s.forecast.drains(link.Up) && r.fewAtTip()
 	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved, adrift: adrift, jammed: r.site.jammed}) {
 		r.config.Relay.Follow(s.following)
 	}
