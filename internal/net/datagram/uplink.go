@@ -236,7 +236,9 @@ func (u *uplink) measure(now time.Duration, bytes int, f flight, report *Report)
 	}
 	r.delay, r.added, r.measured = report.Queue, report.Queue-standing, true
 	r.Queue = max(report.Queue-report.Downlink*3/2, 0) // the receiver learns late of a queue that grows
-	r.Votes = !f.tunnelled                             // its delays are mostly those of its own congestion control
+	// The delays of a tunnel are mostly those of its own congestion control. History keeps a queue
+	// at the narrowest link, and a receiver without parents cannot say that it is its own.
+	r.Votes = !f.tunnelled && !r.history
 }
 
 // delayEvidence does not hold against the uplink a delay that a tunnel's own slow start explains.

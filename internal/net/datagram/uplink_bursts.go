@@ -79,8 +79,7 @@ func (u *uplink) followBurst(r *record) {
 		u.burstEnd = r.at + r.delay
 	}
 	u.prove(r)
-	// History keeps a queue at the narrowest link, and a receiver without parents cannot say that it is its own.
-	if !r.history {
+	if !r.history { // for the same reason that it has no vote
 		u.disprove(r)
 	}
 }
