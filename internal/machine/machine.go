@@ -144,6 +144,9 @@ type Link struct {
 	// UpDoubt is the share of Up that may not be there. It is zero unless the node has
 	// only TCP, whose streams hide a full uplink.
 	UpDoubt float64
+	// BulkBacklog is how long the whole uplink would need for the bulk messages that only
+	// it holds back. Those for a slow peer do not count.
+	BulkBacklog time.Duration
 }
 
 // SureUp is as much of Up as is not in doubt.

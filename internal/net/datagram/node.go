@@ -100,12 +100,17 @@ func (n *Node) Counters() Counters {
 
 // Measured is what the node knows of its access link.
 func (n *Node) Measured(now time.Duration) machine.Link {
+	waiting := 0
+	for _, queued := range n.history.heap {
+		waiting += queued.link.out.history.bytes
+	}
 	return machine.Link{
-		Up:        n.up.Rate(),
-		Down:      n.down.Rate(),
-		DownBusy:  n.down.busy(now),
-		UpDoubt:   n.upDoubt(),
-		UpBacklog: congestion.Time(float64(n.backlog), n.up.Rate()),
+		Up:          n.up.Rate(),
+		Down:        n.down.Rate(),
+		DownBusy:    n.down.busy(now),
+		UpDoubt:     n.upDoubt(),
+		UpBacklog:   congestion.Time(float64(n.backlog), n.up.Rate()),
+		BulkBacklog: congestion.Time(float64(waiting), n.up.Rate()),
 	}
 }
 

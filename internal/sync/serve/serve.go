@@ -11,6 +11,8 @@
 //   - Every queue is bounded, and "busy" is the reply beyond that.
 //   - History waits while a new block is on its way through this node, and keeps
 //     within the operator's cap.
+//   - A full uplink works on few answers at a time, and on each block once. Others are told
+//     "busy". Whoever asks first can so keep a block from the rest for half a minute.
 //   - An archive sends an old block once, and refers later askers to the peers
 //     that have it. An asker may insist, so this can delay it but never stop it.
 package serve
@@ -90,6 +92,7 @@ type Server struct {
 	timer   machine.Timer
 
 	pace      pace
+	seeds     seeds
 	waste     waste
 	sent      recent
 	unclaimed recent // of those, what its asker may not have had time to claim
@@ -108,6 +111,7 @@ type client struct {
 	sharedAt   time.Time // when an archive last began to send it final blocks
 	holdersAt  time.Time
 	answeredAt time.Time
+	busyAt     time.Time // when an answer to it was last being read or sent, on a full uplink
 	gone       bool
 }
 

@@ -33,7 +33,8 @@ type bench struct {
 	unread     []wire.Message
 	replies    map[*machine.Peer][]wire.Message
 	lastID     uint64
-	expected   uint64 // the height of a block that is on its way
+	backlog    time.Duration // of the uplink
+	expected   uint64        // the height of a block that is on its way
 }
 
 type timer struct {
@@ -81,6 +82,8 @@ func (b *bench) answers(peers ...*machine.Peer) (n int) {
 	}
 	return n
 }
+
+func (b *bench) Link() machine.Link { return machine.Link{Up: 1e9, BulkBacklog: b.backlog} }
 
 func (b *bench) Now() time.Time { return b.now }
 

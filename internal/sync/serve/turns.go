@@ -45,6 +45,7 @@ func (s *Server) pump() {
 		s.pace.tick = pumpTick
 		s.start(c, s.dequeue(c, 0))
 	}
+	s.turnAway(now)
 	if s.timer == nil && slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.queue) > 0 }) {
 		s.pace.tick = min(max(s.pace.tick*5/4, pumpTick), maxPumpTick)
 		s.timer = s.env.After(s.pace.tick, func() {
@@ -72,9 +73,10 @@ func (s *Server) next(now time.Time) *client {
 	}
 	// Defence: a herd waits for its answers, and is not dropped.
 	yielding = yielding || fresh >= herdBytes
+	full := s.uplinkFull()
 	var best *client
 	for _, c := range s.clients {
-		if len(c.queue) == 0 || s.awaits(c.queue[0], now) {
+		if len(c.queue) == 0 || s.awaits(c.queue[0], now) || (full && s.isRecent(c.queue[0])) {
 			continue
 		}
 		class := s.classOf(c.queue[0])
@@ -124,6 +126,11 @@ func (s *Server) start(c *client, j *job) {
 		c.group.bytes += jobBytes
 		// Defence: referrals are rate-limited.
 		s.waste.charge(s.env.Now(), c.peer, jobBytes) // each may search all peers for a holder
+		return
+	}
+	if m, ok := j.request.(*wire.GetPayloads); ok && s.isRecent(j) && !s.seeds.admit(s.env.Now(), m) {
+		c.group.bytes += jobBytes
+		s.refuse(c, j.id, wire.Busy)
 		return
 	}
 	// The size is not known until the data is read, so the most is charged now.

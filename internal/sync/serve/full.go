@@ -1,0 +1,107 @@
+package serve
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// This file is for a node that has far more askers than its uplink can serve, as the
+// publisher has when a whole network is behind. A peer can pass on nothing of half a block,
+// and needs no second copy of what its neighbours have.
+
+const (
+	// Fewer than leastCrowd peers simply share the uplink.
+	leastCrowd = 4
+	// The uplink is full once it has fullBacklog of answers to send. No other then begins.
+	fullBacklog = 250 * time.Millisecond
+	// A request is refused once it has waited fullWait for that, which is before its asker
+	// would take the silence for withholding.
+	fullWait = 600 * time.Millisecond
+	// The uplink counts as sought after for fullMemory more, which bridges the gaps between answers.
+	fullMemory = 2 * time.Second
+	// A block is rationed for rationTime after it was first sent.
+	rationTime = 30 * time.Second
+	// maxSeeds bounds the memory for that. Further blocks are not rationed.
+	maxSeeds = 1024
+)
+
+// isRecent reports that a request is for blocks that are not final. Archives share out the others in their own way.
+func (s *Server) isRecent(j *job) bool { return j.wants > 0 && j.lowest > s.chain.Finalized().Height }
+
+func (s *Server) hasCrowd() bool {
+	askers := 0
+	for _, c := range s.clients {
+		if len(c.queue)+len(c.reading)+c.unsent > 0 {
+			askers++
+		}
+	}
+	return askers >= leastCrowd
+}
+
+// uplinkFull reports that another answer would only slow those that have begun.
+func (s *Server) uplinkFull() bool {
+	if !s.hasCrowd() {
+		return false
+	}
+	link, reading := s.env.Link(), 0
+	for _, c := range s.clients {
+		for _, j := range c.reading {
+			reading += min(j.wants, 1) * chain.MaxPayloadBytes
+		}
+	}
+	return link.BulkBacklog.Seconds()+float64(reading)/link.Up > fullBacklog.Seconds()
+}
+
+// turnAway refuses the requests for blocks that have waited long for a full uplink,
+// unless they are behind an answer to the same peer.
+func (s *Server) turnAway(now time.Time) {
+	if !s.hasCrowd() || s.env.Link().BulkBacklog <= fullBacklog {
+		return
+	}
+	s.seeds.fullAt = now
+	for _, c := range s.clients {
+		if c.unsent > 0 || len(c.reading) > 0 {
+			c.busyAt = now
+		}
+		for len(c.queue) > 0 && s.isRecent(c.queue[0]) && now.Sub(c.busyAt) > fullWait && now.Sub(c.queue[0].at) > fullWait {
+			s.refuse(c, s.dequeue(c, 0).id, wire.Busy)
+		}
+	}
+}
+
+// seeds is the blocks that have lately been sent over a full uplink.
+type seeds struct {
+	fullAt time.Time
+	sent   map[chain.Hash]seed
+}
+
+type seed struct{ firstAt, lastAt time.Time }
+
+// admit reports false for a block that another peer has not yet had time to pass on.
+func (s *seeds) admit(now time.Time, m *wire.GetPayloads) bool {
+	if now.Sub(s.fullAt) > fullMemory {
+		return true
+	}
+	key := m.Wants[0].Block.Hash
+	known, ok := s.sent[key]
+	if ok && now.Sub(known.lastAt) < claimTime && now.Sub(known.firstAt) < rationTime {
+		return false
+	}
+	if !ok {
+		if len(s.sent) >= maxSeeds {
+			maps.DeleteFunc(s.sent, func(_ chain.Hash, old seed) bool { return now.Sub(old.lastAt) > rationTime })
+		}
+		if len(s.sent) >= maxSeeds {
+			return true
+		}
+		known.firstAt = now
+	}
+	if s.sent == nil {
+		s.sent = make(map[chain.Hash]seed)
+	}
+	s.sent[key] = seed{known.firstAt, now}
+	return true
+}

@@ -1,0 +1,60 @@
+package serve
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+// askFullUplink has some peers ask for the same block while the uplink is full.
+func askFullUplink(count int) (*bench, []*machine.Peer) {
+	b := newBench(Config{})
+	b.backlog = time.Second
+	b.expected = topHeight // which holds the first requests back, until all have come
+	var peers []*machine.Peer
+	for i := range count {
+		peers = append(peers, &machine.Peer{Group: uint64(i)})
+		b.ask(peers[i], topHeight, false)
+	}
+	b.expected = 0
+	return b, peers
+}
+
+func TestACrowdThatWaitsForAFullUplinkIsToldSo(t *testing.T) {
+	b, peers := askFullUplink(10)
+	b.run(time.Second)
+	if busy := b.Counters().Busy; busy != 10 || b.answers(peers...) != 0 {
+		t.Errorf("%d of 10 were told that it is busy, and %d answered", busy, b.answers(peers...))
+	}
+}
+
+func TestAFewPeersShareAFullUplink(t *testing.T) {
+	b, peers := askFullUplink(leastCrowd - 1)
+	b.run(time.Second)
+	if b.answers(peers...) != len(peers) {
+		t.Errorf("%d of %d were answered", b.answers(peers...), len(peers))
+	}
+}
+
+func TestACrowdIsSentEachBlockOnceButNobodyIsKeptFromItForLong(t *testing.T) {
+	b, peers := askFullUplink(10)
+	b.backlog = 0
+	b.run(time.Second)
+	if b.answers(peers...) != 1 {
+		t.Fatalf("%d copies were sent", b.answers(peers...))
+	}
+	for range rationTime / time.Second {
+		b.seeds.fullAt = b.now
+		b.ask(peers[0], topHeight, false)
+		b.run(time.Second)
+	}
+	b.seeds.fullAt = b.now
+	b.ask(peers[0], topHeight, false)
+	late := &machine.Peer{Group: 10}
+	b.ask(late, topHeight, false)
+	b.run(time.Second)
+	if b.answers(late) != 1 {
+		t.Error("one peer that kept asking kept the block from another")
+	}
+}
