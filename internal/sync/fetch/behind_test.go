@@ -55,24 +55,6 @@ func TestNodesThatAreAllBehindFetchDifferentBlocksAndSwapThem(t *testing.T) {
 	}
 }
 
-func TestNodesThatAreAllBehindStayInTheRelay(t *testing.T) {
-	const nodes = 10
-	w := newWorld(t, 1+nodes)
-	blocks := w.signedEvery(time.Second, 60, 500*kb)
-	_, crowd := w.laggards(nodes, blocks)
-	w.run(time.Second)
-	for _, p := range crowd[0].peers {
-		p.RTT = 20 * time.Millisecond // the holder's handshakes met a queue, so it would pass for another site
-	}
-	w.run(2 * time.Second) // until all have the headers, and have said that they are behind
-	for range 20 {
-		w.run(500 * time.Millisecond)
-		if crowd[0].pruned {
-			t.Fatal("it left the relay, though only one of its peers has the blocks")
-		}
-	}
-}
-
 func TestNarrowPathsThatPassForAFullLinkAddUpToTheChainsRate(t *testing.T) {
 	const peers, count, size, gap = 20, 60, 1000 * kb, 2 * time.Second
 	w := newWorld(t, 1+peers)
@@ -83,22 +65,4 @@ func TestNarrowPathsThatPassForAFullLinkAddUpToTheChainsRate(t *testing.T) {
 	w.run(time.Second)
 	n.hears(blocks)
 	w.reach(tip(blocks), count*gap*2/3+20*time.Second, n)
-}
-
-func TestANodeThatIsBehindWithAllOthersLeavesAStreamThatDrainsItsUplink(t *testing.T) {
-	const nodes = 10
-	w := newWorld(t, 1+nodes)
-	blocks := w.signedEvery(time.Second, 60, 500*kb)
-	_, crowd := w.laggards(nodes, blocks)
-	n := crowd[0]
-	n.copies, n.stream, n.estimate = 3, 12e6/8, &machine.Link{Up: 15e6 / 8, Down: 18e6 / 8}
-	w.run(time.Second)
-	for _, p := range n.peers {
-		p.RTT = 20 * time.Millisecond
-	}
-	n.hears(blocks)
-	w.run(4 * time.Second)
-	if !n.pruned {
-		t.Error("it still follows")
-	}
 }

@@ -72,7 +72,6 @@ type outlook struct {
 	prospect
 	old     bool // the node lacks a block that is seconds old
 	large   bool // or more than its link carries in seconds
-	adrift  bool // hardly any peer is at the tip either, and the link has room for the stream
 	jammed  bool // see site
 	starved bool // fetching brings nothing
 }
@@ -87,7 +86,7 @@ func (s *scheduler) decide(now time.Time, o outlook) bool {
 	if !s.following && !o.starved && (tooThin || heldOff) {
 		following = false
 	}
-	following = (following || o.adrift) && !o.jammed
+	following = following && !o.jammed
 	if following == s.following {
 		return false
 	}
@@ -132,23 +131,9 @@ func (r *round) schedule() {
 	r.reviewSite(old)
 	r.reviewBreadth(old)
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
-	adrift := !long && !s.stalled && prospect.share <= fullShare && !s.forecast.drains(link.Up) && r.fewAtTip()
-	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved, adrift: adrift, jammed: r.site.jammed}) {
+	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved, jammed: r.site.jammed}) {
 		r.config.Relay.Follow(s.following)
 	}
-}
-
-// fewAtTip reports that the network seems to be behind as a whole. Leaving the relay would not
-// help then, as there is hardly anyone to fetch from. Peers that lie about it can only keep
-// a stream running that leaves room for the backlog.
-func (r *round) fewAtTip() bool {
-	atTip := 0
-	for _, s := range r.suppliers {
-		if s.following {
-			atTip++
-		}
-	}
-	return len(r.suppliers) >= leastCrowd && atTip*fewShare < len(r.suppliers)
 }
 
 // backlog reports whether the blocks that the node lacks are seconds old, and whether
@@ -216,9 +201,6 @@ const (
 	leanSegmentBytes = 32 << 10
 	// leastBacklogBytes lets the thinnest link have a clump of full blocks on its way.
 	leastBacklogBytes = 5 * chain.MaxPayloadBytes
-	// The network is behind if under one in fewShare of at least leastCrowd peers is at the tip.
-	fewShare   = 4
-	leastCrowd = 8
 	// A link is full if the download or the stream takes fullShare of it.
 	fullShare = 0.7
 	// A stream that takes less than smallShare of the link is not why a node falls behind.

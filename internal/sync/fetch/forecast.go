@@ -73,14 +73,6 @@ func (f *forecast) rates() (pushed, fetched float64) {
 	return pushed / f.span.Seconds(), fetched / f.span.Seconds()
 }
 
-// drains reports that the chain's blocks are so small that their chunks take over twice their
-// size, and that one copy of those takes most of an uplink. A network of such nodes that is
-// behind catches up only if many of them fetch.
-func (f *forecast) drains(uplink float64) bool {
-	pushed, fetched := f.rates()
-	return pushed > wastefulFactor*fetched && pushed > uplink/2
-}
-
 // prospect is how a downlink would have fared with the stream.
 type prospect struct {
 	// fits says that it carries the mean rate with enough to spare for making up after bad

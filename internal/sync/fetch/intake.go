@@ -11,7 +11,7 @@ import (
 //
 // A slow answer may be its peer's fault or the link's, and only asking another peer
 // tells which. So the node believes that its link has room, and pays for each such
-// test with half of that belief. Only bytes that arrive, and time, restore it. On a
+// test with at least half of that belief. Only bytes that arrive, and time, restore it. On a
 // full link the tests therefore stop after a few, however slow the answers are.
 //
 // The belief is never below what is arriving, nor below thinnestLink.
@@ -43,7 +43,11 @@ func (in *intake) believe(rate float64) { in.believed = max(rate, in.rate(in.see
 func (in *intake) room() float64 { return min(in.believed, in.link.Down) }
 
 // doubt is called when work is asked for again although its first answer is on its way.
-func (in *intake) doubt() { in.believe(in.believed / 2) }
+// A belief that is far above what arrives falls half of the way in its logarithm, as each test may cost a block.
+func (in *intake) doubt() {
+	arriving := max(in.rate(in.seenAt), thinnestLink)
+	in.believe(min(in.believed/2, math.Sqrt(in.believed*arriving)))
+}
 
 // drain is how long the link should need for some bytes.
 func (in *intake) drain(bytes int) time.Duration { return seconds(float64(bytes) / in.believed) }

@@ -88,6 +88,8 @@ const (
 	noticeable  = 1.1  // times the intake is more than noise
 	trialShare  = 0.25 // of the link, above which slow answers are left alone
 	trialMemory = 5 * time.Minute
+	// Trials that add nothing cost a thin link about 4 s, so the next wait for failedTrialGap.
+	failedTrialGap = time.Minute
 	// maxFanout bounds the peers that are asked at once for the most urgent thing
 	// after a run of timeouts. It finds one honest peer in 60 in a few rounds.
 	maxFanout = 16

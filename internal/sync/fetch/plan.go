@@ -22,6 +22,7 @@ type round struct {
 	proven    load // open at peers that have delivered before
 	all       load // and at strangers too
 	widen     bool // one more peer may be put to work, whatever the budget
+	swamped   bool // the bottleneck of the node's site overflows, so more flows would only bring less
 	exploring bool // a request to a peer drawn at random is open
 
 	herd []wire.Span // see herdSpans; filled in on first use
@@ -73,10 +74,11 @@ func (r *round) available() bool {
 	r.listed = true
 	r.budget = int(r.inflow.rate(r.now) * budgetTime.Seconds())
 	r.widest = r.inflow.widest()
-	r.exploring = r.tooFullToExplore()
-	r.widen = r.underused()
+	r.swamped = r.now.Sub(r.site.jammedAt) < lossyShareTimeout && r.farPathsLose()
+	r.exploring = r.swamped || r.tooFullToExplore()
+	r.widen = !r.swamped && r.underused()
 	for _, q := range r.requests {
-		if !q.overdue || (q.flows(r.now) && r.inflow.inUse()) {
+		if !q.overdue || (q.flows(r.now) && (r.swamped || r.inflow.inUse())) {
 			r.count(q)
 		}
 	}
@@ -148,6 +150,9 @@ func (r *round) count(q *request) {
 func (r *round) affords(s *supplier) bool {
 	if (len(s.requests) == 0 && r.widen && !s.ignoresCancel) || r.outpaces(s) {
 		return true
+	}
+	if r.swamped && !s.mate && len(s.requests) == 0 && r.all.peers >= swampedPeers {
+		return false
 	}
 	if s.proven() {
 		return r.hasRoom(r.proven)

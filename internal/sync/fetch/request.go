@@ -274,7 +274,11 @@ func (f *Fetcher) late(r *request, now time.Time, flowing int) bool {
 	if now.Sub(later(r.sentAt, s.heardAt)) > quiet+2*s.peer.RTT {
 		return true
 	}
-	return now.After(r.dueAt) && now.Sub(r.sentAt) > min(overdueFactor*drain, maxExcuse)
+	excuse, took := overdueFactor*drain, now.Sub(r.sentAt)
+	if s.remaining(r, now) < took {
+		excuse *= 2 // a second copy that shared the link with it would lose
+	}
+	return now.After(r.dueAt) && took > min(excuse, maxExcuse)
 }
 
 // listen notes what has come from a peer since it was last looked at. Far more

@@ -23,6 +23,8 @@ const (
 	// leaders would only add to that. The node then waits for up to lossyShareTimeout.
 	jamLoss           = 0.1
 	lossyShareTimeout = 2 * time.Minute
+	// Meanwhile a leader keeps only swampedPeers at work.
+	swampedPeers = 2
 	// At the tip it stays with its mates for up to jamStay, and jamGrowth times as long after each
 	// further jam. So they return to the relay one by one, and find parents among each other.
 	jamStay = 30 * time.Second
@@ -36,7 +38,7 @@ const (
 // ask only their mates, so the few that lead have the bottleneck to themselves.
 //
 // Near peers that lie can cost a node that was falling behind in any case a minute, or nearly three
-// if there are over sixty of them. To take more they must supply it with blocks, or also be most
+// if there are over sixty of them. To take more they must supply it with blocks, or also be a third
 // of the far peers that it dialled, which gains them four times as long.
 type site struct {
 	jammed    bool
@@ -150,19 +152,15 @@ func (r *round) judgeJam(old, gained bool) bool {
 	return true
 }
 
-// farPathsLose goes by the median of the far peers that the node dialled, which attackers cannot choose to be.
+// farPathsLose goes by the far peers that the node dialled. Attackers would have to be a third of those.
 func (r *round) farPathsLose() bool {
-	balance := 0
+	excess := 0.0
 	for _, s := range r.suppliers {
-		switch {
-		case s.mate || !s.peer.Outbound || s.peer.TCP:
-		case s.peer.Loss > jamLoss:
-			balance++
-		default:
-			balance--
+		if !s.mate && s.peer.Outbound && !s.peer.TCP {
+			excess += min(s.peer.Loss, 3*jamLoss) - jamLoss
 		}
 	}
-	return balance > 0
+	return excess > 0
 }
 
 // findMates marks the near peers that are behind, and reports whether they point to a jam.

@@ -101,7 +101,7 @@ func (f *Fetcher) judgeTrial(q *request, now time.Time) {
 		f.cancel(q)
 	}
 	if f.inflow.rate(now) < noticeable*q.toBeat {
-		f.nextTrial = now.Add(beliefDoubling)
+		f.nextTrial = now.Add(failedTrialGap)
 		f.inflow.believe(min(f.inflow.believed, q.toBeat))
 	}
 	q.toBeat = 0
