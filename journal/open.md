@@ -112,7 +112,7 @@
   A node that is behind, has one supplier and shares its link with a download may so not catch up. A receiver could divide one budget of queue among its senders.
 - History yields only after a round trip. Beside four senders on 50 Mbit/s a block took 429 ms instead of 226, and overflowed the queue each time (real).
 - With 20 ms of jitter history gets a third of a 10 Mbit/s path (simulated), and on a machine whose processes stall it got a third of a gigabit. Both look like a queue.
-- Where nearly all of a node's parents have thin uplinks, it takes their queues for its downlink's: a tenth of the estimates in world 2 are under 0.07 of the truth. Where all its children
+- Where nearly all of a node's parents have thin uplinks, it takes their queues for its downlink's: a tenth of the estimates in world 2 were under 0.07 of the truth, before [each verdict was bounded](critical-paths.md). Where all its children
   have thin downlinks, it may not find its own uplink's limit. The delay alone cannot say whose it is.
 - A node that sends little keeps the guess of 25 Mbit/s, however thin its uplink. One with only TCP can be wrong by a factor of two or more either way.
 - A queue of 10 ms still overflows: about 4% of a block's packets at 8 and at 50 Mbit/s.
@@ -128,6 +128,11 @@
 - **Worlds 9097 and 9186 break promise 5.** Most nodes are behind NAT with about 1 Mbit/s up, and some stand still to the end. A listener does not limit handshakes by its uplink, and a thin one keeps as many peers as any ([relay-worlds.md](relay-worlds.md#what-fresh-worlds-showed)).
 - **A network that falls behind as a whole may never recover** (world 5179, and `thin-all` on seed 31). Nearly all nodes leave the relay, and fetching is slower than the chain.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
+  Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
+- On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
+- Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
+- Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
+- An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's toll on imports.
 - In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
 - `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
