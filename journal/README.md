@@ -32,6 +32,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
 | [hole-punching.md](hole-punching.md) | Joining nodes behind NAT to each other, and what an introducer can gain |
 | [handshake-storms.md](handshake-storms.md) | When every node dials one thin publisher |
+| [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
 | [attack-review.md](attack-review.md) | What reading the code as an attacker found, and what is not fixed |
 | [shared-limits.md](shared-limits.md) | Places for handshakes and memory for windows, which a few peers could take from all |
 | [peer-costs.md](peer-costs.md) | Charging peers for memory and time; a missed key rotation; keeping the only honest peer |

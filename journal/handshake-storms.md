@@ -1,6 +1,6 @@
 # When handshakes fill a link
 
-**Decision.** A holder of history that has to be sought again is dialled after 8 s, then 16, and at last once a minute. Dials have no congestion control beyond that.
+**Decision.** A holder of history that has to be sought again is dialled after 8 s, then 16, and at last once a minute. [Later work](upkeep.md) made handshakes cheaper, and slowed other dials too.
 
 ## The problem
 

@@ -125,7 +125,10 @@
 ## The relay
 
 - **The target on random worlds is missed by far** ([results](../results/worlds.md)): of 199, 68 were close and 65 failed, and in 15 some node never went live.
-- **Worlds 9097 and 9186 break promise 5.** Most nodes are behind NAT with about 1 Mbit/s up, and some stand still to the end. A listener does not limit handshakes by its uplink, and a thin one keeps as many peers as any ([relay-worlds.md](relay-worlds.md#what-fresh-worlds-showed)).
+- **Where all uplinks are thin, nodes still fall behind** ([upkeep.md](upkeep.md)). In world 9171, with 2.7 times the chain's rate, the whole network advances more slowly than the chain. In 9186 an eighth of the nodes are not live at the end, and some first go live after a minute.
+  The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
+- **A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain** (world 9004, node 162: 1 to 2 Mbit/s from 20 peers, on a link of 12.7 and a chain of 3.1). It takes its link for a third of what it is, and had not returned after a minute.
+- A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
 - **A network that falls behind as a whole may never recover** (world 5179, and `thin-all` on seed 31). Nearly all nodes leave the relay, and fetching is slower than the chain.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
   Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.

@@ -86,7 +86,7 @@ On 199 fresh worlds a third were close to par and a third failed, as before. We 
 
 The worst failures are starts. Every node dials a publisher or a bootstrap node on 1 to 5 Mbit/s at once, and a handshake costs it 10 KB. In world 9128 the publisher greeted up to 40 peers a second, and its roots' chunks waited 16 s.
 We tried, in the simulator only, answering no handshake while the roots' chunks have waited a second. World 9130 then reached the tip, and in 9128 that wait fell to under a second, though nodes still lacked the first block after 50 s.
-9097, 9123 and 9159 went on falling behind. So a listener should limit handshakes by its uplink, and a thin one should keep far fewer than 124 peers. Neither has been built.
+9097, 9123 and 9159 went on falling behind. So a listener should limit handshakes by its uplink, and a thin one should keep far fewer than 124 peers. [The second was built later, and handshakes were made cheaper](upkeep.md).
 
 ## Wrong guesses
 
