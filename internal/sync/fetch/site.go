@@ -37,12 +37,15 @@ const (
 // mates, and all leave the relay. They are ranked by their uplinks and ids. All but the first
 // ask only their mates, so the few that lead have the bottleneck to themselves.
 //
-// Near peers that lie can cost a node that was falling behind in any case a minute, or nearly three
-// if there are over sixty of them. To take more they must supply it with blocks, or also be a third
-// of the far peers that it dialled, which gains them four times as long.
+// Near peers that lie can take half of the time of a node that was falling behind in any case,
+// and a smaller share each time. If they are also a third of the far peers that it dialled, they
+// can take ten minutes at first. To take more they must supply it with blocks.
 type site struct {
 	jammed    bool
-	deferring bool          // to mates that rank higher
+	deferring bool // to mates that rank higher
+	// confirmed says that far peers have been seen to lose much. Near peers are often behind
+	// together without a bottleneck, and a node that waited long for those would never catch up.
+	confirmed bool
 	radius    time.Duration // the round trip within which a peer may be a mate
 	// moreLeaders is how many mates may rank above a node that leads. It grows in steps, since
 	// the site would collapse again if all its nodes lost their patience at once.
@@ -66,6 +69,7 @@ func (r *round) reviewSite(old bool) {
 	lag := r.status.Target.Height - min(r.status.Saved.Diffs, r.status.Target.Height)
 	var judged bool
 	if t.jammed {
+		t.confirmed = t.confirmed || r.farPathsLose()
 		if t.draining {
 			t.lag = max(t.lag, lag)
 		}
@@ -73,7 +77,7 @@ func (r *round) reviewSite(old bool) {
 		t.draining = t.draining && !judged
 	} else {
 		// The relay is given long to deliver, but at a bottleneck each second of that fills the queues.
-		old = old || (lag > followingSlack && signedAfter(r.chain.Best(), r.status.Head) > shortBacklogTime)
+		old = old || (lag > followingSlack && signedAfter(r.chain.Best(), r.status.Head) > shortBacklogTime && r.farPathsLose())
 		judged = r.lookForJam(!old || lag < t.lag)
 	}
 	if judged {
@@ -117,6 +121,7 @@ func (r *round) lookForJam(gaining bool) bool {
 		t.stay = 0
 	}
 	t.jammed, t.draining, t.returnAt = true, true, time.Time{}
+	t.confirmed = false
 	t.moreLeaders /= jamGrowth
 	r.log.Info("this node and its nearest peers are behind, perhaps at a bottleneck; they will share one download")
 	for _, q := range r.requests {
@@ -131,7 +136,7 @@ func (r *round) lookForJam(gaining bool) bool {
 // judgeJam reports false while it is too early to say.
 func (r *round) judgeJam(old, gained bool) bool {
 	t := &r.site
-	if !old && t.returnAt.IsZero() {
+	if !old && t.confirmed && t.returnAt.IsZero() {
 		t.stay = min(max(jamGrowth*t.stay, jamStay), maxHoldOff)
 		t.returnAt = r.now.Add(time.Duration(r.env.Rand().Float64() * float64(t.stay)))
 	}
@@ -143,9 +148,9 @@ func (r *round) judgeJam(old, gained bool) bool {
 		t.returnAt = time.Time{} // those that have returned were too many
 	case r.now.Sub(t.notedAt) < jamShareTimeout, !gained && r.now.Sub(t.notedAt) < lossyShareTimeout && r.farPathsLose():
 		return false
-	case !gained && t.deferring:
+	case !gained && t.deferring && t.confirmed:
 		t.moreLeaders = jamGrowth*(t.moreLeaders+1) - 1
-	case !gained:
+	case !gained || !t.confirmed:
 		t.jammed = false
 		t.barredAt, t.barredFor = r.now, min(max(2*t.barredFor, jamShareTimeout), maxHoldOff)
 	}

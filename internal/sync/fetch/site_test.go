@@ -64,6 +64,9 @@ func TestANodeWaitsForNearPeersThatAreBehindWithItButNotForEver(t *testing.T) {
 
 func TestTheNodesOfASiteLoseTheirPatienceInOrderOfRank(t *testing.T) {
 	w, n, head := jammedSite(t, 8, 100e6/8)
+	n.peersLose(0.5)
+	w.run(time.Second)
+	n.peersLose(0)
 	w.run(20 * time.Second)
 	if height := n.stages.Head().Height; height > 0 {
 		t.Fatalf("it ranks ninth, and fetched %d blocks from afar as soon as the second would", height)
@@ -79,13 +82,22 @@ func TestANodeDoesNotWaitForNearPeersWithThinUplinks(t *testing.T) {
 func TestANodeWaitsLongerForItsSiteWhileFarPeersLoseMuch(t *testing.T) {
 	w, n, head := jammedSite(t, 2, 100e6/8)
 	for range 600 {
-		for _, p := range n.peers {
-			p.Loss = 0.5
-		}
+		n.peersLose(0.5)
 		w.run(100 * time.Millisecond)
 	}
 	if height := n.stages.Head().Height; height > 0 {
 		t.Fatalf("it fetched %d blocks through a bottleneck that overflows", height)
 	}
 	w.reach(head, 50*time.Second, n)
+}
+
+func TestANodeWaitsOnlyOnceForManyNearPeersIfNothingIsLost(t *testing.T) {
+	w, n, head := jammedSite(t, 8, 100e6/8)
+	w.reach(head, 20*time.Second, n)
+}
+
+func (n *node) peersLose(share float64) {
+	for _, p := range n.peers {
+		p.Loss = share
+	}
 }
