@@ -90,7 +90,8 @@ type Env interface {
 	Dial(to wire.Address, done func(*Peer, error))
 	// Punch is Dial for a node behind NAT, which calls ExpectPunch at about the same
 	// time. Both are connected to the introducer, which sees the other at to.At.
-	// The attempt uses only QUIC, from the socket that the introducer sees.
+	// The attempt uses only QUIC, from the socket that the introducer sees. The two agree on
+	// it through the introducer, which permits that by sending its wire.Introduction.
 	Punch(to wire.Address, introducer *Peer, done func(*Peer, error))
 	// ExpectPunch opens this node's NAT for PunchWindow to a node that is calling
 	// Punch, and that the introducer sees at from.At. Like a dial, it sends little, and
@@ -128,8 +129,9 @@ type Env interface {
 	Do(job Job, done func())
 }
 
-// PunchWindow is how long Env.ExpectPunch holds.
-const PunchWindow = 5 * time.Second
+// PunchWindow is how long Env.ExpectPunch holds. A punch takes about eight round trips
+// through the introducer.
+const PunchWindow = 10 * time.Second
 
 // Link describes a node's access link.
 type Link struct {

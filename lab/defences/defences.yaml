@@ -533,8 +533,7 @@
   new: 'd = new(dial); d.connected = func(*session) {}'
   test: TestTheHostDialsNothingOfItsOwnAccord
 - name: It keeps nothing that a peer says about itself (CVE-2023-40583)
-  old: 'if !ours {'
-  new: 'if !ours && false {'
+  never: '!ours && !fromService(ctx)'
   test: TestTheHostKeepsNothingThatAPeerSaysAboutItself
 - name: The transport reads little of a stream of another protocol
   old: 'io.LimitReader(s, maxNegotiationBytes)'
@@ -546,6 +545,29 @@
 - name: The port that dials accepts only a node that has been introduced
   always: 's.port == n.quic.listening'
   test: TestTheDiallingPortAcceptsOnlyTheNodeThatIsExpected
+- name: An introducer relays little, and briefly
+  old: '&relay.RelayLimit{Duration: machine.PunchWindow, Data: maxCircuitBytes}'
+  new: 'nil'
+  test: TestAnIntroducerRelaysLittle
+- name: A connection gets one signed reservation
+  always: '!state.reserved.Swap(true)'
+  test: TestAConnectionGetsOneReservation
+- name: One introduction permits one circuit
+  never: '!introduced'
+  test: TestEachCircuitNeedsAnIntroductionAndARequestToListen
+- name: A circuit is accepted only as the answer to a request to listen
+  never: '!from.circuit.invited.Swap(false)'
+  test: TestEachCircuitNeedsAnIntroductionAndARequestToListen
+- name: A node reads little of a circuit, whatever the relay permits
+  old: 'io.LimitReader(secured, maxCircuitBytes)'
+  new: 'io.LimitReader(secured, 1<<40)'
+  test: TestACircuitThroughAHostileRelayCarriesLittleAndNothingOfOurs
+- name: An introduction draws one handshake
+  never: 'p.dialled.Swap(true)'
+  test: TestAnIntroductionDrawsOneHandshakeHoweverOftenTheLibraryDials
+- name: An introduction draws few packets
+  always: 'p.openings.Add(1) <= openingPackets'
+  test: TestPunchesSendLittleAndNothingOutsideTheAllowedNetworks
 
 # What peers cost.
 - name: Connections share one budget of memory

@@ -18,7 +18,7 @@ const (
 	// mappedPortOffset is how far a NAT moves its host's port.
 	mappedPortOffset = 32768
 	// openingBytes are the packets with which a host opens its NAT.
-	openingBytes = 500
+	openingBytes = 8 * 92
 )
 
 // hole is an opening in a NAT for one other node.
@@ -40,15 +40,12 @@ const (
 
 func opensCircuit(m wire.Message) bool {
 	_, introduces := m.(*wire.Introduction)
-	return useStockNAT && introduces
+	return introduces
 }
 
 func (p *process) Punch(to wire.Address, introducer *machine.Peer, done func(*machine.Peer, error)) {
-	if useStockNAT { // The two ends are about equally far from the introducer.
-		p.After(circuitRoundTrips*2*introducer.RTT, func() { p.punch(to, done) })
-		return
-	}
-	p.punch(to, done)
+	// The two ends are about equally far from the introducer.
+	p.After(circuitRoundTrips*2*introducer.RTT, func() { p.punch(to, done) })
 }
 
 func (p *process) punch(to wire.Address, done func(*machine.Peer, error)) {
@@ -62,11 +59,7 @@ func (p *process) punch(to wire.Address, done func(*machine.Peer, error)) {
 func (p *process) ExpectPunch(from wire.Address, _ *machine.Peer) {
 	now := p.host.Now()
 	p.holes = slices.DeleteFunc(p.holes, func(h hole) bool { return h.until <= now })
-	window := machine.PunchWindow
-	if useStockNAT {
-		window *= 2
-	}
-	p.holes = append(p.holes, hole{from, now + window})
+	p.holes = append(p.holes, hole{from, now + machine.PunchWindow})
 	p.host.Traffic.Sent += openingBytes
 }
 

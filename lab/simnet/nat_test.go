@@ -15,7 +15,7 @@ func (p *probe) outside() wire.Address {
 func (p *probe) expect(from *probe) { p.host.Call(func() { p.env.ExpectPunch(from.outside(), nil) }) }
 
 func (p *probe) punch(to *probe) {
-	p.host.Call(func() { p.env.Punch(to.outside(), nil, func(*machine.Peer, error) {}) })
+	p.host.Call(func() { p.env.Punch(to.outside(), new(machine.Peer), func(*machine.Peer, error) {}) })
 }
 
 func TestAPunchGetsOnlyThroughAHoleThatIsOpenForIt(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -20,8 +21,8 @@ type conn struct {
 	since   time.Time
 	streams [wire.Streams]sendQueue
 
-	carrier *carrier
-	nat     natState
+	carrier  *carrier
+	observed netip.AddrPort // this node, as the peer's hello says that it sees it
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
 	ctx    context.Context
@@ -44,9 +45,6 @@ var (
 func (n *Network) connected(_ network.Network, c network.Conn) {
 	s := sessionOf(c)
 	if s == nil { // a circuit
-		if n.dcutr.partner(c.RemotePeer()) == nil {
-			go c.Close()
-		}
 		return
 	}
 	s.hosted = c
@@ -60,7 +58,7 @@ func (n *Network) connected(_ network.Network, c network.Conn) {
 	case <-n.ctx.Done():
 	}
 	n.adoptOrClose(s, func() {
-		punched := s.quic != nil && n.quic.expected.has(s)
+		punched := s.quic != nil && n.quic.partners.expects(s)
 		// Defence: the port that dials accepts only a node that has been introduced.
 		if punched || s.quic == nil || s.port == n.quic.listening {
 			n.adopt(s, punched)
@@ -90,7 +88,9 @@ func (n *Network) adopt(s *session, punched bool) (*machine.Peer, error) {
 		old.forget()
 	}
 	c := n.newConn(s, punched)
-	n.cfg.Log.Debug("connected", "remote", c.remote, "punched", punched, "outbound", s.dial != nil)
+	if punched {
+		n.cfg.Log.Debug("punched a hole", "remote", c.remote, "outbound", c.peer.Outbound)
+	}
 	n.machine.Connected(c.peer)
 	if c.peer.Stranger {
 		n.watchStranger(c)
@@ -222,4 +222,12 @@ func (n *Network) open(p *machine.Peer) *conn {
 		return c
 	}
 	return nil
+}
+
+// received passes a message to the machine.
+func (c *conn) received(m wire.Message) {
+	if hello, ok := m.(*wire.Hello); ok {
+		c.observed = unmapped(hello.Observed)
+	}
+	c.network.machine.Received(c.peer, m)
 }

@@ -27,10 +27,8 @@ var (
 
 // dial is one attempt to reach a node at one address.
 type dial struct {
-	to         wire.Address
-	punchFrom  *udpPort // nil unless it punches a hole
-	introducer wire.Address
-	direct     chan struct{} // hears that a punch has connected
+	to    wire.Address
+	punch *partner // nil unless it punches a hole
 	// connected takes the session, before any of its streams is served.
 	connected func(*session)
 
@@ -86,15 +84,14 @@ func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 		}
 	}
 	d.connected = func(s *session) {
-		select {
-		case d.direct <- struct{}{}:
-		default:
-		}
 		n.adoptOrClose(s, func() {
 			if !answered { // a session may arrive just after the dial has timed out
-				answer(n.adopt(s, d.punchFrom != nil))
+				answer(n.adopt(s, d.punch != nil))
 			}
 		})
+		if d.punch != nil {
+			d.punch.direct <- struct{}{} // There is only one handshake.
+		}
 	}
 	n.routines.Go(func() {
 		err := n.connect(d)
@@ -131,11 +128,8 @@ func (n *Network) connect(d *dial) error {
 	id := LibP2PID(d.to.ID)
 	defer n.dials.begin(id, d)()
 	n.awaitLingering(id)
-	if d.punchFrom != nil && n.dcutr != nil {
-		return n.dcutr.punch(id, d)
-	}
-	if d.punchFrom != nil {
-		return n.punch(id, d.to.At)
+	if d.punch != nil {
+		return n.punch(id, d.punch)
 	}
 	if n.quic != nil {
 		timeout := quicTimeout

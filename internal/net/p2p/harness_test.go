@@ -49,6 +49,7 @@ type host struct {
 	peers    map[wire.PeerID]*machine.Peer
 	notes    []*note
 	chunks   []*segment.Chunk
+	others   int // messages that are neither
 	garbled  []error
 	left     int
 	dropped  string                     // why the last to leave was
@@ -72,6 +73,8 @@ func (h *host) Received(p *machine.Peer, m wire.Message) {
 	}
 	if c, ok := m.(*wire.Chunk); ok {
 		h.chunks = append(h.chunks, c.Chunk)
+	} else if m.Kind() < firstNoteKind {
+		h.others++
 	} else if h.received != nil {
 		h.received(p, m.(*note))
 	} else {

@@ -67,13 +67,14 @@ func (n *Network) openHost() error {
 	if err != nil {
 		return errors.Join(err, connections.Close())
 	}
+	n.circuits.network = n
 	n.host.Start()
 	n.serveProtocols(connections)
 	connections.Notify(&network.NotifyBundle{ConnectedF: n.connected})
-	if err := n.listen(connections, key); err != nil || !useStockNAT || n.quic == nil {
+	if err := n.listen(connections, key); err != nil || n.quic == nil {
 		return err
 	}
-	return errors.Join(n.startDCUtR(connections, key), n.startAutoNAT())
+	return errors.Join(n.startCircuits(key), n.startPunching())
 }
 
 // newResourceManager bounds only the growth of receive windows. Its limits on
@@ -150,11 +151,12 @@ func (n *Network) serveProtocols(connections *swarm.Swarm) {
 // handle serves a protocol with long-lived streams, on goroutines that Shutdown waits for.
 func (n *Network) handle(name string, serve func(*conn, Stream)) {
 	n.host.SetStreamHandler(protocol.ID(name), func(s network.Stream) {
-		if s.Conn().Stat().Limited {
+		direct := sessionOf(s.Conn())
+		if direct == nil { // a circuit, whether or not its relay has marked it as limited
 			s.Reset()
 			return
 		}
-		c := sessionOf(s.Conn()).adopted.Load()
+		c := direct.adopted.Load()
 		if c != nil { // nil if the connection was refused and is being closed
 			n.spawn(func() { serve(c, s.(*limitedStream).Stream) })
 		}

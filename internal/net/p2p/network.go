@@ -66,8 +66,7 @@ type Network struct {
 	quic      *quicPorts     // nil without UDP
 	tcp       *gatedUpgrader // nil without TCP
 	dials     dials
-	dcutr     *dcutr // nil unless useStockNAT
-	autoNAT   *autoNAT
+	circuits  circuits
 	gate      *gate
 	memory    *memoryBudget
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate

@@ -32,9 +32,8 @@ type quicPorts struct {
 	gate       *gate
 	handshakes places
 	memory     *memoryBudget
-	expected   expectedPunches
-	portFor    func(netip.AddrPort) *udpPort // see dcutr.portFor
-	carriers   sync.Map                      // from the id of its key to a *carrier
+	partners   partners
+	carriers   sync.Map // from the id of its key to a *carrier
 }
 
 // udpPort is a socket, and the QUIC connections on it.
@@ -104,7 +103,7 @@ func (q *quicPorts) open(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	q.dialling = q.newPort(socket, &resetKey, q.expected.hasSource)
+	q.dialling = q.newPort(socket, &resetKey, q.partners.expectsSource)
 	return nil
 }
 
@@ -194,9 +193,13 @@ func (q *quicPorts) describe(s *session) {
 
 // Dial implements quicreuse.QUICTransport.
 func (q *quicPorts) Dial(ctx context.Context, to net.Addr, security *tls.Config, config *quic.Config) (*quic.Conn, error) {
-	from := ctx.Value(dialKey{}).(*dial).punchFrom
-	if from == nil {
-		from = q.dialling
+	from := q.dialling
+	if p := ctx.Value(dialKey{}).(*dial).punch; p != nil {
+		// Defence: an introduction draws one handshake.
+		if p.dialled.Swap(true) {
+			return nil, errUnasked
+		}
+		from = p.port
 	}
 	return from.transport.Dial(ctx, to, security, q.configure(config))
 }
@@ -217,14 +220,15 @@ func (q *quicPorts) Listen(security *tls.Config, config *quic.Config) (quicreuse
 
 // WriteTo implements quicreuse.QUICTransport. The host sends packets of its own only to open a NAT.
 func (q *quicPorts) WriteTo(b []byte, to net.Addr) (int, error) {
-	if q.portFor == nil {
-		return 0, errors.ErrUnsupported
-	}
-	port := q.portFor(addrPortOf(to))
-	if port == nil {
+	p := q.partners.find(func(p *partner) bool { return p.expected && p.At == addrPortOf(to) })
+	if p == nil {
 		return 0, errUnasked
 	}
-	return port.socket.WriteTo(b, to)
+	// Defence: an introduction draws few packets.
+	if p.openings.Add(1) <= openingPackets {
+		p.port.send(b, len(b), net.UDPAddrFromAddrPort(p.At))
+	}
+	return len(b), nil
 }
 
 // ReadNonQUICPacket implements quicreuse.QUICTransport, which needs it only for WebRTC.

@@ -60,9 +60,7 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	if answer, ok := m.(*wire.Payloads); ok {
 		m = answer.Shed()
 	}
-	if n.dcutr != nil {
-		n.dcutr.sending(c, m)
-	}
+	n.circuits.sending(c, m)
 	size := wire.Size(m)
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)

@@ -35,6 +35,8 @@ type session struct {
 	dial      *dial  // nil if the peer dialled
 	leaveGate func() // nil if this node dialled
 
+	circuit circuitState
+
 	hosted    network.Conn // the same connection, as the host has it
 	adopted   atomic.Pointer[conn]
 	forgotten atomic.Bool // the machine has been told that it has gone
@@ -84,7 +86,7 @@ type priorityKey struct{}
 
 var errNoQuestions = errors.New("this node does not ask peers to identify themselves")
 
-// OpenStream refuses the host's own streams, which are those of identify. The hello
+// OpenStream refuses the streams of identify. The hello
 // says all that the node needs, and the host would keep whatever a stranger answered.
 func (s *session) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	priority, ours := ctx.Value(priorityKey{}).(wire.Stream)

@@ -20,7 +20,7 @@ const (
 	rememberedIntroductions = 32
 	// reintroduceAfter is when a pair may meet again if nobody new is waiting. One of
 	// them may have been unable to act on the first introduction.
-	reintroduceAfter = 2 * machine.PunchWindow
+	reintroduceAfter = machine.PunchWindow
 	// eagerIntroductions in one probation are twice what an honest node has if its
 	// partners are of no use, since it gives each of them that long.
 	eagerIntroductions = 4

@@ -1,5 +1,0 @@
-//go:build stocknat
-
-package p2p
-
-const useStockNAT = true

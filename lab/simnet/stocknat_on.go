@@ -1,5 +1,0 @@
-//go:build stocknat
-
-package simnet
-
-const useStockNAT = true
