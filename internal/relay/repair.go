@@ -338,11 +338,9 @@ type supplier struct {
 
 // suppliers lists the peers that may be asked, the likeliest first.
 func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
-	var silent, delivering []*peer
+	var silent []*peer
 	for s := range r.mesh.owing(pt) {
-		if pt.arrivals.came.Has(s.stripe) {
-			delivering = append(delivering, s.parent)
-		} else {
+		if !pt.arrivals.came.Has(s.stripe) {
 			silent = append(silent, s.parent)
 		}
 	}
@@ -354,22 +352,15 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 		if p.parent.offer == nil || (q != nil && (q.overdue || q.open > 0)) {
 			continue
 		}
-		s := supplier{peer: p, limit: 1, cost: p.RTT + r.queue(p, 0)/2 + max(p.parent.lateness, 0) + r.distrust(p)}
+		s := supplier{peer: p, limit: 1, cost: p.RTT + r.distrust(p)}
 		switch {
 		case q != nil && q.answered > 0:
 			s.limit, s.cost = pullGrowth*q.answered, p.RTT/2
 		case pt.repair.rounds == 0:
 			s.limit = firstPull
-			s.cost += min(max(p.parent.base+p.parent.offer.Whole.Duration()-r.mesh.whole, 0), stallTimeout)
-		}
-		if !p.parent.proven() {
-			s.cost += unprovenToll
 		}
 		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
 			s.cost += unprovenToll
-			if !slices.Contains(delivering, p) {
-				s.cost += unprovenToll
-			}
 		}
 		list = append(list, s)
 	}
