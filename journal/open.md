@@ -154,7 +154,6 @@
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
-- No test fails without the longer keeping of rebuilt segments, which changed nothing in the runs that were made.
 - Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
 
 ## The download

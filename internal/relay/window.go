@@ -298,7 +298,6 @@ func (w *window) deliver(h *chain.Header) bool {
 // rebuild decodes a segment, and then supplies the chunks that never came.
 func (w *window) rebuild(pt *part) {
 	pt.completeAt = w.env.Now()
-	pt.attempt.activeAt = pt.completeAt // in a backlog, neighbours may be as late again
 	w.repair.stop(pt)
 	w.mesh.completed(pt)
 	chunks := *pt.chunks
