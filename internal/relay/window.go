@@ -164,9 +164,6 @@ func (w *window) admit(p *peer, m *segment.Manifest) *part {
 	pt := w.open(m)
 	if pt != nil {
 		w.uplink.publisher.resign(m)
-		if best := w.chain.Best(); best.Attempt == m.Attempt {
-			w.expect(best) // it had looked too old to wait for
-		}
 	}
 	return pt
 }
