@@ -238,8 +238,8 @@ const (
 	maxFirstPulled = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
-	// unprovenToll counts against asking a peer, for each sign that it may not answer.
-	unprovenToll = 60 * time.Millisecond
+	// silenceToll counts against asking a parent that still owes chunks of the segment.
+	silenceToll = 60 * time.Millisecond
 )
 
 // What peers can make a node hold or compute.

@@ -360,7 +360,7 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 			s.limit = firstPull
 		}
 		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
-			s.cost += unprovenToll
+			s.cost += silenceToll
 		}
 		list = append(list, s)
 	}
