@@ -18,16 +18,15 @@ type downlink struct {
 	mostlyAllotted bool
 
 	announced tokenbucket.Limit // the whole link's, when grants were last compared with it
-	reviewAt  time.Duration
-	heldAt    time.Duration // when a parent last said that credit held it back
-	tipAt     time.Duration // when a parent's piece last came
+	heldAt    time.Duration     // when a parent last said that credit held it back
+	tipAt     time.Duration     // when a parent's piece last came
 	loss      lossRate
 }
 
 func newDownlink(now time.Duration) downlink {
 	return downlink{
 		Bottleneck: congestion.NewBottleneck(now, downlinkGuess, downlinkTargetDelay),
-		reviewAt:   never, heldAt: now - heldDelay, tipAt: now - heldDelay,
+		heldAt:     now - heldDelay, tipAt: now - heldDelay,
 	}
 }
 
@@ -129,7 +128,7 @@ func (d *downlink) add(l *Link, r *Run, arrival, queue time.Duration, lost int) 
 // review tells the parents of a limit that has changed much. A rise matters only to
 // those that the old one held back.
 func (d *downlink) review(now time.Duration) {
-	d.announced, d.reviewAt = d.Limit(now), never
+	d.announced = d.Limit(now)
 	d.countVoters()
 	for _, l := range d.parents {
 		in := &l.in
@@ -139,10 +138,6 @@ func (d *downlink) review(now time.Duration) {
 			in.reportBy(max(now, in.reportedAt+reportDelay))
 			l.touch()
 		}
-	}
-	// The limit rises again by itself as the queue drains.
-	if d.Busy(now) {
-		d.reviewAt = onTick(now + heldDelay)
 	}
 }
 

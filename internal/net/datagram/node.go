@@ -135,9 +135,6 @@ func (n *Node) Flush(clock func() time.Duration) {
 	if now >= n.alarm {
 		n.alarm = never
 	}
-	if now >= n.down.reviewAt {
-		n.down.review(now)
-	}
 	for n.timers.len() > 0 && n.timers.first().rank.due(now) {
 		l := n.timers.first().link
 		n.timers.remove(l)
@@ -194,7 +191,7 @@ func (n *Node) historyLimit() tokenbucket.Limit {
 
 // arm keeps the alarm at or before the next deadline, which mostly moves later.
 func (n *Node) arm() {
-	at := min(n.paceAt, n.down.reviewAt)
+	at := n.paceAt
 	if n.timers.len() > 0 {
 		at = min(at, n.timers.first().rank.time())
 	}
