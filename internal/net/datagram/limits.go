@@ -171,6 +171,5 @@ const (
 	// It never adds more than one part in minForParity.
 	minForParity = 6
 	// Losses are remembered for about so many messages.
-	nodeLossMemory = 400
-	linkLossMemory = 100
+	lossMemory = 400
 )

@@ -33,7 +33,6 @@ type receiver struct {
 	share   float64
 	granted tokenbucket.Limit // in the last report
 	heldAt  time.Duration     // when the peer last said that credit held it back
-	loss    lossRate
 
 	next     uint16    // one more than the highest number of control or the tip
 	whole    numberSet // of those before it
@@ -350,12 +349,12 @@ func (p *partial) assemble() []byte {
 // lossRate is the share of recent messages that lost a piece by chance.
 type lossRate struct{ damaged, all float32 }
 
-func (r *lossRate) add(damaged bool, memory float32) {
+func (r *lossRate) add(damaged bool) {
 	r.all++
 	if damaged {
 		r.damaged++
 	}
-	if r.all > 2*memory {
+	if r.all > 2*lossMemory {
 		r.damaged, r.all = r.damaged/2, r.all/2
 	}
 }
@@ -364,22 +363,16 @@ func (r *lossRate) add(damaged bool, memory float32) {
 // a share count towards the node's rate.
 func (l *Link) countLoss(now time.Duration, p *partial) {
 	d := &l.node.down
-	if p.Count < minForParity || d.Overflowing(now) {
-		return
-	}
-	damaged := p.repaired || p.held&p.data() != p.data()
-	l.in.loss.add(damaged, linkLossMemory)
-	if l.in.share > 0 {
-		d.loss.add(damaged, nodeLossMemory)
+	if p.Count >= minForParity && l.in.share > 0 && !d.Overflowing(now) {
+		d.loss.add(p.repaired || p.held&p.data() != p.data())
 	}
 }
 
 // wantsParity weighs the wait for a repair against the extra piece. One link sees
-// few losses, so its own count only corrects the node's.
+// few losses, so it goes by those of all the node's parents.
 func (l *Link) wantsParity() bool {
-	node, own := l.node.down.loss, l.in.loss
-	usual := node.damaged / max(node.all, linkLossMemory)
-	chance := (own.damaged + usual*linkLossMemory) / (own.all + linkLossMemory)
+	loss := l.node.down.loss
+	chance := loss.damaged / max(loss.all, lossMemory/4)
 	// On a thin link the piece itself takes longer than the repair that it saves.
 	worth := parityWorth * max(downlinkGuess/l.node.down.Rate(), 1)
 	return float64(chance)*l.peer.RTT.Seconds() > worth
