@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -17,17 +16,19 @@ import (
 // damageStopped harms the files of a node that is down, and damageRunning those of one that is up.
 const damageStopped, damageRunning = "damage", "damage while running"
 
+// loseFile is damage that the node must name in its log.
+const loseFile = "lose a file"
+
 // damageUnderfoot harms a running node's files, and leaves it time to meet the damage.
 func (v *victim) damageUnderfoot(ctx context.Context) error {
 	v.life.DamagedAt = now()
-	_, err := v.damage(&v.life.settings)
+	err := v.damage(&v.life.settings)
 	sleep(ctx, between(v.rng, 1, 10))
 	return err
 }
 
-// damage harms one to three of a node's files, and notes how in its log. If all that it did
-// was to delete a file that a cleanly stopped node must miss, it returns that file's name.
-func (v *victim) damage(disk *settings) (lost string, _ error) {
+// damage harms one to three of a node's files, and notes how in its log.
+func (v *victim) damage(disk *settings) error {
 	var done []string
 	for range 1 + v.rng.IntN(3) {
 		pattern := pick(v.rng, "blocks/*", "blocks/*", "blocks/*.log", "state/*", "state/*", "state/*/*", "peers", "node.key", "[bs]*")
@@ -50,7 +51,7 @@ func (v *victim) damage(disk *settings) (lost string, _ error) {
 		if err := harm(path, how, pick(v.rng, files...)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return "", err
+			return err
 		}
 		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && pattern != "peers" && pattern != "node.key" {
 			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
@@ -60,25 +61,68 @@ func (v *victim) damage(disk *settings) (lost string, _ error) {
 				disk.CopiedPruning = max(disk.CopiedPruning, tip.Finalized.Height)
 			}
 		}
-		done, lost = append(done, strings.TrimPrefix(path, v.datadir())+" "+how), ""
-		if len(done) == 1 && how == "deleted" && missed.MatchString(path) && info.Size() > emptyLogBytes {
-			lost = info.Name()
-		}
+		done = append(done, strings.TrimPrefix(path, v.datadir())+" "+how)
 	}
+	return v.note(done...)
+}
+
+// loseFile deletes or halves a file that a stopped node needs. It returns that file's name if
+// the node must miss it, which is so if the process stopped cleanly and met no damage underfoot.
+func (v *victim) loseFile() (string, error) {
+	files, _ := filepath.Glob(filepath.Join(v.datadir(), pick(v.rng, "blocks/FORMAT", "blocks/MANIFEST", "blocks/*.log", "blocks/*.log", "state/checkpoint", "state/*.tree")))
+	if len(files) == 0 {
+		return "", nil
+	}
+	path, how := pick(v.rng, files...), pick(v.rng, "deleted", "halved")
+	info, err := os.Stat(path)
+	if err != nil || info.Size() <= emptyLogBytes {
+		return "", err
+	}
+	if how == "deleted" {
+		err = os.Remove(path)
+	} else {
+		err = os.Truncate(path, info.Size()/2)
+	}
+	err = errors.Join(err, v.note(strings.TrimPrefix(path, v.datadir())+" "+how))
+	if mayBeSpare(path, how, files) || v.exited == nil || v.life.ExitCode != 0 || v.life.DamagedAt != 0 {
+		return "", err
+	}
+	return info.Name(), err
+}
+
+// mayBeSpare reports whether a loss may have taken nothing that had been saved.
+func mayBeSpare(path, how string, likeFiles []string) bool {
+	alone := func(pattern string) bool {
+		others, _ := filepath.Glob(filepath.Join(filepath.Dir(path), pattern)) // a valid pattern
+		return len(others) == 0
+	}
+	switch name := filepath.Base(path); {
+	case strings.HasSuffix(name, ".log"): // an older one may hold only a batch that was written afresh after a crash
+		return path != slices.Max(likeFiles)
+	case strings.HasSuffix(name, ".tree"): // its end may have been written after the last checkpoint
+		return how == "halved"
+	case name == "MANIFEST":
+		return alone("*.page")
+	case name == "checkpoint":
+		return alone("*.tree")
+	}
+	return false
+}
+
+// note counts harms, and lists them in the node's log.
+func (v *victim) note(done ...string) error {
 	v.mu.Lock()
 	v.rec.FilesDamaged += len(done)
 	v.mu.Unlock()
 	log, err := os.OpenFile(v.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
-		return "", err
+		return err
 	}
 	fmt.Fprintln(log, "---", clock(now()), strings.Join(done, ", "))
-	return lost, log.Close()
+	return log.Close()
 }
 
-// missed matches the files that a node cannot have done without, if they hold more than emptyLogBytes.
-var missed = regexp.MustCompile(`(blocks/(FORMAT|MANIFEST|\w+\.log)|state/(checkpoint|\w+\.tree))$`)
-
+// emptyLogBytes is more than a log without records has.
 const emptyLogBytes = 200
 
 // otherCopy is where the same file is in an older copy, in an abandoned one, or in another node's directory.

@@ -102,7 +102,7 @@ func (v *victim) nextFault(ctx context.Context) string {
 		faults = append(faults, slices.Repeat([]string{cutOff}, 5)...)
 	}
 	if v.damages {
-		faults = append(faults, slices.Repeat([]string{damageStopped, damageStopped, damageRunning}, 3)...)
+		faults = append(faults, slices.Repeat([]string{damageStopped, damageStopped, damageRunning, loseFile}, 3)...)
 	}
 	return pick(v.rng, faults...)
 }
@@ -140,7 +140,7 @@ func (v *victim) abandonedDir() string { return v.net.Nodes[v.index].Datadir + "
 func (v *victim) strike(fault string) (err error) {
 	v.life.Fault, v.life.Spilling = fault, v.spilling()
 	switch fault {
-	case "stop":
+	case "stop", loseFile:
 		return v.end(syscall.SIGTERM)
 	case damageStopped:
 		return v.end(pick(v.rng, syscall.SIGKILL, syscall.SIGTERM))
@@ -175,7 +175,7 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 		}
 	}
 	next := &life{Node: v.index, Disk: "kept", settings: v.life.settings}
-	if v.life.DamagedAt != 0 || fault == damageStopped {
+	if v.life.DamagedAt != 0 || fault == damageStopped || fault == loseFile {
 		next.Disk, next.Damaged = "damaged", true
 	}
 	dir, backup := v.datadir(), v.backupDir()
@@ -184,10 +184,9 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 	var err error
 	switch {
 	case fault == damageStopped:
-		var lost string
-		if lost, err = v.damage(&next.settings); !v.life.damaged(v.life.End) && v.exited != nil && v.life.ExitCode == 0 {
-			next.Lost = lost
-		}
+		err = v.damage(&next.settings)
+	case fault == loseFile:
+		next.Lost, err = v.loseFile()
 	case fault == "add-checkpoint":
 		next.Checkpoint = &tip.Finalized
 	case fault == "wipe" || fault == "checkpoint":

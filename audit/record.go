@@ -57,7 +57,7 @@ type life struct {
 	Cuts       []outage
 	Disk       string // what it found: kept, wiped, old or damaged
 	DamagedAt  int64  // when its files were damaged while it ran, if they were
-	Lost       string // the only file that was damaged before its start, if it was deleted and must be missed
+	Lost       string // a file that it must miss at its start
 	settings
 
 	Fault    string // what ended it

@@ -285,7 +285,7 @@ func (s *story) damage(node int) error {
 		err = copyDir(v.datadir(), v.backupDir())
 	}
 	if err == nil {
-		_, err = v.damage(&v.life.settings)
+		err = v.damage(&v.life.settings)
 	}
 	return errors.Join(err, v.start(storyLife(node)))
 }
