@@ -114,7 +114,8 @@ func (r *round) lookForJam(gaining bool) bool {
 	if r.now.Sub(t.notedAt) < jammedAfter {
 		return false
 	}
-	if !r.findMates() {
+	// Thin nodes are slow to supply each other, so they try that only if the far paths overflow.
+	if !r.findMates() || (!r.hasWideMate() && !r.farPathsLose()) {
 		return true
 	}
 	if r.now.Sub(t.jammedAt) > maxHoldOff {
@@ -202,4 +203,12 @@ func (r *round) findMates() bool {
 func (f *Fetcher) WaitsForSite() bool {
 	age := f.env.Now().Sub(time.UnixMilli(int64(f.chain.Best().TimeMs)))
 	return f.site.deferring && age < stuckAfter
+}
+
+// hasWideMate reports that a mate or the node itself has an uplink that could supply the site.
+func (r *round) hasWideMate() bool {
+	_, chainRate := r.scheduler.forecast.rates()
+	return r.inflow.link.Up > leaderCopies*chainRate || slices.ContainsFunc(r.suppliers, func(s *supplier) bool {
+		return s.mate && r.config.Relay.UplinkOf(s.peer) > leaderCopies*chainRate
+	})
 }
