@@ -84,6 +84,8 @@ A trial that does find the link full now also lowers the belief. On 16 links of 
 
 ## Sharing a site's bottleneck, the second time
 
+[left-behind.md](left-behind.md) has what was changed after this.
+
 The first try drew a chance in each plan, and with fifty plans a second that held nobody back. Now the choice is fixed (`site.go`). A node that has not gained for 4 s
 on an idle link, while its nearest peers are behind and the others are not, calls those its mates. All leave the relay and cancel their far requests. Only those with
 no mate of a greater id ask far peers. A node that has not gained after 30 s asks everyone again, for as long and then longer.

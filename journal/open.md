@@ -61,7 +61,6 @@
 
 - `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials ([results](../results/relay.md)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
-- Seed 33000488 of the streamed swarm ends with a node on 1 Mbit/s still 39 blocks behind, though advancing, after a reorg at genesis.
 - Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
@@ -129,7 +128,7 @@
   The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
 - **A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain** (world 9004, node 162: 1 to 2 Mbit/s from 20 peers, on a link of 12.7 and a chain of 3.1). It takes its link for a third of what it is, and had not returned after a minute.
 - A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
-- **A network that falls behind as a whole may never recover** (world 5179, and `thin-all` on seed 31). Nearly all nodes leave the relay, and fetching is slower than the chain.
+- **A thin network that falls behind as a whole may never reach the tip again**, if its publisher is thin too (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5 ([left-behind.md](left-behind.md)).
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
   Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
 - On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
@@ -142,7 +141,7 @@
 - It has 3,300 lines and the transport under it 4,100. They had 85 and 116 constants when those were last counted, and have gained a few. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
-- New trees are random, and take 30 to 45 s to become good on thin links. In `thin-all` the last node reaches the tip after 60 to 86 s, and the limit is 60.
+- New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
 - Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
@@ -160,16 +159,16 @@
 
 See [congestion-collapse.md](congestion-collapse.md).
 
-- **World 5100 leaves a site of 34 nodes behind for good.** Handshakes and the transport's own traffic keep its bottleneck full. In worlds 13 and 5091 the site now catches up, but is up to a minute behind first,
-  and falls behind again: over the last runs 0 to 12 nodes were not live at the end.
-- **`thin-all` collapses on seed 31**: after three minutes 186 of 299 nodes are not live. The first block is not relayed in time, every node leaves the relay by 12 s, and fetching from each other they do not catch up.
-  After one minute fb2c16f is as far behind. Staying for 15 s while most peers are behind too did not help, nor did switching off the sharing within a site or the early leaving.
-- Two near peers that claim to be behind can make a node that is already falling behind wait 30 s for them, and again at growing intervals. No adversary does this yet.
+- **A site behind a bottleneck recovers only after it has fallen up to a minute behind**, and may fall behind again as its nodes return to the relay ([left-behind.md](left-behind.md)). Worlds 5100 and 9189 have a p99 of over 10 s, and in some runs end in such a relapse.
+  Worlds 9176 and 5179 end with 9 and 3 nodes not live. A node without UDP sees no losses, so it never confirms a jam, and its streams crowd out the others.
+- A node whose every path carries under a third of the chain's rate keeps pace once it has left the relay, but several seconds behind, and does not return. Its estimate of its downlink is then only what arrives.
+- Two near peers that claim to be behind can make a node that is already falling behind wait 30 s for them, and again at growing intervals. With a third of the far peers that it dialled, they can make that ten minutes. No adversary does this yet.
+- Four peers that keep an uplink full can keep a recent block from its other peers for 30 s, and make them rest after each refusal. No adversary does this either.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
-- In `overload` the slow nodes use 0.70 of their link, and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
+- In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
-- Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers in 30 s. No adversary does this yet.
+- Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
 
