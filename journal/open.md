@@ -134,7 +134,7 @@
 - On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
 - Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
-- An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's toll on imports.
+- An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
 - In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
 - `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).

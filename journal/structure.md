@@ -17,6 +17,8 @@ The saved progress used to be one shared record. Now finality, the history and t
 **The cache.** Finding the gaps can walk 65,536 heights, and the fetcher asks after every message, so we kept the result. It is now stored with its inputs, one of which is a version of the tree,
 and the search can see nothing else. A model test fails if any change to the tree leaves its version alone.
 
+**Tests.** At first only `internal/stages` had any, and those drive all the parts together. Each package now has a few that show its own rules, on one small fixture, `stagetest`.
+
 **How we know that behaviour is the same** (fb2c16f against a6a1693):
 
 - The simulator's reports are equal, byte for byte, for 100 swarm seeds, 20 streamed ones and nine scenarios, some scaled down.
@@ -64,7 +66,7 @@ A block on QUIC's streams now takes 15% more allocations, all of which came with
 
 ## Comments
 
-The commonest fault was a field's comment that went on from its name, or from the line above: `leaveGate // nil unless it did`. The next was a package's own words, such as *run* or *toll*,
+The commonest fault was a field's comment that went on from its name, or from the line above: `leaveGate // nil unless it did`. The next was a package's own words, such as *run*,
 used everywhere and defined nowhere. Those packages now define them in their package comments. Side effects in `if` headers, bare mixes of `&&` and `||`, and assignments of several unrelated things
 were found by a throwaway program over the syntax tree. It is not a lint rule, because the few cases that remain read well.
 
@@ -75,3 +77,4 @@ which also took side effects out of `if` headers and put brackets where `&&` and
 
 Our few remaining words are in [the glossary](../docs/glossary.md). We kept *lane* at first, but the specification itself had to explain it as a stream, so it is now called one.
 *Source* is still the address book's word, as it is Bitcoin's. Packages kept their names where the better one, such as `env` or `host`, would be hidden by a common variable.
+A last pass replaced a dozen metaphors, such as *toll* and *letdown*. Reports are equal before (cc71a3f) and after it, for 8 swarm seeds and two small scenarios.

@@ -61,18 +61,18 @@ const (
 	hopTime     = 2 * time.Millisecond
 	rebuildTime = 2 * time.Millisecond
 	// Of the time that a parent's uplink takes for a burst, a chunk is expected to wait
-	// queueWait. A child also pays queueToll, for making the other children wait.
-	queueWait = 0.15
-	queueToll = 0.4
-	// crowdingToll for each stripe from one parent spreads the risk over many.
-	crowdingToll = 2 * time.Millisecond
+	// queueWait. A child also pays queuePenalty, for making the other children wait.
+	queueWait    = 0.15
+	queuePenalty = 0.4
+	// crowdingPenalty for each stripe from one parent spreads the risk over many.
+	crowdingPenalty = 2 * time.Millisecond
 	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause.
 	streamWindowBytes = 40 << 10
-	// worstScoreToll is the toll on a peer with the lowest score.
-	worstScoreToll = 400 * time.Millisecond
-	// revocationToll is the lateness that a parent gets for each stripe that it takes back.
-	revocationToll = 30 * time.Millisecond
-	// childLoyalty is the toll for giving up a stripe that has subscribers.
+	// worstScorePenalty is the penalty on a peer with the lowest score.
+	worstScorePenalty = 400 * time.Millisecond
+	// revocationPenalty is the lateness that a parent gets for each stripe that it takes back.
+	revocationPenalty = 30 * time.Millisecond
+	// childLoyalty is the penalty for giving up a stripe that has subscribers.
 	childLoyalty = 20 * time.Millisecond
 	// assumedUplink, in bytes a second, stands in until a peer has made an offer.
 	assumedUplink = 20e6 / 8
@@ -80,10 +80,10 @@ const (
 
 // A site behind a shared link.
 const (
-	// A stripe from afar pays siteToll times the delay at that link, or downlinkToll of the
+	// A stripe from afar pays sitePenalty times the delay at that link, or downlinkPenalty of the
 	// time that the stream queues for the node's downlink.
-	siteToll     = 6
-	downlinkToll = 0.7
+	sitePenalty     = 6
+	downlinkPenalty = 0.7
 	// The delay counts up to maxSiteDelay, and is remembered with a half-life of siteHalfLife.
 	maxSiteDelay = 500 * time.Millisecond
 	siteHalfLife = time.Minute
@@ -134,9 +134,9 @@ const (
 
 // Offers.
 const (
-	// A stripe that is only rebuilt is offered rebuiltToll late. It is no spare for a neighbour
+	// A stripe that is only rebuilt is offered rebuiltPenalty late. It is no spare for a neighbour
 	// that takes the same stripes as this node: when that lacks a chunk, so does this.
-	rebuiltToll    = 40 * time.Millisecond
+	rebuiltPenalty = 40 * time.Millisecond
 	heartbeatEvery = 5000 * time.Millisecond
 	// offerBytes is about what one takes on a link, with its report.
 	offerBytes = 220
@@ -204,12 +204,12 @@ const (
 	// believed up to believedUplink bytes a second. So false claims win few more roots.
 	rootFanOut     = 6
 	believedUplink = 100e6 / 8
-	// A root's cost includes rootDistanceToll of its round trip. With under ampleRoots every
+	// A root's cost includes rootDistancePenalty of its round trip. With under ampleRoots every
 	// node needs nearly every stripe, so none may take a detour, and all of the round trip counts.
-	rootDistanceToll = 0.1
-	ampleRoots       = 48
-	// A root without datagrams pays tcpRootToll, since each loss on its stream holds up a whole tree.
-	tcpRootToll = time.Second
+	rootDistancePenalty = 0.1
+	ampleRoots          = 48
+	// A root without datagrams pays tcpRootPenalty, since each loss on its stream holds up a whole tree.
+	tcpRootPenalty = time.Second
 	// A root lets the publisher fill rootShare of its downlink, as each of those chunks has a tree waiting.
 	rootShare = 0.25
 	// One root moves in a tick, if another peer is better by rootGainShare.
@@ -238,8 +238,8 @@ const (
 	maxFirstPulled = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
-	// silenceToll counts against asking a parent that still owes chunks of the segment.
-	silenceToll = 60 * time.Millisecond
+	// silencePenalty counts against asking a parent that still owes chunks of the segment.
+	silencePenalty = 60 * time.Millisecond
 )
 
 // What peers can make a node hold or compute.

@@ -157,7 +157,7 @@ func (m *mesh) takeGrant(p *peer, grant *wire.Grant) {
 			m.prune(s)
 			p.parent.spare = 0
 			// Defence: revoked stripes are not grafted again at once.
-			p.parent.lateness = max(p.parent.lateness, 0) + revocationToll
+			p.parent.lateness = max(p.parent.lateness, 0) + revocationPenalty
 		}
 		switch {
 		case s.next.parent != p || grant.Subscribe < s.askedSerial:

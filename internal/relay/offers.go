@@ -63,7 +63,7 @@ func (o *offers) fillTimes(offer *wire.Offer) {
 	if !o.mesh.following {
 		whole = never
 	}
-	rebuilt := min(whole+rebuiltToll, never)
+	rebuilt := min(whole+rebuiltPenalty, never)
 	var ages [segment.Chunks]time.Duration
 	for stripe := range ages {
 		ages[stripe] = rebuilt
@@ -109,7 +109,7 @@ func (o *offers) differs(last, next *wire.Offer, taken segment.Set) bool {
 	}
 	enough := offerChange + scale(min(last.Whole, next.Whole).Duration(), offerChangeShare)
 	shift := milliseconds(next.BaseMs - last.BaseMs)
-	total := segment.Chunks * scale(queue(next)-queue(last), queueWait+queueToll).Abs()
+	total := segment.Chunks * scale(queue(next)-queue(last), queueWait+queuePenalty).Abs()
 	for stripe, was := range last.Ready {
 		is := next.Ready[stripe]
 		if (is == wire.Never) != (was == wire.Never) {

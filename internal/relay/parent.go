@@ -130,13 +130,13 @@ func (h *host) queue(p *peer, more int) time.Duration {
 	return min(h.traffic.burstTime(p.parent.load+more, p.parent.uplink()), clockStep)
 }
 
-// crowding is the toll for each stripe on one connection.
+// crowding is the penalty for each stripe on one connection.
 func (h *host) crowding(p *peer) time.Duration {
 	if p.TCP {
 		// A stream must open its congestion window anew for every burst.
-		return crowdingToll + scale(p.RTT, h.traffic.burstBytes/streamWindowBytes)
+		return crowdingPenalty + scale(p.RTT, h.traffic.burstBytes/streamWindowBytes)
 	}
-	return crowdingToll
+	return crowdingPenalty
 }
 
 // earliest is the age at which a chunk would come from a parent, if its offer were zero.
@@ -156,9 +156,9 @@ func (h *host) claimed(r route) time.Duration {
 // distrust is what a peer's score, and offers that were far off, add to any time that it offers.
 func (h *host) distrust(p *peer) time.Duration {
 	if p.Stalled {
-		return 2 * worstScoreToll
+		return 2 * worstScorePenalty
 	}
 	// Defence: wild offers cost a parent its stripes.
-	misled := min(max(p.parent.lateness-wildLateness, 0), worstScoreToll)
-	return misled + scale(worstScoreToll, max(-h.judge.Score(p.Peer), 0))
+	misled := min(max(p.parent.lateness-wildLateness, 0), worstScorePenalty)
+	return misled + scale(worstScorePenalty, max(-h.judge.Score(p.Peer), 0))
 }

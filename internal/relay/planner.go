@@ -9,7 +9,7 @@ import (
 )
 
 // planner makes one round of changes to the subscriptions. It weighs a route by its
-// cost: when the stripe would come, plus tolls for the delay that it causes to the
+// cost: when the stripe would come, plus penalties for the delay that it causes to the
 // parent's other children, and for the risk.
 type planner struct {
 	*mesh
@@ -24,7 +24,7 @@ type planner struct {
 	leastCost, trialCost time.Duration
 	best                 [segment.Chunks]candidate
 
-	fullImport time.Duration                 // the toll on a stripe from far away
+	fullImport time.Duration                 // the penalty on a stripe from far away
 	arrival    [segment.Chunks]time.Duration // expected, of each stripe that has a slot
 }
 
@@ -38,7 +38,7 @@ func (m *mesh) plan() {
 	m.watchSite()
 	// Defence: parents that have yet to deliver get only the spare stripes.
 	p := &planner{mesh: m, held: make(map[*peer]int), trials: maxTrials, trialCost: -never}
-	p.fullImport = m.importToll()
+	p.fullImport = m.importPenalty()
 	for _, s := range m.slots {
 		if s.parent != nil {
 			p.arrival[s.stripe] = m.expected(&s)
@@ -112,22 +112,22 @@ func (p *planner) limit(peer *peer) int {
 	return max(peer.parent.window, (slotCount+len(p.peers)-1)/len(p.peers))
 }
 
-// toll is for the n-th stripe from a parent, which would then have some more.
-func (p *planner) toll(peer *peer, n, more int) time.Duration {
+// penalty is for the n-th stripe from a parent, which would then have some more.
+func (p *planner) penalty(peer *peer, n, more int) time.Duration {
 	crowding := time.Duration(n) * p.crowding(peer)
 	// In a backlog a parent must send every wanted segment of each stripe. Those that are
 	// furthest behind have yet to measure that, so their offers are the best of all.
 	if wanted := len(p.repair.watched); wanted > longBacklog {
-		crowding += time.Duration(n*wanted) * crowdingToll
+		crowding += time.Duration(n*wanted) * crowdingPenalty
 	}
-	return scale(p.queue(peer, more), queueToll) + crowding
+	return scale(p.queue(peer, more), queuePenalty) + crowding
 }
 
 func (p *planner) cost(s *slot) time.Duration {
-	return p.expected(s) + p.toll(s.parent, p.held[s.parent], 0) + p.distrust(s.parent) + p.imported(s.route)
+	return p.expected(s) + p.penalty(s.parent, p.held[s.parent], 0) + p.distrust(s.parent) + p.imported(s.route)
 }
 
-// imported is the toll that makes the nodes of one site share what they take from outside
+// imported is the penalty that makes the nodes of one site share what they take from outside
 // it. None of them would be quicker for moving alone. A stripe that its parent only
 // rebuilds pays in full, or every node would leave the importing to the others.
 func (p *planner) imported(r route) time.Duration {
@@ -148,7 +148,7 @@ func (p *planner) survey(stripes segment.Set) {
 			continue
 		}
 		earliest := p.earliest(peer)
-		base := earliest + p.correction(peer) + p.toll(peer, held+1, 1)
+		base := earliest + p.correction(peer) + p.penalty(peer, held+1, 1)
 		least, spread := p.leastCost, hopTime
 		if !parent.proven() {
 			least, spread = p.trialCost, leastGain
@@ -161,11 +161,11 @@ func (p *planner) survey(stripes segment.Set) {
 			if ready == wire.Never || p.parents[stripe] == peer {
 				continue
 			}
-			claim, toll := earliest+ready.Duration(), p.imported(route{peer, stripe})
+			claim, penalty := earliest+ready.Duration(), p.imported(route{peer, stripe})
 			if p.parents[stripe] != nil && claim > p.arrival[stripe] {
-				toll = p.fullImport // its copy is later than this node's, and may come from here
+				penalty = p.fullImport // its copy is later than this node's, and may come from here
 			}
-			cost := max(base+ready.Duration()-p.drained(claim)+toll, least) + extra
+			cost := max(base+ready.Duration()-p.drained(claim)+penalty, least) + extra
 			if cost < p.best[stripe].cost {
 				p.best[stripe] = candidate{peer, cost}
 			}

@@ -117,11 +117,11 @@ func (pb *publisher) rootCost(p *peer, more int) time.Duration {
 	n := p.child.dealt.Len() + more
 	passOn := pb.traffic.burstTime(n*rootFanOut, min(p.parent.uplink(), believedUplink))
 	if p.TCP {
-		passOn += tcpRootToll
+		passOn += tcpRootPenalty
 	}
 	distance := p.RTT
 	if len(pb.roots) >= ampleRoots {
-		distance = scale(distance, rootDistanceToll)
+		distance = scale(distance, rootDistancePenalty)
 	}
 	return passOn + distance + time.Duration(n)*pb.crowding(p)/2
 }

@@ -360,7 +360,7 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 			s.limit = firstPull
 		}
 		if slices.Contains(silent, p) && (q == nil || q.answered == 0) {
-			s.cost += silenceToll
+			s.cost += silencePenalty
 		}
 		list = append(list, s)
 	}

@@ -10,16 +10,16 @@ import (
 
 // site is a node and its nearest peers, which may all be behind one narrow link. Each
 // copy of a stripe that crosses that link delays all the others, so no node is quicker for
-// taking a neighbour's copy, and all are if all do. A toll on imports makes them.
+// taking a neighbour's copy, and all are if all do. A penalty on imports makes them.
 //
 // The link shows in two ways at once: far parents miss their offers, and even the quickest
 // node of the site is later than those outside. A thin downlink causes only the first, and
-// a toll that is not needed only the second. To raise the toll, attackers must be two
+// a penalty that is not needed only the second. To raise the penalty, attackers must be two
 // thirds of the node's far parents, and its honest near peers must be late too.
 type site struct {
 	nearest time.Duration // the least round trip to any peer
 	// delay is the most that the shared link has lately held up the stripes from outside.
-	// It is remembered for long, since the toll takes away the queue that shows it.
+	// It is remembered for long, since the penalty takes away the queue that shows it.
 	delay     time.Duration
 	watchedAt time.Time
 }
@@ -32,10 +32,10 @@ func (s *site) farness(p *peer) float64 {
 
 func (s *site) crowded() bool { return s.delay > crowdedDelay }
 
-// importToll is the toll on a stripe from far away. Until a shared link has shown, the
+// importPenalty is the penalty on a stripe from far away. Until a shared link has shown, the
 // queue for the node's own downlink stands in for it.
-func (m *mesh) importToll() time.Duration {
-	return max(scale(m.site.delay, siteToll), scale(m.traffic.queueTime(m.env.Link().Down), downlinkToll))
+func (m *mesh) importPenalty() time.Duration {
+	return max(scale(m.site.delay, sitePenalty), scale(m.traffic.queueTime(m.env.Link().Down), downlinkPenalty))
 }
 
 func (m *mesh) watchSite() {

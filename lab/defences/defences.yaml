@@ -48,7 +48,7 @@
 
 # The address book.
 - name: One source fills at most 128 entries
-  never: 'b.sources[teller].entries >= MaxPerSource'
+  never: 'b.sources[source].entries >= MaxPerSource'
   test: TestOneSourceCannotFlood
 - name: The book is bounded (CVE-2023-40583)
   never: 'len(b.entries) >= MaxEntries'
@@ -66,7 +66,7 @@
   never: 'old.At == a.At && old.ID != a.ID'
   test: TestChangingIdentityDoesNotMultiplyANode
 - name: A liar cannot bury an address by naming it first
-  never: 'e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust()'
+  never: 'e.standing == heard && b.sources[source].trust() > b.sources[e.source].trust()'
   test: TestALiarCannotBuryAddressesByNamingThemFirst
 - name: A tried address gives up its place only after it has failed
   old: 'e.standing == tried && e.failures > 0'
@@ -155,7 +155,7 @@
   never: 'r.judge.failing(worst)'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: The oldest random peers keep theirs whatever their score
-  old: 'holders[r.slots.tenured:]'
+  old: 'holders[r.slots.protected:]'
   new: 'holders'
   test: TestFailingPeersAreReplacedButNotTheTenured
 - name: A host that has done badly is not drawn again
@@ -207,7 +207,7 @@
   never: 'bs.tip.stale(now) && !bs.tip.everFresh'
   test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
 - name: Lonely nodes do not knock the bootstraps to death
-  old: 'wait = min(max(wait, needy), bootstrapWhenAlone)'
+  old: 'wait = min(max(wait, needed), bootstrapWhenAlone)'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
 - name: Bootstraps outvote peers about a node's own address
   old: 'bootstrapVotes/len(byBootstrap)'
@@ -342,7 +342,7 @@
   never: 'p.nonce != 0 && silent > quiet'
   test: TestADeadPeerIsNoticedWithoutPingingTheLiving
 - name: Pings and the like are rate-limited (CVE-2023-40591)
-  old: '!c.chatter.Allow(s.ticked, chatterLimit)'
+  old: '!c.ownMessages.Allow(s.ticked, ownMessageLimit)'
   new: 'false'
   test: TestFloodsStayBounded
 - name: All messages are rate-limited
@@ -866,7 +866,7 @@
   new: 'misled := 0 *'
   test: TestAParentWhoseOffersAreWildLosesItsStripesThoughItDelivers
 - name: Revoked stripes are not grafted again at once
-  old: 'p.parent.lateness = max(p.parent.lateness, 0) + revocationToll'
+  old: 'p.parent.lateness = max(p.parent.lateness, 0) + revocationPenalty'
   new: ''
   test: TestAParentThatTakesItsStripesBackIsNotGivenThemAgainAtOnce
 - name: A parent that skimps is seldom given more

@@ -324,13 +324,13 @@ func (r *round) complete(now point, voters int) bool {
 	case span < minRound:
 		return false
 	case span < patientRound:
-		return r.quorate(voters) && len(r.votes) >= min(voters/2, wideQuorum)
+		return r.hasQuorum(voters) && len(r.votes) >= min(voters/2, wideQuorum)
 	default:
-		return r.quorate(voters) || now.total-r.start.total >= lossSample*PacketBytes
+		return r.hasQuorum(voters) || now.total-r.start.total >= lossSample*PacketBytes
 	}
 }
 
-func (r *round) quorate(voters int) bool { return len(r.votes) >= min(voters, Quorum) }
+func (r *round) hasQuorum(voters int) bool { return len(r.votes) >= min(voters, Quorum) }
 
 func (r *round) vote(v vote) {
 	for i := range r.votes {
@@ -363,8 +363,8 @@ func (b *Bottleneck) endRound(voters int) {
 	if !r.inferred {
 		b.Raise(delivered)
 	}
-	b.steerProbe(delivered, span, r.quorate(voters))
-	if !r.quorate(voters) {
+	b.steerProbe(delivered, span, r.hasQuorum(voters))
+	if !r.hasQuorum(voters) {
 		b.queued.queue = 0 // one peer can show that there is no queue, but not that there is one
 	}
 	b.watchGrowth(voters)
@@ -374,16 +374,16 @@ func (b *Bottleneck) endRound(voters int) {
 // steerProbe tries a higher rate while the limit holds traffic back from an empty queue.
 // Jitter or another program may never let the queue look empty, so it also does after
 // the limit has held for long without the link being found full.
-func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate bool) {
+func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, hasQuorum bool) {
 	r := &b.round
 	if r.held {
 		b.unproved += span
 	}
 	empty := queueNoise + Time(PacketBytes, b.rate) // a datagram's delay includes its own time
 	if b.Uplink {
-		b.watchOwnQueue(span, empty, quorate)
+		b.watchOwnQueue(span, empty, hasQuorum)
 	}
-	doubted := b.unproved > maxUnproved && quorate
+	doubted := b.unproved > maxUnproved && hasQuorum
 	switch {
 	case r.held && (doubted || (b.queued.queue <= empty && !r.delayed)):
 		b.calm = min(b.calm+span, probeRamp)
@@ -402,7 +402,7 @@ func (b *Bottleneck) steerProbe(delivered float64, span time.Duration, quorate b
 
 // watchOwnQueue ends an uplink's probe once that has built a queue. A shallow queue overflows
 // before it is long enough to measure the link by. One that never empties is another program's.
-func (b *Bottleneck) watchOwnQueue(span, empty time.Duration, quorate bool) {
+func (b *Bottleneck) watchOwnQueue(span, empty time.Duration, hasQuorum bool) {
 	now := b.last.left
 	b.roomFor += span
 	if !b.round.held || b.queued.queue > empty {
@@ -410,7 +410,7 @@ func (b *Bottleneck) watchOwnQueue(span, empty time.Duration, quorate bool) {
 	}
 	if b.queued.queue <= empty {
 		b.emptyAt = now
-	} else if quorate && b.queued.queue > empty+minGrowth && now-b.emptyAt < builtWithin {
+	} else if hasQuorum && b.queued.queue > empty+minGrowth && now-b.emptyAt < builtWithin {
 		b.builtAt, b.unproved, b.probe = now, 0, b.rate
 	}
 }

@@ -46,14 +46,14 @@ type sender struct {
 	lostInARow  int
 	silentSince time.Duration // the first of those polls
 	activeAt    time.Duration // when the uplink last counted it as active
-	cloggedAt   time.Duration // since when the tunnel has been full
+	fullSince   time.Duration // since when the tunnel has been full
 	refreshAt   time.Duration
 	baseAt      time.Duration // when the peer was last shown the empty path
 }
 
 func newSender(now time.Duration) sender {
 	first := tokenbucket.Limit{Rate: downlinkGuess, Burst: downlinkGuess * downlinkTargetDelay.Seconds()}
-	return sender{grant: first.Scale(minShare), bundleAt: never, expireAt: never, pollAt: never, cloggedAt: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
+	return sender{grant: first.Scale(minShare), bundleAt: never, expireAt: never, pollAt: never, fullSince: never, refreshAt: never, activeAt: now - 2*activeFor, baseAt: now - baseInterval}
 }
 
 // message is a bundle, a pushed message, or a fragment of history.
@@ -271,10 +271,10 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 	}
 	if !l.route.direct() && l.carrier.TunnelBacklog() > s.tunnelRoom() {
 		// Nothing says when the stream has drained, so it is asked ever less often.
-		s.cloggedAt = min(s.cloggedAt, now)
-		return nil, now + min(paceTick+(now-s.cloggedAt)/2, heldDelay)
+		s.fullSince = min(s.fullSince, now)
+		return nil, now + min(paceTick+(now-s.fullSince)/2, heldDelay)
 	}
-	s.cloggedAt = never
+	s.fullSince = never
 	if class == History {
 		return l.nextHistory(now)
 	}

@@ -52,7 +52,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, diskSpace, clock, oldGenesis, lonely, stuck, fallingBehind, noNewBlocks, neverFresh,
+		halted, diskSpace, clock, oldGenesis, fewPeers, stuck, fallingBehind, noNewBlocks, neverFresh,
 		invalidBlock, slowDisk, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers,
 	} {
 		if f := check(e); f != nil {
@@ -147,7 +147,7 @@ func oldGenesis(e evidence) *api.Finding {
 		"The sequencer's key has probably been rotated. Get the current genesis file from the chain's operator, and restart the node with it. Keep the data directory.")
 }
 
-func lonely(e evidence) (f *api.Finding) {
+func fewPeers(e evidence) (f *api.Finding) {
 	known := e.Peers.NewAddresses + e.Peers.TriedAddresses
 	switch {
 	case e.missedRotation():

@@ -143,21 +143,21 @@ func (b *Book) LineageOf(a wire.Address) Lineage {
 
 // Heard records an address that the node at from passed on.
 func (b *Book) Heard(a wire.Address, from netip.Addr, l Lineage) {
-	teller := b.groupOf(from)
+	source := b.groupOf(from)
 	// Defence: one source fills at most 128 entries.
-	if b.sources[teller].entries >= MaxPerSource {
+	if b.sources[source].entries >= MaxPerSource {
 		return
 	}
 	e := b.find(a)
 	if e == nil {
-		b.add(a, teller, l, heard)
+		b.add(a, source, l, heard)
 		return
 	}
 	// An address weighs as much as its source is trusted, so the better source takes it over.
 	// Defence: a liar cannot bury an address by naming it first.
-	if e.standing == heard && b.sources[teller].trust() > b.sources[e.source].trust() {
+	if e.standing == heard && b.sources[source].trust() > b.sources[e.source].trust() {
 		b.count(e, -1)
-		e.source = teller
+		e.source = source
 		b.count(e, +1)
 	}
 }
@@ -254,9 +254,9 @@ func (b *Book) forgetOthersAt(a wire.Address) {
 	}
 }
 
-func (b *Book) add(a wire.Address, teller uint32, l Lineage, s standing) {
+func (b *Book) add(a wire.Address, source uint32, l Lineage, s standing) {
 	e := entry{id: a.ID, ip: a.At.Addr().As16(), port: a.At.Port(),
-		group: b.groupOf(a.At.Addr()), source: teller, lineage: l, standing: s}
+		group: b.groupOf(a.At.Addr()), source: source, lineage: l, standing: s}
 	first, end := b.span(e.group)
 	host, hostEnd := b.hostSpan(&e)
 	switch {

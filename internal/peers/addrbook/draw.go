@@ -43,7 +43,7 @@ type Query struct {
 
 // Draw picks an address by chance. It fails only if none is acceptable.
 func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
-	u := b.fillUrn(func(e *entry) float32 {
+	u := b.fillSampler(func(e *entry) float32 {
 		since := q.Now.Sub(e.lastDial())
 		wait := max(min(firstRetry<<e.failures, q.MaxRetryWait), min(firstRetry<<e.answers, q.MaxRevisitWait))
 		if since >= 0 && since < wait {
@@ -54,7 +54,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 		weight := b.answerChance(e) * min(n, lineageWeight) / n
 		return weight * e.lineage.weight()
 	}, nil)
-	defer urns.Put(u)
+	defer samplers.Put(u)
 	for left := max(q.BestOf, 1); left > 0; {
 		i, more := u.take(b.rand.Float64())
 		if !more {
@@ -78,7 +78,7 @@ func (b *Book) Draw(q Query) (best wire.Address, ok bool) {
 // been named least. It must not stay on: an attacker can always be new.
 func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Address) bool) []wire.Address {
 	own := ticket(asker)
-	u := b.fillUrn(func(e *entry) float32 {
+	u := b.fillSampler(func(e *entry) float32 {
 		// Defence: hearsay is not passed on.
 		if e.standing == heard || e.failures > 0 {
 			return 0
@@ -94,7 +94,7 @@ func (b *Book) Share(n int, asker netip.Addr, inTurn bool, accept func(wire.Addr
 		}
 		return weight
 	})
-	defer urns.Put(u)
+	defer samplers.Put(u)
 	list := make([]wire.Address, 0, min(n, len(b.entries)))
 	for len(list) < n {
 		i, more := u.take(b.rand.Float64())
@@ -133,18 +133,18 @@ func (b *Book) answerChance(e *entry) float32 {
 	return p / float32(uint(1)<<(2*min(e.failures, 4)))
 }
 
-// urn draws weighted indexes without replacement. It is a binary tree of sums
+// sampler draws weighted indexes without replacement. It is a binary tree of sums
 // whose leaves are the second half of the slice.
-type urn struct{ sums []float64 }
+type sampler struct{ sums []float64 }
 
-var urns = sync.Pool{New: func() any { return new(urn) }}
+var samplers = sync.Pool{New: func() any { return new(sampler) }}
 
-// fillUrn weighs the entries, so that no host weighs more than its heaviest
+// fillSampler weighs the entries, so that no host weighs more than its heaviest
 // entry, and no group more than GroupWeight of its heaviest host. Counting
 // entries instead would let a crowd of worthless ones dilute a good neighbour.
 // Favour, if not nil, multiplies each weight after those limits.
-func (b *Book) fillUrn(weigh, favour func(*entry) float32) *urn {
-	u, n := urns.Get().(*urn), len(b.entries)
+func (b *Book) fillSampler(weigh, favour func(*entry) float32) *sampler {
+	u, n := samplers.Get().(*sampler), len(b.entries)
 	u.sums = slices.Grow(u.sums[:0], 2*n)[:2*n]
 	leaves := u.sums[n:]
 	for i := range leaves {
@@ -188,7 +188,7 @@ func limitSum(weights []float64, limit float64) {
 }
 
 // take removes the index that x, in [0, 1), selects.
-func (u *urn) take(x float64) (int, bool) {
+func (u *sampler) take(x float64) (int, bool) {
 	n, i := len(u.sums)/2, 1
 	if n == 0 || u.sums[1] == 0 {
 		return 0, false

@@ -32,7 +32,7 @@ type bootstraps struct {
 	visits        int
 	starvedVisits int // which go to all the bootstraps together
 	visitAt       time.Time
-	needySince    time.Time
+	neededSince   time.Time
 	needyAt       time.Time // when the node last needed a bootstrap
 }
 
@@ -58,21 +58,21 @@ func newBootstraps(b *base, t *table, d *dialer, r *reachability) *bootstraps {
 func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1)) }
 
 func (bs *bootstraps) tick(now time.Time) {
-	lonely := bs.table.unpunched() < bs.slots.random/2
+	fewPeers := bs.table.unpunched() < bs.slots.random/2
 	// A node that has started into an eclipse is alone in that, and need not wait.
 	// Defence: a node that starts into an eclipse tries its bootstraps.
 	startedEclipsed := bs.tip.stale(now) && !bs.tip.everFresh
 	starved := bs.tip.staleFor(now) > bootstrapWhenStale || startedEclipsed
 	visitedAll := bs.visits >= len(bs.list)
-	if !lonely && !starved && visitedAll {
+	if !fewPeers && !starved && visitedAll {
 		return
 	}
 	// A need that comes and goes is one need, and the waits go on growing.
 	anew := now.Sub(bs.needyAt) > bootstrapWhenStale
 	bs.needyAt = now
 	if anew {
-		bs.needySince, bs.visitAt = now, now
-		if visitedAll && !lonely && bs.tip.everFresh {
+		bs.neededSince, bs.visitAt = now, now
+		if visitedAll && !fewPeers && bs.tip.everFresh {
 			bs.visitAt = now.Add(bs.jitter(bootstrapWhenStale))
 		}
 	}
@@ -97,24 +97,24 @@ func (bs *bootstraps) tick(now time.Time) {
 	bs.visit(now, bs.list[bs.next%len(bs.list)], purpose)
 	bs.next++
 	bs.visits++
-	bs.visitAt = now.Add(bs.jitter(bs.gap(now, lonely, starved)))
+	bs.visitAt = now.Add(bs.jitter(bs.gap(now, fewPeers, starved)))
 }
 
 // gap is the time until the next visit.
-func (bs *bootstraps) gap(now time.Time, lonely, starved bool) time.Duration {
+func (bs *bootstraps) gap(now time.Time, fewPeers, starved bool) time.Duration {
 	wait := bootstrapGap
-	switch needy := now.Sub(bs.needySince); {
+	switch needed := now.Sub(bs.neededSince); {
 	case bs.visits < len(bs.list):
 	case len(bs.table.peers) == 0:
 		// Thousands may be dialling, and then their dials are why nobody answers.
 		// Defence: lonely nodes do not knock the bootstraps to death.
-		wait = min(max(wait, needy), bootstrapWhenAlone)
+		wait = min(max(wait, needed), bootstrapWhenAlone)
 	case starved && bs.starvedVisits%len(bs.list) != 0:
 	// With enough addresses, it is listeners with room that are lacking.
-	case lonely && !bs.table.canReplace():
-		wait = min(max(wait, needy/4), maxRetryWait)
+	case fewPeers && !bs.table.canReplace():
+		wait = min(max(wait, needed/4), maxRetryWait)
 	default:
-		wait = min(max(bootstrapWhenStale/2, needy), maxRetryWait)
+		wait = min(max(bootstrapWhenStale/2, needed), maxRetryWait)
 	}
 	return wait
 }

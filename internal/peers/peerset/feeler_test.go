@@ -169,7 +169,7 @@ func TestANodeThatWasPausedKeepsItsPeers(t *testing.T) {
 	r, _ := settled(t)
 	for _, c := range r.table.peers {
 		r.byPeer[c.Peer].rtt = 2 * time.Second // the answers come after the first ticks
-		c.pulse.measureAt = r.now
+		c.activity.measureAt = r.now
 	}
 	r.run(time.Second)
 	r.now = r.now.Add(20 * time.Second)

@@ -194,7 +194,7 @@ func TestFloodsStayBounded(t *testing.T) {
 			r.Received(p, m)
 		}
 		now, _ := r.book.Len()
-		if x.peer != nil || len(x.heard) > chatterBurst+2 || len(sent[*wire.Addresses](x)) > answerBurst || now != known {
+		if x.peer != nil || len(x.heard) > ownMessageBurst+2 || len(sent[*wire.Addresses](x)) > answerBurst || now != known {
 			t.Errorf("%s: connected %v, %d replies, %d addresses learned", name, x.peer != nil, len(x.heard), now-known)
 		}
 	}

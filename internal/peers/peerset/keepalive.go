@@ -20,8 +20,8 @@ type keepalive struct {
 	table *table
 }
 
-// pulse is the signs of life of one connection.
-type pulse struct {
+// activity is the signs of life of one connection.
+type activity struct {
 	heard     time.Time
 	nonce     uint64 // awaiting its echo, or 0
 	pinged    time.Time
@@ -31,13 +31,13 @@ type pulse struct {
 
 // newNonce starts a measurement. The peer cannot answer it before it has heard it.
 func (k *keepalive) newNonce(now time.Time, c *conn) uint64 {
-	c.pulse.nonce, c.pulse.pinged = k.env.Rand().Uint64()|1, now
-	return c.pulse.nonce
+	c.activity.nonce, c.activity.pinged = k.env.Rand().Uint64()|1, now
+	return c.activity.nonce
 }
 
 // echoed reports whether echo is the nonce that is awaited, and then takes its round trip.
 func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
-	p := &c.pulse
+	p := &c.activity
 	// Defence: a round trip cannot be shortened by answering early.
 	if p.nonce == 0 || echo != p.nonce {
 		return false
@@ -58,7 +58,7 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 
 // joining measures again soon: the first round trip may have waited behind other handshakes.
 func (k *keepalive) joining(now time.Time, c *conn) {
-	c.pulse.measureAt = now.Add(k.jitter(4 * time.Second))
+	c.activity.measureAt = now.Add(k.jitter(4 * time.Second))
 }
 
 // check pings the peers that have let two blocks pass in silence, and drops those
@@ -70,7 +70,7 @@ func (k *keepalive) check(now time.Time, paused bool) {
 	}
 	// Backwards, since a drop shortens the list.
 	for _, c := range slices.Backward(k.table.peers) {
-		p := &c.pulse
+		p := &c.activity
 		if paused {
 			p.heard = now
 		}

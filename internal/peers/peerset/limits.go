@@ -16,9 +16,9 @@ const (
 	// are safe from an attacker who picks addresses to suit one victim.
 	affineSlots = 12
 	affineDraws = 24
-	// tenuredSlots of them, the oldest, are kept whatever their score, so that
+	// protectedSlots of them, the oldest, are kept whatever their score, so that
 	// no way of making honest peers look bad can empty them.
-	tenuredSlots = 8
+	protectedSlots = 8
 	// NearSlots go to peers with a short round trip that prove useful.
 	NearSlots = 12
 	// HistorySlots go to holders of saved data, for as long as they serve it.
@@ -61,8 +61,8 @@ const (
 	excusedPerServed  = 2
 	messageBurst      = 8000
 	// The same for pings and the rest of this package's messages.
-	chatterPerSecond = 2
-	chatterBurst     = 32
+	ownMessagePerSecond = 2
+	ownMessageBurst     = 32
 	// Requests for addresses beyond this go unanswered.
 	answersPerSecond = 0.2
 	answerBurst      = 4
@@ -108,13 +108,13 @@ const (
 // The token buckets that those rates and bursts make.
 var (
 	answerLimit       = tokenbucket.Limit{Rate: answersPerSecond, Burst: answerBurst}
-	chatterLimit      = tokenbucket.Limit{Rate: chatterPerSecond, Burst: chatterBurst}
+	ownMessageLimit   = tokenbucket.Limit{Rate: ownMessagePerSecond, Burst: ownMessageBurst}
 	dialBackLimit     = tokenbucket.Limit{Rate: dialBacksPerSecond, Burst: dialBackBurst}
 	dialLimit         = tokenbucket.Limit{Rate: dialsPerSecond, Burst: dialBurst}
 	displacementLimit = tokenbucket.Limit{Rate: displacementsPerSecond, Burst: displacementBurst}
 	introductionLimit = tokenbucket.Limit{Rate: introductionsPerSecond, Burst: introductionBurst}
 	lineLimit         = tokenbucket.Limit{Rate: linesPerSecond, Burst: lineBurst}
 	messageLimit      = tokenbucket.Limit{Rate: messagesPerSecond, Burst: messageBurst}
-	nearSwapLimit     = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: 3 * NearSlots}
-	punchedSwapLimit  = tokenbucket.Limit{Rate: hungrySwapsPerSecond, Burst: PunchedSlots}
+	nearSwapLimit     = tokenbucket.Limit{Rate: undersuppliedSwapsPerSecond, Burst: 3 * NearSlots}
+	punchedSwapLimit  = tokenbucket.Limit{Rate: undersuppliedSwapsPerSecond, Burst: PunchedSlots}
 )

@@ -24,8 +24,8 @@ const (
 	searchEvery = 45 * time.Second
 	// nearPerGroup stops one subnet from taking the near slots of its region.
 	nearPerGroup = 2
-	// hungrySwapsPerSecond bounds the churn of a node that has too few suppliers for good.
-	hungrySwapsPerSecond = 1.0 / 30
+	// undersuppliedSwapsPerSecond bounds the churn of a node that has too few suppliers for good.
+	undersuppliedSwapsPerSecond = 1.0 / 30
 	// idleSwapEvery bounds the replacing of near peers that do no harm, since
 	// each may have subscriptions of its own here.
 	idleSwapEvery = 3 * time.Minute
@@ -341,16 +341,16 @@ func (n *nearSlots) swapIdle(now time.Time) {
 	suppliers := n.table.count(func(c *conn) bool { return supplies(c) && !nearer(2*nearest, c.RTT) })
 	// A node that publishes the blocks is supplied by nobody, and learns nothing from that.
 	// Defence: silent near peers go quickly while suppliers are few.
-	hungry := suppliers < enoughSuppliers && n.table.count(supplies) > 0
+	undersupplied := suppliers < enoughSuppliers && n.table.count(supplies) > 0
 	trial := probation
-	if hungry && n.insist {
+	if undersupplied && n.insist {
 		trial = probation / 3
 	}
 	i := slices.IndexFunc(holders, func(c *conn) bool { return now.Sub(c.since) > trial && !supplies(c) })
 	if i < 0 {
 		return
 	}
-	if now.After(n.swapAt) || (hungry && n.swaps.Allow(now, nearSwapLimit)) {
+	if now.After(n.swapAt) || (undersupplied && n.swaps.Allow(now, nearSwapLimit)) {
 		n.swapAt = now.Add(n.jitter(idleSwapEvery))
 		n.table.drop(holders[i], wire.ByeReplaced)
 		n.resume()

@@ -64,7 +64,7 @@ func TestFailingPeersAreReplacedButNotTheTenured(t *testing.T) {
 		}
 	})
 	after := r.inSlot(wire.ForRandom)
-	if kept := among(after, before); kept != tenuredSlots || len(after) != RandomSlots {
+	if kept := among(after, before); kept != protectedSlots || len(after) != RandomSlots {
 		t.Errorf("%d of %d random peers are the failing ones", kept, len(after))
 	}
 	if bans := r.Status().Bans; len(bans) > 0 {

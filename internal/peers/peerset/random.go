@@ -116,11 +116,11 @@ func (r *randomSlots) survey(now time.Time) (groups []uint64, affine int) {
 // review drops the worst peer if it fails, and otherwise now and then any.
 func (r *randomSlots) review(now time.Time) {
 	holders := r.table.holders(wire.ForRandom)
-	if len(holders) <= r.slots.tenured || !r.table.canReplace() {
+	if len(holders) <= r.slots.protected || !r.table.canReplace() {
 		return
 	}
 	// Defence: the oldest random peers keep theirs whatever their score.
-	worst := r.judge.worst(holders[r.slots.tenured:])
+	worst := r.judge.worst(holders[r.slots.protected:])
 	// Defence: failing peers lose their slots.
 	if r.judge.failing(worst) {
 		r.table.drop(worst, wire.ByeReplaced)
@@ -129,7 +129,7 @@ func (r *randomSlots) review(now time.Time) {
 	// Defence: random slots are redrawn now and then.
 	if now.After(r.rotateAt) && !r.tip.stale(now) {
 		r.rotateAt = now.Add(r.jitter(rotateEvery))
-		c := r.pick(holders[min(anchorCount, r.slots.tenured):])
+		c := r.pick(holders[min(anchorCount, r.slots.protected):])
 		if !r.judge.mainSupplier(c) {
 			r.table.drop(c, wire.ByeReplaced)
 		}

@@ -196,11 +196,11 @@ func (s *Set) Received(p *machine.Peer, m wire.Message) {
 		return
 	}
 	// The time of the last tick is exact enough, and this is the hot path.
-	c.pulse.heard = s.ticked
+	c.activity.heard = s.ticked
 	own := m.Kind() < wire.KindAnnounce
 	switch {
 	// Defence: pings and the like are rate-limited (CVE-2023-40591).
-	case own && !c.chatter.Allow(s.ticked, chatterLimit),
+	case own && !c.ownMessages.Allow(s.ticked, ownMessageLimit),
 		// Defence: all messages are rate-limited.
 		!c.messages.Allow(s.ticked, messageLimit) && !s.pins.has(c.ID):
 		s.judge.overLimit(c, "sent too many messages")

@@ -12,7 +12,7 @@ import (
 func TestOutboundSlotsLeaveRoomWithinAnyMaxPeers(t *testing.T) {
 	for limit := MinMaxPeers; limit < 200; limit++ {
 		s := slotsFor(limit)
-		if s.random+s.near+s.punched+s.history+s.feelers >= limit || min(s.tenured, s.near, s.history, s.feelers) < 1 {
+		if s.random+s.near+s.punched+s.history+s.feelers >= limit || min(s.protected, s.near, s.history, s.feelers) < 1 {
 			t.Errorf("%d peers are shared out as %+v", limit, s)
 		}
 	}

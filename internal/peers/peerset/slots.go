@@ -8,11 +8,11 @@ const MinMaxPeers = 8
 
 // slots is how many outbound slots of each kind a node has.
 type slots struct {
-	random, tenured int
-	near, drawnNear int
-	punched         int
-	history         int
-	feelers         int
+	random, protected int
+	near, drawnNear   int
+	punched           int
+	history           int
+	feelers           int
 }
 
 // slotsFor shares out Config.MaxPeers. Random slots are what keeps a node from being
@@ -28,7 +28,7 @@ func slotsFor(maxPeers int) slots {
 		s.history = min(s.history, max(rest/8, 1))
 		s.feelers = min(s.feelers, max(rest/4, 1))
 	}
-	s.tenured = s.random * tenuredSlots / RandomSlots
+	s.protected = s.random * protectedSlots / RandomSlots
 	s.drawnNear = max(s.near*drawnNearSlots/NearSlots, 1)
 	return s
 }

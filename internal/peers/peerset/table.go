@@ -42,11 +42,11 @@ type conn struct {
 	port        uint16       // where it says that it listens
 	elsewhere   bool         // it listens at another IP address than it dialled from
 
-	messages, chatter tokenbucket.Bucket // the Set's
+	messages, ownMessages tokenbucket.Bucket // the Set's
 
 	// Each of these belongs to the type that is named, and is declared beside it.
 	record      reputation.Record // judge
-	pulse       pulse             // keepalive
+	activity    activity          // keepalive
 	observation observation       // ownAddress
 	exchange    exchangeState     // discovery
 	hints       hintState         // nearSlots
@@ -86,7 +86,7 @@ type table struct {
 
 func (t *table) add(now time.Time, p *machine.Peer, record reputation.Record) *conn {
 	p.Group, p.Stranger = t.cfg.Groups.Of(p.Remote.Addr()), true
-	c := &conn{Peer: p, since: now, record: record, pulse: pulse{heard: now}}
+	c := &conn{Peer: p, since: now, record: record, activity: activity{heard: now}}
 	p.Notes[machine.PeerSet] = c
 	t.byID[p.ID] = c
 	t.opening = append(t.opening, c)

@@ -96,7 +96,7 @@ type Fetcher struct {
 	requests        []*request            // that await a reply, oldest first
 	asked           map[chain.Hash]asking // blocks in requests that are not overdue
 	inflow          intake                // all bytes of answers, as they trickle in
-	letdowns        int                   // timeouts since the last answer
+	timeoutsInARow  int                   // timeouts since the last answer
 	strangersFailed int                   // timeouts, lately, at peers that had never delivered
 	nextTrial       time.Time             // when crawling answers may next cause one
 	shared          meter                 // useful bytes from peers that are not archives

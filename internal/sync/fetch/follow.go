@@ -69,7 +69,7 @@ func (p *peak) add(now time.Time, value float64) float64 {
 
 // outlook is what a decision rests on.
 type outlook struct {
-	prospect
+	projection
 	old     bool // the node lacks a block that is seconds old
 	large   bool // or more than its link carries in seconds
 	jammed  bool // see site
@@ -117,28 +117,28 @@ func (r *round) schedule() {
 	}
 	_, state := r.chain.MissingState()
 	long := len(state) > 0 || r.status.Target.Height > r.status.Head.Height+longDownload
-	prospect := s.forecast.on(s.downlink)
-	old, large := r.backlog(prospect)
+	projection := s.forecast.on(s.downlink)
+	old, large := r.backlog(projection)
 	intake := r.inflow.rate(r.now)
 	switch {
 	case r.chain.Busy(),
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream+intake > fullShare*s.downlink,
-		s.following && (s.stalled || (link.DownBusy && (large || prospect.presses()))):
+		s.following && (s.stalled || (link.DownBusy && (large || projection.presses()))):
 		s.neededAt = r.now
 	}
 	r.reviewSite(old)
 	r.reviewBreadth(old)
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
-	if s.decide(r.now, outlook{prospect: prospect, old: old, large: large || long, starved: starved, jammed: r.site.jammed}) {
+	if s.decide(r.now, outlook{projection: projection, old: old, large: large || long, starved: starved, jammed: r.site.jammed}) {
 		r.config.Relay.Follow(s.following)
 	}
 }
 
 // backlog reports whether the blocks that the node lacks are seconds old, and whether
 // they would take its downlink seconds. Gaps in old history do not count.
-func (r *round) backlog(p prospect) (old, large bool) {
+func (r *round) backlog(p projection) (old, large bool) {
 	s := &r.scheduler
 	maxAge, maxBytes := backlogTime, max(s.downlink*backlogTime.Seconds(), leastBacklogBytes)
 	switch {

@@ -73,8 +73,8 @@ func (f *forecast) rates() (pushed, fetched float64) {
 	return pushed / f.span.Seconds(), fetched / f.span.Seconds()
 }
 
-// prospect is how a downlink would have fared with the stream.
-type prospect struct {
+// projection is how a downlink would have fared with the stream.
+type projection struct {
 	// fits says that it carries the mean rate with enough to spare for making up after bad
 	// parents, and the peaks without a backlog that fetching would have avoided.
 	fits  bool
@@ -83,12 +83,12 @@ type prospect struct {
 }
 
 // presses reports that answers would often have to wait for the stream.
-func (p prospect) presses() bool { return !p.fits || p.share > smallShare }
+func (p projection) presses() bool { return !p.fits || p.share > smallShare }
 
-func (f *forecast) on(downlink float64) prospect {
+func (f *forecast) on(downlink float64) projection {
 	mean, _ := f.rates()
 	rate := usableShare * downlink
-	p := prospect{spare: max(rate-mean, 0), share: mean / downlink}
+	p := projection{spare: max(rate-mean, 0), share: mean / downlink}
 	var pushed, fetched, mostPushed, mostFetched float64 // the bytes that would be queued
 	for _, s := range f.steps {
 		drained := rate * s.length.Seconds()

@@ -34,11 +34,11 @@ func needBytes(n stages.Need) int {
 // blocks. It also asks again for what is late.
 func (r *round) planPayloads() {
 	var (
-		run     *request      // being filled
-		waiting []stages.Need // the most urgent that are asked for
-		barren  wire.Span     // heights that no ready peer claims
-		skipped int
-		hedged  bool
+		run       *request      // being filled
+		waiting   []stages.Need // the most urgent that are asked for
+		unclaimed wire.Span     // heights that no ready peer claims
+		skipped   int
+		hedged    bool
 	)
 	survey := r.now.Sub(r.surveyedAt) >= surveyGap
 	for need := range r.spread(r.chain.MissingPayloads()) {
@@ -63,7 +63,7 @@ func (r *round) planPayloads() {
 		}
 		r.askPayloads(run)
 		run = nil
-		if !barren.Has(h.Height) {
+		if !unclaimed.Has(h.Height) {
 			if r.available() {
 				run = r.start(need)
 			}
@@ -74,7 +74,7 @@ func (r *round) planPayloads() {
 			if len(r.ready) == 0 {
 				return
 			}
-			barren = r.barrenFrom(h.Height)
+			unclaimed = r.unclaimedFrom(h.Height)
 		}
 		skipped++
 		if skipped > maxSkipped {
@@ -147,7 +147,7 @@ func (r *round) fitFor(s *supplier, h *chain.Header) fit {
 	return suited
 }
 
-func (r *round) barrenFrom(height uint64) wire.Span {
+func (r *round) unclaimedFrom(height uint64) wire.Span {
 	next := uint64(math.MaxUint64)
 	for _, s := range r.ready {
 		next = min(next, r.offers(s, height))

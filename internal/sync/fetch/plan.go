@@ -201,7 +201,7 @@ func (r *round) assign(q *request) {
 
 // fanout is how many peers to ask for the most urgent thing. It doubles with
 // each round of timeouts, so that peers cannot take turns at withholding.
-func (f *Fetcher) fanout() int { return min(1+f.letdowns, maxFanout) }
+func (f *Fetcher) fanout() int { return min(1+f.timeoutsInARow, maxFanout) }
 
 // fit says how well a peer suits a piece of work.
 type fit uint8

@@ -129,7 +129,7 @@ func (f *Fetcher) arrived(r *request, bytes int) {
 	// An answer that follows another had the connection to itself since then.
 	// Half a round trip is left in for one that does not, against wild samples.
 	s.measure(bytes, min(now.Sub(s.repliedAt), now.Sub(r.sentAt)-s.peer.RTT/2))
-	s.repliedAt, f.letdowns = now, 0
+	s.repliedAt, f.timeoutsInARow = now, 0
 	f.counters.BytesReceived += uint64(bytes)
 }
 
@@ -223,7 +223,7 @@ func (f *Fetcher) review(now time.Time) {
 				f.inflow.doubt()
 			}
 			f.counters.Timeouts++
-			f.letdowns++
+			f.timeoutsInARow++
 			if !s.proven() {
 				f.strangersFailed = min(f.strangersFailed+1, 4*strangersDoubted)
 			}
