@@ -287,16 +287,18 @@ func TestHistoryYieldsToTheTip(t *testing.T) {
 	f.hub.pour(wire.Bulk)
 	f.blocks = 1 << 32 // so that no answer is counted as a chunk
 	var down, up time.Duration
-	const blocks = 40 // so that one repair does not decide the mean
-	for i := range 2 + blocks {
-		d, u := f.download(), f.upload(72)
-		if i >= 2 {
-			down, up = down+d/blocks, up+u/blocks
-		}
+	for range 2 { // the links are measured meanwhile
+		f.download()
+		f.upload(72)
 	}
-	// What is under way when a block begins cannot be held back, and that is a round trip's worth.
-	if down > linkTime(blockChunks, 15)+2*farthest || up > linkTime(72, 15)+farthest*5/4 {
-		t.Errorf("beside history, a block came in %v and half of one left in %v", down, up)
+	for blocks := time.Duration(1); blocks <= 40; blocks++ {
+		down += f.download()
+		up += f.upload(72)
+		// What is under way when a block begins cannot be held back, and that is a round trip's worth.
+		late := down/blocks > linkTime(blockChunks, 15)+2*farthest || up/blocks > linkTime(72, 15)+farthest*5/4
+		if late && (blocks == 10 || blocks == 40) {
+			t.Errorf("beside history, %d blocks came in %v each, and half of each left in %v", blocks, down/blocks, up/blocks)
+		}
 	}
 	if history, _ := rates(f.Network, f.hub, 2*time.Second); history < 10 {
 		t.Errorf("history has only %.1f Mbit/s afterwards", history)
