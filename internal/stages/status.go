@@ -26,6 +26,7 @@ func (s *Stages) publish() {
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	})
+	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
 	p.Gaps = s.repairer.Gaps()
 	p.Base = s.history.Base()

@@ -83,7 +83,7 @@ func (e evidence) waiting() bool {
 }
 
 func halted(e evidence) *api.Finding {
-	if e.Chain.Mode != stages.Halted {
+	if e.Chain.Mode != stages.Halted || e.Chain.Failed { // a failure ends in an error of its own
 		return nil
 	}
 	return finding(api.Problem, "halted", "The node has halted: "+e.Chain.Reason+".",

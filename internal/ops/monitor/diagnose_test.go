@@ -98,6 +98,14 @@ func TestTheGuideExplainsEveryFinding(t *testing.T) {
 	}
 }
 
+func TestAFailedDiskIsNotBlamedOnTheChainsSigners(t *testing.T) {
+	var e evidence
+	e.Chain.Mode, e.Chain.Failed = stages.Halted, true
+	if found := halted(e); found != nil {
+		t.Error(found.Advice)
+	}
+}
+
 func TestAFindingThatComesAndGoesCannotFillTheLog(t *testing.T) {
 	var log bytes.Buffer
 	n := newStatusLog(slog.New(slog.NewTextHandler(&log, nil)), epoch)

@@ -13,6 +13,7 @@ import (
 type Status struct {
 	Mode      liveness.Mode
 	Reason    string // for an operator; empty when live
+	Failed    bool   // it has halted because its disk failed, and not for finality; the process is ending
 	Stale     bool   // the head is older than MaxHeadAge
 	Head      *chain.Header
 	Finalized *chain.Header
