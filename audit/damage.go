@@ -84,7 +84,7 @@ func (v *victim) loseFile() (string, error) {
 		err = os.Truncate(path, info.Size()/2)
 	}
 	err = errors.Join(err, v.note(strings.TrimPrefix(path, v.datadir())+" "+how))
-	if mayBeSpare(path, how, files) || v.exited == nil || v.life.ExitCode != 0 || v.life.DamagedAt != 0 {
+	if mayBeSpare(path, how, files) || v.exited == nil || !strings.HasSuffix(v.life.Output, "msg=stopped\n") || v.life.DamagedAt != 0 {
 		return "", err
 	}
 	return info.Name(), err
