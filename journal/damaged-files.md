@@ -59,7 +59,21 @@ Real, on one core of a machine that was heavily shared, from `BenchmarkCatchUp` 
 So replay pays about 1 µs a block, or 8 s in 9 million. At the tip a block's commit carries one more record of 37 bytes and no more fsyncs, and the scrub takes about 5 ms of CPU for each block interval, on a
 worker. A step starts only when no block is being saved or applied, and reads at most 1 MiB or one block more. A start now writes the manifest, and looks at the length of every segment.
 
-Tip lag with and without the scrub was not compared: the machine was too busy to resolve a millisecond.
+### The scrub and tip lag
+
+**The scrub moves the median by less than half a millisecond, and no effect on the tail could be seen.** Two runs of one node differ by more than that, so one run compared alternate blocks.
+A scratch build of `5359e57` ran both scrubs, of the blocks and of the state, only while its head's height was odd. Their timers kept running and drifted against the blocks' times.
+It was a real node under `onenode run --neighbours 6 --bursts`, on 1.5 GB of state, with a full block every 2 s and seed 1. It shared four cores with its neighbours.
+
+| The four cores | Scrub | Blocks | Tip lag: p50, p90, p99, in ms | From the last byte to answerable |
+|---|---|---|---|---|
+| otherwise idle | on | 180 | 220.2, 223.3, 228.1 | 2.7, 5.5, 8.1 |
+| | off | 180 | 220.2, 223.4, 229.3 | 2.8, 4.5, 7.6 |
+| kept full by other work | on | 220 | 311, 494, 784 | 40, 114, 182 |
+| | off | 220 | 320, 485, 715 | 39, 120, 244 |
+
+On idle cores the 95% interval for the difference in lag, by resampling, is -0.5 to 0.3 ms at p50 and -1.1 to 1.3 at p90. On full cores it is -23 to 9 ms at p50.
+Everything fitted in the page cache. On a cold disk the scrub's reads would compete with a block's and evict its pages, and alternate blocks could not show the second.
 
 ## What the seeded tests found in the new code
 

@@ -13,7 +13,7 @@
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
 - The swarm has not run a full 10,000 seeds since the last fix to the stages.
-- `harm-files` works only in the simulator. The effect of the scrub on real tip lag has not been measured.
+- `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).
 
 ## The code

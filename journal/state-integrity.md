@@ -82,7 +82,7 @@ Before and after were run alternately, three times each.
 The load on the machine moves these more than the change does. So both were also run once at the same time on the same five cores, where it falls on both alike.
 Replay then took 65.6 s of CPU before and 67.1 after, and 300 blocks back to back took 96 ms each in both.
 
-The median at the tip was 3 to 5 ms higher in each alternate pair, and higher in two earlier pairs too. I did not find out why, nor measure it without the scrub.
+The median at the tip was 3 to 5 ms higher in each alternate pair, and higher in two earlier pairs too. I did not find out why. In a node the scrub was later [not seen to move it](damaged-files.md#the-scrub-and-tip-lag).
 An ordinary reorg is slower for certain: it now reads each bucket whole, and writes again those that had split.
 
 ## Why the earlier tests missed these
