@@ -13,7 +13,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [reordering.md](reordering.md) | Why real machines were slower than the simulator: reordered datagrams were taken for lost |
-| [host.md](host.md) | The libp2p host against our own connections; hole punching on real sockets; `x/net` against the raw socket |
+| [host.md](host.md) | The libp2p host against our own connections; DCUtR and AutoNAT against our own; `x/net` against the raw socket |
 | [transport.md](transport.md) | The first layer, without a libp2p host; QUIC or TCP; paths that lose packets |
 | **The first relay and its transports**, which those replaced | |
 | [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |

@@ -1,7 +1,7 @@
 # Hole punching
 
 **Decision.** A node that nobody dials opens eight connections to others like it, on top of its other slots. Peers that have supplied it make the introductions.
-[The protocol](../docs/protocol/peers.md#hole-punching) has the messages, and [host.md](host.md) the sockets' side.
+[The protocol](../docs/protocol/peers.md#hole-punching) has the messages, and [host.md](host.md#dcutr-and-autonat) the sockets' side, which is libp2p's DCUtR.
 
 Every figure here is simulated, with 70% of pairs able to punch, and is a trial: the rows have 1,000 or 4,000 nodes. "Without" is the same commit with the puncher switched off.
 
@@ -56,6 +56,33 @@ The ninth collapses in some takes and not in others, with punching or without.
   They get only spare upload. On 300 nodes, seeds 11 and 12, p99 was 342 and 334 ms against 335 and 336, and copies 1.33 against 1.31. With the relay of `3e92dc6`, seed 2, p99 was 420 against 377.
 - **Punched peers do not excuse a node from filling its random slots.** At first they counted as suppliers when it backed off from a full listener, and in `tip-nat` one node was left with 2 random peers.
   Leaving them out made that 6, for 1.6 times the dials and 1.28 copies in place of 1.23, at the same lag. We took the safer side. The first table is from before this change.
+
+## Sybils use up the introductions
+
+`sybil-nat` gave 350 ms on 500 nodes, and 633 on 4,000. A second run at that size (20 blocks, seed 9201) gave 666, with one node 12.9 s without a fresh head, and listed every node's peers at each block.
+The lag of a node behind NAT followed the number of its honest peers:
+
+| Honest peers | 0 to 2 | 3 to 5 | 6 to 8 | 9 to 11 | 12 to 14 | 15 to 17 |
+|---|---:|---:|---:|---:|---:|---:|
+| Pairs | 784 | 7,129 | 11,521 | 10,956 | 7,767 | 5,085 |
+| p99 in ms | 5,479 | 1,796 | 669 | 541 | 451 | 426 |
+
+On 500 nodes the Sybils are too few to keep honest nodes from the listeners. On 4,000 they held 85 of a listener's 122 inbound slots, and a node behind NAT had under 6 honest peers that can be dialled.
+Punching should have made up for that, but after a minute it had brought only 3.8 honest peers. An honest node gives each partner 20 s before it asks that introducer again, while a Sybil asks again at once.
+So nearly all who wait at an honest introducer are Sybils, and they take each honest request as soon as it is made.
+
+Three remedies were tried on 1,500 nodes, with seed 9201. The figures are for nodes behind NAT at the end of the warm-up. The first row is on a somewhat older relay.
+
+| | Honest punched peers that it dialled | Honest peers: 1st percentile, 10th, median | p99 of the next 10 blocks, ms |
+|---|---:|---|---:|
+| Before | 2.2 | 3, 5, 10 | 482 to 615, block by block |
+| Pair those that have supplied the introducer with each other, and replace idle random peers while suppliers are few (`c3a0248`) | 3.5 | 4, 7, 13 | 601 |
+| **Pair suppliers with suppliers, and also those that ask little with each other** | 6.0 | 6, 10, 18 | 455 |
+
+The first remedy helps only nodes that are already well supplied, since a starved node has supplied nobody. The second took 55 more dials a node to gain 0.4 honest peers, and was removed.
+The third keeps apart whoever has had four introductions in 20 s, or has been connected for under 5 s. In peace it changed nothing: `tip-nat` gave 334 and 338 ms against 333 and 339, and four worlds were within 2%.
+
+A Sybil that asks as seldom as an honest node, and keeps its connection, still gets its share of the introductions. No adversary in the lab does that.
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ No quiet machine was to be had. The runs show no cost in lag at the median, but 
 Little difference was to be expected, since chunks travel in datagrams and never pass through the host. The 128-byte frames are the one figure that is clearly worse. Connections that
 have ended are collected at once (there is a test), and the cause was not found.
 
-**It did not make our code smaller.** About 130 of the new lines punch holes. The rest adapt the library, and are more than the handshakes and the negotiation that it took over.
+**It did not make our code smaller.** About 130 of the new lines punched holes. The rest adapt the library, and are more than the handshakes and the negotiation that it took over.
 What it brings is that those, identify and ping are now code that others review and that other clients are tested against.
 
 ## What had to be rebuilt
@@ -51,14 +51,53 @@ Every defence could be, and passes the test that it had before.
 
 `libp2p.New` would link in WebRTC and the other transports, so the host is put together from its parts.
 
+## DCUtR and AutoNAT
+
+Both were first left out by argument alone: a second way of introducing nodes, which the simulator could not run. They were then built (`324e6d9`, with `-tags stocknat`) and put to the same rule.
+**DCUtR won, and replaced our punch in `7ce2531`. AutoNAT was not beaten either, but has not been adopted.**
+
+The library cannot find a partner, so both sides of the comparison use the peer set's introductions. Our own punch was five packets of one byte and an ordinary dial. With DCUtR the two nodes first meet over a circuit through the introducer.
+
+Real nodes behind the kernel's NAT, each 50 ms from the introducer (`.ci/nat-trial` at `324e6d9`). The machine was busy, and cells list the runs.
+
+| | Ours | DCUtR |
+|---|---|---|
+| From the introduction to the connection, s | 0.10, 0.12, 0.12, 0.12, 0.14, 0.25 | 0.79, 0.82, 0.86, 0.89, 0.92, 0.93 |
+| With 5% loss each way on both links | 0.24, 0.32, 0.33, 0.54, 0.74 | 0.80, 1.08, 1.58, 1.98; the script lost one run to a slow start |
+| A symmetric NAT | not punched | not punched |
+| Bytes that the introducer sends beyond its two messages (loopback) | 0 | 2,623 |
+| Lines in `internal/net/p2p`, without tests | | about 300 more |
+
+Tip lag is simulated, with each punch charged seven round trips through the introducer and those bytes. The model has no loss or queue on the circuit, so it is kind to DCUtR on thin introducers. All are trials.
+
+| p99 in ms | Ours | DCUtR |
+|---|---|---|
+| `tip-nat`, 300 nodes, 20 blocks, seeds 21 and 22 | 333, 339 | 330, 338 |
+| `sybil-nat`, 1,500 nodes, 10 blocks, seed 9201; the second on a later relay | 455 | 435 |
+| Worlds 7338, 7349 and 7355 | 122, 162, 518 | 123, 160, 523 |
+| World 7320 | 520 | 577 |
+| It again, in five takes at `ec3ee9f` | 537, 527, 551, 526, 488 | 559, 460, 545, 649, 461 |
+
+A punch takes seven times as long, but happens once for a connection that lasts. Only world 7320 passed 5%, and its five takes differ by 2% in the mean.
+So the library won, though it made our code longer and added a relay to what faces the Internet. These defences had to be rebuilt on it:
+
+| The library | What the node does |
+|---|---|
+| relays for anyone, and signs any number of reservations | permits one circuit for each introduction that it has sent, and one reservation for a connection |
+| accepts a circuit from anyone | accepts one for each request to listen |
+| takes the relay's word for a circuit's limits, and for whether it has any | reads 2 KiB of it, closes it after 10 s, and serves none of its own protocols there |
+| sends to any address that the other end names, for seconds on end, and again whenever it is asked | sends only to the endpoint in the introduction: one handshake, or 8 packets |
+
+**AutoNAT v2** ran beside the peer set's dial-back in the same networks, and only logged its answers. It called a forwarded port public after 1.4 s, and a closed one private after 6.1 s.
+Ours knew of the open port within about a second too. Of the closed one it still said "unknown" after 40 s, because it needs more peers than that network has. AutoNAT's effect on lag was not measured, and no defence was found that could not be rebuilt on it.
+By the rule it should replace the dial-back. That was not done, for lack of time to do it soundly. It dials from a second host, whose connections need the [meter](peer-costs.md) and the rules on private addresses;
+the lab gives a real node only one socket; and the simulator needs a model of it behind `Env`.
+
+The first attempt to charge DCUtR in the simulator collapsed `tip-nat`. That was the model's fault: it made the introduction larger than its limit, and honest nodes banned each other.
+
 ## What was not taken
 
-These were left out on the following arguments. They were not built, so there are no figures.
-
-- **AutoNAT.** The peer set's dial-back answers the same question, and the simulator runs it. AutoNAT needs identify to find its servers, and a second host that dials whoever asks.
-- **DCUtR and circuit relays.** They would be a second way of introducing nodes, which the simulator could not run, and in which the relay carries a whole connection. The [peer set's](../docs/protocol/peers.md#hole-punching)
-  takes two messages. The library's own punch counts as a dial to that id, so two nodes that were introduced in both directions at once would each only wait. Ours is five packets of one byte, and an ordinary dial through the host.
-- **The host's lookup of names.** The peer set needs an address before it dials, for its group. The node calls the same resolver itself.
+**The host's lookup of names.** The peer set needs an address before it dials, for its group. The node calls the same resolver itself.
 
 ## Hole punching
 
@@ -67,7 +106,7 @@ Dialling from the listening port, as libp2p does, would have needed a second por
 
 `.ci/nat` runs real nodes behind the kernel's NAT. With ports kept, two become peers, and one then follows the chain through the other alone. With a random port for each destination they do not, and both keep following.
 Its first run found what the simulator had not: in a small network each node was still dialling the other's dead listening address when the introduction came, so it was dropped, and a pair was never introduced twice.
-Punching has not been tried through a real router, or with delay on the path.
+Punching has not been tried through a real router.
 
 ## `x/net` or the raw socket
 

@@ -26,6 +26,7 @@
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator gives `fast` a p99 of 188 ms with the first relay, where real processes gave a second or more. Nobody has looked for the cause.
 - Whether a hole punch works is drawn for each pair. Real failures cluster at the nodes whose NAT cannot be punched at all, and those are not modelled.
+- Real runs of the lab punched no hole when that was tried, on 13 nodes. A node has one emulated socket, so calls get through its NAT wherever it has dialled, and it takes itself for reachable. Only `.ci/nat` punches real holes.
 - Real runs have no shared bottlenecks, and ignore the key. On chains of over 10,000 writes a second they check values only against proofs.
 - A burst of loss takes so many packets of one connection, however far apart in time they are. That is harsh on quiet connections.
 - Par leaves out the time to save and apply a block. On two cores a full block takes 56 ms to apply, and an fsync up to 15, at the median; so a world with both may be unable to come within 75 ms of par.
@@ -101,9 +102,10 @@
 ## The libp2p host
 
 - It made `internal/net/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
-- AutoNAT and DCUtR are not used, and were not measured against the peer set's own dial-back and introductions.
+- **AutoNAT is not used, though by [the rule of the comparison](host.md#dcutr-and-autonat) it should be.** The peer set's own dial-back stays, and in a network of three it never learns that a node is unreachable.
+- DCUtR and its circuits are new, add about 300 lines, and have had no review or attack by anyone but their author. The simulator charges a circuit a fixed time, with no loss or queue.
 - Frames of 128 bytes take a node about 60 MiB higher than before, though still within its limit. The cause is not known.
-- Two dials to one id run one after the other, so a hole punch behind a dial to a dead address is too late. Holes are punched only over QUIC, and were tried only through Linux's NAT with no delay.
+- Two dials to one id run one after the other, so a hole punch behind a dial to a dead address is too late. Holes are punched only over QUIC, and were tried only through Linux's NAT.
 
 ## The datagram transport
 
@@ -119,7 +121,7 @@
 - Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
 - It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
-- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. `catchup-genesis-lossy` and `catchup-checkpoint-lossy` were no slower on it at a sixth of their size, on three cores, and have not been run at full size.
+- The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. The lossy catch-up scenarios were [no slower at full size](../results/sync.md#at-01-loss) at `816b1d0`, in two runs each, but the transport has changed since.
 
 ## The relay
 
