@@ -138,7 +138,8 @@
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
 - In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
-- `sybil-nat` on 4,000 nodes gave 633 ms against 600, and one node went 16 s without a fresh head, against 10. On 500 nodes it gives 350. It has not been traced.
+- In `sybil-nat` on 4,000 nodes one node went 11.5 s without a fresh head, against 10; p99 was 514 ms, against 600 (20 blocks, one seed). A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
+  If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
 - It has 3,300 lines and the transport under it 4,100. They had 85 and 116 constants when those were last counted, and have gained a few. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
