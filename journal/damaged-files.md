@@ -95,3 +95,12 @@ With all these fixes, seeds 500,001 to 510,000 of that test are clean (`go test 
 
 [The outside audit](../results/audit.md#damaged-files-again) later found three faults that these tests could not. They harm files only between two calls to the store, so never a draft that is about to be renamed.
 They check what is answered, but did not check the reason for a refusal of a removed block. And they held no damaged node to its head from before a restart.
+
+## A segment that was retired twice
+
+Of 10,000 fresh seeds of the block store's own test at dd8decb, at least six lost a sound block. (Each batch of 625 stopped at its first failure.) A few hundred seeds had never shown it.
+All six ended with an older `MANIFEST` being restored, and the two that were traced had the same three steps. A segment was pruned, and a power cut undid its deletion. The manifest was then lost, so the whole log was replayed
+and the index came to point into that segment again. Then an older manifest, which called the segment retired, had it deleted at the start.
+
+The wrong assumption was that the manifest alone may condemn a file, though every other part of recovery treats it as possibly stale. Such a segment is now emptied of whatever the index depends on, as in pruning, and only then deleted.
+Replaying it instead would have brought back old progress and old verdicts. Syncing the directory after each deletion would only have narrowed the window. The two traced seeds now always run.

@@ -80,7 +80,13 @@ func TestALostSegmentIsNamedOnceAndItsHeightsAreLeftToBeFetched(t *testing.T) {
 
 // The model is naive: a part must be there unless its bytes were in a harmed segment.
 func TestHarmToFilesCostsOnlyWhatWasInThem(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	// In these, a retired segment outlives a power cut, is taken back into use when the
+	// manifest is lost, and is then called retired by an older manifest.
+	list := []uint64{50002004, 50007251}
+	for seed := range *seeds {
+		list = append(list, *firstSeed+seed)
+	}
+	for _, seed := range list {
 		r, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
 		vandal := faultfs.Vandal{Dirs: []string{"data/blocks"}}
 		s, keep := open(t, fs), Retention{Slice: Slice{Blocks: 1, Every: 3}}

@@ -133,6 +133,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 		s.last = max(s.last, seg&^keptBit)
 	}
 	var doubtful []record
+	var retired []segment
 	replayed := m.Next == 0
 	for _, seg := range segments {
 		_, sealed := slices.BinarySearchFunc(m.Sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
@@ -141,7 +142,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 		case seg&keptBit != 0:
 			err = s.replayKept(seg, segments)
 		case seg < m.Next:
-			err = s.logs.remove(seg) // retired just before a crash
+			retired = append(retired, seg) // just before a crash
 		default:
 			replayed = true
 			doubtful, err = s.replay(seg, tail, doubtful)
@@ -161,13 +162,19 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err := s.startSegment(); err != nil {
 		return err
 	}
-	if !replayed && len(lost) == 0 {
+	if !replayed && len(lost) == 0 && len(retired) == 0 {
 		return s.checkpoint(nil)
 	}
 	if err := s.append(doubtful, &progress); err != nil {
 		return err
 	}
-	return s.roll(nil)
+	// The manifest may be an older copy, and the index may have come to depend on them again.
+	for _, seg := range retired {
+		if err := s.evacuate(seg, Retention{}); err != nil {
+			return err
+		}
+	}
+	return s.roll(retired)
 }
 
 // adopt sets the index and the list of segments to what a manifest says.
