@@ -886,3 +886,6 @@
 - name: A backlog that nobody supplies does not keep a node from the tip
   never: 'now.Sub(s.neededAt) > backlogTime'
   test: TestABacklogThatNobodySuppliesDoesNotKeepANodeFromTheTip
+- name: Peers that supply nothing cannot make a node leave the relay
+  always: 'r.now.Sub(r.search.progressAt) < backlogTime'
+  test: TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip

@@ -113,6 +113,7 @@ type Fetcher struct {
 	scheduler scheduler
 	site      site
 	breadth   breadth
+	drift     drift
 	telling   telling
 	finality  finality
 	search    search

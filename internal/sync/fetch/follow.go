@@ -27,9 +27,9 @@ type Relay interface {
 // blocks would only be in the way. A node whose link is too thin for the relay's stream
 // stays at the tip by fetching, which takes little more than the chain's own rate.
 //
-// A backlog that is slow because of the peers never keeps the node from following.
+// A backlog that is merely slow because of the peers does not keep the node from following.
 // Fetching is slower than the relay, so if many nodes left for that, they would keep
-// each other behind for good.
+// each other behind for good. See drift for when following itself is the cause.
 type scheduler struct {
 	following bool
 	changedAt time.Time
@@ -120,8 +120,9 @@ func (r *round) schedule() {
 	projection := s.forecast.on(s.downlink)
 	old, large := r.backlog(projection)
 	intake := r.inflow.rate(r.now)
+	drifting := r.reviewDrift(old)
 	switch {
-	case r.chain.Busy(),
+	case r.chain.Busy(), drifting,
 		intake > fullShare*s.downlink,
 		long && intake > s.downlink/idleShare,
 		s.following && stream+intake > fullShare*s.downlink,

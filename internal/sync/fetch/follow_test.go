@@ -98,3 +98,88 @@ func TestANodeOnAFullLinkStaysWithARelayThatIsSecondsLateButNotForEver(t *testin
 		}
 	}
 }
+
+// loseGround signs a block a second for a node whose estimates say that its link has room, and
+// whose relay delivers nothing. Its supplier has 2 Mbit/s left while it follows, and else relieved.
+// It returns the most that the node was behind in the last half, and for how long it followed then.
+func loseGround(t *testing.T, relieved scenario.Rate) (worst uint64, followed time.Duration) {
+	w := newWorld(t, 2)
+	blocks := w.grow(nil, 1, 512*kb)
+	n, supplier := w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.estimate, n.stream = &machine.Link{Up: 100e6 / 8, Down: 100e6 / 8}, 5e6/8
+	n.dial(supplier)
+	for second := range 160 {
+		link := scenario.Link{Down: 100e6, Up: 2e6}
+		if n.pruned {
+			link.Up = relieved
+		}
+		supplier.host.SetLink(link)
+		blocks = w.grow(tip(blocks), 1, 512*kb)
+		supplier.publish(blocks, n)
+		w.run(900 * time.Millisecond)
+		if second < 80 {
+			continue
+		}
+		worst = max(worst, tip(blocks).Height-n.stages.Head().Height)
+		if !n.pruned {
+			followed += time.Second
+		}
+	}
+	return worst, followed
+}
+
+func TestANodeThatLosesGroundWhileItFollowsLeavesTheRelay(t *testing.T) {
+	if worst, _ := loseGround(t, 12e6); worst > 16 {
+		t.Errorf("it fell %d blocks behind", worst)
+	}
+}
+
+func TestANodeThatGainsNothingByLeavingTheRelayFollowsAgain(t *testing.T) {
+	if _, followed := loseGround(t, 2e6); followed < 15*time.Second {
+		t.Errorf("it followed for only %v of 80 s", followed)
+	}
+}
+
+// missBlocks has a node on a wide link follow a chain of 4 Mbit/s, and then miss 12 s of it.
+func missBlocks(t *testing.T, peerUplink float64) (w *world, n, supplier *node) {
+	w = newWorld(t, 2)
+	blocks := w.grow(nil, 1, 512*kb)
+	n, supplier = w.holder(tip(blocks)), w.holder(tip(blocks))
+	n.estimate, n.stream, n.copies = &machine.Link{Up: 100e6 / 8, Down: 100e6 / 8}, 5e6/8, 1.2
+	n.peerUplink = peerUplink
+	supplier.host.SetLink(scenario.Link{Down: 100e6, Up: 10e6})
+	n.dial(supplier)
+	for range 10 {
+		blocks = w.grow(tip(blocks), 1, 512*kb)
+		supplier.publish(blocks, n)
+		w.run(900 * time.Millisecond)
+	}
+	for range 12 {
+		w.run(time.Second)
+		blocks = append(blocks, w.grow(tip(blocks), 1, 512*kb)...)
+	}
+	supplier.publish(blocks, n)
+	return w, n, supplier
+}
+
+func TestABacklogComesFirstOnlyWhereThePeersUplinksAreThin(t *testing.T) {
+	for uplink, leaves := range map[float64]bool{10e6 / 8: true, 100e6 / 8: false} {
+		w, n, supplier := missBlocks(t, uplink)
+		if stops, _ := watchFollowing(w, n, supplier, time.Minute); (stops > 0) != leaves {
+			t.Errorf("with a peer on %.0f bytes a second it left the tip %d times", uplink, stops)
+		}
+	}
+}
+
+func TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip(t *testing.T) {
+	w, n, supplier := missBlocks(t, 10e6/8)
+	supplier.tamper = func(m wire.Message, send sender) {
+		if m.Kind() != wire.KindPayloads {
+			send(m)
+		}
+	}
+	w.run(20 * time.Second)
+	if _, stopped := watchFollowing(w, n, supplier, 30*time.Second); stopped > 0 {
+		t.Errorf("it stayed away from the tip for another %v", stopped)
+	}
+}

@@ -128,6 +128,9 @@ const (
 	// A thin link lengthens it, since one takes about statusBytes with its header.
 	statusGap   = 400 * time.Millisecond
 	statusBytes = 500
+	// Where nodes on thin uplinks fetch from each other, that gap delays a block at every hop.
+	// So peers that lack one of this node's blocks are told urgentStatusFactor times as often.
+	urgentStatusFactor = 3
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second

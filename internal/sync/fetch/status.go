@@ -57,6 +57,9 @@ func (f *Fetcher) tell() {
 	newsGap := min(max(f.env.Link().UpkeepTime(len(f.suppliers)*statusBytes), statusGap), followerGap)
 	for _, s := range f.suppliers {
 		gap, news := newsGap, !t.following && s.toldVersion != t.version
+		if f.drift.thinUplinks && s.lacksAnyOf(t.blocks) {
+			gap = max(gap/urgentStatusFactor, statusGap)
+		}
 		if s.following && !s.owed {
 			gap = followerGap
 			news = news && !s.shown(t.best)

@@ -81,6 +81,18 @@ func (s *supplier) nextBlock(height uint64) uint64 {
 // holds reports that s claims a block, and has not been failing.
 func (s *supplier) holds(height uint64) bool { return s.nextBlock(height) == height && s.strikes < 2 }
 
+// lacksAnyOf reports that s does not claim all of some blocks. It is taken to have pruned those below its first.
+func (s *supplier) lacksAnyOf(spans []wire.Span) bool {
+	if len(s.blocks) == 0 {
+		return len(spans) > 0
+	}
+	return slices.ContainsFunc(spans, func(span wire.Span) bool {
+		first := max(span.First, s.blocks[0].First)
+		covers := func(held wire.Span) bool { return held.Has(first) && held.Has(span.Last) }
+		return first <= span.Last && !slices.ContainsFunc(s.blocks, covers)
+	})
+}
+
 // claimsHeader also counts what s has announced, whose ancestors it should have.
 func (s *supplier) claimsHeader(height uint64) bool {
 	if height > s.headers.Last {
