@@ -226,7 +226,7 @@ The first left only commits, so the first table is drawn from their messages and
 | Ask for compressed answers, and read slowly | Each held up to 17 times what it was charged | Only the compressed bytes are kept (`f649fb1`) | `TestACompressedAnswerThatWaitsDoesNotKeepItsParts` |
 | Name an honest node as a holder at a wrong port, whenever the last such dial ends | A starved node never dialled it, nor a bootstrap | A dial that a peer prompted keeps no other out (`816b1d0`) | `TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled` |
 
-The second reader began with those fixes, and found a way round one and a new hole in another. Each test failed before its fix. None of these was run against a whole node.
+The second reader began with those fixes, and found a way round one and a new hole in another. Each test failed before its fix. Only the last was also run against real processes.
 
 | Attack | Effect before | Fix | Test |
 |---|---|---|---|
@@ -237,4 +237,4 @@ The second reader began with those fixes, and found a way round one and a new ho
 **Left, from reading.** A signed header that is heavier than the chain, but invalid or ruled out, becomes the relay's best, and anyone can replay it. Until the chain outweighs it, offers no longer reveal a header that a node's six suppliers withhold, and only polls do.
 
 **Looked for in vain, by reading:** a nonce used twice across the tunnel and UDP; a wrap of message numbers within the replay window; a piece or a report that indexes out of range; a key's id that displaces another connection's;
-a replayed attempt that supersedes a newer one; and an introduction that aims packets at a third party beyond the one handshake that is documented.
+a replayed attempt that supersedes a newer one; and an introduction that aims packets at a third party beyond the one handshake that is documented. The circuits of DCUtR came later, and were only read once.

@@ -48,7 +48,7 @@
 
 - `TestASiege` still fails with callers and hostile peers together: they add 82 ms at p50 and 800 to the worst block ([figures](../results/one-node.md#the-siege)). Callers alone now add next to nothing.
   Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
-- The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node, but no run of either is recorded.
+- The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node. In one run on 2,000 blocks and two busy cores (`1f214d2`), that took 15.8 s and 373 MiB to reach the tip, against 7.3 s and 183 MiB in calm. What those lies cost a node at the tip is not recorded.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
 - A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
 - History that nobody asked for is put together like any other.
