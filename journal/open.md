@@ -120,7 +120,7 @@
 - Two hostile children can raise the uplink's estimate until it overflows. No adversary in the lab lies in timestamps or reports; only unit tests do.
 - Arrival times are taken when the socket is read, not by the kernel. No real policer, Wi-Fi link or drifting clock was tried.
 - A lost control message on a quiet link is repeated only after about a second. Small chunks for one peer do not share a datagram.
-- It has 116 constants in 4,000 lines, which is far more than was meant, and its rules have not each been switched off and priced. The uplink's three kinds of evidence are the first place to simplify.
+- With its congestion control it has 172 constants in 4,500 lines, which is far more than was meant ([each rule's worth](relay-rules.md)). The uplink's three kinds of evidence are the first place to simplify.
 - The simulator charges a datagram as much CPU as a QUIC packet, and was not calibrated again against real nodes. The lossy catch-up scenarios were [no slower at full size](../results/sync.md#at-01-loss) at `816b1d0`, in two runs each, but the transport has changed since.
 
 ## The relay
@@ -141,8 +141,9 @@
 - In `sybil-nat` on 4,000 nodes one node went 11.5 s without a fresh head, against 10; p99 was 514 ms, against 600 (20 blocks, one seed). A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
 - `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
-- It has 3,300 lines and the transport under it 4,100. They had 85 and 116 constants when those were last counted, and have gained a few. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
-- Three rules show a gain in only one noisy world ([relay-stream.md](relay-stream.md)). The rules that were added against attack after that table were not priced in peace one by one.
+- It has 116 constants in 3,700 lines, and the transport under it 172 in 4,500. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
+- Of the 205 rules of both, 48 have neither a test nor a measured gain, and 23 more have shown one only as a group ([relay-rules.md](relay-rules.md)). None has been switched off on more than 700 nodes.
+- **The penalty for a shared link slows networks with short queues.** With queues of 10 ms on 100 nodes, half of them on 30 Mbit/s down and 10 up, p99 is about 900 ms, and 670 without the penalty (five runs). It was 628 before the penalty came.
 - A peer has the peer set's one score, but the relay also keeps its lateness, window and earned stripes.
 - New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
@@ -171,6 +172,10 @@ See [congestion-collapse.md](congestion-collapse.md).
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
+- Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, all end a run of a minute not live, though the link has room for six copies (one seed).
+- A node whose every path carries 1 Mbit/s can leave the relay and then fetch more slowly than the chain, while others like it stay subscribed and keep up (11 of 16 runs on 100 nodes ended with a node behind).
+- Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73.
+- The case "tiny segments among drippers" of `TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` missed its limit of 6 s on 4 of 44 seeds at `3f16709`, by up to 10 s. The test's own seed passes, but a harmless change once took it to 52 s. The cause is not known.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.

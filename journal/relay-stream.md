@@ -75,6 +75,8 @@ Two would meet the limit on copies for history blocks, but leaves no spare when 
 
 ## Each rule, switched off
 
+[A later page](relay-rules.md) has all the rules, and measures the noise.
+
 At `21375b1`, one run each: the reference network on 120 nodes, and three worlds on 100. World 14 has a publisher on 16 Mbit/s and mixed sizes, world 30 has blocks of 800 KB on 59 Mbit/s, and world 26 has tiny
 blocks and uplinks that fall to 1 Mbit/s. Cells are p99 / copies. Runs differ by about 5% from any change, so read only more than that.
 

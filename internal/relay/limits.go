@@ -7,7 +7,7 @@ import (
 	"github.com/tessel-network/tessel/segment"
 )
 
-// journal/relay-stream.md says what happened when these were changed or switched off.
+// journal/relay-rules.md says what happened when each rule was switched off.
 
 // The mesh.
 const (

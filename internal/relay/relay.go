@@ -10,9 +10,8 @@
 //     who pushes the chunk the moment it has it (mesh.go, uplink.go). Where chunks are
 //     often lost and blocks are small, it takes many more (spares.go).
 //   - Neighbours offer the times at which they expect each stripe, and a node grafts
-//     the earliest, as in distance-vector routing. The times are worked out from
-//     round trips and link rates, so they need no quiet gap in which to measure
-//     (planner.go, offers.go).
+//     the earliest, as in distance-vector routing. The times are means over bytes,
+//     so they need no quiet gap in which to measure (measure.go, offers.go, planner.go).
 //   - An offer is a claim. A parent is judged against the node's other parents on the
 //     same segment, and gets more stripes only as it delivers. A liar wins one spare
 //     stripe for one segment (parent.go).
