@@ -79,3 +79,19 @@ func TestAnOldHeadIsLiveOnlyAfterAFreshOneThatItBeats(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDamageDuringAStaleStartExcusesLostBlocks(t *testing.T) {
+	was, is := new(view), new(view)
+	was.Got, was.Head.Height, is.Got = 5, 7, 20
+	for name, l := range map[string]*life{
+		"":                        {Start: 10, DamagedAt: 15, settings: settings{AllowStaleStart: true}},
+		"damage of long ago":      {Start: 10, settings: settings{AllowStaleStart: true, Damaged: true}},
+		"later damage":            {Start: 10, DamagedAt: 25, settings: settings{AllowStaleStart: true}},
+		"damage after its status": {Start: 1, DamagedAt: 15, settings: settings{AllowStaleStart: true}},
+		"an ordinary start":       {Start: 10, DamagedAt: 15},
+	} {
+		if got := l.startedWithoutBlocks(was, is); got != (name == "") {
+			t.Errorf("with %q, allowed is %v", name, got)
+		}
+	}
+}

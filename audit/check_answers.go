@@ -272,8 +272,7 @@ func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 	}
 	switch ask.Method {
 	case "tessel_getHeader":
-		from := func(checkpoint *ref) bool { return checkpoint == nil || l.Height >= checkpoint.Height }
-		return from(b.Checkpoint) && from(b.CopiedCheckpoint)
+		return l.Height >= b.CopiedStart && (b.Checkpoint == nil || l.Height >= b.Checkpoint.Height)
 	case "tessel_getBlock":
 		recent := b.History == 0 || l.Height > c.peak(b)-b.History || l.Height > b.after.Finalized.Height
 		return recent && l.Height > max(b.after.Base.Height, b.CopiedPruning)

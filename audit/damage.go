@@ -55,15 +55,26 @@ func (v *victim) damage(disk *settings) error {
 		}
 		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && pattern != "peers" && pattern != "node.key" {
 			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
-			disk.CopiedPruning = max(disk.CopiedPruning, from.CopiedPruning)
-			if from.History > 0 && from.History < cmp.Or(disk.History, math.MaxInt64) {
-				_, tip := statusOf(v.net.Sequencer.RPC)
-				disk.CopiedPruning = max(disk.CopiedPruning, tip.Finalized.Height)
+			if info.Name() == "blocks" {
+				v.inheritGaps(disk, from)
 			}
 		}
 		done = append(done, strings.TrimPrefix(path, v.datadir())+" "+how)
 	}
 	return v.note(done...)
+}
+
+// inheritGaps notes what a disk may lack once all of its blocks/ is another's. That makes it an
+// old disk, whereas a single file from another disk is damage, and excuses no missing block.
+func (v *victim) inheritGaps(disk, from *settings) {
+	disk.CopiedStart, disk.CopiedPruning = from.CopiedStart, from.CopiedPruning
+	if from.Checkpoint != nil {
+		disk.CopiedStart = max(disk.CopiedStart, from.Checkpoint.Height)
+	}
+	if from.History > 0 && from.History < cmp.Or(disk.History, math.MaxInt64) {
+		_, tip := statusOf(v.net.Sequencer.RPC)
+		disk.CopiedPruning = max(disk.CopiedPruning, tip.Finalized.Height)
+	}
 }
 
 // loseFile deletes or halves a file that a stopped node needs. It returns that file's name if
@@ -212,7 +223,8 @@ func (l *life) rebuilding(v *view) bool { return l.damaged(v.Got) && v.State == 
 // startedWithoutBlocks reports whether damage during a stale start has taken blocks that the process before
 // had saved. Like one that starts on a damaged disk, the node cannot know how far it had come.
 func (l *life) startedWithoutBlocks(was, is *view) bool {
-	return l.AllowStaleStart && was.Got < l.Start && l.damaged(is.Got) && min(is.Saved.Bodies, is.Saved.Diffs) < was.Head.Height
+	underfoot := l.DamagedAt != 0 && l.DamagedAt <= is.Got
+	return l.AllowStaleStart && was.Got < l.Start && underfoot && min(is.Saved.Bodies, is.Saved.Diffs) < was.Head.Height
 }
 
 // fetchedAnew returns the base, above one block and on the way to another, at which

@@ -77,8 +77,9 @@ type settings struct {
 	Damaged         bool // some file has been, since the disk was last wiped
 	// CopiedCheckpoint is that of another disk from which blocks/ or state/ has since been given files.
 	CopiedCheckpoint *ref
-	// CopiedPruning is the highest block that such a disk can have pruned, if it kept less history.
-	CopiedPruning int64
+	// If all of blocks/ is another disk's, CopiedStart is the height at which that disk's headers may
+	// begin, and CopiedPruning the highest block that it can have pruned, if it kept less history.
+	CopiedStart, CopiedPruning int64
 }
 
 type span struct{ From, To int64 }
