@@ -57,12 +57,14 @@ func upload(b *Bottleneck, start time.Duration, chunks int) (longest time.Durati
 }
 
 func TestAMeasuredUplinkIsProbedInSmallSteps(t *testing.T) {
-	b := NewBottleneck(0, 10*linkRate, 5*time.Millisecond)
-	b.Uplink = true
-	burst(&b, 0, 2*linkRate, func(s *Sample) { s.Inferred = true })
-	upload(&b, 2*time.Second, 30)
-	if got := b.Limit(4 * time.Second).Rate; got <= b.Rate() || got > 1.25*linkRate {
-		t.Errorf("a link of %.0f may be sent %.0f", linkRate, got)
+	for _, chunks := range []int{30, 60, 140} { // the last two outlast probeRamp
+		b := NewBottleneck(0, 10*linkRate, 5*time.Millisecond)
+		b.Uplink = true
+		burst(&b, 0, 2*linkRate, func(s *Sample) { s.Inferred = true })
+		upload(&b, 2*time.Second, chunks)
+		if got := b.Limit(4 * time.Second).Rate; got <= b.Rate() || got > 1.25*linkRate {
+			t.Errorf("after %d chunks, a link of %.0f may be sent %.0f", chunks, linkRate, got)
+		}
 	}
 }
 

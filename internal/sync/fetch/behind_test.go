@@ -66,3 +66,21 @@ func TestNarrowPathsThatPassForAFullLinkAddUpToTheChainsRate(t *testing.T) {
 	n.hears(blocks)
 	w.reach(tip(blocks), count*gap*2/3+20*time.Second, n)
 }
+
+func TestANodeThatIsBehindWithAllOthersLeavesAStreamThatDrainsItsUplink(t *testing.T) {
+	const nodes = 10
+	w := newWorld(t, 1+nodes)
+	blocks := w.signedEvery(time.Second, 60, 500*kb)
+	_, crowd := w.laggards(nodes, blocks)
+	n := crowd[0]
+	n.copies, n.stream, n.estimate = 3, 12e6/8, &machine.Link{Up: 15e6 / 8, Down: 18e6 / 8}
+	w.run(time.Second)
+	for _, p := range n.peers {
+		p.RTT = 20 * time.Millisecond
+	}
+	n.hears(blocks)
+	w.run(4 * time.Second)
+	if !n.pruned {
+		t.Error("it still follows")
+	}
+}

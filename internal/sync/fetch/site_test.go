@@ -71,7 +71,7 @@ func TestTheNodesOfASiteLoseTheirPatienceInOrderOfRank(t *testing.T) {
 	if height := n.stages.Head().Height; height > 0 {
 		t.Fatalf("it ranks ninth, and fetched %d blocks from afar as soon as the second would", height)
 	}
-	w.reach(head, 30*time.Second, n)
+	w.reach(head, 29*time.Second, n)
 }
 
 func TestANodeDoesNotWaitForNearPeersWithThinUplinks(t *testing.T) {
