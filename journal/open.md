@@ -11,7 +11,7 @@
 - A `--checkpoint` below the one that a directory was begun with is not checked, and the headers between the two are not fetched. The node still links to the earlier start's checkpoint.
 - With `--allow-stale-start`, a node that has lost its newest blocks to damage answers below its former head until it has fetched them again.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
-- A node without `--checkpoint` whose next block nobody has stays stuck, as the contract asks. One that restarts in mid-skip waits its 30 s again.
+- A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - The swarm has not run a full 10,000 seeds since the last fix to the stages.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).

@@ -12,6 +12,8 @@
 //   - Neighbours offer the times at which they expect each stripe, and a node grafts
 //     the earliest, as in distance-vector routing. The times are means over bytes,
 //     so they need no quiet gap in which to measure (measure.go, offers.go, planner.go).
+//   - Nodes that share one narrow link take stripes from each other, so that few
+//     copies cross it (site.go).
 //   - An offer is a claim. A parent is judged against the node's other parents on the
 //     same segment, and gets more stripes only as it delivers. A liar wins one spare
 //     stripe for one segment (parent.go).

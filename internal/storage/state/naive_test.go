@@ -19,8 +19,8 @@ import (
 // This file makes legal but hostile chains, and knows the state after each of
 // their blocks. It shares no code with the store.
 
-// trie is the state tree as the contract defines it: one node for each subtree,
-// in memory, copied on every write. Nil is the empty subtree.
+// trie is the state tree as docs/protocol/state.md defines it: one node for
+// each subtree, in memory, copied on every write. Nil is the empty subtree.
 type trie struct {
 	hash     chain.Hash
 	children [2]*trie
