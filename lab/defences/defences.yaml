@@ -889,3 +889,6 @@
 - name: Peers that supply nothing cannot make a node leave the relay
   always: 'r.now.Sub(r.search.progressAt) < backlogTime'
   test: TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip
+- name: Being busy excuses only a peer that also supplies
+  always: 'now.Sub(s.suppliedAt) < busyExcuse'
+  test: TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink

@@ -84,3 +84,16 @@ func TestANodeThatIsBehindWithAllOthersLeavesAStreamThatDrainsItsUplink(t *testi
 		t.Error("it still follows")
 	}
 }
+
+func TestManyThinUplinksArePutToWorkAtOnceForAWideDownlink(t *testing.T) {
+	const peers, count, size, uplink = 12, 24, 64 * kb, 0.3e6
+	w := newWorld(t, 1+peers)
+	blocks := w.signedEvery(time.Second, count, size)
+	n := w.holder(nil)
+	n.stream, n.copies, n.peerUplink = 0.8e6/8, 1.5, uplink/8
+	n.estimate = &machine.Link{Up: 30e6 / 8, Down: 30e6 / 8, DownBusy: true}
+	n.holders(peers, tip(blocks), uplink)
+	w.run(time.Second)
+	n.hears(blocks)
+	w.reach(tip(blocks), 6500*time.Millisecond, n) // all the uplinks together need 3.5 s
+}

@@ -80,3 +80,13 @@ func (r *round) uplinksAreThin() bool {
 	}
 	return wide*widePeerShare < len(r.suppliers)
 }
+
+// heldByUplinks reports that answers are slow because of the peers' uplinks. The transport takes
+// those queues for a full downlink, and a budget that followed it would keep too few peers at work.
+func (r *round) heldByUplinks() bool {
+	if !r.drift.thinUplinks {
+		return false
+	}
+	_, chainRate := r.scheduler.forecast.rates()
+	return r.scheduler.downlink > wideCopies*chainRate
+}

@@ -183,3 +183,39 @@ func TestPeersThatClaimThinUplinksAndSupplyNothingDoNotKeepANodeFromTheTip(t *te
 		t.Errorf("it stayed away from the tip for another %v", stopped)
 	}
 }
+
+// refuseAsBusy makes a supplier answer one request in so many, and returns how many it has refused.
+func refuseAsBusy(supplier *node, oneIn int) (refused *int) {
+	refused = new(int)
+	asked := 0
+	supplier.tamper = func(m wire.Message, send sender) {
+		if answer, ok := m.(*wire.Payloads); ok {
+			if asked++; asked%oneIn != 1 {
+				*refused++
+				m = &wire.Refusal{ID: answer.ID, Why: wire.Busy}
+			}
+		}
+		send(m)
+	}
+	return refused
+}
+
+func TestASupplierOnAThinUplinkIsSoonAskedAgainAfterItWasBusy(t *testing.T) {
+	w, n, supplier := missBlocks(t, 10e6/8)
+	refuseAsBusy(supplier, 8)
+	w.run(20 * time.Second)
+	if lag := supplier.stages.Head().Height - n.stages.Head().Height; lag > 6 {
+		t.Errorf("it still lacks %d of 12 blocks", lag)
+	}
+}
+
+func TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink(t *testing.T) {
+	w, _, supplier := missBlocks(t, 10e6/8)
+	refused := refuseAsBusy(supplier, 1<<30)
+	w.run(time.Minute)
+	*refused = 0
+	w.run(time.Minute)
+	if *refused > 12 {
+		t.Errorf("it was asked %d times in the second minute", *refused)
+	}
+}

@@ -100,6 +100,8 @@ const (
 	// The longest rest is the most that past failures can delay a sole supplier.
 	firstRest = 200 * time.Millisecond
 	maxRest   = 8 * time.Second
+	// Among thin uplinks, "busy" is no failure for busyExcuse after a peer has supplied a block.
+	busyExcuse = 30 * time.Second
 )
 
 // Planning.

@@ -325,6 +325,7 @@ func (f *Fetcher) takePayloads(s *supplier, m *wire.Payloads) {
 	}
 	f.arrived(r, bytes)
 	if kept > 0 {
+		s.suppliedAt = f.env.Now()
 		f.credit(s, kept)
 	}
 }

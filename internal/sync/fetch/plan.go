@@ -175,6 +175,8 @@ func (r *round) hasRoom(l load) bool {
 		return false
 	case l.bytes < r.budget, l.peers < r.breadth.peers:
 		return true
+	case l.peers < maxSlowPeers && r.heldByUplinks():
+		return true
 	case l.peers < r.inflow.addsUp() && !r.fills(fullShare):
 		return true
 	}

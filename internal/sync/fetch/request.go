@@ -171,7 +171,13 @@ func (f *Fetcher) takeRefusal(s *supplier, m *wire.Refusal) {
 	case m.Why == wire.Shared && s.archive && len(r.needs) > 0 && !f.insisting(now):
 		f.takeShared(s, r, m)
 	case m.Why == wire.Busy:
-		s.strike(now)
+		// Where uplinks are thin, the peers that have the newest blocks are nearly always busy.
+		// Defence: being busy excuses only a peer that also supplies.
+		if f.drift.thinUplinks && now.Sub(s.suppliedAt) < busyExcuse {
+			s.restUntil = later(s.restUntil, now.Add(firstRest))
+		} else {
+			s.strike(now)
+		}
 		s.restUntil = later(s.restUntil, now.Add(min(time.Duration(m.RetryMs)*time.Millisecond, maxRest)))
 	case r.headers.Last > 0:
 		s.miss(r.tip, now)

@@ -46,8 +46,9 @@ type supplier struct {
 	seconds       float64
 	busySince     time.Time // when it was last given work after having none
 	repliedAt     time.Time
-	arrived       int64 // bytes of answers, as last seen
-	whole         int64 // of those, the ones before the answer that is arriving
+	suppliedAt    time.Time // when it last sent a block that was needed
+	arrived       int64     // bytes of answers, as last seen
+	whole         int64     // of those, the ones before the answer that is arriving
 	heardAt       time.Time
 	inflow        meter
 	strikes       int  // failures in a row
