@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [congestion-collapse.md](congestion-collapse.md) | Fetching over a link that is thin, shared or misjudged, and when to stop following the tip |
 | [left-behind.md](left-behind.md) | Sites behind a bottleneck, and networks that fall behind as a whole |
+| [drift.md](drift.md) | When following keeps a node behind, and which worlds still break promise 5 |
 | [thin-links.md](thin-links.md) | Staying at the tip on one and a half times the chain's rate |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
 | [history-compression.md](history-compression.md) | Compressed answers, and how far a peer may make them expand |

@@ -126,9 +126,11 @@
 ## The relay
 
 - **The target on random worlds is missed by far** ([results](../results/worlds.md)): of 199, 68 were close and 65 failed, and in 15 some node never went live.
-- **Where all uplinks are thin, nodes still fall behind** ([upkeep.md](upkeep.md)). In world 9171, with 2.7 times the chain's rate, the whole network advances more slowly than the chain. In 9186 an eighth of the nodes are not live at the end, and some first go live after a minute.
+- **Where all uplinks are thin, a network that has fallen behind stays 5 to 7 s behind for good, which breaks promise 5** (worlds 9171 and 20031; [drift.md](drift.md)). It keeps pace by fetching, and never returns to the relay.
+  In 9186 a few nodes behind NAT are up to 100 s behind by turns, and one can go two minutes without a peer, since the bootstraps' uplinks overflow.
   The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
-- **A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain** (world 9004, node 162: 1 to 2 Mbit/s from 20 peers, on a link of 12.7 and a chain of 3.1). It takes its link for a third of what it is, and had not returned after a minute.
+- A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
+- **In world 20159 five nodes stay about 50 s behind for good, which breaks promise 5.** They seem to be a site whose bottleneck has room for six copies.
 - A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
 - **A thin network that falls behind as a whole may never reach the tip again**, if its publisher is thin too (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5 ([left-behind.md](left-behind.md)).
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
