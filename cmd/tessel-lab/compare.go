@@ -10,7 +10,7 @@ import (
 )
 
 type compareCommand struct {
-	Records []string `arg:"" placeholder:"NAME=FILE" help:"What --record wrote, each behind its name in the legend."`
+	Records []string `arg:"" placeholder:"NAME=FILE" help:"What --record wrote, each behind its name in the legend. Join those of many hosts with commas."`
 	Plot    string   `required:"" placeholder:"FILE.svg" help:"Write the plot here."`
 	Title   string   `default:"Tip lag" help:"The plot's title."`
 }
@@ -19,11 +19,11 @@ func (c *compareCommand) Run() error {
 	var names []string
 	var runs []*record.Run
 	for _, arg := range c.Records {
-		name, path, ok := strings.Cut(arg, "=")
+		name, paths, ok := strings.Cut(arg, "=")
 		if !ok {
 			return fmt.Errorf("%q is not NAME=FILE", arg)
 		}
-		run, err := record.Read(path)
+		run, err := readRecords(strings.Split(paths, ","))
 		if err != nil {
 			return err
 		}

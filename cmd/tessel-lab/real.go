@@ -73,20 +73,9 @@ func (c *reportCommand) Run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	var parts []*record.Run
-	for _, path := range c.Records {
-		part, err := record.Read(path)
-		if err != nil {
-			return err
-		}
-		parts = append(parts, part)
-	}
-	run := parts[0]
-	if len(parts) > 1 {
-		run, err = record.Merge(parts)
-		if err != nil {
-			return err
-		}
+	run, err := readRecords(c.Records)
+	if err != nil {
+		return err
 	}
 	if run.Scenario != plan.Name {
 		return fmt.Errorf("the records are of %q, not of %q", run.Scenario, plan.Name)
@@ -96,6 +85,22 @@ func (c *reportCommand) Run(out io.Writer) error {
 		err = errors.Join(err, fmt.Errorf("the records cover %d of %d nodes", len(run.Nodes), len(plan.Nodes)))
 	}
 	return err
+}
+
+// readRecords reads one record, or merges those of a run's many hosts.
+func readRecords(paths []string) (*record.Run, error) {
+	var parts []*record.Run
+	for _, path := range paths {
+		part, err := record.Read(path)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	return record.Merge(parts)
 }
 
 // nodeCommand is what the local backend starts for each node.
