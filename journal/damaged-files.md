@@ -104,3 +104,8 @@ and the index came to point into that segment again. Then an older manifest, whi
 
 The wrong assumption was that the manifest alone may condemn a file, though every other part of recovery treats it as possibly stale. Such a segment is now emptied of whatever the index depends on, as in pruning, and only then deleted.
 Replaying it instead would have brought back old progress and old verdicts. Syncing the directory after each deletion would only have narrowed the window. The two traced seeds now always run.
+
+## Undo records of a window's own values
+
+One of 10,000 fresh seeds of the state's test (60008103) held 17.05 MB where 16.78 are allowed. A window above finality overwrote large values in one bucket again and again,
+and one task held every earlier value a second time, in its undo records. Such a window now ends at half the bytes. With the default memory that is over 50 full blocks.

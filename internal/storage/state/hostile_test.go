@@ -485,6 +485,10 @@ func TestASpilledWindowOfLargeValuesLeavesRoomInTheBudgetForItsTasks(t *testing.
 	liveOnce(t, 2009394)
 }
 
+func TestAWindowThatOverwritesItsOwnLargeValuesKeepsItsUndoRecordsWithinTheBudget(t *testing.T) {
+	liveOnce(t, 60008103)
+}
+
 // A kill leaves records at the end of a segment whose offsets the next segment
 // takes again. They are intact, and must not stand in for that one's.
 func TestALostSegmentIsNotAnsweredFromTheStaleTailOfAnother(t *testing.T) {

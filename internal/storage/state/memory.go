@@ -85,9 +85,10 @@ func (m memoryBudget) windowFull(head *version, blocks, writes, diffBytes int) b
 }
 
 // undoWindowFull ends a window above finality before it would push pages out of
-// memory, since the tip is near and will need them.
-func (m memoryBudget) undoWindowFull(head *version, blocks, writes int) bool {
-	return blocks >= maxUndoBlocks || !m.fewWrites(head, 2*writes)
+// memory, since the tip is near and will need them. It is also shorter in bytes, because a
+// task that overwrites the window's own values holds them again in its undo records.
+func (m memoryBudget) undoWindowFull(head *version, blocks, writes, diffBytes int) bool {
+	return blocks >= maxUndoBlocks || !m.fewWrites(head, 2*writes) || diffBytes >= m.windowBytes(head)/2
 }
 
 // loadBytes is the memory of one load of a spilled window. The loads leave room in the

@@ -133,7 +133,7 @@ func (w *writer) inWindows(ctx context.Context, blocks Blocks, final uint64, app
 		diffBytes += len(b.Diff.Bytes())
 		writes += b.Diff.Len()
 		head := w.versions.latest()
-		undoFull := b.Ref.Height > final && w.memory.undoWindowFull(head, len(window), writes)
+		undoFull := b.Ref.Height > final && w.memory.undoWindowFull(head, len(window), writes, diffBytes)
 		if b.Ref.Height == final || undoFull || w.memory.windowFull(head, len(window), writes, diffBytes) {
 			if err := flush(); err != nil {
 				return err
