@@ -16,10 +16,11 @@ always knows of one. A running node refused when more than 3 blocks behind, whic
 **Headers that do not attach yet** have no known fork. The node takes the latest that is possible: the head, or two below the fragment's lowest header.
 That never refuses without need. It may answer for the one round trip in which the missing headers arrive.
 
-**A certificate has no time.** One that is more than 3 blocks above the head still counts as a distant chain until headers link it, since until then
+**A certificate has no time.** One that is above the head counts as a distant chain until headers link it, since until then
 the head is not known to agree with finality. That refusal does not lapse, and nor does the one after a certificate has ruled out the head, while the fork may lie deeper still.
 Both once did, with the refusal for a heavier chain: a peer that sent a certificate and withheld its headers had the node answer, 10 s later, from a branch that finality had excluded.
-`--allow-stale-start` also skipped the wait for a certificate or a new checkpoint. A live node still answers while a certificate up to 3 blocks above its head is unlinked, since one can overtake its headers.
+`--allow-stale-start` also skipped the wait for a certificate or a new checkpoint. A live node used to go on answering while a certificate up to 3 blocks above its head was unlinked, since one can overtake its headers.
+A peer could hold a node on an excluded branch in that way too, and promise 3 has no such exception, so it is gone. A certificate that overtakes its headers now costs a refusal of about a round trip.
 
 **Why the tests missed it.** Every block in the stages' test world had the same date, and no test let headers run steadily ahead of blocks. The lab saw nodes that never went live,
 but did not count that as a failure. `TestADistantNodeOnAFastChainGoesLiveAndStaysLive` fails on the old rule. The lab's checker and the audit now hold the node to the new rule in both directions.

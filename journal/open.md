@@ -7,7 +7,6 @@
 - A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
 - After a power cut, a loss in what the newest log gained in its last seconds still looks like a crash, since `TAIL` is not synced.
 - Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
-- A live node keeps answering while a certificate up to 3 blocks above its head is not linked to it, for as long as the headers are withheld ([liveness.md](liveness.md)). Promise 3 makes no such exception.
 - A `--checkpoint` below the one that a directory was begun with is not checked, and the headers between the two are not fetched. The node still links to the earlier start's checkpoint.
 - With `--allow-stale-start`, a node that has lost its newest blocks to damage answers below its former head until it has fetched them again.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.

@@ -236,11 +236,15 @@ func TestSavedHeadersCountThoseAboveFinalityWhileHistoryIsOnDisk(t *testing.T) {
 	}
 }
 
-func TestLosingABlockThatWasNeverPublishedRefusesNoQuery(t *testing.T) {
+func TestLosingABlockThatWasNeverPublishedRefusesNoQueryOnceItsRivalIsLinked(t *testing.T) {
 	w, n, tip := following(t, 3)
 	n.stuck[machine.Save] = true
 	n.push(w.grow(tip, 1))
-	n.OfferCertificate(w.grow(tip, 1).certificate())
+	rival := w.grow(tip, 1)
+	n.OfferCertificate(rival.certificate())
+	n.pass(0)
+	n.wantMode(stages.Syncing) // the certificate alone does not show what its parent is
+	n.OfferHeaders(rival.Header)
 	n.pass(0)
 	n.wantMode(stages.Live)
 }

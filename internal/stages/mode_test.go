@@ -79,7 +79,7 @@ func TestAStartWaitsUntilItsHeadIsKnownToAgreeWithFinality(t *testing.T) {
 }
 
 func TestTheRefusalForAHeadThatMayContradictFinalityDoesNotLapse(t *testing.T) {
-	for name, count := range map[string]int{"a certificate below the head": 2, "one far above it": 20} {
+	for name, count := range map[string]int{"a certificate below the head": 2, "one just above it": 7, "one far above it": 20} {
 		t.Run(name, func(t *testing.T) {
 			w, n, heavy := following(t, 10)
 			final := w.grow(heavy.at(4), count)

@@ -77,13 +77,8 @@ func (m *Monitor) HeadRuledOut() { m.ruledOut = m.finality.Top().Height }
 func (m *Monitor) inDoubt() bool { return m.finality.Runs()[0].Last < m.ruledOut }
 
 // mayContradictFinality reports whether the head is not known to agree with the highest
-// certificate. A node that has been live allows for one that has just overtaken its headers.
-func (m *Monitor) mayContradictFinality() bool {
-	if !m.wasLive {
-		return m.inDoubt() || m.unlinkedBlocks() > 0
-	}
-	return m.inDoubt() || m.unlinkedBlocks() > blocktree.TipBlocks
-}
+// certificate.
+func (m *Monitor) mayContradictFinality() bool { return m.inDoubt() || m.unlinkedBlocks() > 0 }
 
 func (m *Monitor) isBehind() bool {
 	if m.inDoubt() || m.unlinkedBlocks() > blocktree.TipBlocks || m.finality.Top().Height > m.head.Height()+distantBlocks {
