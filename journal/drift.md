@@ -32,7 +32,7 @@ It did not at first: in its first seconds one node took its backlog for the chai
 
 ## Where each world stands
 
-Each was run on for 130 to 220 s, where the usual run has 100.
+Each was run on to between 120 and 220 s, where the usual run has 100.
 
 | World | Not live at the usual end, before and after | Run on | Promise 5 |
 |---|---|---|---|
@@ -41,12 +41,13 @@ Each was run on for 130 to 220 s, where the usual run has 100.
 | 9018, on 111 nodes | | **15 to 20 s behind for good**, as before | **Broken** |
 | 9186 | 28, 14 | 4 are not live after 220 s. Nodes behind NAT with under ten peers fall up to 100 s behind; they come back, and others take their place | **Broken**: they do not stay at the tip |
 | 20159 | 3, not run | **Five nodes stay about 50 s behind for good**, probably the site with a bottleneck. This work changes nothing there | **Broken** |
+| 20081 | 104, not run | **About 103 nodes are still not live after 120 s**, and up to 85 s behind. As many share a bottleneck of 8.8 Mbit/s | **Broken** |
 | 9041 | 3 at `df930d4`, 3 ‡ | **Nodes without UDP fall behind for as long as the cross traffic lasts**, though more slowly | At its edge. Acknowledgements fill 0.3 Mbit/s at about 7 Mbit/s down, which is 1.8 times the chain before any overhead |
 | 20180 ‡ | 13, not run | Thin nodes are 10 to 20 s behind by turns; 4 are not live after 160 s | At its edge. The thinnest links have 1.5 times the chain before any overhead |
 | 9079 ‡, 7020, 20078 ‡, 20172 ‡, 20181 ‡ | | A few nodes fall up to 20 s behind, and once 39 s, and come back. Most of those that were traced lack UDP | Nobody is behind for good, but they do not stay at the tip. In 9079 runs of large blocks exceed the link, and in 7020 the uplink is jammed |
 | 9004, 7068, 20059 ‡, 20093 ‡, 20120 ‡, 20127 ‡ | | All reach the tip, the last after 100 s, and at most slip back for seconds | Slow to recover |
 
-‡ Without the last two steps. World 20081, in which a third of the nodes share a bottleneck, was not run.
+‡ Without the last two steps.
 
 ## What failed
 

@@ -129,7 +129,7 @@
   In 9186 a few nodes behind NAT are up to 100 s behind by turns, and one can go two minutes without a peer, since the bootstraps' uplinks overflow.
   The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
-- **In world 20159 five nodes stay about 50 s behind for good, which breaks promise 5.** They seem to be a site whose bottleneck has room for six copies.
+- **In world 20159 five nodes stay about 50 s behind for good, which breaks promise 5.** They seem to be a site whose bottleneck has room for six copies. In 20081 a site of about 103 nodes has not recovered after two minutes.
 - A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
 - **A thin network that falls behind as a whole may never reach the tip again**, if its publisher is thin too (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5 ([left-behind.md](left-behind.md)).
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
