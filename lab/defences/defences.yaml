@@ -528,6 +528,12 @@
 - name: 'The transport punches no hole outside `--allow-net`'
   never: 'n.mayDial(from) != nil'
   test: TestPunchesSendLittleAndNothingOutsideTheAllowedNetworks
+- name: One introducer cannot hold up the circuits of the others
+  never: '!s.begun.Swap(true)'
+  test: TestAnIntroducerThatStopsReadingKeepsNoOtherCircuitOut
+- name: A reservation ends with its connection, whichever the relay hears of first
+  never: 'told != nil'
+  test: TestAReservationThatRacesTheEndOfItsConnectionIsNotKept
 - name: The libp2p host dials nothing that the node has not asked for
   old: 'return nil, errUnasked'
   new: 'd = new(dial); d.connected = func(*session) {}'

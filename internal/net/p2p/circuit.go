@@ -27,6 +27,8 @@ import (
 const (
 	// maxCircuitBytes, each way, hold a handshake and three attempts of DCUtR.
 	maxCircuitBytes = maxNegotiationBytes
+	// acceptTimeout is for a write of a few bytes, which waits for nothing unless the relay makes it.
+	acceptTimeout = 250 * time.Millisecond
 	// reservationTime outlasts a connection, and a reservation ends with that.
 	reservationTime = 10 * 365 * 24 * time.Hour
 )
@@ -66,7 +68,7 @@ func (n *Network) startCircuits(key crypto.PrivKey) error {
 	// The gate bounds connections, and each has one reservation. Limits of the relay's own
 	// would let the first comers shut the rest out.
 	limits.MaxReservations, limits.MaxReservationsPerIP, limits.MaxReservationsPerASN = maxConnections, maxConnections, maxConnections
-	service, err := relay.New(n.host, relay.WithResources(limits), relay.WithACL(&n.circuits))
+	service, err := relay.New(&relayHost{Host: n.host}, relay.WithResources(limits), relay.WithACL(&n.circuits))
 	if err == nil {
 		n.onClose(service)
 	}
@@ -125,6 +127,37 @@ func (cs *circuits) AllowConnect(from peer.ID, _ ma.Multiaddr, to peer.ID) bool 
 	return state != nil && cs.network.holdsSoon(state.reserved.Load)
 }
 
+// relayHost is the host as the relay sees it. The relay forgets a reservation when it hears
+// that the connection has ended, and so would keep for good one that it stored just after that.
+// Whoever won that race often enough would hold every reservation.
+type relayHost struct {
+	libp2phost.Host
+	relay atomic.Pointer[network.Notifiee]
+}
+
+func (h *relayHost) Network() network.Network { return relayNetwork{h.Host.Network(), h} }
+
+func (h *relayHost) SetStreamHandler(name protocol.ID, serve network.StreamHandler) {
+	h.Host.SetStreamHandler(name, func(s network.Stream) {
+		serve(s)
+		// The relay does nothing if the peer is still connected.
+		// Defence: a reservation ends with its connection, whichever the relay hears of first.
+		if told := h.relay.Load(); told != nil {
+			(*told).Disconnected(h.Host.Network(), s.Conn())
+		}
+	})
+}
+
+type relayNetwork struct {
+	network.Network
+	host *relayHost
+}
+
+func (n relayNetwork) Notify(relay network.Notifiee) {
+	n.host.relay.Store(&relay)
+	n.Network.Notify(relay)
+}
+
 // invitedOnly is the host as the client of circuits sees it, whose only handler takes them in.
 type invitedOnly struct{ libp2phost.Host }
 
@@ -135,8 +168,23 @@ func (h invitedOnly) SetStreamHandler(name protocol.ID, accept network.StreamHan
 			s.Reset()
 			return
 		}
-		accept(s)
+		accept(&promptStream{Stream: s})
 	})
+}
+
+// promptStream allows little time for its first write, which accepts the circuit. The library makes
+// those one after another and waits a minute for each, so a relay that stopped reading would keep out all others.
+type promptStream struct {
+	network.Stream
+	begun atomic.Bool
+}
+
+func (s *promptStream) Write(b []byte) (int, error) {
+	// Defence: one introducer cannot hold up the circuits of the others.
+	if !s.begun.Swap(true) {
+		s.SetWriteDeadline(time.Now().Add(acceptTimeout)) // The library lifts it again.
+	}
+	return s.Stream.Write(b)
 }
 
 // circuitMuxer holds a circuit to its limits, which a hostile relay would not.

@@ -11,12 +11,14 @@ import (
 	libp2phost "github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
 	"github.com/libp2p/go-libp2p/p2p/protocol/ping"
@@ -229,6 +231,93 @@ func TestAConnectionGetsOneReservation(t *testing.T) {
 		if _, err := client.Reserve(t.Context(), a.host.host, peer.AddrInfo{ID: LibP2PID(a.introducer.ID)}); (err == nil) != want {
 			t.Errorf("reservation %d gave %v", i+1, err)
 		}
+	}
+}
+
+// stalledStream is a circuit whose relay has stopped reading.
+type stalledStream struct {
+	network.Stream
+	pipe    net.Conn
+	stalled chan struct{}
+}
+
+func (s stalledStream) SetWriteDeadline(at time.Time) error { return s.pipe.SetWriteDeadline(at) }
+
+func (s stalledStream) Write(b []byte) (int, error) {
+	if s.Protocol() != proto.ProtoIDv2Stop {
+		return s.Stream.Write(b)
+	}
+	s.stalled <- struct{}{}
+	return s.pipe.Write(b)
+}
+
+func TestAnIntroducerThatStopsReadingKeepsNoOtherCircuitOut(t *testing.T) {
+	ally, viaHostile := twoIntroduced(t)
+	victim, honest := viaHostile.host, start(t, Config{})
+	friend, viaHonest := introduce(start(t, Config{}), honest, true), introduce(victim, honest, true)
+	victim.await("both hellos", func() bool { return victim.others == 2 })
+
+	pipe, unread := net.Pipe()
+	defer unread.Close()
+	connections, stalled := victim.host.Network().(*swarm.Swarm), make(chan struct{}, 2)
+	serve := connections.StreamHandler()
+	connections.SetStreamHandler(func(s network.Stream) {
+		if s.Conn().RemotePeer() == LibP2PID(ally.introducer.ID) {
+			s = stalledStream{s, pipe, stalled}
+		}
+		serve(s)
+	})
+	pair(ally, viaHostile)
+	go ally.circuit(viaHostile)
+	<-stalled
+
+	pair(friend, viaHonest)
+	viaHonest.expect(friend.seen)
+	if _, err := friend.punch(viaHonest.seen); err != nil {
+		t.Error(err)
+	}
+}
+
+// lateACL lets a reservation through only once the relay has heard that its connection has ended.
+type lateACL struct {
+	relay.ACLFilter
+	node *host
+	late peer.ID
+}
+
+func (a lateACL) AllowReserve(id peer.ID, _ ma.Multiaddr) bool {
+	if id == a.late {
+		a.node.host.Network().ClosePeer(id)
+		time.Sleep(200 * time.Millisecond) // The host tells the relay on another goroutine.
+	}
+	return true
+}
+
+// servedHost reports each stream that a service has finished with.
+type servedHost struct {
+	libp2phost.Host
+	served chan struct{}
+}
+
+func (h servedHost) SetStreamHandler(name protocol.ID, serve network.StreamHandler) {
+	h.Host.SetStreamHandler(name, func(s network.Stream) {
+		serve(s)
+		h.served <- struct{}{}
+	})
+}
+
+func TestAReservationThatRacesTheEndOfItsConnectionIsNotKept(t *testing.T) {
+	node := start(t, Config{})
+	hostile, id := visit(t, node)
+	honest, _ := visit(t, node)
+	limits, served := relay.DefaultResources(), make(chan struct{}, 2)
+	limits.MaxReservations = 1
+	h := &relayHost{Host: servedHost{node.host, served}}
+	defer must(relay.New(h, relay.WithResources(limits), relay.WithACL(lateACL{node: node, late: hostile.ID()}))).Close()
+	client.Reserve(t.Context(), hostile, peer.AddrInfo{ID: id})
+	<-served
+	if _, err := client.Reserve(t.Context(), honest, peer.AddrInfo{ID: id}); err != nil {
+		t.Errorf("the only reservation is still held: %v", err)
 	}
 }
 
