@@ -54,7 +54,7 @@ Every defence could be, and passes the test that it had before.
 ## DCUtR and AutoNAT
 
 Both were first left out by argument alone: a second way of introducing nodes, which the simulator could not run. They were then built (`324e6d9`, with `-tags stocknat`) and put to the same rule.
-**DCUtR won, and replaced our punch in `7ce2531`. AutoNAT was not beaten either, but has not been adopted.**
+**DCUtR won, and replaced our punch in `7ce2531`. [AutoNAT won too](#autonat), and replaced our dial-back.**
 
 The library cannot find a partner, so both sides of the comparison use the peer set's introductions. Our own punch was five packets of one byte and an ordinary dial. With DCUtR the two nodes first meet over a circuit through the introducer.
 
@@ -88,12 +88,44 @@ So the library won, though it made our code longer and added a relay to what fac
 | takes the relay's word for a circuit's limits, and for whether it has any | reads 2 KiB of it, closes it after 10 s, and serves none of its own protocols there |
 | sends to any address that the other end names, for seconds on end, and again whenever it is asked | sends only to the endpoint in the introduction: one handshake, or 8 packets |
 
-**AutoNAT v2** ran beside the peer set's dial-back in the same networks, and only logged its answers. It called a forwarded port public after 1.4 s, and a closed one private after 6.1 s.
-Ours knew of the open port within about a second too. Of the closed one it still said "unknown" after 40 s, because it needs more peers than that network has. AutoNAT's effect on lag was not measured, and no defence was found that could not be rebuilt on it.
-By the rule it should replace the dial-back. That was not done, for lack of time to do it soundly. It dials from a second host, whose connections need the [meter](peer-costs.md) and the rules on private addresses;
-the lab gives a real node only one socket; and the simulator needs a model of it behind `Env`.
+A later review, by someone else and as an attacker, found two more. Each has a test that forces the bad case, and neither was tried over a real network.
+
+| The library | What the node does |
+|---|---|
+| keeps a reservation for good if it stores it just after the connection has ended. Whoever won that race 1,024 times would end a node's use as an introducer | tells the relay of the end again, after each of its streams |
+| accepts circuits one after another, and waits a minute for a relay that has stopped reading. One hostile introducer could keep out every punch | waits 250 ms |
 
 The first attempt to charge DCUtR in the simulator collapsed `tip-nat`. That was the model's fault: it made the introduction larger than its limit, and honest nodes banned each other.
+
+### AutoNAT
+
+Our dial-back was a flag in the hello, after which the listener paid the dialler a visit. It needed the two to have parted, so in a small network a node had to drop a peer to learn anything, and with fewer than three it never did.
+AutoNAT v2 dials from a second identity, beside the connection. The peer set still chooses whom to ask and whom to serve, through two methods of `Env`, so the simulator runs the same rules.
+
+Simulated trials, on `c7264de` with and without the change. Scenarios have 20 blocks, and cells are tip lag p50 / p99 in ms.
+
+| | Nodes, seed | Ours | AutoNAT |
+|---|---|---|---|
+| `tip-4000` | 300, 11 | 182 / 337 | 180 / 338 |
+| `tip-nat` | 400, 11 and 12 | 193 / 336, 191 / 339 | 193 / 333, 191 / 345 |
+| `sybil-30` | 300, 11 | 223 / 357 | 215 / 345 |
+| `sybil-nat` | 500, 11 and 12 | 233 / 361, 264 / 357 | 249 / 370, 261 / 355 |
+| Worlds 7300, 7309, 7312, 7320 and 7322, p99 | | 443, 224, 336, 425, 280 | 419, 221, 279, 458, 286 |
+| Worlds 7338, 7349, 7355 and 7358, p99 | | 120, 160, 515, 1,509 | 120, 161, 514, 1,479 |
+
+Only world 7320 passed 5% at p99, by less than its takes differ in the table above, and the nine together gained 2%. Behind the kernel's NAT, a node with a single peer now learns either answer (`.ci/nat`).
+So the library won, though `internal/net/p2p` grew by about 350 lines and the peer set is no shorter. These defences had to be rebuilt on it:
+
+| The library | What the node does |
+|---|---|
+| takes the nonce from any connection. A hostile server could send it back over the one that asked, and a node that believed itself reachable would never punch a hole | takes it only from a connection that came to the listening port |
+| serves anyone, at any public address or else at any address at all | serves admitted inbound peers, within `--allow-net`, the rules on private addresses and the old rate |
+| dials from a host with sockets and limits of its own | gives that host only a key. It uses the node's dialling port, meter and memory budget |
+| waits for ever for the other end of a dial-back to choose a protocol | closes the connection after 3 s |
+| chooses the server itself | makes a client for each request, which hears of one server |
+
+We had guessed that the second host needs a socket of its own. It does not, since dials already leave from another port than the one that is tested.
+The lab gives a node one socket, whose NAT would let the dial-back in. There a node behind NAT names a port that leads nowhere.
 
 ## What was not taken
 

@@ -101,8 +101,10 @@
 ## The libp2p host
 
 - It made `internal/net/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
-- **AutoNAT is not used, though by [the rule of the comparison](host.md#dcutr-and-autonat) it should be.** The peer set's own dial-back stays, and in a network of three it never learns that a node is unreachable.
-- DCUtR and its circuits are new, add about 300 lines, and have had no review or attack by anyone but their author. The simulator charges a circuit a fixed time, with no loss or queue.
+- AutoNAT has had no review but its author's. The simulator charges a dial-back a fixed time. Dial-backs have a fixed rate, which does not fall on a thin link as that of dials does.
+  Bootstraps no longer test their visitors' addresses, so an advertised address is first passed on by the peer that dialled it back.
+- DCUtR and its circuits add about 350 lines, and have been reviewed once, by reading. A hostile introducer that leaves a circuit unanswered can hold up punches to the node that it named for a minute.
+  The simulator charges a circuit a fixed time, with no loss or queue.
 - Frames of 128 bytes take a node about 60 MiB higher than before, though still within its limit. The cause is not known.
 - Two dials to one id run one after the other, so a hole punch behind a dial to a dead address is too late. Holes are punched only over QUIC, and were tried only through Linux's NAT.
 

@@ -62,7 +62,6 @@ type Hello struct {
 	Observed   netip.AddrPort // where the sender sees the receiver
 	TimeMs     uint64         // the sender's clock
 	Weight     uint64         // of the sender's head: a hint, never trusted
-	DialBack   bool           // the dialler would like to learn whether it is reachable
 	Keys       chain.Hash     // of the sequencer keys in the sender's genesis, or zero
 	// ListenIP goes with ListenPort if the sender's operator has named its public address.
 	ListenIP netip.Addr
@@ -79,7 +78,6 @@ func (m *Hello) Fields(c *Codec) {
 	Optional(c, 6, &m.Observed, endpointFormat)
 	Uint(c, 7, &m.TimeMs)
 	Uint(c, 8, &m.Weight)
-	c.Bool(9, &m.DialBack)
 	c.Fixed(10, m.Keys[:])
 	Optional(c, 11, &m.ListenIP, ipFormat)
 }

@@ -98,6 +98,11 @@ type Env interface {
 	// nothing outside the allowed networks. The node arrives through Machine.Connected,
 	// with Punched and not Outbound.
 	ExpectPunch(from wire.Address, introducer *Peer)
+	// AskDialBack asks a peer to dial this node at an endpoint, beside their connection.
+	// Done is called once, even if the peer goes. Only one request may be under way.
+	AskDialBack(server *Peer, at netip.AddrPort, done func(DialBack))
+	// ServeDialBacks has the Env answer such requests. Until then it refuses them all.
+	ServeDialBacks(DialBackPolicy)
 	// Close ends a connection, after a brief chance for queued control
 	// messages to leave. Machine.Disconnected follows.
 	Close(p *Peer)
@@ -132,6 +137,23 @@ type Env interface {
 // PunchWindow is how long Env.ExpectPunch holds. A punch takes about eight round trips
 // through the introducer.
 const PunchWindow = 10 * time.Second
+
+// DialBack is the outcome of Env.AskDialBack.
+type DialBack uint8
+
+const (
+	DialBackUnanswered DialBack = iota // the peer refused, went, or broke the protocol
+	DialBackFailed                     // the peer says that it tried in vain
+	DialBackArrived                    // a new connection came to the listening port
+)
+
+// DialBackPolicy decides which requests for a dial-back are granted.
+type DialBackPolicy interface {
+	// MayDialBack reports whether the Env is to dial p at an endpoint that p has named.
+	MayDialBack(p *Peer, at netip.AddrPort) bool
+	// DialledBack says whether the node answered there.
+	DialledBack(to wire.Address, reached bool)
+}
 
 // Link describes a node's access link.
 type Link struct {

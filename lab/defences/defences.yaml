@@ -214,8 +214,18 @@
   new: '0'
   test: TestAMajorityOfPeersCannotMisleadUsAboutOurAddress
 - name: Dial-backs are rate-limited
-  always: 'r.dialBacks.Allow(now, dialBackLimit)'
+  always: 'r.dialBacks.Allow(r.env.Now(), dialBackLimit)'
   test: TestInboundPeersCannotMakeANodeDialWithoutBound
+- name: Only an admitted peer that has dialled a node is dialled back
+  never: 'c.phase != joined || c.Outbound || c.Punched || r.cfg.Hidden'
+  test: TestOnlyAnAdmittedInboundPeerIsDialledBack
+- name: No private or forbidden address is dialled back
+  never: '!r.cfg.allowed(a) || !addrbook.Plausible(a, c.Remote.Addr())'
+  test: TestNoPrivateOrForbiddenAddressIsDialledBack
+- name: Peers that deny a dial-back do not keep the others from being asked
+  old: 'a.askedToDialBack.Compare(b.askedToDialBack)'
+  new: '0'
+  test: TestOneHonestPeerShowsANodeThatItIsReachable
 - name: An inbound peer cannot advertise a private or forbidden address
   always: 'r.cfg.allowed(a) && addrbook.Plausible(a, from)'
   test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
@@ -534,6 +544,22 @@
 - name: A reservation ends with its connection, whichever the relay hears of first
   never: 'told != nil'
   test: TestAReservationThatRacesTheEndOfItsConnectionIsNotKept
+- name: A dial-back counts only on a connection that came to the listening port
+  never: '!provesReachable(sessionOf(s.Conn()))'
+  test: TestAServerCannotFakeADialBack
+- name: Strangers cannot use up the requests for dial-backs
+  never: '!h.network.admitted(sessionOf(s.Conn()))'
+  test: TestADialBackNeedsAdmissionAGrantAndAnAllowedAddress
+- name: The transport dials back nothing outside `--allow-net`
+  never: 'n.maySendTo(at) != nil'
+  test: TestADialBackNeedsAdmissionAGrantAndAnAllowedAddress
+- name: The transport dials back only what the peer set grants
+  always: 'policy.MayDialBack(c.peer, at)'
+  test: TestADialBackNeedsAdmissionAGrantAndAnAllowedAddress
+- name: A dial-back is brief
+  old: 'dialBackLifetime'
+  new: 'time.Hour'
+  test: TestADialBackThatIsHeldOpenEnds
 - name: The libp2p host dials nothing that the node has not asked for
   old: 'return nil, errUnasked'
   new: 'd = new(dial); d.connected = func(*session) {}'

@@ -2,6 +2,7 @@ package labnode
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -37,6 +38,17 @@ func (e tappedEnv) Send(to *machine.Peer, m wire.Message) {
 	}
 	e.Env.Send(to, m)
 }
+
+// AskDialBack stands in for a second socket. A real node dials from one port and listens on
+// another, which its NAT keeps closed. Here they are the same, so it names one that leads nowhere.
+func (e tappedEnv) AskDialBack(server *machine.Peer, at netip.AddrPort, done func(machine.DialBack)) {
+	if e.p.network.Link().NAT {
+		at = netip.AddrPortFrom(at.Addr(), closedPort)
+	}
+	e.Env.AskDialBack(server, at, done)
+}
+
+const closedPort = 9
 
 type tappedMachine struct {
 	machine.Machine

@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -57,5 +58,33 @@ func TestAPairThatCannotPunchNeverCan(t *testing.T) {
 	n.RunUntil(n.Now() + 6*time.Second)
 	if len(hub.peers) != first {
 		t.Errorf("trying again in the other direction took the hub from %d peers to %d", first, len(hub.peers))
+	}
+}
+
+// grantAll is a machine.DialBackPolicy.
+type grantAll struct{}
+
+func (grantAll) MayDialBack(*machine.Peer, netip.AddrPort) bool { return true }
+func (grantAll) DialledBack(wire.Address, bool)                 {}
+
+func TestADialBackArrivesUnlessThereIsNATOrNoServer(t *testing.T) {
+	n, p := build(t, "nodes: [{role: sequencer}, {count: 3}, {name: closed, nat: 1}]", Options{})
+	server, refuser := p[0], p[1]
+	server.host.Call(func() { server.env.ServeDialBacks(grantAll{}) })
+	for _, c := range []struct {
+		client, server *probe
+		want           machine.DialBack
+	}{{p[2], server, machine.DialBackArrived}, {p[3], refuser, machine.DialBackUnanswered}, {p[4], server, machine.DialBackFailed}} {
+		var got []machine.DialBack
+		env := c.client.env
+		c.client.host.Call(func() {
+			env.Dial(c.server.host.Address(), func(peer *machine.Peer, _ error) {
+				env.After(time.Second, func() { env.AskDialBack(peer, c.client.host.at, func(o machine.DialBack) { got = append(got, o) }) })
+			})
+		})
+		n.RunUntil(n.Now() + 2*dialRequestTimeout)
+		if len(got) != 1 || got[0] != c.want {
+			t.Errorf("the outcomes are %v, want %v", got, c.want)
+		}
 	}
 }

@@ -28,6 +28,8 @@ type process struct {
 	conns []*conn // the open ones
 	holes []hole  // in its NAT
 
+	dialBacks machine.DialBackPolicy // nil if it serves none
+
 	// One message often goes to many peers in a row.
 	sized     wire.Message
 	sizedSize int

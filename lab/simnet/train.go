@@ -18,12 +18,14 @@ const (
 	hello // the three steps of a handshake
 	welcome
 	finished
-	goodbye // a close, or the reset with which a node answers a stranger's packet
+	goodbye     // a close, or the reset with which a node answers a stranger's packet
+	dialRequest // the two messages of AutoNAT
+	dialResponse
 )
 
 // signalBytes are the sizes of the trains that carry no stream. The last two of a
 // handshake stand also for opening the streams. A test in package p2p holds a node to them.
-var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, goodbye: 70}
+var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, goodbye: 70, dialRequest: 250, dialResponse: 200}
 
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.
@@ -32,6 +34,7 @@ type train struct {
 	to, from *conn
 	parcel   *parcel      // that it completes, if known; only for prefetch
 	message  wire.Message // likewise
+	dialBack *dialBack    // of a dialRequest or a dialResponse
 	span
 	first      int64         // packet number
 	mask       uint64        // the packets that have got this far
@@ -231,6 +234,11 @@ func (t *train) land(h *Host) {
 		c.acknowledged(t)
 	case t.kind == welcome:
 		c.welcomed(t.from)
+		h.settle()
+	case t.kind == dialRequest:
+		c.dialBack(t.dialBack)
+	case t.kind == dialResponse:
+		t.dialBack.end(t.dialBack.outcome)
 		h.settle()
 	case t.kind == goodbye:
 		c.fail(machine.ErrConnected)

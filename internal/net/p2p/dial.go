@@ -103,17 +103,25 @@ func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 }
 
 func (n *Network) mayDial(to wire.Address) error {
-	ip := to.At.Addr()
-	switch {
-	case !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || to.At.Port() == 0 || !reachable(n.self.At.Addr(), ip):
-		return errNoRoute
-	// Defence: the transport too dials nothing outside `--allow-net`.
-	case len(n.cfg.Allow) > 0 && !slices.ContainsFunc(n.cfg.Allow, func(p netip.Prefix) bool { return p.Contains(ip) }):
-		return errNotAllowed
+	switch err := n.maySendTo(to.At); {
+	case err != nil:
+		return err
 	case to.ID == n.self.ID:
 		return errSelf
 	case n.byID[to.ID] != nil:
 		return machine.ErrConnected
+	}
+	return nil
+}
+
+func (n *Network) maySendTo(at netip.AddrPort) error {
+	ip := at.Addr()
+	switch {
+	case !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || at.Port() == 0 || !reachable(n.self.At.Addr(), ip):
+		return errNoRoute
+	// Defence: the transport too dials nothing outside `--allow-net`.
+	case len(n.cfg.Allow) > 0 && !slices.ContainsFunc(n.cfg.Allow, func(p netip.Prefix) bool { return p.Contains(ip) }):
+		return errNotAllowed
 	}
 	return nil
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
@@ -37,23 +39,13 @@ func (n *Network) openHost() error {
 	if err != nil {
 		return err
 	}
-	id, bus := LibP2PID(n.self.ID), eventbus.NewBus()
-	store, err := pstoremem.NewPeerstore()
-	if err != nil {
-		return err
-	}
-	n.onClose(store)
-	if err := errors.Join(store.AddPrivKey(id, key), store.AddPubKey(id, key.GetPublic())); err != nil {
-		return err
-	}
+	bus := eventbus.NewBus()
 	resources, err := newResourceManager()
 	if err != nil {
 		return err
 	}
 	n.onClose(resources)
-	// Peers choose what is dialled, so they could make UDP or IPv6 look blocked.
-	connections, err := swarm.NewSwarm(id, store, bus, swarm.WithResourceManager(resources),
-		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	connections, err := n.newSwarm(key, bus, resources)
 	if err != nil {
 		return err
 	}
@@ -71,10 +63,31 @@ func (n *Network) openHost() error {
 	n.host.Start()
 	n.serveProtocols(connections)
 	connections.Notify(&network.NotifyBundle{ConnectedF: n.connected})
-	if err := n.listen(connections, key); err != nil || n.quic == nil {
+	if err := n.listen(connections, key); err != nil {
+		return err
+	}
+	if err := n.startAutoNAT(); err != nil || n.quic == nil {
 		return err
 	}
 	return errors.Join(n.startCircuits(key), n.startPunching())
+}
+
+func (n *Network) newSwarm(key crypto.PrivKey, bus event.Bus, resources network.ResourceManager) (*swarm.Swarm, error) {
+	id, err := peer.IDFromPrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	store, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return nil, err
+	}
+	n.onClose(store)
+	if err := errors.Join(store.AddPrivKey(id, key), store.AddPubKey(id, key.GetPublic())); err != nil {
+		return nil, err
+	}
+	// Peers choose what is dialled, so they could make UDP or IPv6 look blocked.
+	return swarm.NewSwarm(id, store, bus, swarm.WithResourceManager(resources),
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 }
 
 // newResourceManager bounds only the growth of receive windows. Its limits on
@@ -103,7 +116,7 @@ func (n *Network) listen(connections *swarm.Swarm, key crypto.PrivKey) error {
 
 // addTransport gives the host a transport whose connections are sessions.
 func (n *Network) addTransport(connections *swarm.Swarm, t libp2ptransport.Transport) error {
-	return connections.AddTransport(sessionTransport{t, n})
+	return connections.AddTransport(sessionTransport{t, n, &n.dials})
 }
 
 func (n *Network) onClose(c io.Closer) { n.closers = append(n.closers, c) }

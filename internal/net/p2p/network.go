@@ -67,6 +67,7 @@ type Network struct {
 	tcp       *gatedUpgrader // nil without TCP
 	dials     dials
 	circuits  circuits
+	autoNAT   autoNAT
 	gate      *gate
 	memory    *memoryBudget
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate

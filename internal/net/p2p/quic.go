@@ -12,6 +12,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/network"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
@@ -57,21 +58,7 @@ func (n *Network) listenQUIC(connections *swarm.Swarm, key crypto.PrivKey) error
 		return err
 	}
 	n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(q.listening.socket.LocalAddr()).Port())
-	manager, err := quicreuse.NewConnManager(quic.StatelessResetKey{}, quic.TokenGeneratorKey{}) // for sockets of its own
-	if err != nil {
-		return err
-	}
-	n.onClose(manager)
-	for _, family := range []string{"udp4", "udp6"} {
-		if _, err := manager.LendTransport(family, q, wildcardSocket{}); err != nil {
-			return err
-		}
-		// The manager drops a lent transport that has had no user for ten seconds. This user never leaves.
-		if _, err := manager.TransportForDial(family, nil); err != nil {
-			return err
-		}
-	}
-	t, err := libp2pquic.NewTransport(key, manager, nil, nil, connections.ResourceManager())
+	t, err := n.newQUICTransport(key, connections.ResourceManager())
 	if err != nil {
 		return err
 	}
@@ -79,6 +66,25 @@ func (n *Network) listenQUIC(connections *swarm.Swarm, key crypto.PrivKey) error
 		return err
 	}
 	return connections.AddListenAddr(quicMultiaddr(n.self.At))
+}
+
+// newQUICTransport makes libp2p's transport, on the node's ports.
+func (n *Network) newQUICTransport(key crypto.PrivKey, resources network.ResourceManager) (libp2ptransport.Transport, error) {
+	manager, err := quicreuse.NewConnManager(quic.StatelessResetKey{}, quic.TokenGeneratorKey{}) // for sockets of its own
+	if err != nil {
+		return nil, err
+	}
+	n.onClose(manager)
+	for _, family := range []string{"udp4", "udp6"} {
+		if _, err := manager.LendTransport(family, n.quic, wildcardSocket{}); err != nil {
+			return nil, err
+		}
+		// The manager drops a lent transport that has had no user for ten seconds. This user never leaves.
+		if _, err := manager.TransportForDial(family, nil); err != nil {
+			return nil, err
+		}
+	}
+	return libp2pquic.NewTransport(key, manager, nil, nil, resources)
 }
 
 func (q *quicPorts) open(cfg Config) error {

@@ -133,6 +133,7 @@ func (s *session) wireBytes() (in, out uint64) {
 type sessionTransport struct {
 	libp2ptransport.Transport
 	network *Network
+	dials   *dials // those that it may make
 }
 
 var errUnasked = errors.New("the node has not asked for this dial")
@@ -140,7 +141,7 @@ var errUnasked = errors.New("the node has not asked for this dial")
 // Dial is the only way out of the host. It makes no dial but those that Network.mayDial
 // has passed, whatever a service of the host may want.
 func (t sessionTransport) Dial(ctx context.Context, to ma.Multiaddr, id peer.ID) (libp2ptransport.CapableConn, error) {
-	d := t.network.dials.find(id)
+	d := t.dials.find(id)
 	// The end of a punch that is dialled only sends packets, and WriteTo checks where to.
 	punching, dials, _ := network.GetSimultaneousConnect(ctx)
 	if punching && !dials && isQUIC(to) {

@@ -27,20 +27,8 @@ const unsentBytes = 32 << 10
 
 // listenTCP adds libp2p's TCP with Noise and yamux, for where UDP is blocked.
 func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error {
-	resources := connections.ResourceManager()
-	muxers := []upgrader.StreamMuxer{{ID: yamuxProtocol, Muxer: yamuxMuxer{n.memory}}}
-	security, err := noise.New(noise.ID, key, muxers)
-	if err != nil {
-		return err
-	}
-	stock, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, resources, nil, upgrader.WithAcceptTimeout(handshakeTimeout))
-	if err != nil {
-		return err
-	}
-	n.tcp = &gatedUpgrader{Upgrader: stock, gate: n.gate}
-	dialer := func(ma.Multiaddr) (tcp.ContextDialer, error) { return tcpDialer{n.cfg.Listen.Addr()}, nil }
-	t, err := tcp.NewTCPTransport(n.tcp, resources, nil,
-		tcp.DisableReuseport(), tcp.WithConnectionTimeout(quicTimeout), tcp.WithDialerForAddr(dialer))
+	n.tcp = &gatedUpgrader{gate: n.gate}
+	t, err := n.newTCPTransport(key, connections.ResourceManager(), n.tcp)
 	if err != nil {
 		return err
 	}
@@ -60,6 +48,22 @@ func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error 
 		_ = connections.AddListenAddr(tcpMultiaddr(netip.AddrPortFrom(other, n.self.At.Port())))
 	}
 	return nil
+}
+
+// newTCPTransport makes libp2p's transport, and completes its upgrader.
+func (n *Network) newTCPTransport(key crypto.PrivKey, resources network.ResourceManager, gated *gatedUpgrader) (libp2ptransport.Transport, error) {
+	muxers := []upgrader.StreamMuxer{{ID: yamuxProtocol, Muxer: yamuxMuxer{n.memory}}}
+	security, err := noise.New(noise.ID, key, muxers)
+	if err != nil {
+		return nil, err
+	}
+	gated.Upgrader, err = upgrader.New([]sec.SecureTransport{security}, muxers, nil, resources, nil, upgrader.WithAcceptTimeout(handshakeTimeout))
+	if err != nil {
+		return nil, err
+	}
+	dialer := func(ma.Multiaddr) (tcp.ContextDialer, error) { return tcpDialer{n.cfg.Listen.Addr()}, nil }
+	return tcp.NewTCPTransport(gated, resources, nil,
+		tcp.DisableReuseport(), tcp.WithConnectionTimeout(quicTimeout), tcp.WithDialerForAddr(dialer))
 }
 
 // describeTCP completes a session whose connection is of TCP.

@@ -25,7 +25,6 @@ type bootstraps struct {
 	*base
 	table  *table
 	dialer *dialer
-	reach  *reachability
 
 	list          []*bootstrap
 	next          int
@@ -44,8 +43,8 @@ type bootstrap struct {
 	sees      netip.Addr // this node's address, at the latest visit
 }
 
-func newBootstraps(b *base, t *table, d *dialer, r *reachability) *bootstraps {
-	bs := &bootstraps{base: b, table: t, dialer: d, reach: r}
+func newBootstraps(b *base, t *table, d *dialer) *bootstraps {
+	bs := &bootstraps{base: b, table: t, dialer: d}
 	for _, a := range b.cfg.Bootstraps {
 		bs.list = append(bs.list, &bootstrap{addresses: rotation{list: []wire.Address{a}}})
 	}
@@ -123,7 +122,7 @@ func (bs *bootstraps) gap(now time.Time, fewPeers, starved bool) time.Duration {
 func (bs *bootstraps) visit(now time.Time, b *bootstrap, purpose wire.Purpose) {
 	bs.dialer.start(now, &dial{
 		to: b.addresses.current(), purpose: purpose, name: b.name,
-		configured: true, askForAddresses: true, dialBack: !bs.reach.proved,
+		configured: true, askForAddresses: true,
 	})
 	b.addresses.advance()
 }

@@ -22,7 +22,6 @@ type dial struct {
 	affine          bool // for a random slot: drawn for its Affinity
 	drawn           bool // for a near slot: from the book, and not on a hint
 	askForAddresses bool // along with the hello
-	dialBack        bool // ask to be dialled back
 	// configured says that the operator gave the address. No limit holds such a dial
 	// back, and the node is the root of its own lineage.
 	configured bool
@@ -58,7 +57,7 @@ type dialer struct {
 }
 
 type avoidance struct {
-	node  wire.Address // without an endpoint, all of the node's
+	node  wire.Address
 	until time.Time
 }
 
@@ -92,14 +91,14 @@ func (dl *dialer) dialTo(id wire.PeerID) *dial {
 	return nil
 }
 
-// avoid leaves an address undialled for a while, except by a hole punch or to ask it to dial back.
+// avoid leaves an address undialled for a while, except by a hole punch.
 func (dl *dialer) avoid(node wire.Address, d time.Duration) {
 	dl.avoided = appendRecent(dl.avoided, avoidance{node, dl.env.Now().Add(d)}, maxAvoided)
 }
 
 func (dl *dialer) avoids(now time.Time, to wire.Address) bool {
 	return slices.ContainsFunc(dl.avoided, func(a avoidance) bool {
-		return (a.node == to || a.node == wire.Address{ID: to.ID}) && now.Before(a.until)
+		return a.node == to && now.Before(a.until)
 	})
 }
 
@@ -153,11 +152,6 @@ func (dl *dialer) start(now time.Time, d *dial) bool {
 	return true
 }
 
-// startAfter dials later, if it may then.
-func (dl *dialer) startAfter(wait time.Duration, d *dial) {
-	dl.env.After(wait, func() { dl.start(dl.env.Now(), d) })
-}
-
 func (dl *dialer) permits(now time.Time, d *dial) bool {
 	switch {
 	case !dl.running || !dl.free(now, d.to):
@@ -166,7 +160,7 @@ func (dl *dialer) permits(now time.Time, d *dial) bool {
 		return false
 	case dl.cfg.Hidden && d.purpose != wire.ForPin:
 		return false
-	case dl.avoids(now, d.to) && !d.dialBack && d.introducer == nil:
+	case dl.avoids(now, d.to) && d.introducer == nil:
 		return false
 	}
 	most := maxDials

@@ -28,7 +28,6 @@ type feelers struct {
 	judge     *judge
 	dialer    *dialer
 	own       *ownAddress
-	reach     *reachability
 	near      *nearSlots
 	discovery *discovery
 
@@ -157,8 +156,7 @@ func (f *feelers) send(now time.Time) bool {
 		return false
 	}
 	a, ok := f.next(now)
-	d := &dial{to: a, purpose: wire.ForFeeler, dialBack: !f.reach.proved && !f.searching}
-	if !ok || !f.dialer.start(now, d) {
+	if !ok || !f.dialer.start(now, &dial{to: a, purpose: wire.ForFeeler}) {
 		return false
 	}
 	if f.searching {

@@ -114,7 +114,7 @@ func play(r *rig, x *remote, op, arg byte) {
 		r.Served(p, int(arg)<<12)
 	default:
 		r.Received(p, []wire.Message{
-			&wire.Hello{Network: testNetwork, Purpose: wire.Purpose(arg), ListenPort: uint16(arg), DialBack: true},
+			&wire.Hello{Network: testNetwork, Purpose: wire.Purpose(arg), ListenPort: uint16(arg)},
 			&wire.Hello{}, &wire.Ping{}, &wire.Pong{}, &wire.Cancel{},
 			&wire.GetAddresses{Near: arg%2 == 0},
 			&wire.Addresses{Near: arg%2 == 0, List: []wire.Address{r.remotes[arg].Address, {}}},

@@ -92,12 +92,11 @@ func (h *handshake) sendHello(now time.Time, c *conn, purpose wire.Purpose, echo
 		Nonce:      h.keepalive.newNonce(now, c),
 		Echo:       echo,
 		Purpose:    purpose,
-		ListenPort: h.reach.portFor(c),
+		ListenPort: h.reach.port(),
 		ListenIP:   h.cfg.Advertise.Addr(),
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),
 		Weight:     h.tip.weight,
-		DialBack:   c.dialled() && c.dial.dialBack,
 	})
 }
 
@@ -135,7 +134,7 @@ func (h *handshake) stay(now time.Time, c *conn, m *wire.Hello) {
 func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port = m.Purpose, m.ListenPort
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
-	h.reach.onInbound(now, c, m)
+	h.reach.onInbound(c, m)
 	if c.purpose != wire.ForVisit && !h.admit(now, c) {
 		return
 	}

@@ -291,19 +291,6 @@ func TestIdlersCannotKeepOutThoseWhoComeForNearness(t *testing.T) {
 	}
 }
 
-func TestInboundPeersCannotMakeANodeDialWithoutBound(t *testing.T) {
-	r, _ := settled(t)
-	inboundPeers := r.crowd(100, 100, near)
-	for _, x := range inboundPeers {
-		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, ListenPort: x.At.Port(), DialBack: true})
-		r.Close(x.peer)
-	}
-	r.run(dialBackDelay + time.Second)
-	if n := len(slices.DeleteFunc(inboundPeers, func(x *remote) bool { return !slices.Contains(r.dialled, x.Address) })); n == 0 || n > dialBackBurst+1 {
-		t.Errorf("%d were dialled back", n)
-	}
-}
-
 func TestNeitherAVisitNorAnEarlyHelloGetsRoundAdmission(t *testing.T) {
 	for _, purpose := range []wire.Purpose{wire.ForVisit, wire.ForRandom} {
 		r, _ := settled(t)

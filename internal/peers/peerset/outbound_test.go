@@ -114,7 +114,8 @@ func TestNothingOutsideTheAllowedNetsIsDialled(t *testing.T) {
 	allowed := netip.MustParsePrefix("20.0.0.0/12")
 	r.boot(Config{AllowNets: []netip.Prefix{allowed}}, crowd[0], crowd[200])
 	r.Seek(crowd[201].Address)
-	r.Received(r.connect(crowd[202], false), &wire.Hello{Network: testNetwork, ListenPort: 7400, DialBack: true})
+	r.call(crowd[202], wire.ForRandom)
+	r.dialBack(crowd[202], crowd[202].At)
 	r.Close(crowd[202].peer)
 	if r.Add(crowd[203].Address) == nil {
 		t.Error("a pin outside the allowed nets was accepted")

@@ -17,7 +17,7 @@ const (
 	// perIntroducer bounds the peers, in each direction, that one introducer chooses.
 	perIntroducer = 4
 	// punchAfter leaves time for a dial back to show that the node needs no punching.
-	punchAfter = dialBackDelay + 2*time.Second
+	punchAfter = 5 * time.Second
 	// introductionGap is the least time between two requests of one kind to an introducer.
 	introductionGap = 2 * time.Second
 	// requestsPerTick spreads the handshakes out.

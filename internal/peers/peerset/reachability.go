@@ -2,39 +2,42 @@ package peerset
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
 const (
-	// dialBackDelay lets the visit end first: there is one connection a peer.
-	dialBackDelay = 3 * time.Second
-	// A node is unreachable once this many nodes have been asked to dial it
-	// back, this long has passed, and nobody at all has dialled it.
-	unreachableAsks  = 2
-	unreachableAfter = 20 * time.Second
-	// releaseFor is how long a peer is left unconnected so that it can dial back.
-	releaseFor = 2*dialBackDelay + time.Second
+	// A node is unreachable once this many dial-backs have failed, this long has
+	// passed, and nobody at all has dialled it.
+	unreachableFailures = 2
+	unreachableAfter    = 20 * time.Second
+	// askAfter is how long a peer has been joined before it is asked, so that the request
+	// cannot overtake the end of the hello.
+	askAfter = time.Second
+	// The gap between requests grows with the time for which the node has not known. Once it
+	// does, it asks only to notice that its port has been opened, or that peers have lied.
+	minAskGap = time.Second
+	maxAskGap = 45 * time.Second
 )
 
-// reachability finds out whether this node can be dialled, by asking to be dialled
-// back, and does the same favour for others.
+// reachability finds out whether this node can be dialled, by asking its peers to dial it
+// back, and decides for whom it does the same. The Env runs the protocol, libp2p's AutoNAT.
 type reachability struct {
 	*base
-	table  *table
-	judge  *judge
-	dialer *dialer
-	own    *ownAddress
+	table *table
+	own   *ownAddress
 
 	proved bool // another node has dialled this one
 	// provedOutside says that one did so from beyond this node's private network, if it is in one.
 	provedOutside bool
-	asks          int // for a dial back
-	releases      int // see review
-	releasedAt    time.Time
+	failures      int // of dial-backs to this node
+	asking        bool
+	askAt         time.Time
 	dialBacks     tokenbucket.Bucket
 }
 
@@ -42,42 +45,52 @@ func (r *reachability) verdict() Reachability {
 	switch {
 	case r.proved:
 		return Reachable
-	case r.cfg.ListenPort == 0:
-		return Unreachable
-	// In a small network nobody dials back, because everybody is connected already.
-	case r.asks >= unreachableAsks && r.ticked.Sub(r.started) > unreachableAfter && r.table.canReplace(),
-		r.releases >= unreachableAsks && r.ticked.Sub(r.releasedAt) > releaseFor:
+	case r.cfg.ListenPort == 0, r.failures >= unreachableFailures && r.ticked.Sub(r.started) > unreachableAfter:
 		return Unreachable
 	}
 	return ReachUnknown
 }
 
-func (r *reachability) answered(d *dial) {
-	if d.dialBack {
-		r.asks++
+// tick asks the peers that this node has dialled in turn, until it has been reached.
+func (r *reachability) tick(now time.Time) {
+	if r.proved || r.cfg.ListenPort == 0 || r.asking || now.Before(r.askAt) {
+		return
 	}
+	servers := r.table.that(func(c *conn) bool {
+		return c.dialled() && !c.Punched && c.observation.ip.IsValid() && now.Sub(c.since) >= askAfter
+	})
+	if len(servers) == 0 {
+		return
+	}
+	// Defence: peers that deny a dial-back do not keep the others from being asked.
+	c := slices.MinFunc(servers, func(a, b *conn) int { return a.askedToDialBack.Compare(b.askedToDialBack) })
+	at := r.cfg.Advertise
+	if !at.IsValid() {
+		at = netip.AddrPortFrom(c.observation.ip, r.cfg.ListenPort)
+	}
+	r.asking, c.askedToDialBack = true, now
+	r.env.AskDialBack(c.Peer, at, func(outcome machine.DialBack) { r.answered(c, outcome) })
 }
 
-// review lets a node in a small network learn whether it is reachable: it releases
-// one peer for a moment, and asks that peer to dial back.
-func (r *reachability) review(now time.Time) {
-	due := now.Sub(r.started) >= unreachableAfter && now.Sub(r.releasedAt) >= 2*releaseFor
-	if !due || r.verdict() != ReachUnknown || r.table.canReplace() {
-		return
+func (r *reachability) answered(server *conn, outcome machine.DialBack) {
+	switch outcome {
+	case machine.DialBackArrived:
+		r.dialledFrom(server.Remote.Addr())
+	case machine.DialBackFailed:
+		r.failures++
 	}
-	random := r.table.holders(wire.ForRandom)
-	if len(random) < 3 {
-		return
+	now, gap := r.env.Now(), maxAskGap
+	if r.failures < unreachableFailures {
+		gap = min(max(now.Sub(r.started)/4, minAskGap), maxAskGap)
 	}
-	c := r.judge.worst(random)
-	if r.tip.stale(now) || r.judge.mainSupplier(c) {
-		return
+	r.asking, r.askAt = false, now.Add(r.jitter(gap))
+}
+
+func (r *reachability) dialledFrom(ip netip.Addr) {
+	r.proved = true
+	if !ip.IsPrivate() || r.own.ip.IsPrivate() {
+		r.provedOutside = true
 	}
-	r.table.drop(c, wire.ByeDone)
-	r.releases++
-	r.releasedAt = now
-	r.dialer.avoid(wire.Address{ID: c.ID}, releaseFor)
-	r.dialer.startAfter(time.Second, &dial{to: c.dial.to, dialBack: true})
 }
 
 // port is 0 for a node that cannot be reached, which spares others from dialling it.
@@ -86,19 +99,6 @@ func (r *reachability) port() uint16 {
 	if r.cfg.Hidden || r.verdict() == Unreachable {
 		return 0
 	}
-	return r.publicPort()
-}
-
-// portFor still names the port when asking to be dialled back, so that a node
-// notices when it is opened.
-func (r *reachability) portFor(c *conn) uint16 {
-	if c.dialled() && c.dial.dialBack {
-		return r.publicPort()
-	}
-	return r.port()
-}
-
-func (r *reachability) publicPort() uint16 {
 	if r.cfg.Advertise.IsValid() {
 		return r.cfg.Advertise.Port()
 	}
@@ -107,15 +107,12 @@ func (r *reachability) publicPort() uint16 {
 
 // onInbound takes the hello of a node that has dialled this one, and records where it
 // listens. Only the IP address that it dialled from is proved. Any other is hearsay.
-func (r *reachability) onInbound(now time.Time, c *conn, m *wire.Hello) {
+func (r *reachability) onInbound(c *conn, m *wire.Hello) {
 	if c.Punched {
 		return
 	}
-	r.proved = true
 	from := c.Remote.Addr()
-	if !from.IsPrivate() || r.own.ip.IsPrivate() {
-		r.provedOutside = true
-	}
+	r.dialledFrom(from)
 	a, ok := r.cfg.addressOf(c)
 	if c.elsewhere {
 		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}
@@ -131,9 +128,29 @@ func (r *reachability) onInbound(now time.Time, c *conn, m *wire.Hello) {
 	} else {
 		r.book.Met(a)
 	}
-	// If the address is a third party's, the peer has paid a whole handshake for the start of one.
-	// Defence: dial-backs are rate-limited.
-	if m.DialBack && r.dialBacks.Allow(now, dialBackLimit) {
-		r.dialer.startAfter(dialBackDelay, &dial{to: a})
+}
+
+// MayDialBack implements machine.DialBackPolicy.
+func (r *reachability) MayDialBack(p *machine.Peer, at netip.AddrPort) bool {
+	c, a := connOf(p), wire.Address{ID: p.ID, At: at}
+	switch {
+	// Defence: only an admitted peer that has dialled a node is dialled back.
+	case c == nil || c.phase != joined || c.Outbound || c.Punched || r.cfg.Hidden:
+		return false
+	// Defence: no private or forbidden address is dialled back.
+	case !r.cfg.allowed(a) || !addrbook.Plausible(a, c.Remote.Addr()):
+		return false
 	}
+	// Defence: dial-backs are rate-limited.
+	return r.dialBacks.Allow(r.env.Now(), dialBackLimit)
+}
+
+// DialledBack implements machine.DialBackPolicy. A dial-back tests an address as any dial does.
+func (r *reachability) DialledBack(to wire.Address, reached bool) {
+	if !reached {
+		r.book.Failed(to)
+		return
+	}
+	r.book.Met(to)
+	r.book.Answered(to)
 }

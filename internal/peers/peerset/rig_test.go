@@ -31,6 +31,8 @@ type rig struct {
 	dialled  []wire.Address
 	punched  []wire.Address
 	expected []wire.Address // holes opened
+	asked    []dialRequest
+	serving  machine.DialBackPolicy
 	stored   []byte
 	saves    int
 	logged   bytes.Buffer
@@ -50,16 +52,17 @@ func (t *rigTimer) Stop() { t.f = nil }
 // remote is another node, which answers whatever it is asked after its rtt.
 type remote struct {
 	wire.Address
-	rtt     time.Duration
-	silent  bool
-	full    bool
-	tcp     bool
-	arrived int64 // bytes of its answers
-	weight  uint64
-	knows   []*remote // a sample is its answer to GetAddresses
-	hints   []*remote // the same for near ones
-	friends []*remote // it introduces one of them whenever it is asked
-	sees    netip.AddrPort
+	rtt       time.Duration
+	silent    bool
+	full      bool
+	tcp       bool
+	dialsBack bool  // otherwise it says that it has failed to
+	arrived   int64 // bytes of its answers
+	weight    uint64
+	knows     []*remote // a sample is its answer to GetAddresses
+	hints     []*remote // the same for near ones
+	friends   []*remote // it introduces one of them whenever it is asked
+	sees      netip.AddrPort
 
 	peer  *machine.Peer
 	heard []wire.Message
@@ -206,12 +209,39 @@ func (r *rig) ExpectPunch(from wire.Address, _ *machine.Peer) {
 		if x.Address == from && !x.silent {
 			r.After(x.rtt, func() {
 				if x.peer == nil {
-					hello := &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForPunch, ListenPort: x.At.Port(), DialBack: true}
+					hello := &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForPunch, ListenPort: x.At.Port()}
 					r.Received(r.attach(x, &machine.Peer{Punched: true}), hello)
 				}
 			})
 		}
 	}
+}
+
+type dialRequest struct {
+	server *remote
+	at     netip.AddrPort
+}
+
+func (r *rig) AskDialBack(server *machine.Peer, at netip.AddrPort, done func(machine.DialBack)) {
+	x, outcome := r.byPeer[server], machine.DialBackFailed
+	if x.dialsBack {
+		outcome = machine.DialBackArrived
+	}
+	r.asked = append(r.asked, dialRequest{x, at})
+	r.After(3*x.rtt, func() { done(outcome) })
+}
+
+func (r *rig) ServeDialBacks(policy machine.DialBackPolicy) { r.serving = policy }
+
+// dialBack has x ask to be dialled at an endpoint, and reports whether that was granted.
+func (r *rig) dialBack(x *remote, at netip.AddrPort) bool {
+	if x.peer == nil || !r.serving.MayDialBack(x.peer, at) {
+		return false
+	}
+	to := wire.Address{ID: x.ID, At: at}
+	r.dialled = append(r.dialled, to)
+	r.serving.DialledBack(to, slices.ContainsFunc(r.remotes, func(x *remote) bool { return x.Address == to && !x.silent }))
+	return true
 }
 
 func (r *rig) reachOut(to wire.Address, punched bool, done func(*machine.Peer, error)) {

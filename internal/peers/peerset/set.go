@@ -75,14 +75,14 @@ func New(env machine.Env, cfg Config) *Set {
 	s.judge = newJudge(b, s.table)
 	s.own = &ownAddress{base: b, table: s.table, judge: s.judge}
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
-	s.reach = &reachability{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
-	s.bootstraps = newBootstraps(b, s.table, s.dialer, s.reach)
+	s.reach = &reachability{base: b, table: s.table, own: s.own}
+	s.bootstraps = newBootstraps(b, s.table, s.dialer)
 	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
 	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.history = &historySlots{base: b, table: s.table, dialer: s.dialer, own: s.own}
 	s.feelers = &feelers{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own,
-		reach: s.reach, near: s.near, discovery: s.discovery}
+		near: s.near, discovery: s.discovery}
 	s.puncher = &puncher{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach}
 	s.introducer = &introducer{base: b, table: s.table, judge: s.judge}
 	s.inbound = &inboundSlots{base: b, table: s.table, judge: s.judge, own: s.own}
@@ -108,6 +108,7 @@ func (s *Set) Start(part machine.Part) {
 	s.random.start(now)
 	s.near.start(now)
 	s.bootstraps.start()
+	s.env.ServeDialBacks(s.reach)
 	s.timer = s.env.After(0, s.tick)
 }
 
@@ -138,6 +139,7 @@ func (s *Set) tick() {
 		s.feelers.tick(now)
 		s.review(now)
 		s.fill(now)
+		s.reach.tick(now)
 		s.puncher.tick(now)
 	}
 	s.saver.tick(now)
@@ -151,7 +153,6 @@ func (s *Set) review(now time.Time) {
 	s.reviewAt = now.Add(time.Second)
 	s.judge.review(now)
 	s.own.countVotes(s.bootstraps.reports())
-	s.reach.review(now)
 	s.history.review(now)
 	s.inbound.review(now)
 	s.near.review(now)
@@ -244,7 +245,6 @@ func (s *Set) handle(c *conn, m wire.Message) {
 // answered decides whether to stay with a node that has answered a dial.
 func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
-	s.reach.answered(c.dial)
 	s.bootstraps.answered(c)
 	// Defence: a starved node tries whoever claims to be ahead.
 	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) {

@@ -44,9 +44,12 @@ func TestANodeTellsItsPeersTheAdvertisedAddress(t *testing.T) {
 	r := newRig(t)
 	seed, at := r.crowd(1, 1, near)[0], netip.MustParseAddrPort("8.8.4.4:9000")
 	r.boot(Config{Advertise: at}, seed)
-	r.run(time.Second)
-	if hello := sent[*wire.Hello](seed)[0]; hello.ListenIP != at.Addr() || hello.ListenPort != at.Port() || !hello.DialBack {
+	r.run(5 * time.Second)
+	if hello := sent[*wire.Hello](seed)[0]; hello.ListenIP != at.Addr() || hello.ListenPort != at.Port() {
 		t.Errorf("its hello is %+v", hello)
+	}
+	if len(r.asked) == 0 || r.asked[0].at != at {
+		t.Errorf("it asked to be dialled back at %v", r.asked)
 	}
 }
 
@@ -60,15 +63,14 @@ func TestAnAdvertisedAddressIsPassedOnOnlyOnceItHasAnswered(t *testing.T) {
 		shared := func() []wire.Address {
 			return r.book.Share(wire.MaxAddresses, asker.At.Addr(), false, func(wire.Address) bool { return true })
 		}
-		gateway := &remote{Address: wire.Address{ID: listener.ID, At: netip.MustParseAddrPort("30.0.0.1:50000")}, silent: true}
+		gateway := &remote{Address: wire.Address{ID: listener.ID, At: netip.MustParseAddrPort("30.0.0.1:50000")}, rtt: near}
 		p := r.connect(gateway, false)
-		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: listener.At.Addr(), ListenPort: listener.At.Port(), DialBack: true})
+		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: listener.At.Addr(), ListenPort: listener.At.Port()})
+		r.run(near)
 		if _, named := r.Address(p); named || len(shared()) > 0 {
 			t.Fatalf("a mere claim is passed on: %v", shared())
 		}
-		r.Close(p)
-		r.run(20 * time.Second)
-		if !slices.Contains(r.dialled, listener.Address) || slices.Contains(shared(), listener.Address) != truthful {
+		if !r.dialBack(gateway, listener.At) || slices.Contains(shared(), listener.Address) != truthful {
 			t.Errorf("truthful: %v; dialled %v and passes on %v", truthful, r.dialled, shared())
 		}
 	}
@@ -80,7 +82,7 @@ func TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress(t *testing.T) {
 	inboundPeers := r.crowd(2, 2, near)
 	for i, ip := range []string{"10.0.0.1", "99.0.0.1"} {
 		p := r.connect(inboundPeers[i], false)
-		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: netip.MustParseAddr(ip), ListenPort: 22, DialBack: true})
+		r.Received(p, &wire.Hello{Network: testNetwork, Nonce: 1, ListenIP: netip.MustParseAddr(ip), ListenPort: 22})
 		r.Close(p)
 	}
 	r.run(20 * time.Second)

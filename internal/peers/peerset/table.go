@@ -45,14 +45,15 @@ type conn struct {
 	messages, ownMessages tokenbucket.Bucket // the Set's
 
 	// Each of these belongs to the type that is named, and is declared beside it.
-	record      reputation.Record // judge
-	activity    activity          // keepalive
-	observation observation       // ownAddress
-	exchange    exchangeState     // discovery
-	hints       hintState         // nearSlots
-	punch       punchState        // puncher
-	applicant   applicantState    // introducer
-	askedLeads  bool              // feelers
+	record          reputation.Record // judge
+	activity        activity          // keepalive
+	observation     observation       // ownAddress
+	exchange        exchangeState     // discovery
+	hints           hintState         // nearSlots
+	punch           punchState        // puncher
+	applicant       applicantState    // introducer
+	askedLeads      bool              // feelers
+	askedToDialBack time.Time         // reachability
 }
 
 // connOf is nil unless p is connected.
