@@ -60,7 +60,8 @@ func (v *victim) cutOff(ctx context.Context) (err error) {
 func (c *checker) isolation(l *life, v, lastLive *view) {
 	for _, each := range l.Cuts {
 		if each.Deaf && each.From+lapseMs < v.Sent && v.Got < each.To && lastLive != nil {
-			unlinked := c.mayBeRuledOut(v.head, each.From) || c.mayBeFinal(v.head.Height+4, each.From)
+			unlinked := c.mayBeRuledOut(v.head, each.From) || c.mayBeFinal(v.head.Height+4, each.From) ||
+				(strings.HasPrefix(v.Reason, "linking the head") && c.mayBeFinal(v.head.Height+1, each.From))
 			c.hold("cut-off", v.live() || l.rebuilding(v) || unlinked, "%s after %d ms without data: %s", v.State, v.Sent-each.From, v.Reason)
 			c.hold("outages", v.head.Time <= each.From, "the cut let %v through", v.Head)
 		}

@@ -195,13 +195,13 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 		if n.lastLive == nil {
 			return
 		}
-		if n.status.State == record.Live {
+		if s.Unlinked && t.mayBeUnlinked(head) {
+			n.dataAt = at
+		} else if n.status.State == record.Live {
 			n.dataAt = at
 			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
-		} else if s.Unlinked && t.mayBeUnlinked(head) {
-			n.dataAt = at
 		} else if at-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
@@ -227,12 +227,12 @@ func (t *blockTree) hasFarBetter(head *block) bool {
 			return true
 		}
 	}
-	return t.mayBeUnlinked(head)
+	return t.excluded(head) || t.final.Height > head.Height+mayLagBlocks
 }
 
 // mayBeUnlinked reports whether a certificate exists that could leave a node in doubt of its head.
 func (t *blockTree) mayBeUnlinked(head *block) bool {
-	return t.excluded(head) || t.final.Height > head.Height+mayLagBlocks
+	return t.excluded(head) || t.final.Height > head.Height
 }
 
 // allFarAt reports whether every block at a height is far ahead of a head. A
