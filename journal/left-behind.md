@@ -80,4 +80,28 @@ and trials that add nothing pause for a minute. All eight pass, at 190 s. A roun
 
 ## What it cost
 
-In `overload` on 100 nodes the slow nodes use 0.60 to 0.65 of their link in two runs, against 0.71 before. The cause was not isolated. Trying more peers is the likeliest, since those nodes are slower than the chain by design.
+In `overload` on 100 nodes the slow nodes use 0.60 to 0.65 of their link in two runs, against 0.71 before. On 60 nodes it is 0.30 to 0.47 in three seeds, and 0.73 to 0.75 without `breadth.go`.
+The first trial credits the start of the download to the added peers, and whole blocks from further peers then starve the oldest. Waiting for a steady intake and withdrawing a failed trial gave 0.57 to 0.67, but a slower recovery, and was not kept.
+
+## When fetching only keeps pace
+
+A node returned to the relay once its backlog was about a second old. That assumed that a node which keeps pace will empty its backlog. But a block is passed on only when it is whole, so over narrow paths
+or many thin hops several are always on their way. A node that has fetched under 1.25 times the chain's rate for 8 s now subscribes again with its backlog, and stays (`standstill.go`).
+
+| Not live at the end | Before | After |
+|---|---|---|
+| The outage of a thin publisher, 20 nodes, 110 blocks, seeds 2 to 5 | 19 in each | 0 in each; the worst lag is 145 to 176 s |
+| Ten nodes whose paths carry 1 Mbit/s, 60 blocks, one seed | 2 | 0; the worst lag is 34 s |
+| World 9176 on 70 nodes, three takes | 9, 69, 69 | 19, 8, 8 |
+
+World 9176 varies too much to show a gain or a loss. `tip-4000` on 300 nodes gives an equal report. A subscriber's backlog gets only what the stream leaves, so the rule is narrow:
+
+- **Not where peaks exceed the link.** In world 9018 on 40 nodes the wider rule took the median lag from 15 s to 4 or 5 in some runs, and to 17 in another. On 80 nodes 79 were still not live.
+  Never leaving the relay gave 3.8 s, and 18 of 40 not live in the last burst. So nodes that leave do harm the rest, but that world is not mended.
+- **Not behind a possible bottleneck, nor without UDP.** In world 9176 such nodes lost ground in the relay, and one missed every block.
+- **Not with a sole supplier.** The stream then starved the only path, and the head stood still. That guard, and giving up after 20 s without a block, came after the figures above.
+- **Waiting 20 s in place of 8** left half of the network behind at the end of the outage's run.
+- **Excusing only the old backlog, or staying while most peers are behind,** did little for world 9018.
+
+Among drippers, `breadth.go` also took the gain from better peers for a gain from more, and kept five at work on 1 Mbit/s. It now drops those that the fastest makes needless.
+The test's case then missed its 6 s in none of 40 seeds, against 2. That is weak evidence, and the worst took 5.9 s.

@@ -133,7 +133,8 @@
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
 - **In world 20159 five nodes stay about 50 s behind for good, which breaks promise 5.** They seem to be a site whose bottleneck has room for six copies. In 20081 a site of about 103 nodes has not recovered after two minutes.
 - A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
-- **A thin network that falls behind as a whole may never reach the tip again**, if its publisher is thin too (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5 ([left-behind.md](left-behind.md)).
+- **A thin network whose bursts exceed its links may never reach the tip again** once it has fallen behind as a whole (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5.
+  With a steady chain it does return, but over two minutes after an outage of 20 s ([left-behind.md](left-behind.md#when-fetching-only-keeps-pace)).
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
   Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
 - On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
@@ -168,16 +169,15 @@ See [congestion-collapse.md](congestion-collapse.md).
 
 - **A site behind a bottleneck recovers only after it has fallen up to a minute behind**, and may fall behind again as its nodes return to the relay ([left-behind.md](left-behind.md)). Worlds 5100 and 9189 have a p99 of over 10 s, and in some runs end in such a relapse.
   Worlds 9176 and 5179 end with 9 and 3 nodes not live. A node without UDP sees no losses, so it never confirms a jam, and its streams crowd out the others.
-- A node whose every path carries under a third of the chain's rate keeps pace once it has left the relay, but several seconds behind, and does not return. Its estimate of its downlink is then only what arrives.
+- A node whose every path carries under a third of the chain's rate can fall half a minute behind. It returns to the relay only if it has UDP, and while its estimate of its downlink, which sinks to what arrives, has room for the stream.
 - Two near peers that claim to be behind can make a node that is already falling behind wait 30 s for them, and again at growing intervals. With a third of the far peers that it dialled, they can make that ten minutes. No adversary does this yet.
 - Four peers that keep an uplink full can keep a recent block from its other peers for 30 s, and make them rest after each refusal. No adversary does this either.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
-- Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, all end a run of a minute not live, though the link has room for six copies (one seed).
-- A node whose every path carries 1 Mbit/s can leave the relay and then fetch more slowly than the chain, while others like it stay subscribed and keep up (11 of 16 runs on 100 nodes ended with a node behind).
-- Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73.
+- Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, need about two minutes to settle at the tip, and are up to 27 s behind until then (one seed).
+- Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73. The cause is the trial of more peers in `breadth.go`.
 - The case "tiny segments among drippers" of `TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` missed its limit of 6 s on 4 of 44 seeds at `3f16709`, by up to 10 s. The test's own seed passes, but a harmless change once took it to 52 s. The cause is not known.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).

@@ -27,8 +27,9 @@ type breadth struct {
 	nextAt time.Time
 }
 
-// review takes in the peers that are sending, and the bytes a second that they bring and that the chain needs.
-func (b *breadth) review(now time.Time, sending int, rate, chainRate float64) {
+// review takes in the peers that are sending, and the bytes a second that they bring,
+// that the fastest has brought, and that the chain needs.
+func (b *breadth) review(now time.Time, sending int, rate, fastest, chainRate float64) {
 	if rate < b.rate/2 && !b.trying {
 		b.peers, b.proven = 0, 0 // the link has changed, or the download is over
 	}
@@ -43,6 +44,10 @@ func (b *breadth) review(now time.Time, sending int, rate, chainRate float64) {
 	switch {
 	case failed:
 		b.nextAt = now.Add(beliefDoubling)
+	case rate >= ampleCopies*chainRate && fastest*float64(b.proven) > 2*rate:
+		// Half as many would do, so the gain came from better peers. Spare ones only delay the oldest block.
+		b.proven--
+		b.peers, b.nextAt = b.proven, now.Add(breadthTime)
 	case sending > 0 && rate < ampleCopies*chainRate:
 		b.peers = min(sending+(sending+1)/2, maxBreadth)
 		b.rate, b.trying, b.nextAt = rate, true, now.Add(breadthTime)
@@ -59,5 +64,5 @@ func (r *round) reviewBreadth(old bool) {
 		}
 	}
 	_, chainRate := r.scheduler.forecast.rates()
-	r.breadth.review(r.now, sending, r.inflow.rate(r.now), chainRate)
+	r.breadth.review(r.now, sending, r.inflow.rate(r.now), r.inflow.fastest, chainRate)
 }

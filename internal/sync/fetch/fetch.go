@@ -110,14 +110,15 @@ type Fetcher struct {
 	slivers    sliverBudget
 	claims     tokenbucket.Bucket // checks of all peers' headers and certificates
 
-	scheduler scheduler
-	site      site
-	breadth   breadth
-	drift     drift
-	telling   telling
-	finality  finality
-	search    search
-	counters  Counters
+	scheduler  scheduler
+	site       site
+	breadth    breadth
+	drift      drift
+	standstill standstill
+	telling    telling
+	finality   finality
+	search     search
+	counters   Counters
 }
 
 // New makes a Fetcher. Its Changed must be called whenever the local chain changes.

@@ -74,6 +74,7 @@ type outlook struct {
 	large   bool // or more than its link carries in seconds
 	jammed  bool // see site
 	starved bool // fetching brings nothing
+	futile  bool // or too little to reach the tip; see standstill
 }
 
 // decide reports whether following has changed.
@@ -86,7 +87,7 @@ func (s *scheduler) decide(now time.Time, o outlook) bool {
 	if !s.following && !o.starved && (tooThin || heldOff) {
 		following = false
 	}
-	following = following && !o.jammed
+	following = (following || o.futile) && !o.jammed
 	if following == s.following {
 		return false
 	}
@@ -132,7 +133,8 @@ func (r *round) schedule() {
 	r.reviewSite(old)
 	r.reviewBreadth(old)
 	starved := old && r.now.Sub(later(r.search.progressAt, s.changedAt)) > stuckAfter && intake < s.downlink/idleShare
-	if s.decide(r.now, outlook{projection: projection, old: old, large: large || long, starved: starved, jammed: r.site.jammed}) {
+	futile := r.reviewStandstill(old || large, long, projection)
+	if s.decide(r.now, outlook{projection: projection, old: old, large: large || long, starved: starved, futile: futile, jammed: r.site.jammed}) {
 		r.config.Relay.Follow(s.following)
 	}
 }

@@ -77,9 +77,10 @@ func (f *forecast) rates() (pushed, fetched float64) {
 type projection struct {
 	// fits says that it carries the mean rate with enough to spare for making up after bad
 	// parents, and the peaks without a backlog that fetching would have avoided.
-	fits  bool
-	spare float64 // bytes a second, on average
-	share float64 // of the downlink, likewise
+	fits   bool
+	smooth bool    // no peak would queue for more than shortBacklogTime
+	spare  float64 // bytes a second, on average
+	share  float64 // of the downlink, likewise
 }
 
 // presses reports that answers would often have to wait for the stream.
@@ -96,7 +97,8 @@ func (f *forecast) on(downlink float64) projection {
 		fetched = max(fetched-drained, 0) + s.fetched
 		mostPushed, mostFetched = max(mostPushed, pushed), max(mostFetched, fetched)
 	}
-	wasteful := mostPushed > max(rate*shortBacklogTime.Seconds(), wastefulFactor*mostFetched)
+	p.smooth = mostPushed <= rate*shortBacklogTime.Seconds()
+	wasteful := !p.smooth && mostPushed > wastefulFactor*mostFetched
 	p.fits = p.share <= fullShare && !wasteful
 	return p
 }

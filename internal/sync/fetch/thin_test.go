@@ -40,3 +40,25 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`, c.chain,
 		})
 	}
 }
+
+// Whole blocks take half a minute to cross this network, so fetching alone never ends its backlog.
+func TestAThinNetworkReachesTheTipAgainAfterItsThinPublisherWasCutOff(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+warmup: 20s
+blocks: 90
+nodes:
+  - {name: thin, count: 19, bootstraps: 3, links: [{down: 10Mbit}]}
+  - {role: sequencer, links: [{down: 20Mbit}]}
+events: [{do: partition, at: 2s, for: 20s, group: sequencer}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	recorded, err := sim.Run(t.Context(), s.Plan(1), sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := report.New(recorded, s).Err(); err != nil {
+		t.Error(err)
+	}
+}
