@@ -241,6 +241,27 @@ func TestStories(t *testing.T) {
 				s.says(syncing, s.a[1], func(st *Status) { st.Unlinked = true })
 			}
 		}},
+		{"refusing for a certificate just above the head", "", func(s *story) {
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), s.a[10].Ref(), s.FinalityKey))
+			s.says(live, s.a[9])
+			for range 8 {
+				s.says(syncing, s.a[9], func(st *Status) { st.Unlinked = true })
+			}
+		}},
+		{"refusing there for another reason", "3: refuses", func(s *story) {
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), s.a[10].Ref(), s.FinalityKey))
+			s.says(live, s.a[9])
+			for range 8 {
+				s.says(syncing, s.a[9])
+			}
+		}},
+		{"refusing for the head's own certificate", "3: refuses", func(s *story) {
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), s.a[9].Ref(), s.FinalityKey))
+			s.says(live, s.a[9])
+			for range 8 {
+				s.says(syncing, s.a[9], func(st *Status) { st.Unlinked = true })
+			}
+		}},
 		{"answering while far behind", "3: live at", func(s *story) {
 			s.says(live, s.a[1], func(st *Status) { st.Headers = 10 })
 			s.says(live, s.a[2], func(st *Status) { st.Headers = 10 })
