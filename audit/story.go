@@ -287,6 +287,9 @@ func (s *story) damage(node int) error {
 	if err == nil {
 		err = v.damage(&v.life.settings)
 	}
+	if err == nil && v.disk != "" {
+		err = v.disk.sync() // or a later power cut would empty a file that the audit has rewritten
+	}
 	return errors.Join(err, v.start(storyLife(node)))
 }
 
