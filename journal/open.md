@@ -101,7 +101,7 @@
 ## The libp2p host
 
 - It made `internal/net/p2p` 500 lines longer, and leans on three things that the library does not promise: `Conn.As`, the methods that its QUIC streams inherit, and a lent socket that calls itself a wildcard. Tests fail if any changes.
-- AutoNAT has had no review but its author's. The simulator charges a dial-back a fixed time. Dial-backs have a fixed rate, which does not fall on a thin link as that of dials does.
+- AutoNAT has been reviewed once, by reading. Four admitted peers can use up a node's dial-backs. The simulator charges a dial-back a fixed time. Dial-backs have a fixed rate, which does not fall on a thin link as that of dials does.
   Bootstraps no longer test their visitors' addresses, so an advertised address is first passed on by the peer that dialled it back.
 - DCUtR and its circuits add about 350 lines, and have been reviewed once, by reading. A hostile introducer that leaves a circuit unanswered can hold up punches to the node that it named for a minute.
   The simulator charges a circuit a fixed time, with no loss or queue.
