@@ -109,3 +109,6 @@ Replaying it instead would have brought back old progress and old verdicts. Sync
 
 One of 10,000 fresh seeds of the state's test (60008103) held 17.05 MB where 16.78 are allowed. A window above finality overwrote large values in one bucket again and again,
 and one task held every earlier value a second time, in its undo records. Such a window now ends at half the bytes. With the default memory that is over 50 full blocks.
+
+The next 10,000 had one more (62008356): 39 MB where two workers may hold 33.6. The pool ran four tasks at once however small the budget, and with large values each held about 9 MB.
+The least is now two. Only a `--memory` under 48 MiB is affected.

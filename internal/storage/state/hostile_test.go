@@ -489,6 +489,10 @@ func TestAWindowThatOverwritesItsOwnLargeValuesKeepsItsUndoRecordsWithinTheBudge
 	liveOnce(t, 60008103)
 }
 
+func TestASmallBudgetRunsFewTasksAtOnce(t *testing.T) {
+	liveOnce(t, 62008356)
+}
+
 // A kill leaves records at the end of a segment whose offsets the next segment
 // takes again. They are intact, and must not stand in for that one's.
 func TestALostSegmentIsNotAnsweredFromTheStaleTailOfAnother(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	// state does not fit in memory. maxTasks bounds the memory of them all.
 	tasksPerWorker = 4
 	maxTasks       = 32
+	// Any budget allows minTasks, so that one can read while another computes.
+	minTasks = 2
 	// One task may run for each budgetBytesPerTask of the memory budget. Tasks come near
 	// their limits only when values are very large.
 	budgetBytesPerTask = 6 << 20
@@ -27,7 +29,7 @@ type pool struct {
 }
 
 func newPool(workers, memoryBytes int) *pool {
-	size := min(workers*tasksPerWorker, maxTasks, max(memoryBytes/budgetBytesPerTask, tasksPerWorker))
+	size := min(workers*tasksPerWorker, maxTasks, max(memoryBytes/budgetBytesPerTask, minTasks))
 	return &pool{turns: make(chan struct{}, size)}
 }
 
