@@ -11,7 +11,6 @@
 - With `--allow-stale-start`, a node that has lost its newest blocks to damage answers below its former head until it has fetched them again.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
-- The swarm has not run a full 10,000 seeds since the last fix to the stages.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
 - The fall of `saved.headers` that was seen once in a thousand restarts was reproduced only with reorgs; see [returning-nodes.md](returning-nodes.md).
 
@@ -23,7 +22,9 @@
 ## The lab
 
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
-- The simulator gives `fast` a p99 of 188 ms with the first relay, where real processes gave a second or more. Nobody has looked for the cause.
+- The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
+- An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
+- In an hour's soak, descriptors rose from 40 to 49.
 - Whether a hole punch works is drawn for each pair. Real failures cluster at the nodes whose NAT cannot be punched at all, and those are not modelled.
 - Real runs of the lab punched no hole when that was tried, on 13 nodes. A node has one emulated socket, so calls get through its NAT wherever it has dialled, and it takes itself for reachable. Only `.ci/nat` punches real holes.
 - Real runs have no shared bottlenecks, and ignore the key. On chains of over 10,000 writes a second they check values only against proofs.
@@ -126,7 +127,7 @@
 
 ## The relay
 
-- **The target on random worlds is missed by far** ([results](../results/worlds.md)): of 199, 68 were close and 65 failed, and in 15 some node never went live.
+- **The target on random worlds is missed** ([results](../results/worlds.md)): of 199, 101 were close and 34 failed, 26 of them with a shared bottleneck. The checker does not notice a node that keeps pace but never reaches the tip.
 - **Where all uplinks are thin, a network that has fallen behind stays 5 to 7 s behind for good, which breaks promise 5** (worlds 9171 and 20031; [drift.md](drift.md)). It keeps pace by fetching, and never returns to the relay.
   In 9186 a few nodes behind NAT are up to 100 s behind by turns, and one can go two minutes without a peer, since the bootstraps' uplinks overflow.
   The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
@@ -141,10 +142,11 @@
 - Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
-- In one of two runs on real machines p99 was 474 ms, from two blocks that were late everywhere. The likely cause is [fixed](tails.md#a-stall-of-the-sender), but that has not been confirmed there ([results](../results/real-machines.md)).
-- In `sybil-nat` on 4,000 nodes one node went 11.5 s without a fresh head, against 10; p99 was 514 ms, against 600 (20 blocks, one seed). A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
+- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** ([results](../results/current.md#1000-real-nodes)). A shortage of CPU is the likely cause, but that is not proved. 4,000 real nodes have not been run.
+- `thin-all` missed its p99 on one seed of three, with 3,120 ms against 2,000.
+- `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
-- `tip-bursty`'s first full block takes 526 ms, against 520 ([results](../results/relay.md)).
+- `tip-bursty`'s first full block takes 627 ms on 4,000 nodes, against 520. It has not been traced.
 - It has 116 constants in 3,700 lines, and the transport under it 172 in 4,500. The first relay had 163 in 3,300, on 1,300 lines of transport. So it has fewer modes, but the whole is not smaller, and the few dozen constants that were meant are far off.
 - Of the 205 rules of both, 48 have neither a test nor a measured gain, and 23 more have shown one only as a group ([relay-rules.md](relay-rules.md)). None has been switched off on more than 700 nodes.
 - **The penalty for a shared link slows networks with short queues.** With queues of 10 ms on 100 nodes, half of them on 30 Mbit/s down and 10 up, p99 is about 900 ms, and 670 without the penalty (five runs). It was 628 before the penalty came.
@@ -152,16 +154,15 @@
 - New trees are random, and take 30 to 45 s to become good on thin links.
 - `tip-crash` gives about 550 ms, against a limit of 600, and single runs differ by 100. In the block after the crash a node receives nearly twice what it needs, since pulls and parents all answer at once.
 - In a network of three or four nodes the first block after a start takes over 2 s, since strangers may pull little, and copies are 1.4 to 1.8, since the publisher deals more stripes than its peers subscribe to.
-- Nodes use more memory and processor time than with the first relay: 176 MB against 121, and about a tenth more CPU for a block (real, empty state).
+- Nodes use about a tenth more CPU for a block than the first version, and more still when it is streamed (real, 1 GB of state).
 
 ## The relay under attack
 
-- `betrayal-in-reorg` takes 10 to 12 s on 500 nodes, against its limit of 10. Nearly all nodes need under 9 s.
-  The one straggler that was traced took half of its stripes from two near parents whose estimates of their own uplinks had halved, while far parents on a gigabit had room. A route is priced for one block, not for a backlog.
+- `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
-- Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, for 20 blocks and in one placement. The other attacks have been run on 500 at most, and never on real ones.
+- Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, in one placement. The other attacks have been run on 1,000 at most.
 
 ## The download
 
