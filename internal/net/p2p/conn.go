@@ -53,10 +53,6 @@ func (n *Network) connected(_ network.Network, c network.Conn) {
 		return
 	}
 	defer s.leaveGate()
-	select {
-	case <-n.started:
-	case <-n.ctx.Done():
-	}
 	n.adoptOrClose(s, func() {
 		punched := s.quic != nil && n.quic.partners.expects(s)
 		// Defence: the port that dials accepts only a node that has been introduced.

@@ -181,7 +181,13 @@ type sessionListener struct {
 
 func (l *sessionListener) Multiaddr() ma.Multiaddr { return l.at }
 
+// Accept waits for the start. Network.connected must not, since the host calls it
+// with a lock that its services need in order to start.
 func (l *sessionListener) Accept() (libp2ptransport.CapableConn, error) {
+	select {
+	case <-l.network.started:
+	case <-l.network.ctx.Done():
+	}
 	for {
 		c, err := l.Listener.Accept()
 		if err != nil {
