@@ -21,6 +21,7 @@
 
 ## The lab
 
+- If a node hangs while it starts, a devnet run of the audit does not end, and no rule names the hang.
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
@@ -71,6 +72,7 @@
 
 ## The state
 
+- A node that is stopped after the scrub has found its state damaged, and before the next block, exits with 1 and not 0. The audit's seed 9741 [fails on that](../results/audit.md#runs-on-the-last-commits).
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
