@@ -129,7 +129,7 @@
 
 ## The relay
 
-- **The target on random worlds is missed** ([results](../results/worlds.md)): of 199, 101 were close and 34 failed, 26 of them with a shared bottleneck. The checker does not notice a node that keeps pace but never reaches the tip.
+- **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. The checker does not notice a node that keeps pace but never reaches the tip.
 - **Where all uplinks are thin, a network that has fallen behind stays 5 to 7 s behind for good, which breaks promise 5** (worlds 9171 and 20031; [drift.md](drift.md)). It keeps pace by fetching, and never returns to the relay.
   In 9186 a few nodes behind NAT are up to 100 s behind by turns, and one can go two minutes without a peer, since the bootstraps' uplinks overflow.
   The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
@@ -144,7 +144,7 @@
 - Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - Where cross traffic leaves under 2 Mbit/s down, the coding of small blocks alone fills the link (world 9187, at four times its limit).
 - An uplink that has queued and then grows is found out by 5% at a time for a minute, unless a burst lasts 400 ms. No adversary has tried to raise a site's penalty on imports.
-- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** ([results](../results/current.md#1000-real-nodes)). A shortage of CPU is the likely cause, but that is not proved. 4,000 real nodes have not been run.
+- **With 1,000 real nodes on slow machines, a deep reorg took 26 s with a herd and 59 s with a betrayal** ([results](../results/current.md#1000-real-nodes)). A shortage of CPU is the likely cause, but that is not proved. The simulator shows 10 s and 36 s with `--machines 100x8`, which is where to begin. 4,000 real nodes have not been run.
 - `thin-all` missed its p99 on one seed of three, with 3,120 ms against 2,000.
 - `sybil-nat` met its limits in its one full run, but in a shorter one a node went 11.5 s without a fresh head, against 10. A few nodes behind NAT live on one honest peer, and need hundreds of dials to find another.
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
