@@ -18,6 +18,7 @@
 
 - Beside a peer's one score, the relay and the fetcher each keep their own measures of its speed.
 - The GitHub workflow has never been run.
+- `p2p.Network` has 71 methods, and is probably several types: connections, datagrams, circuits and dial-backs.
 
 ## The lab
 
@@ -82,7 +83,7 @@
 - A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched. That has not been measured.
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
-- The memory budget has room for one task at its largest, about 6 MiB. With large values each of the tasks that run at once can be that large, and the seeded test allows the budget once for each worker.
+- The memory budget has room for one task at its largest, about 6 MiB. That figure is too low: tasks of 9 MB have been seen. [Shorter windows and fewer tasks](damaged-files.md#undo-records-of-a-windows-own-values) made the seeds pass, but nothing bounds a task itself. The seeded test allows the budget once for each worker.
   It does not count a window's diffs either, which are the model's.
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
@@ -161,6 +162,7 @@
 ## The relay under attack
 
 - `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
+  Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
 - A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
