@@ -1,0 +1,39 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// `tessel get --help` says "The node need not be trusted". This liar has nothing but the
+// genesis file. It answers for block 0, whose state is empty and which needs no signature.
+func TestBugGetBelievesALiarThatEveryKeyIsAbsent(t *testing.T) {
+	testmark.KnownBug(t, "B13")
+	s, genesis := newShell(t), refchain.NewNetwork(1).Genesis
+	text, err := json.Marshal(genesis)
+	s.check(err)
+	s.write("genesis.json", string(text))
+	first := api.HeaderOf(genesis.Block().Header)
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		call, _ := io.ReadAll(r.Body)
+		result, _ := json.Marshal(first)
+		if strings.Contains(string(call), "tessel_getState") {
+			result = fmt.Appendf(nil, `{"height":0,"hash":"%s","values":[null],"proofs":["0x"]}`, first.Hash)
+		}
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":1,"result":%s}`, result)
+	}))
+	defer liar.Close()
+	said := s.run("get --genesis genesis.json --rpc " + strings.TrimPrefix(liar.URL, "http://") + " hello")
+	if !strings.Contains(said, "error: ") {
+		t.Errorf("asked for the latest value, it accepts one that is years old, and says:\n%s", said)
+	}
+}

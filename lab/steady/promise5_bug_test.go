@@ -1,0 +1,44 @@
+package steady_test
+
+import (
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/steady"
+	"github.com/tessel-network/tessel/lab/worlds"
+)
+
+// Each scenario is a feasible world that runs for 150 s. In its last minute every node must be
+// live all the time, and no block may take over 6 s. Each takes 10 to 80 s of one core.
+func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
+	testmark.KnownBug(t, "B38")
+	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
+			if err != nil {
+				t.Fatal(err)
+			}
+			plan := s.Plan(1)
+			if err := worlds.Feasible(plan); err != nil {
+				t.Fatalf("the scenario asks too much: %v", err)
+			}
+			var options sim.Options
+			options.Network.Workers = 1
+			run, err := sim.Run(t.Context(), plan, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(run.Violations)+len(run.Bans) > 0 {
+				t.Errorf("violations %v, bans %v", run.Violations, run.Bans)
+			}
+			if verdict := steady.End(run); verdict.Passed() {
+				t.Log(verdict)
+			} else {
+				t.Error(verdict)
+			}
+		})
+	}
+}
