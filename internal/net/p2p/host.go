@@ -60,16 +60,24 @@ func (n *Network) openHost() error {
 		return errors.Join(err, connections.Close())
 	}
 	n.circuits.network = n
-	n.host.Start()
 	n.serveProtocols(connections)
 	connections.Notify(&network.NotifyBundle{ConnectedF: n.connected})
 	if err := n.listen(connections, key); err != nil {
 		return err
 	}
-	if err := n.startAutoNAT(); err != nil || n.quic == nil {
+	if err := n.startAutoNAT(); err != nil {
 		return err
 	}
-	return errors.Join(n.startCircuits(key), n.startPunching())
+	if n.quic != nil {
+		if err := errors.Join(n.startCircuits(key), n.startPunching()); err != nil {
+			return err
+		}
+	}
+	// Identify notes the protocols and addresses when the host starts, and hears of later
+	// ones only after a while. So this comes last, or an early visitor would be told of none.
+	n.host.Start()
+	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves
+	return nil
 }
 
 func (n *Network) newSwarm(key crypto.PrivKey, bus event.Bus, resources network.ResourceManager) (*swarm.Swarm, error) {
@@ -155,7 +163,6 @@ func (n *Network) serveProtocols(connections *swarm.Swarm) {
 		// Defence: the transport reads little of a stream of another protocol.
 		negotiate(&limitedStream{s, io.LimitReader(s, maxNegotiationBytes)})
 	})
-	n.host.RemoveStreamHandler(identify.IDPush) // nothing is kept of what peers say about themselves
 	for id := range wire.Streams {
 		n.handle(streamProtocols[id], func(c *conn, s Stream) { c.serveStream(id, s) })
 	}
