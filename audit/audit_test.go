@@ -3,9 +3,13 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 // sample is a real record, made with
@@ -43,6 +47,20 @@ func TestAnHonestRecordPasses(t *testing.T) {
 	var out strings.Builder
 	if err := check(sample(t)).report(&out); err != nil {
 		t.Fatal(out.String())
+	}
+}
+
+func TestAProgramThatIgnoresSIGTERMDoesNotHangTheAudit(t *testing.T) {
+	deaf := exec.Command("sh", "-c", "trap '' TERM; echo; exec sleep 60")
+	out, _ := deaf.StdoutPipe()
+	if err := deaf.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadFull(out, make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if stopWithin(deaf, 10*time.Millisecond) == nil {
+		t.Error("it passed for having stopped")
 	}
 }
 
@@ -213,6 +231,9 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"exits", "a node that ends by itself", lived(func(l *life) { l.Quit = true })},
 		{"exits", "a panic", lived(func(l *life) { l.Output = "panic: oh\n" })},
 		{"exits", "an unclean stop", lived(func(l *life) { l.Fault, l.ExitCode = "stop", 1 })},
+		{"exits", "death by another signal in a stop", lived(func(l *life) { l.Fault, l.ExitCode, l.DiedOf, l.Output = "stop", -1, syscall.SIGPIPE, "" })},
+		{"exits", "death by SIGTERM long after the start", lived(func(l *life) { l.Fault, l.ExitCode, l.DiedOf = "stop", -1, syscall.SIGTERM })},
+		{"exits", "an unclean stop before damage", lived(func(l *life) { l.Fault, l.Signal, l.ExitCode = damageStopped, syscall.SIGTERM, 1 })},
 		{"exits", "a full disk that is not named", lived(func(l *life) { l.Fault, l.Quit, l.ExitCode, l.Output = diskFills, true, 73, "disk0/x: EOF" })},
 		{"exits", "a failed disk and a happy exit", lived(func(l *life) { l.Fault, l.Quit, l.Output = diskFails, true, "input/output error" })},
 		{"survives", "a last answer that is then lost", func(r *record) {

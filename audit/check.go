@@ -154,6 +154,16 @@ func (l *life) mayFailToReply(ask call) bool {
 	return ran < catchUpMs
 }
 
+// ranBetween returns for how much of a span, which begins in its life, the process ran and was not paused.
+func (l *life) ranBetween(from, to int64) int64 {
+	to = min(to, l.End)
+	ran := to - from
+	for _, p := range l.Pauses {
+		ran -= max(0, min(p.To, to)-max(p.From, from))
+	}
+	return ran
+}
+
 // undisturbed returns for how long the process has run without a pause or a cut.
 func (l *life) undisturbed(at int64) int64 {
 	since := l.Start

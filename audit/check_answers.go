@@ -96,6 +96,7 @@ func (c *checker) probe(p probe) {
 	c.node, c.when = p.Node, ask.Got
 	for _, each := range []call{p.Before, ask, p.After} {
 		c.hold("replies", !garbled(each.Failure), "%s: %s", each.Method, each.Failure)
+		c.prompt(p.Node, each)
 	}
 	if ask.Failure != "" {
 		l := c.lifeOf(p.Node, ask.Sent, ask.Got)
@@ -125,6 +126,14 @@ func (c *checker) probe(p probe) {
 		if ask.Method == "tessel_getState" {
 			c.timely(b, ask, l)
 		}
+	}
+}
+
+// prompt checks that a running process did not leave a call waiting, however the call ended.
+func (c *checker) prompt(node int, ask call) {
+	if l := c.lifeOf(node, ask.Sent, ask.Sent); l != nil {
+		waited := l.ranBetween(ask.Sent, ask.Got)
+		c.hold("available", waited < followMs+ask.Params.WaitMs, "%s hung for %d ms", ask.Method, waited)
 	}
 }
 

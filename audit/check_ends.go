@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 var (
@@ -26,8 +27,11 @@ func (c *checker) exits(l *life) {
 	} else {
 		c.hold("exits", !l.Quit, "it ended by itself: %s", last)
 	}
-	// Until it has set its handler, a process dies of the signal, which shows as -1.
-	c.hold("exits", l.Fault != "stop" || l.ExitCode <= 0, "SIGTERM made it exit with %d: %s", l.ExitCode, last)
+	if l.Fault == "stop" || l.Signal == syscall.SIGTERM {
+		// A process dies of the signal until it has set its handler, which it does before it logs anything.
+		tooEarly := l.DiedOf == syscall.SIGTERM && !strings.Contains(l.Output, "level=")
+		c.hold("exits", l.ExitCode == 0 || tooEarly, "SIGTERM made it exit with %d, or die of signal %d: %s", l.ExitCode, l.DiedOf, last)
+	}
 }
 
 // claims returns the blocks that each process showed anyone as applied, up to its last breath.

@@ -237,7 +237,7 @@ func (v *victim) gone(ms int64) bool {
 }
 
 func (v *victim) end(signal syscall.Signal) error {
-	v.life.End, v.life.Quit = now(), v.gone(0)
+	v.life.End, v.life.Quit, v.life.Signal = now(), v.gone(0), signal
 	_ = v.process.Signal(signal)
 	if !v.gone(30_000) {
 		return errors.Join(fmt.Errorf("still running 30 s after the signal %q", signal), v.process.Kill())
@@ -295,7 +295,14 @@ func (v *victim) start(l *life) error {
 		return err
 	}
 	exited := make(chan struct{})
-	go func() { _ = cmd.Wait(); l.ExitCode = cmd.ProcessState.ExitCode(); close(exited) }() // end waits for it
+	go func() { // end waits for it
+		_ = cmd.Wait()
+		l.ExitCode = cmd.ProcessState.ExitCode()
+		if status, ok := cmd.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+			l.DiedOf = status.Signal()
+		}
+		close(exited)
+	}()
 	v.process, v.exited = cmd.Process, exited
 	v.begin(l)
 	return nil

@@ -131,7 +131,7 @@ func (o options) audit(ctx context.Context) (err error) {
 	return errors.Join(err, rec.save(filepath.Join(o.dir, "record.json.gz")))
 }
 
-func (o options) record(ctx context.Context) (*record, error) {
+func (o options) record(ctx context.Context) (_ *record, err error) {
 	r := &run{options: o, rec: record{Seed: o.seed, FinalityLag: int64(o.lag),
 		History: int64(o.history), CatchUpMs: o.catchUp.Milliseconds(), AimedAtSpills: o.spillAt != ""}}
 	dir, started := filepath.Join(o.dir, "devnet"), now()
@@ -145,7 +145,7 @@ func (o options) record(ctx context.Context) (*record, error) {
 	if err := devnet.Start(); err != nil {
 		return nil, err
 	}
-	defer func() { _, _ = devnet.Process.Signal(syscall.SIGTERM), devnet.Wait() }()
+	defer func() { err = errors.Join(err, stopWithin(devnet, time.Minute)) }()
 	for readJSON(filepath.Join(dir, "devnet.json"), &r.net) != nil {
 		if !sleep(ctx, 20*time.Millisecond) || now()-started > 120_000 {
 			return nil, errors.New("the devnet did not start")
@@ -160,6 +160,17 @@ func (o options) record(ctx context.Context) (*record, error) {
 		return nil, errors.New("the sequencer serves no block")
 	}
 	return &r.rec, errors.Join(r.drive(ctx, started), ctx.Err())
+}
+
+// stopWithin ends a command with SIGTERM, and kills it if it does not obey in time.
+func stopWithin(cmd *exec.Cmd, limit time.Duration) error {
+	_ = cmd.Process.Signal(syscall.SIGTERM) // it may have ended
+	killer := time.AfterFunc(limit, func() { _ = cmd.Process.Kill() })
+	_ = cmd.Wait() // the nodes' exits are judged one by one
+	if !killer.Stop() {
+		return fmt.Errorf("%s was still running %v after SIGTERM", cmd.Path, limit)
+	}
+	return nil
 }
 
 // drive runs the clients and the faults, and ends every node.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -60,9 +61,11 @@ type life struct {
 	Lost       string // a file that it must miss at its start
 	settings
 
-	Fault    string // what ended it
-	Spilling bool   // a window was on disk then
-	Quit     bool   // it exited before any signal
+	Fault    string         // what ended it
+	Spilling bool           // a window was on disk then
+	Quit     bool           // it exited before any signal
+	Signal   syscall.Signal // that it was sent
+	DiedOf   syscall.Signal // if it did not exit
 	ExitCode int
 	Output   string   // its last words
 	Alarms   []string // its warnings and errors

@@ -37,6 +37,9 @@ func (v *victim) sweep(ctx context.Context) {
 			} else {
 				s.Refused = append(s.Refused, ask)
 			}
+			if ask.Failure != "" && ask.Got > deadline {
+				break // a node that hangs would take a whole timeout for each block
+			}
 		}
 		_, after := statusOf(url)
 		s.Got, s.Read, s.Gaps = now(), len(served), after.Gaps
