@@ -79,6 +79,7 @@ type Figures struct {
 	ParMs                 *Quantiles `json:"par_ms,omitempty"`
 	NotLiveAtEnd          int        `json:"not_live_at_end"` // those that were never live included
 	NeverLive             int        `json:"never_live"`
+	NeverAtTip            int        `json:"never_at_tip"` // live at the end, but behind throughout the last minute
 	MissingPairs          int        `json:"missing_pairs"`
 	Copies                *Copies    `json:"copies,omitempty"`
 	SequencerUploadCopies *Figure    `json:"sequencer_upload_copies,omitempty"`
@@ -135,6 +136,7 @@ func (v view) figures() Figures {
 	f.FloorMs = v.boundMs(func(b bound) float64 { return b.floor })
 	f.ParMs = v.boundMs(func(b bound) float64 { return b.par })
 	f.NeverLive, f.NotLiveAtEnd = v.notLive()
+	f.NeverAtTip = v.neverAtTip()
 	f.Copies, f.SequencerUploadCopies = v.copies()
 	if v.run.HistoryBytes > 0 && f.TimeToTipS != nil {
 		f.ArchiveEgressCopies = v.archiveEgress()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // timeToGoLive is how long a node is given to go live once it could: to dial its
@@ -72,4 +73,32 @@ func (v view) notLive() (never, atEnd int) {
 		}
 	}
 	return never, atEnd
+}
+
+// atTipLag is the most that a node at the tip may be missing. It is half of what a node may lag
+// at its worst, since this is asked only of its best moment.
+const atTipLag = steady.MaxLag / 2
+
+// neverAtTip counts the nodes that end live, but that nothing hindered in the last minute and were behind
+// throughout it. They keep the chain's pace, so no other figure holds them to be stuck.
+func (v view) neverAtTip() (count int) {
+	from := v.run.End - steady.Window
+	if from < 0 {
+		return 0
+	}
+	judged := new(record.Run)
+	for _, b := range v.canonical {
+		judged.Blocks = append(judged.Blocks, *b)
+	}
+	for _, l := range v.nodes {
+		if l.unhinderedSince() <= from && l.Steps[len(l.Steps)-1].State == record.Live {
+			judged.Nodes = append(judged.Nodes, l.Node)
+		}
+	}
+	for _, n := range steady.Judge(judged, from, v.run.End) {
+		if n.LeastLag > atTipLag {
+			count++
+		}
+	}
+	return count
 }

@@ -36,3 +36,16 @@ func TestOnlyANodeThatCouldBeLiveAtTheEndMustBe(t *testing.T) {
 		}
 	}
 }
+
+func TestALiveNodeThatKeepsPaceButNeverReachesTheTipFailsTheRun(t *testing.T) {
+	for lag, want := range map[time.Duration]int{time.Second: 0, 4 * time.Second: 0, 5500 * ms: 1} {
+		run := &record.Run{Scenario: "test", To: 60 * time.Second, End: 100 * time.Second}
+		for h := 1; h <= 50; h++ {
+			run.Blocks = append(run.Blocks, record.Block{Ref: ref(0, h), Parent: ref(0, h-1).Hash, Weight: uint64(h), SignedAt: signing(h), Bytes: 1e6})
+		}
+		follower(run, lag, 48)
+		if r := judge(t, run, ""); r.NeverAtTip != want || (r.Err() != nil) != (want > 0) {
+			t.Errorf("with each block %v late, %d nodes were never at the tip, want %d: %v", lag, r.NeverAtTip, want, r.Err())
+		}
+	}
+}

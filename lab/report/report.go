@@ -119,6 +119,7 @@ func (r *Report) Err() error {
 		{r.MissingPairs, "missing pairs"},
 		{r.HonestBans, "honest peers banned"},
 		{r.NotLiveAtEnd, "honest nodes not live at the end"},
+		{r.NeverAtTip, "live nodes never at the tip in the last minute"},
 	} {
 		if c.count > 0 {
 			reasons = append(reasons, fmt.Sprintf("%s: %d", c.what, c.count))

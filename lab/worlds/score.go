@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/lab/steady"
 )
 
 // Grade is how a world came out.
@@ -21,7 +22,7 @@ const (
 	// Within is only within twice par and 300 ms.
 	Within Grade = "within"
 	// Failed is further than that, or has a missing pair, a node that is not
-	// live at the end, a broken promise or a ban, or did not run to its end.
+	// live at the end or does not stay at the tip, a broken promise or a ban, or did not run to its end.
 	Failed Grade = "FAILED"
 )
 
@@ -42,6 +43,7 @@ type Score struct {
 	MeanBlockBytes  int           `json:"mean_block_bytes"`
 	BrokenPromises  int           `json:"broken_promises"`
 	NotLiveAtEnd    int           `json:"not_live_at_end"`
+	Unsteady        int           `json:"unsteady_nodes"` // that refused queries or fell behind near the end; see package steady
 	HonestBans      int           `json:"honest_bans"`
 	Events          int64         `json:"events"`              // what it cost to simulate
 	CutShort        bool          `json:"cut_short,omitempty"` // it passed its budget of events
@@ -83,6 +85,7 @@ func (w *World) Run(ctx context.Context) (Score, error) {
 		return s, nil
 	}
 	s.Events, s.CutShort = run.Events, run.CutShort
+	s.Unsteady = steady.Judge(run, max(run.End-steady.Window, run.From), run.End).Failures()
 	s.fill(report.New(run, p.Scenario))
 	return s, nil
 }
@@ -102,7 +105,7 @@ func (s *Score) fill(r *report.Report) {
 	}
 	s.P50Ms, s.P99Ms = r.TipLagMs.P50, r.TipLagMs.P99
 	s.FloorP99Ms, s.ParP99Ms, s.LimitMs = r.FloorMs.P99, r.ParMs.P99, *r.Limits[1].Max
-	faults := s.MissingPairs + s.NotLiveAtEnd + s.BrokenPromises + s.HonestBans
+	faults := s.MissingPairs + s.NotLiveAtEnd + s.Unsteady + s.BrokenPromises + s.HonestBans
 	switch {
 	case faults > 0 || s.CutShort || !r.Limits[0].Met:
 		s.Grade = Failed
@@ -125,6 +128,9 @@ func (s Score) String() string {
 	}
 	if s.NotLiveAtEnd > s.NeverLive {
 		about += fmt.Sprintf("; %d NO LONGER LIVE", s.NotLiveAtEnd-s.NeverLive)
+	}
+	if s.Unsteady > 0 {
+		about += fmt.Sprintf("; %d UNSTEADY", s.Unsteady)
 	}
 	if s.CutShort {
 		about += "; CUT SHORT"
