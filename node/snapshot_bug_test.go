@@ -91,7 +91,7 @@ func snapBugFetch(t *testing.T, final *chain.Certificate, stateBytes int, limit 
 
 // The only peer is honest, and sends 200 kB a second, so 2 MB of state should take 10 s.
 func TestBugASlowHonestPeerCanSupplyAStateOfLargeValues(t *testing.T) {
-	testmark.KnownBug(t, "B21")
+	testmark.Long(t)
 	const stateBytes = 30 * chain.MaxValueBytes
 	for _, valueBytes := range []int{1024, chain.MaxValueBytes} {
 		t.Run(fmt.Sprint("values of ", valueBytes), func(t *testing.T) {
@@ -122,7 +122,7 @@ func (m snapBugNarrower) Received(p *machine.Peer, message wire.Message) {
 // The state is 4 MB of small values, and one of 64 KiB that any user could have written.
 // The honest peer has no limit, and alone supplies it in about a second.
 func TestBugOneLargeValueDoesNotLetAPeerMakeASnapshotEndless(t *testing.T) {
-	testmark.KnownBug(t, "B21")
+	testmark.Long(t)
 	corner := proof.Prefix{Len: 20}
 	large := chain.Write{Value: snapBugWrites(1, chain.MaxValueBytes)[0].Value}
 	for i := uint64(0); ; i++ {

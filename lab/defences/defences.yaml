@@ -728,7 +728,7 @@
   always: '!r.crawling()'
   test: TestAnHonestPeerIsFoundAmongDrippersThatHaveLongHeldTheBudget
 - name: True slivers of state do not make a download endless
-  never: 'sliver && now.Sub(f.stateAt) < stuckAfter'
+  never: 'overBudget && now.Sub(f.stateAt) < stuckAfter'
   test: TestTrueSliversOfStateDoNotMakeTheDownloadEndless
 - name: Groups, and not identities, take turns at a server
   never: 'c.peer.Group == p.Group'

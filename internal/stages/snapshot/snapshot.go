@@ -248,7 +248,9 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 	if len(missing) > 0 && !s.download.anchored {
 		minHeight = max(minHeight-min(minHeight, slackBlocks), s.saver.FinalRun().First, s.tree.Root().Height)
 	}
-	return chunk.Height >= minHeight && slices.ContainsFunc(missing, func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) })
+	// A chunk may cover what others have brought, too. Rolling forward makes them agree.
+	overlaps := func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) || chunk.Prefix.Covers(p) }
+	return chunk.Height >= minHeight && slices.ContainsFunc(missing, overlaps)
 }
 
 func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(error)) {

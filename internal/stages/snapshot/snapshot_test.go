@@ -12,17 +12,22 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
+// chunkOf is a peer's chunk at a chain's tip.
+func chunkOf(t *testing.T, blocks stagetest.Chain, prefix proof.Prefix) (chunk *proof.Chunk) {
+	peer := stagetest.New(t, stagetest.Config{})
+	peer.Apply(blocks...)
+	peer.Finalize(blocks[len(blocks)-1])
+	peer.Publish(liveness.Live)
+	peer.Reader.ReadChunk(0, prefix, func(_ chain.Ref, c *proof.Chunk) { chunk = c })
+	peer.Pass(0)
+	return chunk
+}
+
 // joining returns a node that has the final headers of a chain and has begun a snapshot,
 // and a peer's chunk of the whole state at the chain's tip.
 func joining(t *testing.T, blocks stagetest.Chain) (p *stagetest.Parts, whole *proof.Chunk) {
 	tip := blocks[len(blocks)-1]
-	peer := stagetest.New(t, stagetest.Config{})
-	peer.Apply(blocks...)
-	peer.Finalize(tip)
-	peer.Publish(liveness.Live)
-	peer.Reader.ReadChunk(0, proof.Prefix{}, func(_ chain.Ref, c *proof.Chunk) { whole = c })
-	peer.Pass(0)
-
+	whole = chunkOf(t, blocks, proof.Prefix{})
 	p = stagetest.New(t, stagetest.Config{})
 	p.Head.Unroot()
 	p.Headers.Offer(blocks.Headers()...)
@@ -75,5 +80,16 @@ func TestASnapshotEndsAboveTheCheckedRootsOnlyIfTheBaseMayMove(t *testing.T) {
 	finish()
 	if !p.Head.HasState() || p.State.Head() != blocks.Tip().Ref() || p.Saver.Durable().Base != blocks.Tip().Ref() {
 		t.Fatalf("the state is at %s, and the saved base is %s", p.State.Head(), p.Saver.Durable().Base)
+	}
+}
+
+func TestAChunkThatAlsoCoversWhatIsImportedIsTaken(t *testing.T) {
+	blocks := stagetest.Grow(stagetest.Genesis, 3)
+	p, whole := joining(t, blocks)
+	if err := offer(p, blocks.Tip(), chunkOf(t, blocks, proof.Prefix{Len: 3})); err != nil {
+		t.Fatal(err)
+	}
+	if err := offer(p, blocks.Tip(), whole); err != nil || p.Snapshot.Share() != 1 {
+		t.Fatalf("%v, and %v is imported", err, p.Snapshot.Share())
 	}
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -24,10 +25,8 @@ func (r *round) planState() {
 			if s == nil {
 				return
 			}
-			// Aim at under a request's size, or a little bad luck would split it.
-			depth := math.Ceil(math.Log2(max(1, r.stateBytes/(0.8*float64(s.requestBytes())))))
-			part, _ := r.uncovered(prefix, uint8(min(depth, proof.MaxPrefixBits)))
-			q := &request{supplier: s, prefix: &part, bytes: int(math.Ldexp(r.stateBytes, -int(part.Len))) + wantBytes}
+			part, _ := r.uncovered(prefix, r.stateSize.depthFor(s.requestBytes()))
+			q := &request{supplier: s, prefix: &part, bytes: r.stateSize.under(part) + wantBytes}
 			r.assign(q)
 			if r.stateAt.IsZero() {
 				r.stateAt = r.now
@@ -88,15 +87,15 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 		return
 	}
 	f.arrived(r, len(m.Chunk))
+	widenLoneEntry(chunk)
 	// A sliver leaves up to 64 parts to ask for in place of one, each of which can
 	// be cut again. But keys can be ground to make a true chunk this small, so some
 	// are allowed for, and more are taken when nothing better has come for a long time.
-	sliver := chunk.Prefix != *r.prefix && len(chunk.Entries) < minRequestBytes
-	if sliver {
-		sliver = !f.slivers.allow(int(chunk.Prefix.Len - r.prefix.Len))
-	}
+	addedParts := int(chunk.Prefix.Len) - int(r.prefix.Len)
+	sliver := addedParts > 0 && len(chunk.Entries) < max(minRequestBytes, addedParts*bytesPerPart)
+	overBudget := sliver && !f.slivers.allow(addedParts)
 	// Defence: true slivers of state do not make a download endless.
-	if now := f.env.Now(); sliver && now.Sub(f.stateAt) < stuckAfter {
+	if now := f.env.Now(); overBudget && now.Sub(f.stateAt) < stuckAfter {
 		f.retire(r)
 		s.strike(now)
 		f.wake()
@@ -111,29 +110,70 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 		switch {
 		case errors.Is(err, chain.ErrMismatch):
 			f.lied(s, "sent state that its root does not prove")
+		case err != nil && !f.missesState(chunk.Prefix): // another answer has covered it
 		case err != nil:
 			s.strike(f.env.Now()) // its final block may be newer than this node's
-		case sliver:
+		case overBudget:
 			s.strike(f.env.Now())
 		default:
 			f.credit(s, len(m.Chunk))
-			f.stateBytes = judgeState(f.stateBytes, chunk)
 			f.slivers.importedBytes += len(chunk.Entries)
+			if !sliver { // its sender may have picked it to mislead
+				f.stateSize.revise(chunk)
+			}
 		}
 	})
 }
 
-// judgeState revises the size of the whole state by one of its chunks. A small
-// chunk is a poor sample, but it does bound the size. Without that, keys that were
-// ground into one corner would have all the rest asked for in crumbs.
-func judgeState(before float64, chunk *proof.Chunk) float64 {
-	const fairSampleBytes = minRequestBytes / 4
-	depth := int(chunk.Prefix.Len)
-	if len(chunk.Entries) < fairSampleBytes {
-		return min(before, math.Ldexp(fairSampleBytes, depth))
+// widenLoneEntry gives a chunk of one entry the prefix of all that it proves. Where the
+// tree ends above the prefix, every part of that subtree has the same chunk, so its
+// entry would otherwise be sent again for each of them.
+func widenLoneEntry(c *proof.Chunk) {
+	if len(c.Siblings) < int(c.Prefix.Len) && len(c.Entries) > 0 && largestEntryBytes(c) == len(c.Entries) {
+		c.Prefix = c.Prefix.Truncate(uint8(len(c.Siblings)))
 	}
-	return math.Ldexp(float64(len(chunk.Entries)), depth)
 }
+
+func largestEntryBytes(c *proof.Chunk) (largest int) {
+	for w := range c.Writes() {
+		largest = max(largest, w.EncodedBytes())
+	}
+	return largest
+}
+
+// stateSize is a guess at the size of the whole state, from its latest chunks.
+type stateSize struct {
+	bytes      float64
+	entryBytes int // of the largest entry in the last chunk that had any
+}
+
+// revise takes a chunk as a sample. A small chunk is a poor one, but it does bound the
+// size. Without that, keys that were ground into one corner would have all the rest
+// asked for in crumbs. The largest entry is left out, as it is as large in any prefix.
+func (z *stateSize) revise(chunk *proof.Chunk) {
+	const fairSampleBytes = minRequestBytes / 4
+	depth, largest := int(chunk.Prefix.Len), largestEntryBytes(chunk)
+	z.entryBytes = cmp.Or(largest, z.entryBytes)
+	if sample := len(chunk.Entries) - largest; sample >= fairSampleBytes {
+		z.bytes = math.Ldexp(float64(sample), depth)
+	} else {
+		z.bytes = min(z.bytes, math.Ldexp(float64(max(len(chunk.Entries), fairSampleBytes)), depth))
+	}
+}
+
+// depthFor is the depth of the parts that suit a request of a size. It aims lower, or a little
+// bad luck would split them, but at several entries, or neighbours would bring the same one.
+func (z *stateSize) depthFor(requestBytes int) uint8 {
+	const minEntries = 8
+	partBytes := max(0.8*float64(requestBytes), float64(minEntries*z.entryBytes))
+	return uint8(min(math.Ceil(math.Log2(max(1, z.bytes/partBytes))), proof.MaxPrefixBits))
+}
+
+// under is the bytes to expect in the answer for a prefix.
+func (z *stateSize) under(p proof.Prefix) int { return int(math.Ldexp(z.bytes, -int(p.Len))) }
+
+// bytesPerPart of entries pay for one more part to ask for, so that a full chunk pays for a whole path.
+const bytesPerPart = proof.MaxChunkBytes / proof.MaxPrefixBits
 
 // sliverBudget is how many parts slivers may add to a snapshot's download.
 //
@@ -143,7 +183,6 @@ func judgeState(before float64, chunk *proof.Chunk) float64 {
 type sliverBudget struct{ addedParts, importedBytes int }
 
 func (a *sliverBudget) allow(parts int) bool {
-	const bytesPerPart = proof.MaxChunkBytes / proof.MaxPrefixBits
 	if a.addedParts+parts > proof.MaxPrefixBits+a.importedBytes/bytesPerPart {
 		return false
 	}
