@@ -29,7 +29,7 @@ func attemptBugStateMB(cfg Config) (total int64) {
 // After each block the sequencer streams an attempt, and then supersedes it with another
 // block. The state stays at 32 MB of keys and values, and finality keeps up.
 func TestBugSupersededAttemptsDoNotFillTheDisk(t *testing.T) {
-	testmark.KnownBug(t, "B22")
+	testmark.Long(t)
 	const count, valueBytes, writesPerBlock, rounds, interval = 30_000, 1000, 600, 25, 900 * time.Millisecond
 	noise := rand.NewChaCha8([32]byte{})
 	random, state := rand.New(noise), map[string][]byte{}

@@ -11,11 +11,12 @@ import (
 // Branch is a private line of blocks that readers do not see. The store may
 // move on meanwhile.
 type Branch struct {
-	writer   *writer
-	last     *version
-	ancestor uint64
-	pin      pin
-	ended    bool
+	writer    *writer
+	last      *version
+	ancestor  uint64
+	pin       pin
+	diffBytes int // of the blocks that it has applied
+	ended     bool
 }
 
 var errBranchEnded = errors.New("the branch has been committed or discarded")
@@ -54,13 +55,14 @@ func (b *Branch) Apply(ctx context.Context, blocks Blocks) error {
 	return b.writer.apply(ctx, b, blocks)
 }
 
-func (b *Branch) advance(next step, _ int) error {
+func (b *Branch) advance(next step, diffBytes int) error {
 	if b.ended {
 		return errBranchEnded
 	}
 	v, err := b.writer.aside(b.last, next)
 	if v != nil {
 		b.last = v
+		b.diffBytes += diffBytes
 	}
 	return err
 }
@@ -77,12 +79,28 @@ func (b *Branch) Commit() error {
 		if oldest := versions.oldest(); b.ancestor < oldest || head.importing != nil {
 			return nil, fmt.Errorf("%w: the branch forks at %d, below %d", ErrNotRetained, b.ancestor, oldest)
 		}
-		next := *b.last
+		cleaned, err := b.cleanAgain(head)
+		if err != nil {
+			return nil, err
+		}
+		next := *cleaned
 		next.unpublishedWrites = 0
 		next.oldest = max(next.oldest, head.oldest)
 		versions.switchTo(&next, b.pin)
 		return nil, nil
 	}, 0)
+}
+
+// cleanAgain makes up for the cleaning that has been done in a head which the branch replaces.
+// The branch does what is overdue itself, as its blocks would have on the head's line.
+func (b *Branch) cleanAgain(head *version) (*version, error) {
+	w := b.writer
+	w.debt.oweAgain(max(int64(head.treeFloor())-int64(b.last.treeFloor()), 0))
+	bytes := w.debt.takeOverdue(b.diffBytes, w.memory.isCold(b.last))
+	if bytes == 0 {
+		return b.last, nil
+	}
+	return w.builder.cleaned(b.last, int(bytes))
 }
 
 // Discard ends the branch. It does nothing after Commit.

@@ -25,6 +25,9 @@ type debt struct {
 	limits       *limits
 	bytes        int64
 	carriedBytes int64 // what was already due when the head last moved
+	// lostBytes were cleaned in a version that was then discarded. They are cleaned again in
+	// the head itself, so at most half of all cleaning is lost, however many attempts are.
+	lostBytes int64
 }
 
 // pace is how many bytes to clean for each one written.
@@ -42,7 +45,21 @@ func (d *debt) owe(v *version, writtenBytes int64) {
 }
 
 // oweAgain puts back cleaning that was done in a version which is now discarded.
-func (d *debt) oweAgain(bytes int64) { d.bytes += bytes }
+func (d *debt) oweAgain(bytes int64) {
+	d.bytes += bytes
+	d.carriedBytes += bytes
+	d.lostBytes += bytes
+}
+
+// take removes so much from the debt, and its oldest part first.
+func (d *debt) take(bytes int64) int64 {
+	d.bytes = max(d.bytes-bytes, 0)
+	d.carriedBytes = max(d.carriedBytes-bytes, 0)
+	d.lostBytes = max(d.lostBytes-bytes, 0)
+	return bytes
+}
+
+func (d *debt) forget() { *d = debt{limits: d.limits} }
 
 func (d *debt) headMoved() { d.carriedBytes = d.bytes }
 
@@ -51,13 +68,12 @@ func (d *debt) stepIsDue() bool { return d.bytes >= cleanStepBytes }
 // takeStep takes cleanStepBytes, if that much is due and the log is still too long.
 func (d *debt) takeStep(v *version) bool {
 	if d.pace(v) == 0 {
-		d.bytes = 0
+		d.forget()
 	}
 	if !d.stepIsDue() {
 		return false
 	}
-	d.bytes -= cleanStepBytes
-	d.carriedBytes -= cleanStepBytes
+	d.take(cleanStepBytes)
 	return true
 }
 
@@ -72,9 +88,7 @@ func (d *debt) takeOverdue(diffBytes int, cold bool) int64 {
 	if cold {
 		written = int64(diffBytes) * coldWrittenPerDiffByte
 	}
-	n := min(overdue, written*maxPace) >> epochBits << epochBits
-	d.bytes -= n
-	return n
+	return d.take(min(overdue, written*maxPace) >> epochBits << epochBits)
 }
 
 // takeInAdvance takes all the cleaning that a large window's own writing will call
@@ -82,7 +96,7 @@ func (d *debt) takeOverdue(diffBytes int, cold bool) int64 {
 func (d *debt) takeInAdvance(v *version, diffBytes int64) int64 {
 	const writtenPerDiffByte = 3
 	kept := max(v.liveBytes, int64(settledDisk*float64(v.liveBytes))-writtenPerDiffByte*diffBytes)
-	d.bytes = 0
+	d.forget()
 	return v.logBytes() - kept - d.limits.spareBytes
 }
 
@@ -132,10 +146,10 @@ func (c *cleaner) readStepAhead() {
 
 // target returns the version to clean. A new head would waste a speculation, and on a
 // streamed chain there is nearly always one. So that is what gets cleaned, and the
-// next block brings it in.
+// next block brings it in, unless cleaning has been lost that way and not yet made good.
 func (c *cleaner) target() (v *version, speculative bool) {
 	head := c.versions.latest()
-	if next := c.speculator.after(head); next != nil {
+	if next := c.speculator.after(head); next != nil && c.debt.lostBytes == 0 {
 		return next, true
 	}
 	return head, false
@@ -156,6 +170,7 @@ func (c *cleaner) step() (done bool, err error) {
 	if speculative {
 		c.speculator.replaceCleaned(v, cleanStepBytes)
 	} else {
+		c.speculator.drop()
 		c.versions.publish(v)
 	}
 	return false, nil

@@ -1,0 +1,75 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+const churnKeys, churnWrites, churnValueBytes = 1000, 100, 10_000
+
+// churn is a state of 10 MB of which each block overwrites a tenth. Its upkeep runs only when the test says.
+type churn struct {
+	*testing.T
+	store  *Store
+	blocks int
+}
+
+func newChurn(t *testing.T) *churn {
+	l := defaultLimits
+	l.segmentBytes, l.spareBytes = 1<<20-128<<10, 0
+	s, err := open(Options{FS: vfs.NewMem(), Dir: "state", Workers: 1}, l)
+	must(t, err)
+	s.upkeep.stop()
+	t.Cleanup(func() { s.Close() })
+	return &churn{T: t, store: s}
+}
+
+func (c *churn) nextDiff() *chain.Diff {
+	c.blocks++
+	value := bytes.Repeat([]byte{byte(c.blocks)}, churnValueBytes)
+	first := c.blocks * churnWrites
+	if c.blocks > 1 { // the first block's keys keep the oldest records alive
+		first = 2*churnWrites + first%(churnKeys-churnWrites)
+	}
+	return puts(first, churnWrites, func(int) []byte { return value })
+}
+
+func (c *churn) clean() { must(c, c.store.upkeep.cleaner.run(nil)) }
+
+// settle makes the head final and durable, and fails if the tree's log has grown beyond a size.
+func (c *churn) settle(limitBytes int64) {
+	c.store.Finalize(c.store.Head().Height)
+	must(c, c.store.Flush())
+	if bytes := c.store.tree.diskBytes(); bytes > limitBytes {
+		c.Fatalf("at height %d the log has %d bytes, for %d that are live", c.store.Head().Height, bytes, c.store.Stats().LiveBytes)
+	}
+}
+
+func TestCleaningThatGoesWithASupersededAttemptIsDoneAgain(t *testing.T) {
+	c := newChurn(t)
+	for range 60 {
+		c.store.Speculate(1, puts(2*churnKeys, 1, func(int) []byte { return []byte("superseded") }).Bytes())
+		c.clean()
+		produce(t, c.store, c.nextDiff())
+		c.settle(5 * churnKeys * churnValueBytes)
+	}
+}
+
+func TestCleaningThatGoesWithAReplacedHeadIsDoneAgain(t *testing.T) {
+	c, twin := newChurn(t), openDefault(t, Options{Inline: true})
+	for height := uint64(1); height <= 120; height++ {
+		diff := c.nextDiff()
+		block := Block{chain.Ref{Height: height}, produce(t, twin, diff), diff}
+		twin.Finalize(height)
+		branch, err := c.store.Fork(height - 1)
+		must(t, err)
+		must(t, branch.Apply(t.Context(), Each(block)))
+		c.clean()
+		must(t, branch.Commit())
+		c.settle(10 * churnKeys * churnValueBytes)
+	}
+}
