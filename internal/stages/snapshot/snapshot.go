@@ -305,8 +305,16 @@ func (s *Syncer) Finish() {
 		return // a restart must find the gap or the start that goes with the new base
 	}
 	blocks, cost := s.applier.Blocks(forkchoice.Path(s.tree.BestAt(d.Lowest), top))
+	var progress state.Progress
+	var importing bool
 	var err error
-	s.loop.DoState(cost, func() { err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base) }, func() {
+	s.loop.DoState(cost, func() {
+		err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base)
+		progress, importing = s.state.Importing()
+	}, func() {
+		if importing {
+			d.Progress = progress // the next try need not read the same blocks
+		}
 		if err != nil {
 			s.applier.Blame(err)
 			return

@@ -60,7 +60,7 @@ func (c *rollChain) grow(count int) []state.Block {
 // at the end rolls them all forward through the blocks that came during the download.
 // docs/operating.md says that the state takes twice its keys and values while catching up.
 func TestBugRollingASnapshotForwardTakesManyTimesTheStateInDisk(t *testing.T) {
-	testmark.KnownBug(t, "B23")
+	testmark.Long(t)
 	source := &rollChain{t, rollOpen(t, 512<<20), refchain.New(1, refchain.Reference)}
 	for range rollStateBlocks / 600 {
 		source.grow(600)

@@ -73,7 +73,7 @@ func rollBugExport(t *testing.T, s *state.Store, under proof.Prefix) (chunks []*
 // replays them. Another has fetched half of the state before them and half after, and
 // rolls that forward with the same blocks. It has three times the disk that the first needed.
 func TestBugRollingASnapshotForwardGivesBackItsGarbage(t *testing.T) {
-	testmark.KnownBug(t, "B23")
+	testmark.Long(t)
 	const keys, blocks, writesPerBlock, valueBytes = 200_000, 600, 6000, 128
 	a, all := author{Rand: rand.New(rand.NewPCG(1, 1))}, plainKeys(0, keys, 32)
 	var diffs []*chain.Diff

@@ -71,7 +71,7 @@ func (w *walker) export(c *proof.Chunk, n *node, maxBytes int) bool {
 // Progress is how far the import of a snapshot has come.
 type Progress struct {
 	Missing         []proof.Prefix // in path order; empty once all is here
-	Lowest, Highest uint64         // the heights of the chunks so far
+	Lowest, Highest uint64         // the heights of the chunks so far, as far as they have been rolled forward
 }
 
 // importResidency keeps checkpoints small enough to follow every import. It
@@ -133,36 +133,26 @@ func (p Progress) with(chunks []*proof.Chunk) *Progress {
 
 // FinishImport rolls every chunk forward with the blocks from Lowest+1 up to
 // end, which is at or above Highest, and checks the whole state against root.
-// That block is then the head, durably, and base is the store's Base. After an
-// error it can be tried again.
+// That block is then the head, durably, and base is the store's Base.
 //
-// Writes do not depend on what they overwrite, so a chunk comes to no harm from
-// the blocks that it already reflects.
+// Lowest rises durably on the way, so after an error or a crash it carries on from
+// there. It passes over any blocks that it is given up to Lowest.
 func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
 	p, ok := s.Importing()
 	if !ok || len(p.Missing) > 0 || end.Height < p.Highest {
 		return errors.New("the snapshot is not complete up to its last block")
 	}
-	err := s.writer.advance(func(v *version, _ int64) (*version, error) {
-		height := p.Lowest
-		err := s.writer.inWindows(ctx, blocks, end.Height, func(window []Block, _ int) (err error) {
-			diffs := make([]*chain.Diff, len(window))
-			for i, b := range window {
-				height++
-				if b.Ref.Height != height {
-					return fmt.Errorf("block %s was given to the snapshot in place of height %d", b.Ref, height)
-				}
-				diffs[i] = b.Diff
-			}
-			v, _, err = s.writer.builder.extend(v, diffs, false, 0)
-			return err
-		})
-		switch {
-		case err != nil:
-			return nil, err
-		case height != end.Height:
+	err := s.writer.inWindows(ctx, above(p.Lowest, blocks), end.Height, func(window []Block, diffBytes int) error {
+		return s.rollForward(window, diffBytes, end.Height)
+	})
+	if err != nil {
+		return err
+	}
+	err = s.writer.advance(func(v *version, _ int64) (*version, error) {
+		if height := v.importing.Lowest; height != end.Height {
 			return nil, fmt.Errorf("the snapshot was rolled forward to %d, not to block %s", height, end)
-		case v.root.hash != root:
+		}
+		if v.root.hash != root {
 			return nil, s.blameBase(ctx, v, &WrongRootError{end, root, v.root.hash})
 		}
 		done := *v
@@ -175,4 +165,44 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 		return err
 	}
 	return s.Flush()
+}
+
+// rollForward applies the blocks after Lowest to a complete snapshot. Writes do not depend
+// on what they overwrite, so a chunk comes to no harm from the blocks that it already
+// reflects. The result is as if no chunk had been older than the window's last block.
+func (s *Store) rollForward(window []Block, diffBytes int, endHeight uint64) error {
+	err := s.writer.advance(func(v *version, cleanBytes int64) (*version, error) {
+		diffs, err := diffsAfter(v.importing.Lowest, window)
+		if err != nil {
+			return nil, err
+		}
+		last := window[len(window)-1].Ref
+		if last.Height > endHeight {
+			return nil, fmt.Errorf("block %s was given to a snapshot that ends at height %d", last, endHeight)
+		}
+		next, _, err := s.writer.builder.extend(v, diffs, false, cleanBytes)
+		if err != nil {
+			return nil, err
+		}
+		next.importing = &Progress{Lowest: last.Height, Highest: max(last.Height, v.importing.Highest)}
+		return next, nil
+	}, diffBytes)
+	if err != nil {
+		return err
+	}
+	return s.Flush() // only a checkpoint lets go of the window's garbage
+}
+
+// above leaves out the blocks up to a height.
+func above(height uint64, blocks Blocks) Blocks {
+	return func(yield func(Block, error) bool) {
+		for b, err := range blocks {
+			if err == nil && b.Ref.Height <= height {
+				continue
+			}
+			if !yield(b, err) {
+				return
+			}
+		}
+	}
 }

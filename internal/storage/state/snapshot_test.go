@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,4 +82,32 @@ func TestAnIncompleteSnapshotCannotBeFinished(t *testing.T) {
 	if client.Apply(t.Context(), Each(block.Block)) == nil {
 		t.Fatal("applied a block to half of the keys")
 	}
+}
+
+func TestRollingForwardCarriesOnFromWhereAPowerCutLeftIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	tip := modelGenesis.grow(random, 40, 100, 0.3)
+	server, disk := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()
+	must(t, server.Apply(t.Context(), Each(tip.after(0)...)))
+	client := openTiny(t, disk)
+	must(t, client.Import(export(t, server, 1, proof.Prefix{}.Child(0), proof.MaxChunkBytes)))
+	must(t, client.Import(export(t, server, 25, proof.Prefix{}.Child(1), proof.MaxChunkBytes)))
+
+	// Each start gets through three blocks.
+	for lowest := uint64(1); lowest < tip.Ref.Height; lowest += 3 {
+		if p, _ := client.Importing(); p.Lowest != lowest || p.Highest != max(lowest, 25) {
+			t.Fatalf("the snapshot is at %+v, after it had been rolled forward to %d", p, lowest)
+		}
+		blocks := failingAfter(tip.after(lowest)[:3], io.ErrUnexpectedEOF)
+		if err := client.FinishImport(t.Context(), blocks, tip.Ref, tip.Root, tip.Ref); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Fatal(err)
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		client = openTiny(t, disk)
+		if _, err := client.View(Latest); !errors.Is(err, ErrNotRetained) {
+			t.Fatalf("a view of a snapshot whose root has not been checked: %v", err)
+		}
+	}
+	must(t, client.FinishImport(t.Context(), Each(), tip.Ref, tip.Root, tip.Ref))
+	checkHeight(t, client, tip, random, modelKeys)
 }

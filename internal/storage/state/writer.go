@@ -149,12 +149,9 @@ func (w *writer) checked(v *version, window []Block, keepUndo bool, cleanBytes i
 	if v.importing != nil {
 		return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", window[0].Ref)
 	}
-	diffs := make([]*chain.Diff, len(window))
-	for i, b := range window {
-		if want := v.block.Height + 1 + uint64(i); b.Ref.Height != want {
-			return nil, fmt.Errorf("block %s was given to the state in place of height %d", b.Ref, want)
-		}
-		diffs[i] = b.Diff
+	diffs, err := diffsAfter(v.block.Height, window)
+	if err != nil {
+		return nil, err
 	}
 	if keepUndo && len(window) == 1 {
 		if next := w.speculator.finish(v, window[0], cleanBytes); next != nil {
@@ -180,4 +177,16 @@ func (w *writer) checked(v *version, window []Block, keepUndo bool, cleanBytes i
 		return parent, w.builder.disk.blame(parent, pathsOf(b.Diff), verdict)
 	}
 	return w.builder.name(next, v, window, roots, keepUndo)
+}
+
+// diffsAfter returns the diffs of a window, whose blocks must be those that follow a height.
+func diffsAfter(height uint64, window []Block) ([]*chain.Diff, error) {
+	diffs := make([]*chain.Diff, len(window))
+	for i, b := range window {
+		if want := height + 1 + uint64(i); b.Ref.Height != want {
+			return nil, fmt.Errorf("block %s was given to the state in place of height %d", b.Ref, want)
+		}
+		diffs[i] = b.Diff
+	}
+	return diffs, nil
 }
