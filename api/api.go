@@ -259,6 +259,9 @@ type Subscription struct {
 	// After lists blocks that the caller has applied, newest first. Events start after
 	// the first that is on the node's chain and retained. With none, after its head.
 	After []chain.Hash `json:"after,omitzero"`
+	// Finalized is the newest block that the caller has been told is final. A node that
+	// has yet to hear so then never undoes it, nor resumes below it.
+	Finalized chain.Ref `json:"finalized,omitzero"`
 }
 
 // Filter selects the keys that it names and those that start with one of its

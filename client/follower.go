@@ -38,7 +38,7 @@ type Follower struct {
 	Filter api.Filter
 	// Applied is the blocks that the reader has applied, oldest first. It must start with
 	// a final one, such as the genesis block or the last event's Finalized. Next keeps
-	// it up to date.
+	// it up to date, and tells each node which block is final.
 	Applied []chain.Ref
 	// Silence is how long a node may say nothing before another is tried, which costs
 	// only a reconnection. It is also how long every node must have said that the
@@ -111,7 +111,7 @@ func (f *Follower) receive(ctx context.Context, silence time.Duration) (_ api.Ch
 	if f.stream == nil {
 		node := f.Nodes[f.turn%len(f.Nodes)]
 		f.turn++
-		f.stream, err = node.Changes(ctx, f.Filter, f.locator()...)
+		f.stream, err = node.ResumeChanges(ctx, f.Filter, f.Applied[0], f.locator()...)
 		if err != nil {
 			return api.ChangeEvent{}, err
 		}

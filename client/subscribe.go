@@ -20,9 +20,15 @@ func (c *Client) Heads(ctx context.Context) (*Subscription[api.HeadEvent], error
 }
 
 // Changes subscribes to what each block writes, as api.Subscription describes. It ends
-// with its connection; a Follower carries on.
+// with its connection; a Follower carries on, and ResumeChanges is for doing so by hand.
 func (c *Client) Changes(ctx context.Context, filter api.Filter, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
-	return subscribe[api.ChangeEvent](ctx, c, api.Subscription{Topic: api.TopicChanges, Filter: filter, After: after})
+	return c.ResumeChanges(ctx, filter, chain.Ref{}, after...)
+}
+
+// ResumeChanges is Changes for a caller that has been told that a block is final. That
+// block is never undone, even by a node that lacks its certificate.
+func (c *Client) ResumeChanges(ctx context.Context, filter api.Filter, finalized chain.Ref, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
+	return subscribe[api.ChangeEvent](ctx, c, api.Subscription{Topic: api.TopicChanges, Filter: filter, After: after, Finalized: finalized})
 }
 
 func subscribe[Event any](ctx context.Context, c *Client, params api.Subscription) (*Subscription[Event], error) {

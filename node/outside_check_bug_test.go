@@ -270,7 +270,7 @@ func TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs(t
 }
 
 func TestBugAfterASkipAFollowerCannotResumeAtBlocksThatAreRetained(t *testing.T) {
-	testmark.KnownBug(t, "B63")
+	testmark.Long(t)
 	t.Parallel()
 	archive := outsideConfig(t)
 	archive.History = AllHistory

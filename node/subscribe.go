@@ -25,7 +25,13 @@ func (n *Node) Heads() *Subscription[api.HeadEvent] {
 // starts after the first of some blocks that is on the node's chain and retained, or
 // fails with api.ErrPruned. With none it starts after the head.
 func (n *Node) Changes(filter api.Filter, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
-	changes, err := reading(n, func(*stages.View) (*feed.Changes, error) { return n.feed.Changes(n.ctx, filter, after) })
+	return n.ResumeChanges(filter, chain.Ref{}, after...)
+}
+
+// ResumeChanges is Changes for a caller that has been told that a block is final. That
+// block is never undone, even if this node lacks its certificate.
+func (n *Node) ResumeChanges(filter api.Filter, finalized chain.Ref, after ...chain.Hash) (*Subscription[api.ChangeEvent], error) {
+	changes, err := reading(n, func(*stages.View) (*feed.Changes, error) { return n.feed.Changes(n.ctx, filter, finalized, after) })
 	if err != nil {
 		return nil, err
 	}

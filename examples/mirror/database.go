@@ -12,8 +12,8 @@ import (
 )
 
 // Each event is one transaction, so after any crash state is exactly that of the last
-// row of blocks. The first row is final. For each later block, overwritten has what the
-// block replaced: a node that never saw the block cannot tell us.
+// row of blocks. The first row is final, which the follower tells each node. For each later
+// block, overwritten has what the block replaced: a node that never saw it cannot tell us.
 const schema = `
 	pragma journal_mode = wal;
 	create table if not exists state (key blob primary key, value blob not null) without rowid;

@@ -8,6 +8,7 @@ package storage
 
 import (
 	"context"
+	"iter"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -26,6 +27,9 @@ type Store interface {
 	Entries(first, last uint64) ([]blockstore.Entry, error)
 	// Find looks up the height of a block of which anything is saved, or fails with ErrNotFound.
 	Find(hash chain.Hash) (uint64, error)
+	// Search is Find for many blocks, of which it may leave out those below a height.
+	// It takes short steps, from the highest blocks down.
+	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	// Body and Diff fail with blockstore.ErrNotFound or ErrDamaged.
 	Body(block chain.Ref) (*chain.Body, error)
 	Diff(block chain.Ref) (*chain.Diff, error)

@@ -3,6 +3,7 @@ package model
 import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"iter"
 )
 
 // Store is a storage.Store. A commit is durable at once and as a whole, so a
@@ -119,6 +120,19 @@ func (s *Store) Find(hash chain.Hash) (uint64, error) {
 		return 0, err
 	}
 	return b.Header.Height, nil
+}
+
+// Search is Find for many blocks, in one step.
+func (s *Store) Search(hashes []chain.Hash, _ uint64) iter.Seq2[[]chain.Ref, error] {
+	return func(yield func([]chain.Ref, error) bool) {
+		var found []chain.Ref
+		for _, hash := range hashes {
+			if height, err := s.Find(hash); err == nil {
+				found = append(found, chain.Ref{Height: height, Hash: hash})
+			}
+		}
+		yield(found, nil)
+	}
 }
 
 // TakeLost returns none, as this store is never damaged.

@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// MaxAfter bounds the blocks that a subscriber may name to resume from. It is several
-	// times the usual distance from the head to finality.
-	MaxAfter = 4096
-
 	// An event with more than heavyWrites counts as heavy work. It takes about ten times
 	// as long to send as one with none.
 	heavyWrites = 500
@@ -27,60 +23,40 @@ const (
 
 // Changes is a subscription to the writes of each block, for one goroutine.
 //
-// Invariant: whoever has followed its events holds the selected keys as they were at
-// block at. If undo is not empty, its last step is for that block.
+// Invariants: whoever has followed its events holds the selected keys as they were at
+// block at, which is final or descends from it. If undo is not empty, its next step is
+// for that block.
 type Changes struct {
 	feed   *Feed
 	filter filter
 	at     *chain.Header
-	undo   undoPlan
+	// final is the newest block that this node or another has told the subscriber is final.
+	final chain.Ref
+	undo  undoPlan
 	// heavy says that the last block matched many writes, so the next probably will.
 	heavy bool
 }
 
 // Changes subscribes from the first of some blocks that is on the head's chain and
-// retained, or with none, from the head.
-func (f *Feed) Changes(ctx context.Context, selected api.Filter, after []chain.Hash) (*Changes, error) {
+// retained, or with none, from the head. Final is the newest block that the subscriber
+// knows to be final, or zero.
+func (f *Feed) Changes(ctx context.Context, selected api.Filter, final chain.Ref, after []chain.Hash) (*Changes, error) {
 	checked, err := newFilter(selected)
 	if err != nil {
 		return nil, err
 	}
-	at, err := f.resumePoint(ctx, after)
+	if final == (chain.Ref{}) {
+		genesis, err := f.chain.Header(stages.Selector{Height: &final.Height})
+		if err != nil {
+			return nil, Refusal(err)
+		}
+		final = genesis.Ref()
+	}
+	at, err := f.resumePoint(ctx, final, after)
 	if err != nil {
-		return nil, err
+		return nil, Refusal(err)
 	}
-	return &Changes{feed: f, filter: checked, at: at}, nil
-}
-
-func (f *Feed) resumePoint(ctx context.Context, after []chain.Hash) (*chain.Header, error) {
-	status := f.chain.Status()
-	if len(after) == 0 {
-		return status.Head, nil
-	}
-	if len(after) > MaxAfter {
-		return nil, api.ErrLimit.With("after lists at most %d blocks", MaxAfter)
-	}
-	for _, hash := range after {
-		err := jsonrpc.Heavy(ctx)
-		if err != nil {
-			return nil, err
-		}
-		h, err := f.chain.Header(stages.Selector{Hash: &hash})
-		if errors.Is(err, stages.ErrUnknown) || errors.Is(err, stages.ErrPruned) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		canonical, err := f.isCanonical(h)
-		if err == nil && canonical && h.Height+1 >= f.chain.FirstDiff() {
-			return h, nil
-		}
-	}
-	if status.Mode != stages.Live { // the blocks may yet come
-		return nil, api.ErrNotLive.With("%s: %s", status.Mode, status.Reason)
-	}
-	return nil, api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", f.chain.FirstDiff()-1, status.Head.Height)
+	return &Changes{feed: f, filter: checked, at: at, final: final}, nil
 }
 
 // isCanonical reports whether a block is on the head's chain.
@@ -168,16 +144,24 @@ func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.Chang
 		return api.ChangeEvent{}, err
 	}
 	c.at, c.heavy = h, len(writes) > heavyWrites
-	return eventOf(api.Apply, h, lower(status.Finalized, h), writes), nil
+	return c.event(api.Apply, h, lower(status.Finalized, h), writes), nil
 }
 
 func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
+	err := c.checkFinal()
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
 	if len(c.undo.steps) == 0 {
 		plan, err := c.planUndo(ctx)
 		if err != nil {
 			return api.ChangeEvent{}, err
 		}
 		c.undo = plan
+	}
+	if c.undo.fork.Height < c.final.Height {
+		c.undo = undoPlan{}
+		return api.ChangeEvent{}, errNoEvent // the head has moved since the check
 	}
 	// A later reorg may have gone deeper than the plan, and finality with it.
 	final, err := c.newestFinal(ctx, status)
@@ -191,7 +175,21 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.Change
 	step, parent := c.undo.pop()
 	_ = jsonrpc.Keep(ctx, c.undo.bytes) // shrinking never fails
 	c.at = parent
-	return eventOf(api.Undo, step.block, final, step.restored), nil
+	return c.event(api.Undo, step.block, final, step.restored), nil
+}
+
+// checkFinal fails unless the head's chain has the subscriber's final block. A node that
+// lacks the certificate may leave that block for a while, and the subscriber stays behind.
+func (c *Changes) checkFinal() error {
+	finalized := c.feed.chain.Status().Finalized
+	held, err := c.feed.holds(c.final)
+	switch {
+	case held || err != nil:
+		return err
+	case finalized.Height < c.final.Height:
+		return errNoEvent
+	}
+	return fmt.Errorf("%w: block %s is final for the subscriber, but this node's final block, %s, rules it out", stages.ErrPruned, c.final, finalized.Ref())
 }
 
 // newestFinal is the newest final block below the branch that is being undone.
@@ -226,6 +224,10 @@ func lower(a, b *chain.Header) *chain.Header {
 	return b
 }
 
-func eventOf(kind api.ChangeType, block, final *chain.Header, writes []api.Write) api.ChangeEvent {
-	return api.ChangeEvent{Type: kind, Height: block.Height, Hash: block.Hash(), Parent: block.Parent, Finalized: final.Ref(), Changes: writes}
+// event also notes what the subscriber is told is final.
+func (c *Changes) event(kind api.ChangeType, block, final *chain.Header, writes []api.Write) api.ChangeEvent {
+	if final.Height > c.final.Height {
+		c.final = final.Ref()
+	}
+	return api.ChangeEvent{Type: kind, Height: block.Height, Hash: block.Hash(), Parent: block.Parent, Finalized: c.final, Changes: writes}
 }

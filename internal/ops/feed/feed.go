@@ -7,6 +7,7 @@ package feed
 
 import (
 	"errors"
+	"iter"
 	"sync"
 
 	"github.com/tessel-network/tessel/api"
@@ -19,6 +20,7 @@ type Chain interface {
 	Status() stages.Status
 	Header(stages.Selector) (*chain.Header, error)
 	FirstDiff() uint64
+	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	Parent(*chain.Header) (*chain.Header, error)
 	Diff(*chain.Header) (*chain.Diff, error)
 	Values(at chain.Ref, keys [][]byte) ([][]byte, error)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 )
 
@@ -12,13 +13,13 @@ const notificationMethod = "tessel_subscription"
 func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, error) {
 	switch p.Topic {
 	case api.TopicHeads:
-		if len(p.Keys)+len(p.Prefixes)+len(p.After) > 0 {
-			return 0, api.ErrInvalidParams.With(`keys, prefixes and after are for the topic "changes"`)
+		if len(p.Keys)+len(p.Prefixes)+len(p.After) > 0 || p.Finalized != (chain.Ref{}) {
+			return 0, api.ErrInvalidParams.With(`keys, prefixes, after and finalized are for the topic "changes"`)
 		}
 		heads := s.cfg.Feed.Heads()
 		return jsonrpc.Subscribe(ctx, notificationMethod, 0, func(ctx context.Context) (any, error) { return heads.Next(ctx) })
 	case api.TopicChanges:
-		changes, err := s.cfg.Feed.Changes(ctx, p.Filter, p.After)
+		changes, err := s.cfg.Feed.Changes(ctx, p.Filter, p.Finalized, p.After)
 		if err != nil {
 			return 0, err
 		}

@@ -2,6 +2,8 @@ package view
 
 import (
 	"errors"
+	"iter"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -18,7 +20,44 @@ type Applied struct{ *View }
 // FirstDiff is the height from which the diff of every block on the head's chain is kept.
 func (a Applied) FirstDiff() uint64 {
 	p := a.latest.Load()
-	return max(p.Base.Height+1, p.Kept.From)
+	first := max(p.Start+1, p.Kept.From)
+	for _, gap := range p.Gaps {
+		if gap.First <= p.Base.Height { // it was skipped, and perhaps no peer has it
+			first = max(first, min(gap.Last, p.Base.Height)+1)
+		}
+	}
+	return first
+}
+
+// Search finds which of some blocks the node has, on any branch. It goes down from the head to
+// about a height, in short steps of which most find nothing. It may find a block twice.
+func (a Applied) Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error] {
+	return func(yield func([]chain.Ref, error) bool) {
+		wanted := make(map[chain.Hash]bool, len(hashes))
+		for _, hash := range hashes {
+			wanted[hash] = true
+		}
+		var inMemory []chain.Ref
+		for _, h := range slices.Backward(a.latest.Load().Recent) {
+			if wanted[h.Hash()] {
+				inMemory = append(inMemory, h.Ref())
+			}
+		}
+		if genesis := a.genesis.Header; wanted[genesis.Hash()] {
+			inMemory = append(inMemory, genesis.Ref())
+		}
+		if !yield(inMemory, nil) {
+			return
+		}
+		for found, err := range a.store.Search(hashes, lowest) {
+			if err != nil && errors.Is(a.unknown(err), ErrUnknown) {
+				continue // what is damaged is not retained, until it has been repaired
+			}
+			if !yield(found, err) {
+				return
+			}
+		}
+	}
 }
 
 // Parent reads a block's parent, or fails with ErrPruned.

@@ -257,29 +257,6 @@ func (x *index) slots(number, first, last uint64) ([]slot, error) {
 	return slices.Clone(p.slots[from:max(from, to)]), nil
 }
 
-// search looks for a block in one page.
-func (x *index) search(number uint64, block id) (height uint64, found bool, err error) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	prints, known := x.prints[number]
-	if known && !slices.Contains(prints, binary.BigEndian.Uint32(block[:])) {
-		return 0, false, nil
-	}
-	p, err := x.page(number, false)
-	if p == nil {
-		return 0, false, err
-	}
-	prints = make([]uint32, len(p.slots))
-	for i, s := range p.slots {
-		prints[i] = binary.BigEndian.Uint32(s.id[:])
-		if s.id == block && s.parts() != 0 {
-			height, found = number*pageHeights+uint64(s.offset), true
-		}
-	}
-	x.prints[number] = prints
-	return height, found, nil
-}
-
 // flush writes the pages that have changed, and returns the generations of all.
 // It does not hold up readers, and must not run beside note.
 func (x *index) flush(newest segment) (map[uint64]uint64, error) {

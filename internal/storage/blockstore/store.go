@@ -358,17 +358,6 @@ func (s *Store) appendEntries(entries []Entry, base uint64, slots []slot) ([]Ent
 	return entries, nil
 }
 
-// Find looks up the height of a block of which anything is saved, even if its header has
-// been lost, or fails with ErrNotFound. Recent blocks are found soonest.
-func (s *Store) Find(hash chain.Hash) (uint64, error) {
-	for _, number := range slices.Backward(s.index.between(0, math.MaxUint64)) {
-		if height, found, err := s.index.search(number, idOf(hash)); found || err != nil {
-			return height, err
-		}
-	}
-	return 0, ErrNotFound
-}
-
 // Stats are a store's sizes on disk, and the damage found since it was opened.
 type Stats struct {
 	LogBytes, KeptBytes, IndexBytes int64

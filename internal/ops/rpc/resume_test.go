@@ -1,0 +1,134 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/node"
+)
+
+func TestABlockThatASubscriberCallsFinalIsNotUndoneByANodeWithoutTheCertificate(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	tip, final := give(r, trunk...), trunk[2]
+	remote, err := r.ResumeChanges(t.Context(), api.Filter{}, final.Header.Ref(), tip.hash())
+	r.check(err)
+	defer remote.Close()
+	embedded, err := r.node.ResumeChanges(api.Filter{}, final.Header.Ref(), tip.hash())
+	r.check(err)
+
+	give(r, tr.sign(trunk[1], 1, 100)...)
+	soon, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if event, err := embedded.Next(soon); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("while the node was on a rival of the final block, it sent %+v, %v", event, err)
+	}
+
+	back := give(r, tr.sign(tip, 1, 200)...)
+	for _, events := range []changeStream{remote, embedded} {
+		event, err := events.Next(t.Context())
+		if err != nil || event.Type != api.Apply || event.Hash != back.hash() || event.Finalized != final.Header.Ref() {
+			t.Errorf("once the node was back, it sent %+v, %v", event, err)
+		}
+	}
+}
+
+func TestAReorgAboveTheSubscribersFinalBlockIsUndoneAsUsual(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	tip := give(r, trunk...)
+	events, err := r.node.ResumeChanges(api.Filter{}, trunk[1].Header.Ref(), tip.hash())
+	r.check(err)
+	tr.mirror(events, api.Filter{}, tip).followTo(give(r, tr.sign(trunk[1], 1, 100)...))
+}
+
+func TestASubscriptionNeverResumesBelowItsFinalBlockNorOnARivalOfIt(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 4, 1)
+	give(r, trunk...)
+	for name, c := range map[string]struct{ final, after *signed }{
+		"a rival":            {tr.sign(trunk[1], 1, 5)[0], trunk[1]},
+		"above the head":     {tr.sign(trunk[3], 1, 1)[0], trunk[3]},
+		"above all of after": {trunk[2], trunk[1]},
+	} {
+		if _, err := r.ResumeChanges(t.Context(), api.Filter{}, c.final.Header.Ref(), c.after.hash()); !errors.Is(err, api.ErrPruned) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestASubscriberIsToldIfTheNodesFinalityRulesOutItsOwn(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 2, 1)
+	tip := give(r, trunk...)
+	events, err := r.node.ResumeChanges(api.Filter{}, tip.Header.Ref())
+	r.check(err)
+	finalize(r, give(r, tr.sign(trunk[0], 1, 100)...))
+	if event, err := events.Next(t.Context()); !errors.Is(err, api.ErrPruned) {
+		t.Errorf("it got %+v, %v", event, err)
+	}
+}
+
+func TestAFollowerTellsEachNodeWhichBlockIsFinal(t *testing.T) {
+	r := start(t)
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 3, 1)
+	tip := give(r, trunk...)
+	follower := &client.Follower{Nodes: []*client.Client{r.Client}, Applied: []chain.Ref{trunk[1].Header.Ref()}, Silence: time.Minute}
+	follower.Retrying = func(err error) { t.Error(err) }
+	defer follower.Close()
+	m := tr.mirror(follower, api.Filter{}, trunk[1])
+	m.followTo(tip)
+	give(r, tr.sign(trunk[0], 1, 100)...)
+	time.Sleep(100 * time.Millisecond) // in which the node could send an undo
+	m.followTo(give(r, tr.sign(tip, 1, 200)...))
+	if m.seen[api.Undo]+m.seen[client.Rewind] > 0 {
+		t.Errorf("it followed the node away from its final block: %v", m.seen)
+	}
+}
+
+// countingStore counts the searches for single hashes, each of which may go through the whole index.
+type countingStore struct {
+	storage.Store
+	searches atomic.Int64
+}
+
+func (s *countingStore) Find(hash chain.Hash) (uint64, error) {
+	s.searches.Add(1)
+	return s.Store.Find(hash)
+}
+
+func TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash(t *testing.T) {
+	store := new(countingStore)
+	r := start(t, func(c *node.Config) {
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { store.Store, cfg.Store = cfg.Store, store }
+	})
+	tr, genesis := newTree(r)
+	trunk := tr.sign(genesis, 8, 1)
+	tip := give(r, trunk...)
+	finalize(r, trunk[5])
+	var after []chain.Hash
+	for i := range 900 {
+		after = append(after, chain.Hash{byte(i), byte(i >> 8), 1})
+	}
+	// The first in the list counts, though the last is higher.
+	events := r.changes(api.Filter{}, append(after, trunk[2].hash(), trunk[6].hash())...)
+	tr.mirror(events, api.Filter{}, trunk[2]).followTo(tip)
+	if searches := store.searches.Load(); searches > 1 {
+		t.Errorf("it made %d searches", searches)
+	}
+}

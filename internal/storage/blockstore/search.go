@@ -1,0 +1,97 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// Find looks up the height of a block of which anything is saved, even if its header has
+// been lost, or fails with ErrNotFound. Recent blocks are found soonest.
+func (s *Store) Find(hash chain.Hash) (uint64, error) {
+	for found, err := range s.Search([]chain.Hash{hash}, 0) {
+		if err != nil {
+			return 0, err
+		}
+		if len(found) > 0 {
+			return found[0].Height, nil
+		}
+	}
+	return 0, ErrNotFound
+}
+
+// Search is Find for many blocks, in one pass. Each step gives those in one page of the
+// index, highest first. It ends with the page that has a height.
+func (s *Store) Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error] {
+	return func(yield func([]chain.Ref, error) bool) {
+		blocks := newSought(hashes)
+		for _, number := range slices.Backward(s.index.between(lowest, math.MaxUint64)) {
+			if !yield(s.index.search(number, blocks)) {
+				return
+			}
+		}
+	}
+}
+
+// sought is the blocks of one search.
+type sought struct {
+	hashes map[id]chain.Hash
+	prints map[uint32]bool
+	// starts has a bit for the first two bytes of each print. It rules out
+	// nearly every slot in less time than a map would take.
+	starts [1 << 16 / 64]uint64
+}
+
+func newSought(hashes []chain.Hash) *sought {
+	s := &sought{hashes: map[id]chain.Hash{}, prints: map[uint32]bool{}}
+	for _, hash := range hashes {
+		mark := printOf(idOf(hash))
+		s.hashes[idOf(hash)], s.prints[mark] = hash, true
+		s.starts[mark>>22] |= 1 << (mark >> 16 % 64)
+	}
+	return s
+}
+
+func printOf(block id) uint32 { return binary.BigEndian.Uint32(block[:]) }
+
+func (s *sought) hasPrint(mark uint32) bool {
+	return s.starts[mark>>22]>>(mark>>16%64)&1 == 1 && s.prints[mark]
+}
+
+func (s *sought) hasAny(prints []uint32) bool {
+	for _, mark := range prints {
+		if s.hasPrint(mark) {
+			return true
+		}
+	}
+	return false
+}
+
+// search looks for blocks in one page.
+func (x *index) search(number uint64, blocks *sought) (found []chain.Ref, err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	prints, known := x.prints[number]
+	if known && !blocks.hasAny(prints) {
+		return nil, nil
+	}
+	p, err := x.page(number, false)
+	if p == nil {
+		return nil, err
+	}
+	prints = make([]uint32, len(p.slots))
+	for i, s := range slices.Backward(p.slots) {
+		prints[i] = printOf(s.id)
+		if !blocks.hasPrint(prints[i]) || s.parts() == 0 {
+			continue
+		}
+		if hash, wanted := blocks.hashes[s.id]; wanted {
+			found = append(found, chain.Ref{Height: number*pageHeights + uint64(s.offset), Hash: hash})
+		}
+	}
+	x.prints[number] = prints
+	return found, nil
+}
