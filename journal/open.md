@@ -99,7 +99,7 @@
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - Batches of whole blocks from one address can hold its memory between them until they time out.
 - Callers behind a proxy share one address. `X-Forwarded-For` is not read.
-- A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served. One that is evicted for memory is told no reason.
+- A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host

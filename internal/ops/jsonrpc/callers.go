@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -21,7 +22,9 @@ type caller struct {
 //
 // When either runs out, idle and stalled connections of those who hold most are closed
 // to make room, so holding on keeps nobody out. A caller may take no more memory than
-// it leaves free, so it never has over half.
+// it leaves free, so it never has over half. Memory that is parked, by subscriptions and
+// by requests that wait, can stay for long: all of it together is safe only up to a
+// quarter, and the rest goes to whoever needs it.
 //
 // Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
 type callerTable struct {
@@ -60,10 +63,18 @@ func prefixOf(from net.Addr) netip.Prefix {
 
 // add lists a new connection, and gives it its caller.
 func (t *callerTable) add(c *conn) {
+	if victim := t.list(c); victim != nil {
+		victim.dismiss(errEvictedForConnection)
+	}
+}
+
+// list returns the connection that it has evicted, if any.
+func (t *callerTable) list(c *conn) (victim *conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.connections) >= t.maxConnections {
-		t.evict(t.leastDeserving())
+		victim = t.leastDeserving()
+		t.evict(victim)
 	}
 	prefix := prefixOf(c.RemoteAddr())
 	who := t.callers[prefix]
@@ -77,6 +88,7 @@ func (t *callerTable) add(c *conn) {
 	who.connections++
 	c.caller, c.entry = who, entry{listed: true, index: len(t.connections)}
 	t.connections = append(t.connections, c)
+	return victim
 }
 
 // leastDeserving samples the connections. Of the caller that has most, it picks the one
@@ -107,10 +119,10 @@ func (t *callerTable) remove(c *conn) {
 	t.unlist(c)
 }
 
+// evict only takes a connection off the list. It must be dismissed once the lock is free.
 func (t *callerTable) evict(c *conn) {
 	t.evicted++
 	t.unlist(c)
-	c.abort()
 }
 
 func (t *callerTable) unlist(c *conn) {
@@ -134,20 +146,32 @@ func (t *callerTable) unlist(c *conn) {
 // recount updates the table after a connection's memory has changed. If that has grown,
 // it evicts others where it may, and reports whether the caller is then within its share.
 func (t *callerTable) recount(c *conn, grown bool) bool {
+	victims, fits := t.makeRoom(c, grown)
+	for _, victim := range victims {
+		victim.dismiss(errEvictedForMemory)
+	}
+	return fits
+}
+
+func (t *callerTable) makeRoom(c *conn, grown bool) (victims []*conn, fits bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !c.entry.listed {
-		return !grown
+		return nil, !grown
 	}
 	t.count(c, max(0, int(c.bytes.Load())-freeBytes))
 	for grown && c.caller.bytes > t.maxBytes-t.bytes {
 		victim := t.victimFor(c)
 		if victim == nil {
-			return false
+			victim = t.hoarderFor(c)
+		}
+		if victim == nil {
+			return victims, false
 		}
 		t.evict(victim)
+		victims = append(victims, victim)
 	}
-	return true
+	return victims, true
 }
 
 func (t *callerTable) count(c *conn, bytes int) {
@@ -172,6 +196,26 @@ func (t *callerTable) victimFor(needy *conn) (worst *conn) {
 		if worst == nil || ranksWorse(c, worst, c.caller.bytes-worst.caller.bytes) {
 			worst = c
 		}
+	}
+	return worst
+}
+
+// hoarderFor finds a connection to close if too much memory is parked by others than needy.
+// Of the caller that holds most, it picks the one that has parked most.
+func (t *callerTable) hoarderFor(needy *conn) (worst *conn) {
+	total, most := 0, 0
+	for c := range t.holders {
+		parked := min(c.entry.counted, int(c.parked.Load())-freeBytes)
+		if c == needy || parked <= 0 {
+			continue
+		}
+		total += parked
+		if worst == nil || ranksWorse(c, worst, cmp.Or(c.caller.bytes-worst.caller.bytes, parked-most)) {
+			worst, most = c, parked
+		}
+	}
+	if total <= t.maxBytes/parkedShare {
+		return nil
 	}
 	return worst
 }

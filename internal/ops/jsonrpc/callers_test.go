@@ -1,9 +1,16 @@
 package jsonrpc
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tessel-network/tessel/api"
 )
 
 func TestIdleConnectionsMakeRoomForANewCallerAndNeverDisplaceAModestOne(t *testing.T) {
@@ -45,16 +52,126 @@ func TestUnreadRepliesHoldBoundedMemoryAndGiveWayToOthers(t *testing.T) {
 
 func TestACallerThatHoldsHalfOfTheMemoryIsToldSoAndYieldsToOthers(t *testing.T) {
 	f := serve(t)
+	f.server.methods["work"] = Typed(func(ctx context.Context, p size) (any, error) {
+		if err := Hold(ctx, p.N); err != nil {
+			return nil, err
+		}
+		return Unmetered(func(ctx context.Context, _ jsontext.Value) (any, error) {
+			select {
+			case <-f.news:
+			case <-ctx.Done():
+			}
+			return true, nil
+		})(ctx, nil)
+	})
+	const nearlyHalf = 50_300_000
 	greedy := f.dial()
-	const nearlyHalf = `{"n":50300000}`
-	f.hear(greedy, call("sub", nearlyHalf), `"result":1`)
+	f.hear(greedy, call("sub", fmt.Sprintf(`{"n":%d}`, nearlyHalf)), `"result":1`)
 	f.hear(greedy, call("sub", `{"n":1000000}`), "too much memory")
+	f.hear(greedy, repeat(1<<20), "-32005")
+	f.hear(greedy, call("unsub", `{"n":1}`), "true")
+
+	// Work in progress, unlike a subscription, does not give way to the same address.
+	if err := greedy.Write(t.Context(), websocket.MessageText, []byte(call("work", fmt.Sprintf(`{"n":%d}`, nearlyHalf)))); err != nil {
+		t.Fatal(err)
+	}
+	f.await("the work to begin", func() bool { return f.server.Usage().Bytes > nearlyHalf-freeBytes })
 	if _, reply := f.exchange(f.connectFrom(1), rawPost("", repeat(1<<20))); !strings.Contains(reply, "-32005") {
 		t.Errorf("its large query got %.200s", reply)
 	}
 	if _, reply := f.exchange(f.connectFrom(2), rawPost("", repeat(1<<20))); !strings.Contains(reply, "result") {
 		t.Errorf("another host's got %.200s", reply)
 	}
+	close(f.news)
 	greedy.CloseNow()
 	f.await("all memory to be given back", func() bool { return f.server.Usage().Bytes == 0 })
+}
+
+// parkAllOfAShare has ten subscribers of one address hold as much as that may, the first the least.
+func (f fixture) parkAllOfAShare() (subscribers []*websocket.Conn) {
+	for i := range 10 {
+		ws := f.dial()
+		f.hear(ws, call("sub", fmt.Sprintf(`{"n":%d}`, budgetBytes/20-10_000+i*1000)), `"result":1`)
+		f.hear(ws, call("repeat", "null"), `"result"`) // by which the subscription has started
+		subscribers = append(subscribers, ws)
+	}
+	return subscribers
+}
+
+func TestTheLargestSubscriberGivesWayToAQueryFromItsOwnAddressAndIsToldWhy(t *testing.T) {
+	f := serve(t)
+	subscribers := f.parkAllOfAShare()
+	if _, reply := f.exchange(f.connectFrom(1), rawPost("", repeat(1<<20))); !strings.Contains(reply, "result") {
+		t.Fatalf("a large query got %.200s", reply)
+	}
+	f.hearCutOff(subscribers[9], "others needed the memory")
+	for _, ws := range subscribers[:9] {
+		f.hear(ws, call("repeat", "null"), `"result"`)
+	}
+}
+
+func TestSubscribersWithinAQuarterOfTheMemoryAreNotEvictedForIt(t *testing.T) {
+	f := serve(t)
+	modest := f.dial()
+	f.hear(modest, call("sub", fmt.Sprintf(`{"n":%d}`, budgetBytes/5)), `"result":1`)
+	f.hear(f.dial(), call("sub", fmt.Sprintf(`{"n":%d}`, budgetBytes/3)), "too much memory")
+	f.hear(modest, call("repeat", "null"), `"result"`)
+}
+
+func TestASubscriberThatANewConnectionDisplacesIsToldWhy(t *testing.T) {
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxConnections = 1
+	f.server.callers.mu.Unlock()
+	ws := f.dial()
+	f.hear(ws, call("sub", "null"), `"result":1`)
+	f.news <- "started"
+	f.hear(ws, "", "started")
+	f.connectFrom(2)
+	f.hearCutOff(ws, "room for a new one")
+}
+
+// waitForEver adds a method that holds n bytes and waits, and returns a count of those that wait.
+func (f fixture) waitForEver() func() int {
+	f.server.methods["wait"] = Typed(func(ctx context.Context, p size) (bool, error) {
+		if err := Hold(ctx, p.N); err != nil {
+			return false, err
+		}
+		return true, Wait(ctx, make(chan struct{}))
+	})
+	return func() int {
+		f.server.scheduler.mu.Lock()
+		defer f.server.scheduler.mu.Unlock()
+		return len(f.server.scheduler.sleeping)
+	}
+}
+
+func TestAWaitingRequestThatGivesWayIsToldWhy(t *testing.T) {
+	f := serve(t)
+	waiting, waiter := f.waitForEver(), f.connectFrom(1)
+	_, _ = io.WriteString(waiter, rawPost("", call("wait", `{"n":50300000}`)))
+	f.await("it to wait", func() bool { return waiting() == 1 })
+	if _, reply := f.exchange(f.connectFrom(1), rawPost("", repeat(1<<20))); !strings.Contains(reply, "result") {
+		t.Fatalf("a large query got %.200s", reply)
+	}
+	if reply, _ := io.ReadAll(waiter); !strings.Contains(string(reply), "others needed the memory") {
+		t.Errorf("the waiter got %q", reply)
+	}
+}
+
+func TestAWaitEndsWhenItsCallerHangsUpThoughNothingWakesIt(t *testing.T) {
+	f := serve(t)
+	waiting, waiter := f.waitForEver(), f.connectFrom(1)
+	_, _ = io.WriteString(waiter, rawPost("", call("wait", `{"n":1000000}`)))
+	f.await("it to wait", func() bool { return waiting() == 1 })
+	waiter.Close()
+	f.await("its memory to be given back", func() bool { return f.server.Usage().Bytes == 0 })
+}
+
+func TestACloseCarriesTheStartOfALongReason(t *testing.T) {
+	f := serve(t)
+	ws := f.dial()
+	f.hear(ws, call("sub", "null"), `"result":1`)
+	f.news <- api.ErrPruned.With("%s", strings.Repeat("é", 100))
+	f.hearCutOff(ws, "no longer retained")
 }

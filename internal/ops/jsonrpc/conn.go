@@ -39,10 +39,15 @@ type conn struct {
 	cancel context.CancelFunc
 
 	bytes       atomic.Int64 // held by its tasks and its queue
+	parked      atomic.Int64 // of those, by subscriptions and by tasks in Wait
 	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
 	uploading   atomic.Bool  // a message has begun, and has not all come
 	interrupted atomic.Bool  // no more is read
+
+	// farewellMu is held while the connection is dismissed.
+	farewellMu sync.Mutex
+	farewell   func(*conn, error) // tells the caller why; nil if it expects no message
 
 	mu    sync.Mutex
 	queue net.Buffers
@@ -116,6 +121,24 @@ func (c *conn) abort() {
 	_ = c.socketConn.Close()
 }
 
+// onDismissal sets how the caller is told if it is evicted. That is done by another
+// connection's goroutine, so it must not wait, nor write in the middle of a message.
+func (c *conn) onDismissal(farewell func(*conn, error)) {
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	c.farewell = farewell
+}
+
+// dismiss is abort after a last message, which reaches a caller that has read all the others.
+func (c *conn) dismiss(why error) {
+	c.farewellMu.Lock()
+	defer c.farewellMu.Unlock()
+	if c.farewell != nil {
+		c.farewell(c, why)
+	}
+	c.abort()
+}
+
 // finish ends the connection in good order.
 func (c *conn) finish() {
 	c.task.end()
@@ -135,6 +158,32 @@ func (c *conn) hungUp() (gone bool) {
 		gone = n <= 0 && !wouldBlock(err)
 	})
 	return gone || err != nil
+}
+
+// watchForHangUp aborts the connection if its caller goes before stop is called.
+func (c *conn) watchForHangUp() (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	stopped := false
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(hangUpCheckEvery, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case stopped:
+		case c.hungUp():
+			c.abort()
+		default:
+			timer.Reset(hangUpCheckEvery)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		stopped = true
+		timer.Stop()
+	}
 }
 
 func wouldBlock(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }

@@ -185,10 +185,19 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 
 func (s *Server) serveCall(w *response, call []byte) {
 	w.isJSON = true
+	w.conn.onDismissal(refuseCall)
 	s.answer(w.conn.ctx, w.body, call)
+	w.conn.onDismissal(nil)
 	if w.body.Len() > 0 {
 		w.body.WriteByte('\n')
 	}
+}
+
+// refuseCall answers in place of a call that is still at work.
+func refuseCall(c *conn, why error) {
+	w := &response{conn: c, body: new(bytes.Buffer), status: http.StatusTooManyRequests, isJSON: true, last: true}
+	writeReply(w.body, nil, nil, why)
+	w.send()
 }
 
 // response is an http.ResponseWriter that keeps the whole reply until it is sent.

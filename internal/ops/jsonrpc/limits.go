@@ -47,6 +47,8 @@ const (
 	// gone. One that closes only its sending side looks the same, and still gets
 	// any quick answer.
 	hangUpCheckAfter = 10 * time.Millisecond
+	// hangUpCheckEvery is how often we look again while a message waits.
+	hangUpCheckEvery = time.Second
 	// acceptsPerWorker is how many connections a second are accepted for each worker.
 	// That costs about a sixth of a core.
 	acceptsPerWorker = 3000
@@ -71,6 +73,9 @@ const (
 	// one subscription, so those are never refused. The rest counts towards budgetBytes.
 	freeBytes   = 16 << 10
 	budgetBytes = 96 << 20
+	// Parked memory is safe up to one in parkedShare of the budget. That is half of what one
+	// address may hold, so even behind a proxy the other half is there for blocks and answers.
+	parkedShare = 4
 	// parsedHeaderBytes is what net/http keeps for a header, beside its text.
 	parsedHeaderBytes = 128
 	// requestCopies is how many copies decoding makes of a message: of the calls in

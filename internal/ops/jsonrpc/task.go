@@ -15,6 +15,9 @@ var (
 	errOverworked = api.ErrLimit.With("the request has used its share of the node's time; ask for less at once")
 	errOverShare  = api.ErrLimit.With("the node is busy, and this address is using more than its share; try again later, or ask for less")
 	errNoMemory   = api.ErrLimit.With("too many large messages are in flight for this address; try again later, or ask for less")
+
+	errEvictedForMemory     = api.ErrLimit.With("this connection was closed because others needed the memory that it held")
+	errEvictedForConnection = api.ErrLimit.With("this connection was closed to make room for a new one")
 )
 
 // task is one goroutine's work for a caller: a connection's requests, or one
@@ -35,6 +38,7 @@ type task struct {
 	paused time.Duration // the pauseMeter's total at that time
 	worked time.Duration // for this message, less the turn in progress
 	waited time.Duration // for this message
+	slept  time.Duration // for this message, in Wait
 	held   int           // bytes, until this message has been sent
 	kept   int           // bytes, until the task ends
 
@@ -88,7 +92,7 @@ func (t *task) demote() {
 }
 
 // beginMessage starts the count of what a message costs.
-func (t *task) beginMessage() { t.worked, t.waited = 0, 0 }
+func (t *task) beginMessage() { t.worked, t.waited, t.slept = 0, 0, 0 }
 
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
@@ -110,7 +114,7 @@ func (t *task) check(ctx context.Context) error {
 	switch {
 	case t.patient || ctx.Err() != nil:
 		return ctx.Err()
-	case t.worked+t.waited >= hangUpCheckAfter && t.conn.hungUp():
+	case t.worked+t.waited+t.slept >= hangUpCheckAfter && t.conn.hungUp():
 		t.conn.abort()
 		return errHungUp
 	case t.worked > t.conn.server.timeout:
@@ -193,8 +197,9 @@ func Keep(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// Wait gives up the worker until a channel is closed or ctx ends. A message is heavy
-// from then on, since thousands may be woken together. A subscription starts afresh.
+// Wait gives up the worker until a channel is closed or ctx ends, or the caller hangs up.
+// A message is heavy from then on, since thousands may be woken together. A subscription
+// starts afresh. Meanwhile the task's memory is parked.
 func Wait(ctx context.Context, done <-chan struct{}) error {
 	t := taskOf(ctx)
 	if t == nil {
@@ -206,13 +211,28 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 		}
 	}
 	t.leave()
-	t.account = t.heavy
-	if t.patient {
-		t.account = t.light
+	parked := int64(t.held + t.kept)
+	t.conn.parked.Add(parked)
+	defer t.conn.parked.Add(-parked)
+	t.account = t.light
+	if !t.patient { // a subscription's connection has a reader, which notices a hang-up
+		t.account = t.heavy
+		defer t.conn.watchForHangUp()()
 	}
+	began := time.Now()
 	err := t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
 	t.lap()
+	t.slept += t.since.Sub(began)
 	return err
+}
+
+// Slept is how long the message has spent in Wait so far. A Method takes that off its own
+// wait, so that a batch waits no longer than one call may.
+func Slept(ctx context.Context) time.Duration {
+	if t := taskOf(ctx); t != nil {
+		return t.slept
+	}
+	return 0
 }
 
 // Unmetered runs a method without a worker, for one that blocks and that the

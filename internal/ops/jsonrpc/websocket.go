@@ -3,9 +3,12 @@ package jsonrpc
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/coder/websocket"
@@ -19,6 +22,9 @@ type socket struct {
 	conn *conn
 	ws   *websocket.Conn
 
+	// mu is held to write a message, and by the owner to change subscriptions.
+	mu            sync.Mutex
+	dismissed     bool // nothing more is written
 	subscriptions map[uint64]*subscription
 	unstarted     []*subscription // whose ids have yet to be sent
 	lastID        uint64
@@ -34,8 +40,8 @@ type subscription struct {
 	id      uint64
 	opening string // of each notification, up to the name of its last member
 	source  Source
-	bytes   int // charged to the connection for as long as it lasts
-	stop    context.CancelFunc
+	bytes   int                // charged to the connection for as long as it lasts
+	stop    context.CancelFunc // nil until it has started
 	running sync.WaitGroup
 }
 
@@ -52,6 +58,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	ws.SetReadLimit(-1) // readMessage has its own
 	c := w.conn
 	sock := &socket{conn: c, ws: ws, subscriptions: map[uint64]*subscription{}}
+	c.onDismissal(sock.dismiss)
 	ended, cutOff := context.WithCancelCause(c.ctx)
 	sock.cutOff = cutOff
 	defer cutOff(nil)
@@ -67,7 +74,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 		}
 		if why := context.Cause(ended); why != nil {
 			_ = c.Close() // so that the library does not wait for an answer
-			_ = ws.Close(websocket.StatusTryAgainLater, why.Error())
+			_ = ws.Close(websocket.StatusTryAgainLater, closeReason(why))
 		}
 		_ = ws.CloseNow()
 	}()
@@ -108,7 +115,36 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 }
 
 func (sock *socket) write(message *bytes.Buffer) error {
+	sock.mu.Lock()
+	defer sock.mu.Unlock()
+	if sock.dismissed {
+		return net.ErrClosed
+	}
 	return sock.ws.Write(noTimeout, websocket.MessageText, message.Bytes())
+}
+
+// dismiss ends each subscription with an error, and closes with the same.
+func (sock *socket) dismiss(c *conn, why error) {
+	sock.mu.Lock()
+	defer sock.mu.Unlock()
+	sock.dismissed = true
+	for _, sub := range sock.subscriptions {
+		var out bytes.Buffer
+		if sub.stop != nil && sub.encode(&out, "error", ErrorOf(why)) == nil {
+			_ = sock.ws.Write(noTimeout, websocket.MessageText, out.Bytes()) // the connection ends either way
+		}
+	}
+	// The library's Close would wait for the caller's answer.
+	const finalCloseFrame = 0x88
+	payload := append(binary.BigEndian.AppendUint16(nil, uint16(websocket.StatusTryAgainLater)), closeReason(why)...)
+	_, _ = c.Write(append([]byte{finalCloseFrame, byte(len(payload))}, payload...))
+}
+
+// closeReason is as much of an error as a WebSocket's close can carry.
+func closeReason(why error) string {
+	const maxBytes = 123
+	reason := why.Error()
+	return strings.ToValidUTF8(reason[:min(len(reason), maxBytes)], "")
 }
 
 // Subscribe is for a Method to call. It returns the id of a subscription, whose
@@ -128,9 +164,12 @@ func Subscribe(ctx context.Context, method string, bytes int, source Source) (ui
 	if !sock.conn.charge(bytes) {
 		return 0, api.ErrLimit.With("this address's subscriptions hold too much memory")
 	}
+	sock.conn.parked.Add(int64(bytes))
 	sock.lastID++
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":"%s","params":{"subscription":%d,"`, method, sock.lastID)
 	sub := &subscription{id: sock.lastID, opening: opening, source: source, bytes: bytes}
+	sock.mu.Lock()
+	defer sock.mu.Unlock()
 	sock.subscriptions[sub.id] = sub
 	sock.unstarted = append(sock.unstarted, sub)
 	return sub.id, nil
@@ -151,16 +190,21 @@ func Unsubscribe(ctx context.Context, id uint64) bool {
 // unsubscribe gives up the worker, which the subscription may need in order to end.
 func (sock *socket) unsubscribe(id uint64) {
 	sub := sock.subscriptions[id]
+	sock.mu.Lock()
 	delete(sock.subscriptions, id)
+	sock.mu.Unlock()
 	sock.conn.task.leave()
 	if sub.stop != nil {
 		sub.stop()
 		sub.running.Wait()
 	}
+	sock.conn.parked.Add(-int64(sub.bytes))
 	sock.conn.charge(-sub.bytes)
 }
 
 func (sock *socket) startSubscriptions() {
+	sock.mu.Lock()
+	defer sock.mu.Unlock()
 	for _, sub := range sock.unstarted {
 		if sock.subscriptions[sub.id] == nil {
 			continue
@@ -218,13 +262,18 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 func (sock *socket) notify(sub *subscription, member string, value any) error {
 	out := borrow()
 	defer giveBack(out)
+	err := sub.encode(out, member, value)
+	if err != nil {
+		return err
+	}
+	return sock.write(out)
+}
+
+func (sub *subscription) encode(out *bytes.Buffer, member string, value any) error {
 	out.WriteString(sub.opening)
 	out.WriteString(member)
 	out.WriteString(`":`)
 	err := encode(out, value)
-	if err != nil {
-		return err
-	}
 	out.WriteString("}}")
-	return sock.write(out)
+	return err
 }

@@ -1,9 +1,11 @@
 package rpc_test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -155,5 +157,20 @@ func TestARequestThatOverspendsIsToldSo(t *testing.T) {
 	_, err := r.State(ctx, api.Query{Keys: many, Proof: true})
 	if !errors.Is(err, api.ErrLimit) || !strings.Contains(err.Error(), "ask for less") {
 		t.Errorf("after %d slow keys it got %v", slow.keys.Load(), err)
+	}
+}
+
+func TestABatchWaitsNoLongerThanOneOfItsCallsMay(t *testing.T) {
+	r := start(t)
+	r.step(1)
+	const wait = `{"jsonrpc":"2.0","id":1,"method":"tessel_getState","params":{"keys":[],"minHeight":99,"waitMs":500}}`
+	batch := "[" + strings.Repeat(wait+",", 99) + wait + "]"
+	conn := r.send(r.node.RPCURL(), "/", len(batch), batch)
+	r.check(conn.SetReadDeadline(time.Now().Add(25 * time.Second))) // half of what the waits add up to
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	r.check(err)
+	defer reply.Body.Close()
+	if text, _ := io.ReadAll(reply.Body); strings.Count(string(text), "-32002") != 100 {
+		t.Errorf("it got %.300s", text)
 	}
 }

@@ -64,7 +64,7 @@ func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]by
 	if q.WaitMs != nil {
 		wait = time.Duration(min(*q.WaitMs, uint64(maxWait.Milliseconds()))) * time.Millisecond
 	}
-	waiting, cancel := context.WithTimeout(ctx, wait)
+	waiting, cancel := context.WithTimeout(ctx, wait-jsonrpc.Slept(ctx))
 	defer cancel()
 	for {
 		changed := s.cfg.Feed.Changed()
