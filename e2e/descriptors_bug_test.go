@@ -13,7 +13,7 @@ import (
 // The limit is 512 here only to keep the test small: it is the same with the 16,384 of
 // deploy/tessel.service, and 16,500 connections.
 func TestBugIdleCallersOfTheRPCAndMetricsPortsStopTheNode(t *testing.T) {
-	testmark.KnownBug(t, "B18")
+	testmark.Long(t)
 	n := startDevnet(t, "--nodes", "1", "--block-bytes", "1048576", "--interval", "500ms")
 	p, metrics := newPlace(t, n.Genesis), newPlace(t, n.Genesis).rpc
 	args := append([]string{"-c", `ulimit -n 512 && exec "$0" "$@"`, program}, p.args("--metrics", metrics, "--bootstrap", n.Bootstrap[0])...)

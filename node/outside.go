@@ -30,6 +30,7 @@ func (n *Node) serve() error {
 		Feed:        n.feed,
 		Cores:       n.cfg.Cores,
 		MemoryBytes: n.cfg.MemoryBytes,
+		Descriptors: n.descriptorsForCallers(),
 		Report:      n.monitor.Report,
 		WithPeers:   func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
 		More:        seams.Of(&n.cfg).Methods,

@@ -58,13 +58,13 @@ const (
 // Memory and connections.
 const (
 	// MaxConnections is room for 10,000 subscribers beside other callers. Fewer are kept
-	// with less memory, or if they would take over three quarters of the open files.
+	// with less memory, or with fewer Config.Connections.
 	MaxConnections = 12_288
 	// A node with FullMemoryBytes or more gives callers MaxConnections and all of budgetBytes.
 	// A smaller one gives less in proportion, or the collector would thrash. They always get
-	// at least their share of leastMemoryBytes, which is enough for any block.
+	// at least their share of LeastMemoryBytes, which is enough for any block.
 	FullMemoryBytes  = 1 << 30
-	leastMemoryBytes = FullMemoryBytes / 4
+	LeastMemoryBytes = FullMemoryBytes / 4
 	// evictionSample is how many connections are compared to find one to close. An
 	// honest one is picked only if none of the others is a worse offender.
 	evictionSample = 32

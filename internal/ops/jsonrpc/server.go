@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"runtime/debug"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -32,6 +31,9 @@ type Config struct {
 	Workers int
 	// MemoryBytes is the node's, of which callers get a share. Zero is FullMemoryBytes.
 	MemoryBytes int
+	// Connections bounds those that are open, and so the descriptors that they take.
+	// Zero is MaxConnections.
+	Connections int
 	// Timeout is the most time that one message may use, and the most that it may
 	// wait. Zero is defaultTimeout.
 	Timeout time.Duration
@@ -78,21 +80,12 @@ func Serve(listener net.Listener, cfg Config) *Server {
 	}
 	workers := cmp.Or(cfg.Workers, MaxConnections)
 	s.scheduler = newScheduler(workers)
-	memory := min(max(cmp.Or(cfg.MemoryBytes, FullMemoryBytes), leastMemoryBytes), FullMemoryBytes)
+	memory := min(max(cmp.Or(cfg.MemoryBytes, FullMemoryBytes), LeastMemoryBytes), FullMemoryBytes)
 	share := func(of int) int { return of * memory / FullMemoryBytes }
-	s.callers = newCallerTable(s.scheduler, min(share(MaxConnections), connectionLimit()), share(budgetBytes))
+	s.callers = newCallerTable(s.scheduler, min(share(MaxConnections), cmp.Or(cfg.Connections, MaxConnections)), share(budgetBytes))
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	s.acceptor.Go(func() { s.acceptAll(tokenbucket.NewLimiter(float64(workers*acceptsPerWorker), acceptBurst)) })
 	return s
-}
-
-// connectionLimit leaves a quarter of the process's descriptors to peers and the disk.
-func connectionLimit() int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return MaxConnections
-	}
-	return int(min(MaxConnections, files.Cur/4*3))
 }
 
 func (s *Server) acceptAll(pace *tokenbucket.Limiter) {

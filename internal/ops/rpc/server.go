@@ -53,6 +53,8 @@ type Config struct {
 	Cores int
 	// MemoryBytes is the node's budget. A small one shrinks the public port's too.
 	MemoryBytes int
+	// Descriptors is how many the callers of all listeners may hold between them.
+	Descriptors int
 	Report      func(private, history bool) api.Report
 	// WithPeers runs f on the policies' turn, unless the node has stopped.
 	WithPeers func(f func(Peers) error) error
@@ -84,6 +86,23 @@ func New(cfg Config) *Server {
 	return s
 }
 
+// The descriptors are divided ahead of time, so that callers of one listener never displace
+// those of another. The submit port, the metrics port and the admin socket each have one in
+// minorShare, and at least enough for a signer, a supervisor and a few tools.
+const (
+	minorListeners        = 3
+	minorShare            = 32
+	leastMinorConnections = 8
+)
+
+func (s *Server) minorConnections() int {
+	return max(s.cfg.Descriptors/minorShare, leastMinorConnections)
+}
+
+func (s *Server) publicConnections() int {
+	return max(s.cfg.Descriptors-minorListeners*s.minorConnections(), leastMinorConnections)
+}
+
 // ServePublic answers anyone on a listener, until the result is closed. A node
 // has one such listener.
 func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
@@ -91,6 +110,7 @@ func (s *Server) ServePublic(listener net.Listener) *jsonrpc.Server {
 		Methods:     s.public,
 		Workers:     publicWorkers(s.cfg.Cores),
 		MemoryBytes: s.cfg.MemoryBytes,
+		Connections: s.publicConnections(),
 		Routes:      union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(refuseUpload), "POST /segment": http.HandlerFunc(refuseUpload)}),
 		Origins:     s.cfg.Origins,
 		Log:         s.cfg.Log,
@@ -115,6 +135,7 @@ func (s *Server) submitConfig() jsonrpc.Config {
 		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
 		Timeout:      trustedTimeout,
 		RequestBytes: maxSubmissionBytes,
+		Connections:  s.minorConnections(),
 		Origins:      s.cfg.Origins,
 		Log:          s.cfg.Log,
 	}
@@ -131,7 +152,14 @@ func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 
 // ServeMetrics serves metrics and health, and no method.
 func (s *Server) ServeMetrics(listener net.Listener) *jsonrpc.Server {
-	return jsonrpc.Serve(listener, jsonrpc.Config{Routes: s.monitoringRoutes(), Workers: 1, Origins: s.cfg.Origins, Log: s.cfg.Log})
+	return jsonrpc.Serve(listener, jsonrpc.Config{
+		Routes:      s.monitoringRoutes(),
+		Workers:     1,
+		MemoryBytes: jsonrpc.LeastMemoryBytes,
+		Connections: s.minorConnections(),
+		Origins:     s.cfg.Origins,
+		Log:         s.cfg.Log,
+	})
 }
 
 // routes are handlers by http.ServeMux pattern.
