@@ -1,0 +1,30 @@
+# B15. A subscriber to `changes` was sent `undo` for a block that it had been told was final
+
+## How it showed
+
+A subscriber heard from one node that block 20 was final, and resumed on another that had the block but not its certificate. A heavier rival reached that node, which sent `undo` for block 20.
+
+## Cause
+
+A subscription carried only the blocks that the caller had applied. The second node could not know what the first had said.
+
+## Fix
+
+`tessel_subscribe` takes `finalized`, the ref from the last event. A subscription keeps the highest final block that either side has named, and its position always descends from that block:
+
+- It never resumes below it, nor on a chain that lacks it. The error is that for an `after` that does not fit.
+- While the node is on a rival of it, events pause. If the node's own finality rules it out, the subscription ends with `-32004`.
+- No event names a lower block as `finalized`.
+
+`client.Follower`, and so `examples/mirror`, always sends it. `ResumeChanges` in packages `client` and `node` does for other callers. One that leaves it out is protected only by what its present node knows.
+
+## Tests
+
+In `internal/ops/rpc/resume_test.go`: `TestABlockThatASubscriberCallsFinalIsNotUndoneByANodeWithoutTheCertificate`, `TestASubscriptionNeverResumesBelowItsFinalBlockNorOnARivalOfIt`,
+`TestASubscriberIsToldIfTheNodesFinalityRulesOutItsOwn` and `TestAFollowerTellsEachNodeWhichBlockIsFinal`. Each fails if the node ignores the parameter.
+
+The outside check's `final-undone` passes once its second subscription sends `finalized`, which is the only change made to it. Unchanged it still fails, as it must.
+
+## Cost
+
+A new parameter, which older nodes refuse, so a new `Follower` needs new nodes. A subscriber hears nothing from a node that has left its final block, until that node is back.
