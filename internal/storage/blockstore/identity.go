@@ -15,7 +15,7 @@ import (
 )
 
 // Format is the version of everything in a store's directory.
-const Format = 3
+const Format = 4
 
 const (
 	identityName   = "FORMAT"

@@ -13,7 +13,6 @@ import (
 // The contract has a node say what is damaged. TAIL is never synced, so after a power cut
 // half of the newest log can go, with blocks that were reported as saved, and nothing is said.
 func TestBugALossInTheNewestLogAfterAPowerCutIsNotReported(t *testing.T) {
-	testmark.KnownBug(t, "B60")
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
 	fill(t, s, 12, 1, keepAll)

@@ -9,8 +9,12 @@ import (
 	"syscall"
 )
 
-// foundSuffix marks a segment that is on its way back to its name.
-const foundSuffix = ".found"
+const (
+	// foundSuffix marks a segment that is on its way back to its name.
+	foundSuffix = ".found"
+	// displacedSuffix marks a file that had taken the name of a segment in use.
+	displacedSuffix = ".displaced"
+)
 
 // restoreNames gives back their names to segments that have been swapped or renamed. A
 // frame's checksum covers its segment's number, so a file's first frame says which it is.

@@ -25,6 +25,16 @@ type Progress struct {
 	// Checked is the last head that was above Applied. Its root, and those of its
 	// ancestors down to the base, stay checked even if the state is lost.
 	Checked chain.Ref
+	// Tip is the best block whose whole chain has been saved, and which is not known to be
+	// ruled out; nil is none. No head was ever better. It is also kept outside the log,
+	// so that it outlives the loss of the blocks that it names.
+	Tip *chain.Header
+	// LostHeight is where the state stood when it was found to have outlived the saved
+	// blocks and their Tip. It is zero once the node has answered queries again.
+	LostHeight uint64
+	// Regaining says that a start has spilled a window of replay before it had regained
+	// the former head. The state's last window is then not the last that was reported.
+	Regaining bool
 	// Payloads are promised to peers if they are above Start, named by Kept, and
 	// not in Gaps. Start is the first snapshot's base, if the node began with one.
 	Start uint64
@@ -50,10 +60,10 @@ func (r Run) Empty() bool { return r.First > r.Last }
 // plainProgress is Progress without its methods.
 type plainProgress Progress
 
-// savedProgress is Progress with its certificates as bytes.
+// savedProgress is Progress with its signed parts as bytes.
 type savedProgress struct {
 	plainProgress
-	Certificate, Conflict chain.Bytes
+	Certificate, Conflict, Tip chain.Bytes
 }
 
 // MarshalJSON writes the form that is saved.
@@ -64,7 +74,7 @@ func (p Progress) MarshalJSON() ([]byte, error) {
 		}
 		return c.Encode()
 	}
-	return json.Marshal(savedProgress{plainProgress(p), encode(p.Certificate), encode(p.Conflict)})
+	return json.Marshal(savedProgress{plainProgress(p), encode(p.Certificate), encode(p.Conflict), encodeTip(p.Tip)})
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
@@ -79,5 +89,22 @@ func (p *Progress) UnmarshalJSON(data []byte) error {
 	}
 	*p = Progress(saved.plainProgress)
 	p.Certificate, p.Conflict = decode(saved.Certificate), decode(saved.Conflict)
+	if err == nil {
+		p.Tip, err = decodeTip(saved.Tip)
+	}
 	return err
+}
+
+func encodeTip(tip *chain.Header) []byte {
+	if tip == nil {
+		return nil
+	}
+	return tip.Encode()
+}
+
+func decodeTip(b []byte) (*chain.Header, error) {
+	if len(b) == 0 {
+		return nil, nil
+	}
+	return chain.DecodeHeader(b)
 }

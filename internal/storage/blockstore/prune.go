@@ -166,7 +166,7 @@ func (s *Store) appendKept(records []record) (err error) {
 		}
 	}
 	records = append(records, record{kind: kindCommit})
-	if err := s.kept.write(records); err != nil {
+	if err := s.writeTo(s.kept, records); err != nil {
 		return err
 	}
 	s.keptFiles[s.kept.segment] = keptExtent{s.kept.size, s.kept.size}

@@ -123,9 +123,6 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	s.adopt(m)
 	s.last = max(s.last, tail.segment)
-	if tail.segment >= m.Next && !slices.Contains(segments, tail.segment) {
-		s.checkTail(tail, 0)
-	}
 	if m.Active && m.Next != tail.segment && !slices.Contains(segments, m.Next) {
 		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
 	}
@@ -150,6 +147,9 @@ func (s *Store) recover(genesis chain.Hash) error {
 		if err != nil {
 			return err
 		}
+	}
+	if tail.segment >= max(m.Next, 1) && !slices.Contains(segments, tail.segment) {
+		s.checkTail(tail, 0)
 	}
 	lost, err := s.forgetLost()
 	if err != nil {
@@ -253,7 +253,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 // durable, if the process died before its fsync or the fsync failed; and syncing
 // it again would prove nothing. So what is sound in it is added to doubtful, to
 // be written afresh.
-func (s *Store) replay(seg segment, tail place, doubtful []record) ([]record, error) {
+func (s *Store) replay(seg segment, tail tail, doubtful []record) ([]record, error) {
 	var batch []record
 	var count tally
 	torn := false

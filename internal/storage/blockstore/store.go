@@ -3,7 +3,7 @@
 // does not know which chain is canonical, so a reorg changes nothing in it.
 //
 // Everything is appended, in arrival order and with checksums, to one log. A
-// batch costs one fsync, and each byte is written once. An index by height is
+// batch costs one fsync of that and one of a small file, and each byte is written once. An index by height is
 // written now and then, and whatever came after is found again by replaying the
 // end of the log. Pruning deletes whole files, having first moved out the little
 // that is still needed.
@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 const (
@@ -224,7 +225,7 @@ func (s *Store) append(records []record, progress *Progress) (err error) {
 		}
 	}
 	records = append(records, commit)
-	if err := s.active.write(records); err != nil {
+	if err := s.writeTo(s.active, records); err != nil {
 		return err
 	}
 	s.tally.add(records)
@@ -232,6 +233,34 @@ func (s *Store) append(records []record, progress *Progress) (err error) {
 		s.progress.Store(progress)
 	}
 	return s.index.note(records)
+}
+
+// writeTo makes records durable in a segment, where a restart will find them. An fsync
+// also succeeds on a file that has been deleted or replaced, so the name is checked after it.
+func (s *Store) writeTo(a *appender, records []record) error {
+	if err := a.write(records); err != nil {
+		return err
+	}
+	size, err := s.logs.size(a.segment)
+	if err != nil || size == a.size {
+		return err
+	}
+	path := s.logs.join(a.segment.name())
+	s.report(fmt.Errorf("%s was deleted or replaced while in use, and is being written again: %w", path, ErrDamaged))
+	if size > 0 {
+		// It may be another segment, which the next start will give its own name.
+		if err := s.logs.fs.Rename(path, path+displacedSuffix); err != nil {
+			return err
+		}
+	}
+	file, err := durable.Restore(s.logs.fs, path, a.file, int64(a.size))
+	if err != nil {
+		return err
+	}
+	a.file.Close() // already synced
+	a.file = file
+	s.logs.closeFiles()
+	return nil
 }
 
 // Body reads a body, or fails with ErrNotFound or ErrDamaged.

@@ -157,18 +157,19 @@ func TestWhatARestartFindsUnsyncedIsMadeDurableBeforeItCounts(t *testing.T) {
 	}
 }
 
-func TestACommitIsOneFsyncAndEachByteIsWrittenAboutOnce(t *testing.T) {
-	syncs, fs := 0, vfs.NewMem()
-	s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+func TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce(t *testing.T) {
+	var synced []string
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
-			syncs++
+			synced = append(synced, op.Path)
 		}
 		return nil
 	})))
-	syncs = 0
+	synced = nil
 	must(t, s.Commit(&Batch{Puts: []Put{put(1, 0, 1<<20)}, Progress: &Progress{}}))
-	if stats, _ := s.Stats(); syncs != 1 || stats.LogBytes+stats.IndexBytes > 1<<20+4<<10 {
-		t.Fatalf("%d fsyncs, %+v", syncs, stats)
+	want := []string{s.logs.join(s.active.segment.name()), s.logs.join(tailName)}
+	if stats, _ := s.Stats(); !reflect.DeepEqual(synced, want) || stats.LogBytes+stats.IndexBytes > 1<<20+4<<10 {
+		t.Fatalf("fsyncs of %v, %+v", synced, stats)
 	}
 }
 

@@ -96,6 +96,15 @@ func (c *checkpointer) save(v *version, switches int) error {
 	if err := errors.Join(tree.sync(), undo.sync()); err != nil {
 		return err
 	}
+	for _, l := range []*log{tree, undo} {
+		restored, err := l.restoreNames()
+		if len(restored) > 0 {
+			c.disk.logger.Error("the state on disk was damaged: files in use were deleted or replaced, and have been written again", "files", restored)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	needs := pin{v.treeFloor(), min(mark.from, v.undoEnd)}
 	file := checkpoint{v, tree.between(needs.tree, v.treeEnd), undo.between(needs.undo, v.undoEnd)}
 	size, err := file.save(c.disk.fs, c.disk.dir)

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 const (
@@ -296,6 +298,38 @@ func (l *log) sync() error {
 		}
 	}
 	return nil
+}
+
+// restoreNames writes again, from their open files, the synced segments that have been
+// deleted or replaced by shorter files, and lists them. A sync succeeds on those too, but
+// a restart would not find them. It must not overlap with sync or trim.
+func (l *log) restoreNames() (restored []string, _ error) {
+	for _, s := range *l.segments.Load() {
+		path := l.path(s.start)
+		info, err := l.fs.Stat(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return restored, err
+		}
+		if err == nil && uint64(info.Size()) >= s.synced {
+			continue
+		}
+		l.mu.Lock()
+		if l.open == s {
+			l.open = nil // reads go on from the old file, but appends would miss the copy
+		}
+		l.mu.Unlock()
+		file, err := durable.Restore(l.fs, path, s.file, int64(s.size.Load()))
+		if errors.Is(err, io.EOF) {
+			return restored, corrupt("%s has been cut short", path)
+		} else if err != nil {
+			return restored, err
+		}
+		restored = append(restored, path)
+		if err := file.Close(); err != nil {
+			return restored, err
+		}
+	}
+	return restored, nil
 }
 
 // writeBack has the kernel start writing unsynced bytes. Left to pile up until a

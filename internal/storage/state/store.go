@@ -60,6 +60,7 @@ func (l *limits) overfull(b load) bool {
 type disk struct {
 	fs         vfs.FS
 	dir        string
+	logger     *slog.Logger
 	tree, undo *log
 	limits     limits
 	workers    int
@@ -90,7 +91,7 @@ func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
 func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	d := &disk{fs: o.FS, dir: o.Dir, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
+	d := &disk{fs: o.FS, dir: o.Dir, logger: o.Log, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
 	d.tasks = newPool(d.workers, o.MemoryBytes)
 	marker := &spillMarker{fs: o.FS, dir: o.Dir}
 	head, savedBytes, err := d.load(marker)

@@ -3,6 +3,8 @@ package durable
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,4 +40,28 @@ func Replace(fs vfs.FS, draft, path string, write func(vfs.File) error) error {
 			return err
 		}
 	}
+}
+
+// Restore is for a file that has lost its name while it was open. It durably puts a copy of
+// its first size bytes at the path, and returns the copy, open for writing on at its end.
+func Restore(fs vfs.FS, path string, nameless io.ReaderAt, size int64) (vfs.File, error) {
+	draft := path + ".tmp"
+	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.CopyN(f, io.NewSectionReader(nameless, 0, size), size)
+	if err == nil {
+		err = f.SyncData()
+	}
+	if err == nil {
+		err = fs.Rename(draft, path)
+	}
+	if err == nil {
+		err = SyncDir(fs, fs.PathDir(path))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("writing %s again: %w", path, err), f.Close(), fs.RemoveAll(draft))
+	}
+	return f, nil
 }
