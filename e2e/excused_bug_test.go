@@ -92,7 +92,6 @@ func TestBugALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
 
 // The node sees at its start that its newest log is short, so it knows that it has been further.
 func TestBugAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	keys := refchain.NewNetwork(1)
 	home := newPlace(t, writeGenesis(t, keys.Genesis))
 	node := launch(t, home.args("--allow-stale-start")...)

@@ -4,11 +4,8 @@
 
 - A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
   It then drops what it has salvaged, so a `--checkpoint` that is given later fetches the whole state.
-- A file that is deleted while the node has it open is noticed only at the next start, and what was appended to it meanwhile is fetched again.
-- After a power cut, a loss in what the newest log gained in its last seconds still looks like a crash, since `TAIL` is not synced.
 - Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
 - A `--checkpoint` below the one that a directory was begun with is not checked, and the headers between the two are not fetched. The node still links to the earlier start's checkpoint.
-- With `--allow-stale-start`, a node that has lost its newest blocks to damage answers below its former head until it has fetched them again.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.
@@ -22,6 +19,7 @@
 
 ## The lab
 
+- The simulator charges a commit one fsync, and a real one has two ([B60](B60-tail-not-synced.md)).
 - If a node hangs while it starts, a devnet run of the audit does not end, and no rule names the hang.
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
@@ -88,7 +86,7 @@
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
-- The scrub's progress is in `Stats`, but not in the metrics. A file that is deleted under a running node is still read rightly, and is missed only at the next start.
+- The scrub's progress is in `Stats`, but not in the metrics.
 
 ## The RPC
 

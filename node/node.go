@@ -151,7 +151,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, tree.Close)
+	n.closers = append(n.closers, tree.Close, n.closeStages)
 	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
 	policies.State = tree
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
@@ -211,6 +211,14 @@ func (n *Node) stopPolicies() {
 	if closer, ok := n.core.Propagation.(io.Closer); ok {
 		closer.Close()
 	}
+}
+
+// closeStages saves what is still queued. The network, and so every job, has ended.
+func (n *Node) closeStages() error {
+	if n.core == nil {
+		return nil
+	}
+	return n.core.Stages.Close()
 }
 
 func (n *Node) onClose(f func()) {

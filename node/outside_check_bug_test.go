@@ -130,7 +130,6 @@ func (l *outsideLog) saysDamaged() bool {
 
 // A node may stop, or write its blocks again, but must not call blocks saved that are in no file.
 func TestBugBlocksAreReportedSavedIntoADeletedLog(t *testing.T) {
-	testmark.KnownBug(t, "B05")
 	cfg := outsideConfig(t)
 	n := run(t, cfg)
 	c := newOutsideChain(t, n)
@@ -160,7 +159,6 @@ func TestBugBlocksAreReportedSavedIntoADeletedLog(t *testing.T) {
 }
 
 func TestBugANodeThatKnowsItLostBlocksAnswersBelowItsFormerHead(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	cfg := outsideConfig(t)
 	n := run(t, cfg)
 	c := newOutsideChain(t, n)
@@ -199,7 +197,6 @@ func TestBugAConflictingCheckpointBelowTheFirstIsIgnored(t *testing.T) {
 }
 
 func TestBugAHaltIsReportedBeforeItIsSavedAndACleanStopForgetsIt(t *testing.T) {
-	testmark.KnownBug(t, "B14")
 	var slow atomic.Bool
 	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {

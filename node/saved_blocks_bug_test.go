@@ -105,7 +105,6 @@ func TestBugANodeThatSavedABlockOfARetiredKeyIsBannedByHonestPeers(t *testing.T)
 // as by a job that cleans up *.log, the node goes on writing to the nameless file. It
 // may repair that, or stop, but must not report as saved what no restart can find.
 func TestBugBlocksThatAreSavedAfterTheNewestLogWasDeletedAreLost(t *testing.T) {
-	testmark.KnownBug(t, "B05")
 	cfg := config(vfs.Default)
 	cfg.DataDir = t.TempDir()
 	n := run(t, cfg)
@@ -167,7 +166,6 @@ func TestBugACheckpointThatWasTakenBackCostsTheHeadAtTheNextStart(t *testing.T) 
 // Promise 1: the head is saved. A node that is behind is stopped, cleanly, while a slow fsync saves the
 // headers that link it to finality. It has applied the next block from memory, and never saves it.
 func TestBugACleanStopLeavesAHeadThatWasNeverSaved(t *testing.T) {
-	testmark.KnownBug(t, "B06")
 	source := run(t, config(vfs.NewMem()))
 	var tip *chain.Header
 	for range 3 {

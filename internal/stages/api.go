@@ -9,8 +9,16 @@ import (
 )
 
 // Stop interrupts a long replay so that the node can stop. Any goroutine may
-// call it. Close the store and the state once the Env's jobs have ended.
+// call it. Once the Env's jobs have ended, call Close, and then close the store and the state.
 func (s *Stages) Stop() { s.loop.Stop() }
+
+// Close saves whatever was waiting for a commit when the stages stopped, unless the disk has failed.
+func (s *Stages) Close() error {
+	if s.loop.Err() != nil {
+		return nil
+	}
+	return s.saver.Drain(s.progress())
+}
 
 // Listen adds a listener.
 func (s *Stages) Listen(l Listener) { s.loop.Listen(l) }

@@ -69,7 +69,6 @@ func (w *world) growLargeValues(parent *block, firstKey, count int) *block {
 // state/spilling behind. The next start takes that to mean that the head cannot have
 // fallen, and opens the RPC port below the head and the finalized block that it had reported.
 func TestBugAPowerCutInARecoveryThatSpillsLowersTheHeadAndFinality(t *testing.T) {
-	testmark.KnownBug(t, "B10")
 	w := newWorld()
 	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{AllowStaleStart: true})
 	n.bootWithOwnPlan()
@@ -281,7 +280,6 @@ func TestBugAPeerCanPutTheBaseBelowTheCheckpoint(t *testing.T) {
 // A certificate for a lighter branch that the node holds moves the head, and has queries answered
 // there, before it is durable. After a power cut the node answers from the excluded branch again.
 func TestBugAHeadThatFinalityRuledOutComesBackAfterAPowerCut(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	w, n, heavy := following(t, 10)
 	n.config.AllowStaleStart = true
 	light := w.grow(heavy.at(4), 2)
@@ -350,7 +348,6 @@ func TestBugADamagedHeaderHasItsSoundPayloadFetchedAgain(t *testing.T) {
 // With --allow-stale-start, a node that has lost a header to damage answers below its former
 // head, and with stale false, though it knows that it had been higher.
 func TestBugAStaleStartAnswersBelowTheFormerHeadAfterDamage(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	_, n, tip := following(t, 10)
 	n.certify(tip.at(2))
 	n.stop()
@@ -425,7 +422,6 @@ func TestBugHeadersAloneKeepANodeRefusingQueries(t *testing.T) {
 // and the state reaches the disk but the block does not, recovery takes its header's word for it.
 // The node then has a head that it does not hold, says that it does, and later blames its disk.
 func TestBugAFinalBlockThatWasAppliedButNeverSavedBecomesTheHead(t *testing.T) {
-	testmark.KnownBug(t, "B06")
 	for name, interrupt := range map[string]func(n *node, next *block){
 		"a stop while an earlier commit is under way": func(n *node, next *block) {
 			n.stuck[machine.Save] = true

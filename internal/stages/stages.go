@@ -93,6 +93,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		return nil, err
 	}
 
+	if progress.Tip != nil && config.Genesis.VerifyHeader(progress.Tip) != nil {
+		progress.Tip = nil // it is block 0, or its key has since been retired
+	}
+
 	s := &Stages{genesis: genesis.Header}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
@@ -111,7 +115,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0})
-	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.view, s.applier, s.snapshot, s.genesis)
+	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.liveness, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
 
 	if unsaved {
@@ -170,7 +174,7 @@ func (s *Stages) work() {
 	s.scrubber.Step()
 	s.saver.Compact(s.replayFloor)
 	s.payloads.WatchStall()
-	if !s.loop.StateBusy() && !s.finality.Reading() {
+	if !s.loop.StateBusy() && !s.finality.Reading() && !s.saver.Awaited() {
 		s.markRecovered()
 	}
 	if !s.recovery.Corrupt() {
@@ -184,6 +188,8 @@ func (s *Stages) progress() blockstore.Progress {
 	p := blockstore.Progress{Scrubbed: s.scrubber.Position()}
 	s.finality.Record(&p)
 	s.history.Record(&p)
+	s.liveness.Record(&p)
+	s.applier.Record(&p)
 	return p
 }
 
@@ -216,6 +222,7 @@ func (s *Stages) handleError(err error) {
 func (s *Stages) markRecovered() {
 	if !s.head.Recovered() {
 		s.head.MarkRecovered()
+		s.applier.Recovered()
 		s.publish()
 		s.view.MarkRecovered()
 	}

@@ -34,10 +34,10 @@ import (
 )
 
 const (
-	// maxBatch bounds the blocks above finality that are applied between two moves
+	// MaxBatch bounds the blocks above finality that are applied between two moves
 	// of the head, as the state's window bounds their bytes. A reorg may have to
 	// wait for them, but only in a node that is that far behind.
-	maxBatch = 4096
+	MaxBatch = 4096
 	// usualWriteBytes is for the cost of a block whose body has not been seen.
 	usualWriteBytes = 128
 )
@@ -66,6 +66,7 @@ type Applier struct {
 	readers  int
 
 	replayer   replayer
+	unwinding  unwinding
 	side       sideBranch
 	speculator speculator
 	// After a reorg the state's last checkpoint may be on the branch that lost, which left
@@ -87,6 +88,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	return &Applier{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
 		history: hist, headers: h, payloads: p, liveness: live, view: v, readers: readers,
+		replayer: replayer{regaining: sv.Durable().Regaining},
 	}
 }
 
@@ -139,7 +141,7 @@ func (a *Applier) Step() {
 // finality. That writes needless undo records, but two batches would read the state twice.
 func (a *Applier) oneBatchReaches(target *node) bool {
 	at := a.head.Applied()
-	fits := target.Height-at.Height <= maxBatch && target.BytesSince(at) <= int64(a.state.WindowBytes())
+	fits := target.Height-at.Height <= MaxBatch && target.BytesSince(at) <= int64(a.state.WindowBytes())
 	return fits && a.head.Recovered() && target.Height > a.saver.FinalRun().Last+blocktree.TipBlocks
 }
 
@@ -148,7 +150,7 @@ func (a *Applier) oneBatchReaches(target *node) bool {
 // A backlog goes as one batch, which costs a fraction of its blocks one by one.
 func (a *Applier) extend(target *node) {
 	at := a.head.Applied()
-	count := min(target.Height-at.Height, maxBatch)
+	count := min(target.Height-at.Height, MaxBatch)
 	if count <= blocktree.TipBlocks {
 		count = 1
 	}
@@ -297,13 +299,27 @@ func (a *Applier) checkedDiff(h *chain.Header, b *chain.Block, checked bool) (_ 
 	return b.Diff, nil
 }
 
-// unwind leaves a branch that finality has ruled out, even for a lighter one.
+// unwinding is a way back that waits until its reason is saved.
+type unwinding struct {
+	to    *node
+	saved saver.Barrier
+}
+
+// unwind leaves a branch that finality has ruled out, even for a lighter one. It first
+// waits until that finality is saved, or a power cut would bring the branch back.
 func (a *Applier) unwind() {
 	from := a.head.Applied()
 	to := from
 	for to.Dead() {
 		to = to.Previous()
 	}
+	if a.unwinding.to != to {
+		a.unwinding = unwinding{to, a.saver.Barrier()}
+	}
+	if !a.saver.Passed(a.unwinding.saved) {
+		return
+	}
+	a.unwinding = unwinding{}
 	a.NoteUnwind(from.Height, to.Height)
 	if a.head.Node().Dead() {
 		a.liveness.HeadRuledOut()

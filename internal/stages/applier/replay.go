@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
@@ -32,6 +33,8 @@ type replayer struct {
 	gather   machine.Timer // nil unless it is waiting for a batch to fill
 	gathered bool          // that wait is over
 	batch    *batch        // nil unless one is under way
+
+	regaining bool // see blockstore.Progress
 }
 
 // batch is many blocks that are being applied as one.
@@ -70,13 +73,40 @@ func (a *Applier) replay(target *node) {
 	path, plan := takeWhile(forkchoice.Path(at, end), isSaved), a.window.Plan()
 	spilled, bytes := takeBytes(path[:min(uint64(len(path)), plan.SpillBlocks)], plan.SpillBytes)
 	if bytes >= plan.SpillFromBytes && len(spilled) > 0 {
-		a.replaySpilled(spilled)
+		if a.maySpill() {
+			a.replaySpilled(spilled)
+		}
 		return
 	}
 	path, _ = takeBytes(path, int64(a.state.WindowBytes()))
 	a.beginBatch(path)
 	a.replayBatch(path, func(blocks state.Blocks) error { return a.state.Apply(a.loop.Context(), blocks) })
 }
+
+// maySpill reports whether a batch can be spilled now. That tells the next start that the
+// head has not fallen, so a start that has yet to regain its head first saves that this is not so.
+func (a *Applier) maySpill() bool {
+	if a.head.Recovered() {
+		return true
+	}
+	if !a.replayer.regaining {
+		a.replayer.regaining = true
+		a.saver.SaveProgress()
+		a.saver.Barrier()
+	}
+	return a.saver.Durable().Regaining
+}
+
+// Recovered hears that the start has regained its head.
+func (a *Applier) Recovered() {
+	if a.replayer.regaining {
+		a.replayer.regaining = false
+		a.saver.SaveProgress()
+	}
+}
+
+// Record fills in the applier's part of the progress.
+func (a *Applier) Record(p *blockstore.Progress) { p.Regaining = a.replayer.regaining }
 
 // isFull reports whether waiting could add little to a batch that ends in a block.
 func (a *Applier) isFull(end *node) bool {

@@ -54,7 +54,8 @@ type Tracker struct {
 	certificate *chain.Certificate
 	conflict    *chain.Certificate
 	halt        string
-	lookups     int // under way
+	haltSaved   saver.Barrier // all that led to the halt
+	lookups     int           // under way
 
 	leaving []*blocktree.Node // final, and too far from the head to stay in memory
 	evicted Extent
@@ -210,12 +211,17 @@ func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {
 func (t *Tracker) haltWith(reason string) {
 	if t.halt == "" {
 		t.halt = reason
+		t.haltSaved = t.saver.Barrier()
 		t.loop.Log.Error("the node has halted, and refuses queries", "reason", reason)
 	}
 }
 
 // Halted reports whether finality has been contradicted.
 func (t *Tracker) Halted() bool { return t.halt != "" }
+
+// HaltIsSaved reports whether a restart would find the contradiction again. Until
+// then the node refuses queries, but does not say that it has halted.
+func (t *Tracker) HaltIsSaved() bool { return t.Halted() && t.saver.Passed(t.haltSaved) }
 
 // HaltReason tells an operator what the contradiction is.
 func (t *Tracker) HaltReason() string { return t.halt }

@@ -1,6 +1,7 @@
 // Package liveness decides when a node goes live, and when it stops answering queries:
 // promise 3 in docs/promises.md. Decide is the whole rule, in order. behind.go has the
-// one refusal that lapses, for a heavier chain that is far ahead.
+// one refusal that lapses, for a heavier chain that is far ahead, and floor.go keeps a
+// node that has lost data from answering below its former head.
 package liveness
 
 import (
@@ -62,6 +63,7 @@ type Monitor struct {
 	wasLive  bool   // at some time since the start
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
+	floor    floor
 
 	// The node refuses while it is behind and lastData is recent.
 	behind       bool
@@ -76,7 +78,7 @@ type Monitor struct {
 
 // New takes the present time as the node's start.
 func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, h *headers.Stage, config Config) *Monitor {
-	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now()}
+	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable())}
 }
 
 // Decide says whether queries may be answered now, and if not, why.
@@ -85,7 +87,10 @@ func (m *Monitor) Decide(a Activity) (Mode, string) {
 	if mode == Syncing && m.stuck != "" {
 		reason += "; " + m.stuck
 	}
-	m.wasLive = m.wasLive || mode == Live
+	if mode == Live && !m.wasLive {
+		m.wasLive = true
+		m.dropFloor()
+	}
 	return mode, reason
 }
 
@@ -94,8 +99,10 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	switch {
 	case m.loop.Err() != nil:
 		return Halted, m.loop.Err().Error()
-	case m.finality.Halted():
+	case m.finality.HaltIsSaved():
 		return Halted, m.finality.HaltReason()
+	case m.finality.Halted():
+		return Syncing, "saving the evidence that finality is contradicted, and will then halt"
 	case a.Snapshot != "":
 		return Syncing, a.Snapshot
 	case !hasState && m.finality.Lost() != nil:
@@ -120,6 +127,8 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
 		return Syncing, "replaying saved blocks"
+	case m.formerHeight() > 0:
+		return Syncing, fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, see `tessel db unwind`", m.formerHeight())
 	case m.tree.Root().Height < m.finality.Checkpoint().Height:
 		return Syncing, "reaching the checkpoint"
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
@@ -40,6 +41,7 @@ type Recovery struct {
 	finality *finality.Tracker
 	history  *history.History
 	repairer *history.Repairer
+	liveness *liveness.Monitor
 	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
@@ -59,19 +61,25 @@ type Recovery struct {
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
-	f *finality.Tracker, h *history.History, r *history.Repairer, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
+	f *finality.Tracker, h *history.History, r *history.Repairer, live *liveness.Monitor, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
 	return &Recovery{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
-		finality: f, history: h, repairer: r, view: v, applier: a, snapshot: snap, genesis: genesis,
+		finality: f, history: h, repairer: r, liveness: live, view: v, applier: a, snapshot: snap, genesis: genesis,
 	}
 }
 
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
+	found := r.state.Head().Height
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
 		done()
+	}
+	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
+	noneSaved := r.store.Progress().Tip == nil && r.head.HasState() && found > r.tree.BestReady().Height+blocktree.TipBlocks+1
+	if r.awaited > 0 || noneSaved {
+		r.liveness.StateOutlivedBlocks(found)
 	}
 }
 

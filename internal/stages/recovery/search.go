@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -58,6 +59,9 @@ func (s *search) run() (p point, err error) {
 	if err != nil || p.ahead {
 		return p, err
 	}
+	if err := s.undoUnsaved(); err != nil {
+		return p, err
+	}
 	if p, err = s.locate(); err != nil || p.ahead {
 		return p, err
 	}
@@ -74,6 +78,26 @@ func (s *search) undoLastBlock() (point, error) {
 		return point{at: at, ahead: true}, nil
 	}
 	return point{}, s.state.Reset()
+}
+
+// undoUnsaved takes the state back below any final block whose payload is not saved. A block
+// is applied while it is being saved, so the state's last batch can reach the disk without it.
+// If the state cannot go back that far, the block had been saved, and its loss is damage.
+func (s *search) undoUnsaved() error {
+	at := s.state.Head().Height
+	first, last := max(s.progress.Applied, at-min(at, applier.MaxBatch))+1, min(at, s.progress.Final[0].Last)
+	if first > last {
+		return nil
+	}
+	entries, err := s.store.Entries(first, last)
+	for _, e := range entries {
+		if e.Parts.Has(blockstore.Final) && !e.Parts.Has(blockstore.Payload) {
+			if err := s.state.Unwind(e.Header.Height - 1); !errors.Is(err, state.ErrNotRetained) {
+				return err
+			}
+		}
+	}
+	return err
 }
 
 // clearForSnapshot sets the state aside, and drops an import that could not be
@@ -128,7 +152,7 @@ func (s *search) locate() (p point, err error) {
 		}
 		return p, err
 	}
-	p.amidSpills = s.state.Resuming() && height+blocktree.TipBlocks < run.Last
+	p.amidSpills = s.state.Resuming() && !s.progress.Regaining && height+blocktree.TipBlocks < run.Last
 	if p.amidSpills {
 		p.plan = s.state.Plan(run.Last)
 	}

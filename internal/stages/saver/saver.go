@@ -5,8 +5,8 @@
 // as the headers that it names. A part counts as saved, and listeners hear of it, only
 // once that commit has returned.
 //
-// cursor.go follows how far each stage is saved, and compact.go lets the store drop what
-// is no longer kept.
+// cursor.go follows how far each stage is saved, barrier.go lets a stage wait until what
+// it knows is saved, and compact.go lets the store drop what is no longer kept.
 package saver
 
 import (
@@ -46,9 +46,9 @@ type Saver struct {
 	next   batch
 	linger machine.Timer // nil unless next is waiting for a payload to join it
 
-	committing      bool
-	committingBytes int
+	committing      *batch // nil unless a commit is under way
 	committingSince time.Time
+	lastBarrier     Barrier
 
 	reservedBytes  int // see Reserve
 	unsavedOutside int // puts for blocks that are not in the tree
@@ -67,6 +67,7 @@ type batch struct {
 	bytes      int
 	progressed bool
 	urgent     bool
+	written    bool // set by its job
 }
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
@@ -125,7 +126,7 @@ func (s *Saver) Hurry() { s.next.urgent = true }
 // Flush is Hurry, and returns the count of commits at which all that is queued will be saved.
 func (s *Saver) Flush() uint64 {
 	s.Hurry()
-	if s.committing {
+	if s.Committing() {
 		return s.counters.Commits + 2
 	}
 	return s.counters.Commits + 1
@@ -134,7 +135,7 @@ func (s *Saver) Flush() uint64 {
 // Due reports whether Commit should be called now. If the batch can wait, it sets a timer.
 func (s *Saver) Due() bool {
 	switch {
-	case s.committing:
+	case s.Committing():
 		return false
 	case s.next.urgent:
 		return true
@@ -154,26 +155,49 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 		s.linger.Stop()
 		s.linger = nil
 	}
-	b := s.next
-	s.next = batch{}
-	if b.progressed || progress.Kept != s.durable.Kept {
-		b.Progress = &progress
-	}
-	s.committing = true
-	s.committingBytes = b.bytes
+	b := s.takeNext(progress)
+	s.committing = b
 	s.committingSince = s.loop.Now()
 	var err error
-	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 1}, func() { err = s.store.Commit(&b.Batch) }, func() {
-		s.committing = false
-		s.committingBytes = 0
+	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 1}, func() { err = s.write(b) }, func() {
+		s.committing = nil
 		if err != nil {
 			s.loop.Fail(fmt.Errorf("saving blocks: %w", err))
 			return
 		}
-		s.committed(&b)
+		s.committed(b)
 		done()
 		s.FindDetachedHeaders()
 	})
+}
+
+// takeNext ends the batch that is being gathered.
+func (s *Saver) takeNext(progress blockstore.Progress) *batch {
+	b := s.next
+	s.next = batch{}
+	if b.progressed || progress.Kept != s.durable.Kept || progress.Tip != s.durable.Tip {
+		b.Progress = &progress
+	}
+	return &b
+}
+
+func (s *Saver) write(b *batch) error {
+	b.written = true
+	return s.store.Commit(&b.Batch)
+}
+
+// Drain writes what is still queued, and blocks while it does. It is for a clean stop,
+// once the loop has stopped and its jobs have ended or been dropped.
+func (s *Saver) Drain(progress blockstore.Progress) error {
+	if b := s.committing; b != nil && !b.written {
+		if err := s.write(b); err != nil {
+			return err
+		}
+	}
+	if s.next.empty() {
+		return nil
+	}
+	return s.write(s.takeNext(progress))
 }
 
 func (s *Saver) committed(b *batch) {
@@ -217,7 +241,7 @@ func (s *Saver) FinalRun() blockstore.Run { return s.durable.Final[0] }
 func (s *Saver) Counters() Counters { return s.counters }
 
 // Committing reports whether a commit is under way.
-func (s *Saver) Committing() bool { return s.committing }
+func (s *Saver) Committing() bool { return s.committing != nil }
 
 // SavingOutsideTree reports whether anything is on its way to disk for a block that is not in the tree.
 func (s *Saver) SavingOutsideTree() bool { return s.unsavedOutside > 0 }
@@ -228,11 +252,17 @@ func (s *Saver) Reserve(bytes int) { s.reservedBytes += bytes }
 // Release undoes Reserve.
 func (s *Saver) Release(bytes int) { s.reservedBytes -= bytes }
 
-func (s *Saver) bytesInMemory() int { return s.next.bytes + s.committingBytes + s.reservedBytes }
+func (s *Saver) bytesInMemory() int {
+	bytes := s.next.bytes + s.reservedBytes
+	if s.Committing() {
+		bytes += s.committing.bytes
+	}
+	return bytes
+}
 
 // Busy reports that saving has fallen behind, so that no more should be asked for.
 func (s *Saver) Busy() bool {
-	slow := s.committing && s.loop.Now().Sub(s.committingSince) > maxUnsavedAge
+	slow := s.Committing() && s.loop.Now().Sub(s.committingSince) > maxUnsavedAge
 	return slow || s.bytesInMemory() >= s.memoryBytes
 }
 
