@@ -24,7 +24,7 @@ import (
 // The server lets 64 MiB wait, and does not count an answer that is 5 s old. The transport charges
 // each answer twice, in full, until its last byte has arrived, and ends those that have waited longest.
 func TestBugAnHonestHerdIsNotDropped(t *testing.T) {
-	testmark.KnownBug(t, "B37")
+	testmark.Long(t)
 	const herd, bytesPerSecond, period = 90, 125_000, 30 * time.Second
 	holder := &herdHolder{Network: herdListen(t, 0, nil)}
 	holder.Start(func(env machine.Env) machine.Machine {

@@ -25,7 +25,7 @@ var (
 // Each is a plain node with default settings. Those of the herd are behind by
 // some full blocks, and each has a path of 1 Mbit/s to the one node that holds them.
 func TestBugAHerdOfRealNodesIsNotDropped(t *testing.T) {
-	testmark.KnownBug(t, "B37")
+	testmark.Long(t)
 	const blocks = 30
 	n := startDevnet(t, "--nodes", "1", "--interval", "250ms", "--block-bytes", "1048576", "--finality-lag", "100")
 	holder := n.newVictimThat(t, liveAt(blocks), func(args ...string) *process { return launch(t, args...) })

@@ -26,7 +26,7 @@ import (
 // One stranger, which never says hello, keeps the node from getting any block: it connects
 // twice every 250 ms, and sends twelve bytes each time.
 func TestBugAStrangerCannotKeepANodeFromItsOneHonestPeer(t *testing.T) {
-	testmark.KnownBug(t, "B17")
+	testmark.Long(t)
 	const blocks, period = 6, 20 * time.Second
 	n := startDevnet(t, "--nodes", "1", "--interval", "1s", "--block-bytes", "1000000", "--finality-lag", "100")
 	honest := newPlace(t, n.Genesis)

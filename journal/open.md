@@ -50,7 +50,6 @@
   Costly calls and the serving of history wait for a block, but what peers cost in the transport does not. Memory holds, though the siege has not run on a state that fills its share, which at the tip is now 55% of `--memory` and not 25%.
 - The intruder now lies in reports and floods with sealed datagrams, and `TestASiegeOfANodeThatIsCatchingUp` attacks a new node. In one run on 2,000 blocks and two busy cores (`1f214d2`), that took 15.8 s and 373 MiB to reach the tip, against 7.3 s and 183 MiB in calm. What those lies cost a node at the tip is not recorded.
 - A hundred peers that send the relay's messages and subscribe anew for each draw 44 Mbit/s, and add about 50 ms of lag on two cores. All the peers' attacks together add 100 ms.
-- A crowd that fills the budget of memory at once is younger than any honest download, so inbound peers that are being served history are dropped before it.
 - History that nobody asked for is put together like any other.
 - No attack on a real node leaves data of QUIC's unacknowledged. Only a unit test holds that charge.
 - A chunk of state is dear because it is cut at the finalized block. Chunks now get half of the cores, and what that costs a node that starts from a checkpoint has not been measured.

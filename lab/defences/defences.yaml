@@ -603,20 +603,44 @@
 
 # What peers cost.
 - name: Connections share one budget of memory
-  never: 'bytes > 0 && b.total > b.limit'
+  never: 'held+answers > 0 && b.total > b.limit'
   test: TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget
 - name: What has waited longest goes first, and not what is largest
-  old: 'float64(a.held-a.reserve) * waited.Seconds()'
-  new: 'float64(a.held-a.reserve) + 0*waited.Seconds()'
+  old: 'float64(bytes) * waited.Seconds()'
+  new: 'float64(bytes) + 0*waited.Seconds()'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
 - name: A dialled peer keeps room for one answer, however slow it is
-  old: 'a.reserve = dialledReserveBytes'
-  new: 'a.reserve = 0'
+  never: 'a.dialled'
   test: TestAFullBudgetEndsThoseThatHoldLongAndNotOneThatHoldsMuchBriefly
 - name: A sudden crowd cannot have quiet peers dropped
-  old: 'reserve: leastReserveBytes,'
-  new: ''
+  old: 'return strangerReserveBytes'
+  new: 'return 0'
   test: TestASuddenCrowdCannotHaveQuietPeersEnded
+- name: So does a peer that was asked
+  never: 'a.standing == asked'
+  test: TestAPeerThatWasAskedKeepsRoomForAnAnswer
+- name: Peers that were asked cannot take the share of the others
+  never: 'held[s] <= shares[s]'
+  test: TestHoardersThatWereAskedDoNotEndOtherPeers
+- name: Reserves do not take a whole share
+  never: 's != stranger'
+  test: TestHoardersThatWereAskedDoNotEndOtherPeers
+- name: Room for a message is made as it arrives
+  old: 'min(size, max(2*filled, firstFrameBytes))'
+  new: 'size'
+  test: TestTheLengthOfAMessageTakesLittleMemory
+- name: The header of a frame cannot take more than a little memory
+  never: 'length > maxYamuxBodyBytes'
+  test: TestALongFrameOfYamuxEndsItsSender
+- name: Peers that do not take their answers give way to those that wait
+  always: 'room >= fullRoomBytes'
+  test: TestTheLatestOfThePeersThatTakeNothingGiveWayWhenAnswersHaveNoRoom
+- name: An answer is begun only if there is room for it
+  never: 'room < 0'
+  test: TestAnswersStayWithinTheRoomThatTheEnvHas
+- name: A slow herd leaves room for quick peers
+  never: 'c.slow && room < quickBytes'
+  test: TestASlowHerdLeavesRoomForAQuickPeer
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood

@@ -139,10 +139,8 @@ func (e *Encoder) content(r *Run) []byte {
 	case History:
 		if b.encoded == nil {
 			b.encoded = wire.Append(make([]byte, 0, b.Size), b.Message)
-			b.Message, b.leaving = nil, b.Message
-		}
-		if r.Ends {
-			b.leaving = nil // it can no longer be recalled, and a slow peer holds it only once
+			// A slow peer must hold the message only once.
+			b.Message, b.leaving = nil, wire.Stub(b.Message)
 		}
 		return b.encoded[r.Offset:][:r.Bytes]
 	default:

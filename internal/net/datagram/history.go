@@ -16,6 +16,7 @@ type historySender struct {
 	offset    int            // of the next fragment in the first of those
 	bytes     int            // that are in no fragment yet
 	pinned    int            // the bytes of all messages that have not been wholly delivered
+	delivered int64          // bytes, ever
 	fragments fifo[*message] // with unsent pieces, by number
 	next      uint16
 	limit     uint16 // the first number that the receiver has no room for
@@ -128,6 +129,7 @@ func (l *Link) cutFragment(now time.Duration) bool {
 
 // finish notes that a fragment has been delivered.
 func (h *historySender) finish(m *message) {
+	h.delivered += int64(m.Bytes)
 	m.body.delivered += int(m.Bytes)
 	if m.body.delivered == m.body.end() {
 		h.pinned -= m.body.Size + messageBytes

@@ -74,13 +74,17 @@ func (l *Link) Buffered() int {
 	if h := l.in.history; h != nil {
 		bytes += h.partsBytes + h.unread
 	}
+	answers, _ := l.Answers()
+	return bytes + answers
+}
+
+// Answers counts the bytes of history that are held until they have been delivered, and
+// all that have ever been delivered.
+func (l *Link) Answers() (held int, delivered int64) {
 	if h := l.out.history; h != nil {
-		bytes += h.pinned
-		if begun := h.begun(); begun != nil {
-			bytes += begun.Size // it is also held in its encoding
-		}
+		return h.pinned, h.delivered
 	}
-	return bytes
+	return 0, 0
 }
 
 // IsControl reports whether messages of a kind are for SendControl. They are the

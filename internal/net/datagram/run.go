@@ -80,7 +80,7 @@ type Body struct {
 	More      []wire.Message // the rest of a bundle
 	Size      int            // of the encoding
 	encoded   []byte         // kept for history, which is sent in many runs
-	leaving   wire.Message   // takes the place of Message once that is encoded
+	leaving   wire.Message   // a stub, which takes the place of Message once that is encoded
 	delivered int            // bytes of history
 	recalled  int            // bytes at its end that will not be sent
 }

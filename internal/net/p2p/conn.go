@@ -31,6 +31,9 @@ type conn struct {
 	// These belong to the turn.
 	closing bool // nothing more is sent or delivered
 	gone    bool // the machine has been told that the connection has ended
+
+	standing standing // as its account has it
+	taking   taking
 }
 
 var (
@@ -88,6 +91,7 @@ func (n *Network) adopt(s *session, punched bool) (*machine.Peer, error) {
 		n.cfg.Log.Debug("punched a hole", "remote", c.remote, "outbound", c.peer.Outbound)
 	}
 	n.machine.Connected(c.peer)
+	c.updateStanding()
 	if c.peer.Stranger {
 		n.watchStranger(c)
 	}
@@ -183,7 +187,7 @@ func (c *conn) forget() {
 
 // offence says which limit the connection was ended for, if any.
 func (c *conn) offence() string {
-	for _, err := range []error{errOverBudget, errFragmenting, errMoved, errSlow, errTooEarly} {
+	for _, err := range []error{errOverBudget, errFragmenting, errLongFrame, errMoved, errSlow, errTooEarly} {
 		if err == context.Cause(c.account.ended) || err == context.Cause(c.ctx) {
 			return err.Error()
 		}
@@ -209,6 +213,7 @@ func (n *Network) Close(p *machine.Peer) {
 // abandon stops sending and delivering at once. The machine hears of it as the turn ends.
 func (c *conn) abandon() {
 	c.closing = true
+	c.updateStanding()
 	c.network.soon = append(c.network.soon, c.forget)
 }
 
@@ -226,4 +231,21 @@ func (c *conn) received(m wire.Message) {
 		c.observed = unmapped(hello.Observed)
 	}
 	c.network.machine.Received(c.peer, m)
+	c.updateStanding()
+}
+
+// updateStanding tells the account what the machine now thinks of the peer. That changes
+// with a message to it or from it.
+func (c *conn) updateStanding() {
+	s := asked
+	switch {
+	case c.peer.Stranger || c.closing:
+		s = stranger
+	case c.peer.Unasked:
+		s = unasked
+	}
+	if s != c.standing {
+		c.standing = s
+		c.account.setStanding(s)
+	}
 }

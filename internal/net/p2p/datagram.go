@@ -53,7 +53,8 @@ type carrier struct {
 	link           *datagram.Link
 	sealer         *datagram.Sealer
 	received, sent uint64              // at the IP layer
-	charged        int                 // to the connection's account
+	charged        int                 // to the connection's account, for what has come
+	chargedAnswers int                 // and for what is to leave
 	deafUntil      time.Duration       // to control messages, as the peer has sent too many
 	history        []datagram.Delivery // that waits for the decoder
 	offered        bool                // our Upgrade has been sent
@@ -169,7 +170,9 @@ func (n *Network) Allot(p *machine.Peer, share float64) {
 
 // Link implements machine.Env.
 func (n *Network) Link() machine.Link {
-	return n.transport.Measured(transportTime())
+	link := n.transport.Measured(transportTime())
+	link.BulkHeld, link.BulkLimit = n.memory.answerBytes()
+	return link
 }
 
 // Transmit implements datagram.Carrier.
@@ -322,9 +325,10 @@ func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.De
 
 // charge brings the connection's account up to date with what the link holds.
 func (k *carrier) charge() {
-	held := k.link.Buffered()
-	k.conn.account.charge(held - k.charged)
-	k.charged = held
+	answers, _ := k.link.Answers()
+	held := k.link.Buffered() - answers
+	k.conn.account.add(int64(held-k.charged), int64(answers-k.chargedAnswers))
+	k.charged, k.chargedAnswers = held, answers
 }
 
 // decodeHistory delivers history in order, until none is left. It takes one message

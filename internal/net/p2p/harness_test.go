@@ -54,6 +54,7 @@ type host struct {
 	left     int
 	dropped  string                     // why the last to leave was
 	wary     bool                       // it admits nobody
+	unasked  bool                       // it awaits no answer from those that connect
 	received func(*machine.Peer, *note) // in place of remembering, if set
 }
 
@@ -61,7 +62,7 @@ func (h *host) Connected(p *machine.Peer) {
 	if h.peers[p.ID] != nil {
 		h.t.Error("two connections to one peer at once")
 	}
-	h.peers[p.ID], p.Stranger = p, h.wary
+	h.peers[p.ID], p.Stranger, p.Unasked = p, h.wary, h.unasked
 }
 
 func (h *host) Received(p *machine.Peer, m wire.Message) {

@@ -10,17 +10,19 @@ import (
 )
 
 const (
-	// leastMemoryBytes is the smallest budget for all connections together. It has
-	// room for a download at a gigabit beside the reserves of the usual dialled peers.
+	// leastMemoryBytes is the smallest budget for all connections together. The share
+	// of peers that were asked then has room for a download at a gigabit.
 	leastMemoryBytes = 96 << 20
-	// dialledReserveBytes holds the largest message, and is never taken from a
-	// connection that this node dialled. However slow the one honest peer is, a
-	// crowd of others then cannot have it dropped. The peer set bounds those connections.
-	dialledReserveBytes = 1536 << 10
-	// Any other connection keeps leastReserveBytes, which is more than an idle one holds.
-	// Without it, an idle peer's few old bytes would outweigh a sudden crowd's megabytes in
-	// memoryBudget.worst. All these reserves together are half of the least budget.
-	leastReserveBytes = leastMemoryBytes / 2 / maxConnections
+	// answerReserveBytes holds the largest message. It is for a peer that has been asked, and
+	// one that this node dialled. However slow the one honest peer is, strangers and those
+	// who send unasked then cannot have it dropped.
+	answerReserveBytes = 1536 << 10
+	// peerReserveBytes is for any other peer. It holds the chunks that are under way,
+	// or the copies that a tunnel makes of an answer.
+	peerReserveBytes = 256 << 10
+	// strangerReserveBytes is more than an idle connection holds. Without it, a quiet one's
+	// few old bytes would outweigh a sudden crowd's megabytes.
+	strangerReserveBytes = 48 << 10
 
 	// Handling a frame takes about as long as handling paidFrameBytes of data, so that many
 	// bytes "pay" for one frame. An honest peer sends at most one unpaid frame for each
@@ -29,6 +31,23 @@ const (
 	unpaidFramesPerSecond = 4000
 	// unpaidFrameBurst lets an honest peer repeat all that it lost in a blackout.
 	unpaidFrameBurst = 20_000
+)
+
+// standing is how much reason the node has to hold memory for a connection.
+type standing uint8
+
+const (
+	stranger standing = iota // not admitted, or closed
+	unasked                  // a peer from which no answer is awaited
+	asked
+	standings // how many there are
+)
+
+// The budget is shared out in eighths, which add up to the whole.
+const (
+	unaskedEighths = 1
+	askedEighths   = 3
+	answerEighths  = 4 // for the answers that this node sends
 )
 
 var (
@@ -40,47 +59,47 @@ var (
 // that waits to be read, messages that are not whole, and data that waits to be
 // sent or acknowledged.
 //
-// Receive windows cannot do that. They count payload, while quic-go and yamux
-// keep each frame at up to 160 times its size, and they must be wide for a fast
-// link. So nothing is refused in advance. When the budget is passed, the
-// connection with the greatest product of bytes and waiting time is ended.
-// Honest data waits for about a round trip, and an attacker that turns its own
-// over as quickly is only filling the link.
+// Answers have a share that the machine is told of, and within which it begins them. So
+// the budget never ends a connection for its answers. See answers.go.
 //
-// Invariant: total is the sum of what the accounts hold.
+// The rest cannot be refused in advance. Receive windows count payload, while quic-go and
+// yamux keep each frame at up to 160 times its size, and they must be wide for a fast link.
+// Anyone may use what is free. When the budget is passed, a connection is ended, of the
+// lowest standing that is over its share. See worst.
+//
+// Invariant: total is the sum of what the accounts hold, and answers that of their answers.
 type memoryBudget struct {
 	limit int64
 
 	mu       sync.Mutex
-	total    int64
+	total    int64 // answers included
+	answers  int64
 	accounts map[*account]struct{} // the open ones that have ever held anything
 }
 
 // account is one connection's part of the budget. It is safe for concurrent use.
 type account struct {
 	budget  *memoryBudget
-	reserve int64
+	dialled bool
 	frames  *tokenbucket.Limiter
 	// ended is done once the account is closed. Its cause says why.
 	ended context.Context
 	end   context.CancelCauseFunc
 
 	// The budget's lock guards these.
-	held  int64
-	since time.Time // when what is held arrived, on average
+	standing standing
+	answers  int64     // that the peer has yet to take
+	held     int64     // all else
+	since    time.Time // when that arrived, on average
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
 	return &memoryBudget{limit: int64(max(limit, leastMemoryBytes)), accounts: map[*account]struct{}{}}
 }
 
+// open makes the account of a stranger.
 func (b *memoryBudget) open(dialled bool) *account {
-	// Defence: a sudden crowd cannot have quiet peers dropped.
-	a := &account{budget: b, reserve: leastReserveBytes, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
-	if dialled {
-		// Defence: a dialled peer keeps room for one answer, however slow it is.
-		a.reserve = dialledReserveBytes
-	}
+	a := &account{budget: b, dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
 	a.ended, a.end = context.WithCancelCause(context.Background())
 	return a
 }
@@ -92,10 +111,43 @@ func (b *memoryBudget) used() int64 {
 	return b.total
 }
 
+// answerBytes is what all answers take, and their share.
+func (b *memoryBudget) answerBytes() (held, share int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int(b.answers), int(b.limit / 8 * answerEighths)
+}
+
+func (a *account) setStanding(s standing) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.standing = s
+}
+
+func (a *account) reserve() int64 {
+	switch {
+	// Defence: a dialled peer keeps room for one answer, however slow it is.
+	case a.dialled:
+		return answerReserveBytes
+	// Defence: so does a peer that was asked.
+	case a.standing == asked:
+		return answerReserveBytes
+	case a.standing == unasked:
+		return peerReserveBytes
+	}
+	// Defence: a sudden crowd cannot have quiet peers dropped.
+	return strangerReserveBytes
+}
+
 // charge adds bytes to the account, or releases them if they are negative. It may
 // close any account. On a closed one it does nothing.
-func (a *account) charge(bytes int) {
-	if bytes == 0 {
+func (a *account) charge(bytes int) { a.add(int64(bytes), 0) }
+
+// chargeAnswer is charge for an answer that this node sends.
+func (a *account) chargeAnswer(bytes int) { a.add(0, int64(bytes)) }
+
+func (a *account) add(held, answers int64) {
+	if held == 0 && answers == 0 {
 		return
 	}
 	b := a.budget
@@ -107,10 +159,12 @@ func (a *account) charge(bytes int) {
 	if a.since.IsZero() {
 		b.accounts[a] = struct{}{}
 	}
-	a.change(int64(bytes), time.Now())
-	b.total += int64(bytes)
+	a.change(held, time.Now())
+	a.answers += answers
+	b.answers += answers
+	b.total += held + answers
 	// Defence: connections share one budget of memory.
-	for bytes > 0 && b.total > b.limit {
+	for held+answers > 0 && b.total > b.limit {
 		worst := b.worst()
 		if worst == nil {
 			return
@@ -128,14 +182,44 @@ func (a *account) change(bytes int64, now time.Time) {
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }
 
-// worst is the account with the most byte-seconds above its reserve, or nil if none is above it.
-func (b *memoryBudget) worst() (worst *account) {
+// worst is the account to end. It is nil if only the reserves of strangers and of dialled
+// peers have passed the budget, and the number of each is bounded.
+func (b *memoryBudget) worst() *account {
+	var held, reserved [standings]int64
+	for a := range b.accounts {
+		held[a.standing] += a.held
+		reserved[a.standing] += min(a.held, a.reserve())
+	}
+	shares := [standings]int64{unasked: b.limit / 8 * unaskedEighths, asked: b.limit / 8 * askedEighths}
+	for s := range standings {
+		// Defence: peers that were asked cannot take the share of the others.
+		if held[s] <= shares[s] {
+			continue
+		}
+		// A crowd that stays just within its reserves would otherwise never go, and would
+		// have every peer ended that passes its own for a moment.
+		// Defence: reserves do not take a whole share.
+		crowded := s != stranger && reserved[s] > shares[s] && held[s]-reserved[s] < shares[s]/4
+		if a := b.longestHolder(s, crowded); a != nil {
+			return a
+		}
+	}
+	return nil
+}
+
+// longestHolder is the account of a standing with the greatest product of bytes and waiting time
+// above its reserve, if any. Honest data waits for about a round trip, and an attacker that
+// turns its own over as quickly is only filling the link. In a crowd, only dialled peers keep a reserve.
+func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) {
 	now, most := time.Now(), 0.0
 	for a := range b.accounts {
-		waited := now.Sub(a.since) + time.Millisecond
+		bytes, waited := a.held, now.Sub(a.since)+time.Millisecond
+		if a.dialled || !crowded {
+			bytes -= a.reserve()
+		}
 		// Defence: what has waited longest goes first, and not what is largest.
-		byteSeconds := float64(a.held-a.reserve) * waited.Seconds()
-		if byteSeconds > most {
+		byteSeconds := float64(bytes) * waited.Seconds()
+		if a.standing == s && byteSeconds > most {
 			worst, most = a, byteSeconds
 		}
 	}
@@ -144,8 +228,9 @@ func (b *memoryBudget) worst() (worst *account) {
 
 func (b *memoryBudget) remove(a *account, cause error) {
 	delete(b.accounts, a)
-	b.total -= a.held
-	a.held = 0
+	b.total -= a.held + a.answers
+	b.answers -= a.answers
+	a.held, a.answers = 0, 0
 	a.end(cause)
 }
 
@@ -161,108 +246,4 @@ func (a *account) chargeFrames(unpaid int) {
 	if unpaid > 0 && !a.frames.Allow(unpaid) {
 		a.close(errFragmenting)
 	}
-}
-
-const (
-	// streamRecordBytes is about what a record of a stream takes.
-	streamRecordBytes = 256
-	// The transports' tables of waiting frames never shrink, so a place that a small frame
-	// has taken stays charged. Frames of fullFrameBytes or more are exempt: the windows bound
-	// those, and a long download would come to look like an attack. So are two small frames
-	// for each full one, since a sender often splits a frame that it retransmits.
-	tablePlaceBytes = 100
-	fullFrameBytes  = 1000
-)
-
-// unread charges an account for the frames that a transport has received and
-// the node has not read. It is safe for concurrent use.
-//
-// It never counts too little. A frame is released only once it and all that
-// arrived before it on its stream have been read, and what is left in a stream
-// that was reset stays charged, as quic-go may keep it too.
-type unread struct {
-	account *account
-
-	mu      sync.Mutex
-	streams map[int64]*unreadStream
-}
-
-type unreadStream struct {
-	read, received int64         // offsets
-	frames         []unreadFrame // in order of arrival
-	small          int           // how many of them are not full
-	mostFull       int           // the most full frames that ever waited at once
-	places         int           // places in the transport's table that stay charged
-}
-
-type unreadFrame struct {
-	end   int64
-	cost  int32
-	small bool
-}
-
-func newUnread(a *account) *unread { return &unread{account: a, streams: map[int64]*unreadStream{}} }
-
-// stream returns the record of a stream, and what making it has cost.
-func (u *unread) stream(id int64) (s *unreadStream, cost int) {
-	s = u.streams[id]
-	if s != nil {
-		return s, 0
-	}
-	s = new(unreadStream)
-	u.streams[id] = s
-	return s, streamRecordBytes
-}
-
-// inOrder is the offset of a frame that follows the last one of its stream.
-const inOrder = -1
-
-// arrived notes a frame, which the transport keeps at some cost.
-func (u *unread) arrived(id, offset, length int64, cost int) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	s, added := u.stream(id)
-	if offset == inOrder {
-		offset = s.received
-	}
-	s.received = max(s.received, offset+length)
-	if length > 0 && offset+length > s.read {
-		added += s.push(unreadFrame{offset + length, int32(cost), length < fullFrameBytes})
-	}
-	u.account.charge(added)
-}
-
-// consumed notes that the node has read more of a stream.
-func (u *unread) consumed(id int64, bytes int) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	s, added := u.stream(id)
-	s.read += int64(bytes)
-	for len(s.frames) > 0 && s.frames[0].end <= s.read {
-		added -= s.pop()
-	}
-	u.account.charge(added)
-}
-
-func (s *unreadStream) push(f unreadFrame) (cost int) {
-	s.frames = append(s.frames, f)
-	if f.small {
-		s.small++
-	}
-	s.mostFull = max(s.mostFull, len(s.frames)-s.small)
-	// Defence: tables that never shrink stay charged.
-	if s.small > s.places+2*s.mostFull {
-		s.places++
-		return int(f.cost) + tablePlaceBytes
-	}
-	return int(f.cost)
-}
-
-func (s *unreadStream) pop() (released int) {
-	f := s.frames[0]
-	s.frames = s.frames[1:]
-	if f.small {
-		s.small--
-	}
-	return int(f.cost)
 }

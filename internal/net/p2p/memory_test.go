@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -111,6 +112,7 @@ func TestSentDataIsChargedOnceAndUntilItIsAcknowledged(t *testing.T) {
 }
 
 func TestADownloadLeavesNextToNothingCharged(t *testing.T) {
+	testmark.Long(t) // the race detector takes ten times as long over its 300 MB
 	overBoth(t, func(t *testing.T, cfg Config) {
 		from, to := start(t, cfg), start(t, cfg)
 		p, _ := connect(from, to)
@@ -124,11 +126,16 @@ func TestADownloadLeavesNextToNothingCharged(t *testing.T) {
 	})
 }
 
+// begunAnswer is the first bytes of an answer of a megabyte.
+func begunAnswer(bytes int) []byte {
+	return append(append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk)), make([]byte, bytes)...)
+}
+
 func TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget(t *testing.T) {
 	const crowd, excess = leastMemoryBytes/maxNoteBytes + 16, 16
 	overBoth(t, func(t *testing.T, cfg Config) {
 		victim := start(t, cfg)
-		begun := append(binary.AppendUvarint(nil, maxNoteBytes), byte(firstNoteKind+wire.Bulk))
+		begun := begunAnswer(maxNoteBytes/2 + 128<<10)
 		for range crowd {
 			intrude(t, cfg, victim).mustOpen(t, streamProtocols[wire.Bulk]).Write(begun)
 		}

@@ -18,6 +18,9 @@ import (
 // readBufferBytes holds a packet's worth of small messages. Large ones bypass it.
 const readBufferBytes = 2 << 10
 
+// firstFrameBytes is the room that a message gets before any of it has come. It holds a chunk.
+const firstFrameBytes = 36 << 10
+
 // paceBatch is how many messages are paid for at once, to spare timers.
 const paceBatch = 100
 
@@ -190,11 +193,16 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 	case spec.Stream != stream:
 		return nil, garbled{fmt.Errorf("%s: in the wrong stream", kind)}
 	}
-	c.account.charge(size)
-	defer c.account.charge(-size)
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(r, frame); err != nil {
-		return nil, err
+	var frame []byte
+	defer func() { c.account.charge(-len(frame)) }()
+	for filled := 0; filled < size; filled = len(frame) {
+		// Defence: room for a message is made as it arrives.
+		room := min(size, max(2*filled, firstFrameBytes))
+		c.account.charge(room - filled)
+		frame = append(make([]byte, 0, room), frame...)[:room]
+		if _, err := io.ReadFull(r, frame[filled:]); err != nil {
+			return nil, err
+		}
 	}
 	n.traffic.received[kind].add(size)
 	m, err := wire.Decode(frame)

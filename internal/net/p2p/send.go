@@ -33,6 +33,7 @@ type sendQueue struct {
 	woken   chan struct{}
 	reading atomic.Bool // whether the peer has opened its side
 	arrived atomic.Int64
+	written atomic.Int64
 
 	expiring bool // a timer is set; it belongs to the turn
 
@@ -59,6 +60,10 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	// Defence: a compressed answer that waits does not keep its parts.
 	if answer, ok := m.(*wire.Payloads); ok {
 		m = answer.Shed()
+	}
+	c.updateStanding()
+	if m.Kind().Stream() == wire.Bulk {
+		n.beginAnswer(c)
 	}
 	n.circuits.sending(c, m)
 	size := wire.Size(m)
@@ -92,7 +97,9 @@ func (l *sendQueue) add(m wire.Message, size int) {
 // count adds a message to the stream's bytes, or with a sign of -1 takes it off.
 func (l *sendQueue) count(sign int, o outgoing) {
 	l.bytes += sign * o.size
-	if !o.shared {
+	if l.id == wire.Bulk {
+		l.conn.account.chargeAnswer(sign * (o.size + queueEntryBytes))
+	} else if !o.shared {
 		l.conn.account.charge(sign * (o.size + queueEntryBytes))
 	}
 }
@@ -185,7 +192,7 @@ func (l *sendQueue) write() error {
 		var finished bool
 		batch, finished = l.next(batch)
 		if len(batch) > 0 {
-			if err := c.network.writeFrames(s, batch); err != nil {
+			if err := l.writeFrames(s, batch); err != nil {
 				return err
 			}
 			continue
@@ -222,7 +229,7 @@ func (l *sendQueue) next(written []outgoing) (batch []outgoing, finished bool) {
 	return batch, l.finished
 }
 
-func (n *Network) writeFrames(s Stream, batch []outgoing) error {
+func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 	size := 0
 	for _, o := range batch {
 		size += binary.MaxVarintLen32 + o.size
@@ -238,13 +245,14 @@ func (n *Network) writeFrames(s Stream, batch []outgoing) error {
 	for i, o := range batch {
 		batch[i].message = nil
 		frames = wire.Append(binary.AppendUvarint(frames, uint64(o.size)), o.message)
-		n.traffic.sent[o.message.Kind()].add(o.size)
+		l.conn.network.traffic.sent[o.message.Kind()].add(o.size)
 	}
 	for piece := range slices.Chunk(frames, writePiece) {
 		s.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := s.Write(piece); err != nil {
 			return err
 		}
+		l.written.Add(int64(len(piece)))
 	}
 	return nil
 }

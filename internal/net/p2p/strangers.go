@@ -81,8 +81,7 @@ func (n *Network) trimStrangers() {
 	}
 }
 
-// mayAnswer reports whether c may use the bulk stream. Nothing has been asked of a
-// stranger, and the mere length of an answer would allocate a megabyte.
+// mayAnswer reports whether c may use the bulk stream. Nothing has been asked of a stranger.
 func (c *conn) mayAnswer() (may bool) {
 	c.network.Call(func() { may = !c.peer.Stranger })
 	return may

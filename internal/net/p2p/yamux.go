@@ -4,9 +4,11 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-yamux/v5"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -40,7 +42,7 @@ func (m yamuxMuxer) NewConn(secured net.Conn, isServer bool, scope network.PeerS
 	if isServer {
 		start = yamux.Server
 	}
-	meter := &yamuxMeter{Conn: secured, unread: newUnread(m.memory.open(!isServer))}
+	meter := &yamuxMeter{Conn: secured, unread: newUnread(m.memory.open(!isServer)), copies: semaphore.NewWeighted(maxYamuxCopyBytes)}
 	muxed, err := start(meter, c, func() (yamux.MemoryManager, error) {
 		span, err := scope.BeginSpan()
 		return windowGrowth{span}, err
@@ -66,12 +68,12 @@ func (c yamuxConn) As(target any) bool {
 
 func (c yamuxConn) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	s, err := c.Session.OpenStream(ctx)
-	return yamuxStream{s, c.meter.unread}, err
+	return yamuxStream{s, c.meter}, err
 }
 
 func (c yamuxConn) AcceptStream() (network.MuxedStream, error) {
 	s, err := c.Session.AcceptStream()
-	return yamuxStream{s, c.meter.unread}, err
+	return yamuxStream{s, c.meter}, err
 }
 
 func (c yamuxConn) Close() error {
@@ -84,21 +86,29 @@ func (c yamuxConn) CloseWithError(network.ConnErrorCode) error { return c.Close(
 
 type yamuxStream struct {
 	*yamux.Stream
-	unread *unread
+	meter *yamuxMeter
 }
 
 func (s yamuxStream) Read(b []byte) (int, error) {
 	n, err := s.Stream.Read(b[:min(len(b), yamuxReadBytes)])
-	s.unread.consumed(int64(s.StreamID()), n)
+	s.meter.consumed(int64(s.StreamID()), n)
 	return n, err
 }
 
 // Write charges for the copy that yamux queues, until yamuxMeter sees it leave.
-func (s yamuxStream) Write(b []byte) (int, error) {
-	s.unread.account.charge(len(b))
-	n, err := s.Stream.Write(b)
-	s.unread.account.charge(n - len(b))
-	return n, err
+func (s yamuxStream) Write(b []byte) (written int, err error) {
+	for body := range slices.Chunk(b, yamuxFrameBytes-yamuxHeaderBytes) {
+		if err := s.meter.awaitCopy(len(body)); err != nil {
+			return written, err
+		}
+		n, err := s.Stream.Write(body)
+		s.meter.releaseCopy(len(body) - n)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (s yamuxStream) ResetWithError(code network.StreamErrorCode) error {

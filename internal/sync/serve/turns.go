@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,12 +16,15 @@ const (
 	// Once all streams together have totalStreamBytes, only empty ones are filled.
 	streamBytes      = 2 << 20
 	totalStreamBytes = 16 << 20
-	// History waits while streams hold herdBytes, so that an honest herd is slowed well
-	// before the Env would drop peers for their memory. An answer older than
-	// herdTimeout does not count, or peers that never read could stop all service.
-	// Those are left to the Env.
+	// History waits while streams hold herdBytes, even if the Env has room for more. An answer
+	// older than herdTimeout does not count, so peers that never read must fill all of that
+	// room to stop the service. The Env then ends some of them.
 	herdBytes   = 64 << 20
 	herdTimeout = 5 * time.Second
+	// The last quickBytes of the Env's room are for peers that took their last answer within
+	// quickTime, or have had none. A slow herd then does not hold a quick peer to its own pace.
+	quickBytes = 8 << 20
+	quickTime  = 2 * time.Second
 	// The transport does not say when it has drained a stream, so it is polled:
 	// quickly at first, and less often while nothing moves.
 	pumpTick    = 10 * time.Millisecond
@@ -66,6 +70,7 @@ func (s *Server) next(now time.Time) *client {
 		if c.unsent > 0 {
 			c.unsent = s.env.Queued(c.peer, wire.Bulk)
 			total += c.unsent
+			c.slow = now.Sub(c.answeredAt) > quickTime
 		}
 		if now.Sub(c.answeredAt) < herdTimeout {
 			fresh += c.unsent
@@ -73,10 +78,18 @@ func (s *Server) next(now time.Time) *client {
 	}
 	// Defence: a herd waits for its answers, and is not dropped.
 	yielding = yielding || fresh >= herdBytes
-	full := s.uplinkFull()
+	full, room := s.uplinkFull(), s.room()
+	// Defence: an answer is begun only if there is room for it.
+	if room < 0 {
+		return nil
+	}
 	var best *client
 	for _, c := range s.clients {
 		if len(c.queue) == 0 || s.awaits(c.queue[0], now) || (full && s.isRecent(c.queue[0])) {
+			continue
+		}
+		// Defence: a slow herd leaves room for quick peers.
+		if c.slow && room < quickBytes {
 			continue
 		}
 		class := s.classOf(c.queue[0])
@@ -101,6 +114,17 @@ func (s *Server) next(now time.Time) *client {
 		}
 	}
 	return best
+}
+
+// room is the bytes that the Env would have left for answers if one more were begun, and
+// it and all that are being read were of the greatest size.
+func (s *Server) room() int {
+	link := s.env.Link()
+	if link.BulkLimit == 0 {
+		return math.MaxInt
+	}
+	begun := 1 + s.reading[ofTip] + s.reading[ofHistory] + s.reading[ofState]
+	return link.BulkLimit - link.BulkHeld - begun*wire.KindPayloads.Spec().MaxBytes
 }
 
 // awaits reports that a request is for a block that will be here in a moment.

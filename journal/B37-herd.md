@@ -1,0 +1,28 @@
+# B37. An honest herd livelocked its server
+
+## How it showed
+
+With over about 65 slow askers, a server dropped those that had waited longest, and they dialled again. Of 270 blocks that the downlinks could carry in 30 s, none arrived.
+
+## Cause
+
+Three parts counted differently. The server let 64 MiB wait, and forgot an answer after 5 s. The transport held each answer twice, as a message and as its encoding.
+The budget ended whoever had waited longest.
+
+## Fix
+
+- An answer is held once. When it is encoded, a stub takes the message's place. What yamux copies is limited to 128 KiB a connection, where it was 2 MB.
+- Answers have half of the budget, and are never a reason for the budget to end a connection.
+- The transport tells the server what answers hold and what they may (`Link.BulkHeld` and `BulkLimit`), and the server begins one only if it fits. There is one count, so the two cannot disagree.
+- Waiting must not let a few peers stop all service. The last 8 MiB are kept from peers that were slow. If even those are taken, peers that take under 100 kbit/s are ended,
+  the latest first and only until 8 MiB are free, so the answers that were begun first are always finished.
+
+## Tests
+
+`e2e.TestBugAnHonestHerdIsNotDropped`, the first case, now passes: nobody is dropped, and 173 blocks arrive. So does `e2e.TestBugAHerdOfRealNodesIsNotDropped`, with 90 real nodes.
+`serve/room_test.go` and the last three tests of `p2p/standing_test.go` hold the parts.
+
+## Cost
+
+At the default `--memory` a node sends 60 full answers at a time, and 52 to slow peers. The rest wait, so a larger herd does not fill its downlinks.
+The effect of the smaller queue in yamux on speed was not measured. The simulator has no budget for peers, so it shows none of this.
