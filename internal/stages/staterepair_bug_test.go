@@ -170,7 +170,6 @@ func TestBugADamagedIncomingSnapshotIsReported(t *testing.T) {
 // A node was fetching the state of an earlier launch. After the relaunch it refuses its
 // directory, so its operator deletes blocks/, which is the part that the error is about.
 func TestBugASnapshotOfAnotherLaunchDoesNotCondemnAFinalBlock(t *testing.T) {
-	testmark.KnownBug(t, "B11")
 	earlier := newWorld()
 	earlier.rng, earlier.ballast = seeded(99), 5
 	_, chunk := source(t, earlier, earlier.grow(earlier.genesis, 20)).chunk(20, proof.Prefix{Len: 1})

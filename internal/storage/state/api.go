@@ -19,6 +19,8 @@ var (
 	ErrCorrupt = errors.New("the state on disk is corrupt")
 	// ErrFormat means that the files are sound, but another version of Tessel wrote them.
 	ErrFormat = errors.New("the state was written in a format that this version cannot read; run the version that wrote it, or remove its directory to have it built again")
+	// ErrOtherChain means that the files are sound, but were written under another genesis.
+	ErrOtherChain = errors.New("the state is of another chain, or of another launch of this one; check --genesis, or remove its directory to have it built again")
 	// ErrNotRetained means a height outside Oldest to Head.
 	ErrNotRetained = errors.New("no state is retained at that height")
 )

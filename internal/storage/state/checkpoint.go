@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -22,7 +23,7 @@ import (
 // of the file, and the length and salt of every segment.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = "tessel/state\x04"
+	checkpointFormat = "tessel/state\x05"
 	// headerSalt is the only salt that a reader knows without being told.
 	headerSalt salt = 0
 )
@@ -31,11 +32,13 @@ const (
 type checkpoint struct {
 	*version
 	tree, undo []segmentRef
+	genesis    chain.Hash // of the launch that the state belongs to; zero only if it is empty
 }
 
 func (c *checkpoint) appendHeader(b []byte, pages salt) []byte {
 	b = c.undoIndex.append(append(b, checkpointFormat...))
 	b = append(le.AppendUint64(b, c.base.Height), c.base.Hash[:]...)
+	b = append(b, c.genesis[:]...)
 	for _, n := range []uint64{uint64(pages), c.oldest, uint64(c.buckets), uint64(c.liveBytes), c.treeEnd, c.undoEnd} {
 		b = le.AppendUint64(b, n)
 	}
@@ -67,6 +70,7 @@ func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 	}
 	c.base.Height = next()
 	b = b[copy(c.base.Hash[:], b):]
+	b = b[copy(c.genesis[:], b):]
 	pages = salt(next())
 	c.oldest, c.buckets, c.liveBytes, c.treeEnd, c.undoEnd = next(), int64(next()), int64(next()), next(), next()
 	for _, listed := range []*[]segmentRef{&c.tree, &c.undo} {

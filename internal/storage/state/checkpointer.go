@@ -106,7 +106,7 @@ func (c *checkpointer) save(v *version, switches int) error {
 		}
 	}
 	needs := pin{v.treeFloor(), min(mark.from, v.undoEnd)}
-	file := checkpoint{v, tree.between(needs.tree, v.treeEnd), undo.between(needs.undo, v.undoEnd)}
+	file := checkpoint{v, tree.between(needs.tree, v.treeEnd), undo.between(needs.undo, v.undoEnd), c.disk.genesis.Hash}
 	size, err := file.save(c.disk.fs, c.disk.dir)
 	if err != nil {
 		return err

@@ -186,7 +186,7 @@ func TestRecordsFromAnotherStateAreNotTakenForOurOwn(t *testing.T) {
 			copy(data, own[:recordSize(own)])
 		}
 		writeFile(t, fs, path, data)
-		s, err := open(Options{FS: fs, Dir: "state", Workers: 1, Inline: true}, tiny)
+		s, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true}, tiny)
 		for height := uint64(1); err == nil && height <= 3; height++ {
 			err = expectEverywhere(s, height, 10+byte(height-1))
 		}
@@ -232,7 +232,7 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 			}
 			return nil
 		}))
-		s, err := open(Options{FS: fs, Dir: "state", Workers: 1, Inline: true}, tiny)
+		s, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true}, tiny)
 		if err == nil {
 			err = s.Scrub(t.Context())
 		}
@@ -271,5 +271,18 @@ func TestDamageIsReportedAsCorruptionAndNeverAsAnAnswerOrABadBlock(t *testing.T)
 	}
 	if noticed < 50 {
 		t.Fatalf("only %d of 200 damaged disks were noticed", noticed)
+	}
+}
+
+func TestAStateOfAnotherLaunchIsRefusedAndLeftAsItIs(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openTiny(t, fs)
+	produce(t, s, puts(0, modelKeys, numbered))
+	must(t, s.Close())
+	if _, err := open(Options{FS: fs, Dir: "state", Genesis: chain.Ref{Hash: chain.Hash{2}}, Inline: true}, tiny); !errors.Is(err, ErrOtherChain) {
+		t.Fatal(err)
+	}
+	if head := openTiny(t, fs).Head(); head.Height != 1 {
+		t.Fatal(head)
 	}
 }

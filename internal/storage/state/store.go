@@ -61,6 +61,7 @@ type disk struct {
 	fs         vfs.FS
 	dir        string
 	logger     *slog.Logger
+	genesis    chain.Ref
 	tree, undo *log
 	limits     limits
 	workers    int
@@ -74,7 +75,6 @@ type disk struct {
 // the package's comment.
 type Store struct {
 	*disk
-	genesis      chain.Ref
 	memory       memoryBudget
 	versions     *versions
 	checkpointer *checkpointer
@@ -91,7 +91,7 @@ func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
 func open(o Options, l limits) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	d := &disk{fs: o.FS, dir: o.Dir, logger: o.Log, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
+	d := &disk{fs: o.FS, dir: o.Dir, logger: o.Log, genesis: o.Genesis, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
 	d.tasks = newPool(d.workers, o.MemoryBytes)
 	marker := &spillMarker{fs: o.FS, dir: o.Dir}
 	head, savedBytes, err := d.load(marker)
@@ -101,7 +101,7 @@ func open(o Options, l limits) (*Store, error) {
 	if head.block == (chain.Ref{}) {
 		head.block = o.Genesis
 	}
-	s := &Store{disk: d, genesis: o.Genesis, memory: newMemoryBudget(o.MemoryBytes, l), versions: newVersions(head)}
+	s := &Store{disk: d, memory: newMemoryBudget(o.MemoryBytes, l), versions: newVersions(head)}
 	s.checkpointer = newCheckpointer(d, s.versions, savedBytes)
 	s.writer = newWriter(d, s.memory, s.versions, s.checkpointer, marker)
 	s.upkeep = &upkeep{inline: o.Inline, versions: s.versions, cleaner: &cleaner{s.writer}, checkpointer: s.checkpointer, wakeSaver: d.wakeSaver}
@@ -129,6 +129,9 @@ func (d *disk) load(marker *spillMarker) (*version, int64, error) {
 	c, size, err := loadCheckpoint(d.fs, d.dir)
 	if err != nil {
 		return nil, 0, err
+	}
+	if c.genesis != (chain.Hash{}) && c.genesis != d.genesis.Hash {
+		return nil, 0, fmt.Errorf("%s: %w", d.dir, ErrOtherChain)
 	}
 	return c.version, size, d.openLogs(c)
 }
