@@ -145,7 +145,6 @@ func TestBugBlocksThatAreSavedAfterTheNewestLogWasDeletedAreLost(t *testing.T) {
 
 // A mistyped checkpoint is taken back, and the node then follows a chain that has no certificate yet.
 func TestBugACheckpointThatWasTakenBackCostsTheHeadAtTheNextStart(t *testing.T) {
-	testmark.KnownBug(t, "B09")
 	cfg := config(vfs.NewMem())
 	cfg.Checkpoint = &chain.Ref{Height: 500, Hash: chain.Hash{1}}
 	mistyped := run(t, cfg)

@@ -92,6 +92,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	if err != nil {
 		return nil, err
 	}
+	if progress.Checkpoint != config.Checkpoint {
+		log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
+			"checkpoint", progress.Checkpoint)
+	}
 
 	if progress.Tip != nil && config.Genesis.VerifyHeader(progress.Tip) != nil {
 		progress.Tip = nil // it is block 0, or its key has since been retired
@@ -161,6 +165,7 @@ func (s *Stages) work() {
 	// These follow from where the head now is.
 	s.head.EndRebuild(s.finality.Top().Height)
 	s.finality.Load()
+	s.finality.Check()
 	s.recovery.WatchNextBlock()
 	s.repairer.Step()
 

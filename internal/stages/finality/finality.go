@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
@@ -25,8 +24,8 @@ import (
 )
 
 const (
-	// maxRuns bounds the certificates that wait for their headers. Leaving one
-	// out loses nothing for long, as the highest implies it.
+	// maxRuns bounds the runs that grow. One more waits above them, empty, for the highest
+	// certificate. Leaving any other out loses nothing for long, as the highest implies it.
 	maxRuns = 16
 	// maxLookups bounds the disk reads that old certificates, sent again, can cause at once.
 	maxLookups = 2
@@ -38,6 +37,7 @@ const (
 //   - there is at least one run, and they rise without overlapping;
 //   - the certificate only moves up, and not at all after a conflict;
 //   - a header in the tree that contradicts the end of a run is dead;
+//   - the checkpoint is never dropped, and is compared with the first run before any answer;
 //   - a halt lasts until the node is started again.
 type Tracker struct {
 	loop       *loop.Loop
@@ -56,6 +56,9 @@ type Tracker struct {
 	halt        string
 	haltSaved   saver.Barrier // all that led to the halt
 	lookups     int           // under way
+
+	open         []*openClaim
+	openConflict *chain.Certificate // as it was saved; it stays so while any claim is open
 
 	leaving []*blocktree.Node // final, and too far from the head to stay in memory
 	evicted Extent
@@ -76,15 +79,16 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 func (t *Tracker) Resume() {
 	t.Link()
 	if t.checkpoint != (chain.Ref{}) {
-		t.finalize(t.checkpoint, nil)
+		t.finalize(claim{block: t.checkpoint})
+		t.open = append(t.open, &openClaim{claim: claim{block: t.checkpoint}})
 	}
-	conflict := t.conflict
-	t.conflict = nil // finalize sets it again if it still conflicts
-	for _, c := range []*chain.Certificate{t.certificate, conflict} {
-		if c != nil {
-			t.finalize(c.Block, c)
+	t.openConflict, t.conflict = t.conflict, nil // it is set again if it still conflicts
+	for _, c := range []*chain.Certificate{t.certificate, t.openConflict} {
+		if c != nil && t.finalize(claim{c.Block, c}) {
+			t.open = append(t.open, &openClaim{claim: claim{c.Block, c}})
 		}
 	}
+	t.Check()
 }
 
 // Record fills in the tracker's part of the progress.
@@ -94,6 +98,9 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	p.Checkpoint = t.checkpoint
 	p.Certificate = t.certificate
 	p.Conflict = t.conflict
+	if t.conflict == nil && len(t.open) > 0 {
+		p.Conflict = t.openConflict
+	}
 }
 
 // Offer takes a certificate whose signature the caller has checked, and reports
@@ -104,7 +111,9 @@ func (t *Tracker) Offer(c *chain.Certificate) bool {
 		return false
 	}
 	runs := len(t.runs)
-	t.finalize(c.Block, c)
+	if inside := t.finalize(claim{c.Block, c}); inside && t.lookups < maxLookups {
+		t.lookUp(claim{c.Block, c}, func(bool) {})
+	}
 	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
 	if higher {
 		t.certificate = c
@@ -120,29 +129,25 @@ func (t *Tracker) Offer(c *chain.Certificate) bool {
 	return higher
 }
 
-// finalize takes a block as final, on the word of a certificate or, if that is
-// nil, of the operator.
-func (t *Tracker) finalize(block chain.Ref, c *chain.Certificate) {
-	runs := t.runs
+// finalize takes a block as final. It reports whether that is inside a run, and
+// can be compared only by reading the disk.
+func (t *Tracker) finalize(c claim) (inside bool) {
+	block, runs := c.block, t.runs
+	if final, ok := t.knownAt(block.Height); ok {
+		t.compare(c, final)
+		return false
+	}
 	i := slices.IndexFunc(runs, func(r blockstore.Run) bool { return block.Height <= r.Last })
+	top := runs[len(runs)-1]
 	switch {
-	case block.Height == 0:
-		t.compare(block, t.genesis, c)
-		return
-	case i == 0 && block.Height < runs[0].First:
-		return // below the starting point
-	case i >= 0 && block.Height == runs[i].Last:
-		t.compare(block, runs[i].Hash, c)
-		return
-	case i > 0 && block.Height == runs[i].First-1:
-		t.compare(block, runs[i].Parent, c)
-		return
 	case i >= 0 && block.Height >= runs[i].First:
-		t.lookUp(block, c)
-		return
-	case i >= 0 && len(runs) >= maxRuns/2:
-		return // a higher certificate implies it
-	case i < 0 && len(runs) >= maxRuns && runs[len(runs)-1].Empty():
+		return true
+	case i == 0:
+		return false // below the starting point
+	case c.certificate == nil: // the checkpoint is implied by nothing
+	case i > 0 && len(runs) >= maxRuns/2:
+		return false // a higher certificate implies it
+	case i < 0 && len(runs) >= maxRuns && top.Empty() && top.Last != t.checkpoint.Height:
 		runs = runs[:len(runs)-1] // the new certificate implies the one that it replaces
 	}
 	if i < 0 {
@@ -152,46 +157,7 @@ func (t *Tracker) finalize(block chain.Ref, c *chain.Certificate) {
 	t.saver.SaveProgress()
 	t.tree.Exclude(block)
 	t.Link()
-}
-
-// lookUp finds the final block at a height inside a run, and halts if it is not the one claimed.
-func (t *Tracker) lookUp(block chain.Ref, c *chain.Certificate) {
-	for n := range t.tree.At(block.Height) {
-		if n.Notes.Final() {
-			t.compare(block, n.Hash(), c)
-			return
-		}
-	}
-	run, ok := storage.RunAt(t.saver.Durable().Final, block.Height)
-	if !ok || t.lookups >= maxLookups {
-		return
-	}
-	t.lookups++
-	var line []blockstore.Entry
-	var err error
-	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() {
-		line, err = storage.ReadFinal(t.store, run, block.Height, block.Height)
-	}, func() {
-		t.lookups--
-		if t.loop.Succeeded(err) {
-			t.compare(block, line[0].Header.Hash(), c)
-		}
-	})
-}
-
-func (t *Tracker) compare(claimed chain.Ref, final chain.Hash, c *chain.Certificate) {
-	if claimed.Hash == final {
-		return
-	}
-	claimant := "the checkpoint"
-	if c != nil {
-		claimant = "a certificate"
-		t.conflict = c
-		t.saver.SaveProgress()
-		t.saver.Hurry()
-	}
-	t.haltWith(fmt.Sprintf("%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain",
-		claimant, claimed, final.Short()))
+	return false
 }
 
 // HaltOnInvalid halts the node because a final block is dead.

@@ -12,6 +12,25 @@ import (
 // Runs lists the runs of final headers, lowest first, saved or not. The slice must not be changed.
 func (t *Tracker) Runs() []blockstore.Run { return t.runs }
 
+// Growing is Runs without those that wait, until there is room, to be linked.
+func (t *Tracker) Growing() []blockstore.Run {
+	if len(t.runs) <= maxRuns {
+		return t.runs
+	}
+	var runs []blockstore.Run
+	for i, run := range t.runs {
+		if t.grows(i) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+func (t *Tracker) grows(index int) bool {
+	// Defence: replayed certificates cannot begin runs without bound.
+	return index < maxRuns || t.runs[index].Last == t.checkpoint.Height
+}
+
 // Top is the highest block that is known to be final.
 func (t *Tracker) Top() chain.Ref {
 	run := t.runs[len(t.runs)-1]
@@ -26,7 +45,7 @@ func (t *Tracker) Settled(height uint64) bool {
 
 // Awaits reports whether a block is the next that some run needs.
 func (t *Tracker) Awaits(block chain.Ref) bool {
-	return slices.ContainsFunc(t.runs[1:], func(r blockstore.Run) bool {
+	return slices.ContainsFunc(t.Growing()[1:], func(r blockstore.Run) bool {
 		return r.First-1 == block.Height && r.Parent == block.Hash
 	})
 }
@@ -59,9 +78,17 @@ func (t *Tracker) Add(e blockstore.Entry) *blocktree.Node {
 
 // Link grows every run downwards over the headers that have arrived.
 func (t *Tracker) Link() {
+	waited := len(t.runs) > maxRuns
+	t.linkRuns()
+	if waited && len(t.runs) <= maxRuns {
+		t.linkRuns()
+	}
+}
+
+func (t *Tracker) linkRuns() {
 	for i := len(t.runs) - 1; i > 0; i-- {
 		run, below := &t.runs[i], &t.runs[i-1]
-		for run.First-1 > below.Last {
+		for t.grows(i) && run.First-1 > below.Last {
 			if !t.descend(run) {
 				break
 			}
@@ -127,15 +154,17 @@ func (t *Tracker) ForgetEarlier() {
 }
 
 // ExtendDown adds to the first run the saved headers from lowest to a height, which
-// the caller has linked to it by their hashes. It joins the run to the earlier one if
-// they meet, and reports whether the run has grown.
+// the caller has linked to it by their hashes. They may be its own lowest header alone, to
+// supply its parent. It joins the run to the earlier one if they meet, and reports
+// whether it took them.
 func (t *Tracker) ExtendDown(lowest *chain.Header, last uint64) bool {
 	run := t.runs[0]
-	if len(t.earlier) == 0 || run.First != last+1 {
+	if lowest.Height > run.First || last+1 < run.First || (len(t.earlier) == 0 && !t.AboveCheckpoint()) {
 		return false
 	}
 	run.First, run.Parent = lowest.Height, lowest.Parent
-	if below := t.earlier[len(t.earlier)-1]; run.First-1 == below.Last {
+	if n := len(t.earlier); n > 0 && run.First-1 == t.earlier[n-1].Last {
+		below := t.earlier[n-1]
 		if run.Parent != below.Hash {
 			t.haltOnContradiction(below, run)
 			return false

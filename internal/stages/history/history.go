@@ -59,6 +59,7 @@ type History struct {
 	repairer *Repairer
 
 	base    chain.Ref
+	under   chain.Ref // the checkpoint when the base was set
 	start   uint64
 	applied uint64
 	checked chain.Ref
@@ -68,7 +69,7 @@ type History struct {
 // New starts from the saver's durable progress.
 func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
 	d, p := deps{l, store, tree, head, sv, f}, sv.Durable()
-	h := &History{deps: d, blocks: config.Blocks, base: p.Base, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept}
+	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps}
 	return h, h.repairer, &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 }
@@ -76,6 +77,7 @@ func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktre
 // Record fills in the history's part of the progress, and its gaps.
 func (h *History) Record(p *blockstore.Progress) {
 	p.Base = h.base
+	p.FetchedUnder = h.under
 	p.Start = h.start
 	p.Applied = h.applied
 	p.Checked = h.checked
@@ -139,7 +141,7 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	} else {
 		h.repairer.AddGap(h.applied+1, base.Height)
 	}
-	h.base = base
+	h.base, h.under = base, h.finality.Checkpoint()
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()

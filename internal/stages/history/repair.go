@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/wire"
 )
 
 const (
@@ -108,11 +109,14 @@ func (r *Repairer) forgetUpTo(height uint64) {
 func (r *Repairer) Step() {
 	r.takeLosses()
 	r.forgetUnwanted()
-	if len(r.gaps) == 0 || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !r.history.caughtUp() {
+	due := len(r.gaps) > 0 || r.finality.AboveCheckpoint()
+	if !due || r.reading || r.waiting() || r.saver.Counters().Commits < r.resumeAt || !r.history.caughtUp() {
 		return
 	}
 	r.StopWaiting()
-	r.removeGap(r.head.Height()+1, r.gaps[len(r.gaps)-1].Last) // those are fetched as any new block is
+	if len(r.gaps) > 0 {
+		r.removeGap(r.head.Height()+1, r.gaps[len(r.gaps)-1].Last) // those are fetched as any new block is
+	}
 	in := r.plan()
 	if in == nil {
 		return
@@ -138,6 +142,9 @@ func (r *Repairer) forgetUnwanted() {
 
 // plan chooses the next step, or returns nil if the gaps turn out to be empty.
 func (r *Repairer) plan() *inspection {
+	if r.finality.AboveCheckpoint() { // no query is answered until then
+		return r.linkingStep(r.finality.Checkpoint().Height, wire.MaxHeaders)
+	}
 	for len(r.gaps) > 0 {
 		span := r.gaps[len(r.gaps)-1]
 		for _, lower := range r.gaps {
@@ -149,17 +156,28 @@ func (r *Repairer) plan() *inspection {
 		if in := r.history.newInspection(span.Last, min(span.Last-span.First+1, repairHeights), repairBytes); in != nil {
 			return in
 		}
-		earlier, run := r.saver.Durable().Earlier, r.saver.FinalRun()
+		earlier := r.saver.Durable().Earlier
 		if len(earlier) == 0 || span.Last < earlier[0].First {
 			r.removeGap(span.First, span.Last) // below the node's first header
 			continue
 		}
-		// The headers between two runs can only be linked from the top down.
-		below := blockstore.Run{Last: run.First - 1, Hash: run.Parent}
-		below.First = max(earlier[len(earlier)-1].Last+1, run.First-min(run.First, repairHeights))
-		return &inspection{first: below.First, last: below.Last, final: below, linking: true, maxBytes: repairBytes}
+		return r.linkingStep(1, repairHeights)
 	}
 	return nil
+}
+
+// linkingStep covers up to count headers just below the first run, down to a height or to the
+// earlier run. They can only be linked from the top down.
+func (r *Repairer) linkingStep(lowest, count uint64) *inspection {
+	earlier, run := r.saver.Durable().Earlier, r.saver.FinalRun()
+	if run.Parent == (chain.Hash{}) { // the run began with a checkpoint, whose header names it
+		return &inspection{first: run.First, last: run.First, final: run, linking: true, maxBytes: repairBytes}
+	}
+	if len(earlier) > 0 {
+		lowest = max(lowest, earlier[len(earlier)-1].Last+1)
+	}
+	below := blockstore.Run{First: max(lowest, run.First-min(run.First, count)), Last: run.First - 1, Hash: run.Parent}
+	return &inspection{first: below.First, last: below.Last, final: below, linking: true, maxBytes: repairBytes}
 }
 
 // repairFrom acts on what a step has found.
@@ -167,7 +185,9 @@ func (r *Repairer) repairFrom(in *inspection) {
 	switch {
 	case in.lostHeaders != nil:
 		lost := *in.lostHeaders
-		lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
+		if !in.linking {
+			lost.First = max(lost.First, lost.Last+1-min(lost.Last, repairHeights))
+		}
 		r.headers = &lost
 	case in.linking:
 		r.linkDown(in)

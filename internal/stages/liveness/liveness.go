@@ -120,6 +120,8 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	// Defence: withholding headers never makes a node answer from a branch that may be ruled out.
 	case m.mayContradictFinality():
 		return Syncing, "linking the head to the latest certificate"
+	case m.finality.Unchecked() != "":
+		return Syncing, m.finality.Unchecked()
 	case m.wasLive:
 		return Live, ""
 	case !m.config.AllowStaleStart && !m.headIsFresh():

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -8,42 +10,64 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// ReadProgress reads the saved progress, fits it to the configuration, and says whether
-// it must be saved before the node builds on it. A checkpoint that was mistyped can be
-// replaced for as long as nothing has been built on it.
+// The progress on disk was saved under the checkpoint of an earlier start. Three rules
+// fit it to the present one:
+//
+//   - a state that was, or is being, fetched under a checkpoint keeps that one if none is given;
+//   - what only a replaced checkpoint made final is forgotten, with any snapshot of it,
+//     unless the head has been built on it;
+//   - a directory on which nothing is built begins at the present checkpoint, or at block 0.
+//
+// Package finality then checks the checkpoint against the chain, wherever that begins.
+
+// forgetHeights is how many headers are deleted with one commit, and the most that a
+// forgotten run leaves on disk. Those are read into memory like any that are not final.
+const forgetHeights = 4096
+
+// ReadProgress reads the saved progress and fits it to the configuration. It says whether
+// the result has yet to be saved, with the first commit.
 func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, checkpoint chain.Ref, slice blockstore.Slice) (p blockstore.Progress, unsaved bool, err error) {
-	saved := store.Progress()
-	p = saved
-	p.Final = slices.Clone(p.Final)
-	_, importing := st.Importing()
-	if st.Head().Height > 0 && !importing {
-		p = undoSkip(p)
+	f := fitting{Progress: store.Progress(), store: store, state: st, genesis: genesis}
+	f.Final = slices.Clone(f.Final)
+	if f.Kept.From <= 1 {
+		f.Kept.Slice = slice // once anything is pruned, it is too late to choose another
 	}
-	blank := st.Head().Height == 0 && !importing && p.Base == chain.Ref{} && !hasFirstBlock(store)
-	changed := saved.Checkpoint != checkpoint
-	switch {
-	case len(p.Final) == 0, blank && changed && p.Final[0].First == p.Final[0].Last:
-		first := blockstore.Run{Hash: genesis}
-		if blank && checkpoint.Height > 0 {
-			first = blockstore.Run{First: checkpoint.Height, Last: checkpoint.Height, Hash: checkpoint.Hash}
-			unsaved = true
-		}
-		above := slices.DeleteFunc(p.Final[min(1, len(p.Final)):], func(r blockstore.Run) bool { return r.First <= first.Last })
-		p.Final = append([]blockstore.Run{first}, above...)
-	case changed:
-		p.Final = append(p.Final[:1], slices.DeleteFunc(p.Final[1:], func(r blockstore.Run) bool {
-			return r.Last == saved.Checkpoint.Height && r.Hash == saved.Checkpoint.Hash
-		})...)
+	if len(f.Final) == 0 {
+		f.begin(checkpoint)
+		return f.Progress, checkpoint != chain.Ref{}, nil
 	}
-	p.Checkpoint = checkpoint
-	if p.Kept.From <= 1 {
-		p.Kept.Slice = slice // once anything is pruned, it is too late to choose another
+	if st.Head().Height > 0 && !f.importing() {
+		f.undoSkip()
 	}
-	if changed && len(p.Earlier) < len(saved.Earlier) {
-		// Nothing linked the old checkpoint to this chain, so its snapshot may be of another.
-		err = st.DropIncoming()
+	if checkpoint == (chain.Ref{}) {
+		checkpoint = f.keptCheckpoint()
 	}
-	return p, unsaved, err
+	if checkpoint == f.Checkpoint {
+		return f.Progress, false, nil
+	}
+	if err := f.replaceCheckpoint(checkpoint); err != nil {
+		return p, false, err
+	}
+	// Nothing may be built beside the progress of a checkpoint that has been taken back.
+	return f.Progress, false, f.commit(nil)
+}
+
+// fitting is the progress while it is being fitted.
+type fitting struct {
+	blockstore.Progress
+	store   storage.Store
+	state   storage.State
+	genesis chain.Hash
+}
+
+func (f *fitting) importing() bool {
+	_, importing := f.state.Importing()
+	return importing
+}
+
+// neverHadState reports that no block has been applied, and no snapshot completed.
+func (f *fitting) neverHadState() bool {
+	return f.state.Head().Height == 0 && f.Base == chain.Ref{} && f.Applied == 0 && !hasFirstBlock(f.store)
 }
 
 // hasFirstBlock reports whether a replay from genesis has begun. After a crash, the
@@ -53,14 +77,155 @@ func hasFirstBlock(store storage.Store) bool {
 	return slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Whole) })
 }
 
-// undoSkip takes progress back to before a skip that did not reach its base.
-func undoSkip(p blockstore.Progress) blockstore.Progress {
-	if len(p.Earlier) == 0 || p.Base.Height >= p.Final[0].First {
-		return p
+// begin chooses the first run of a store that has none: it is new, or has been lost.
+// A state that came from a snapshot needs no header below the checkpoint.
+func (f *fitting) begin(checkpoint chain.Ref) {
+	f.Checkpoint = checkpoint
+	fetched := f.state.Base().Height > 0 && f.state.Head().Height >= checkpoint.Height
+	if !fetched && !f.neverHadState() {
+		checkpoint = chain.Ref{}
 	}
-	i := slices.IndexFunc(p.Earlier, func(r blockstore.Run) bool { return r.Last >= p.Applied })
+	f.Final = []blockstore.Run{f.runOf(checkpoint)}
+}
+
+// runOf is the first run of a node that begins at a checkpoint, or at block 0 if that is zero.
+func (f *fitting) runOf(checkpoint chain.Ref) blockstore.Run {
+	if checkpoint.Height == 0 {
+		return blockstore.Run{Hash: f.genesis}
+	}
+	return blockstore.Run{First: checkpoint.Height, Last: checkpoint.Height, Hash: checkpoint.Hash}
+}
+
+// undoSkip takes the progress back to before a skip that did not reach its base.
+func (f *fitting) undoSkip() {
+	if len(f.Earlier) == 0 || f.Base.Height >= f.Final[0].First {
+		return
+	}
+	i := slices.IndexFunc(f.Earlier, func(r blockstore.Run) bool { return r.Last >= f.Applied })
 	if i >= 0 {
-		p.Earlier, p.Final = p.Earlier[:i], slices.Concat(p.Earlier[i:], p.Final)
+		f.Earlier, f.Final = f.Earlier[:i], slices.Concat(f.Earlier[i:], f.Final)
 	}
-	return p
+}
+
+// keptCheckpoint is the one that stands if none is given, or zero.
+func (f *fitting) keptCheckpoint() chain.Ref {
+	switch {
+	case f.Base.Height > 0:
+		return cmp.Or(f.FetchedUnder, f.Base)
+	case f.Final[0].First > 0 && (f.importing() || !f.neverHadState()):
+		return f.Checkpoint
+	}
+	return chain.Ref{}
+}
+
+// restsOnCheckpoint reports whether nothing but the saved checkpoint is known to make a run final.
+func (f *fitting) restsOnCheckpoint(r blockstore.Run) bool {
+	end := chain.Ref{Height: r.Last, Hash: r.Hash}
+	return end == f.Checkpoint && (f.Certificate == nil || f.Certificate.Block != end)
+}
+
+// replaceCheckpoint forgets what rests on the saved checkpoint, and takes up another.
+func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
+	first := f.Final[0]
+	i := slices.IndexFunc(f.Final, f.restsOnCheckpoint)
+	switch {
+	case i > 0:
+		// The snapshot goes first, so that a crash cannot leave it without its checkpoint.
+		if err := f.state.DropIncoming(); err != nil {
+			return err
+		}
+	case i == 0 && first.First > 0 && f.neverHadState():
+		if f.importing() {
+			if err := f.state.Reset(); err != nil {
+				return err
+			}
+		}
+	default:
+		i = -1
+	}
+	movable := f.neverHadState() && !f.importing() && (first.First > 0 || first.Last == 0)
+	if i >= 0 {
+		if err := f.forget(i); err != nil {
+			return err
+		}
+	}
+	f.Checkpoint = checkpoint
+	if movable {
+		return f.beginAgain()
+	}
+	return nil
+}
+
+// forget removes a run. Its headers may be far more than fit in memory, so all but the
+// highest are deleted, and at every commit the progress lists those that are left.
+func (f *fitting) forget(i int) error {
+	for run := &f.Final[i]; !run.Empty() && run.Last-run.First >= forgetHeights; {
+		next := run.First + forgetHeights
+		entries, err := f.store.Entries(run.First, next)
+		if err != nil {
+			return err
+		}
+		var discards []chain.Ref
+		for _, e := range entries {
+			if e.Header.Height < next {
+				discards = append(discards, e.Header.Ref())
+			}
+		}
+		run.First, run.Parent = next, chain.Hash{}
+		if *run, err = f.withParent(*run); err != nil {
+			return err
+		}
+		if err := f.commit(discards); err != nil {
+			return err
+		}
+	}
+	f.Final = slices.Delete(f.Final, i, i+1)
+	return nil
+}
+
+// beginAgain makes the first run the one that holds the checkpoint. All the others stay
+// final, so their headers are neither fetched again nor read into memory.
+func (f *fitting) beginAgain() error {
+	start := f.Checkpoint.Height
+	runs := slices.Concat(f.Earlier, f.Final)
+	f.Earlier, f.Final = nil, nil
+	for _, run := range runs {
+		run, err := f.withParent(run)
+		switch {
+		case err != nil:
+			return err
+		case run.Last > start, run.Last == start && !run.Empty():
+			f.Final = append(f.Final, run)
+		case run.Last > 0 && !run.Empty():
+			f.Earlier = append(f.Earlier, run)
+		}
+	}
+	if len(f.Final) == 0 || f.Final[0].First > start {
+		f.Final = slices.Insert(f.Final, 0, f.runOf(f.Checkpoint))
+	}
+	return nil
+}
+
+// withParent fills in the parent of a run that lacks it, as one that began with a
+// checkpoint does. If its lowest header is not on disk, the run starts above that.
+func (f *fitting) withParent(run blockstore.Run) (blockstore.Run, error) {
+	if run.First == 0 || run.Parent != (chain.Hash{}) {
+		return run, nil
+	}
+	line, err := storage.ReadFinal(f.store, run, run.First, run.First)
+	var lost *storage.LostHeaders
+	if errors.As(err, &lost) {
+		run.First, run.Parent = lost.Last+1, lost.Tip.Hash
+		return run, nil
+	}
+	if err == nil {
+		run.Parent = line[0].Header.Parent
+	}
+	return run, err
+}
+
+func (f *fitting) commit(discards []chain.Ref) error {
+	p := f.Progress
+	p.Final = slices.Clone(p.Final) // the store keeps it
+	return f.store.Commit(&blockstore.Batch{Discards: discards, Progress: &p})
 }

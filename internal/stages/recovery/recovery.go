@@ -168,7 +168,8 @@ func (r *Recovery) resumeFrom(p point) {
 	r.view.Thaw()
 	first := r.finality.Runs()[0].First
 	switch {
-	case p.base.Height > r.history.Base().Height: // the store has lost the record of a snapshot
+	case !r.history.MayMoveBase(): // the search has seen that the node itself checked the roots up to the state's base
+	case p.base.Height > r.history.Base().Height && p.base.Height >= first: // the store has lost the record of a snapshot
 		r.history.SetBase(p.base, first == 0)
 	case r.history.Base().Height == 0 && first > 0: // the state is older than the store's headers
 		r.history.SetBase(p.root.Ref(), false)

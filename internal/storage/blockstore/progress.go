@@ -15,8 +15,10 @@ type Progress struct {
 	Final       []Run
 	Certificate *chain.Certificate // the highest; may be nil
 	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
-	Checkpoint  chain.Ref          // the one from which the state was, or is being, fetched
-	Base        chain.Ref          // the block at which it was complete
+	Checkpoint  chain.Ref          // the one that the node was last run with
+	Base        chain.Ref          // the block at which a state that was fetched was complete
+	// FetchedUnder is the checkpoint of that time. It stands if none is configured.
+	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
 	// ahead to a snapshot has them until the headers between have come.
 	Earlier []Run
@@ -50,7 +52,7 @@ type Progress struct {
 // whose header has not arrived is a run of none, with First one above Last.
 type Run struct {
 	First, Last uint64
-	Parent      chain.Hash // of the block at First-1
+	Parent      chain.Hash // of the block at First-1; zero may stand for it in a node's lowest run
 	Hash        chain.Hash // of the block at Last
 }
 

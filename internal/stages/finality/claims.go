@@ -1,0 +1,139 @@
+package finality
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/storage"
+)
+
+// A block that is said to be final may lie inside a run, and must then be the block that
+// the run has there. An old certificate that a peer sends is compared if that is cheap. The
+// claims that the node starts with, its checkpoint and its saved certificates, are tried
+// until they have been compared, and no query is answered before.
+
+// claim is a block that a certificate or, if that is nil, the operator says is final.
+type claim struct {
+	block       chain.Ref
+	certificate *chain.Certificate
+}
+
+// openClaim is one that the node has started with, and has yet to compare.
+type openClaim struct {
+	claim
+	reading bool
+	retryAt uint64 // the count of commits at which a header that was lost may be back
+}
+
+// Unchecked says, for an operator, what has yet to be checked against the head's chain
+// before any query is answered. It is empty if nothing has.
+func (t *Tracker) Unchecked() string {
+	switch {
+	case t.AboveCheckpoint():
+		return fmt.Sprintf("linking its headers, which begin at block %d, down to the checkpoint %s; that needs a peer that has those between", t.runs[0].First, t.checkpoint)
+	case len(t.open) > 0:
+		return fmt.Sprintf("checking that the final block %s is on its chain", t.open[0].block)
+	}
+	return ""
+}
+
+// AboveCheckpoint reports that the first run has yet to be extended down to the checkpoint.
+func (t *Tracker) AboveCheckpoint() bool {
+	return t.checkpoint.Height > 0 && t.checkpoint.Height < t.runs[0].First
+}
+
+// Check compares the open claims whose heights are in a saved run.
+func (t *Tracker) Check() {
+	t.open = slices.DeleteFunc(t.open, func(o *openClaim) bool {
+		return o.certificate != nil && o.block.Height < t.runs[0].First // the node has skipped past it
+	})
+	for _, o := range slices.Clone(t.open) {
+		if o.reading || t.saver.Counters().Commits < o.retryAt || t.Unreadable() {
+			continue
+		}
+		o.reading = true
+		started := t.lookUp(o.claim, func(compared bool) {
+			o.reading, o.retryAt = false, t.saver.Counters().Commits+1
+			if compared {
+				t.open = slices.DeleteFunc(t.open, func(other *openClaim) bool { return other == o })
+			}
+		})
+		if !started {
+			o.reading = false
+		}
+	}
+}
+
+// lookUp finds the final block at the height of a claim, and halts if it is another. Unless
+// that height is in no saved run, it reports true and calls done, now or later.
+func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
+	height := c.block.Height
+	if final, ok := t.knownAt(height); ok {
+		t.compare(c, final)
+		done(true)
+		return true
+	}
+	run, ok := storage.RunAt(t.saver.Durable().Final, height)
+	if !ok {
+		return false
+	}
+	t.lookups++
+	var final chain.Ref
+	var err error
+	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() {
+		var lost *storage.LostHeaders
+		var h *chain.Header
+		if h, err = storage.ReadFinalHeader(t.store, nil, run, height); err == nil {
+			final = h.Ref()
+		} else if errors.As(err, &lost) {
+			final = lost.Tip // which the header above it names
+		}
+	}, func() {
+		t.lookups--
+		t.loop.Succeeded(err)
+		if final.Height == height {
+			t.compare(c, final.Hash)
+		}
+		done(final.Height == height)
+	})
+	return true
+}
+
+// knownAt is the hash of the final block at a height, if that is known without the disk.
+func (t *Tracker) knownAt(height uint64) (_ chain.Hash, ok bool) {
+	if height == 0 {
+		return t.genesis, true
+	}
+	for i, run := range t.runs {
+		if height == run.Last {
+			return run.Hash, true
+		}
+		if i > 0 && height == run.First-1 {
+			return run.Parent, true
+		}
+	}
+	for n := range t.tree.At(height) {
+		if n.Notes.Final() {
+			return n.Hash(), true
+		}
+	}
+	return chain.Hash{}, false
+}
+
+func (t *Tracker) compare(c claim, final chain.Hash) {
+	if c.block.Hash == final {
+		return
+	}
+	claimant := "the checkpoint"
+	if c.certificate != nil {
+		claimant = "a certificate"
+		t.conflict = c.certificate
+		t.saver.SaveProgress()
+		t.saver.Hurry()
+	}
+	t.haltWith(fmt.Sprintf("%s makes block %s final, but %s is already final at that height; check --checkpoint and --genesis, and the parent chain",
+		claimant, c.block, final.Short()))
+}
