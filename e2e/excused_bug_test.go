@@ -65,7 +65,6 @@ func excusedWithin(t *testing.T, c *client.Client, d time.Duration, condition fu
 // An operator who finds that a node was begun from a false checkpoint starts it again with the
 // true one, which is lower. The node must not go on answering from a chain that excludes it.
 func TestBugALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
-	testmark.KnownBug(t, "B07")
 	keys := refchain.NewNetwork(1)
 	genesis := writeGenesis(t, keys.Genesis)
 	source, home := newPlace(t, genesis), newPlace(t, genesis)

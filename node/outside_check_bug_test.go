@@ -175,7 +175,6 @@ func TestBugANodeThatKnowsItLostBlocksAnswersBelowItsFormerHead(t *testing.T) {
 }
 
 func TestBugAConflictingCheckpointBelowTheFirstIsIgnored(t *testing.T) {
-	testmark.KnownBug(t, "B07")
 	source := run(t, outsideConfig(t))
 	c := newOutsideChain(t, source)
 	c.growTo(40)
@@ -241,7 +240,7 @@ func TestBugStoppingAfterTheScrubFoundDamageIsAFailure(t *testing.T) {
 }
 
 func TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs(t *testing.T) {
-	testmark.KnownBug(t, "B51")
+	testmark.Long(t)
 	t.Parallel()
 	pruned := outsideConfig(t)
 	pruned.History = 30

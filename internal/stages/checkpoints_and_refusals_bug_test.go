@@ -150,7 +150,6 @@ func checkpointedAt20(t *testing.T) (n, from *node, tip *block) {
 // Promise 1: the head links to genesis or to the configured checkpoint. The node may refuse
 // to start, refuse queries or halt, but it must not answer from a chain that the checkpoint rules out.
 func TestBugACheckpointOfAnotherChainBelowTheFirstOneIsIgnored(t *testing.T) {
-	testmark.KnownBug(t, "B07")
 	n, from, tip := checkpointedAt20(t)
 	n.stop()
 	other := n.world.grow(tip.at(5), 10)
@@ -168,7 +167,6 @@ func TestBugACheckpointOfAnotherChainBelowTheFirstOneIsIgnored(t *testing.T) {
 // dropped as if it were a certificate that a higher one implies. Any peer can leave such runs
 // in a node that is catching up, by replaying old certificates.
 func TestBugACheckpointIsNeverCheckedIfEightCertificatesAreUnlinked(t *testing.T) {
-	testmark.KnownBug(t, "B07")
 	for _, replayed := range []uint64{0, 6} {
 		t.Run(fmt.Sprint(replayed, " old certificates"), func(t *testing.T) {
 			w := newWorld()
@@ -198,7 +196,6 @@ func TestBugACheckpointIsNeverCheckedIfEightCertificatesAreUnlinked(t *testing.T
 // began from a checkpoint it is thrown away and fetched whole, unless the headers back to
 // block 0, which such a node never needed, arrive within 30 s.
 func TestBugACheckpointedNodeThatLosesItsBlocksFetchesItsSoundStateAgain(t *testing.T) {
-	testmark.KnownBug(t, "B59")
 	n, from, tip := checkpointedAt20(t)
 	n.stop()
 	if err := n.fs.RemoveAll("blocks"); err != nil {
@@ -218,7 +215,6 @@ func TestBugACheckpointedNodeThatLosesItsBlocksFetchesItsSoundStateAgain(t *test
 // the latest certificate from it and serves the state at the checkpoint. The honest peer has all
 // that a start from that checkpoint needs: every header, the final state, and the recent blocks.
 func TestBugAPeerThatServesAnOldSnapshotFirstStrandsANewNode(t *testing.T) {
-	testmark.KnownBug(t, "B51")
 	for _, liar := range []bool{false, true} {
 		t.Run(fmt.Sprint("a liar is first: ", liar), func(t *testing.T) {
 			w := newWorld()
@@ -240,7 +236,6 @@ func TestBugAPeerThatServesAnOldSnapshotFirstStrandsANewNode(t *testing.T) {
 // The same with one chunk only. The liar then sends one of the pruned blocks every 25 s, which
 // keeps the node from giving that snapshot up.
 func TestBugAPeerThatDripsOldBlocksHoldsASnapshotUp(t *testing.T) {
-	testmark.KnownBug(t, "B51")
 	w := newWorld()
 	tip := w.grow(w.genesis, 200, everyTwoSeconds)
 	from := source(t, w, tip)
@@ -260,7 +255,6 @@ func TestBugAPeerThatDripsOldBlocksHoldsASnapshotUp(t *testing.T) {
 
 // The contract has the base at or above the checkpoint. A returning node accepts state from up to 64 blocks below it.
 func TestBugAPeerCanPutTheBaseBelowTheCheckpoint(t *testing.T) {
-	testmark.KnownBug(t, "B07")
 	n, from, tip := returning(t, stages.Config{}, true)
 	n.certify(tip.at(80))
 	n.serve()
@@ -364,7 +358,6 @@ func TestBugAStaleStartAnswersBelowTheFormerHeadAfterDamage(t *testing.T) {
 // until a certificate comes. The node that has replayed from block 0 meanwhile finds the old
 // checkpoint at its next start, gives up its head, and waits for that block for ever.
 func TestBugARemovedCheckpointComesBackAtTheNextStart(t *testing.T) {
-	testmark.KnownBug(t, "B09")
 	w := newWorld()
 	tip := w.grow(w.genesis, 30) // nothing is final yet
 	n := start(t, w, stages.Config{Checkpoint: chain.Ref{Height: 500, Hash: chain.Hash{1}}, AllowStaleStart: true})
@@ -463,7 +456,6 @@ func TestBugAFinalBlockThatWasAppliedButNeverSavedBecomesTheHead(t *testing.T) {
 // a node keeps only headers that extend one that it has. If it misses the first header of a reorg,
 // it drops the later ones, and so never asks for that one.
 func TestBugANodeNeverFollowsAReorgAfterALongStallOfFinality(t *testing.T) {
-	testmark.KnownBug(t, "B56")
 	w := newWorld()
 	w.transactionBytes = 32
 	tip := w.grow(w.genesis, 4200)
@@ -487,7 +479,6 @@ func TestBugANodeNeverFollowsAReorgAfterALongStallOfFinality(t *testing.T) {
 
 // TestASnapshotFromAWrongCheckpointIsNotBuiltOn, with one more restart before the checkpoint is corrected.
 func TestBugASnapshotFromAWrongCheckpointIsBuiltOnAfterASecondRestart(t *testing.T) {
-	testmark.KnownBug(t, "B11")
 	n, from, tip := returning(t, stages.Config{}, false)
 	other := n.world.grow(tip.at(30), 60, everyTwoSeconds)
 	n.stop()

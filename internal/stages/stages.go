@@ -107,7 +107,8 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.head = blocktree.NewHead(s.loop, s.tree)
 	s.saver = saver.New(s.loop, store, s.tree, progress, config.MemoryBytes)
 	s.window = window.New(s.loop, st, s.tree, s.head, s.saver,
-		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
+		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders,
+			SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
 	s.finality = finality.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.genesis.Hash())
 	s.history, s.repairer, s.scrubber = history.New(s.loop, store, s.tree, s.head, s.saver, s.finality,
 		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
@@ -159,6 +160,7 @@ func (s *Stages) work() {
 		s.handleError(err)
 	}
 	s.recovery.Step()
+	s.snapshot.Advance(s.window.BaseHeaders() / 2)
 	s.snapshot.Finish()
 	s.applier.Step()
 
@@ -167,6 +169,7 @@ func (s *Stages) work() {
 	s.finality.Load()
 	s.finality.Check()
 	s.recovery.WatchNextBlock()
+	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
 
 	// One commit saves what this event, and all of the above, have changed.
@@ -201,7 +204,7 @@ func (s *Stages) progress() blockstore.Progress {
 // replayFloor is the height above which a recovery could need the diffs.
 func (s *Stages) replayFloor() uint64 {
 	if s.snapshot.Active() {
-		return s.tree.Root().Height
+		return s.snapshot.Floor()
 	}
 	return s.applier.ReplayFloor()
 }

@@ -45,6 +45,9 @@ type Config struct {
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
 	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
+	// UnfinalHeaders bounds the blocks from the finalized one to the head, whose headers
+	// stay in memory. A window beyond it the node waits for a certificate. Default 524,288.
+	UnfinalHeaders uint64
 	// ReaderTimeout starts the timer until which a View's reader may wait for the
 	// end of a short reorg. It must be nil if they read on the policies' goroutine.
 	ReaderTimeout func() <-chan time.Time

@@ -32,6 +32,14 @@
   old: 'room := s.roomFor(headers)'
   new: 'room := true'
   test: TestHeadersFarFromFinalityThatAttachToNothingAreFewAndStallNothing
+- name: Replayed certificates cannot begin runs without bound
+  old: 'return index < maxRuns ||'
+  new: 'return true ||'
+  test: TestANodeWithAllItsRunsTakenStillLinksTheHighestCertificate
+- name: A peer cannot put the base below the checkpoint
+  old: 'max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, d.floor)'
+  new: 'max(s.saver.FinalRun().First, d.floor)'
+  test: TestBugAPeerCannotPutTheBaseBelowTheCheckpoint
 - name: A chunk of state is proved whole by the root (a snapshot field that no root covers)
   never: 'hash != root'
   test: TestAChunkWithAKeyLeftOutAddedOrMovedFails

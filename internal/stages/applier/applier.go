@@ -280,6 +280,14 @@ func (a *Applier) Blocks(path []*node) (state.Blocks, machine.Cost) {
 	}), cost
 }
 
+// SavedBlocks is Blocks for saved headers that are not in the tree. It may be called in a job.
+func (a *Applier) SavedBlocks(line []blockstore.Entry) state.Blocks {
+	return state.ReadInOrder(len(line), a.readers, func(i int) (state.Block, error) {
+		diff, err := a.checkedDiff(line[i].Header, nil, false)
+		return state.BlockOf(line[i].Header, diff), err
+	})
+}
+
 // checkedDiff runs in a job. The block is nil if it is not in memory.
 func (a *Applier) checkedDiff(h *chain.Header, b *chain.Block, checked bool) (_ *chain.Diff, err error) {
 	if b == nil {

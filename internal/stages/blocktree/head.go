@@ -172,6 +172,12 @@ func (h *Head) ResumeAt(at *Node) {
 // BeginImport notes that a snapshot's chunks are of the root or of blocks above it.
 func (h *Head) BeginImport() { h.phase = importing }
 
+// PassOver moves the root of a snapshot up to a ready, final block.
+func (h *Head) PassOver(final *Node) {
+	h.tree.Advance(final)
+	h.Reroot(final.Header)
+}
+
 // FinishImport takes up the state of a snapshot that has been checked at its base.
 func (h *Head) FinishImport(base *chain.Header) {
 	h.Reroot(base)

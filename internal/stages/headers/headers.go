@@ -29,9 +29,10 @@ const (
 	// crowdFactor times the window's headers bounds those in memory that
 	// neither attach nor link to a certificate.
 	crowdFactor = 4
-	// finalLead is how far above the highest certificate headers are always
-	// kept: several times the usual distance from there to the tip.
-	finalLead = 4096
+	// tipLead is how far from where the tip is expected headers are kept even in a crowd:
+	// several times the usual distance from finality to the tip. Replayed certificates
+	// can move that place over all of history, so the room for them is bounded too.
+	tipLead = 4096
 )
 
 // Stage decides which headers enter the tree, and which are marked invalid.
@@ -46,6 +47,8 @@ type Stage struct {
 	repairer *history.Repairer
 
 	overflow *chain.Header // the best header for which there was no room
+	seeking  bool          // see SeekNext
+	warned   bool          // that finality is too far below the head
 	invalid  uint64
 	memo     memo
 }
@@ -96,6 +99,11 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 			s.overflow = h
 		}
 	}
+	if !room && s.window.AwaitsFinality() && !s.warned {
+		s.warned = true
+		s.loop.Log.Warn("the head is so far above finality that the node may have to wait for a certificate; if finality has stalled, raise --memory",
+			"final", s.tree.Root().Height)
+	}
 	if kept == 0 && overflow == s.overflow {
 		return 0
 	}
@@ -115,17 +123,20 @@ func (s *Stage) IsNew(h *chain.Header) bool {
 // roomFor decides whether headers that came together may be kept. Those that
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
-	if len(headers) > 1 && s.tree.Len() < crowdFactor*s.window.Headers() {
+	crowd, room := s.window.Crowd(), s.window.Headers()
+	if len(headers) > 1 && crowd < crowdFactor*room {
 		return true
 	}
-	if s.tree.Len() < s.window.Headers() && len(s.tree.Bottoms()) < maxFragments {
+	if crowd < room && len(s.tree.Bottoms()) < maxFragments {
 		return true
 	}
-	final := s.finality.Top().Height
+	// The tip is expected above the highest certificate or, while finality stalls, near the head.
+	final, head := s.finality.Top().Height, s.window.Floor()
+	low, high := max(final, head-min(head, tipLead)), max(final, head)+tipLead
 	return slices.ContainsFunc(headers, func(h *chain.Header) bool {
 		parent := s.tree.Get(h.ParentRef())
 		extends := parent != nil && parent.Attached() && h.Height <= s.window.Horizon()
-		nearTip := final < h.Height && h.Height <= final+finalLead
+		nearTip := low < h.Height && h.Height <= high && crowd < crowdFactor*(room+tipLead)
 		return extends || nearTip || s.finality.Awaits(h.Ref())
 	})
 }

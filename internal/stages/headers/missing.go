@@ -22,17 +22,30 @@ type Gap struct {
 	Forked bool
 }
 
+// seekHeaders is how many headers above the best are asked for by SeekNext.
+const seekHeaders = 64
+
+// SeekNext says whether the headers that follow the best chain are wanted before all others.
+// Otherwise they wait until a distant certificate has been linked down to them.
+func (s *Stage) SeekNext(seeking bool) { s.seeking = seeking }
+
 // Missing lists the gaps that there is room to fill, most urgent first.
 // The slice must not be changed.
 func (s *Stage) Missing() []Gap {
 	if s.loop.Stopped() {
 		return nil
 	}
-	q := search{tree: s.tree, version: s.tree.Version(), horizon: s.window.Horizon(), room: s.window.Headers(), reach: s.window.BaseHeaders()}
+	q := search{tree: s.tree, version: s.tree.Version(), horizon: s.window.Horizon(), reach: s.window.BaseHeaders()}
+	if s.window.Crowd() > crowdFactor/2*s.window.Headers() {
+		q.reach = min(q.reach, wire.MaxHeaders)
+	}
+	if s.seeking {
+		q.next = min(s.tree.Best().Height+seekHeaders, q.horizon)
+	}
 	if s.overflow != nil && s.IsNew(s.overflow) {
 		q.overflow = s.overflow
 	}
-	gaps := s.memo.find(q, s.finality.Runs())
+	gaps := s.memo.find(q, s.finality.Growing())
 	if lost := s.finality.Lost(); lost != nil {
 		gaps = slices.Concat(gapOf(lost), gaps)
 	}
@@ -52,8 +65,8 @@ type search struct {
 	version  uint64 // of the tree
 	overflow *chain.Header
 	horizon  uint64
-	room     int    // for headers in memory
-	reach    uint64 // the length of a gap, at most, while there is room
+	reach    uint64 // the length of a gap, at most
+	next     uint64 // if not zero, the headers up to this height come before all others
 }
 
 // memo is the last search with its result. The fetcher asks after every message, and a
@@ -92,6 +105,9 @@ func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
 		gaps = append(gaps, q.gapsBelow(tip, runs, slices.Contains(awaited, tip))...)
 	}
 	slices.SortStableFunc(gaps, func(a, b Gap) int {
+		if soon := a.Last <= q.next; soon != (b.Last <= q.next) {
+			return cmp.Compare(a.Last, b.Last)
+		}
 		if a.Rising && b.Rising {
 			return cmp.Compare(a.First, b.First)
 		}
@@ -121,21 +137,21 @@ func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (g
 	if above > 0 {
 		floor = runs[above-1].Last + 1
 	}
-	reach := q.reach
-	if q.tree.Len() > crowdFactor/2*q.room {
-		reach = min(reach, wire.MaxHeaders)
-	}
+	last := min(tip.Height, max(floor+q.reach, q.horizon))
 	if above > 0 {
-		low := max(floor, runs[above].First-min(runs[above].First, reach))
+		low := max(floor, runs[above].First-min(runs[above].First, q.reach))
 		if gap, ok := q.hole(tip, low, tip.Height); ok {
 			gaps = append(gaps, gap)
 		}
 		// A certificate whose block nobody has must not stop the chain below it.
-		if low == floor || !runs[above].Empty() || awaited {
+		linking := low == floor || !runs[above].Empty() || awaited
+		if linking && (above > 1 || q.next == 0 || (low == floor && tip.Height <= q.next)) {
 			return gaps
 		}
+		if linking {
+			last = min(tip.Height, q.next)
+		}
 	}
-	last := min(tip.Height, max(floor+reach, q.horizon))
 	for last < tip.Height && q.onlyDeadAt(last) {
 		last++ // dead headers show nothing about tip's chain, and the head will never pass them to make room
 	}

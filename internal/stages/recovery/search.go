@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
@@ -50,6 +51,8 @@ func (s *search) run() (p point, err error) {
 	switch {
 	case s.reset:
 		err = s.state.Reset()
+	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
+		return p, fmt.Errorf("the state was fetched at block %s, under a checkpoint of which this directory has no record: %w", s.state.Base(), state.ErrCorrupt)
 	case s.stepBack:
 		p, err = s.undoLastBlock()
 	}
@@ -64,6 +67,9 @@ func (s *search) run() (p point, err error) {
 	}
 	if p, err = s.locate(); err != nil || p.ahead {
 		return p, err
+	}
+	if p.snapshot != nil && s.skippedFrom != nil {
+		p.snapshot.Above = *s.skippedFrom
 	}
 	return p, s.useRemains(&p)
 }

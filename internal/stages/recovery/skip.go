@@ -9,14 +9,23 @@ import (
 )
 
 // A node that has been away may find that every peer has pruned its next block.
-// If it is allowed a snapshot, it then skips ahead to one. It keeps its blocks, and
-// its old state until the new one has been checked, so until then a restart takes
-// it back to where it was. The blocks that it skips become a gap in its history.
+// If it has a checkpoint, whether above its head or below, it then skips ahead to a snapshot.
+// It keeps its blocks, and its old state until the new one has been checked, so until then a
+// restart takes it back to where it was. The blocks that it skips become a gap in its history.
 
 const (
 	// skipTimeout is how long the next block is waited for. What peers claim to
 	// hold does not count, as it costs nothing to claim.
 	skipTimeout = 30 * time.Second
+	// seekTime into that wait, the next block's header is asked for before all others.
+	seekTime = 10 * time.Second
+	// A node that has passed its checkpoint, and is at most nearBlocks below finality, more
+	// likely has a slow link than peers that have pruned so much. It waits for nearTimeout.
+	nearBlocks  = 64
+	nearTimeout = 10 * time.Minute
+	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
+	// That is more than are signed in skipTimeout, so a peer cannot hold it up with a trickle.
+	leastBlocks = 16
 	// Giving up a snapshot loses work. So a wait does not count if no peer was heard
 	// for outageTime, which is several polls of a quiet network. And each snapshot
 	// waits twice as long as the last, so that a slow link finishes in the end.
@@ -28,6 +37,8 @@ const (
 type skipTimer struct {
 	timer    machine.Timer // nil unless the node is waiting, and could skip
 	whole    uint64        // the height up to which blocks were saved when it was set
+	wait     time.Duration
+	overdue  bool // seekTime has passed
 	expired  bool
 	heardAt  time.Time
 	restarts int // snapshots that have been given up
@@ -37,15 +48,26 @@ func (k *skipTimer) stop() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
-	k.timer, k.expired = nil, false
+	k.timer, k.overdue, k.expired = nil, false, false
 }
+
+// NextBlockOverdue reports that the node will soon skip ahead, unless its next block comes.
+func (r *Recovery) NextBlockOverdue() bool { return r.skipTimer.overdue && r.head.HasState() }
+
+// pastCheckpoint reports that the node has a state that a skip is not meant to replace.
+func (r *Recovery) pastCheckpoint() bool {
+	return r.head.HasState() && r.head.Height() >= max(r.finality.Checkpoint().Height, r.history.Applied())
+}
+
+// needsPeers reports that only time in which peers are heard counts towards a skip.
+func (r *Recovery) needsPeers() bool { return r.snapshot.Active() || r.pastCheckpoint() }
 
 // Heard notes that some peer has sent something, whatever it was.
 func (r *Recovery) Heard() {
 	k, now := &r.skipTimer, r.loop.Now()
 	outage := now.Sub(k.heardAt) > outageTime
 	k.heardAt = now
-	if outage && r.snapshot.Active() {
+	if outage && k.timer != nil && r.needsPeers() {
 		k.stop()
 		r.loop.React()
 	}
@@ -66,6 +88,8 @@ func (r *Recovery) skipTarget() int {
 		return linked
 	case hasState && head < r.history.Applied():
 		return 0 // it is building again a state that it has checked before
+	case hasState && r.saver.WholeHeight() < r.saver.FinalRun().Last:
+		return 0 // any final block above the checkpoint may be its base
 	case r.head.Importing() && r.saver.WholeHeight() < r.snapshot.Height():
 		return 0
 	}
@@ -82,17 +106,33 @@ func (r *Recovery) WatchNextBlock() {
 		return
 	}
 	whole := r.saver.WholeHeight()
+	wait, least := r.patience(whole)
 	switch {
-	case k.timer == nil || whole != k.whole:
+	case k.timer == nil || whole < k.whole || whole >= k.whole+least || wait != k.wait:
 		k.stop()
-		k.whole = whole
-		k.timer = r.loop.After(skipTimeout<<min(k.restarts, maxDoublings), func() { k.expired = true })
-	case k.expired && r.snapshot.Active() && r.loop.Now().Sub(k.heardAt) > outageTime:
+		k.whole, k.wait = whole, wait
+		k.timer = r.loop.After(seekTime, func() {
+			k.overdue = true
+			k.timer = r.loop.After(wait-seekTime, func() { k.expired = true })
+		})
+	case k.expired && r.needsPeers() && r.loop.Now().Sub(k.heardAt) > outageTime:
 		// The node is cut off, so no other snapshot would do better.
 	case k.expired:
 		k.stop()
 		r.skipTo(target, whole)
 	}
+}
+
+// patience is how long to wait, and for how many blocks above a height.
+func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
+	wait = skipTimeout << min(r.skipTimer.restarts, maxDoublings)
+	switch {
+	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:
+		return wait, leastBlocks
+	case r.pastCheckpoint() && r.saver.FinalRun().Last <= whole+nearBlocks:
+		return max(wait, nearTimeout), 1
+	}
+	return wait, 1
 }
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.
@@ -118,7 +158,8 @@ func (r *Recovery) skipTo(target int, whole uint64) {
 
 // dropUnusedImport deletes an unfinished import, once the node has done without it.
 func (r *Recovery) dropUnusedImport() {
-	if r.cleanedUp || !r.head.HasState() || r.head.Height() < max(r.finality.Checkpoint().Height, r.history.Applied()) {
+	maySkip := r.history.MayMoveBase() && r.head.Height() < r.saver.FinalRun().Last
+	if r.cleanedUp || maySkip || !r.pastCheckpoint() {
 		return
 	}
 	r.cleanedUp = true

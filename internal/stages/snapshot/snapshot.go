@@ -3,7 +3,8 @@
 // Each chunk of a snapshot is of whichever final block its server was at, so a
 // moving tip never restarts the download. The first chunk's block becomes the
 // root of the tree, and the blocks above it are fetched as usual. When every
-// chunk is in, their diffs roll all chunks forward to the highest: the base.
+// chunk is in, their diffs roll all chunks forward to the highest: the base. There may
+// be millions of them, so the root moves up over those that are saved; see finish.go.
 //
 // A node without a checkpoint must check every root from block 0. It takes a snapshot
 // only to replace a lost state at a block that it had checked, and its base stays.
@@ -19,7 +20,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
-	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/saver"
@@ -48,7 +48,7 @@ type Config struct {
 // Syncer owns the snapshot that is being fetched.
 //
 // Invariants: every imported chunk has been proved against the state root of a final
-// block at or above the tree's root. The base is durable before the import ends, and
+// block at or above Floor. The base is durable before the import ends, and
 // the head moves there only once the whole state's root has been checked.
 type Syncer struct {
 	loop     *loop.Loop
@@ -70,6 +70,9 @@ type Syncer struct {
 
 type download struct {
 	state.Progress
+	floor     uint64         // see Floor
+	above     uint64         // see Start
+	inherited bool           // some chunks were checked before this download began
 	anchored  bool           // a peer has supplied a chunk near the certificate
 	salvage   *salvage       // peers are not asked until this is nil
 	importing []proof.Prefix // verified, and on their way into the state
@@ -93,11 +96,14 @@ type Start struct {
 	// SalvageAt, if set, is a final block at which a damaged state of SalvageBytes can be read.
 	SalvageAt    *chain.Header
 	SalvageBytes int64
+	// Above is a height whose next block nobody has sent. A first chunk up to there is of no use.
+	Above uint64
 }
 
 // Begin starts a snapshot, or resumes one.
 func (s *Syncer) Begin(from Start) {
-	d := &download{Progress: from.Imported, anchored: from.Rooted && from.SalvageAt == nil}
+	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above, anchored: from.Rooted && from.SalvageAt == nil}
+	d.inherited = from.Rooted && d.share() > 0
 	if from.SalvageAt != nil {
 		d.salvage = newSalvage(from.SalvageAt, from.SalvageBytes, d.Missing, s.history.MayMoveBase())
 	}
@@ -150,6 +156,9 @@ func (s *Syncer) Height() uint64 {
 	return s.download.Highest
 }
 
+// Floor is the lowest block that a chunk of an active snapshot may be of.
+func (s *Syncer) Floor() uint64 { return s.download.floor }
+
 // Share is how much of an active snapshot has been imported, from 0 to 1.
 func (s *Syncer) Share() float64 { return s.download.share() }
 
@@ -185,10 +194,10 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 	if d == nil || d.salvage != nil || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
 	}
-	minHeight = s.tree.Root().Height
+	minHeight = d.floor
 	if !d.anchored {
 		minHeight = s.saver.FinalRun().Last
-		if minHeight+slackBlocks < s.finality.Top().Height {
+		if minHeight+slackBlocks < s.finality.Top().Height || minHeight < s.finality.Checkpoint().Height {
 			return 0, nil
 		}
 	}
@@ -245,8 +254,10 @@ func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 
 func (s *Syncer) wants(chunk *proof.Chunk) bool {
 	minHeight, missing := s.Missing()
-	if len(missing) > 0 && !s.download.anchored {
-		minHeight = max(minHeight-min(minHeight, slackBlocks), s.saver.FinalRun().First, s.tree.Root().Height)
+	if d := s.download; len(missing) > 0 && !d.anchored {
+		// Defence: a peer cannot put the base below the checkpoint.
+		lowest := max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, d.floor)
+		minHeight = max(minHeight-min(minHeight, slackBlocks), min(minHeight, d.above+1), lowest)
 	}
 	// A chunk may cover what others have brought, too. Rolling forward makes them agree.
 	overlaps := func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) || chunk.Prefix.Covers(p) }
@@ -258,6 +269,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 	if !s.head.Importing() {
 		s.head.Reroot(h)
 		s.head.BeginImport()
+		d.floor = h.Height
 		s.loop.Log.Info("fetching the state", "at", h.Ref())
 	}
 	d.anchored = true
@@ -280,50 +292,4 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 
 func importCost(bytes int) machine.Cost {
 	return machine.Cost{SavedBytes: bytes, StateWrites: bytes / chunkEntryBytes / 16}
-}
-
-// complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
-func (s *Syncer) complete() bool {
-	d := s.download
-	imported := d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
-	return imported && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
-}
-
-// Finish rolls a complete snapshot forward to the block of its highest chunk.
-func (s *Syncer) Finish() {
-	if !s.complete() || s.Futile() || s.loop.StateBusy() || s.finality.Halted() {
-		return
-	}
-	d := s.download
-	top := s.tree.BestAt(d.Highest)
-	end := top.Header
-	if s.history.MayMoveBase() && s.history.Base() != end.Ref() {
-		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
-	}
-	base := s.history.Base()
-	if s.saver.Durable().Base != base {
-		return // a restart must find the gap or the start that goes with the new base
-	}
-	blocks, cost := s.applier.Blocks(forkchoice.Path(s.tree.BestAt(d.Lowest), top))
-	var progress state.Progress
-	var importing bool
-	var err error
-	s.loop.DoState(cost, func() {
-		err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base)
-		progress, importing = s.state.Importing()
-	}, func() {
-		if importing {
-			d.Progress = progress // the next try need not read the same blocks
-		}
-		if err != nil {
-			s.applier.Blame(err)
-			return
-		}
-		s.download = nil
-		s.unfinished = false
-		s.view.Thaw()
-		s.history.NoteApplied(end.Height)
-		s.head.FinishImport(end)
-		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
-	})
 }

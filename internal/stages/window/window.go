@@ -1,6 +1,11 @@
 // Package window decides how far ahead of the head the download may run: in headers,
 // which wait in memory, and in bytes of payload, which wait on disk. Both follow the
 // state's plan for replay, so that its next batch of blocks is there when it is wanted.
+//
+// One rule bounds the headers in memory, for any length of chain. The tree's root is final,
+// and follows the head, or during a snapshot the saved blocks. Above it are at most
+// Config.Unfinal headers of the head's chain, and a few windows of others. A final header
+// that is higher still is on disk only, and any other is not kept.
 package window
 
 import (
@@ -21,11 +26,15 @@ const (
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
+	// defaultUnfinal headers take about 250 MiB, and are twelve days of blocks.
+	defaultUnfinal = 1 << 19
 )
 
 // Config may fix the window's size. Zero chooses it from the state's.
 type Config struct {
 	Bytes, Headers int
+	// Unfinal is how far the head may be above finality before the window stops moving with it.
+	Unfinal uint64
 	// SnapshotHeight is the highest block that a snapshot has a chunk of, or zero. The
 	// snapshot cannot end without the blocks up to there.
 	SnapshotHeight func() uint64
@@ -49,6 +58,7 @@ type Window struct {
 func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
 	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
 	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
+	config.Unfinal = cmp.Or(config.Unfinal, defaultUnfinal)
 	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config}
 }
 
@@ -81,9 +91,18 @@ func (w *Window) BaseHeaders() uint64 { return uint64(w.config.Headers) }
 // of a spilled replay and the next. The plan bounds them by the memory budget.
 func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
 
+// Floor is the height at which the window begins: the head's, unless that is too far above finality.
+func (w *Window) Floor() uint64 { return min(w.head.Height(), w.tree.Root().Height+w.config.Unfinal) }
+
+// AwaitsFinality reports that the window will move no further until a certificate comes.
+func (w *Window) AwaitsFinality() bool { return w.Floor() < w.head.Height() }
+
+// Crowd counts the headers in memory, besides those of the head's chain up to the floor.
+func (w *Window) Crowd() int { return w.tree.Len() - int(w.Floor()-w.tree.Root().Height) }
+
 // Horizon is the height up to which attached headers are wanted in memory.
 func (w *Window) Horizon() uint64 {
-	height := max(w.head.Height(), w.config.SnapshotHeight())
+	height := w.Floor()
 	if w.Resuming() { // to find all that was reported as saved
 		height = max(w.saver.Bodies().Height, w.saver.Diffs().Height)
 	}

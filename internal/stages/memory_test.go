@@ -1,0 +1,147 @@
+package stages_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// inMemory counts the blocks whose headers the node has in memory.
+func (n *node) inMemory(blocks []*block) (count int) {
+	for _, b := range blocks {
+		if n.Header(b.ref()) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func headersOf(blocks []*block) (headers []*chain.Header) {
+	for _, b := range blocks {
+		headers = append(headers, b.Header)
+	}
+	return headers
+}
+
+func TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain(t *testing.T) {
+	const window, unfinal = 16, 100
+	w := newWorld()
+	tip := w.grow(w.genesis, 600)
+	n := start(t, w, stages.Config{WindowHeaders: window, UnfinalHeaders: unfinal})
+	for range 50 {
+		n.announce(tip)
+	}
+	if head := n.Head().Height; head < unfinal || head > unfinal+5*window {
+		t.Fatalf("with nothing final the head is at %d", head)
+	}
+	n.certify(tip.at(550))
+	n.announce(tip)
+	n.wantHead(tip)
+}
+
+func TestReplayedCertificatesDoNotFillMemoryWithTheHeadersAboveThem(t *testing.T) {
+	const step, batch, count = 10_000, 1000, 30
+	w := newWorld()
+	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{WindowHeaders: 16})
+	n.bootWithOwnPlan()
+	kept := 0
+	for i := range uint64(count) {
+		certified := w.grow(w.genesis, 1, func(f *chain.Fields) { f.Height = (i + 1) * step })
+		n.OfferCertificate(certified.certificate())
+		kept += n.OfferHeaders(headersOf(w.grow(certified, batch).after(certified.Header.Height))...)
+	}
+	if kept > 20*batch {
+		t.Fatalf("%d headers are in memory", kept)
+	}
+}
+
+func TestANodeWithAllItsRunsTakenStillLinksTheHighestCertificate(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 200)
+	n := start(t, w, stages.Config{})
+	for height := uint64(4); height < 200; height += 4 {
+		n.OfferCertificate(tip.at(height).certificate())
+		n.OfferHeaders(tip.at(height).Header)
+	}
+	n.pass(time.Second)
+	if runs := len(n.store.Progress().Final); runs > 17 {
+		t.Fatalf("it keeps %d runs", runs)
+	}
+	n.announce(tip)
+	n.wantHead(tip)
+	if final := n.Finalized().Height; final != 196 {
+		t.Fatal(final)
+	}
+}
+
+func TestTheHeadersOfARemovedCheckpointAreNotAllReadIntoMemory(t *testing.T) {
+	w := newWorld()
+	w.transactionBytes = 32
+	tip := w.grow(w.genesis, 10_000)
+	blocks := tip.after(10)
+	n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{WindowHeaders: 16})
+	n.bootWithOwnPlan()
+	n.push(tip.at(1))
+	n.stop()
+	n.config.Checkpoint = tip.ref()
+	n.bootWithOwnPlan()
+	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(blocks, 1000))) {
+		n.OfferHeaders(headersOf(batch)...)
+	}
+	n.stop()
+	n.config.Checkpoint = chain.Ref{}
+	n.bootWithOwnPlan()
+	if held := n.inMemory(blocks); held > 4096 {
+		t.Fatalf("%d headers are in memory", held)
+	}
+}
+
+// longSnapshot is a node with every block, and three chunks of four, of a snapshot that spans many windows.
+func longSnapshot(t *testing.T, tip *block, w *world, rule chain.Rule) (n, from *node) {
+	from = source(t, w, tip)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(20).ref(), WindowHeaders: 16, Rule: rule})
+	n.certify(tip.at(30))
+	n.serveChunk(from)
+	n.certify(tip.at(190))
+	n.serveChunk(from)
+	n.serveChunk(from)
+	if n.Header(tip.at(100).ref()) != nil || n.Header(tip.at(190).ref()) == nil {
+		t.Fatal("the root has not passed over the saved blocks")
+	}
+	return n, from
+}
+
+func TestALongSnapshotFetchesAgainOnlyWhatIsLostOfTheBlocksThatHaveLeftMemory(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 200)
+	n, from := longSnapshot(t, tip, w, nil)
+	n.spoil("blocks", tip.at(60).Header.Encode())
+	n.spoil("blocks", tip.at(100).Diff.Bytes())
+	n.sound = func(b *block) bool { return b != tip.at(60) && b != tip.at(100) }
+	n.sync(from, tip, 20*time.Second)
+	n.wantHead(tip)
+}
+
+func TestALongSnapshotHaltsAtAnInvalidBlockThatHasLeftMemory(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 200)
+	refuse := false
+	n, from := longSnapshot(t, tip, w, ruleFunc(func(b *chain.Block) error {
+		if refuse && b.Header.Height == 100 {
+			return chain.ErrInvalid
+		}
+		return nil
+	}))
+	refuse = true
+	n.sync(from, tip, 20*time.Second)
+	n.wantMode(stages.Halted)
+	if entries, _ := n.store.Entries(100, 100); !entries[0].Parts.Has(blockstore.Invalid) {
+		t.Fatal("the verdict was not saved")
+	}
+}

@@ -1,0 +1,142 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/forkchoice"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
+)
+
+// pageHeaders is how many headers that have left memory are read back at once.
+const pageHeaders = 4096
+
+// Advance moves the tree's root up over the saved blocks that the snapshot will be rolled
+// forward with, once there are so many. Their headers leave memory, and make room for the next.
+func (s *Syncer) Advance(blocks uint64) {
+	d := s.download
+	if d == nil || !d.anchored || d.Highest == 0 || s.loop.StateBusy() {
+		return
+	}
+	height := min(s.saver.WholeHeight(), s.saver.FinalRun().Last, d.Highest-1)
+	if height >= s.tree.Root().Height+blocks && s.tree.BestAt(height).Ready() {
+		s.head.PassOver(s.tree.BestAt(height))
+	}
+}
+
+// complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
+func (s *Syncer) complete() bool {
+	d := s.download
+	imported := d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
+	return imported && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
+}
+
+// Finish rolls a complete snapshot forward to the block of its highest chunk.
+func (s *Syncer) Finish() {
+	if !s.complete() || s.Futile() || s.loop.StateBusy() || s.finality.Halted() || s.finality.Unreadable() {
+		return
+	}
+	d := s.download
+	top := s.tree.BestAt(d.Highest)
+	end := top.Header
+	if s.history.MayMoveBase() && s.history.Base() != end.Ref() {
+		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
+	}
+	base := s.history.Base()
+	if s.saver.Durable().Base != base {
+		return // a restart must find the gap or the start that goes with the new base
+	}
+	r, cost := s.newRoll(d.Lowest, top)
+	var progress state.Progress
+	var importing bool
+	var err error
+	s.loop.DoState(cost, func() {
+		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
+		progress, importing = s.state.Importing()
+	}, func() {
+		if importing {
+			d.Progress = progress // the next try need not read the same blocks
+		}
+		if err != nil {
+			s.blame(r, err)
+			return
+		}
+		s.download = nil
+		s.unfinished = false
+		s.view.Thaw()
+		s.history.NoteApplied(end.Height)
+		s.head.FinishImport(end)
+		s.loop.Log.Info("the state is complete", "at", end.Ref(), "base", base.Height)
+	})
+}
+
+// blame deals with an error from rolling forward.
+func (s *Syncer) blame(r *roll, err error) {
+	var wrong *state.WrongRootError
+	if errors.As(err, &wrong) && s.download.inherited {
+		// Those chunks may have been checked under another checkpoint, or by another node.
+		err = fmt.Errorf("a snapshot that was begun earlier does not lead to the root of block %s: %w", wrong.Block, state.ErrCorrupt)
+	}
+	if r.parent != nil { // the block must be in the tree, to be rejected or fetched again
+		s.head.Reroot(r.parent)
+		s.finality.Add(r.failed).Notes.MarkFinal()
+	}
+	s.applier.Blame(err)
+}
+
+// roll reads, in a job, the blocks that roll a snapshot forward: first those that the root
+// has passed, and then those in the tree.
+type roll struct {
+	syncer      *Syncer
+	run         blockstore.Run
+	first, last uint64 // that the root has passed
+	inTree      state.Blocks
+
+	// If one that the root has passed is lost or invalid, these are it and its parent.
+	failed blockstore.Entry
+	parent *chain.Header
+}
+
+func (s *Syncer) newRoll(lowest uint64, top *blocktree.Node) (*roll, machine.Cost) {
+	from := s.tree.BestAt(max(lowest, s.tree.Root().Height))
+	inTree, cost := s.applier.Blocks(forkchoice.Path(from, top))
+	cost.ReadBytes += int(from.Height-lowest) * blocktree.UsualBlockBytes
+	return &roll{syncer: s, run: s.saver.FinalRun(), first: lowest + 1, last: from.Height, inTree: inTree}, cost
+}
+
+func (r *roll) blocks(yield func(state.Block, error) bool) {
+	s := r.syncer
+	for first := r.first; first <= r.last; first += pageHeaders {
+		line, err := storage.ReadFinal(s.store, r.run, first, min(first+pageHeaders-1, r.last))
+		if err != nil {
+			yield(state.Block{}, err)
+			return
+		}
+		for b, err := range s.applier.SavedBlocks(line) {
+			if err != nil {
+				yield(b, r.fail(line[0], err))
+				return
+			}
+			if !yield(b, nil) {
+				return
+			}
+			line = line[1:]
+		}
+	}
+	r.inTree(yield)
+}
+
+func (r *roll) fail(e blockstore.Entry, why error) error {
+	parent, err := storage.ReadFinalHeader(r.syncer.store, r.syncer.config.Genesis, r.run, e.Header.Height-1)
+	if err != nil {
+		return err
+	}
+	e.Parts |= blockstore.Payload // as it was when the root passed it, so that its loss is news
+	r.failed, r.parent = e, parent
+	return why
+}
