@@ -9,6 +9,10 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
+// maxPrintPages bounds the fingerprints in memory to 40 MiB, which is 10 million blocks.
+// A search that goes further down reads the pages there.
+const maxPrintPages = 2560
+
 // Find looks up the height of a block of which anything is saved, even if its header has
 // been lost, or fails with ErrNotFound. Recent blocks are found soonest.
 func (s *Store) Find(hash chain.Hash) (uint64, error) {
@@ -92,6 +96,18 @@ func (x *index) search(number uint64, blocks *sought) (found []chain.Ref, err er
 			found = append(found, chain.Ref{Height: number*pageHeights + uint64(s.offset), Hash: hash})
 		}
 	}
-	x.prints[number] = prints
+	x.keepPrints(number, prints)
 	return found, nil
+}
+
+// keepPrints remembers the prints of a page, if it is among the highest that have been searched.
+func (x *index) keepPrints(number uint64, prints []uint32) {
+	x.prints[number] = prints
+	if len(x.prints) <= maxPrintPages {
+		return
+	}
+	for other := range x.prints {
+		number = min(number, other)
+	}
+	delete(x.prints, number)
 }
