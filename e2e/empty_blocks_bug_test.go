@@ -66,7 +66,7 @@ func emptyBlocksArchive(t *testing.T, count uint64) (genesis, archive string) {
 	check(t, err)
 	defer file.Close()
 	out, hash := bufio.NewWriter(file), first.Hash()
-	out.WriteString("tessel/archive\x00\x02")
+	out.WriteString("tessel/archive\x00\x03")
 	out.Write(hash[:])
 	binary.Write(out, binary.BigEndian, [2]uint64{1, count})
 	out.Write(chain.SignCertificate(network.Genesis.Network(), last.Ref(), network.FinalityKey).Encode())

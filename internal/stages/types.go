@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -82,7 +83,8 @@ const (
 	Live      = liveness.Live
 	Halted    = liveness.Halted
 
-	GatherTime = applier.GatherTime
+	GatherTime     = applier.GatherTime
+	UnfinalHeaders = window.DefaultUnfinal
 )
 
 var (

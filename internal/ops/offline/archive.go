@@ -15,15 +15,16 @@ import (
 
 // An archive file is a preamble, then every header, then each block's body and
 // diff. Headers come first and have one size, so that an import can link them
-// from the certificate down, as it would a peer's.
+// from the certificate down, as it would a peer's. If the certificate is above the
+// last block, the headers go on up to it.
 type preamble struct {
 	Magic       [16]byte
 	Genesis     chain.Hash
 	First, Last uint64
-	Certificate [chain.CertificateBytes]byte // zeros if none is within the file
+	Certificate [chain.CertificateBytes]byte // zeros if there is none
 }
 
-var archiveMagic = [16]byte([]byte("tessel/archive\x00\x02"))
+var archiveMagic = [16]byte([]byte("tessel/archive\x00\x03"))
 
 // importBytes is how much of a file is saved with one fsync.
 const importBytes = 16 << 20
@@ -48,12 +49,20 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	if p.First > p.Last || p.Last > r.Head().Height {
 		return 0, 0, fmt.Errorf("there are no blocks from %d to %d: the head is block %d", p.First, p.Last, r.Head().Height)
 	}
-	if c := r.Certificate(); c != nil && p.First <= c.Block.Height && c.Block.Height <= p.Last {
-		copy(p.Certificate[:], c.Encode())
+	lastHeader := p.Last
+	if c := r.Certificate(); c != nil && p.First <= c.Block.Height {
+		// A node takes only so many blocks without a certificate, so a file that goes
+		// further needs one, even at the price of many more headers.
+		if p.Last > d.unfinalBlocks && c.Block.Height <= r.Head().Height {
+			lastHeader = max(p.Last, c.Block.Height)
+		}
+		if c.Block.Height <= lastHeader {
+			copy(p.Certificate[:], c.Encode())
+		}
 	}
 	out := bufio.NewWriterSize(w, 1<<20)
 	_ = binary.Write(out, binary.BigEndian, p) // the writer remembers its error
-	for height := p.First; height <= p.Last; height++ {
+	for height := p.First; height <= lastHeader; height++ {
 		h, err := r.View().Header(stages.Selector{Height: &height})
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return 0, 0, fmt.Errorf("header %d: %w", height, err)
@@ -77,8 +86,9 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 // archive reads a file that nobody vouches for.
 type archive struct {
 	preamble
-	file    io.ReaderAt
-	genesis *chain.Genesis
+	file       io.ReaderAt
+	genesis    *chain.Genesis
+	lastHeader uint64 // Last, or the certificate's height
 	// The payload of block next starts at offset.
 	next   uint64
 	offset int64
@@ -112,13 +122,13 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 		fed = fed && err == nil
 	}
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
-		err = shortfall(r.Status(), a.First, tip)
+		err = d.shortfall(r.Status(), a.First, tip)
 	}
 	return r.Head().Ref(), err
 }
 
 // shortfall says why an import has not reached the file's last block.
-func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
+func (d *Data) shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 	switch {
 	case status.Mode == stages.Halted:
 		return errors.New(status.Reason)
@@ -126,6 +136,8 @@ func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 		return nil
 	case first > status.Head.Height+1:
 		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
+	case status.Head.Height > status.Finalized.Height+d.unfinalBlocks:
+		return fmt.Errorf("the head is block %d, and cannot go further above the finalized block %d: export the file from a node that has a later certificate", status.Head.Height, status.Finalized.Height)
 	}
 	return fmt.Errorf("the head is block %s, and the file's chain does not go on from there: it is invalid, or forks from this node's", status.Head.Ref())
 }
@@ -140,7 +152,7 @@ func (a *archive) open(r *runner) (*chain.Header, error) {
 	case a.Genesis != a.genesis.Block().Header.Hash():
 		return nil, errors.New("the file is of another chain; check --genesis")
 	}
-	a.next, a.offset = a.First, a.headerOffset(a.Last+1)
+	a.lastHeader = a.Last
 	tip, err := a.verifiedHeaders(a.Last, a.Last)
 	if err != nil {
 		return nil, err
@@ -153,8 +165,10 @@ func (a *archive) open(r *runner) (*chain.Header, error) {
 		if err != nil {
 			return nil, err
 		}
+		a.lastHeader = max(a.Last, c.Block.Height)
 		r.OfferCertificate(c)
 	}
+	a.next, a.offset = a.First, a.headerOffset(a.lastHeader+1)
 	r.OfferHeaders(tip...)
 	return tip[0], nil
 }
@@ -162,7 +176,7 @@ func (a *archive) open(r *runner) (*chain.Header, error) {
 // feed offers some of what the stages miss, and reports whether any was new.
 func (a *archive) feed(ctx context.Context, r *runner) (bool, error) {
 	for _, gap := range r.MissingHeaders() {
-		first, last := max(gap.First, a.First), min(gap.Last, a.Last)
+		first, last := max(gap.First, a.First), min(gap.Last, a.lastHeader)
 		if first > last {
 			continue
 		}

@@ -36,6 +36,9 @@ type Data struct {
 	Options
 	store *blockstore.Store
 	state *storage.OnDisk
+	// These are the stages' bounds on the headers in memory. Tests lower them.
+	unfinalBlocks uint64
+	windowHeaders int
 }
 
 // Open opens or creates a node's data, recovering it as the node would.
@@ -52,7 +55,7 @@ func Open(o Options) (*Data, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	return &Data{o, store, tree}, nil
+	return &Data{Options: o, store: store, state: tree, unfinalBlocks: stages.UnfinalHeaders}, nil
 }
 
 // Close makes every change durable, and releases the lock.
@@ -175,7 +178,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	r := &runner{}
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, d.state, slog.New(slog.DiscardHandler), stages.Config{
-		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice,
+		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: d.unfinalBlocks, WindowHeaders: d.windowHeaders,
 	})
 	if err != nil {
 		return nil, err

@@ -26,8 +26,8 @@ const (
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
-	// defaultUnfinal headers take about 250 MiB, and are twelve days of blocks.
-	defaultUnfinal = 1 << 19
+	// DefaultUnfinal headers take about 250 MiB, and are twelve days of blocks.
+	DefaultUnfinal = 1 << 19
 )
 
 // Config may fix the window's size. Zero chooses it from the state's.
@@ -58,7 +58,7 @@ type Window struct {
 func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
 	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
 	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
-	config.Unfinal = cmp.Or(config.Unfinal, defaultUnfinal)
+	config.Unfinal = cmp.Or(config.Unfinal, DefaultUnfinal)
 	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config}
 }
 
