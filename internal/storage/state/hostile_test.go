@@ -89,7 +89,7 @@ func (l *life) call(what string, work int64, call func() error) bool {
 	if limit := bytesPerWork*work + spareBytes; moved > limit {
 		l.t.Errorf("%s: too much work: moved %d bytes, where %d are in proportion", what, moved, limit)
 	}
-	if held > memoryBytes*int64(l.options.Workers) {
+	if held > memoryBytes {
 		l.t.Errorf("%s: too much memory: held %d bytes", what, held)
 	}
 	return l.succeeded(what, err)

@@ -194,8 +194,11 @@ func (l *log) makeRoom() error {
 
 // read returns the contents of a record, once they have passed their checksum.
 func (l *log) read(a address, space *scratch) ([]byte, error) {
-	offset := a.offset()
-	record, salt, err := l.readBytes(offset, space.take(a.sizeHint()))
+	offset, firstBytes := a.offset(), a.sizeHint()
+	if a.outgrowsHint() {
+		firstBytes = frameBytes // or the record would take its space twice
+	}
+	record, salt, err := l.readBytes(offset, space.take(firstBytes))
 	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
 		record, salt, err = l.readBytes(offset, space.take(recordSize(record)))
 	}

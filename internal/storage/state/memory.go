@@ -95,7 +95,7 @@ func (m memoryBudget) undoWindowFull(head *version, blocks, writes, diffBytes in
 // window's share of the budget for a task at its largest, unless the budget is tiny.
 func (m memoryBudget) loadBytes(v *version) int {
 	window := m.windowBytes(v)
-	return min(max(window-budgetBytesPerTask, window/2)/loaders, maxLoadBytes)
+	return min(max(window-budgetBytesPerTask/2, window/2)/loaders, maxLoadBytes)
 }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given, if

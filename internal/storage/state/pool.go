@@ -13,9 +13,11 @@ const (
 	maxTasks       = 32
 	// Any budget allows minTasks, so that one can read while another computes.
 	minTasks = 2
-	// One task may run for each budgetBytesPerTask of the memory budget. Tasks come near
-	// their limits only when values are very large.
-	budgetBytesPerTask = 6 << 20
+	// One task may run for each budgetBytesPerTask of the memory budget. With very large values
+	// a task holds up to four times its limit: writes, records read and two kinds of new
+	// records. So the tasks together stay within half of the budget.
+	budgetBytesPerTask = budgetPerTaskByte * 2 * maxTaskBytes
+	budgetPerTaskByte  = 8
 	// A task whose buffers have grown past maxIdleTaskBytes is not kept for reuse.
 	maxIdleTaskBytes = 4 << 20
 )
@@ -34,6 +36,12 @@ func newPool(workers, memoryBytes int) *pool {
 }
 
 func (p *pool) size() int { return cap(p.turns) }
+
+// taskBytes lowers the tasks' limit on a budget that is too small for minTasks of them,
+// but not below what a task is planned for.
+func (p *pool) taskBytes(limitBytes, memoryBytes int) int {
+	return min(limitBytes, max(memoryBytes/p.size()/budgetPerTaskByte, maxTaskBytes))
+}
 
 // wait blocks until another task may start. No task waits for another, so it cannot deadlock.
 func (p *pool) wait() { p.turns <- struct{}{} }

@@ -37,6 +37,9 @@ func addressOf(offset uint64, size int) address {
 func (a address) offset() uint64 { return uint64(a >> hintBits) }
 func (a address) sizeHint() int  { return int(a&(1<<hintBits-1)) * hintUnit }
 
+// outgrowsHint reports that the record may be longer than any hint can say.
+func (a address) outgrowsHint() bool { return a&(1<<hintBits-1) == 1<<hintBits-1 }
+
 // from turns an address within a run of records into one in the log, once the run has been appended at base.
 func (a address) from(base uint64) address { return a + address(base<<hintBits) }
 

@@ -93,6 +93,7 @@ func open(o Options, l limits) (*Store, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	d := &disk{fs: o.FS, dir: o.Dir, logger: o.Log, genesis: o.Genesis, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
 	d.tasks = newPool(d.workers, o.MemoryBytes)
+	d.limits.taskBytes = d.tasks.taskBytes(l.taskBytes, o.MemoryBytes)
 	marker := &spillMarker{fs: o.FS, dir: o.Dir}
 	head, savedBytes, err := d.load(marker)
 	if err != nil {

@@ -104,6 +104,9 @@ func (t *task) work(refs []ref, at position, handles []handle) error {
 	for i := range writes {
 		size += len(writes[i].key) + len(writes[i].value)
 	}
+	if t.keepUndo {
+		size *= 2 // a value that the window overwrites is held again in an undo record
+	}
 	if err := t.weigh(size); err != nil {
 		return err
 	}
