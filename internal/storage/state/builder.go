@@ -116,7 +116,7 @@ func (b *builder) rewound(v *version, height uint64) (*version, error) {
 	}
 	undoBytes := int64(v.undoEnd - mark.from)
 	u := b.newUpdate(v, int(undoBytes/undoneBytesPerWrite))
-	u.rewindTo = &mark
+	u.rewindFrom, u.rewindTo = &v.root, &mark
 	// Undoing a write reads a bucket, which is many times its undo record.
 	u.sweep(max(v.liveBytes, undoBytes), 16*undoBytes)
 	next, _, err := b.derive(v, u, nil)

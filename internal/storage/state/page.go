@@ -142,6 +142,18 @@ func (r *ref) open(tree *log, space *scratch) ([]ref, error) {
 	return decodePage(b), nil
 }
 
+// bucketAlong finds the bucket that a path leads to in a subtree.
+func bucketAlong(tree *log, r *ref, path *chain.Hash, space *scratch) (*ref, error) {
+	for r.isPage {
+		refs, err := r.open(tree, space)
+		if err != nil {
+			return nil, err
+		}
+		r = refAlong(refs, int(r.depth), path)
+	}
+	return r, nil
+}
+
 // position names a subtree. The path's bits from depth on are zero.
 type position struct {
 	path  chain.Hash

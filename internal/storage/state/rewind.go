@@ -9,8 +9,8 @@ import (
 
 // Undoing blocks restores the tree's shape as well as its contents. Whatever a
 // bucket has split into since the mark is dropped, and the bucket is made again
-// from its undo list. So each undo record is read once, and the work is in
-// proportion to that of the blocks.
+// from its undo list, and those of the buckets that its entries went to. So the work
+// is in proportion to that of the blocks.
 
 // openedPage is a page as an update finds it.
 type openedPage struct {
@@ -109,7 +109,7 @@ func firstBucket(tree *log, refs []ref, space *scratch) (_ *ref, err error) {
 func (t *task) reversal(newest link) ([]write, link, error) {
 	t.entries = t.old.entries(t.entries[:0])
 	now := t.entries
-	then, older, err := entriesAt(t.undo, slices.Clone(now), newest, *t.rewindTo)
+	then, older, err := t.entriesAt(t.rewindFrom, slices.Clone(now), newest, *t.rewindTo)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -21,7 +21,7 @@ func splitBugPath(key []byte) uint64 {
 // Each block adds one new key of 11 bytes beside each large value, a level deeper than
 // the block before. Nothing is overwritten or deleted. Finding the keys takes seconds.
 func TestBugNewKeysBesideLargeValuesDoNotFillTheDiskWithUndo(t *testing.T) {
-	testmark.KnownBug(t, "B24")
+	testmark.Long(t)
 	const values, firstDepth, lastDepth = 500, 11, 23
 	a, keys := author{Rand: rand.New(rand.NewPCG(1, 1))}, plainKeys(0, values, 32)
 	var paths []uint64

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // Every ref heads a list of undo records, newest first, one for each block
@@ -16,10 +17,12 @@ import (
 //
 // A bucket is split by the first block of a window that writes to it, far enough
 // to be within its limits at every height of the window. That block's record
-// holds all that the bucket had before, and everything that the bucket splits
-// into inherits the list. So the past of a bucket is the list of any one of its
-// descendants, no record is larger than a bucket, and whoever follows a list
-// holds no more than a bucket at a time.
+// lists all that the bucket had before, and everything that the bucket splits
+// into inherits the list. An entry that the block left alone is listed only by its
+// path, or one small write could cost 64 KiB of undo. So the past of a bucket is the
+// list of any one of its descendants, together with those of the descendants that
+// such entries have gone to. No record is larger than a bucket, and whoever follows
+// a list holds no more than two buckets at a time.
 
 // link is an undo record's offset. Its low bits are the place of its block in the window.
 // Zero ends a list.
@@ -93,11 +96,33 @@ type overwritten struct {
 	entry
 }
 
-// A bucket's undo record is one of these bytes, and entries.
+// A bucket's undo record begins with one of these bytes.
 const (
-	overwrittenEntries = iota // those that a block wrote to
-	allEntries                // of a bucket that a block split
+	// The entries that a block wrote to follow.
+	overwrittenEntries = iota
+	// A block split the bucket. A count and so many paths follow, of entries that it left
+	// alone, and then all the other entries.
+	allEntries
 )
+
+const (
+	pathBytes = len(chain.Hash{})
+	// maxCopiedBytes is the largest entry that a split copies though it is unchanged.
+	// Its path would save too little for the reading that it costs.
+	maxCopiedBytes = 2 * pathBytes
+)
+
+// cutBucketUndo takes a record apart.
+func cutBucketUndo(body []byte) (split bool, unchanged []chain.Hash, entries []byte) {
+	if body[0] == overwrittenEntries {
+		return false, nil, body[1:]
+	}
+	unchanged, body = make([]chain.Hash, body[1]), body[2:]
+	for i := range unchanged {
+		unchanged[i], body = chain.Hash(body), body[pathBytes:]
+	}
+	return true, unchanged, body
+}
 
 // addBucketUndo adds a record to a bucket's list for each block after since that changed it.
 func (t *task) addBucketUndo(d *draft, items []item, since int32) {
@@ -134,44 +159,122 @@ func (t *task) addSplitUndo(d *draft, block int32, items []item) {
 		return
 	}
 	t.beginUndo(d, block)
-	t.undone.b = append(t.undone.b, allEntries)
+	listed := func(it *item) bool {
+		return it.before.size() > maxCopiedBytes && (len(it.writes) == 0 || it.writes[0].block > block)
+	}
+	t.undone.b = append(t.undone.b, allEntries, 0)
+	count := len(t.undone.b) - 1
 	for i := range items {
-		if items[i].before.value != nil {
+		if listed(&items[i]) {
+			t.undone.b = append(t.undone.b, items[i].path[:]...)
+			t.undone.b[count]++
+		}
+	}
+	for i := range items {
+		if items[i].before.value != nil && !listed(&items[i]) {
 			t.undone.b = appendEntry(t.undone.b, items[i].before)
 		}
 	}
 	t.undone.end()
 }
 
-// entriesAt takes a bucket's entries back to a mark, in place, and returns the
-// undo record that was then its newest. If the bucket has been split off since,
-// they are the entries of the one that it came from.
-func entriesAt(undo *log, entries []entry, newest link, m mark) ([]entry, link, error) {
-	older, err := walkUndo(undo, newest, m, func(body []byte) {
-		if body[0] == allEntries {
-			entries = entries[:0]
-		}
-		body = body[1:]
-		for len(body) > 0 {
-			var e entry
-			e, body = cutEntry(body)
-			if i := indexOfKey(entries, e.key); i >= 0 {
-				entries = slices.Delete(entries, i, i+1)
-			}
-			if e.value != nil {
-				entries = append(entries, entry{bytes.Clone(e.key), bytes.Clone(e.value)})
-			}
-		}
-	})
-	return entries, older, err
+// pastBucket is a bucket on its way back along its undo list.
+type pastBucket struct {
+	entries []entry
+	// elsewhere are the paths of further entries, which a split has moved to other buckets.
+	elsewhere []chain.Hash
 }
 
-// valueAt returns a key's value at a mark, if its bucket's list has it. The
-// first block after the mark to write the key, or to split the bucket, recorded it.
-func valueAt(undo *log, key []byte, newest link, m mark) (value []byte, recorded bool, err error) {
+// undo takes the bucket back over one record.
+func (b *pastBucket) undo(body []byte) {
+	split, unchanged, before := cutBucketUndo(body)
+	if split {
+		after := b.entries
+		b.entries, b.elsewhere = after[:0], unchanged
+		for _, e := range after {
+			if b.found(e.key) {
+				b.entries = append(b.entries, e)
+			}
+		}
+	}
+	for len(before) > 0 {
+		var e entry
+		e, before = cutEntry(before)
+		if i := indexOfKey(b.entries, e.key); i >= 0 {
+			b.entries = slices.Delete(b.entries, i, i+1)
+		}
+		b.found(e.key)
+		if e.value != nil {
+			b.add(e)
+		}
+	}
+}
+
+func (b *pastBucket) add(e entry) {
+	b.entries = append(b.entries, entry{bytes.Clone(e.key), bytes.Clone(e.value)})
+}
+
+// found takes a key off the list of those that are elsewhere, and says whether it was on it.
+func (b *pastBucket) found(key []byte) bool {
+	if len(b.elsewhere) == 0 {
+		return false
+	}
+	i := slices.Index(b.elsewhere, proof.PathOf(key))
+	if i >= 0 {
+		b.elsewhere = slices.Delete(b.elsewhere, i, i+1)
+	}
+	return i >= 0
+}
+
+// entriesAt takes the entries of a tree's bucket back to a mark, in place, and returns the
+// undo record that was then its newest. If the bucket has been split off since,
+// they are the entries of the one that it came from.
+func (d *disk) entriesAt(root *ref, entries []entry, newest link, m mark) ([]entry, link, error) {
+	b := pastBucket{entries: entries}
+	older, err := walkUndo(d.undo, newest, m, b.undo)
+	for err == nil && len(b.elsewhere) > 0 {
+		err = d.bringBack(&b, root, b.elsewhere[0], m)
+	}
+	return b.entries, older, err
+}
+
+// bringBack adds to a bucket the entries that have gone to the bucket along a path.
+func (d *disk) bringBack(b *pastBucket, root *ref, path chain.Hash, m mark) error {
+	space := spaces.Get().(*scratch)
+	defer spaces.Put(space)
+	space.reset()
+	r, err := bucketAlong(d.tree, root, &path, space)
+	if err != nil {
+		return err
+	}
+	records, err := readBuckets(d.tree, []address{r.at}, space)
+	if err != nil {
+		return err
+	}
+	var now bucket
+	now.decode(&records[0])
+	other := pastBucket{entries: now.entries(nil)}
+	if _, err := walkUndo(d.undo, r.undo, m, other.undo); err != nil {
+		return err
+	}
+	for _, e := range other.entries {
+		if b.found(e.key) {
+			b.add(e)
+		}
+	}
+	if slices.Contains(b.elsewhere, path) {
+		return corrupt("an undo record in %s lists the path %s, which the tree does not have", d.undo.dir, path)
+	}
+	return nil
+}
+
+// valueAt returns a key's value at a mark, if its bucket's list has it. The first block
+// after the mark to write the key recorded it, and one that split the bucket may have.
+func valueAt(undo *log, key []byte, path *chain.Hash, newest link, m mark) (value []byte, recorded bool, err error) {
 	_, err = walkUndo(undo, newest, m, func(body []byte) {
-		before, found := findEntry(body[1:], key)
-		if found || body[0] == allEntries {
+		split, unchanged, entries := cutBucketUndo(body)
+		before, found := findEntry(entries, key)
+		if found || (split && !slices.Contains(unchanged, *path)) {
 			value, recorded = bytes.Clone(before), true
 		}
 	})

@@ -33,6 +33,7 @@ type update struct {
 	alone      bool   // leave the other cores to queries
 	cleanBelow uint32 // an epoch
 	rewindTo   *mark  // nil unless blocks are to be undone
+	rewindFrom *ref   // the root of the tree that they are undone in
 
 	// sweepDepth is where subtrees become small enough for one task, if the
 	// update visits much that the window does not.

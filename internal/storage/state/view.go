@@ -56,15 +56,12 @@ func (v *View) Get(key []byte) ([]byte, error) {
 	space := spaces.Get().(*scratch)
 	defer spaces.Put(space)
 	space.reset()
-	path, r := proof.PathOf(key), &v.now
-	for r.isPage {
-		refs, err := r.open(v.disk.tree, space)
-		if err != nil {
-			return nil, err
-		}
-		r = refAlong(refs, int(r.depth), &path)
+	path := proof.PathOf(key)
+	r, err := bucketAlong(v.disk.tree, &v.now, &path, space)
+	if err != nil {
+		return nil, err
 	}
-	value, recorded, err := valueAt(v.disk.undo, key, r.undo, v.mark)
+	value, recorded, err := valueAt(v.disk.undo, key, &path, r.undo, v.mark)
 	if err != nil {
 		return nil, err
 	}

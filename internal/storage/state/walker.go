@@ -218,7 +218,7 @@ func (w *walker) contents(now []ref) (entries []entry) {
 	}
 	entries = w.bucket(r).entries(make([]entry, 0, w.disk.limits.bucketEntries))
 	if w.err == nil {
-		entries, _, w.err = entriesAt(w.disk.undo, entries, r.undo, w.mark)
+		entries, _, w.err = w.disk.entriesAt(&w.now, entries, r.undo, w.mark)
 	}
 	return entries
 }
