@@ -96,7 +96,7 @@ func (b *Branch) Commit() error {
 func (b *Branch) cleanAgain(head *version) (*version, error) {
 	w := b.writer
 	w.debt.oweAgain(max(int64(head.treeFloor())-int64(b.last.treeFloor()), 0))
-	bytes := w.debt.takeOverdue(b.diffBytes, w.memory.isCold(b.last))
+	bytes := w.builder.affordable(w.debt.takeOverdue(b.diffBytes, w.memory.isCold(b.last)), 0)
 	if bytes == 0 {
 		return b.last, nil
 	}

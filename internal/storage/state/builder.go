@@ -58,11 +58,12 @@ func (b *builder) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, 
 	window, handles := newWindow(diffs, counts, b.disk.workers)
 	u := b.newUpdate(v, len(handles)+int(cleanBytes/movedBytesPerWrite))
 	u.window, u.keepUndo = window, keepUndo
-	u.clean(v, cleanBytes)
+	diffBytes := int64(window.bytes)
+	u.clean(v, b.affordable(cleanBytes, diffBytes))
 	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
 	u.readAheadIfDense(v, len(handles))
 	if u.cleansInAdvance() {
-		u.clean(v, b.debt.takeInAdvance(v, int64(u.window.bytes)))
+		u.clean(v, b.affordable(b.debt.takeInAdvance(v, diffBytes), diffBytes))
 	}
 	return b.derive(v, u, handles)
 }

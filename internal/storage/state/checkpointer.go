@@ -47,10 +47,13 @@ func (c *checkpointer) noteWork(writtenBytes int64, blocks int) {
 	c.unsavedBytes.Add(writtenBytes + int64(blocks)*blockWorkBytes)
 }
 
+func (c *checkpointer) isDue() bool {
+	return c.unsavedBytes.Load() >= max(c.disk.limits.checkpointBytes, checkpointRatio*c.savedBytes.Load())
+}
+
 // saveIfDue saves the head, or else starts writing the logs back, so that the next sync is short.
 func (c *checkpointer) saveIfDue() error {
-	dueBytes := max(c.disk.limits.checkpointBytes, checkpointRatio*c.savedBytes.Load())
-	if c.unsavedBytes.Load() >= dueBytes || c.versions.latest().importing != nil {
+	if c.isDue() || c.versions.latest().importing != nil {
 		return c.flush()
 	}
 	c.saving.Lock()

@@ -1,5 +1,7 @@
 package state
 
+import "context"
+
 const (
 	// Cleaning starts when the log is cleanFrom times the live data, and for
 	// each byte written cleans cleanSlope bytes more for every such multiple
@@ -28,6 +30,8 @@ type debt struct {
 	// lostBytes were cleaned in a version that was then discarded. They are cleaned again in
 	// the head itself, so at most half of all cleaning is lost, however many attempts are.
 	lostBytes int64
+	// postponed is set if a window has left cleaning undone for want of disk.
+	postponed bool
 }
 
 // pace is how many bytes to clean for each one written.
@@ -57,6 +61,12 @@ func (d *debt) take(bytes int64) int64 {
 	d.carriedBytes = max(d.carriedBytes-bytes, 0)
 	d.lostBytes = max(d.lostBytes-bytes, 0)
 	return bytes
+}
+
+// postpone puts back cleaning that a window has no room for.
+func (d *debt) postpone(bytes int64) {
+	d.bytes += bytes
+	d.postponed = true
 }
 
 func (d *debt) forget() { *d = debt{limits: d.limits} }
@@ -100,6 +110,37 @@ func (d *debt) takeInAdvance(v *version, diffBytes int64) int64 {
 	return v.logBytes() - kept - d.limits.spareBytes
 }
 
+// affordable returns as much of some cleaning as one window has room for, and postpones the
+// rest. What is moved lies beside the old records until a checkpoint follows the window.
+func (b *builder) affordable(cleanBytes int64, diffBytes int64) int64 {
+	if cleanBytes <= cleanStepBytes {
+		return cleanBytes
+	}
+	usage, err := b.disk.fs.GetDiskUsage(b.disk.dir)
+	if err != nil {
+		return cleanBytes
+	}
+	// Half of the room is for the pages above what is moved, and for whatever else is writing.
+	room := max(int64(usage.AvailBytes)-diskPerDiffByte*diffBytes, 0) / 2
+	if cleanBytes <= room {
+		return cleanBytes
+	}
+	b.debt.postpone(cleanBytes - room)
+	return room
+}
+
+// cleanPostponed does the cleaning that the last window had no room for, in steps that
+// give their space back. Left to the background, it might not be done before the next.
+func (w *writer) cleanPostponed(ctx context.Context) {
+	w.mu.Lock()
+	postponed := w.debt.postponed
+	w.debt.postponed = false
+	w.mu.Unlock()
+	if postponed {
+		w.versions.fail((&cleaner{w}).run(ctx.Done()))
+	}
+}
+
 // clean makes the update move what lives in the oldest bytes of the log.
 func (u *update) clean(v *version, bytes int64) {
 	if bytes > 0 && v.root.epoch != noEpoch {
@@ -116,9 +157,15 @@ func (u *update) cleansInAdvance() bool { return u.scan != nil && !u.keepUndo }
 // replaces a version by one with the same contents in newer records.
 type cleaner struct{ *writer }
 
-// run cleans until nothing is due, or stop is closed.
+// run cleans until nothing is due, or stop is closed. Cleaning only takes more
+// space until the next checkpoint, so it never runs ahead of one that is due.
 func (c *cleaner) run(stop <-chan struct{}) error {
 	for {
+		if saver := c.builder.checkpointer; saver.isDue() {
+			if err := saver.flush(); err != nil {
+				return err
+			}
+		}
 		c.readStepAhead()
 		done, err := c.step()
 		if done || err != nil {

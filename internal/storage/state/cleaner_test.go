@@ -73,3 +73,29 @@ func TestCleaningThatGoesWithAReplacedHeadIsDoneAgain(t *testing.T) {
 		c.settle(10 * churnKeys * churnValueBytes)
 	}
 }
+
+// nearlyFull is a disk that always reports the same few free bytes.
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 4 << 20}, nil
+}
+
+func TestCleaningThatAWindowHasNoRoomForIsDoneBeforeTheNext(t *testing.T) {
+	for _, spilled := range []bool{false, true} {
+		c, twin := newChurn(t), openDefault(t, Options{Inline: true})
+		c.store.fs = nearlyFull{c.store.fs}
+		for height := uint64(1); height <= 100; height++ {
+			diff := c.nextDiff()
+			blocks := Each(Block{chain.Ref{Height: height}, produce(t, twin, diff), diff})
+			twin.Finalize(height)
+			c.store.Finalize(height)
+			if spilled {
+				must(t, c.store.ApplySpilled(t.Context(), blocks, height, func(float64) {}))
+			} else {
+				must(t, c.store.Apply(t.Context(), blocks))
+			}
+			c.settle(2*churnKeys*churnValueBytes + graceBytes)
+		}
+	}
+}

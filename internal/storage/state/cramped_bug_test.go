@@ -75,7 +75,7 @@ func crampedBugCopy(t *testing.T, dir string) string {
 // A node has followed the tip, and comes back with some blocks to replay and little free disk.
 // That is room enough to apply them one by one, and Plan sizes its window to fit it.
 func TestBugAWindowThatIsPlannedToFitTheDiskDoesFit(t *testing.T) {
-	testmark.KnownBug(t, "B26")
+	testmark.Long(t)
 	const keys, valueBytes, writesPerBlock, freeBytes = 2_000_000, 1000, 900, 100e6
 	a, all := author{Rand: rand.New(rand.NewPCG(1, 1))}, plainKeys(0, keys, 32)
 	disk := &crampedBugDisk{FS: newMeter()}

@@ -47,7 +47,11 @@ func (s *Store) ApplySpilled(ctx context.Context, blocks Blocks, last uint64, pr
 		return next, cmp.Or(err, file.remove())
 	}, 0)
 	// Only a checkpoint lets go of the old tree's records.
-	return cmp.Or(s.Flush(), err)
+	if err := cmp.Or(s.Flush(), err); err != nil {
+		return err
+	}
+	s.writer.cleanPostponed(ctx)
+	return s.Flush()
 }
 
 // spilledWindow is one call of ApplySpilled. Its memory is two loads, or three
@@ -175,7 +179,8 @@ func (w *spilledWindow) fill(u *update, blocks Blocks, height, last uint64) (sto
 func (w *spilledWindow) pass(v *version) (*version, []hashedMoment, error) {
 	u := w.builder.newUpdate(v, w.writes)
 	u.readAheadIfDense(v, w.writes)
-	u.clean(v, w.builder.debt.takeInAdvance(v, w.size.Load()))
+	diffBytes := w.size.Load()
+	u.clean(v, w.builder.affordable(w.builder.debt.takeInAdvance(v, diffBytes), diffBytes))
 	w.done = 0
 	out, err := w.subtree(u, []ref{v.root}, position{})()
 	if err != nil {

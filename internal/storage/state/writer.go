@@ -117,6 +117,7 @@ func (w *writer) inWindows(ctx context.Context, blocks Blocks, final uint64, app
 	flush := func() (err error) {
 		if len(window) > 0 {
 			err = apply(window, diffBytes)
+			w.cleanPostponed(ctx)
 		}
 		window, diffBytes, writes = nil, 0, 0
 		return err
