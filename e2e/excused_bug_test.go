@@ -139,7 +139,7 @@ func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 
 // The spill holds nothing but copies of saved diffs, so the node can always write it again.
 func TestBugADamagedSpillIsWrittenAgainAndDoesNotStopTheNode(t *testing.T) {
-	testmark.KnownBug(t, "B36")
+	testmark.Long(t)
 	const blocks = 5000
 	n := startDevnet(t, "--nodes", "1", "--history", fmt.Sprint(blocks), "--block-bytes", "4096", "--interval", "500ms", "--finality-lag", "20")
 	home := newPlace(t, n.Genesis)

@@ -143,9 +143,21 @@ func (d *OnDisk) Apply(ctx context.Context, blocks state.Blocks) error {
 // Speculate implements State.
 func (d *OnDisk) Speculate(attempt uint64, writes ...[]byte) { d.Store().Speculate(attempt, writes...) }
 
-// ApplySpilled implements State.
+// maxSpills of one window may be damaged before the disk is taken to have failed.
+const maxSpills = 3
+
+// ApplySpilled implements State. A spill that turns out damaged is written again from the blocks.
 func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error {
-	return d.Store().ApplySpilled(ctx, blocks, last, progress)
+	for spills := 1; ; spills++ {
+		err := d.Store().ApplySpilled(ctx, blocks, last, progress)
+		if !errors.Is(err, state.ErrSpillDamaged) || spills == maxSpills {
+			return err
+		}
+		if log := d.options.Log; log != nil {
+			log.Error("a window of blocks will be sorted to disk again", "dir", d.options.Dir, "err", err)
+		}
+		blocks = state.Above(d.Head().Height, blocks)
+	}
 }
 
 // Stats reports the state's sizes.

@@ -76,3 +76,17 @@ func Each(blocks ...Block) Blocks {
 		}
 	}
 }
+
+// Above leaves out the blocks up to a height.
+func Above(height uint64, blocks Blocks) Blocks {
+	return func(yield func(Block, error) bool) {
+		for b, err := range blocks {
+			if err == nil && b.Ref.Height <= height {
+				continue
+			}
+			if !yield(b, err) {
+				return
+			}
+		}
+	}
+}

@@ -144,7 +144,7 @@ func (w *writer) cleanPostponed(ctx context.Context) {
 // clean makes the update move what lives in the oldest bytes of the log.
 func (u *update) clean(v *version, bytes int64) {
 	if bytes > 0 && v.root.epoch != noEpoch {
-		u.cleanBelow = uint32(min(v.treeFloor()+uint64(bytes), v.treeEnd) >> epochBits)
+		u.cleanBelow = min(v.treeFloor()+uint64(bytes), v.treeEnd)
 		u.sweep(v.liveBytes, bytes)
 	}
 }

@@ -101,9 +101,6 @@ func (f *fetcher) round(tree *log, space *scratch, age int) error {
 	}
 	for rest := f.wanted; len(rest) > 0; {
 		n, size := span(rest, readGapBytes)
-		if last := rest[n-1].at; last.outgrowsHint() { // it is read by itself below
-			size = int(last.offset() - rest[0].at.offset())
-		}
 		first := rest[0].at.offset()
 		data, salt, err := tree.readBytes(first, space.take(size))
 		for _, w := range rest[:n] {
@@ -148,9 +145,6 @@ func span(wanted []wantedRecord, gapBytes int) (n, size int) {
 			break
 		}
 		size = int(at.offset()-first) + at.sizeHint()
-		if at.outgrowsHint() {
-			return n + 1, size
-		}
 	}
 	return n, size
 }

@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// epochBits divides a log into epochs of 1 MiB, the unit in which the tree
-	// remembers how old its records are. Segments start on an epoch.
-	epochBits = 20
 	// segmentsPerLog keeps the open files few and the space that waits for a
 	// whole segment to empty under 2%.
 	segmentsPerLog = 64
@@ -167,6 +164,9 @@ func (l *log) append(r *records) (base uint64, err error) {
 		return 0, l.failed
 	}
 	base = l.end.Load()
+	if base+uint64(len(r.b)) > l.maxOffset() {
+		return 0, fmt.Errorf("the %s files in %s have used up their offsets; the disk is sound: remove that directory to have the state built again", l.suffix, l.dir)
+	}
 	r.place(l.open.salt, base)
 	if _, err := l.open.file.Write(r.b); err != nil {
 		l.failed = writeFailed(err)
@@ -175,6 +175,14 @@ func (l *log) append(r *records) (base uint64, err error) {
 	l.open.size.Add(uint64(len(r.b)))
 	l.end.Add(uint64(len(r.b)))
 	return base, nil
+}
+
+// maxOffset is the highest that an address or a link can hold.
+func (l *log) maxOffset() uint64 {
+	if l.suffix == undoSuffix {
+		return link(math.MaxUint64).offset()
+	}
+	return address(math.MaxUint64).offset()
 }
 
 func (l *log) makeRoom() error {
@@ -194,11 +202,8 @@ func (l *log) makeRoom() error {
 
 // read returns the contents of a record, once they have passed their checksum.
 func (l *log) read(a address, space *scratch) ([]byte, error) {
-	offset, firstBytes := a.offset(), a.sizeHint()
-	if a.outgrowsHint() {
-		firstBytes = frameBytes // or the record would take its space twice
-	}
-	record, salt, err := l.readBytes(offset, space.take(firstBytes))
+	offset := a.offset()
+	record, salt, err := l.readBytes(offset, space.take(a.sizeHint()))
 	if err == nil && len(record) >= frameBytes && recordSize(record) > len(record) && plausible(recordSize(record)) {
 		record, salt, err = l.readBytes(offset, space.take(recordSize(record)))
 	}

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
@@ -18,8 +17,6 @@ const (
 
 	refBytes       = 3 + 32 + 8 + 8 + 4 // on disk
 	refMemoryBytes = 64
-
-	noEpoch = math.MaxUint32
 )
 
 // population is the number of keys in a subtree, as far as hashing needs to know it.
@@ -39,7 +36,7 @@ type ref struct {
 	first  *ref    // of the page's refs, if they are held in memory
 	at     address // otherwise its record, or the bucket's newest; zero for an empty bucket
 	undo   link    // the newest undo record of a block that wrote to the subtree
-	epoch  uint32  // of the oldest record that the subtree needs
+	epoch  epoch   // of the oldest record that the subtree needs
 	depth  uint8
 	keys   population
 	isPage bool
@@ -54,8 +51,6 @@ func emptyTree() ref {
 	root.hold(page{half, half})
 	return root
 }
-
-func epochOf(a address) uint32 { return uint32(a.offset() >> epochBits) }
 
 // page is the refs that tile a subtree, from left to right. They lie 1 to
 // pageBits levels below it, and only those at the bottom can be pages. Once a
@@ -104,13 +99,13 @@ func appendRef(b []byte, r *ref) []byte {
 		isPage = 1
 	}
 	b = append(append(b, r.depth, byte(r.keys), isPage), r.hash[:]...)
-	return le.AppendUint32(le.AppendUint64(le.AppendUint64(b, uint64(r.at)), uint64(r.undo)), r.epoch)
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(b, uint64(r.at)), uint64(r.undo)), uint32(r.epoch))
 }
 
 func decodeRef(b []byte) ref {
 	return ref{
 		depth: b[0], keys: population(b[1]), isPage: b[2] == 1, hash: chain.Hash(b[3:]),
-		at: address(le.Uint64(b[35:])), undo: link(le.Uint64(b[43:])), epoch: le.Uint32(b[51:]),
+		at: address(le.Uint64(b[35:])), undo: link(le.Uint64(b[43:])), epoch: epoch(le.Uint32(b[51:])),
 	}
 }
 

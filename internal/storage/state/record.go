@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 )
 
 const (
@@ -16,8 +17,9 @@ const (
 	// few hundred turns at most.
 	maxRecordBytes = 1 << 20
 
-	hintBits = 12
-	hintUnit = 16
+	// A hint is a small floating-point number, at most a sixteenth above the size.
+	hintBits         = 8
+	hintFractionBits = 4
 )
 
 var (
@@ -27,18 +29,24 @@ var (
 
 // address is a record's offset in a log. Its low bits are a hint of the size, so that
 // one read can fetch it. Addresses sort as offsets do, and zero is no record. The
-// 52 bits of offset last for decades of full blocks.
+// 56 bits of offset last for a century of full blocks on a cold state.
 type address uint64
 
 func addressOf(offset uint64, size int) address {
-	return address(offset<<hintBits | uint64(min((size+hintUnit-1)/hintUnit, 1<<hintBits-1)))
+	const one = 1 << hintFractionBits
+	size = max(size, one+1) - 1
+	exponent := bits.Len(uint(size)) - 1 - hintFractionBits
+	hint := exponent<<hintFractionBits + size>>exponent - one + 1
+	return address(offset<<hintBits | uint64(min(hint, 1<<hintBits-1)))
 }
 
 func (a address) offset() uint64 { return uint64(a >> hintBits) }
-func (a address) sizeHint() int  { return int(a&(1<<hintBits-1)) * hintUnit }
 
-// outgrowsHint reports that the record may be longer than any hint can say.
-func (a address) outgrowsHint() bool { return a&(1<<hintBits-1) == 1<<hintBits-1 }
+func (a address) sizeHint() int {
+	const one = 1 << hintFractionBits
+	hint := int(a & (1<<hintBits - 1))
+	return (one + hint%one) << (hint / one)
+}
 
 // from turns an address within a run of records into one in the log, once the run has been appended at base.
 func (a address) from(base uint64) address { return a + address(base<<hintBits) }

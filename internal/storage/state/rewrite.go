@@ -275,7 +275,7 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 			t.merge()
 		}
 	}
-	stays := r.old.records > 0 && d.epoch >= t.cleanBelow
+	stays := r.old.records > 0 && !d.epoch.below(t.cleanBelow)
 	// Reading a bucket takes time in the square of the entries in its patches.
 	patchable := stays && deletions <= t.limits.bucketEntries
 	h := bucketHeader{size: r.size, count: r.count}

@@ -142,7 +142,7 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 	if !ok || len(p.Missing) > 0 || end.Height < p.Highest {
 		return errors.New("the snapshot is not complete up to its last block")
 	}
-	err := s.writer.inWindows(ctx, above(p.Lowest, blocks), end.Height, func(window []Block, diffBytes int) error {
+	err := s.writer.inWindows(ctx, Above(p.Lowest, blocks), end.Height, func(window []Block, diffBytes int) error {
 		return s.rollForward(window, diffBytes, end.Height)
 	})
 	if err != nil {
@@ -191,18 +191,4 @@ func (s *Store) rollForward(window []Block, diffBytes int, endHeight uint64) err
 		return err
 	}
 	return s.Flush() // only a checkpoint lets go of the window's garbage
-}
-
-// above leaves out the blocks up to a height.
-func above(height uint64, blocks Blocks) Blocks {
-	return func(yield func(Block, error) bool) {
-		for b, err := range blocks {
-			if err == nil && b.Ref.Height <= height {
-				continue
-			}
-			if !yield(b, err) {
-				return
-			}
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,9 +27,9 @@ const (
 	loadedBytesPerWrite = windowBytesPerWrite + 40
 )
 
-// errSpillDamaged is not an ErrCorrupt, which would cost the whole state.
-var errSpillDamaged = errors.New("the file " + spillName + " did not read back as it was written; " +
-	"the state is unharmed and a restart carries on, but check the disk")
+// ErrSpillDamaged is not an ErrCorrupt, which would cost the whole state. The same
+// blocks can be given to ApplySpilled again.
+var ErrSpillDamaged = errors.New("the file " + spillName + " did not read back as it was written; the state is unharmed, but check the disk")
 
 // spill is a window on disk. It is a sequence of runs, each holding the writes
 // of some consecutive blocks sorted by part, so that a subtree's writes are one
@@ -238,11 +237,11 @@ func (s *spill) read(r *run, part stretch, data []byte) error {
 	}
 	from, to := r.edges[part.from], r.edges[part.to]
 	n, err := s.file.ReadAt(data, r.offset+int64(from.bytes))
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !isShortRead(err) {
 		return fmt.Errorf("reading a spilled window: %w", err)
 	}
 	if n < len(data) || crc32.Update(from.checksum, castagnoli, data) != to.checksum {
-		return errSpillDamaged
+		return ErrSpillDamaged
 	}
 	return nil
 }

@@ -148,7 +148,7 @@ func TestADamagedSpillBlamesNeitherABlockNorTheState(t *testing.T) {
 				b[len(b)-1] ^= 1
 			}
 		}})
-		if err := spillTo(t.Context(), s, tip, ignore); err != errSpillDamaged || s.Head().Height > 0 {
+		if err := spillTo(t.Context(), s, tip, ignore); err != ErrSpillDamaged || s.Head().Height > 0 {
 			t.Fatalf("at %s: %v", s.Head(), err)
 		}
 		must(t, spillTo(t.Context(), s, tip, ignore))

@@ -341,7 +341,7 @@ func (t *task) complete(base, undoBase uint64) (leaving []*ref) {
 		r.hash = t.hashes[p.cell]
 		if p.pending&needsAddress != 0 {
 			r.at = r.at.from(base)
-			r.epoch = min(r.epoch, epochOf(r.at))
+			r.epoch = r.epoch.older(epochOf(r.at))
 		}
 		if p.pending&needsUndoAddress != 0 {
 			r.undo = r.undo.from(undoBase)
@@ -350,10 +350,10 @@ func (t *task) complete(base, undoBase uint64) (leaving []*ref) {
 			// An evicted page's own record will lie beyond the log's present end.
 			r.epoch = noEpoch
 			if p.pending&needsEviction != 0 {
-				r.epoch = uint32(t.tree.end.Load() >> epochBits)
+				r.epoch = epochAt(t.tree.end.Load())
 			}
 			for i := range r.held() {
-				r.epoch = min(r.epoch, r.held()[i].epoch)
+				r.epoch = r.epoch.older(r.held()[i].epoch)
 			}
 		}
 		if p.pending&needsEviction != 0 {
@@ -403,7 +403,7 @@ func (t *task) evictLevel(level []*ref) error {
 	base, err := t.tree.append(&t.out.records)
 	for _, r := range level {
 		r.at = r.at.from(base)
-		r.epoch = min(r.epoch, epochOf(r.at))
+		r.epoch = r.epoch.older(epochOf(r.at))
 	}
 	return err
 }

@@ -31,7 +31,7 @@ type update struct {
 	keepUndo   bool   // write undo records
 	importing  bool   // the window is chunks of a snapshot
 	alone      bool   // leave the other cores to queries
-	cleanBelow uint32 // an epoch
+	cleanBelow uint64 // an offset; the whole epochs before it are cleaned
 	rewindTo   *mark  // nil unless blocks are to be undone
 	rewindFrom *ref   // the root of the tree that they are undone in
 
@@ -92,7 +92,7 @@ func (u *update) sizeTasks(writes int) {
 }
 
 // sweeps says whether the update visits a subtree even without writes to it: to clean it, or to undo blocks.
-func (u *update) sweeps(r *ref) bool { return r.epoch < u.cleanBelow || u.rewinds(r) }
+func (u *update) sweeps(r *ref) bool { return r.epoch.below(u.cleanBelow) || u.rewinds(r) }
 
 func (u *update) sweepsAny(refs []ref) bool {
 	for i := 0; (u.cleanBelow != 0 || u.rewindTo != nil) && i < len(refs); i++ {
@@ -129,7 +129,7 @@ func (u *update) worthSplitting(refs []ref, depth, writes int) bool {
 func (u *update) countToClean(refs []ref, limit int) (n int) {
 	for i := 0; i < len(refs) && n < limit; i++ {
 		switch r := &refs[i]; {
-		case r.epoch >= u.cleanBelow:
+		case !r.epoch.below(u.cleanBelow):
 		case !r.isPage:
 			n++
 		case r.first == nil:

@@ -38,7 +38,7 @@ func withoutTree(v *version) *version {
 func (v *version) oldestGiven(final uint64) uint64 { return max(v.oldest, min(final, v.block.Height)) }
 
 // treeFloor is the lowest offset that a version, or any made from it, can need.
-func (v *version) treeFloor() uint64 { return min(uint64(v.root.epoch)<<epochBits, v.treeEnd) }
+func (v *version) treeFloor() uint64 { return v.root.epoch.start(v.treeEnd) }
 
 // pin is the lowest offset in each log that somebody may still read.
 type pin struct{ tree, undo uint64 }
