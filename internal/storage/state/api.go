@@ -41,11 +41,13 @@ func (e *WrongRootError) Unwrap() error { return chain.ErrInvalid }
 
 // Options configure a Store.
 type Options struct {
-	FS          vfs.FS
-	Dir         string
-	Genesis     chain.Ref // the head of a new, empty state
-	MemoryBytes int       // 0 means 192 MiB
-	Workers     int       // 0 means GOMAXPROCS
+	FS      vfs.FS
+	Dir     string
+	Genesis chain.Ref // the head of a new, empty state
+	// MemoryBytes is the budget. Open moves to the log the saved pages that do not fit it.
+	// Zero is for tools: it means 192 MiB, but Open loads all that was saved.
+	MemoryBytes int
+	Workers     int // 0 means GOMAXPROCS
 	// Log is told of damage that no call can return. It may be nil.
 	Log *slog.Logger
 	// Inline does cleaning and checkpoints within the call that makes them

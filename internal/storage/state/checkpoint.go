@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -144,38 +145,22 @@ func (w *checkpointWriter) flush() {
 	w.out.b = w.out.b[:0]
 }
 
-// loadCheckpoint returns the checkpoint and its size. If only its pages are damaged, it
-// returns the rest with the error.
-func loadCheckpoint(fs vfs.FS, dir string) (*checkpoint, int64, error) {
-	return readCheckpoint(fs, dir, (*checkpointReader).pages)
-}
-
-func readCheckpoint(fs vfs.FS, dir string, readPages func(*checkpointReader, *ref) error) (*checkpoint, int64, error) {
+// openCheckpoint reads the header, and returns a reader of the pages, whose file the caller closes.
+func openCheckpoint(fs vfs.FS, dir string) (*checkpointReader, *checkpoint, error) {
 	path := fs.PathJoin(dir, checkpointName)
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, 0, corrupt("%s is missing", path)
+		return nil, nil, corrupt("%s is missing", path)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
+	r := &checkpointReader{file: file, in: bufio.NewReaderSize(file, 64<<10), path: path, salt: headerSalt}
+	c, err := r.header()
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, errors.Join(err, file.Close())
 	}
-	r := checkpointReader{file: file, in: bufio.NewReaderSize(file, 64<<10), path: path, size: uint64(info.Size()), salt: headerSalt}
-	header, err := r.next()
-	if err != nil {
-		return nil, 0, err
-	}
-	c, pages, err := decodeCheckpoint(header)
-	if err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", path, err)
-	}
-	r.salt = pages
-	err = readPages(&r, &c.root)
-	return c, int64(r.offset), err
+	return r, c, nil
 }
 
 type checkpointReader struct {
@@ -187,8 +172,36 @@ type checkpointReader struct {
 	space        scratch
 }
 
+func (r *checkpointReader) header() (*checkpoint, error) {
+	info, err := r.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	r.size = uint64(info.Size())
+	header, err := r.next()
+	if err != nil {
+		return nil, err
+	}
+	c, pages, err := decodeCheckpoint(header)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", r.path, err)
+	}
+	r.salt = pages
+	return c, nil
+}
+
+// isSaved reports whether a ref's page is in the checkpoint file, and not in the log.
+func (r *ref) isSaved() bool { return r.isPage && r.at == 0 }
+
+// pagesFit reports whether the rest of the file would take at most so much memory.
+func (r *checkpointReader) pagesFit(memoryBytes int) bool {
+	const fullPageBytes = int(unsafe.Sizeof(fullPage{}))
+	return int(r.size-r.offset)/(frameBytes+pageSlots*refBytes)*fullPageBytes <= memoryBytes
+}
+
+// pages reads all the saved pages of a subtree into memory.
 func (r *checkpointReader) pages(at *ref) error {
-	if !at.isPage || at.at != 0 {
+	if !at.isSaved() {
 		return nil
 	}
 	b, err := r.next()
@@ -199,6 +212,45 @@ func (r *checkpointReader) pages(at *ref) error {
 	for i := 0; err == nil && i < len(at.held()); i++ {
 		err = r.pages(&at.held()[i])
 	}
+	return err
+}
+
+// shedder reads a checkpoint that was saved under a larger budget. It moves the pages that do not
+// fit to the log as it goes, children first. Until the next checkpoint that is garbage to a restart.
+type shedder struct {
+	*checkpointReader
+	tree         *log
+	resident     residency
+	out          records
+	evictedBytes int64
+}
+
+func (s *shedder) pages(r *ref, at position) error {
+	if !r.isSaved() {
+		return nil
+	}
+	b, err := s.next()
+	if err != nil {
+		return err
+	}
+	p, slot := decodePage(b), 0
+	for i := range p {
+		if err := s.pages(&p[i], at.slot(slot)); err != nil {
+			return err
+		}
+		r.epoch = r.epoch.older(p[i].epoch)
+		slot += p[i].slots()
+	}
+	if s.resident.holds(at) {
+		r.holdWithQuarters(p)
+		return nil
+	}
+	s.out.b = s.out.b[:0]
+	within := p.encode(&s.out)
+	base, err := s.tree.append(&s.out)
+	r.at = within.from(base)
+	r.epoch = r.epoch.older(epochOf(r.at))
+	s.evictedBytes += int64(len(s.out.b))
 	return err
 }
 

@@ -43,13 +43,16 @@ func newMemoryBudget(bytes int, l limits) memoryBudget {
 	return memoryBudget{bytes, min(max(bytes/copiesShare, l.minCopiesBytes), bytes/2)}
 }
 
+// pageBytes is the most that the head's pages may take.
+func (m memoryBudget) pageBytes() int { return m.bytes - m.copiesBytes }
+
 // isCold reports whether a state is too large to expect it in the page cache, which
 // cannot be seen from here. A wrong answer costs only some reads, or some writing.
 func (m memoryBudget) isCold(v *version) bool { return v.liveBytes > coldFrom*int64(m.bytes) }
 
 // headPageBytes is the most that a version's pages in memory take.
 func (m memoryBudget) headPageBytes(v *version) int {
-	return min(int(v.buckets)*refMemoryBytes*5/4, m.bytes-m.copiesBytes)
+	return min(int(v.buckets)*refMemoryBytes*5/4, m.pageBytes())
 }
 
 // fewWrites reports whether the copies that so many writes make fit beside the head's pages.
@@ -64,7 +67,7 @@ func (m memoryBudget) residencyAfter(v *version, writes int) residency {
 		return importResidency
 	}
 	if m.fewWrites(v, v.unpublishedWrites+writes) {
-		return residencyFor(v.buckets, m.bytes-m.copiesBytes)
+		return residencyFor(v.buckets, m.pageBytes())
 	}
 	return residencyFor(v.buckets, m.bytes-m.headPageBytes(v))
 }

@@ -89,3 +89,21 @@ func TestBlocksThatLeaveTheCleanerNoTimeCleanAColdStateThemselves(t *testing.T) 
 		t.Errorf("the log has %d bytes, for %d that are live", bytes, s.versions.head.liveBytes)
 	}
 }
+
+func TestPagesThatDoNotFitASmallerBudgetGoToTheLogAsTheStateOpens(t *testing.T) {
+	const budget = 64 << 10
+	s := openFilled(t, Options{MemoryBytes: 64 << 20, Inline: true})
+	must(t, s.Close())
+	for _, blocks := range []int{0, 1, 0} {
+		again, err := open(Options{FS: s.fs, Dir: s.dir, MemoryBytes: budget, Inline: true}, s.limits)
+		must(t, err)
+		if held := heldBytes(&again.versions.head.root); held > budget || held < budget/4 {
+			t.Errorf("pages take %d bytes of %d", held, budget)
+		}
+		must(t, again.Scrub(t.Context()))
+		for range blocks {
+			produce(t, again, puts(0, 1, numbered))
+		}
+		must(t, again.Close())
+	}
+}

@@ -161,6 +161,14 @@ func (p position) child(side int) position {
 	return p
 }
 
+// slot is the position of one of the slots of the page at p.
+func (p position) slot(slot int) position {
+	for bit := pageBits - 1; bit >= 0; bit-- {
+		p = p.child(slot >> bit & 1)
+	}
+	return p
+}
+
 func (p position) holds(path *chain.Hash) bool {
 	whole := p.depth >> 3
 	return bytes.Equal(p.path[:whole], path[:whole]) && (p.path[whole]^path[whole])>>(8-p.depth&7) == 0

@@ -15,8 +15,12 @@ import (
 // another directory, in place of whatever was there. They then outlive a Reset. It
 // does nothing unless the checkpoint's header can be read and is of a whole state.
 func SetAside(fs vfs.FS, dir, aside string) error {
-	c, _, _ := loadCheckpoint(fs, dir)
-	if c == nil || c.importing != nil || c.block.Height == 0 {
+	r, c, err := openCheckpoint(fs, dir)
+	if err != nil {
+		return nil
+	}
+	_ = r.file.Close() // it was only read
+	if c.importing != nil || c.block.Height == 0 {
 		return nil
 	}
 	if err := fs.RemoveAll(aside); err != nil {
@@ -50,10 +54,12 @@ type Remains struct {
 // OpenRemains opens what SetAside has kept. It needs only the checkpoint's header: a page
 // or a file that is lost fails the chunks that had records there.
 func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
-	c, _, err := readCheckpoint(fs, dir, (*checkpointReader).soundPages)
+	r, c, err := openCheckpoint(fs, dir)
 	if err != nil {
 		return nil, err
 	}
+	defer r.file.Close()
+	r.soundPages(&c.root)
 	d := &disk{limits: defaultLimits}
 	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
@@ -64,7 +70,7 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 // not say where each belongs, so they are matched to their parents by their hashes. A
 // page with fewer than two keys has no hash of its own, and is taken only if it comes
 // straight after its predecessor.
-func (r *checkpointReader) soundPages(root *ref) error {
+func (r *checkpointReader) soundPages(root *ref) {
 	const sectorBytes = 4 << 10
 	data := make([]byte, r.size)
 	for offset := 0; offset < len(data); offset += sectorBytes {
@@ -89,7 +95,7 @@ func (r *checkpointReader) soundPages(root *ref) error {
 	next := int(r.offset) // zero after a page that is lost
 	var attach func(at *ref)
 	attach = func(at *ref) {
-		if !at.isPage || at.at != 0 {
+		if !at.isSaved() {
 			return
 		}
 		if at.keys == many {
@@ -107,7 +113,6 @@ func (r *checkpointReader) soundPages(root *ref) error {
 		}
 	}
 	attach(root)
-	return nil
 }
 
 // hashOfTiles hashes the subtree at a depth from the refs that tile it.

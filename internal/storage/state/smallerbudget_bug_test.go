@@ -12,7 +12,7 @@ import (
 // A node catches up with much memory, as the operator's guide advises, and is then
 // started with little. The state has 40 million small keys.
 func TestBugAStateOpensWithinASmallerBudgetThanItWasSavedWith(t *testing.T) {
-	testmark.KnownBug(t, "B25")
+	testmark.Long(t)
 	const keys, keysPerBlock, smallBytes = 40_000_000, 100_000, 20 << 20
 	options := state.Options{FS: newMeter(), Dir: t.TempDir(), Genesis: genesis.Ref, MemoryBytes: 2 << 30, Inline: true}
 	func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -89,13 +90,17 @@ type Store struct {
 func Open(o Options) (*Store, error) { return open(o, defaultLimits) }
 
 func open(o Options, l limits) (*Store, error) {
+	pageBytes := math.MaxInt
+	if o.MemoryBytes != 0 {
+		pageBytes = newMemoryBudget(o.MemoryBytes, l).pageBytes()
+	}
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	d := &disk{fs: o.FS, dir: o.Dir, logger: o.Log, genesis: o.Genesis, limits: l, workers: cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), wakeSaver: make(chan struct{}, 1)}
 	d.tasks = newPool(d.workers, o.MemoryBytes)
 	d.limits.taskBytes = d.tasks.taskBytes(l.taskBytes, o.MemoryBytes)
 	marker := &spillMarker{fs: o.FS, dir: o.Dir}
-	head, savedBytes, err := d.load(marker)
+	head, savedBytes, err := d.load(marker, pageBytes)
 	if err != nil {
 		return nil, fmt.Errorf("opening the state: %w", err)
 	}
@@ -111,8 +116,9 @@ func open(o Options, l limits) (*Store, error) {
 	return s, nil
 }
 
-// load opens the logs, and returns the last checkpoint's version and size.
-func (d *disk) load(marker *spillMarker) (*version, int64, error) {
+// load opens the logs, and returns the last checkpoint's version and size. Its pages
+// take at most pageBytes of memory.
+func (d *disk) load(marker *spillMarker, pageBytes int) (*version, int64, error) {
 	if err := d.fs.MkdirAll(d.dir, 0o755); err != nil {
 		return nil, 0, err
 	}
@@ -127,14 +133,29 @@ func (d *disk) load(marker *spillMarker) (*version, int64, error) {
 	if err := createIfNew(d.fs, d.dir); err != nil {
 		return nil, 0, err
 	}
-	c, size, err := loadCheckpoint(d.fs, d.dir)
+	r, c, err := openCheckpoint(d.fs, d.dir)
 	if err != nil {
 		return nil, 0, err
 	}
+	defer r.file.Close()
 	if c.genesis != (chain.Hash{}) && c.genesis != d.genesis.Hash {
 		return nil, 0, fmt.Errorf("%s: %w", d.dir, ErrOtherChain)
 	}
-	return c.version, size, d.openLogs(c)
+	if r.pagesFit(pageBytes) {
+		if err := r.pages(&c.root); err != nil {
+			return nil, 0, err
+		}
+		return c.version, int64(r.offset), d.openLogs(c)
+	}
+	if err := d.openLogs(c); err != nil {
+		return nil, 0, err
+	}
+	s := shedder{checkpointReader: r, tree: d.tree, resident: residencyFor(c.buckets, pageBytes)}
+	if err := s.pages(&c.root, position{}); err != nil {
+		return nil, 0, errors.Join(err, d.tree.close(), d.undo.close())
+	}
+	c.treeEnd = d.tree.end.Load()
+	return c.version, int64(r.offset) - s.evictedBytes, nil
 }
 
 // createIfNew gives a directory without segments its first checkpoint. So one

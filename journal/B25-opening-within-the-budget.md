@@ -1,0 +1,25 @@
+# B25. Opening the state ignored `--memory`
+
+## How it showed
+
+A state that had been saved under a large budget loaded all of its saved pages under a small one. The operator's guide advises just that: catch up with much memory, then run with less.
+
+## Cause
+
+The checkpoint holds the pages that were in memory, and they exist nowhere else. They left memory only when a write passed through them.
+
+## Fix
+
+If the saved pages do not fit, they are read one at a time, and those that the budget has no place for are appended to the tree's log. Until the next checkpoint the old one stays valid.
+Setting a damaged state aside now reads only the checkpoint's header.
+
+Two readers still load every saved page, since they write nothing: the `tessel db` tools, which have no budget, and the copying of a damaged state. [open.md](open.md) lists the latter.
+
+## Tests
+
+The first case, `state.TestBugAStateOpensWithinASmallerBudgetThanItWasSavedWith`, now passes. `TestPagesThatDoNotFitASmallerBudgetGoToTheLogAsTheStateOpens` fails without the fix.
+The model test draws a new budget at each start.
+
+## Cost
+
+Such a start writes the pages that it sheds, and so needs that much free disk.
