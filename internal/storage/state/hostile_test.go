@@ -43,6 +43,8 @@ type life struct {
 	saboteur saboteur
 	options  state.Options
 	store    *state.Store
+	// minWorkers is the fewest that a restart draws.
+	minWorkers int
 
 	known map[chain.Ref]*block
 	head  *block
@@ -357,7 +359,7 @@ func (l *life) restart() {
 	if cleanly {
 		l.loseEachFile()
 	}
-	l.options.Workers = 1 + l.IntN(4)/3
+	l.options.Workers = max(1+l.IntN(4)/3, l.minWorkers)
 	l.start()
 }
 
@@ -463,8 +465,9 @@ func TestHostileChainsAndDamagedFiles(t *testing.T) {
 	}
 }
 
-func liveOnce(t *testing.T, seed uint64) {
-	l := newLife(t, seed)
+func liveOnce(t *testing.T, seed uint64) { newLife(t, seed).live() }
+
+func (l *life) live() {
 	steps, faults := newMix(l.Rand, stepKinds), l.IntN(3) > 0
 	l.grow()
 	for range 8 {
@@ -491,6 +494,16 @@ func TestAWindowThatOverwritesItsOwnLargeValuesKeepsItsUndoRecordsWithinTheBudge
 
 func TestASmallBudgetRunsFewTasksAtOnce(t *testing.T) {
 	liveOnce(t, 62008356)
+}
+
+func TestSeveralWorkersShareOneMemoryBudget(t *testing.T) {
+	for _, seed := range []uint64{30, 93, 99} {
+		l := newLife(t, seed)
+		l.stop(true)
+		l.options.Workers, l.minWorkers = 2, 2
+		l.start()
+		l.live()
+	}
 }
 
 // A kill leaves records at the end of a segment whose offsets the next segment
