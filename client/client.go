@@ -77,6 +77,15 @@ type reply struct {
 	Error  *api.Error     `json:"error"`
 }
 
+// isAnswer tells a node's reply from other JSON, such as a proxy's refusal. Every method
+// has a result, and every error a code.
+func (r reply) isAnswer() bool {
+	if r.Error != nil {
+		return r.Error.Code != 0
+	}
+	return len(r.Result) > 0 && r.Result.Kind() != 'n'
+}
+
 // Call calls any method. Params and result may be nil.
 func (c *Client) Call(ctx context.Context, method string, params, result any) error {
 	call, err := json.Marshal(request{"2.0", 1, method, params})
@@ -89,7 +98,7 @@ func (c *Client) Call(ctx context.Context, method string, params, result any) er
 	}
 	var r reply
 	switch {
-	case json.Unmarshal(body, &r) != nil:
+	case json.Unmarshal(body, &r) != nil, !r.isAnswer(), r.Error == nil && status != http.StatusOK:
 		return fmt.Errorf("%s did not answer as a node does: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
 	case r.Error != nil:
 		return r.Error
@@ -183,7 +192,8 @@ func valuesOf(answer api.Answer) [][]byte {
 	return values
 }
 
-// SubmitBlock hands the node a sealed block to publish, by the quickest way.
+// SubmitBlock hands the node a sealed block to publish, by the quickest way, and returns once
+// the node has durably saved it. After an error the block may be public, and must be submitted again.
 // A node accepts submissions only on its --submit port and its admin socket.
 func (c *Client) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	return c.upload(ctx, "/block", api.PackBlock(b))
@@ -206,13 +216,18 @@ func (c *Client) upload(ctx context.Context, path string, encoded []byte) error 
 		return err
 	}
 	refused := new(api.Error)
-	if json.Unmarshal(body, refused) != nil {
+	if json.Unmarshal(body, refused) != nil || refused.Code == 0 {
 		return fmt.Errorf("%s did not take the upload: HTTP %d: %.200s", c.url, status, bytes.TrimSpace(body))
 	}
 	return refused
 }
 
-// SubmitCertificate hands the node a finality certificate to publish.
+// SubmitCertificate hands the node a finality certificate to publish, and returns once the
+// node has durably saved it.
 func (c *Client) SubmitCertificate(ctx context.Context, certificate *chain.Certificate) error {
-	return c.Call(ctx, "tessel_submitCertificate", map[string]any{"certificate": chain.Bytes(certificate.Encode())}, nil)
+	final, err := call[chain.Ref](ctx, c, "tessel_submitCertificate", map[string]any{"certificate": chain.Bytes(certificate.Encode())})
+	if err == nil && final != certificate.Block {
+		return fmt.Errorf("%s did not answer as a node does: it was given a certificate for block %s, and names block %s", c.url, certificate.Block, final)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
@@ -9,6 +10,8 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 )
+
+var errNoAnswer = errors.New("the subscription was sent a message that no node sends")
 
 // Subscription is a stream of events on one connection to one node.
 type Subscription[Event any] struct{ conn *websocket.Conn }
@@ -61,10 +64,15 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 	}
 	var r reply
 	err = s.read(ctx, &r)
-	if err == nil && r.Error != nil {
+	switch {
+	case err != nil:
+		return err
+	case !r.isAnswer():
+		return errNoAnswer
+	case r.Error != nil:
 		return r.Error
 	}
-	return err
+	return nil
 }
 
 // Next waits for the next event. After an error the subscription is over. If the node
@@ -72,15 +80,21 @@ func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription
 func (s *Subscription[Event]) Next(ctx context.Context) (Event, error) {
 	var notification struct {
 		Params struct {
-			Result Event      `json:"result"`
+			Result *Event     `json:"result"`
 			Error  *api.Error `json:"error"`
 		} `json:"params"`
 	}
+	var none Event
 	err := s.read(ctx, &notification)
-	if err == nil && notification.Params.Error != nil {
-		err = notification.Params.Error
+	switch {
+	case err != nil:
+		return none, err
+	case notification.Params.Error != nil:
+		return none, notification.Params.Error
+	case notification.Params.Result == nil:
+		return none, errNoAnswer
 	}
-	return notification.Params.Result, err
+	return *notification.Params.Result, nil
 }
 
 func (s *Subscription[Event]) read(ctx context.Context, into any) error {

@@ -85,6 +85,10 @@ func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Prov
 	if err != nil {
 		return Proved{}, err
 	}
+	if header.Height == 0 && at.Height == nil && at.Hash == nil {
+		// Anyone can answer for it, and every key is absent there.
+		return Proved{}, fmt.Errorf("%w: it is for block 0, which nobody signed; if the chain has no other yet, ask for that block by its height", ErrUnverified)
+	}
 	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); v.MaxAge > 0 && age > v.MaxAge {
 		return Proved{}, api.ErrTooOld.With("block %s is %s old", header.Ref(), age.Round(time.Millisecond))
 	}

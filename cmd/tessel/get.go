@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -15,19 +17,37 @@ import (
 
 type getCommand struct {
 	target
-	Genesis string   `type:"path" placeholder:"FILE" help:"The chain's genesis file, whose key the answer is checked against. Required."`
-	Block   string   `default:"latest" help:"A height, a hash, latest or finalized."`
-	Keys    []string `arg:"" name:"key" sep:"none" help:"As 0x hex, or as text."`
+	Genesis string         `type:"path" placeholder:"FILE" help:"The chain's genesis file, whose key the answer is checked against. Required."`
+	Block   string         `default:"latest" help:"A height, a hash, latest or finalized."`
+	MaxAge  *time.Duration `placeholder:"DURATION" help:"Refuse an answer from a block that was signed longer ago; 0 accepts any (default 1m for latest, 24h for finalized, and 0 for a height or a hash)."`
+	Keys    []string       `arg:"" name:"key" sep:"none" help:"As 0x hex, or as text."`
 }
 
 func (*getCommand) Help() string {
-	return "The node need not be trusted: each value, or its absence, is proved against a header that the sequencer signed."
+	return "The node need not be trusted: each value, or its absence, is proved against a header that the sequencer signed. " +
+		"No proof can show that the block is the latest, is final or has not been replaced, so --max-age bounds how old a block the node can pass off."
+}
+
+// maxAge is the flag's value, or else as much as an honest node's block can be expected to lag.
+func (c *getCommand) maxAge(at api.BlockID) time.Duration {
+	switch {
+	case c.MaxAge != nil:
+		return *c.MaxAge
+	case at == api.Latest:
+		return time.Minute
+	case at == api.Finalized:
+		return 24 * time.Hour
+	}
+	return 0
 }
 
 func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
 		return err
+	}
+	if c.MaxAge != nil && *c.MaxAge < 0 {
+		return errors.New("--max-age cannot be negative")
 	}
 	at, err := api.ParseBlockID(c.Block)
 	if err != nil {
@@ -45,7 +65,10 @@ func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) erro
 	node := c.find(ctx, from)
 	var proved client.Proved
 	if err := node.do(ctx, func(ctx context.Context) error {
-		proved, err = client.Verifier{Client: node.Client, Genesis: genesis}.Get(ctx, at, keys...)
+		proved, err = client.Verifier{Client: node.Client, Genesis: genesis, MaxAge: c.maxAge(at)}.Get(ctx, at, keys...)
+		if errors.Is(err, api.ErrTooOld) {
+			return fmt.Errorf("%w; the node is behind or is lying, or the chain has stopped. --max-age 0 accepts any block", err)
+		}
 		return err
 	}); err != nil {
 		return err

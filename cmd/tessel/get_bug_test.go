@@ -8,16 +8,17 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // `tessel get --help` says "The node need not be trusted". This liar has nothing but the
 // genesis file. It answers for block 0, whose state is empty and which needs no signature.
 func TestBugGetBelievesALiarThatEveryKeyIsAbsent(t *testing.T) {
-	testmark.KnownBug(t, "B13")
 	s, genesis := newShell(t), refchain.NewNetwork(1).Genesis
 	text, err := json.Marshal(genesis)
 	s.check(err)
@@ -36,4 +37,31 @@ func TestBugGetBelievesALiarThatEveryKeyIsAbsent(t *testing.T) {
 	if !strings.Contains(said, "error: ") {
 		t.Errorf("asked for the latest value, it accepts one that is years old, and says:\n%s", said)
 	}
+}
+
+// A signed block does as well for a liar as block 0, if it is old enough.
+func TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized(t *testing.T) {
+	s, keys := newShell(t), refchain.NewNetwork(1)
+	text, err := json.Marshal(keys.Genesis)
+	s.check(err)
+	s.write("genesis.json", string(text))
+	diff := chain.NewDiff(nil)
+	old, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{
+		Parent: keys.Genesis.Block().Header, Body: chain.NewBody(nil, diff), Diff: diff, Time: time.Now().Add(-48 * time.Hour)})
+	s.check(err)
+	header := api.HeaderOf(old.Header)
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		call, _ := io.ReadAll(r.Body)
+		result, _ := json.Marshal(header)
+		if strings.Contains(string(call), "tessel_getState") {
+			result = fmt.Appendf(nil, `{"height":1,"hash":"%s","values":[null],"proofs":["0x"]}`, header.Hash)
+		}
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":1,"result":%s}`, result)
+	}))
+	defer liar.Close()
+	get := "get --genesis genesis.json --rpc " + strings.TrimPrefix(liar.URL, "http://") + " hello"
+	s.expect(get, "error: ", "--max-age")
+	s.expect(get+" --block finalized", "error: ", "--max-age")
+	s.expect(get+" --block 1", "hello is absent")
+	s.expect(get+" --max-age 0", "hello is absent")
 }
