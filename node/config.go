@@ -81,7 +81,9 @@ type Config struct {
 	MemoryBytes int
 	// Cores is how many the state tree is hashed on. Zero is GOMAXPROCS.
 	Cores int
-	// Rule is an embedder's own validity rule.
+	// Rule is an embedder's own validity rule. Start first applies it to the saved blocks that
+	// were applied without one, as by `tessel db import`, and fails if a final one breaks it.
+	// It cannot tell one rule from another: a stricter one needs an empty DataDir.
 	Rule chain.Rule
 
 	// RPC is the HOST:PORT for JSON-RPC, health, metrics and the status page.

@@ -59,7 +59,6 @@ func newRetiredKeyWorld(t *testing.T, adjust func(*Config, *retiredKeyWorld)) *r
 // Promise 1: the head never lacks a valid signature of the sequencer. Saved headers are
 // not checked again when the genesis has gained a key.
 func TestBugABlockSignedWithARetiredKeyStaysTheHead(t *testing.T) {
-	testmark.KnownBug(t, "B03")
 	w := newRetiredKeyWorld(t, func(*Config, *retiredKeyWorld) {})
 	if err := w.late.SubmitBlock(t.Context(), w.honest); err != nil {
 		t.Fatal(err)
@@ -77,7 +76,6 @@ func TestBugABlockSignedWithARetiredKeyStaysTheHead(t *testing.T) {
 
 // The node also passes that header on, and so is banned by its honest peers.
 func TestBugANodeThatSavedABlockOfARetiredKeyIsBannedByHonestPeers(t *testing.T) {
-	testmark.KnownBug(t, "B03")
 	var source *Node
 	w := newRetiredKeyWorld(t, func(cfg *Config, w *retiredKeyWorld) {
 		sourceConfig := config(vfs.NewMem())

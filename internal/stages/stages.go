@@ -64,6 +64,7 @@ type Stages struct {
 	*reader.Reader
 
 	genesis  *chain.Header
+	terms    recovery.Terms
 	loop     *loop.Loop
 	tree     *blocktree.Tree
 	head     *blocktree.Head
@@ -88,6 +89,10 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
 	genesis := config.Genesis.Block()
+	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule}
+	if err := terms.Recheck(store, st, log); err != nil {
+		return nil, err
+	}
 	progress, unsaved, err := recovery.ReadProgress(store, st, genesis.Header.Hash(), config.Checkpoint, config.Slice)
 	if err != nil {
 		return nil, err
@@ -101,7 +106,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		progress.Tip = nil // it is block 0, or its key has since been retired
 	}
 
-	s := &Stages{genesis: genesis.Header}
+	s := &Stages{genesis: genesis.Header, terms: terms}
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	s.tree = blocktree.New(s.genesis)
 	s.head = blocktree.NewHead(s.loop, s.tree)
@@ -193,11 +198,12 @@ func (s *Stages) work() {
 
 // progress gathers what is saved besides the blocks.
 func (s *Stages) progress() blockstore.Progress {
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position()}
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: s.saver.Durable().UnruledFrom}
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	s.liveness.Record(&p)
 	s.applier.Record(&p)
+	s.terms.Record(&p)
 	return p
 }
 

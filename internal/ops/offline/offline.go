@@ -51,11 +51,25 @@ func Open(o Options) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkKeys(store, o.Genesis); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	tree, err := storage.OpenState(state.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return &Data{Options: o, store: store, state: tree, unfinalBlocks: stages.UnfinalHeaders}, nil
+}
+
+// checkKeys fails if the genesis disowns saved blocks. Only the node drops them, so that
+// the wrong file given to a tool costs nothing.
+func checkKeys(store storage.Store, genesis *chain.Genesis) error {
+	retired, err := storage.Retired(store, genesis)
+	if len(retired) > 0 {
+		return fmt.Errorf("%w: block %s is signed with a key that the genesis does not list for its height; "+
+			"check --genesis, or start the node with it once, which drops such blocks", blockstore.ErrIncompatible, retired[0])
+	}
+	return err
 }
 
 // Close makes every change durable, and releases the lock.

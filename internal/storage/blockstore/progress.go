@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -46,6 +48,19 @@ type Progress struct {
 	Gaps Spans
 	// Scrubbed is the height that the background check has reached.
 	Scrubbed uint64
+	// Keys are the sequencer keys under which every saved header was verified, or none if
+	// that is not known.
+	Keys []chain.Sequencer `json:",omitempty"`
+	// UnruledFrom is the lowest height at which a block may have been applied without an
+	// embedder's rule. It is the highest number if none has been.
+	UnruledFrom uint64 `json:",omitempty"`
+}
+
+// HasKeysOf reports whether Keys are a genesis's.
+func (p Progress) HasKeysOf(g *chain.Genesis) bool {
+	return slices.EqualFunc(p.Keys, g.Sequencers, func(a, b chain.Sequencer) bool {
+		return a.FromHeight == b.FromHeight && bytes.Equal(a.PublicKey, b.PublicKey)
+	})
 }
 
 // Run is a stretch of final headers, each the parent of the next. A final block

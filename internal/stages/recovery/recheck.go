@@ -1,0 +1,121 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// recheckHeights bounds the final headers that are in memory while a rule is applied to their blocks.
+const recheckHeights = 4096
+
+// Terms are what blocks are judged by, besides the rules of every chain. They can differ
+// from one start to the next, and what was saved under others is not trusted.
+type Terms struct {
+	Genesis *chain.Genesis
+	Rule    chain.Rule // may be nil
+}
+
+// Record notes in the progress that the saved blocks meet the terms. Recheck has come first.
+func (t Terms) Record(p *blockstore.Progress) {
+	p.Keys = t.Genesis.Sequencers
+	if t.Rule != nil {
+		p.UnruledFrom = math.MaxUint64
+	} else {
+		p.UnruledFrom = min(p.UnruledFrom, p.Applied+1)
+	}
+}
+
+// Recheck comes before anything else reads the store. It deletes the blocks whose key has been
+// retired, and marks those that break a rule which they were spared. Recovery then takes the
+// state back from them. If such a block is final and cannot be left, it fails and changes nothing.
+func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) error {
+	saved := store.Progress()
+	retired, err := storage.Retired(store, t.Genesis)
+	if err != nil {
+		return err
+	}
+	broken, err := t.applyRule(store, max(saved.Applied, st.Head().Height), log)
+	if err != nil {
+		return err
+	}
+	p := saved
+	t.Record(&p)
+	// A power cut may keep a later block and lose the progress that came with it. So a record
+	// that would vouch for such a block wrongly is replaced now. Any other can wait.
+	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom
+	if len(retired)+len(broken) == 0 && !outdated {
+		return nil
+	}
+	if len(retired) > 0 {
+		log.Warn("saved blocks are signed with a key that the genesis has retired, and are dropped", "count", len(retired), "first", retired[0])
+	}
+	isChecked := func(put blockstore.Put) bool { return put.Header.Height <= p.Checked.Height }
+	if slices.Contains(retired, p.Checked) || slices.ContainsFunc(broken, isChecked) {
+		p.Checked = chain.Ref{}
+	}
+	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Progress: &p})
+}
+
+// applyRule checks the saved blocks that may have been applied without the rule, as by
+// `tessel db import`, and returns marks for those that break it.
+func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) (marks []blockstore.Put, _ error) {
+	p := store.Progress()
+	if t.Rule == nil || p.UnruledFrom == math.MaxUint64 {
+		return nil, nil
+	}
+	first, runs := max(p.UnruledFrom, p.Base.Height+1), slices.Concat(p.Earlier, p.Final)
+	if applied >= first {
+		log.Info("checking the blocks that were applied without this node's rule", "from", first, "to", applied)
+	}
+	spans := storage.Unsettled(runs)
+	for _, run := range runs {
+		for height := max(run.First, first); height <= run.Last; height += recheckHeights {
+			spans = append(spans, blockstore.Span{First: height, Last: min(height+recheckHeights-1, run.Last)})
+		}
+	}
+	for _, span := range spans {
+		entries, err := store.Entries(span.First, span.Last)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			h := e.Header
+			if h.Height < first || !e.Parts.Has(blockstore.Whole) || e.Parts.Has(blockstore.Invalid) {
+				continue
+			}
+			broken, err := t.breaksRule(store, h)
+			switch {
+			case err != nil:
+				return nil, err
+			case broken == nil:
+			case e.Parts.Has(blockstore.Final) && h.Height <= applied:
+				return nil, fmt.Errorf("%w: block %s is final and was applied without this node's rule, which it breaks: %v", blockstore.ErrIncompatible, h.Ref(), broken)
+			default:
+				log.Warn("the sequencer signed an invalid block", "block", h.Ref(), "reason", broken)
+				marks = append(marks, blockstore.Put{Header: h, Parts: blockstore.Invalid})
+			}
+		}
+	}
+	return marks, nil
+}
+
+// breaksRule gives no verdict on a block that has been pruned or damaged.
+func (t Terms) breaksRule(store storage.Store, h *chain.Header) (verdict, err error) {
+	b, err := storage.ReadBlock(store, h, blockstore.Payload)
+	if _, lost := errors.AsType[*storage.LostPayload](err); lost {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := b.Check(); err != nil {
+		return nil, nil // the rule expects a well-formed block, and the stages will reject this one
+	}
+	return t.Rule.Check(b), nil
+}

@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// Retired lists the saved blocks that are signed with a key which the genesis does not list
+// for their height. A node has such blocks if it was late to learn of a rotation. It reads
+// nothing if the store's headers were verified under the same keys.
+//
+// If such a block is final, the genesis contradicts the chain, and the error wraps
+// blockstore.ErrIncompatible.
+func Retired(store Store, genesis *chain.Genesis) (retired []chain.Ref, _ error) {
+	p := store.Progress()
+	if p.HasKeysOf(genesis) {
+		return nil, nil
+	}
+	runs := slices.Concat(p.Earlier, p.Final)
+	for _, height := range keyBoundaries(runs, slices.Concat(p.Keys, genesis.Sequencers)) {
+		entries, err := store.Entries(height, height)
+		if err != nil {
+			return nil, err
+		}
+		if final, ok := markedAt(entries, height); ok {
+			entries = slices.DeleteFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() != final })
+		}
+		for _, e := range entries {
+			if genesis.VerifyHeader(e.Header) != nil {
+				return nil, fmt.Errorf("%w: block %s is final in the data directory, but is signed with a key that the genesis does not list for its height; "+
+					"check --genesis, or sync again into an empty --datadir", blockstore.ErrIncompatible, e.Header.Ref())
+			}
+		}
+	}
+	for _, span := range Unsettled(runs) {
+		entries, err := store.Entries(span.First, span.Last)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if genesis.VerifyHeader(e.Header) != nil {
+				retired = append(retired, e.Header.Ref())
+			}
+		}
+	}
+	return retired, nil
+}
+
+// keyBoundaries lists the final heights at which a run or a key begins or ends. Between two
+// of them neither the old key nor the new one changes, so they stand for all the rest.
+func keyBoundaries(runs []blockstore.Run, keys []chain.Sequencer) (heights []uint64) {
+	for _, run := range runs {
+		heights = append(heights, max(run.First, 1), run.Last)
+	}
+	for _, key := range keys {
+		heights = append(heights, key.FromHeight-1, key.FromHeight)
+	}
+	slices.Sort(heights)
+	return slices.DeleteFunc(slices.Compact(heights), func(height uint64) bool {
+		_, final := RunAt(runs, height)
+		return !final || height == 0
+	})
+}
+
+// Unsettled lists the heights between the runs, and above the last.
+func Unsettled(runs []blockstore.Run) (spans []blockstore.Span) {
+	if len(runs) == 0 {
+		runs = []blockstore.Run{{}}
+	}
+	for i, run := range runs {
+		last := uint64(math.MaxUint64)
+		if i+1 < len(runs) {
+			last = runs[i+1].First - 1
+		}
+		if run.Last < last {
+			spans = append(spans, blockstore.Span{First: run.Last + 1, Last: last})
+		}
+	}
+	return spans
+}
