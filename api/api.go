@@ -32,11 +32,39 @@ type Status struct {
 	Finalized chain.Ref `json:"finalized"`
 	Base      chain.Ref `json:"base"`
 	Saved     Saved     `json:"saved"`
+	// Best is the heaviest signed header that the node knows and has not ruled out, and
+	// Certified the highest block that it knows to be final. It may not have either block.
+	Best      Tip       `json:"best"`
+	Certified chain.Ref `json:"certified"`
+	// Isolated says that the node knows of other nodes, but that no peer has told it
+	// its tip. So the chain may have gone beyond Best.
+	Isolated bool `json:"isolated,omitzero"`
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
 	Gaps      []Span     `json:"gaps,omitempty"`
 	Peers     PeerCounts `json:"peers"`
 	Addresses []string   `json:"addresses"`
+}
+
+// Tip is what fork choice needs of a header.
+type Tip struct {
+	Height uint64     `json:"height"`
+	Hash   chain.Hash `json:"hash"`
+	Weight uint64     `json:"weight"`
+}
+
+// TipOf describes a header.
+func TipOf(h *chain.Header) Tip { return Tip{h.Height, h.Hash(), h.Weight} }
+
+// Ref names the block.
+func (t Tip) Ref() chain.Ref { return chain.Ref{Height: t.Height, Hash: t.Hash} }
+
+// Beats is chain.Header.Beats.
+func (t Tip) Beats(other Tip) bool {
+	if t.Weight != other.Weight {
+		return t.Weight > other.Weight
+	}
+	return bytes.Compare(t.Hash[:], other.Hash[:]) < 0
 }
 
 // Span is the heights from First to Last, both included.

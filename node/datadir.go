@@ -24,23 +24,6 @@ const (
 	peersFile = "peers"
 )
 
-// makeDir makes a directory whose name survives a power cut.
-func makeDir(fs vfs.FS, dir string) error {
-	if info, err := fs.Stat(dir); err == nil && !info.IsDir() {
-		return errors.New("it is not a directory")
-	} else if err == nil || fs.PathDir(dir) == dir {
-		return nil
-	}
-	parent := fs.PathDir(dir)
-	if err := makeDir(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return durable.SyncDir(fs, parent)
-}
-
 // sizeOf adds up the files under a path. Any that vanishes meanwhile counts for nothing.
 func sizeOf(fs vfs.FS, path string) (bytes uint64) {
 	info, err := fs.Stat(path)

@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // ErrStopped is the answer of a node that has been closed or has failed.
@@ -51,7 +52,8 @@ type Node struct {
 	ports    ports
 	listened []string // the node's multiaddrs, except one from port mapping
 
-	submitted submitted
+	submitted  submitted
+	nextChange chan struct{} // touched only within network.Call; nil unless a submission waits
 
 	ctx     context.Context // ends when the node must stop
 	fail    context.CancelCauseFunc
@@ -130,7 +132,7 @@ func (n *Node) open() error {
 func (n *Node) openDisk(policies *core.Config) error {
 	cfg, fs := &n.cfg, seams.Of(&n.cfg).FS
 	genesis := cfg.Genesis.Block().Header.Ref()
-	if err := makeDir(fs, cfg.DataDir); err != nil {
+	if err := durable.MakeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}
 	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log})
@@ -175,6 +177,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 		}
 		n.feed = feed.New(stages.Applied{View: n.core.Stages.View()})
 		n.core.Stages.Listen(stages.Listener{Changed: n.feed.StatusChanged, Head: n.headChanged, Fatal: n.fail})
+		n.core.Stages.Listen(stages.Listener{Changed: n.wakeWaiters})
 		if n.cfg.ownsRuntime {
 			threads, room := newSpareThreads(), new(heapRoom)
 			n.core.Stages.Listen(stages.Listener{

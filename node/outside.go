@@ -32,7 +32,7 @@ func (n *Node) serve() error {
 		MemoryBytes: n.cfg.MemoryBytes,
 		Descriptors: n.descriptorsForCallers(),
 		Report:      n.monitor.Report,
-		WithPeers:   func(f func(rpc.Peers) error) error { return n.call(func() error { return f(n.core.Peers) }) },
+		WithPeers:   n.orderPeers,
 		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,
 		Metrics:     n.metrics,
@@ -60,6 +60,28 @@ func (n *Node) serve() error {
 	}
 	n.cfg.Log.Info("started", "version", version.String(), "head", n.core.Stages.View().Status().Head.Height,
 		"datadir", n.cfg.DataDir, "rpc", n.RPCURL(), "address", n.Addresses()[0])
+	return nil
+}
+
+// orderPeers gives an operator's order, and returns once any ban that it gives or lifts is saved.
+func (n *Node) orderPeers(order func(rpc.Peers) error) error {
+	saved := make(chan error, 1)
+	err := n.call(func() error {
+		err := order(n.core.Peers)
+		n.core.Peers.AfterSaves(func(err error) { saved <- err })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err = <-saved:
+	case <-n.ctx.Done():
+		return ErrStopped
+	}
+	if err != nil {
+		return fmt.Errorf("the order holds until the node stops, but could not be saved: %w", err)
+	}
 	return nil
 }
 
@@ -94,6 +116,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		c := n.core
 		s.Chain = c.Stages.Status()
 		s.Peers = c.Peers.Status()
+		s.Isolated = n.isolated()
 		s.Fetch = c.Fetcher.Status()
 		s.Serve = c.Server.Counters()
 		if r, ok := c.Propagation.(interface{ Status() relay.Status }); ok {

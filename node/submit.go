@@ -2,18 +2,18 @@ package node
 
 import (
 	"context"
-	"time"
+	"errors"
+	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/segment"
 )
 
-// busyPause is the wait between tries to submit a block while saving has fallen behind.
-const busyPause = 5 * time.Millisecond
-
-// SubmitBlock publishes a block that the caller has signed. It checks all that
-// needs no state, waits while saving has fallen behind, and returns before the
-// block is saved. A block that the node already holds is not published again.
+// SubmitBlock publishes a block that the caller has signed, and returns once it is
+// durably saved. It checks all that needs no state, and fails if finality has ruled the
+// block out. A block that the node already holds succeeds, and is not published again.
+// After any other error the block may have been published, and must be submitted again.
 func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	// A block remembers its checks, so they cost nothing again within the turn.
 	if err := n.cfg.Genesis.VerifyHeader(b.Header); err != nil {
@@ -22,28 +22,61 @@ func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	for {
-		var busy bool
-		err := n.call(func() error {
-			busy = n.core.Stages.Busy()
-			if busy {
-				return nil
-			}
-			return n.core.SubmitBlock(b)
-		})
-		if !busy {
-			return err
+	err := n.until(ctx, func() (bool, error) {
+		if n.core.Stages.Busy() {
+			return false, nil
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(busyPause):
-		}
+		return true, n.core.SubmitBlock(b)
+	})
+	if err != nil {
+		return err
 	}
+	return n.awaitSaved(ctx, b.Header)
+}
+
+func (n *Node) awaitSaved(ctx context.Context, h *chain.Header) error {
+	var fate stages.Fate
+	err := n.until(ctx, func() (bool, error) {
+		fate = n.core.Stages.FateOf(h)
+		return fate != stages.Saving, nil
+	})
+	if err != nil {
+		return err
+	}
+	switch fate {
+	case stages.Saved:
+		return nil
+	case stages.Settled:
+		return n.checkFinal(h.Ref())
+	case stages.RuledOut:
+		return fmt.Errorf("block %s is %w", h.Ref(), stages.ErrRuledOut)
+	case stages.Dead:
+		return fmt.Errorf("block %s is invalid, or follows a block that is", h.Ref())
+	}
+	return fmt.Errorf("the node has no room for block %s, which is far from its head; submit it again once the node has caught up", h.Ref())
+}
+
+// checkFinal fails unless a block is on the final chain, and is saved or has been pruned.
+func (n *Node) checkFinal(block chain.Ref) error {
+	final, err := reading(n, func(view *stages.View) (*chain.Header, error) {
+		at := stages.Selector{Height: &block.Height}
+		if _, err := view.Block(at); err != nil && !errors.Is(err, stages.ErrPruned) {
+			return nil, err
+		}
+		return view.Header(at)
+	})
+	if err != nil {
+		return fmt.Errorf("block %s was not taken: its height is final, and the node cannot read the block there: %v", block, err)
+	}
+	if final.Ref() != block {
+		return fmt.Errorf("block %s is %w", block, stages.ErrRuledOut)
+	}
+	return nil
 }
 
 // SubmitSegment publishes a segment that the caller has signed, whether or not its
-// block has been. An attempt's segments should come in order.
+// block has been. An attempt's segments should come in order. Success promises
+// nothing: a segment is never saved, and only its block's header makes it count.
 func (n *Node) SubmitSegment(_ context.Context, s *segment.Segment) error {
 	if err := s.Verify(n.cfg.Genesis); err != nil {
 		return err
@@ -65,12 +98,52 @@ func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
 	return n.SubmitBlock(ctx, b)
 }
 
-// SubmitCertificate publishes a finality certificate.
-func (n *Node) SubmitCertificate(_ context.Context, c *chain.Certificate) error {
+// SubmitCertificate publishes a finality certificate, and returns once it is durably saved,
+// or a higher one is. One that contradicts what is final is saved too, and halts the node.
+func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
 	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
 		return err
 	}
-	return n.call(func() error { return n.core.SubmitCertificate(c) })
+	if err := n.call(func() error { return n.core.SubmitCertificate(c) }); err != nil {
+		return err
+	}
+	return n.until(ctx, func() (bool, error) { return n.core.Stages.CertificateSaved(c) })
+}
+
+// until runs f as a turn of the policies, and again after each change in the stages, until
+// it is done or fails, or the node stops.
+func (n *Node) until(ctx context.Context, f func() (done bool, _ error)) error {
+	for {
+		var changed chan struct{}
+		err := n.call(func() error {
+			done, err := f()
+			if !done {
+				if n.nextChange == nil {
+					n.nextChange = make(chan struct{})
+				}
+				changed = n.nextChange
+			}
+			return err
+		})
+		if err != nil || changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.ctx.Done():
+			return ErrStopped
+		}
+	}
+}
+
+// wakeWaiters has every call of until look again.
+func (n *Node) wakeWaiters() {
+	if n.nextChange != nil {
+		close(n.nextChange)
+		n.nextChange = nil
+	}
 }
 
 // call runs f as a turn of the policies, unless the node has stopped.

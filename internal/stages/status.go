@@ -37,9 +37,11 @@ func (s *Stages) publish() {
 		p.Base = s.genesis.Ref()
 	}
 	p.Finalized, p.Head = p.Recent[0], p.Recent[len(p.Recent)-1]
-	p.Target = s.headers.Heaviest().Ref()
-	if final := s.finality.Top(); final.Height > p.Target.Height {
-		p.Target = final
+	heaviest := s.headers.Heaviest()
+	p.Heaviest, p.TopFinal = s.liveness.BestKnown(heaviest), s.finality.Top()
+	p.Target = heaviest.Ref()
+	if p.TopFinal.Height > p.Target.Height {
+		p.Target = p.TopFinal
 	}
 	if c := durable.Certificate; c != nil {
 		p.Certified = c.Block

@@ -35,6 +35,7 @@ type Sample struct {
 	At        time.Time
 	Chain     stages.Status
 	Peers     peerset.Status
+	Isolated  bool // see api.Status
 	Fetch     fetch.Status
 	Serve     serve.Counters
 	Relay     relay.Status

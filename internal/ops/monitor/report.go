@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,8 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		Finalized: c.Finalized.Ref(),
 		Base:      c.Base,
 		Saved:     api.Saved{Headers: max(c.Saved.Headers, head), Bodies: max(c.Saved.Bodies, head), Diffs: max(c.Saved.Diffs, head)},
+		Best:      api.TipOf(cmp.Or(c.Heaviest, c.Head)),
+		Certified: c.TopFinal,
 		Gaps:      gaps,
 		Peers:     peers,
 		Addresses: addresses,
@@ -63,6 +66,7 @@ func (m *Monitor) report(private bool) api.Report {
 		Banned:         len(s.Peers.Bans),
 		Reorgs:         m.timeline.recentReorgs(),
 	}
+	r.Isolated = s.Isolated
 	r.Stages, r.EtaMs = m.progress.stages(s)
 
 	ago := func(seconds int) second { return m.seconds[max(0, len(m.seconds)-1-seconds)] }

@@ -6,7 +6,6 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
-	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -30,7 +29,7 @@ func (s *Server) publicMethods() jsonrpc.Methods {
 }
 
 func (s *Server) status(context.Context, jsonrpc.None) (api.Status, error) {
-	return monitor.StatusOf(s.cfg.Chain.Status(), s.cfg.Backend.PeerCounts(), s.cfg.Backend.Addresses()), nil
+	return s.cfg.Backend.Status(), nil
 }
 
 type reportParams struct {

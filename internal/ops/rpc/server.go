@@ -34,9 +34,8 @@ type Chain interface {
 
 // Backend is the rest of the node. Any goroutine may call it.
 type Backend interface {
-	Addresses() []string
-	// PeerCounts is called for every tessel_status, and must be cheap.
-	PeerCounts() api.PeerCounts
+	// Status is called for every tessel_status, and must be cheap.
+	Status() api.Status
 	// The Submit methods check what they are given.
 	SubmitSegment(context.Context, *segment.Segment) error
 	SubmitHeader(context.Context, *chain.Header) error

@@ -32,6 +32,9 @@ func (s *Set) Ban(id wire.PeerID, d time.Duration) {
 	s.saver.save(nil)
 }
 
+// AfterSaves calls done once the orders that were given in this turn are durable, or could not be saved.
+func (s *Set) AfterSaves(done func(error)) { s.saver.afterSaves(done) }
+
 // MovePin says where a pinned peer is now. It does nothing if the peer is not pinned.
 func (s *Set) MovePin(id wire.PeerID, addresses []wire.Address) {
 	s.pins.move(id, s.cfg.onlyAllowed(addresses), s.env.Rand())

@@ -31,6 +31,9 @@ type saver struct {
 	at      time.Time
 	urgent  bool           // an anchor or a ban has changed
 	anchors []wire.Address // as last saved
+
+	saving  int           // saves under way
+	waiting []func(error) // for the last of them
 }
 
 // saved is the stored form, which is followed by its SHA-256.
@@ -69,6 +72,7 @@ func (s *saver) save(done func()) {
 	state := saved{Book: s.book.Encode(), Anchors: s.chooseAnchors(), Bans: s.judge.bans(now), Keys: s.cfg.Keys}
 	var err error
 	store := s.cfg.Store
+	s.saving++
 	s.env.Do(machine.Job{
 		Queue: machine.Chore,
 		Cost:  machine.Cost{SavedBytes: len(state.Book), Fsyncs: 1},
@@ -77,10 +81,31 @@ func (s *saver) save(done func()) {
 		if err != nil {
 			s.log("could not save the address book", "error", err)
 		}
+		s.finished(err)
 		if done != nil {
 			done()
 		}
 	})
+}
+
+func (s *saver) finished(err error) {
+	s.saving--
+	if s.saving > 0 {
+		return
+	}
+	for _, done := range s.waiting {
+		done(err)
+	}
+	s.waiting = nil
+}
+
+// afterSaves calls done with the outcome of the last save that is under way, or at once if none is.
+func (s *saver) afterSaves(done func(error)) {
+	if s.saving == 0 {
+		done(nil)
+		return
+	}
+	s.waiting = append(s.waiting, done)
 }
 
 // chooseAnchors takes the oldest random peers, those in good standing first.

@@ -200,3 +200,6 @@ func (t *Tracker) Checkpoint() chain.Ref { return t.checkpoint }
 
 // Reading reports whether a job is reading final headers from disk.
 func (t *Tracker) Reading() bool { return t.loading || t.lookups > 0 }
+
+// Comparing reports whether a certificate is still being compared with a final header on disk.
+func (t *Tracker) Comparing() bool { return t.lookups > 0 }

@@ -60,6 +60,14 @@ func (m *Monitor) formerHeight() uint64 {
 	return 0
 }
 
+// BestKnown is a header, or the former head if that has been lost and could still beat it.
+func (m *Monitor) BestKnown(h *chain.Header) *chain.Header {
+	if m.outranks(m.floor.atStart, h) {
+		return m.floor.atStart
+	}
+	return h
+}
+
 // outranks reports whether a former block, which may be nil, could still take the head from another.
 func (m *Monitor) outranks(former, other *chain.Header) bool {
 	return former != nil && former.Beats(other) && !m.isRuledOut(former)

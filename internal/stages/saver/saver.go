@@ -123,6 +123,13 @@ func (s *Saver) SaveProgress() { s.next.progressed = true }
 // Hurry has the next commit start without lingering.
 func (s *Saver) Hurry() { s.next.urgent = true }
 
+// HurryQueued is Hurry if anything is lingering, and reports whether it was.
+func (s *Saver) HurryQueued() bool {
+	lingering := !s.next.empty() && !s.next.urgent
+	s.next.urgent = s.next.urgent || lingering
+	return lingering
+}
+
 // Flush is Hurry, and returns the count of commits at which all that is queued will be saved.
 func (s *Saver) Flush() uint64 {
 	s.Hurry()

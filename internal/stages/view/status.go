@@ -18,8 +18,10 @@ type Status struct {
 	Head      *chain.Header
 	Finalized *chain.Header
 	Base      chain.Ref
-	Target    chain.Ref // the best signed header known, attached or not
-	Certified chain.Ref // the highest certificate's block
+	Heaviest  *chain.Header // of the headers that are not ruled out, attached or not, or lost
+	TopFinal  chain.Ref     // the highest block that is known to be final, whether or not that is saved
+	Target    chain.Ref     // the best signed header known, attached or not
+	Certified chain.Ref     // the highest certificate's block
 	// Saved is the height up to which each stage is durable without a gap, on
 	// the best chain.
 	Saved struct{ Headers, Bodies, Diffs uint64 }

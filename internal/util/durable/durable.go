@@ -65,3 +65,20 @@ func Restore(fs vfs.FS, path string, nameless io.ReaderAt, size int64) (vfs.File
 	}
 	return f, nil
 }
+
+// MakeDir makes a directory, and any above it, whose names survive a power cut.
+func MakeDir(fs vfs.FS, dir string) error {
+	if info, err := fs.Stat(dir); err == nil && !info.IsDir() {
+		return errors.New("it is not a directory")
+	} else if err == nil || fs.PathDir(dir) == dir {
+		return nil
+	}
+	parent := fs.PathDir(dir)
+	if err := MakeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}

@@ -1,0 +1,129 @@
+package stages
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// A signer forgets what its node has confirmed. So unlike a peer, it is told what became
+// of each block and certificate that it has offered.
+
+// ErrRuledOut means that a block can never be on the final chain.
+var ErrRuledOut = errors.New("ruled out by finality")
+
+// Fate is what has become of a block that was offered.
+type Fate uint8
+
+const (
+	// Dropped means that the block was not kept, since there was no room for it.
+	Dropped Fate = iota
+	// Saving means that some of it is not durable yet.
+	Saving
+	// Saved means that all of it is, whether or not it has since proved invalid.
+	Saved
+	// Dead means that it was not kept, since it is invalid or follows an invalid block.
+	Dead
+	// RuledOut means that finality excludes it.
+	RuledOut
+	// Settled means that its height is final and has left memory. The View can read which block has it.
+	Settled
+)
+
+// FateOf says what has become of a block that was offered.
+func (s *Stages) FateOf(h *chain.Header) Fate {
+	n := s.tree.Get(h.Ref())
+	switch {
+	case s.RulesOut(h):
+		return RuledOut
+	case n == nil && s.finality.Settled(h.Height):
+		if s.saver.SavingOutsideTree() {
+			return Saving // it may be among the repairs
+		}
+		return Settled
+	case n == nil:
+		return Dropped
+	case n.Notes.Saved().Has(blockstore.Whole):
+		return Saved
+	case n.Notes.Held().Has(blockstore.Whole):
+		return Saving
+	case n.Dead():
+		return Dead
+	}
+	return Dropped
+}
+
+// Rejects reports whether a block is known to be invalid, or to follow one that is or that has lost.
+func (s *Stages) Rejects(block chain.Ref) bool {
+	n := s.tree.Get(block)
+	return n != nil && n.Dead()
+}
+
+// HoldsAttempt reports whether the block that an attempt on a parent has led to is saved or being saved.
+func (s *Stages) HoldsAttempt(parent chain.Ref, attempt uint64) bool {
+	for n := range s.tree.At(parent.Height + 1) {
+		if n.Parent == parent.Hash && n.Attempt == attempt && n.Segments > 0 && n.Notes.Held().Has(blockstore.Payload) {
+			return true
+		}
+	}
+	return false
+}
+
+// RulesOut reports whether the headers in memory show that finality excludes a block.
+func (s *Stages) RulesOut(h *chain.Header) bool {
+	for {
+		if s.finality.Excludes(h) || s.hasFinalRival(h.Ref()) || s.hasFinalRival(h.ParentRef()) {
+			return true
+		}
+		parent := s.tree.Get(h.ParentRef())
+		if parent == nil || !parent.Dead() {
+			return false
+		}
+		h = parent.Header
+	}
+}
+
+// RulesOutChildren reports whether no new child of a block can be on the final chain.
+func (s *Stages) RulesOutChildren(parent chain.Ref) bool {
+	if h := s.Header(parent); h != nil && s.RulesOut(h) {
+		return true
+	}
+	return parent.Height < s.tree.Root().Height || s.hasFinalRival(parent)
+}
+
+func (s *Stages) hasFinalRival(block chain.Ref) bool {
+	if top := s.finality.Top(); top.Height == block.Height {
+		return top != block
+	}
+	for n := range s.tree.At(block.Height) {
+		if n.Notes.Final() {
+			return n.Ref() != block
+		}
+	}
+	return false
+}
+
+// CertificateSaved reports whether a certificate that was offered is durable, or a higher
+// one that it does not contradict. If not, it hurries the next commit. It fails if a halt
+// has kept the certificate from being taken.
+func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
+	names := func(other *chain.Certificate) bool { return other != nil && other.Block == c.Block }
+	durable, taken := s.saver.Durable(), s.progress()
+	switch {
+	case names(durable.Conflict), names(durable.Certificate):
+		return true, nil
+	case names(taken.Conflict):
+	case taken.Conflict != nil && !names(taken.Certificate):
+		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
+	case s.finality.Comparing():
+		return false, nil
+	case durable.Certificate != nil && durable.Certificate.Block.Height >= c.Block.Height:
+		return true, nil
+	}
+	if s.saver.HurryQueued() {
+		s.loop.React()
+	}
+	return false, nil
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/rpc"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/wire"
+)
+
+func certificateOf(h *chain.Header) *chain.Certificate {
+	return chain.SignCertificate(keys.Genesis.Network(), h.Ref(), keys.FinalityKey)
+}
+
+// sealChild signs an empty block. Its weight tells it from its rivals.
+func sealChild(t *testing.T, parent *chain.Header, weight uint64) *seal.Sealed {
+	diff := chain.NewDiff(nil)
+	sealed, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: parent, Body: chain.NewBody([][]byte{{1}}, diff), Diff: diff, AddWeight: weight})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sealed
+}
+
+func TestAPowerCutJustAfterASubmissionKeepsIt(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	n := run(t, config(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}))))
+	afterPowerCut := func() *Node { return run(t, config(fs.CrashClone(vfs.CrashCloneCfg{}))) }
+	block := sealChild(t, n.head(), 1)
+	if err := block.SubmitTo(t.Context(), n); err != nil {
+		t.Fatal(err)
+	}
+	if head := afterPowerCut().head(); head.Ref() != block.Header.Ref() {
+		t.Errorf("it confirmed block %s, and came back at %s", block.Header.Ref(), head.Ref())
+	}
+	if err := n.SubmitCertificate(t.Context(), certificateOf(block.Header)); err != nil {
+		t.Fatal(err)
+	}
+	if final := afterPowerCut().Status().Certified; final != block.Header.Ref() {
+		t.Errorf("it confirmed a certificate for %s, and came back with one for %s", block.Header.Ref(), final)
+	}
+	if err := n.SubmitCertificate(t.Context(), certificateOf(sealChild(t, keys.Genesis.Block().Header, 2).Header)); err != nil {
+		t.Fatal(err)
+	}
+	if status := afterPowerCut().Status(); status.State != "halted" {
+		t.Errorf("it confirmed a conflicting certificate, and came back %s", status.State)
+	}
+}
+
+func TestABlockThatFinalityRulesOutIsAnErrorAndAHeldOneIsNot(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	submit := func(b *seal.Sealed) {
+		t.Helper()
+		if err := b.SubmitTo(t.Context(), n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var blocks []*seal.Sealed
+	for tip := n.head(); len(blocks) < 5; tip = blocks[len(blocks)-1].Header {
+		blocks = append(blocks, sealChild(t, tip, 5))
+		submit(blocks[len(blocks)-1])
+	}
+	lost := []*seal.Sealed{sealChild(t, blocks[1].Header, 1)}
+	lost = append(lost, sealChild(t, lost[0].Header, 1))
+	submit(lost[0])
+	submit(lost[1])
+	if err := n.SubmitCertificate(t.Context(), certificateOf(blocks[2].Header)); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "finality", func() bool { return n.Status().Finalized.Height == 3 })
+
+	for _, b := range blocks {
+		submit(b)
+	}
+	for _, b := range append(lost, sealChild(t, lost[1].Header, 99), sealChild(t, blocks[0].Header, 99), sealChild(t, blocks[1].Header, 99)) {
+		if err := n.SubmitBlock(t.Context(), b.Block); !errors.Is(err, stages.ErrRuledOut) {
+			t.Errorf("a rival at height %d got %v", b.Header.Height, err)
+		}
+		if err := n.SubmitSegment(t.Context(), b.Segments[0]); !errors.Is(err, stages.ErrRuledOut) {
+			t.Errorf("the segment of a rival at height %d got %v", b.Header.Height, err)
+		}
+	}
+}
+
+func TestANodeIsIsolatedUntilAPeerHasToldItTheTip(t *testing.T) {
+	peer := run(t, config(vfs.NewMem()))
+	tip := extend(t, peer)
+	if peer.Status().Isolated {
+		t.Error("the first node of a network says that it is isolated")
+	}
+	cfg := config(vfs.NewMem())
+	cfg.Pinned = peer.Addresses()[:1]
+	n := run(t, cfg)
+	await(t, "a peer", func() bool {
+		status := n.Status()
+		if !status.Isolated && status.Best.Ref() != tip.Ref() {
+			t.Fatalf("it is no longer isolated, and its best header is %s", status.Best.Ref())
+		}
+		return !status.Isolated
+	})
+	peer.Close()
+	await(t, "isolation", func() bool { return n.Status().Isolated })
+}
+
+func TestABanThatCannotBeSavedIsAnError(t *testing.T) {
+	var full atomic.Bool
+	n := run(t, config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && strings.HasPrefix(filepath.Base(op.Path), peersFile) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	ban := func(peers rpc.Peers) error {
+		peers.Ban(wire.PeerID{1}, time.Hour)
+		return nil
+	}
+	if err := n.orderPeers(ban); err != nil {
+		t.Fatal(err)
+	}
+	full.Store(true)
+	if err := n.orderPeers(ban); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("on a full disk it got %v", err)
+	}
+}
+
+// Its signer would otherwise take the head for the tip, and sign rivals of the lost blocks.
+func TestANodeThatHasLostBlocksStillReportsTheirTipAsTheBest(t *testing.T) {
+	cfg := outsideConfig(t)
+	n := run(t, cfg)
+	c := newOutsideChain(t, n)
+	c.growTo(20)
+	n.Close()
+	log, size := outsideLargest(t, cfg.DataDir, BlocksDir, "*.log")
+	if err := os.Truncate(log, size/2); err != nil {
+		t.Fatal(err)
+	}
+	if s := run(t, cfg).Status(); s.Head.Height == 20 || s.Best.Ref() != c.headers[20].Ref() {
+		t.Errorf("its head is %s, and its best header %s", s.Head, s.Best.Ref())
+	}
+}
