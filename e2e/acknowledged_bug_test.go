@@ -125,7 +125,7 @@ func (c *ackedChain) survives(signal syscall.Signal) {
 // looks again. So a block is lost, every later one is acknowledged but leads nowhere, and Finalize
 // then deletes the journal's copy, which is the only one. Each try is a race with one fsync.
 func TestBugAKillJustAfterAnAcknowledgedBlockHaltsTheChainForGood(t *testing.T) {
-	testmark.KnownBug(t, "B01")
+	testmark.Long(t)
 	for try := 0; try < 10 && !t.Failed(); try++ {
 		t.Run(fmt.Sprint(try), func(t *testing.T) { startAckedChain(t).survives(syscall.SIGKILL) })
 	}
@@ -134,7 +134,7 @@ func TestBugAKillJustAfterAnAcknowledgedBlockHaltsTheChainForGood(t *testing.T) 
 // The signer's machine is replaced, and the sequencer starts as soon as its new node answers. Open takes that
 // node's head, block 0, for the chain's. The node catches up, and then silently drops all that is signed.
 func TestBugASequencerThatStartsBeforeItsNodeHasSyncedSignsADeadBranchForEver(t *testing.T) {
-	testmark.KnownBug(t, "B02")
+	testmark.Long(t)
 	c := startAckedChain(t)
 	c.extend(10, 100)
 	c.settle()

@@ -65,7 +65,7 @@
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.
 - Streaming costs small blocks more than it gains: history blocks took 1.7 to 1.8 copies against 1.5, to save 35 ms at p99.
-- The journal of package `sequencer` is off by default, and the devnet does not use it. What its two fsyncs add to the lag has not been measured.
+- The devnet does not use the journal of package `sequencer`. What its two fsyncs add to the lag has not been measured.
 
 ## The state
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 )
 
 // GenerateKey writes a new key to a file that only its owner can read, as
@@ -24,10 +25,20 @@ func GenerateKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(pem.Encode(f, &pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), f.Sync(), f.Close()); err != nil {
+	err = errors.Join(pem.Encode(f, &pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), f.Sync(), f.Close(), syncDir(filepath.Dir(path)))
+	if err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return key, nil
+}
+
+// syncDir makes a new file's name survive a power cut.
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // ReadKey reads what GenerateKey wrote.

@@ -21,8 +21,9 @@ type Sealed struct {
 	Segments []*segment.Segment
 }
 
-// SubmitTo hands the block to a node, which publishes it. The payload goes once,
-// in the segments, unless the node cannot make the block of those.
+// SubmitTo hands the block to a node, which publishes it, and returns once the node has
+// saved it. It is safe to repeat. The payload goes once, in the segments, unless the
+// node cannot make the block of those.
 func (s *Sealed) SubmitTo(ctx context.Context, node Node) error {
 	if len(s.Segments) > 0 && s.submitInSegments(ctx, node) == nil {
 		return nil

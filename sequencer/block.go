@@ -154,8 +154,10 @@ func (b *Block) Abandon() {
 // Seal signs the block, makes it the head and hands it to the node. Signing never
 // waits for segments that are still on their way to the node.
 //
-// If the block was signed it is returned, even with an error. The node then did not
-// take it, and it must be handed over again with SubmitTo. Otherwise it is abandoned.
+// Success means that the node has durably saved the block. If it is returned with an error,
+// it is signed, in the journal and the head, but the node has not confirmed it. The next
+// Seal, Extend or Open hands it over again. If none is returned it is abandoned, and nobody
+// has seen its header: the error may be ErrNodeBehind, or a failure of the key or the journal.
 func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
 	// The header's time is when the last bytes were known, so that the lag which
 	// nodes report includes what is left of the sequencer's work.
@@ -169,26 +171,21 @@ func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
 	b.applying.Wait()
 
 	s := b.sequencer
-	if b.stream == nil {
-		sealed, err := s.Extend(ctx, d)
-		if len(sealed) == 0 {
-			return nil, err
+	sign, submit := seal.Sequencer{Key: s.cfg.Key}.Seal, s.submit
+	if b.stream != nil {
+		submit = b.stream.finish
+		sign = func(d seal.Draft) (*seal.Sealed, error) {
+			fields := d.Fields()
+			fields.TimeMs = uint64(signedAt.UnixMilli())
+			fields.Attempt = b.stream.attempt
+			fields.Segments = uint16(len(b.contents))
+			block, err := d.Sign(fields, s.cfg.Key)
+			return &seal.Sealed{Block: block}, err
 		}
-		return sealed[0], err
 	}
-	sealed, err := s.produce(ctx, []seal.Draft{d}, func(d seal.Draft) (*seal.Sealed, error) {
-		fields := d.Fields()
-		fields.TimeMs = uint64(signedAt.UnixMilli())
-		fields.Attempt = b.stream.attempt
-		fields.Segments = uint16(len(b.contents))
-		block, err := d.Sign(fields, s.cfg.Key)
-		return &seal.Sealed{Block: block}, err
-	})
+	sealed, err := s.extend(ctx, []seal.Draft{d}, sign, submit)
 	if len(sealed) == 0 {
 		return nil, err
 	}
-	if err := s.save(sealed); err != nil {
-		return sealed[0], err
-	}
-	return sealed[0], b.stream.finish(ctx, sealed[0])
+	return sealed[0], err
 }

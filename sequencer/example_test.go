@@ -7,6 +7,7 @@ import (
 	"log"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -51,7 +52,7 @@ func Example() {
 	rpc := client.New(own.SubmitURL())
 	defer rpc.Close()
 
-	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: key, Node: rpc, Stream: true})
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: key, Node: rpc, Journal: filepath.Join(dir, "journal"), Stream: true})
 	check(err)
 	defer s.Close()
 

@@ -1,15 +1,16 @@
 package sequencer
 
 import (
-	"context"
+	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
@@ -24,9 +25,11 @@ const (
 // Each file has the blocks that were signed together: for each its header, body and diff.
 // A nil journal keeps nothing.
 type journal struct {
-	fs      vfs.FS
-	dir     string
-	batches []batch // in the order of signing
+	fs       vfs.FS
+	dir      string
+	genesis  *chain.Genesis
+	batches  []batch        // in the order of signing
+	lastRead []*chain.Block // see block
 }
 
 // batch names a file by its place in that order, and the height of its last block.
@@ -36,22 +39,21 @@ func (j *journal) path(b batch) string {
 	return j.fs.PathJoin(j.dir, fmt.Sprintf(batchName, b.number, b.height))
 }
 
-func openJournal(fs vfs.FS, dir string) (*journal, error) {
+// openJournal lists a directory that the caller has made and locked.
+func openJournal(fs vfs.FS, dir string, genesis *chain.Genesis) (*journal, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
 	names, err := fs.List(dir)
-	j := &journal{fs: fs, dir: dir}
+	j := &journal{fs: fs, dir: dir, genesis: genesis}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		var b batch
 		if _, err := fmt.Sscanf(name, batchName, &b.number, &b.height); err == nil {
 			j.batches = append(j.batches, b)
 		}
 	}
-	return j, errors.Join(err, durable.SyncDir(fs, fs.PathDir(dir)))
+	// A crash may have left a name unsaved, and its blocks are about to be handed over.
+	return j, errors.Join(err, durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
 }
 
 // save returns once the blocks are durable.
@@ -90,7 +92,8 @@ func (j *journal) forget(height uint64) {
 	}
 }
 
-func (j *journal) read(b batch, genesis *chain.Genesis) (blocks []*chain.Block, _ error) {
+// read returns a file's blocks, including any whose key has since been retired.
+func (j *journal) read(b batch) (blocks []*chain.Block, _ error) {
 	file, err := j.fs.Open(j.path(b))
 	if err != nil {
 		return nil, err
@@ -100,10 +103,10 @@ func (j *journal) read(b batch, genesis *chain.Genesis) (blocks []*chain.Block, 
 	if err != nil {
 		return nil, err
 	}
-	damaged := fmt.Errorf("%s is damaged; once the node is at the tip, remove the journal", j.path(b))
+	damaged := fmt.Errorf("%s is damaged, or is signed with a key that this genesis does not list; check the genesis, or remove the journal once the node is at the tip", j.path(b))
 	for len(data) > 0 {
 		h, err := chain.DecodeHeader(data[:min(len(data), chain.HeaderBytes)])
-		if err != nil || genesis.VerifyHeader(h) != nil || len(data) < chain.HeaderBytes+h.PayloadBytes() {
+		if err != nil || !j.signedWithAnyKey(h) || len(data) < chain.HeaderBytes+h.PayloadBytes() {
 			return nil, damaged
 		}
 		payload := data[chain.HeaderBytes:][:h.PayloadBytes()]
@@ -119,39 +122,63 @@ func (j *journal) read(b batch, genesis *chain.Genesis) (blocks []*chain.Block, 
 	return blocks, nil
 }
 
-// unadopted lists the blocks that lead from the node's chain to the last one signed,
-// lowest first. There are none if the node's head is as good, or finality rules them out.
-func (j *journal) unadopted(ctx context.Context, cfg *Config, status api.Status) (path []*chain.Block, _ error) {
-	if j == nil || len(j.batches) == 0 {
-		return nil, nil
-	}
-	head, err := cfg.Node.Header(ctx, api.AtHeight(status.Head.Height))
-	if err != nil {
-		return nil, err
-	}
-	for _, b := range slices.Backward(j.batches) {
-		blocks, err := j.read(b, cfg.Genesis)
-		if err != nil {
-			return nil, err
+func (j *journal) signedWithAnyKey(h *chain.Header) bool {
+	hash := h.Hash()
+	return h.Network == j.genesis.Network() && slices.ContainsFunc(j.genesis.Sequencers, func(s chain.Sequencer) bool {
+		return ed25519.Verify(ed25519.PublicKey(s.PublicKey), hash[:], h.Signature())
+	})
+}
+
+// entry is a header in the journal, and the file that has its block.
+type entry struct {
+	*chain.Header
+	batch batch
+}
+
+// newestFirst yields the headers in the reverse order of signing. It leaves out those that
+// were signed with a key after its retirement, by a sequencer that missed the rotation:
+// no node with this genesis takes them.
+func (j *journal) newestFirst() iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		if j == nil {
+			return
 		}
-		for _, block := range slices.Backward(blocks) {
-			h := block.Header
-			switch {
-			case len(path) > 0 && h.Ref() != path[0].Header.ParentRef():
-				continue // it is of a branch that was left
-			case len(path) == 0 && !h.Beats(head), h.Height <= status.Finalized.Height:
-				return nil, nil
+		for _, b := range slices.Backward(j.batches) {
+			blocks, err := j.read(b)
+			if err != nil {
+				yield(entry{}, err)
+				return
 			}
-			path = slices.Insert(path, 0, block)
-			if h.Height-1 > head.Height {
-				continue
-			}
-			own, err := cfg.Node.Header(ctx, api.AtHeight(h.Height-1))
-			if err != nil || own.Hash() == h.Parent {
-				return path, err
+			for _, block := range slices.Backward(blocks) {
+				if j.genesis.VerifyHeader(block.Header) == nil && !yield(entry{block.Header, b}, nil) {
+					return
+				}
 			}
 		}
 	}
-	return nil, fmt.Errorf("block %s was signed, but the node is at block %s and lacks its ancestors; wait until it has caught up",
-		path[len(path)-1].Header.Ref(), head.Ref())
+}
+
+// last is the header that was signed last, or nil.
+func (j *journal) last() (*chain.Header, error) {
+	for e, err := range j.newestFirst() {
+		return e.Header, err
+	}
+	return nil, nil
+}
+
+// block reads an entry's block. Files are read whole, so the last one is remembered.
+func (j *journal) block(e entry) (_ *chain.Block, err error) {
+	find := func() int {
+		return slices.IndexFunc(j.lastRead, func(b *chain.Block) bool { return b.Header.Hash() == e.Hash() })
+	}
+	if find() < 0 {
+		j.lastRead, err = j.read(e.batch)
+	}
+	i := find()
+	if i < 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s no longer has block %s", j.path(e.batch), e.Ref()))
+	}
+	block := j.lastRead[i]
+	j.lastRead = j.lastRead[i+1:]
+	return block, nil
 }

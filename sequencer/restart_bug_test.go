@@ -18,7 +18,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/seams"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -84,7 +83,7 @@ func (r *restartRig) startOwn() {
 
 // openSigner is a start of the signer's process, which remembers nothing but its journal.
 func (r *restartRig) openSigner(journal string) error {
-	s, err := sequencer.Open(r.Context(), sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit, Journal: journal})
+	s, err := sequencer.Open(r.Context(), sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit, Journal: journal, NoJournal: journal == ""})
 	if err == nil {
 		r.signer, r.unsettled = s, nil
 		r.watcher = seal.Watcher{Network: network.Genesis.Network(), Key: network.FinalityKey}
@@ -168,7 +167,6 @@ func (r *restartRig) carryOn(journal string, lost *seal.Sealed) {
 // The node accepts a block before it is saved. If it then stops, the running sequencer never
 // hands that block over again, and the node accepts its descendants without a word.
 func TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain(t *testing.T) {
-	testmark.KnownBug(t, "B01")
 	r, journal := newRestartRig(t), t.TempDir()
 	r.must(r.openSigner(journal))
 	r.run(8, 1000)
@@ -188,11 +186,8 @@ func TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain(t *testing.T) {
 // Open builds on whatever its node has, though that node says that it is still syncing.
 // Here the node's disk has been replaced, and the signer is started before it has caught up.
 func TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B02")
 	r := newRestartRig(t)
-	if err := r.openSigner(""); err != nil {
-		t.Skip("a sequencer now needs a journal:", err)
-	}
+	r.must(r.openSigner(""))
 	r.run(40, 1_000_000)
 	final := r.peer.Status().Finalized
 	r.must(r.signer.Close())
@@ -220,17 +215,19 @@ func TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks(t *testi
 	t.Errorf("the other node is %s: %s", r.peer.Status().State, r.peer.Status().Reason)
 }
 
-// Without a journal, which is the default, a block that Seal confirmed is lost with the node's
-// last write, and the next start signs another at its height.
+// There is no doing without a journal by default. Even without one, a block that Seal confirmed
+// is not lost with the node's last write, so the next start signs no other at its height.
 func TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight(t *testing.T) {
-	testmark.KnownBug(t, "B02")
 	r := newRestartRig(t)
 	config := sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit, Dir: t.TempDir()}
+	if signer, err := sequencer.Open(t.Context(), config); err == nil {
+		signer.Close()
+		t.Error("it opened without a journal, though nobody asked for that")
+	}
+	config.NoJournal = true
 	var err error
 	r.signer, err = sequencer.Open(t.Context(), config)
-	if err != nil {
-		t.Skip("a sequencer now needs a journal:", err)
-	}
+	r.must(err)
 	r.run(3, 1000)
 	r.diskFull.Store(true)
 	first, err := r.seal(1000)
@@ -259,7 +256,6 @@ func TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight(t *testing.T) {
 // Neither Dir nor Journal is locked, so a second copy of the signer runs beside the first,
 // as when a supervisor starts one before the last has ended.
 func TestBugTwoSequencersShareOneJournal(t *testing.T) {
-	testmark.KnownBug(t, "B02")
 	r, dir := newRestartRig(t), t.TempDir()
 	config := sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: r.submit,
 		Dir: filepath.Join(dir, "state"), Journal: filepath.Join(dir, "journal")}

@@ -5,6 +5,16 @@
 // Ordering and executing transactions is the caller's job: Begin a block, Append
 // each transaction with the writes that it made, and then Seal or Abandon.
 //
+// # Rivals and lost blocks
+//
+// A sequencer never signs a rival of a block by accident, and never lets a block be lost:
+//
+//   - Each block is saved in a locked journal before anyone sees it, and stays there
+//     until the node reports it as finalized.
+//   - Before each block, the node is handed again whatever it lacks.
+//   - Nothing is signed while the node knows of a header or a certificate beyond what
+//     this sequencer has signed. Open also waits until the node has heard from a peer.
+//
 // # Streaming
 //
 // With Config.Stream, a block's contents are published in signed segments while it
@@ -22,15 +32,20 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
 )
+
+const lockName = "LOCK"
 
 // Node is the sequencer's own node: a *client.Client of its --submit port or its
 // admin socket.
@@ -41,7 +56,7 @@ type Node interface {
 	Block(context.Context, api.BlockID) (*chain.Block, error)
 }
 
-// Config is a sequencer's settings. Genesis, Key and Node are required.
+// Config is a sequencer's settings. Genesis, Key, Node and Journal are required.
 type Config struct {
 	Genesis *chain.Genesis
 	// Key is an Ed25519 key. It is used by two goroutines at once when streaming.
@@ -52,10 +67,15 @@ type Config struct {
 	// the whole chain, which the node must then have kept.
 	Dir string
 	// Journal is a directory in which each block is saved before it is handed over, until
-	// Finalize passes it. That adds two fsyncs to every block's lag. Empty saves nothing, so
-	// that after a crash a block which the node had not saved may get a rival.
+	// it is final. That adds two fsyncs to every block's lag. It is locked, as is Dir.
 	Journal string
 	FS      vfs.FS // of both directories; nil means the operating system's
+	// NoJournal does without one. After a crash, a block that the node had published but
+	// not saved may then get a rival, and one that the node loses cannot be handed over again.
+	NoJournal bool
+	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
+	// header. It is for development, and for a chain whose last blocks are lost for good.
+	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	Replayed func(*chain.Block)
 
@@ -69,64 +89,106 @@ type Sequencer struct {
 	cfg     Config
 	state   *state.Store
 	journal *journal
+	locks   []io.Closer
 	head    *chain.Header // the block that the state is at
 	open    *Block        // nil unless a block is being built
 	// begunOn is the parent of the last block that was begun. If it is still the head,
 	// that block was not sealed.
 	begunOn *chain.Header
+
+	// heaviest is the best block that this sequencer has signed or carried on from. After
+	// Unwind it may not be the head. A header that beats it is another signer's.
+	heaviest api.Tip
+	// unconfirmed is the last blocks up to the head that the node has not said are saved.
+	unconfirmed []*seal.Sealed
+	// The journal forgets up to the lower of what the caller and the node have called final.
+	callerFinal, nodeFinal uint64
+	refusal                error // why the node was unfit to build on when it last answered
+	failed                 error // of the journal, after which nothing is signed
 }
 
-// Open carries on from the node's head, or from the last block in the journal if that is
-// better. It then hands the node the blocks that it lacks.
+// Open carries on from the last block in the journal, and hands the node the blocks that it
+// lacks, or from the node's head if that is better. If the node is behind the chain, or cannot
+// tell, Open waits a few seconds for it and then fails with ErrNodeBehind.
 func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
+	if cfg.NoJournal == (cfg.Journal != "") {
+		return nil, errors.New("a sequencer needs either a Journal directory, or NoJournal, with which a crash may give a block a rival")
+	}
 	cfg.Pace = cmp.Or(cfg.Pace, segment.DefaultPace)
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
-	journal, err := openJournal(cfg.FS, cfg.Journal)
-	if err != nil {
-		return nil, fmt.Errorf("opening the sequencer's journal: %w", err)
+	s := &Sequencer{cfg: cfg}
+	if err := s.openDirs(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
-	if cfg.Dir == "" {
-		cfg.FS, cfg.Dir = vfs.NewMem(), "state"
-	}
-	store, err := state.Open(state.Options{FS: cfg.FS, Dir: cfg.Dir, Genesis: cfg.Genesis.Block().Header.Ref()})
-	if err != nil {
-		return nil, err
-	}
-	s := &Sequencer{cfg: cfg, state: store, journal: journal}
 	if err := s.catchUp(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("bringing the sequencer's state to its node's head: %w", err), store.Close())
+		return nil, errors.Join(fmt.Errorf("bringing the sequencer's state to its node's head: %w", err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Sequencer) catchUp(ctx context.Context) error {
-	status, err := s.cfg.Node.Status(ctx)
-	if err != nil {
-		return err
+func (s *Sequencer) openDirs() (err error) {
+	fs, stateDir := s.cfg.FS, s.cfg.Dir
+	for _, dir := range slices.Compact([]string{s.cfg.Journal, stateDir}) {
+		if err := s.lock(dir); err != nil {
+			return err
+		}
 	}
-	unadopted, err := s.journal.unadopted(ctx, &s.cfg, status)
+	s.journal, err = openJournal(fs, s.cfg.Journal, s.cfg.Genesis)
+	if err != nil {
+		return fmt.Errorf("opening the sequencer's journal: %w", err)
+	}
+	if stateDir == "" {
+		fs, stateDir = vfs.NewMem(), "state"
+	}
+	store, err := state.Open(state.Options{FS: fs, Dir: stateDir, Genesis: s.cfg.Genesis.Block().Header.Ref()})
+	if err == nil {
+		s.state = store
+	}
+	return err
+}
+
+// lock makes a directory, unless its name is empty, and keeps other sequencers out of it.
+func (s *Sequencer) lock(dir string) error {
+	if dir == "" {
+		return nil
+	}
+	if err := durable.MakeDir(s.cfg.FS, dir); err != nil {
+		return fmt.Errorf("cannot use the directory %s: %w", dir, err)
+	}
+	lock, err := s.cfg.FS.Lock(s.cfg.FS.PathJoin(dir, lockName))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s, which another sequencer may be using: %w", dir, err)
+	}
+	s.locks = append(s.locks, lock)
+	return nil
+}
+
+func (s *Sequencer) catchUp(ctx context.Context) error {
+	status, unadopted, err := s.awaitNode(ctx)
 	if err != nil {
 		return err
 	}
 	shared := status.Head.Height
 	if len(unadopted) > 0 {
-		shared = unadopted[0].Header.Height - 1
+		shared = unadopted[0].Height - 1
 	}
 	if err := s.rejoin(ctx, shared); err != nil {
 		return err
 	}
 	s.state.Finalize(status.Finalized.Height)
-	return s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
+	err = s.state.Apply(ctx, func(yield func(state.Block, error) bool) {
 		for s.head.Height < shared+uint64(len(unadopted)) {
 			var block *chain.Block
 			var err error
 			if s.head.Height < shared {
 				block, err = s.nextOfNode(ctx)
 			} else {
-				block = unadopted[s.head.Height-shared]
-				err = errors.Join(block.Header.CheckParent(s.head), s.cfg.Node.SubmitBlock(ctx, block))
+				block, err = s.submitAgain(ctx, unadopted[s.head.Height-shared])
+			}
+			if err == nil {
+				err = block.Header.CheckParent(s.head)
 			}
 			if err != nil {
 				yield(state.Block{}, err)
@@ -141,6 +203,8 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 			}
 		}
 	})
+	s.heaviest = api.TipOf(s.head)
+	return err
 }
 
 // rejoin unwinds the state to its last block that is on the node's chain.
@@ -161,13 +225,21 @@ func (s *Sequencer) nextOfNode(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return block, errors.Join(s.cfg.Genesis.VerifyHeader(block.Header), block.Header.CheckParent(s.head), block.Check())
+	return block, errors.Join(s.cfg.Genesis.VerifyHeader(block.Header), block.Check())
 }
 
-// Close abandons any open block, and saves the state.
-func (s *Sequencer) Close() error {
+// Close abandons any open block, saves the state, and unlocks the directories.
+func (s *Sequencer) Close() (err error) {
 	s.abandon()
-	return s.state.Close()
+	if s.state != nil {
+		err = s.state.Close()
+	}
+	for _, lock := range s.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	s.locks = nil
+	s.failed = errors.New("the sequencer is closed")
+	return err
 }
 
 func (s *Sequencer) abandon() {
@@ -179,11 +251,15 @@ func (s *Sequencer) abandon() {
 // Head is the last block that was signed, on which the next is built.
 func (s *Sequencer) Head() *chain.Header { return s.head }
 
-// Finalize gives up unwinding below a height. Until then the state keeps what
-// each block overwrote, and the journal keeps the block.
+// Finalize gives up unwinding below a height. Until then the state keeps what each block
+// overwrote. The journal keeps a block until the node too reports it as finalized.
 func (s *Sequencer) Finalize(height uint64) {
+	if s.failed != nil {
+		return
+	}
 	s.state.Finalize(height)
-	s.journal.forget(height)
+	s.callerFinal = max(s.callerFinal, height)
+	s.journal.forget(min(s.callerFinal, s.nodeFinal))
 }
 
 var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
@@ -192,6 +268,9 @@ var errNotAnAncestor = errors.New("not an ancestor of the sequencer's head")
 // to sign another branch. Nodes follow that once it is the heavier.
 func (s *Sequencer) Unwind(to *chain.Header) error {
 	s.abandon()
+	if s.failed != nil {
+		return s.failed
+	}
 	view, err := s.state.View(to.Height)
 	if err != nil {
 		return fmt.Errorf("unwinding to block %s: %w", to.Ref(), err)
@@ -207,6 +286,7 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 		}
 	}
 	s.head = to
+	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	return nil
 }
 
@@ -214,28 +294,44 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 // each draft's Parent and StateRoot. Many final blocks, as of an imported history,
 // go much faster together than one by one.
 //
-// It returns the blocks that were signed, even with an error. The last is the head.
-// Any that the node did not take must be handed over again with SubmitTo. It is given
-// none that the journal has failed to save.
+// It returns the blocks that were signed, even with an error, which means what it does
+// for Block.Seal. The last is the head. With no drafts, it only hands over what the node lacks.
 func (s *Sequencer) Extend(ctx context.Context, drafts ...seal.Draft) ([]*seal.Sealed, error) {
 	s.abandon()
-	sealed, err := s.produce(ctx, drafts, seal.Sequencer{Key: s.cfg.Key}.Seal)
-	if saveErr := s.save(sealed); saveErr != nil {
-		return sealed, errors.Join(err, saveErr)
-	}
-	for _, block := range sealed {
-		if submitErr := block.SubmitTo(ctx, s.cfg.Node); submitErr != nil {
-			return sealed, errors.Join(err, submitErr)
-		}
-	}
-	return sealed, err
+	return s.extend(ctx, drafts, seal.Sequencer{Key: s.cfg.Key}.Seal, s.submit)
 }
 
-func (s *Sequencer) save(sealed []*seal.Sealed) error {
-	if err := s.journal.save(sealed); err != nil {
-		return fmt.Errorf("saving block %s in the journal: %w", s.head.Ref(), err)
+// extend is the one way by which a block is made: check the node, sign, save in the journal, hand over.
+func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(seal.Draft) (*seal.Sealed, error),
+	submit func(context.Context, *seal.Sealed) error) ([]*seal.Sealed, error) {
+	if s.failed != nil {
+		return nil, s.failed
 	}
-	return nil
+	// A node that is down for a moment does not stop the signing, for nobody sees the
+	// blocks until it is back and has been checked.
+	nodeErr := s.checkNode(ctx)
+	if s.refusal != nil {
+		return nil, s.refusal
+	}
+	if nodeErr != nil && len(s.unconfirmed) >= maxUnconfirmed {
+		return nil, fmt.Errorf("not signing, since the node has yet to take the last %d blocks: %w", len(s.unconfirmed), nodeErr)
+	}
+	parent := s.head
+	sealed, err := s.produce(ctx, drafts, sign)
+	if saveErr := s.journal.save(sealed); saveErr != nil {
+		// Nothing is known about what is on disk, so only Open can tell which blocks count.
+		s.failed = fmt.Errorf("saving block %s in the journal: %w; nobody has seen it, and the sequencer must be opened again", s.head.Ref(), saveErr)
+		s.head = parent
+		return nil, s.failed
+	}
+	s.unconfirmed = append(s.unconfirmed, sealed...)
+	if head := api.TipOf(s.head); head.Beats(s.heaviest) {
+		s.heaviest = head
+	}
+	if nodeErr == nil {
+		nodeErr = s.submitUnconfirmed(ctx, submit)
+	}
+	return sealed, errors.Join(err, nodeErr)
 }
 
 // produce moves the head over drafts, signing each once its root is known.
@@ -252,6 +348,9 @@ func (s *Sequencer) produce(ctx context.Context, drafts []seal.Draft, sign func(
 	err := s.state.Produce(ctx, diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 		d := drafts[i]
 		d.Parent, d.StateRoot = parent, root
+		if !s.cfg.Genesis.SequencerKey(parent.Height + 1).Equal(s.cfg.Key.Public()) {
+			return chain.Ref{}, fmt.Errorf("not sealing block %d: the genesis lists another key for that height", parent.Height+1)
+		}
 		block, err := sign(d)
 		if err != nil {
 			return chain.Ref{}, err

@@ -43,6 +43,7 @@ type fakeNode struct {
 	mu       sync.Mutex
 	blocks   []*chain.Block
 	segments []*segment.Segment // of the latest attempt
+	final    uint64             // the height that it reports as finalized
 	whole    int                // blocks that came with their payload
 	stall    chan struct{}      // if set, segments wait until it is closed
 }
@@ -90,7 +91,7 @@ func (n *fakeNode) adopt(b *chain.Block) error {
 }
 
 func (n *fakeNode) Status(context.Context) (api.Status, error) {
-	return api.Status{Head: n.blocks[len(n.blocks)-1].Header.Ref()}, nil
+	return api.Status{Head: n.blocks[len(n.blocks)-1].Header.Ref(), Finalized: n.blocks[n.final].Header.Ref()}, nil
 }
 
 func (n *fakeNode) Block(_ context.Context, at api.BlockID) (*chain.Block, error) {
@@ -156,7 +157,7 @@ func withRig(t *testing.T, stream bool, test func(*rig)) {
 		r := &rig{T: t, workload: refchain.New(1, refchain.Reference), state: map[string][]byte{}}
 		r.node = &fakeNode{blocks: []*chain.Block{network.Genesis.Block()}}
 		r.key = &watchedKey{Signer: network.SequencerKey}
-		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", Stream: stream, Pace: pace}
+		r.cfg = sequencer.Config{Genesis: network.Genesis, Key: r.key, Node: r.node, FS: vfs.NewMem(), Dir: "state", NoJournal: true, Stream: stream, Pace: pace}
 		r.open()
 		defer func() { r.check(r.Close()) }()
 		test(r)
@@ -324,7 +325,7 @@ func TestOpenCarriesOnFromTheNodesChain(t *testing.T) {
 func (r *rig) journalled() *vfs.MemFS {
 	r.check(r.Close())
 	fs := vfs.NewCrashableMem()
-	r.cfg.FS, r.cfg.Journal = fs, "journal"
+	r.cfg.FS, r.cfg.Journal, r.cfg.NoJournal = fs, "journal", false
 	r.open()
 	return fs
 }
@@ -357,15 +358,24 @@ func TestTheJournalShrinksWithFinalityAndStopsASequencerWhoseNodeIsFarBehind(t *
 	withRig(t, false, func(r *rig) {
 		fs := r.journalled()
 		for range 4 {
-			r.Finalize(r.seal(r.build()).Header.Height)
+			r.node.final = r.seal(r.build()).Header.Height
+			r.Finalize(r.node.final)
 		}
-		if names, _ := fs.List("journal"); len(names) != 1 {
+		if names := signedFiles(fs); len(names) != 1 {
 			r.Fatal("the journal has", names)
 		}
-		cfg := r.cfg
-		cfg.Dir, r.node.blocks = "", r.node.blocks[:2]
+		r.check(r.Close())
+		cfg, all := r.cfg, r.node.blocks
+		cfg.Dir, r.node.blocks, r.node.final = "", all[:2], 0
 		if _, err := sequencer.Open(r.Context(), cfg); err == nil || !strings.Contains(err.Error(), "caught up") {
 			r.Fatal(err)
 		}
+		r.node.blocks = all
+		r.open()
 	})
+}
+
+func signedFiles(fs vfs.FS) []string {
+	names, _ := fs.List("journal")
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".signed") })
 }

@@ -26,7 +26,8 @@ var (
 	submit       = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
 	genesisFile  = flag.String("genesis", "genesis.json", "the chain's genesis file")
 	stream       = flag.Bool("stream", false, "publish transactions while their block is being built")
-	journal      = flag.String("journal", "", "a directory that keeps signed blocks, so that a crash gives none a rival")
+	journal      = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival")
+	allowRivals  = flag.Bool("allow-rivals", false, "start even if the node has no peer, or knows of a block that it cannot get")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")
 )
@@ -52,7 +53,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	node := client.New(*submit)
-	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal})
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal, AllowRivals: *allowRivals})
 	if err != nil {
 		return err
 	}

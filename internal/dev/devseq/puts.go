@@ -26,6 +26,9 @@ func (s *Sequencer) Put(key, value []byte) (uint64, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.failed != nil {
+		return 0, api.ErrRejected.With("the sequencer has stopped: %v", s.failed)
+	}
 	if !s.puts.add(key, value) {
 		return 0, api.ErrLimit.With("%d blocks of puts are waiting already", maxBatches)
 	}

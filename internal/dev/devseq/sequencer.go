@@ -83,6 +83,9 @@ func Open(ctx context.Context, cfg Config, node Node) (*Sequencer, error) {
 		Dir:      cfg.Dir,
 		Replayed: s.replayed,
 		Stream:   cfg.Stream,
+		// A devnet must come back however it was stopped, and its sequencer starts before any peer.
+		NoJournal:   true,
+		AllowRivals: true,
 	})
 	if err != nil {
 		return nil, err
