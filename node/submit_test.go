@@ -14,9 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -64,8 +68,20 @@ func TestAPowerCutJustAfterASubmissionKeepsIt(t *testing.T) {
 	}
 }
 
+// countedPropagation counts the blocks and segments that are published.
+type countedPropagation struct {
+	core.Propagation
+	count *atomic.Int32
+}
+
+func (p countedPropagation) Publish(*chain.Block)            { p.count.Add(1) }
+func (p countedPropagation) PublishSegment(*segment.Segment) { p.count.Add(1) }
+
 func TestABlockThatFinalityRulesOutIsAnErrorAndAHeldOneIsNot(t *testing.T) {
-	n := run(t, config(vfs.NewMem()))
+	var published atomic.Int32
+	n := run(t, seams.With(config(nil), seams.Seams{FS: vfs.NewMem(), Policies: func(c *core.Config, _ *p2p.Network) {
+		c.Propagation = func(c *core.Core) core.Propagation { return countedPropagation{core.Relay(c), &published} }
+	}}))
 	submit := func(b *seal.Sealed) {
 		t.Helper()
 		if err := b.SubmitTo(t.Context(), n); err != nil {
@@ -86,16 +102,17 @@ func TestABlockThatFinalityRulesOutIsAnErrorAndAHeldOneIsNot(t *testing.T) {
 	}
 	await(t, "finality", func() bool { return n.Status().Finalized.Height == 3 })
 
+	published.Store(0)
 	for _, b := range blocks {
 		submit(b)
 	}
 	for _, b := range append(lost, sealChild(t, lost[1].Header, 99), sealChild(t, blocks[0].Header, 99), sealChild(t, blocks[1].Header, 99)) {
-		if err := n.SubmitBlock(t.Context(), b.Block); !errors.Is(err, stages.ErrRuledOut) {
+		if err := b.SubmitTo(t.Context(), n); !errors.Is(err, stages.ErrRuledOut) {
 			t.Errorf("a rival at height %d got %v", b.Header.Height, err)
 		}
-		if err := n.SubmitSegment(t.Context(), b.Segments[0]); !errors.Is(err, stages.ErrRuledOut) {
-			t.Errorf("the segment of a rival at height %d got %v", b.Header.Height, err)
-		}
+	}
+	if count := published.Load(); count > 0 {
+		t.Errorf("it published %d blocks or segments that it held or had ruled out", count)
 	}
 }
 
