@@ -60,7 +60,6 @@
 
 - `stream-thin-link` is met narrowly, in three runs. `stream-sybil-30` has only had trials ([results](../results/relay.md)).
 - A segment that the sequencer signed and never handed over delays its block by about 4 s, until nodes fetch it by hash.
-- Data for a rival branch does not renew a refusal of queries (seed 70123 of the streamed swarm). Promise 3 could be read as asking for that.
 - Each speculative pass leaves undo records, so on a streamed chain a proof 31 blocks back takes five times as long. The passes of a block could be merged into one record.
 - Joining a block from its segments takes 2.8 ms after the last has come. Most of that could be done as they arrive.
 - The simulator takes a header's word for which attempt it is, so it undercharges a block that differs from its stream.

@@ -295,7 +295,6 @@ func TestBugAHeadThatFinalityRuledOutComesBackAfterAPowerCut(t *testing.T) {
 // Promise 3: a node is syncing while it fetches a heavier chain that needs over 3 blocks
 // and spans over 6 s. One heavier header whose block never comes switches that off for reorgs.
 func TestBugAWithheldHeaderLetsANodeAnswerThroughADeepReorg(t *testing.T) {
-	testmark.KnownBug(t, "B16")
 	for _, withheld := range []bool{false, true} {
 		t.Run(fmt.Sprint("a header is withheld: ", withheld), func(t *testing.T) {
 			w := newWorld()
@@ -381,7 +380,6 @@ func TestBugARemovedCheckpointComesBackAtTheNextStart(t *testing.T) {
 // never renew that. Here each header leads by less than 10 s of the real chain, so the refusal
 // never lapses, the chain is never noted as withheld, and the next header begins another.
 func TestBugHeadersAloneKeepANodeRefusingQueries(t *testing.T) {
-	testmark.KnownBug(t, "B62")
 	w := newWorld()
 	tip := w.grow(w.genesis, 200, everyTwoSeconds)
 	withheld := w.grow(w.grow(tip.at(10), 1, everyTwoSeconds), 200, everyTwoSeconds)

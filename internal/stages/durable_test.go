@@ -160,3 +160,14 @@ func TestAFormerHeadThatIsRuledOutHoldsNoStartBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAReturningNodeThatHearsNothingNewSkipsAfterThirtySeconds(t *testing.T) {
+	n, _, tip := returning(t, stages.Config{}, true)
+	n.certify(tip.at(80))
+	n.announce(tip)
+	n.cutPower()
+	n.pass(31 * time.Second)
+	if s := n.Status(); !s.Snapshot {
+		t.Fatalf("it is %s (%s)", s.Mode, s.Reason)
+	}
+}

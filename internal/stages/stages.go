@@ -239,5 +239,6 @@ func (s *Stages) markRecovered() {
 		s.applier.Recovered()
 		s.publish()
 		s.view.MarkRecovered()
+		s.loop.After(0, func() {}) // for the steps that have waited for this
 	}
 }

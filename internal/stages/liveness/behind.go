@@ -2,9 +2,11 @@ package liveness
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 )
 
@@ -84,62 +86,112 @@ func (m *Monitor) isBehind() bool {
 	if m.inDoubt() || m.unlinkedBlocks() > blocktree.TipBlocks || m.finality.Top().Height > m.head.Height()+distantBlocks {
 		return true
 	}
-	top, inTree := m.headers.Heaviest(), m.tree.Heaviest()
-	if top != inTree.Header && isFar(top, m.head.Node().Header) {
+	top := m.headers.Heaviest()
+	if top != m.tree.Heaviest().Header && isFar(top, m.head.Node().Header) {
 		return true
 	}
-	return m.distant(inTree) || m.bestIsDistant()
+	// Every tip counts: the heaviest may be near and withheld, while a lighter one is being fetched.
+	return slices.ContainsFunc(m.tree.Tips(), m.distant) || m.bestIsDistant()
+}
+
+// awaited reports whether a block is on a chain that is a cause for refusing.
+func (m *Monitor) awaited(n *blocktree.Node) bool {
+	if m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt()) {
+		return true
+	}
+	return isFar(n.Header, m.head.Node().Header) || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
+		return m.distant(tip) && m.tree.Ancestor(tip, n.Height) == n
+	})
+}
+
+// budget is the time for which the node may still refuse queries for distant chains.
+// There is one for all of them, so that no supply of headers adds up to more.
+//
+// Invariants: it runs down only while the node is behind. It is filled by block data of a
+// distant chain, and by finality that has passed every header that it was spent on.
+type budget struct {
+	behind  bool
+	endsAt  time.Time     // while the node is behind
+	left    time.Duration // while it is not
+	spentOn uint64        // the highest header that the node has been behind since it last caught up
+	timer   machine.Timer
+
+	lastBlock *blocktree.Node // whose data last filled it, while the node is behind
+	endedAt   time.Time       // what endsAt was before that
+	// withheld is the first block that was missing when it last ran out.
+	withheld *blocktree.Node
+}
+
+// begin has the budget run down from now on, if it does not already.
+func (b *budget) begin(now time.Time) {
+	if !b.behind {
+		b.behind, b.endsAt = true, now.Add(b.left)
+	}
 }
 
 // DataArrived notes a verified body or diff. It renews a refusal only if it belongs
 // to a chain that is the cause of one.
 func (m *Monitor) DataArrived(n *blocktree.Node) {
-	onAwaitedChain := m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt())
-	if !onAwaitedChain && !isFar(n.Header, m.head.Node().Header) {
+	if !m.awaited(n) {
 		return
 	}
-	now := m.loop.Now()
-	m.previousData = m.lastData
-	if !m.behind {
-		m.previousData = now
-	}
-	m.lastData = now
-	m.lastBlock = n
-	m.behind = true
+	b, now := &m.budget, m.loop.Now()
+	b.begin(now)
+	b.lastBlock, b.endedAt, b.endsAt = n, b.endsAt, now.Add(dataTimeout)
 }
 
 // awaitsHeavierChain reports whether queries are refused for a distant chain.
 func (m *Monitor) awaitsHeavierChain() bool {
-	now := m.loop.Now()
-	behind := m.isBehind()
-	if behind && !m.behind && !m.stillWithheld() {
-		m.lastData = now
+	b, now := &m.budget, m.loop.Now()
+	if b.lastBlock != nil && b.lastBlock.Dead() && !m.isApplied(b.lastBlock) {
+		b.endsAt, b.lastBlock = b.endedAt, nil // a block that turns out invalid has earned no time
 	}
-	m.behind = behind
-	if !behind {
-		m.lastBlock = nil
+	if !m.isBehind() {
+		m.keepBudget(now)
 		return false
 	}
-	if m.lastBlock != nil && m.lastBlock.Dead() {
-		m.lastData, m.lastBlock = m.previousData, nil // a block that turns out invalid has earned no time
-	}
+	b.begin(now)
+	b.spentOn = max(b.spentOn, m.headers.Heaviest().Height)
 	if m.distant(m.tree.BestReady()) {
-		m.lastData = now // the data is here, and being applied
+		b.endsAt = now.Add(dataTimeout) // the data is here, and being applied
 	} else if m.onlyWithheldIsLeft() {
-		m.lastData = time.Time{}
+		b.endsAt = now
 	}
-	left := dataTimeout - now.Sub(m.lastData)
-	if left > 0 && m.timer == nil {
-		m.timer = m.loop.After(left, m.timedOut)
+	left := b.endsAt.Sub(now)
+	if left > 0 && b.timer == nil {
+		b.timer = m.loop.After(left, m.timedOut)
 	}
 	// Defence: a withheld chain costs 10 s of refusals.
 	return left > 0
 }
 
+// keepBudget stops the budget of a node that is not behind. A chain that the head
+// has merely overtaken gives nothing back, as its next header may be ahead again.
+func (m *Monitor) keepBudget(now time.Time) {
+	b := &m.budget
+	if b.behind {
+		b.left = max(b.endsAt.Sub(now), 0)
+	}
+	caughtUp := b.lastBlock != nil && m.isApplied(b.lastBlock)
+	if caughtUp || b.spentOn <= m.tree.Root().Height {
+		b.left, b.spentOn = dataTimeout, 0
+	}
+	b.behind, b.lastBlock = false, nil
+}
+
+// isApplied reports whether a block is on the head's chain, also if it is below the root.
+func (m *Monitor) isApplied(n *blocktree.Node) bool {
+	if n.Height < m.tree.Root().Height {
+		return n.Notes.Final()
+	}
+	return m.tree.Ancestor(m.head.Node(), n.Height) == n
+}
+
 func (m *Monitor) timedOut() {
-	m.timer = nil
-	if m.behind && m.loop.Now().Sub(m.lastData) >= dataTimeout {
-		m.withheld = firstMissing(m.tree.Heaviest())
+	b := &m.budget
+	b.timer = nil
+	if b.behind && !m.loop.Now().Before(b.endsAt) {
+		b.withheld = firstMissing(m.tree.Heaviest())
 	}
 }
 
@@ -151,11 +203,11 @@ func firstMissing(n *blocktree.Node) *blocktree.Node {
 }
 
 // stillWithheld reports whether the heaviest chain needs, or may need, the block whose
-// data never came during the last refusal. Such a chain causes no new refusal.
+// data had not come when the budget last ran out.
 func (m *Monitor) stillWithheld() bool {
-	w, tip := m.withheld, m.tree.Heaviest()
+	w, tip := m.budget.withheld, m.tree.Heaviest()
 	if w == nil || w.Dead() || w.Ready() {
-		m.withheld = nil
+		m.budget.withheld = nil
 		return false
 	}
 	mayDescend := !tip.Attached() && !w.Attached() && tip.Height > w.Height
@@ -164,13 +216,14 @@ func (m *Monitor) stillWithheld() bool {
 
 // onlyWithheldIsLeft reports whether the node is behind only a withheld chain, for which
 // it has already refused queries once. The data that renewed the refusal was then for
-// another chain, which has now been applied.
+// another chain, which is no longer distant.
 func (m *Monitor) onlyWithheldIsLeft() bool {
-	last := m.lastBlock
-	if last == nil || m.withheld == nil || m.inDoubt() || !m.stillWithheld() {
+	last := m.budget.lastBlock
+	if last == nil || m.inDoubt() || !m.stillWithheld() {
 		return false
 	}
-	w, best := m.withheld, m.tree.Best()
-	applied := m.tree.Ancestor(m.head.Node(), last.Height) == last && m.tree.Ancestor(w, last.Height) != last
-	return applied && (!m.distant(best) || m.tree.Ancestor(best, w.Height) == w)
+	if last.Height < m.tree.Root().Height {
+		return false // it has left the tree, so the chains that had it cannot be told
+	}
+	return m.isApplied(last) && !m.awaited(last)
 }

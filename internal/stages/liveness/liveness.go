@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
@@ -64,21 +63,12 @@ type Monitor struct {
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
 	floor    floor
-
-	// The node refuses while it is behind and lastData is recent.
-	behind       bool
-	lastData     time.Time
-	lastBlock    *blocktree.Node // whose data last renewed the refusal
-	previousData time.Time       // what lastData was before that
-	timer        machine.Timer
-	// withheld is the first block that was missing when a refusal last lapsed.
-	// While it still is, headers above it start no new refusal.
-	withheld *blocktree.Node
+	budget   budget
 }
 
 // New takes the present time as the node's start.
 func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, h *headers.Stage, config Config) *Monitor {
-	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable())}
+	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable()), budget: budget{left: dataTimeout}}
 }
 
 // Decide says whether queries may be answered now, and if not, why.
