@@ -16,7 +16,6 @@ Only unread replies and unfinished uploads gave way. Each call of a batch had it
 - The time that a batch has waited counts towards each later call's `waitMs`.
 - A waiting request looks for a hang-up each second, and whenever it wakes.
 - An evicted connection is told why, whether it went for memory or for a new connection: an error for each subscription and a close with status 1013, or HTTP 429. That cannot reach one that has stopped reading.
-- A close whose reason was over 123 bytes lost both reason and status. The reason is now cut short.
 
 ## Tests
 

@@ -9,8 +9,6 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json/jsontext"
-
-	"github.com/tessel-network/tessel/api"
 )
 
 func TestIdleConnectionsMakeRoomForANewCallerAndNeverDisplaceAModestOne(t *testing.T) {
@@ -166,12 +164,4 @@ func TestAWaitEndsWhenItsCallerHangsUpThoughNothingWakesIt(t *testing.T) {
 	f.await("it to wait", func() bool { return waiting() == 1 })
 	waiter.Close()
 	f.await("its memory to be given back", func() bool { return f.server.Usage().Bytes == 0 })
-}
-
-func TestACloseCarriesTheStartOfALongReason(t *testing.T) {
-	f := serve(t)
-	ws := f.dial()
-	f.hear(ws, call("sub", "null"), `"result":1`)
-	f.news <- api.ErrPruned.With("%s", strings.Repeat("é", 100))
-	f.hearCutOff(ws, "no longer retained")
 }

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,7 +79,7 @@ func TestASubscriberIsToldIfTheNodesFinalityRulesOutItsOwn(t *testing.T) {
 	events, err := r.node.ResumeChanges(api.Filter{}, tip.Header.Ref())
 	r.check(err)
 	finalize(r, give(r, tr.sign(trunk[0], 1, 100)...))
-	if event, err := events.Next(t.Context()); !errors.Is(err, api.ErrPruned) {
+	if event, err := events.Next(t.Context()); !errors.Is(err, api.ErrPruned) || !strings.Contains(err.Error(), "rules it out") {
 		t.Errorf("it got %+v, %v", event, err)
 	}
 }
