@@ -126,7 +126,32 @@ func (s *Server) payToDecode(ctx context.Context, message []byte) error {
 			return err
 		}
 	}
+	if nestsTooDeep(message) {
+		return api.ErrLimit.With("a request nests at most %d levels deep", maxDepth)
+	}
 	return Hold(ctx, requestCopies*len(message))
+}
+
+// nestsTooDeep needs to be right only up to a message's first error, where the decoder stops.
+func nestsTooDeep(message []byte) bool {
+	if bytes.Count(message, []byte("["))+bytes.Count(message, []byte("{")) <= maxDepth {
+		return false
+	}
+	depth, quoted := 0, false
+	for i := 0; i < len(message) && depth <= maxDepth; i++ {
+		switch c := message[i]; {
+		case quoted && c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '[' || c == '{':
+			depth++
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return depth > maxDepth
 }
 
 func splitBatch(message jsontext.Value) (calls []jsontext.Value, err error) {

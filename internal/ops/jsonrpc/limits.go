@@ -20,6 +20,9 @@ const (
 	// maxValues bounds the JSON values in a message, to some milliseconds of decoding. Keys of
 	// the usual size reach MaxRequestBytes first. A server with no limit on workers allows more.
 	maxValues = 20_000
+	// maxDepth bounds nesting, for which the decoder takes stack that nobody is charged
+	// for. It is over twice that of a batch of blocks.
+	maxDepth = 16
 	// maxIDBytes bounds the one part of a request that is echoed.
 	maxIDBytes = 256
 	// maxReplyBytes is where a batch stops being answered.
