@@ -95,11 +95,15 @@ func (n *Node) open() error {
 	if err != nil {
 		return configError{err}
 	}
+	portsErr := n.openPorts()
+	server, stopPorts := n.servePorts()
+	n.onClose(stopPorts)
 	if err := n.openDisk(&policies); err != nil {
 		return err
 	}
-	if err := n.openPorts(); err != nil {
-		return configError{err}
+	// If a node runs already, that its directory is in use says more than that its port is.
+	if portsErr != nil {
+		return configError{portsErr}
 	}
 	n.network, err = p2p.Listen(p2p.Config{
 		Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
@@ -118,13 +122,13 @@ func (n *Node) open() error {
 		return err
 	}
 	n.followNames(names)
-	// Serve nothing until recovery has ended: the head may be lower than one that was reported before a crash.
+	// Answer no call until recovery has ended: the head may be lower than one that was reported before a crash.
 	select {
 	case <-n.core.Stages.View().Recovered():
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
-	return n.serve()
+	return n.serve(server, stopPorts)
 }
 
 // openDisk opens the block store first: it takes the lock, and checks that the

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/relay"
@@ -19,29 +20,42 @@ import (
 	"github.com/tessel-network/tessel/internal/util/version"
 )
 
-// serve starts the monitor, and answers on the ports and the admin socket.
-func (n *Node) serve() error {
-	if err := n.startMonitor(); err != nil {
-		return err
-	}
-	server := rpc.New(rpc.Config{
-		Chain:       n.core.Stages.View(),
+// servePorts answers on the ports from the very start, so that a supervisor sees the node
+// alive however long it takes to recover. Calls wait for serve. The result may be called twice.
+func (n *Node) servePorts() (server *rpc.Server, stop func()) {
+	server = rpc.New(rpc.Config{
 		Backend:     n,
-		Feed:        n.feed,
 		Cores:       n.cfg.Cores,
 		MemoryBytes: n.cfg.MemoryBytes,
 		Descriptors: n.descriptorsForCallers(),
-		Report:      n.monitor.Report,
 		WithPeers:   n.orderPeers,
 		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,
 		Metrics:     n.metrics,
 		Log:         n.cfg.Log,
 	})
-	n.network.Call(func() {
-		n.server = server
-		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }})
+	var serving []*jsonrpc.Server
+	if n.ports.rpc != nil {
+		serving = append(serving, server.ServePublic(n.ports.rpc))
+	}
+	if n.ports.submit != nil {
+		serving = append(serving, server.ServeSubmit(n.ports.submit))
+	}
+	if n.ports.metrics != nil {
+		serving = append(serving, server.ServeMetrics(n.ports.metrics))
+	}
+	return server, sync.OnceFunc(func() {
+		for _, port := range serving {
+			port.Close()
+		}
 	})
+}
+
+// serve starts the monitor, lets calls through, and answers on the admin socket.
+func (n *Node) serve(server *rpc.Server, stopPorts func()) error {
+	if err := n.startMonitor(); err != nil {
+		return err
+	}
 	if n.cfg.AdminSocket != "" {
 		socket, err := unixsock.Listen(n.cfg.AdminSocket)
 		if err != nil {
@@ -49,15 +63,12 @@ func (n *Node) serve() error {
 		}
 		n.onClose(server.ServeAdmin(socket).Close)
 	}
-	if n.ports.rpc != nil {
-		n.onClose(server.ServePublic(n.ports.rpc).Close)
-	}
-	if n.ports.submit != nil {
-		n.onClose(server.ServeSubmit(n.ports.submit).Close)
-	}
-	if n.ports.metrics != nil {
-		n.onClose(server.ServeMetrics(n.ports.metrics).Close)
-	}
+	n.onClose(stopPorts) // now before all that calls use is closed
+	n.network.Call(func() {
+		n.server = server
+		n.core.Stages.Listen(stages.Listener{Head: func(stages.HeadChange) { server.HeadMoved() }})
+	})
+	server.Begin(rpc.Node{Chain: n.core.Stages.View(), Feed: n.feed, Report: n.monitor.Report})
 	n.cfg.Log.Info("started", "version", version.String(), "head", n.core.Stages.View().Status().Head.Height,
 		"datadir", n.cfg.DataDir, "rpc", n.RPCURL(), "address", n.Addresses()[0])
 	return nil

@@ -12,7 +12,7 @@ type ports struct {
 	metrics net.Listener
 }
 
-// openPorts takes the ports early, so that a clash is reported before a long recovery.
+// openPorts takes the ports early, so that /livez answers, and a clash is reported, before a long recovery.
 func (n *Node) openPorts() error {
 	for _, port := range []struct {
 		flag     string

@@ -24,7 +24,6 @@ import (
 // state/ and let an archive replay its blocks. That takes hours on a real chain. Here the
 // replay is held at its first write instead.
 func TestBugLivezDoesNotAnswerWhileANodeReplaysItsBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B30")
 	disk := vfs.NewMem()
 	first := run(t, config(disk))
 	diff := chain.NewDiff([]chain.Write{{Key: []byte("key"), Value: []byte("value")}})

@@ -15,8 +15,12 @@ func serveLive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive"
 // serveReady says only how things stand now. A reorg reaches every node at once, so
 // any penalty for having dropped out would take a whole fleet out of service together.
 func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	status, now := s.cfg.Chain.Status(), time.Now()
 	w.Header().Set("Cache-Control", "no-store")
+	if !s.hasBegun() {
+		http.Error(w, "not ready: "+startingReason, http.StatusServiceUnavailable)
+		return
+	}
+	status, now := s.node.Chain.Status(), time.Now()
 	if reason := unready(status, now); reason != "" {
 		http.Error(w, "not ready: "+reason, http.StatusServiceUnavailable)
 		return

@@ -42,7 +42,7 @@ func (s *Server) report(private bool) jsonrpc.Method {
 		if err != nil {
 			return api.Report{}, err
 		}
-		return s.cfg.Report(private, p.History), nil
+		return s.node.Report(private, p.History), nil
 	})
 }
 
@@ -58,7 +58,7 @@ func (s *Server) getHeader(ctx context.Context, p blockParams) (api.Header, erro
 			return api.Header{}, err
 		}
 	}
-	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	header, err := s.node.Chain.Header(stages.Selector(p.Block))
 	if err != nil {
 		return api.Header{}, feed.Refusal(err)
 	}
@@ -70,7 +70,7 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error)
 	if err != nil {
 		return api.Block{}, err
 	}
-	header, err := s.cfg.Chain.Header(stages.Selector(p.Block))
+	header, err := s.node.Chain.Header(stages.Selector(p.Block))
 	if err != nil {
 		return api.Block{}, feed.Refusal(err)
 	}
@@ -78,7 +78,7 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (api.Block, error)
 	if err != nil {
 		return api.Block{}, err
 	}
-	block, err := s.cfg.Chain.Block(stages.Selector(p.Block))
+	block, err := s.node.Chain.Block(stages.Selector(p.Block))
 	if err != nil {
 		return api.Block{}, feed.Refusal(err)
 	}

@@ -67,8 +67,8 @@ func (s *Server) readFromMinHeight(ctx context.Context, q api.Query, keys [][]by
 	waiting, cancel := context.WithTimeout(ctx, wait-jsonrpc.Slept(ctx))
 	defer cancel()
 	for {
-		changed := s.cfg.Feed.Changed()
-		status := s.cfg.Chain.Status()
+		changed := s.node.Feed.Changed()
+		status := s.node.Chain.Status()
 		reached := status.Head
 		if q.Block.Finalized {
 			reached = status.Finalized
@@ -118,7 +118,7 @@ var errBlockGone = errors.New("the block was replaced or finalized during the qu
 // readInSteps reads all keys at the block that the first step finds.
 func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, step int) (stages.Answer, error) {
 	first := min(step, len(keys))
-	found, err := s.cfg.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
+	found, err := s.node.Chain.State(stages.Selector(q.Block), keys[:first], q.Proof)
 	if err != nil {
 		return found, feed.Refusal(err)
 	}
@@ -131,7 +131,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 		if err != nil {
 			return found, err
 		}
-		part, err := s.cfg.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
+		part, err := s.node.Chain.State(stages.Selector{Height: &found.Header.Height}, some, q.Proof)
 		if err != nil || part.Header.Hash() != found.Header.Hash() {
 			return found, goneUnlessFailed(err)
 		}

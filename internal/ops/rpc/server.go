@@ -18,7 +18,6 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/ops/feed"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/segment"
@@ -45,16 +44,13 @@ type Backend interface {
 
 // Config says what to serve.
 type Config struct {
-	Chain   Chain
 	Backend Backend
-	Feed    *feed.Feed
 	// Cores is how many the node has, of which the public port leaves one to each new block.
 	Cores int
 	// MemoryBytes is the node's budget. A small one shrinks the public port's too.
 	MemoryBytes int
 	// Descriptors is how many the callers of all listeners may hold between them.
 	Descriptors int
-	Report      func(private, history bool) api.Report
 	// WithPeers runs f on the policies' turn, unless the node has stopped.
 	WithPeers func(f func(Peers) error) error
 	More      jsonrpc.Methods // served beside the node's own
@@ -64,9 +60,12 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Server answers for one node, on all of its listeners.
+// Server answers for one node, on all of its listeners. Until Begin it serves only what
+// needs no chain, such as /livez.
 type Server struct {
 	cfg      Config
+	node     Node // set before begun is closed
+	begun    chan struct{}
 	public   jsonrpc.Methods
 	submit   jsonrpc.Methods // only for a signer's port and the admin socket
 	priority blockPriority
@@ -75,13 +74,14 @@ type Server struct {
 // New makes a server that listens nowhere yet.
 func New(cfg Config) *Server {
 	cfg.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s := &Server{cfg: cfg}
+	s := &Server{cfg: cfg, begun: make(chan struct{})}
 	calls := newCallMetrics(cfg.Metrics)
 	s.public = calls.measure(s.publicMethods())
 	for name, method := range cfg.More {
 		s.public[name] = jsonrpc.Unmetered(method)
 	}
-	s.submit = calls.measure(s.submitMethods())
+	s.public = s.onceBegun(s.public)
+	s.submit = s.onceBegun(calls.measure(s.submitMethods()))
 	return s
 }
 
@@ -131,7 +131,7 @@ const trustedTimeout = time.Minute
 func (s *Server) submitConfig() jsonrpc.Config {
 	return jsonrpc.Config{
 		Methods:      union(s.public, s.submit),
-		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": http.HandlerFunc(s.serveUpload), "POST /segment": http.HandlerFunc(s.serveSegment)}),
+		Routes:       union(s.monitoringRoutes(), pageRoutes(), routes{"POST /block": s.serveOnceBegun(s.serveUpload), "POST /segment": s.serveOnceBegun(s.serveSegment)}),
 		Timeout:      trustedTimeout,
 		RequestBytes: maxSubmissionBytes,
 		Connections:  s.minorConnections(),
@@ -143,7 +143,7 @@ func (s *Server) submitConfig() jsonrpc.Config {
 // ServeAdmin is ServeSubmit for a listener that only the operator can reach.
 func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 	cfg := s.submitConfig()
-	maps.Copy(cfg.Methods, s.adminMethods())
+	maps.Copy(cfg.Methods, s.onceBegun(s.adminMethods()))
 	cfg.Routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
 	cfg.Routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
 	return jsonrpc.Serve(listener, cfg)

@@ -16,10 +16,10 @@ func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, err
 		if len(p.Keys)+len(p.Prefixes)+len(p.After) > 0 || p.Finalized != (chain.Ref{}) {
 			return 0, api.ErrInvalidParams.With(`keys, prefixes, after and finalized are for the topic "changes"`)
 		}
-		heads := s.cfg.Feed.Heads()
+		heads := s.node.Feed.Heads()
 		return jsonrpc.Subscribe(ctx, notificationMethod, 0, func(ctx context.Context) (any, error) { return heads.Next(ctx) })
 	case api.TopicChanges:
-		changes, err := s.cfg.Feed.Changes(ctx, p.Filter, p.Finalized, p.After)
+		changes, err := s.node.Feed.Changes(ctx, p.Filter, p.Finalized, p.After)
 		if err != nil {
 			return 0, err
 		}
