@@ -115,7 +115,6 @@ func TestBugAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
 
 // This is the failure of the audit's seed 9741.
 func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
-	testmark.KnownBug(t, "B36")
 	keys := refchain.NewNetwork(1)
 	home := newPlace(t, writeGenesis(t, keys.Genesis))
 	node := launch(t, home.args()...)
@@ -130,7 +129,7 @@ func TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(data), "value of block", "VALUE OF BLOCK")), 0o600))
 	}
 
-	launch(t, home.args("--allow-stale-start")...)
+	node = launch(t, home.args("--allow-stale-start")...)
 	await(t, "the scrub", func() bool { return node.said("damaged") })
 	if code := node.stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)

@@ -63,12 +63,9 @@ func (f file) Load() ([]byte, error) {
 // Save leaves either the old content or the new, whenever the power is cut.
 func (f file) Save(data []byte) error {
 	next := f.path() + ".new"
-	w, err := f.fs.Create(next, vfs.WriteCategoryUnspecified)
+	w, err := createPrivate(f.fs, next)
 	if err != nil {
 		return err
-	}
-	if fd := w.Fd(); fd != vfs.InvalidFd {
-		_ = syscall.Fchmod(int(fd), 0o600) // some file systems have no modes
 	}
 	_, err = w.Write(bytes.Clone(data)) // a vfs.File may scribble on what it is given
 	if err := errors.Join(err, w.Sync(), w.Close()); err != nil {
@@ -78,6 +75,26 @@ func (f file) Save(data []byte) error {
 		return err
 	}
 	return durable.SyncDir(f.fs, f.dir)
+}
+
+// createPrivate makes a file that only its owner can read. To change the mode afterwards
+// is too late on a real disk: whoever has opened the file by then can read what comes.
+func createPrivate(fs vfs.FS, path string) (vfs.File, error) {
+	const ownerOnly = 0o600
+	if fs != vfs.Default {
+		w, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil && w.Fd() != vfs.InvalidFd {
+			_ = syscall.Fchmod(int(w.Fd()), ownerOnly) // some file systems have no modes
+		}
+		return w, err
+	}
+	_ = os.Remove(path) // if one is left, the next step fails
+	empty, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, ownerOnly)
+	if err != nil {
+		return nil, err
+	}
+	defer empty.Close()
+	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // loadKey reads the node's identity, and makes one if it is missing or damaged.

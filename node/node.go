@@ -157,11 +157,22 @@ func (n *Node) openDisk(policies *core.Config) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, tree.Close, n.closeStages)
+	n.closers = append(n.closers, func() error { return n.closeState(tree) }, n.closeStages)
 	policies.Store = patientStore{timedStore{store, n.timeline}, n.ctx.Done(), &n.live}
 	policies.State = tree
 	policies.Peers.Store = file{fs, cfg.DataDir, peersFile}
 	return nil
+}
+
+// closeState does not count damage as a failure to stop. Whatever a damaged state could
+// not save is in the saved blocks, and the node repairs it once it runs again.
+func (n *Node) closeState(tree *storage.OnDisk) error {
+	err := tree.Close()
+	if errors.Is(err, state.ErrCorrupt) {
+		n.cfg.Log.Error("the state on disk is damaged, and has yet to be repaired; check the disk", "err", err)
+		return nil
+	}
+	return err
 }
 
 func (n *Node) startPolicies(policies core.Config) (err error) {

@@ -222,7 +222,6 @@ func TestBugAHaltIsReportedBeforeItIsSavedAndACleanStopForgetsIt(t *testing.T) {
 }
 
 func TestBugStoppingAfterTheScrubFoundDamageIsAFailure(t *testing.T) {
-	testmark.KnownBug(t, "B36")
 	cfg, log := outsideConfig(t), new(outsideLog)
 	n := run(t, cfg)
 	newOutsideChain(t, n).growTo(30)

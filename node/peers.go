@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-// Addresses are the multiaddrs, QUIC first, at which others can reach the node.
+// Addresses are the multiaddrs, QUIC first, at which others can reach the node. There is at least one.
 func (n *Node) Addresses() []string {
 	if at, ok := n.network.Mapped(); ok {
 		return append(n.cfg.multiaddrs(n.network.Self().ID, at), n.listened...)
@@ -48,6 +48,11 @@ func endpoints(listen netip.AddrPort) []netip.AddrPort {
 	if !listen.Addr().IsUnspecified() || err != nil {
 		return []netip.AddrPort{listen}
 	}
+	return spellOut(listen, own)
+}
+
+// spellOut leaves the wildcard as it is on a machine that has no address yet.
+func spellOut(listen netip.AddrPort, own []net.Addr) []netip.AddrPort {
 	var outer, loopback []netip.AddrPort
 	for _, a := range own {
 		prefix, _ := netip.ParsePrefix(a.String())
@@ -56,6 +61,9 @@ func endpoints(listen netip.AddrPort) []netip.AddrPort {
 		} else if ip.IsLoopback() {
 			loopback = append(loopback, netip.AddrPortFrom(ip, listen.Port()))
 		}
+	}
+	if len(outer)+len(loopback) == 0 {
+		return []netip.AddrPort{listen}
 	}
 	return append(outer, loopback...)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"testing"
@@ -66,4 +67,13 @@ func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.
 		t.Fatal(err)
 	}
 	n.Close()
+}
+
+func TestANodeOnAMachineWithoutAddressesStillHasOne(t *testing.T) {
+	linkLocal := &net.IPNet{IP: net.ParseIP("fe80::1"), Mask: net.CIDRMask(64, 128)}
+	for _, own := range [][]net.Addr{nil, {linkLocal}} {
+		if got := spellOut(netip.MustParseAddrPort("0.0.0.0:7340"), own); len(got) != 1 {
+			t.Errorf("with %v it has %v", own, got)
+		}
+	}
 }

@@ -49,6 +49,7 @@ func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	signal.Ignore(syscall.SIGPIPE) // which would end it without stopping its nodes
 	// Its nodes outlive a closing terminal, so they must be stopped. Under nohup, all carry on.
 	if !signal.Ignored(syscall.SIGHUP) {
 		var stop context.CancelFunc

@@ -26,6 +26,7 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
+	signal.Ignore(syscall.SIGPIPE) // or the next line of the log would end a node whose reader has gone
 
 	cfg, err := c.nodeConfig()
 	if err != nil {

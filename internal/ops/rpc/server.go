@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -144,8 +143,7 @@ func (s *Server) submitConfig() jsonrpc.Config {
 func (s *Server) ServeAdmin(listener net.Listener) *jsonrpc.Server {
 	cfg := s.submitConfig()
 	maps.Copy(cfg.Methods, s.onceBegun(s.adminMethods()))
-	cfg.Routes["GET /debug/pprof/"] = http.HandlerFunc(pprof.Index)
-	cfg.Routes["GET /debug/pprof/profile"] = http.HandlerFunc(pprof.Profile)
+	maps.Copy(cfg.Routes, profileRoutes())
 	return jsonrpc.Serve(listener, cfg)
 }
 

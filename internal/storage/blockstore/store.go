@@ -92,7 +92,7 @@ func Open(o Options) (*Store, error) {
 	if err := d.create(); err != nil {
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
-	lock, err := o.FS.Lock(d.join(lockName))
+	lock, err := durable.Lock(o.FS, d.join(lockName))
 	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	} else if err != nil {

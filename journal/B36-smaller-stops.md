@@ -1,0 +1,42 @@
+# B36. Smaller stops and holes: SIGPIPE, the exit code after a scrub, pprof, the lock, a panic and the key's mode
+
+This page leaves out the two parts that concern the state's files, a garbled `window.spill` and the tree log's offset.
+
+## How it showed
+
+1. `tessel node 2>&1 | tee log` died at its next line of log once `tee` had gone.
+2. SIGTERM gave exit code 1 if the scrub had found damage.
+3. A program that imported `node` served `/debug/pprof/` on its default mux.
+4. One program could start two nodes on a directory, by way of a symbolic link.
+5. A node panicked at its start on a host with no address.
+6. `node.key` could be opened by anyone for an instant.
+
+## Cause
+
+1. Go ends a program whose write to standard error meets a broken pipe.
+2. Closing the state returned the scrub's finding, as if it had failed to save.
+3. Importing `net/http/pprof` registers its handlers.
+4. A process may take an `fcntl` lock twice, and the library's own table goes by the path as it is spelt.
+5. The log's first line took the first of no addresses.
+6. The file was made with the usual mode, which was changed afterwards.
+
+## Fix
+
+1. `tessel node` and `tessel devnet` ignore SIGPIPE.
+2. The damage is logged, and the stop is clean. What the state could not save is in the saved blocks.
+3. The admin socket has handlers of our own, on `runtime/pprof`.
+4. `durable.Lock` also takes a `flock` on the directory, which tells two users in one process apart however they name it.
+5. With no address to spell it out as, a node reports the wildcard that it listens on.
+6. The file is made with mode 0600.
+
+## Tests
+
+In the same order: `TestBugANodeDiesWhenTheReaderOfItsLogHasGone`; `TestBugANodeWhoseScrubHasFoundDamageStopsCleanly`, `TestBugStoppingAfterTheScrubFoundDamageIsAFailure` and `TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero`;
+`TestBugEmbeddingANodePublishesPprofOnTheDefaultMux`; `TestBugOneProgramCanStartTwoNodesOnOneDirectory`; `TestANodeOnAMachineWithoutAddressesStillHasOne`; `TestTheKeyFileIsPrivateFromTheMomentThatItIsMade`.
+The outside check's `scrub-stop` passes. In an empty network namespace the old program panics, and the new one runs and stops with 0.
+
+`TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero` was altered, as it could never pass: it started a second process, but went on watching the first, which had ended. It now watches the second, and still fails on the old program.
+
+## Cost
+
+The admin socket's profiles have a plain list for an index, and only the CPU profile takes `seconds`. A running node holds one more descriptor.
