@@ -78,6 +78,7 @@ func (c *Changes) FilterBytes() int { return c.filter.bytes() }
 // that is not ctx's, the caller should subscribe again from the blocks that it has.
 func (c *Changes) Next(ctx context.Context) (api.ChangeEvent, error) {
 	for {
+		_ = jsonrpc.Keep(ctx, c.undo.bytes()) // the last event has been sent; shrinking never fails
 		changed := c.feed.Changed()
 		event, err := c.step(ctx)
 		if !errors.Is(err, errNoEvent) {
@@ -105,11 +106,13 @@ func (c *Changes) step(ctx context.Context) (api.ChangeEvent, error) {
 	if !canonical {
 		return c.undoOne(ctx, status)
 	}
-	if len(c.undo.steps) > 0 { // a second reorg has brought back the branch that was being undone
-		c.undo = undoPlan{}
-		_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
-	}
+	c.dropPlan(ctx) // if there is one, a second reorg has brought back the branch that was being undone
 	return c.applyOne(ctx, status)
+}
+
+func (c *Changes) dropPlan(ctx context.Context) {
+	c.undo = undoPlan{}
+	_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
 }
 
 func (c *Changes) applyOne(ctx context.Context, status stages.Status) (api.ChangeEvent, error) {
@@ -153,14 +156,14 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.Change
 		return api.ChangeEvent{}, err
 	}
 	if len(c.undo.steps) == 0 {
-		plan, err := c.planUndo(ctx)
+		c.undo, err = c.planUndo(ctx)
 		if err != nil {
+			c.dropPlan(ctx)
 			return api.ChangeEvent{}, err
 		}
-		c.undo = plan
 	}
 	if c.undo.fork.Height < c.final.Height {
-		c.undo = undoPlan{}
+		c.dropPlan(ctx)
 		return api.ChangeEvent{}, errNoEvent // the head has moved since the check
 	}
 	// A later reorg may have gone deeper than the plan, and finality with it.
@@ -168,13 +171,8 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.Change
 	if err != nil {
 		return api.ChangeEvent{}, err
 	}
-	err = jsonrpc.Hold(ctx, eventBytesPerByte*c.undo.newest().bytes)
-	if err != nil {
-		return api.ChangeEvent{}, err
-	}
-	step, parent := c.undo.pop()
-	_ = jsonrpc.Keep(ctx, c.undo.bytes) // shrinking never fails
-	c.at = parent
+	step := c.undo.pop()
+	c.at = step.parent
 	return c.event(api.Undo, step.block, final, step.restored), nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tessel-network/tessel/api"
@@ -19,132 +20,186 @@ const (
 	// What a plan keeps for each block, and for each write beside its bytes.
 	undoBlockBytes = 512
 	undoWriteBytes = 4 * sliceBytes
+	// A plan takes on no further block once it has planBytes. That is all keys of a few
+	// full blocks, or a few keys of thousands. If memory is short it has a planShrinkage'th.
+	planBytes     = 8 << 20
+	planShrinkage = 4
 )
 
-// undoPlan takes a subscriber back along a branch that a reorg has removed.
+// undoPlan takes a subscriber back along the newest part of a branch that a reorg has removed.
 //
 // The node keeps no state for that branch. But what a block overwrote was either written
-// earlier on the branch, or is still in the state at the fork. The plan is made all at
-// once, since finality may soon pass the fork.
+// earlier on the branch, or is still in the state at the fork. A plan covers as many blocks as
+// it may, since each plan reads the whole branch, and finality may soon pass the fork.
 type undoPlan struct {
 	fork  *chain.Header
-	steps []undoStep // oldest first
-	bytes int        // of all steps
+	steps []*undoStep // newest first
 }
 
 type undoStep struct {
-	block    *chain.Header
-	restored []api.Write
-	bytes    int
+	block, parent *chain.Header
+	restored      []api.Write
+	payloadBytes  int // of the keys and values in restored
 }
 
-func (p *undoPlan) newest() undoStep { return p.steps[len(p.steps)-1] }
-
-// pop takes off the newest step, and returns it with its block's parent.
-func (p *undoPlan) pop() (undoStep, *chain.Header) {
-	step := p.newest()
-	p.steps = slices.Delete(p.steps, len(p.steps)-1, len(p.steps))
-	p.bytes -= step.bytes
-	if len(p.steps) == 0 {
-		return step, p.fork
+// bytes is the memory for the plan and for any one of its events. A subscriber takes it
+// all at once, as two that each held a part and waited for the rest would block each other.
+func (p *undoPlan) bytes() int {
+	kept, event := 0, 0
+	for _, step := range p.steps {
+		kept += undoBlockBytes + undoWriteBytes*len(step.restored) + step.payloadBytes
+		event = max(event, eventBytesPerByte*step.payloadBytes+eventBytesPerWrite*len(step.restored))
 	}
-	return step, p.newest().block
+	return kept + event
 }
 
-// branchOf returns a plan without values, from a block back to the head's chain.
-func (c *Changes) branchOf(ctx context.Context, tip *chain.Header) (undoPlan, error) {
-	plan := undoPlan{fork: tip}
-	for {
-		canonical, err := c.feed.isCanonical(plan.fork)
-		if canonical || err != nil {
-			slices.Reverse(plan.steps)
-			return plan, err
-		}
-		plan.steps = append(plan.steps, undoStep{block: plan.fork, bytes: undoBlockBytes})
-		plan.bytes += undoBlockBytes
-		plan.fork, err = c.feed.chain.Parent(plan.fork)
-		if err != nil {
-			return plan, err
-		}
-		err = keepAndYield(ctx, plan.bytes)
-		if err != nil {
-			return plan, err
-		}
-	}
+// pop takes off the newest step.
+func (p *undoPlan) pop() *undoStep {
+	step := p.steps[0]
+	p.steps[0] = nil
+	p.steps = p.steps[1:]
+	return step
 }
 
-func keepAndYield(ctx context.Context, bytes int) error {
-	err := jsonrpc.Keep(ctx, bytes)
-	if err != nil {
-		return err
-	}
-	return jsonrpc.Yield(ctx)
-}
-
+// planUndo returns a plan of at least one step, for whose memory the subscriber has paid.
 func (c *Changes) planUndo(ctx context.Context) (undoPlan, error) {
-	plan, err := c.branchOf(ctx, c.at)
-	if err == nil && len(plan.steps) == 0 {
-		err = errNoEvent // a second reorg has brought the subscriber's block back
+	reserved := 0
+	for limit := planBytes; ; limit /= planShrinkage {
+		p := planner{Changes: c, limit: limit, reserved: reserved, open: map[string]openWrite{}}
+		err := p.run(ctx)
+		if !errors.Is(err, errNoRoom) {
+			return p.plan, c.whyNoPlan(err, p.plan.fork)
+		}
+		// It waits with empty hands, for more than its newest step has needed so far.
+		newest := undoPlan{steps: p.plan.steps[:1]}
+		reserved = max(reserved, newest.bytes()*3/2)
+		_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
+		err = jsonrpc.Keep(ctx, reserved)
+		if err != nil {
+			return undoPlan{}, err
+		}
 	}
-	written := map[string]*chain.Bytes{} // by the blocks so far; nil is a delete
-	for i := 0; i < len(plan.steps) && err == nil; i++ {
-		err = c.fillStep(ctx, &plan, &plan.steps[i], written)
-	}
-	if !errors.Is(err, stages.ErrPruned) {
-		return plan, err
-	}
-	if plan.fork != nil && plan.fork.Height >= c.feed.chain.Status().Finalized.Height {
-		return plan, errNoEvent // the state has left the fork for another reorg
-	}
-	return plan, fmt.Errorf("%w: a reorg removed block %s, and finality has discarded what it overwrote; resume with after", stages.ErrPruned, c.at.Ref())
 }
 
-// fillStep finds what one block overwrote, and adds its own writes to written.
-func (c *Changes) fillStep(ctx context.Context, plan *undoPlan, step *undoStep, written map[string]*chain.Bytes) error {
-	// As for a block that is applied, memory is taken before the diff is read.
-	err := keepAndYield(ctx, plan.bytes+int(step.block.DiffLen))
-	if err != nil {
+func (c *Changes) whyNoPlan(err error, fork *chain.Header) error {
+	if !errors.Is(err, stages.ErrPruned) {
 		return err
 	}
-	writes, err := c.matches(step.block)
-	if err != nil {
-		return err
+	if fork != nil && fork.Height >= c.feed.chain.Status().Finalized.Height {
+		return errNoEvent // the state has left the fork for another reorg
 	}
-	grow := func(bytes int) {
-		step.bytes += bytes
-		plan.bytes += bytes
-	}
-	step.restored = make([]api.Write, len(writes))
-	var fromFork []*api.Write
-	for i, w := range writes {
-		before, onBranch := written[string(w.Key)]
-		step.restored[i] = api.Write{Key: bytes.Clone(w.Key), Value: before}
-		if !onBranch {
-			fromFork = append(fromFork, &step.restored[i])
-		}
-		after := bytes.Clone(valueOf(w.Value))
-		written[string(w.Key)] = api.OrNull(after)
-		grow(undoWriteBytes + 2*len(w.Key) + len(valueOf(before)) + len(after))
-	}
-	for some := range slices.Chunk(fromFork, valuesPerStep) {
-		err = keepAndYield(ctx, plan.bytes)
+	return fmt.Errorf("%w: a reorg removed block %s, and finality has discarded what it overwrote; resume with after", stages.ErrPruned, c.at.Ref())
+}
+
+var errNoRoom = errors.New("there is no memory for the plan now")
+
+// planner is one try at a plan. It walks from the subscriber's block down to the fork.
+type planner struct {
+	*Changes
+	limit    int // bytes, from which the plan takes on no further block
+	reserved int // bytes, paid for ahead
+
+	plan undoPlan
+	full bool
+	open map[string]openWrite // by key
+}
+
+// openWrite is an entry of a step whose value has yet to be found.
+type openWrite struct {
+	step  *undoStep
+	write *api.Write
+}
+
+func (w openWrite) fill(value []byte) {
+	w.write.Value = api.OrNull(value)
+	w.step.payloadBytes += len(value)
+}
+
+func (p *planner) run(ctx context.Context) error {
+	for block := p.at; ; {
+		canonical, err := p.feed.isCanonical(block)
 		if err != nil {
 			return err
 		}
+		if canonical {
+			p.plan.fork = block
+			return p.fillFromFork(ctx)
+		}
+		parent, err := p.feed.chain.Parent(block)
+		if err != nil {
+			return err
+		}
+		err = p.visit(block, parent)
+		if err != nil {
+			return err
+		}
+		err = p.pay(ctx)
+		if err != nil {
+			return err
+		}
+		block = parent
+	}
+}
+
+// visit gives a block's writes to the newer steps that overwrote them, and adds its own step if it may.
+func (p *planner) visit(block, parent *chain.Header) error {
+	if p.full && len(p.open) == 0 {
+		return nil
+	}
+	writes, err := p.matches(block)
+	if err != nil {
+		return err
+	}
+	for _, w := range writes {
+		if newer, found := p.open[string(w.Key)]; found {
+			newer.fill(bytes.Clone(valueOf(w.Value)))
+			delete(p.open, string(w.Key))
+		}
+	}
+	if p.full {
+		return nil
+	}
+	step := &undoStep{block: block, parent: parent, restored: make([]api.Write, len(writes))}
+	for i, w := range writes {
+		step.restored[i].Key = bytes.Clone(w.Key)
+		step.payloadBytes += len(w.Key)
+		p.open[string(w.Key)] = openWrite{step, &step.restored[i]}
+	}
+	p.plan.steps = append(p.plan.steps, step)
+	p.full = p.plan.bytes() >= p.limit
+	return nil
+}
+
+func (p *planner) fillFromFork(ctx context.Context) error {
+	if len(p.plan.steps) == 0 {
+		return errNoEvent // a second reorg has brought the subscriber's block back
+	}
+	for some := range slices.Chunk(slices.Collect(maps.Values(p.open)), valuesPerStep) {
 		keys := make([][]byte, len(some))
 		for i, w := range some {
-			keys[i] = w.Key
+			keys[i] = w.write.Key
 		}
-		values, err := c.feed.chain.Values(plan.fork.Ref(), keys)
+		values, err := p.feed.chain.Values(p.plan.fork.Ref(), keys)
 		if err != nil {
 			return err
 		}
 		for i, w := range some {
-			w.Value = api.OrNull(values[i])
-			grow(len(values[i]))
+			w.fill(values[i])
+		}
+		err = p.pay(ctx)
+		if err != nil {
+			return err
 		}
 	}
-	return jsonrpc.Keep(ctx, plan.bytes)
+	return nil
+}
+
+// pay charges for the plan as it stands, and lets others have their turn. It never waits for memory.
+func (p *planner) pay(ctx context.Context) error {
+	if !jsonrpc.TryKeep(ctx, max(p.reserved, p.plan.bytes())) {
+		return errNoRoom
+	}
+	return jsonrpc.Yield(ctx)
 }
 
 func valueOf(orNull *chain.Bytes) []byte {

@@ -197,6 +197,12 @@ func Keep(ctx context.Context, bytes int) error {
 	return nil
 }
 
+// TryKeep is Keep for one that holds memory already, and so must not wait for more.
+func TryKeep(ctx context.Context, bytes int) bool {
+	t := taskOf(ctx)
+	return t == nil || t.resize(&t.kept, bytes) == nil
+}
+
 // Wait gives up the worker until a channel is closed or ctx ends, or the caller hangs up.
 // A message is heavy from then on, since thousands may be woken together. A subscription
 // starts afresh. Meanwhile the task's memory is parked.

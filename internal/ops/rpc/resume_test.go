@@ -1,9 +1,14 @@
 package rpc_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +21,8 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
 )
 
 func TestABlockThatASubscriberCallsFinalIsNotUndoneByANodeWithoutTheCertificate(t *testing.T) {
@@ -132,4 +139,75 @@ func TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash(t *testing.T) {
 	if searches := store.searches.Load(); searches > 1 {
 		t.Errorf("it made %d searches", searches)
 	}
+}
+
+// Each block writes most of the same large values anew, so that a plan for the undo covers
+// only a part of the branch, and takes some values from the rest and some from the fork.
+func TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch(t *testing.T) {
+	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
+	tr, tip := newTree(r)
+	var trunk []*signed
+	for i := range 16 {
+		state := maps.Clone(tip.state)
+		var writes []chain.Write
+		for _, k := range tr.random.Perm(24)[:15] {
+			w := chain.Write{Key: []byte{byte(k)}}
+			delete(state, string(w.Key))
+			if (i+k)%7 > 0 {
+				w.Value = bytes.Repeat([]byte{byte(i), byte(k)}, 32_000)
+				state[string(w.Key)] = w.Value
+			}
+			writes = append(writes, w)
+		}
+		diff := chain.NewDiff(writes)
+		sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{Parent: tip.Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state)})
+		r.check(err)
+		tip = &signed{sealed.Block, state}
+		tr.blocks[tip.hash()], trunk = tip, append(trunk, tip)
+	}
+	give(r, trunk...)
+	var mirrors []*mirror
+	for range 3 {
+		mirrors = append(mirrors, tr.mirror(r.changes(api.Filter{}), api.Filter{}, tip))
+	}
+	rival := give(r, tr.sign(trunk[1], 1, 100)...)
+	// All must read at once, and a mirror may fail only on the test's goroutine.
+	var reading sync.WaitGroup
+	for _, m := range mirrors {
+		stream, heard := m.events, new(recording)
+		m.events = heard
+		reading.Go(func() { heard.record(t.Context(), stream, rival.hash()) })
+	}
+	reading.Wait()
+	for _, m := range mirrors {
+		m.followTo(rival)
+	}
+}
+
+// recording plays back a stream's events, and then the error that ended it.
+type recording struct {
+	events []api.ChangeEvent
+	err    error
+}
+
+func (r *recording) record(ctx context.Context, from changeStream, last chain.Hash) {
+	for {
+		var event api.ChangeEvent
+		event, r.err = from.Next(ctx)
+		if r.err != nil {
+			return
+		}
+		r.events = append(r.events, event)
+		if event.Hash == last {
+			return
+		}
+	}
+}
+
+func (r *recording) Next(context.Context) (event api.ChangeEvent, _ error) {
+	if len(r.events) == 0 {
+		return event, cmp.Or(r.err, io.EOF)
+	}
+	event, r.events = r.events[0], r.events[1:]
+	return event, nil
 }

@@ -54,13 +54,13 @@ func undoBugReorg(t *testing.T, depth, subscribers int) {
 
 // Each holds half of a plan, and waits for the memory that the other holds.
 func TestBugTwoSubscribersBlockEachOtherInAReorgOfTwentyBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B57")
+	testmark.Long(t)
 	undoBugReorg(t, 20, 2)
 }
 
 // The plan for all of a reorg must fit in an address's memory at once.
 func TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B57")
+	testmark.Long(t)
 	undoBugReorg(t, 40, 1)
 }
 
