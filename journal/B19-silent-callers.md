@@ -13,6 +13,7 @@ Only unread replies and unfinished uploads gave way. Each call of a batch had it
 
 - Memory that subscriptions and waiting tasks hold is *parked*. Together they may keep a quarter of the budget. Beyond that, whoever needs room closes the connection that has parked most, of the address that holds most.
   The rule has no timer, so renewing the requests gains nothing.
+- The same holds for stalled uploads and unread replies. Spread over many addresses, they never gave way to one that held more than each, such as a proxy.
 - The time that a batch has waited counts towards each later call's `waitMs`.
 - A waiting request looks for a hang-up each second, and whenever it wakes.
 - An evicted connection is told why, whether it went for memory or for a new connection: an error for each subscription and a close with status 1013, or HTTP 429. That cannot reach one that has stopped reading.

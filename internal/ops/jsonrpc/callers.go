@@ -24,7 +24,8 @@ type caller struct {
 // to make room, so holding on keeps nobody out. A caller may take no more memory than
 // it leaves free, so it never has over half. Memory that is parked, by subscriptions and
 // by requests that wait, can stay for long: all of it together is safe only up to a
-// quarter, and the rest goes to whoever needs it.
+// quarter, and the rest goes to whoever needs it. So it is with that of stalled connections,
+// however many addresses it is spread over.
 //
 // Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
 type callerTable struct {
@@ -163,7 +164,10 @@ func (t *callerTable) makeRoom(c *conn, grown bool) (victims []*conn, fits bool)
 	for grown && c.caller.bytes > t.maxBytes-t.bytes {
 		victim := t.victimFor(c)
 		if victim == nil {
-			victim = t.hoarderFor(c)
+			victim = t.hoarderFor(c, (*conn).stalledBytes)
+		}
+		if victim == nil {
+			victim = t.hoarderFor(c, (*conn).parkedBytes)
 		}
 		if victim == nil {
 			return victims, false
@@ -200,18 +204,18 @@ func (t *callerTable) victimFor(needy *conn) (worst *conn) {
 	return worst
 }
 
-// hoarderFor finds a connection to close if too much memory is parked by others than needy.
-// Of the caller that holds most, it picks the one that has parked most.
-func (t *callerTable) hoarderFor(needy *conn) (worst *conn) {
+// hoarderFor finds a connection to close if others than needy hold too much memory of some
+// kind between them. Of the caller that holds most, it picks the one with most of that kind.
+func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int) (worst *conn) {
 	total, most := 0, 0
 	for c := range t.holders {
-		parked := min(c.entry.counted, int(c.parked.Load())-freeBytes)
-		if c == needy || parked <= 0 {
+		bytes := min(c.entry.counted, ofKind(c)-freeBytes)
+		if c == needy || bytes <= 0 {
 			continue
 		}
-		total += parked
-		if worst == nil || ranksWorse(c, worst, cmp.Or(c.caller.bytes-worst.caller.bytes, parked-most)) {
-			worst, most = c, parked
+		total += bytes
+		if worst == nil || ranksWorse(c, worst, cmp.Or(c.caller.bytes-worst.caller.bytes, bytes-most)) {
+			worst, most = c, bytes
 		}
 	}
 	if total <= t.maxBytes/parkedShare {

@@ -165,3 +165,22 @@ func TestAWaitEndsWhenItsCallerHangsUpThoughNothingWakesIt(t *testing.T) {
 	waiter.Close()
 	f.await("its memory to be given back", func() bool { return f.server.Usage().Bytes == 0 })
 }
+
+// Each of the many holds less than the proxy does, so by that alone none would give way to it.
+func TestStalledUploadsOfManyAddressesGiveWayToOneThatHoldsMore(t *testing.T) {
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxBytes = 8 << 20
+	f.server.callers.mu.Unlock()
+	proxied := f.dial()
+	f.hear(proxied, call("sub", `{"n":1000000}`), `"result":1`)
+	upload := rawPost("", strings.Repeat(" ", 200_000))
+	for host := range byte(30) {
+		_, _ = io.WriteString(f.connectFrom(2+host), upload[:len(upload)-1])
+	}
+	f.await("the uploads to stall", func() bool { return f.server.Usage().Bytes > 6_400_000 })
+	if _, reply := f.exchange(f.connectFrom(1), rawPost("", repeat(1<<20))); !strings.Contains(reply, "result") {
+		t.Errorf("a large query got %.200s", reply)
+	}
+	f.hear(proxied, call("repeat", "null"), `"result"`)
+}

@@ -297,3 +297,12 @@ func (c *conn) stalled(now time.Time) bool {
 	}
 	return c.uploading.Load()
 }
+
+func (c *conn) stalledBytes() int {
+	if !c.stalled(time.Now()) {
+		return 0
+	}
+	return int(c.bytes.Load())
+}
+
+func (c *conn) parkedBytes() int { return int(c.parked.Load()) }
