@@ -21,7 +21,7 @@ import (
 // A request for 2,048 empty blocks takes 90 KB, the fetcher makes up to 48 of them in one turn,
 // and a control stream whose queue passes 1 MiB is taken for a peer that does not read.
 func TestBugCatchingUpOnEmptyBlocksDropsNoHonestPeer(t *testing.T) {
-	testmark.KnownBug(t, "B54")
+	testmark.Long(t)
 	const blocks = 60_000
 	genesis, file := emptyBlocksArchive(t, blocks)
 	holder, newcomer := newPlace(t, genesis), newPlace(t, genesis)

@@ -68,7 +68,7 @@ func (h smallBlocksDrops) Handle(_ context.Context, r slog.Record) error {
 // The fetcher opens up to 48 requests of 2,048 wants at a peer, which is 4 MB. The control stream's
 // queue takes 1 MiB, and beyond that the node ends the connection: its peer "did not read what it was sent".
 func TestBugANodeThatFetchesSmallBlocksDropsItsOnlyHonestPeer(t *testing.T) {
-	testmark.KnownBug(t, "B54")
+	testmark.Long(t)
 	for _, transactionBytes := range []int{0, 130} { // an idle chain, and the size of refchain.NearEmpty
 		t.Run(fmt.Sprint(transactionBytes), func(t *testing.T) {
 			fs := vfs.NewMem()

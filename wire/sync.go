@@ -29,6 +29,9 @@ const (
 	MaxHeaders = 2048 // about 640 KB
 	MaxWants   = 2048 // so that near-empty blocks need no more requests than their headers
 	MaxHolders = 8
+	// MaxOpenWants is how many blocks may be in the requests that are open at one peer.
+	// That is about 800 KB, which fits the sender's queue of control messages and the server's.
+	MaxOpenWants = 8 * MaxWants
 	// MaxAnswerBytes bounds the bodies and diffs in one answer. It is the most
 	// that one block can have, so that every block fits.
 	MaxAnswerBytes = chain.MaxPayloadBytes
