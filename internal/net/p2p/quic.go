@@ -88,14 +88,11 @@ func (n *Network) newQUICTransport(key crypto.PrivKey, resources network.Resourc
 }
 
 func (q *quicPorts) open(cfg Config) error {
-	// With a lasting key, a node that has crashed can end its old connections
-	// at their first packet, and peers need not wait for a timeout.
-	resetKey := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset"), cfg.Key.Seed()...)))
 	anyone := func(netip.Addr) bool { return true }
 	if cfg.ListenUDP != nil {
 		socket, err := cfg.ListenUDP(cfg.Listen)
 		if err == nil {
-			q.listening = q.newPort(socket, &resetKey, anyone)
+			q.listening = q.newPort(socket, resetKey(cfg, "listening"), anyone)
 			q.dialling = q.listening
 		}
 		return err
@@ -104,13 +101,21 @@ func (q *quicPorts) open(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	q.listening = q.newPort(socket, &resetKey, anyone)
+	q.listening = q.newPort(socket, resetKey(cfg, "listening"), anyone)
 	socket, err = openDialSocket(cfg)
 	if err != nil {
 		return err
 	}
-	q.dialling = q.newPort(socket, &resetKey, q.partners.expectsSource)
+	q.dialling = q.newPort(socket, resetKey(cfg, "dialling"), q.partners.expectsSource)
 	return nil
+}
+
+// resetKey lasts, so that a node that has crashed can end its old connections at their first
+// packet, and peers need not wait for a timeout. Each port has its own, or it would answer a
+// packet of the other's connection with the token that ends it (RFC 9000, section 21.11).
+func resetKey(cfg Config, port string) *quic.StatelessResetKey {
+	key := quic.StatelessResetKey(sha256.Sum256(append([]byte("tessel/stateless-reset/"+port), cfg.Key.Seed()...)))
+	return &key
 }
 
 // openDialSocket takes a port above those that systems hand out. If it is free it is
