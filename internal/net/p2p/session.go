@@ -81,6 +81,15 @@ func (s *session) As(target any) bool {
 	return s.CapableConn.As(target)
 }
 
+// LocalMultiaddr has the family of the connection. libp2p takes every QUIC connection to be
+// at lentAddress, and AutoNAT rejects a dial-back that seems to have come to the other family.
+func (s *session) LocalMultiaddr() ma.Multiaddr {
+	if s.quic != nil && s.remote.Addr().Is6() {
+		return quicMultiaddr(netip.AddrPortFrom(netip.IPv6Unspecified(), lentAddress.Port()))
+	}
+	return s.CapableConn.LocalMultiaddr()
+}
+
 // priorityKey finds the priority of a new stream in its context.
 type priorityKey struct{}
 
