@@ -17,6 +17,11 @@ const (
 	// An answer is compressed only if that saves one part in leastSaving, since the
 	// asker must then decompress it.
 	leastSaving = 16
+	// Each block of Zstandard may have the decoder build its tables anew, which takes as long as
+	// hashing 10 KB. So there may be one frame or block for each bytesPerBlock, and freeBlocks
+	// more. A block of the compressor's stands for 64 KiB, so with maxExpansion it has 8 KiB.
+	bytesPerBlock = 4 << 10
+	freeBlocks    = 4
 	// compressionsAtOnce bounds the memory of the compressor, and of the decompressor.
 	compressionsAtOnce = 4
 	// skippableMagic opens a Zstandard frame that is only padding.
@@ -98,6 +103,9 @@ func (m *Payloads) decompress(packed []byte) error {
 	if !frame.HasFCS || frame.FrameContentSize > uint64(limit) {
 		return fmt.Errorf("compressed payloads must declare a size of at most %d bytes", limit)
 	}
+	if err := checkBlocks(packed); err != nil {
+		return err
+	}
 	decoder, err := decompressor()
 	if err != nil {
 		return err
@@ -107,4 +115,41 @@ func (m *Payloads) decompress(packed []byte) error {
 		return err
 	}
 	return decodeFields(plain, m.parts)
+}
+
+// checkBlocks refuses more frames and blocks than the size allows. It reads only their
+// headers (RFC 8878, section 3.1), and leaves what is cut short to the decoder.
+func checkBlocks(packed []byte) error {
+	const (
+		blockHeaderBytes = 3
+		checksumBytes    = 4
+		runLength        = 1 // the type of block that holds one byte, whatever its size
+	)
+	most := freeBlocks + len(packed)/bytesPerBlock
+	skip := func(bytes uint64) { packed = packed[min(bytes, uint64(len(packed))):] }
+	count := 0
+	for len(packed) > 0 && count <= most {
+		var frame zstd.Header
+		if err := frame.Decode(packed); err != nil {
+			return err
+		}
+		count++
+		skip(uint64(frame.HeaderSize) + uint64(frame.SkippableSize))
+		for last := frame.Skippable; !last && len(packed) >= blockHeaderBytes; count++ {
+			header := uint64(packed[0]) | uint64(packed[1])<<8 | uint64(packed[2])<<16
+			kind, size := header>>1&3, header>>3
+			if kind == runLength {
+				size = 1
+			}
+			last = header&1 != 0
+			skip(blockHeaderBytes + size)
+		}
+		if frame.HasCheckSum {
+			skip(checksumBytes)
+		}
+	}
+	if count > most {
+		return fmt.Errorf("compressed payloads of this size may have at most %d frames and blocks", most)
+	}
+	return nil
 }
