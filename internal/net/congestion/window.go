@@ -22,6 +22,9 @@ const (
 	// The least window is minWindow, or what MinRate needs if that is less. On a short path
 	// two packets are megabits a second, and a bottleneck may have to carry a hundred flows.
 	minWindow = 2 * PacketBytes
+	// leastPace, in bytes a second, holds whatever delay was last reported. Only more history
+	// brings a newer one, so a least window over one long delay would wait for minutes.
+	leastPace = PacketBytes
 	// minReview gives a short path time to show what the last change did.
 	minReview = 20 * time.Millisecond
 	// The window grows by growthStep more in each review that finds no queue, up to maxGrowth.
@@ -102,6 +105,7 @@ func (w *Window) Limit(rtt time.Duration) tokenbucket.Limit {
 	if f.Yield && f.Queue > f.target() {
 		rate *= max(float64(f.target())/float64(f.Queue), minYield)
 	}
+	rate = max(rate, leastPace)
 	return tokenbucket.Limit{Rate: rate, Burst: max(rate*burstTime.Seconds(), 2*PacketBytes)}
 }
 

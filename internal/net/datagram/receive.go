@@ -19,6 +19,9 @@ type receiver struct {
 	truncatedAt time.Duration // when the rest of the newest run counts as lost
 	tunnelled   bool          // the way that the newest came
 	direct      bool          // the way that reports go, which is that of the last that needed one
+	// polledInTunnel keeps the next report in the tunnel, whatever comes directly meanwhile.
+	// The peer polls there because the direct way back may be dead.
+	polledInTunnel bool
 
 	base            congestion.BaseDelay
 	queue, downlink time.Duration // as in a Report
@@ -81,6 +84,9 @@ func (l *Link) Receive(now, arrival time.Duration, r *Run, content []byte, out [
 		return out // as if it were lost
 	}
 	l.touch()
+	if r.Tunnelled && r.Poll {
+		in.polledInTunnel = true
+	}
 	if r.Seq > in.largest {
 		l.peer.Stalled = false
 		l.hear(now, arrival, r)
@@ -189,7 +195,8 @@ func (in *receiver) dueAt() time.Duration {
 	return min(in.reportAt, in.truncatedAt, in.gaps.closesAt())
 }
 
-func (in *receiver) owesReport() bool { return in.reportAt != never }
+// owesReport says that a report should ride on a bundle, which goes the direct way.
+func (in *receiver) owesReport() bool { return in.reportAt != never && !in.polledInTunnel }
 
 func (l *Link) reportIfDue(now time.Duration) {
 	in := &l.in
@@ -213,7 +220,8 @@ func (l *Link) reportIfDue(now time.Duration) {
 		in.reportAt, in.truncatedAt = onTick(now), max(in.truncatedAt, onTick(now))
 		return
 	}
-	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct}
+	r := Run{Class: Signal, Report: l.report(now), Tunnelled: !in.direct || in.polledInTunnel}
+	in.polledInTunnel = false
 	r.Poll = jam > 0 && l.out.claimed < leastJam // the answer bears the jam out, or ends it
 	in.unpaid.Spend(float64(r.wireBytes()))
 	l.transmit(now, r)

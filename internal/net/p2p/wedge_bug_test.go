@@ -16,7 +16,7 @@ import (
 // TestBugALinkFallsBackWhenOnlyTheWayBackLosesDatagrams of package datagram, on real sockets.
 // It depends on timing, so it tries many links at once.
 func TestBugHistoryArrivesWhenOnlyTheWayBackLosesDatagrams(t *testing.T) {
-	testmark.KnownBug(t, "B55")
+	testmark.Long(t)
 	const links, answers, patience = 20, 4, 30 * time.Second
 	var wedged atomic.Int32
 	var running sync.WaitGroup
