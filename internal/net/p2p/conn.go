@@ -177,6 +177,7 @@ func (c *conn) forget() {
 	delete(n.conns, c.peer)
 	delete(n.byID, c.id)
 	c.carrier.close()
+	n.noteFlow(c)
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out

@@ -29,6 +29,8 @@ var (
 type dial struct {
 	to    wire.Address
 	punch *partner // nil unless it punches a hole
+	// tcpFirst says that QUIC has lately let such a dial through, and then failed.
+	tcpFirst bool
 	// connected takes the session, before any of its streams is served.
 	connected func(*session)
 
@@ -76,6 +78,7 @@ func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 		n.After(0, func() { done(nil, err) })
 		return
 	}
+	d.tcpFirst = n.triesTCPFirst(d.to.At)
 	answered := false // belongs to the turn
 	answer := func(p *machine.Peer, err error) {
 		if !answered {
@@ -129,7 +132,7 @@ func (n *Network) maySendTo(at netip.AddrPort) error {
 // reachable reports whether a socket bound to from can send to to.
 func reachable(from, to netip.Addr) bool { return from.IsUnspecified() || from.Is4() == to.Is4() }
 
-// connect tries QUIC and then TCP, and succeeds once the host has any connection to the
+// connect tries QUIC and then TCP, or the other way round, and succeeds once the host has any connection to the
 // node. A race between the two would now and then leave each end keeping the connection
 // that the other drops.
 func (n *Network) connect(d *dial) error {
@@ -138,6 +141,10 @@ func (n *Network) connect(d *dial) error {
 	n.awaitLingering(id)
 	if d.punch != nil {
 		return n.punch(id, d.punch)
+	}
+	overTCP := func() error { return n.dialAddress(id, tcpMultiaddr(d.to.At), quicTimeout+handshakeTimeout) }
+	if d.tcpFirst && overTCP() == nil {
+		return nil
 	}
 	if n.quic != nil {
 		timeout := quicTimeout
@@ -148,11 +155,11 @@ func (n *Network) connect(d *dial) error {
 		if err == nil {
 			n.udpMisses.Store(0)
 		}
-		if err == nil || answered(err) || n.tcp == nil {
+		if err == nil || answered(err) || n.tcp == nil || d.tcpFirst {
 			return err
 		}
 	}
-	err := n.dialAddress(id, tcpMultiaddr(d.to.At), quicTimeout+handshakeTimeout)
+	err := overTCP()
 	if err == nil {
 		n.udpMisses.Add(1)
 	}

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go/qlog"
@@ -29,6 +30,25 @@ const (
 type quicMeter struct {
 	*unread
 	unacked unackedBytes // touched only by the connection's goroutine
+	// awaitingSince is the transportTime of the first packet that needs an acknowledgement
+	// and was sent after the last one came, or zero.
+	awaitingSince atomic.Int64
+}
+
+// silence is for how long the peer has owed an acknowledgement.
+func (m *quicMeter) silence() time.Duration {
+	if since := m.awaitingSince.Load(); since != 0 {
+		return transportTime() - time.Duration(since)
+	}
+	return 0
+}
+
+func needsAcknowledgement(frame qlog.Frame) bool {
+	switch frame.Frame.(type) {
+	case *qlog.StreamFrame, *qlog.PingFrame:
+		return true
+	}
+	return false
 }
 
 func (m *quicMeter) AddProducer() qlogwriter.Recorder { return m }
@@ -48,6 +68,9 @@ func (m *quicMeter) RecordEvent(event qlogwriter.Event) {
 		}
 	case qlog.PacketSent:
 		m.account.charge(m.unacked.sent(e.Header.PacketNumber, e.Frames))
+		if m.awaitingSince.Load() == 0 && slices.ContainsFunc(e.Frames, needsAcknowledgement) {
+			m.awaitingSince.Store(int64(transportTime()))
+		}
 	}
 }
 
@@ -62,6 +85,7 @@ func (m *quicMeter) received(frames []qlog.Frame, packetBytes int) {
 			}
 			m.arrived(int64(f.StreamID), f.Offset, f.Length, cost)
 		case *qlog.AckFrame:
+			m.awaitingSince.Store(0)
 			m.account.charge(-m.unacked.acknowledged(f))
 		}
 	}

@@ -89,6 +89,7 @@ type Network struct {
 	conns     map[*machine.Peer]*conn
 	byID      map[wire.PeerID]*conn
 	strangers strangers
+	deadFlows deadFlows
 	transport transport
 	soon      []func()     // to run before this turn ends
 	written   []*sendQueue // whose writers are woken when this turn ends

@@ -193,7 +193,7 @@ func (q *quicPorts) newMeter(_ context.Context, dialled bool, _ quic.ConnectionI
 
 // describe completes a session whose connection is of QUIC.
 func (q *quicPorts) describe(s *session) {
-	s.unread = s.quic.QlogTrace().(*quicMeter).unread
+	s.unread = s.quicMeter().unread
 	s.remote, s.rtt = addrPortOf(s.quic.RemoteAddr()), s.quic.ConnectionStats().MinRTT
 	s.leaveGate, _ = s.quic.Context().Value(leaveKey{}).(func())
 	s.port = q.listening
@@ -201,6 +201,8 @@ func (q *quicPorts) describe(s *session) {
 		s.port = q.dialling
 	}
 }
+
+func (s *session) quicMeter() *quicMeter { return s.quic.QlogTrace().(*quicMeter) }
 
 // Dial implements quicreuse.QUICTransport.
 func (q *quicPorts) Dial(ctx context.Context, to net.Addr, security *tls.Config, config *quic.Config) (*quic.Conn, error) {
