@@ -114,7 +114,6 @@ func TestBugAPowerCutInARecoveryThatSpillsLowersTheHeadAndFinality(t *testing.T)
 // back. Blocks that are signed after the node's start are fresh, but the node compares them
 // with the wrong time that it read at its start.
 func TestBugANodeThatStartedBeforeItsClockWasSteppedBackRefusesQueriesForHours(t *testing.T) {
-	testmark.KnownBug(t, "B53")
 	w := newWorld()
 	n := start(t, w, stages.Config{})
 	const ahead = 9 * time.Hour

@@ -4,16 +4,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/binary"
 	"errors"
+	"math/big"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/quic-go/quic-go"
@@ -84,7 +89,18 @@ func (n *Network) newQUICTransport(key crypto.PrivKey, resources network.Resourc
 			return nil, err
 		}
 	}
-	return libp2pquic.NewTransport(key, manager, nil, nil, resources)
+	return libp2pquic.NewTransport(key, manager, nil, nil, resources, libp2pquic.WithTLSIdentityOption(libp2ptls.WithCertTemplate(timelessCertificate())))
+}
+
+// timelessCertificate is valid by any clock. libp2p's own begins an hour before the start, and peers
+// check that by their clocks. The dates guard nothing, as the handshake proves the key.
+func timelessCertificate() *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{SerialNumber: "1"},
+		NotBefore:    time.Date(1950, 1, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
+	}
 }
 
 func (q *quicPorts) open(cfg Config) error {

@@ -115,7 +115,7 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	case m.wasLive:
 		return Live, ""
 	case !m.config.AllowStaleStart && !m.headIsFresh():
-		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start"
+		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
 		return Syncing, "replaying saved blocks"
@@ -135,8 +135,18 @@ func (m *Monitor) SetStuck(why string) { m.stuck = why }
 func (m *Monitor) headIsFresh() bool {
 	head := m.head.Node()
 	signed := time.UnixMilli(int64(head.TimeMs))
-	sinceStart := head.Height > 0 && !signed.Before(m.start.Truncate(time.Millisecond))
+	sinceStart := head.Height > 0 && !signed.Before(m.startByClock().Truncate(time.Millisecond))
 	return sinceStart && !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge)
+}
+
+// startByClock is when the node started, by the clock as it is now set. That may have been
+// stepped since, so this counts back by the time that has passed, which a step does not change.
+func (m *Monitor) startByClock() time.Time {
+	now := m.loop.Now()
+	if now.Before(m.start) { // only an Env with no monotonic clock shows a step so
+		m.start = now
+	}
+	return now.Round(0).Add(-now.Sub(m.start))
 }
 
 func (m *Monitor) behindReason(a Activity) string {
