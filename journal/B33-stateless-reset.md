@@ -1,0 +1,21 @@
+# B33. Repeating one overheard packet ended a QUIC connection
+
+## How it showed
+
+A third party sent a copy of a packet to the node's other UDP port, and the reply to the packet's sender, which then ended the connection.
+
+## Cause
+
+Both ports had one key for stateless resets, but not the same connections. Each so gave away the other's tokens (RFC 9000, section 21.11).
+
+## Fix
+
+Each port has a key of its own. Both still follow from the node's key, so a restart still resets old connections.
+
+## Tests
+
+`p2p.TestBugRepeatingAnOverheardPacketDoesNotEndItsConnection`, the first case, now passes.
+
+## Cost
+
+None, but that the one restart into this version does not reset the connections of the last.

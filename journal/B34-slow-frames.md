@@ -1,0 +1,21 @@
+# B34. A compressed answer could cost 450 times a plain one
+
+## How it showed
+
+A well-formed answer of a megabyte, made of Zstandard blocks of 19 bytes, took hundreds of times as long to decode as a plain one.
+
+## Cause
+
+Only the bytes that came out were bounded. Each block may bring three tables, which the decoder builds however little the block holds.
+
+## Fix
+
+Before anything is decoded, the frames and blocks are counted from their headers. There may be four, and one more for each 4 KiB. More is a malformed message.
+
+## Tests
+
+`wire.TestBugACompressedAnswerCostsEightTimesAPlainOneAtMost`, the first case, now passes. `wire/blocks_test.go` shows that frames count too, and that the node's own answers stay within the limit.
+
+## Cost
+
+The protocol has a new limit, which a compressor that splits its blocks finely must keep to. Eight times is a bound on the bytes to hash; decompressing them takes time on top, in proportion to them.

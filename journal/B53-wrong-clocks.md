@@ -1,0 +1,34 @@
+# B53. A wrong clock cost a node its peers, and its effects lingered
+
+**Partly open.** A node that has published for a signer whose clock was ahead stays off the tip for as long. Restart it after moving the signer.
+
+## How it showed
+
+- A node whose clock was two hours off had no peer.
+- One whose clock was stepped back after its start refused queries for as long as the step.
+- A former publisher stayed off the tip for as long as its signer's clock had been ahead.
+
+## Cause
+
+- libp2p makes a TLS certificate that is valid from an hour before the start, and each end checks the other's by its own clock. Since the peer had answered, TCP was not tried.
+- New blocks were compared with the time that the node had read at its start.
+- A publisher resigned only for a segment with a later time than its own last one.
+
+## Fix
+
+- The certificate is valid from 1950 to 9999. Its dates guard nothing, since the handshake proves the key.
+- The start is counted back from the present time, by the monotonic clock. A step forward so also no longer lets a block from before the start pass for a new one.
+  While the node waits for a new block, its reason now also names the clock.
+- The former publisher is not yet fixed.
+
+## Tests
+
+`p2p.TestBugAPeerWithAnotherClockAcceptsTheCertificate`, `stages.TestBugANodeThatStartedBeforeItsClockWasSteppedBackRefusesQueriesForHours` and
+`core.TestBugAFormerPublisherStaysOffTheTipAfterItsSignersClockWasAhead`.
+
+The first case, `e2e/wrong_clock_bug.sh`, now passes: real nodes that are two hours ahead or behind follow the chain, with and without UDP. **The script has gained a part**, in which
+the clocks are then stepped to the right time, and every node must be live.
+
+## Cost
+
+None. Another implementation that keeps libp2p's own certificate still cannot use QUIC with a node whose clock is over an hour behind its own.
