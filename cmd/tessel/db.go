@@ -33,32 +33,60 @@ type dataDir struct {
 	Datadir string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
 }
 
+// access is what a command may do to the data.
+type access int
+
+const (
+	reads   access = iota // nothing
+	changes               // anything but to empty a damaged state
+	creates               // the same, and the directory may be new
+	repairs               // anything
+)
+
 // use opens the data for as long as f runs.
-func (d *dataDir) use(create bool, f func(*offline.Data) error) error {
+func (d *dataDir) use(may access, f func(*offline.Data) error) error {
 	genesis, err := readGenesis(d.Genesis)
 	if err != nil {
 		return settingsError{err}
 	}
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
-	if _, err := os.Stat(blocks); err != nil && !create {
+	_, err = os.Stat(blocks)
+	exists := err == nil
+	if !exists && may != creates {
 		return settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
+	}
+	o := offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}
+	if exists && (may == changes || may == creates) {
+		if err := withData(o, refuseDamagedState); err != nil {
+			return err
+		}
 	}
 	const reportEvery = 5 * time.Second
 	reported := time.Now()
-	data, err := offline.Open(offline.Options{
-		FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
-		Progress: func(step string, done, total uint64) {
-			if time.Since(reported) >= reportEvery {
-				reported = time.Now()
-				fmt.Fprintf(os.Stderr, "%s: %.1f%%\n", step, 100*float64(done)/float64(total))
-			}
-		},
-	})
+	o.ReadOnly = may == reads
+	o.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	o.Progress = func(step string, done, total uint64) {
+		if time.Since(reported) >= reportEvery {
+			reported = time.Now()
+			fmt.Fprintf(os.Stderr, "%s: %.1f%%\n", step, 100*float64(done)/float64(total))
+		}
+	}
+	return withData(o, f)
+}
+
+func withData(o offline.Options, f func(*offline.Data) error) error {
+	data, err := offline.Open(o)
 	if err != nil {
 		return err
 	}
 	return errors.Join(f(data), data.Close())
+}
+
+func refuseDamagedState(data *offline.Data) error {
+	if err := data.StateDamage(); err != nil {
+		return fmt.Errorf("%w; nothing was changed: run `tessel db check --repair` first", err)
+	}
+	return nil
 }
 
 type dbStatsCommand struct {
@@ -67,7 +95,7 @@ type dbStatsCommand struct {
 }
 
 func (c *dbStatsCommand) Run(out io.Writer) error {
-	return c.use(false, func(data *offline.Data) error {
+	return c.use(reads, func(data *offline.Data) error {
 		s, err := data.Stats()
 		if err != nil {
 			return err
@@ -76,7 +104,11 @@ func (c *dbStatsCommand) Run(out io.Writer) error {
 		}
 		w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 		fmt.Fprintf(w, "Format\t%d\n", s.Format)
-		fmt.Fprintf(w, "State\tat block %s: %s, with %s of undo\n", s.State, units.Bytes(s.StateBytes), units.Bytes(s.UndoBytes))
+		if data.StateDamage() != nil {
+			fmt.Fprintln(w, "State\tdamaged; run `tessel db check`")
+		} else {
+			fmt.Fprintf(w, "State\tat block %s: %s, with %s of undo\n", s.State, units.Bytes(s.StateBytes), units.Bytes(s.UndoBytes))
+		}
 		fmt.Fprintf(w, "Final headers\t%d to %d\n", s.FirstHeader, s.LastFinal)
 		if s.Base.Height > 0 {
 			fmt.Fprintf(w, "Base\tblock %s\n", s.Base)
@@ -95,7 +127,11 @@ type dbCheckCommand struct {
 }
 
 func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
-	return c.use(false, func(data *offline.Data) error {
+	may := reads
+	if c.Repair {
+		may = repairs
+	}
+	return c.use(may, func(data *offline.Data) error {
 		r, err := data.Check(ctx)
 		if err == nil && c.Repair && (!r.Sound() || r.Invalid > 0) {
 			err = data.Repair(r)
@@ -121,6 +157,9 @@ func (c *dbCheckCommand) print(out io.Writer, r offline.Report) {
 	if r.DamagedBlocks > 0 {
 		fmt.Fprintf(out, "Damaged or missing blocks: %d, starting with %v.\n", r.DamagedBlocks, r.Heights[:min(len(r.Heights), listed)])
 	}
+	if r.Faults > 0 {
+		fmt.Fprintf(out, "Files and records of the blocks that are lost or unreadable: %d.\n", r.Faults)
+	}
 	if r.DamagedState {
 		fmt.Fprintln(out, "The state is damaged.")
 	}
@@ -140,7 +179,7 @@ type dbUnwindCommand struct {
 }
 
 func (c *dbUnwindCommand) Run(ctx context.Context, out io.Writer) error {
-	return c.use(false, func(data *offline.Data) error {
+	return c.use(changes, func(data *offline.Data) error {
 		removed, err := data.Unwind(ctx, c.To)
 		if err == nil {
 			fmt.Fprintf(out, "Removed %s blocks above height %d.\n", units.Count(removed), c.To)
@@ -157,7 +196,7 @@ type dbExportCommand struct {
 }
 
 func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
-	return c.use(false, func(data *offline.Data) error {
+	return c.use(changes, func(data *offline.Data) error {
 		f, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 		if err != nil {
 			return err
@@ -182,7 +221,7 @@ func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer f.Close()
-	return c.use(true, func(data *offline.Data) error {
+	return c.use(creates, func(data *offline.Data) error {
 		head, err := data.Import(ctx, f)
 		if err != nil {
 			return fmt.Errorf("importing %s stopped at block %d: %w", c.File, head.Height, err)

@@ -124,6 +124,11 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
 		err = d.shortfall(r.Status(), a.First, tip)
 	}
+	if err == nil && r.Status().Counters.PayloadBytesSaved == 0 {
+		if _, pruned := r.View().Block(stages.Selector{Height: &a.Last}); errors.Is(pruned, stages.ErrPruned) {
+			err = fmt.Errorf("nothing was imported: the file ends at block %d, which is older than the blocks that this node keeps; import it into an empty --datadir", a.Last)
+		}
+	}
 	return r.Head().Ref(), err
 }
 

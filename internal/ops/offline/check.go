@@ -24,12 +24,14 @@ type Report struct {
 	// Heights covers the damaged blocks. If they are very scattered, it covers some sound ones too.
 	Heights      blockstore.Spans `json:"damagedHeights"`
 	DamagedState bool             `json:"damagedState"`
+	// Faults counts the files and records of the blocks that were lost or unreadable. The log names them.
+	Faults uint64 `json:"faults"`
 
 	verdicts []chain.Ref // the invalid blocks
 }
 
 // Sound reports whether nothing is damaged.
-func (r Report) Sound() bool { return r.DamagedBlocks == 0 && !r.DamagedState }
+func (r Report) Sound() bool { return r.DamagedBlocks == 0 && !r.DamagedState && r.Faults == 0 }
 
 func (r *Report) damaged(height uint64) {
 	r.DamagedBlocks++
@@ -41,17 +43,26 @@ func (r *Report) damaged(height uint64) {
 func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	p := d.progress()
 	runs := slices.Concat(p.Earlier, p.Final)
-	top, applied := max(d.store.Top(), p.Final[0].Last), max(p.Applied, d.state.Head().Height)
+	applied := max(reached(p), d.state.Oldest())
+	top := max(d.store.Top(), p.Final[0].Last, applied)
+	if first := p.Final[0]; applied == 0 && first.First > 0 && first.First == first.Last && !d.hasAny(first.First) {
+		runs = slices.Delete(runs, len(p.Earlier), len(p.Earlier)+1) // the checkpoint's own header has yet to come
+	}
 	var parent *chain.Header
-	for first := max(runs[0].First, 1); first <= top; first += stride {
+	for last := max(slices.Concat(p.Earlier, p.Final)[0].First, 1) - 1; last < top; {
+		first := last + 1
+		if first > applied {
+			first = d.nextOfInterest(first, top, runs)
+		}
 		d.Progress("blocks", first, top)
-		last := min(first+stride-1, top)
+		last = first + min(stride-1, top-first)
 		entries, err := d.store.Entries(first, last)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return r, err
 		}
-		errs := inParallel(entries, func(e blockstore.Entry) error { return d.checkEntry(p, e) })
-		for height := first; height <= last; height++ {
+		errs := inParallel(entries, func(e blockstore.Entry) error { return d.checkEntry(p, applied, e) })
+		for i := range last - first + 1 {
+			height := first + i
 			var final *chain.Header
 			sound, whole := true, false
 			for ; len(entries) > 0 && entries[0].Header.Height == height; entries, errs = entries[1:], errs[1:] {
@@ -73,12 +84,36 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 			}
 		}
 	}
+	stats, err := d.store.Stats()
+	if err != nil {
+		return r, err
+	}
+	r.Faults = stats.Damaged - d.repaired
 	r.Keys, err = d.checkState(ctx)
 	r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
 	if r.DamagedState {
 		err = nil
 	}
 	return r, err
+}
+
+// nextOfInterest is the first height, from one up to the top, at which something is saved or a run says that it must be.
+func (d *Data) nextOfInterest(height, top uint64, runs []blockstore.Run) uint64 {
+	next := top
+	if saved, ok := d.store.BottomAbove(height); ok {
+		next = min(next, saved)
+	}
+	for _, run := range runs {
+		if run.Last >= height {
+			next = min(next, max(run.First, height))
+		}
+	}
+	return next
+}
+
+func (d *Data) hasAny(height uint64) bool {
+	entries, _ := d.store.Entries(height, height) // the check will meet any error again
+	return len(entries) > 0
 }
 
 func (r *Report) count(e blockstore.Entry, err error) {
@@ -99,9 +134,9 @@ func isPromised(p blockstore.Progress, height uint64) bool {
 	return height > p.Start && p.Kept.Keeps(height)
 }
 
-func (d *Data) checkEntry(p blockstore.Progress, e blockstore.Entry) error {
+func (d *Data) checkEntry(p blockstore.Progress, applied uint64, e blockstore.Entry) error {
 	h := e.Header
-	if e.Parts.Has(blockstore.Final) && h.Height <= max(p.Applied, d.state.Head().Height) && isPromised(p, h.Height) {
+	if e.Parts.Has(blockstore.Final) && h.Height <= applied && isPromised(p, h.Height) {
 		e.Parts |= blockstore.Payload // promised, so it must be there
 	}
 	if e.Parts.Has(blockstore.Body) {
@@ -119,11 +154,11 @@ func (d *Data) checkEntry(p blockstore.Progress, e blockstore.Entry) error {
 
 // checkState hashes the whole state, and counts its keys.
 func (d *Data) checkState(ctx context.Context) (keys int, err error) {
+	if _, importing := d.state.Importing(); importing {
+		return 0, nil // it has no root yet, and the node checks the whole when it is complete
+	}
 	if err := errors.Join(d.state.DamageAtOpen(), d.state.Store().Scrub(ctx)); err != nil {
 		return 0, err
-	}
-	if _, importing := d.state.Importing(); importing {
-		return 0, nil
 	}
 	view, err := d.state.View(state.Latest)
 	if err != nil {
@@ -165,6 +200,7 @@ func (d *Data) Repair(r Report) error {
 			return err
 		}
 	}
+	d.repaired += r.Faults
 	p := d.progress()
 	for _, span := range r.Heights {
 		p.Gaps = p.Gaps.With(span.First, span.Last)

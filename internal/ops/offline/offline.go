@@ -27,6 +27,8 @@ type Options struct {
 	BlocksDir, StateDir string
 	Genesis             *chain.Genesis
 	Log                 *slog.Logger // hears which files are damaged; may be nil
+	// ReadOnly leaves the disk as it is, damage and all. Changes are kept in memory until Close.
+	ReadOnly bool
 	// Progress, if set, hears now and then how far a long step has come.
 	Progress func(step string, done, total uint64)
 }
@@ -34,8 +36,9 @@ type Options struct {
 // Data is a node's blocks and state, locked against the node.
 type Data struct {
 	Options
-	store *blockstore.Store
-	state *storage.OnDisk
+	store    *blockstore.Store
+	state    *storage.OnDisk
+	repaired uint64 // the store's count of damage at the last Repair
 	// These are the stages' bounds on the headers in memory. Tests lower them.
 	unfinalBlocks uint64
 	windowHeaders int
@@ -45,6 +48,9 @@ type Data struct {
 func Open(o Options) (*Data, error) {
 	if o.Progress == nil {
 		o.Progress = func(string, uint64, uint64) {}
+	}
+	if o.ReadOnly {
+		o.FS = newOverlay(o.FS, o.BlocksDir, o.StateDir)
 	}
 	genesis := o.Genesis.Block().Header.Ref()
 	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
@@ -75,6 +81,9 @@ func checkKeys(store storage.Store, genesis *chain.Genesis) error {
 // Close makes every change durable, and releases the lock.
 func (d *Data) Close() error { return errors.Join(d.state.Close(), d.store.Close()) }
 
+// StateDamage is why the state could not be opened, and so has been emptied, or nil.
+func (d *Data) StateDamage() error { return d.state.DamageAtOpen() }
+
 // progress is the store's, with the first run that a new node has not saved yet.
 func (d *Data) progress() blockstore.Progress {
 	p := d.store.Progress()
@@ -82,6 +91,15 @@ func (d *Data) progress() blockstore.Progress {
 		p.Final = []blockstore.Run{{Hash: d.Genesis.Block().Header.Hash()}}
 	}
 	return p
+}
+
+// reached is a height that no head of the node has been above, and up to which it has saved
+// its blocks. The state cannot tell: a crash leaves it far behind, or at a block that was never saved.
+func reached(p blockstore.Progress) uint64 {
+	if p.Tip == nil {
+		return p.Applied
+	}
+	return max(p.Applied, p.Tip.Height)
 }
 
 // Stats describe a node's data.
@@ -126,8 +144,8 @@ func (d *Data) Stats() (Stats, error) {
 func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err error) {
 	p := d.progress()
 	run := p.Final[0]
-	if oldest := max(d.state.Oldest(), run.First, p.Base.Height); height < oldest {
-		return 0, fmt.Errorf("cannot unwind below block %d, which is final and applied", oldest)
+	if oldest := max(d.state.Oldest(), run.First, p.Base.Height, min(reached(p), run.Last)); height < oldest {
+		return 0, fmt.Errorf("cannot unwind below block %d, which is final", oldest)
 	}
 	if height < d.state.Head().Height {
 		if err := errors.Join(d.state.Unwind(height), d.state.Flush()); err != nil {
@@ -141,6 +159,9 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		}
 		run.Last, run.Hash = height, last.Hash()
 	}
+	if err := d.lowerFloor(&p, height, run.Last); err != nil {
+		return 0, err
+	}
 	if p.Certificate != nil && p.Certificate.Block.Height > run.Last {
 		p.Certificate = nil
 	}
@@ -148,7 +169,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 	p.Applied, p.Checked = min(p.Applied, height), chain.Ref{}
 	// From the top down, and the progress last: headers that are final need not
 	// fit in memory, but any others that a node finds must.
-	for top := d.store.Top(); top > height && ctx.Err() == nil; top -= min(stride, top-height) {
+	for top := d.store.Top(); top > height && ctx.Err() == nil; top = d.store.TopBelow(top - min(stride, top-height)) {
 		entries, err := d.store.Entries(top-min(stride, top-height)+1, top)
 		if err != nil {
 			return removed, err
@@ -168,6 +189,17 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 		return removed, err
 	}
 	return removed, d.store.Commit(&blockstore.Batch{Progress: &p})
+}
+
+// lowerFloor saves that the node need not come back above a height before it answers queries.
+// It does so before any block is removed, as the removal may be cut short.
+func (d *Data) lowerFloor(p *blockstore.Progress, height, final uint64) error {
+	p.LostHeight = min(p.LostHeight, height)
+	if p.Tip != nil && p.Tip.Height > height {
+		p.Tip, _ = d.finalHeader(final) // if that is lost, the node will fetch it
+	}
+	saved := *p
+	return d.store.Commit(&blockstore.Batch{Progress: &saved})
 }
 
 func (d *Data) finalHeader(height uint64) (*chain.Header, error) {

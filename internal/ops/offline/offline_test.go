@@ -162,7 +162,7 @@ func TestAnImportRepairsAllOfAGapThatItsFileHas(t *testing.T) {
 	middle, all := export(t, d, 301, 1000), export(t, d, 0, 0)
 	d = ruined(t, d)
 	wantImport(t, d, middle, 1490, "") // the blocks above finality have to be applied again
-	if report, err := d.Check(t.Context()); err != nil || report.Heights.Count() != 790 {
+	if report, err := d.Check(t.Context()); err != nil || report.Heights.Count() != 800 {
 		t.Fatalf("%v are still damaged: %v", report.Heights, err)
 	}
 	wantImport(t, d, all, 1500, "")

@@ -414,10 +414,23 @@ func (s *Store) Stats() (Stats, error) {
 }
 
 // Top is a height above which nothing is saved.
-func (s *Store) Top() uint64 {
-	pages := s.index.between(0, math.MaxUint64)
+func (s *Store) Top() uint64 { return s.TopBelow(math.MaxUint64) }
+
+// TopBelow is Top for the heights up to one. A signed header can have any height, so
+// whoever visits all that is saved must pass over the stretches in which nothing is.
+func (s *Store) TopBelow(height uint64) uint64 {
+	pages := s.index.between(0, height)
 	if len(pages) == 0 {
 		return 0
 	}
-	return pages[len(pages)-1]*pageHeights + pageHeights - 1
+	return min(height, pages[len(pages)-1]*pageHeights+pageHeights-1)
+}
+
+// BottomAbove is the first height, from one up, at which anything may be saved.
+func (s *Store) BottomAbove(height uint64) (_ uint64, ok bool) {
+	pages := s.index.between(height, math.MaxUint64)
+	if len(pages) == 0 {
+		return 0, false
+	}
+	return max(height, pages[0]*pageHeights), true
 }

@@ -1,0 +1,22 @@
+# B04. After a crash, `tessel db unwind` deleted final blocks
+
+## How it showed
+
+A node with block 90 final was killed. `db unwind --to 5` then removed the blocks and the certificate, and `finalized` fell to 5.
+
+## Cause
+
+It took finality from the state on disk, which after a crash is far behind the blocks.
+
+## Fix
+
+It asks the blocks: no height below both the saved finality and the [tip](B08-answers-from-the-past.md) can be unwound to. That covers all that the node can have reported as `finalized`.
+A certificate for a block that the node does not hold, or has found invalid, can still be dropped. The tip is lowered before any block is removed, so that the node does not wait for those.
+
+## Tests
+
+`TestBugUnwindAfterACrashDeletesFinalBlocks`, which showed it, and `TestAfterAnUnwindTheNodeDoesNotWaitForItsFormerHead`.
+
+## Cost
+
+Final blocks that are saved but not yet applied can no longer be unwound either.

@@ -1,0 +1,21 @@
+# B35. One signed header with a huge height hung `db check` and `db unwind`
+
+## How it showed
+
+With a saved header at height 2^50, neither command ended.
+
+## Cause
+
+Both visited every height up to the highest saved one.
+
+## Fix
+
+They pass over the stretches in which nothing is saved and nothing has to be, and no longer overflow at the greatest height.
+
+## Tests
+
+`TestBugOneInvalidHeaderWithAHugeHeightHangsCheckAndUnwind`, which showed it, and `TestCheckAndUnwindPassOverHeightsAtWhichNothingIsSaved`.
+
+## Cost
+
+None.

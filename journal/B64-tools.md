@@ -1,0 +1,24 @@
+# B64. Two tools gave the wrong verdict, and a node skipped without asking
+
+## How it showed
+
+- `db check` failed on a sound directory in the middle of a snapshot.
+- `db import` of older history into a node with a checkpoint exited with 0, and did nothing.
+- A node far below its checkpoint skipped ahead without having asked for its next block.
+
+## Cause
+
+The check scrubbed a state that has no root yet. The import took any file that ends below the head for one that it already had. Headers were linked only from the checkpoint down, so the next one was not asked for in time.
+
+## Fix
+
+The check leaves an unfinished snapshot to the node, which checks its root at the end. It also no longer misses the header of a checkpoint that has yet to come.
+An import that saves nothing, and whose last block is older than those that the node keeps, is an error that says so. A node whose next block is overdue asks for the headers after its head first (`headers.Stage.SeekNext`).
+
+## Tests
+
+`TestBugADirectoryInTheMiddleOfASnapshotCanBeChecked`, `TestACheckpointWhoseHeaderHasYetToComeIsNotDamage`, `TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo` and `TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips`.
+
+## Cost
+
+Such an import exits with 1. `db check` does not read the chunks of an unfinished snapshot.
