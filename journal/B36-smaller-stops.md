@@ -25,14 +25,14 @@ This page leaves out the two parts that concern the state's files, a garbled `wi
 1. `tessel node` and `tessel devnet` ignore SIGPIPE.
 2. The damage is logged, and the stop is clean. What the state could not save is in the saved blocks.
 3. The admin socket has handlers of our own, on `runtime/pprof`.
-4. `durable.Lock` also takes a `flock` on the directory, which tells two users in one process apart however they name it.
+4. `durable.Lock` also takes a `flock` on the directory, which tells two users in one process apart however they name it. The sequencer uses it too.
 5. With no address to spell it out as, a node reports the wildcard that it listens on.
 6. The file is made with mode 0600.
 
 ## Tests
 
 In the same order: `TestBugANodeDiesWhenTheReaderOfItsLogHasGone`; `TestBugANodeWhoseScrubHasFoundDamageStopsCleanly`, `TestBugStoppingAfterTheScrubFoundDamageIsAFailure` and `TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero`;
-`TestBugEmbeddingANodePublishesPprofOnTheDefaultMux`; `TestBugOneProgramCanStartTwoNodesOnOneDirectory`; `TestANodeOnAMachineWithoutAddressesStillHasOne`; `TestTheKeyFileIsPrivateFromTheMomentThatItIsMade`.
+`TestBugEmbeddingANodePublishesPprofOnTheDefaultMux`; `TestBugOneProgramCanStartTwoNodesOnOneDirectory` and `TestAJournalIsLockedUnderAnyOfItsNames`; `TestANodeOnAMachineWithoutAddressesStillHasOne`; `TestTheKeyFileIsPrivateFromTheMomentThatItIsMade`.
 The outside check's `scrub-stop` passes. In an empty network namespace the old program panics, and the new one runs and stops with 0.
 
 `TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero` was altered, as it could never pass: it started a second process, but went on watching the first, which had ended. It now watches the second, and still fails on the old program.

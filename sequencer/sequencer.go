@@ -157,7 +157,7 @@ func (s *Sequencer) lock(dir string) error {
 	if err := durable.MakeDir(s.cfg.FS, dir); err != nil {
 		return fmt.Errorf("cannot use the directory %s: %w", dir, err)
 	}
-	lock, err := s.cfg.FS.Lock(s.cfg.FS.PathJoin(dir, lockName))
+	lock, err := durable.Lock(s.cfg.FS, s.cfg.FS.PathJoin(dir, lockName))
 	if err != nil {
 		return fmt.Errorf("cannot lock %s, which another sequencer may be using: %w", dir, err)
 	}
