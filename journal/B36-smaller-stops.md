@@ -1,6 +1,6 @@
 # B36. Smaller stops and holes: SIGPIPE, the exit code after a scrub, pprof, the lock, a panic and the key's mode
 
-This page leaves out the two parts that concern the state's files, a garbled `window.spill` and the tree log's offset.
+[The two parts that concern the state's files](B36-state-files.md) have a page of their own: a garbled `window.spill` and the tree log's offset.
 
 ## How it showed
 
