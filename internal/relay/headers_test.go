@@ -92,6 +92,17 @@ func TestOldBlocksAreNotRelayed(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCatchingUpRelaysNoHeaderBelowItsCertificate(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.certificate = &chain.Certificate{Block: chain.Ref{Height: 90}}
+	retired, other := n.stranger(), n.stranger()
+	retired.announce(n.w.sign())
+	n.w.run(5 * flight)
+	if passed := len(heardOf[*wire.Announce](other)); passed > 0 {
+		t.Errorf("%d headers were passed on", passed)
+	}
+}
+
 func TestBlocksAreRelayedWhateverOneClockSays(t *testing.T) {
 	for name, skew := range map[string]time.Duration{"the sequencer's steps back": -time.Hour, "the sequencer's steps ahead": time.Hour} {
 		t.Run(name, func(t *testing.T) {

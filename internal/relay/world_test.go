@@ -180,6 +180,8 @@ type node struct {
 
 	// withholds says which chunks the node keeps to itself.
 	withholds func(*segment.Chunk) bool
+
+	certificate *chain.Certificate
 }
 
 // end is a node's side of a connection.
@@ -320,7 +322,9 @@ func (n *node) Score(p *machine.Peer) float64 {
 	return 0
 }
 
-func (n *node) Best() *chain.Header      { return n.best }
+func (n *node) Best() *chain.Header             { return n.best }
+func (n *node) Certificate() *chain.Certificate { return n.certificate }
+
 func (n *node) Finalized() *chain.Header { return n.final }
 
 func (n *node) Holds(block chain.Ref) bool { return !n.blocks[block.Hash].IsZero() }
