@@ -95,3 +95,17 @@ func TestEveryLieIsCaught(t *testing.T) {
 		t.Errorf("another diff: %v", err)
 	}
 }
+
+func TestBlockZeroProvesNothingUnlessItWasAskedFor(t *testing.T) {
+	first := network.Genesis.Block()
+	v := story{api.BlockOf(first), api.Answer{Hash: first.Header.Hash(), Values: []*chain.Bytes{nil}, Proofs: []chain.Bytes{{}}}}.verifier(t)
+	v.MaxAge = 0
+	for _, at := range []api.BlockID{api.Latest, api.Finalized} {
+		if _, err := v.Get(t.Context(), at, []byte("k")); !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("as the %s block: %v", at, err)
+		}
+	}
+	if _, err := v.Get(t.Context(), api.AtHeight(0), []byte("k")); err != nil {
+		t.Error(err)
+	}
+}
