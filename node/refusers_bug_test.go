@@ -27,7 +27,7 @@ func (e slowRefuser) Send(p *machine.Peer, m wire.Message) {
 // Real nodes on loopback. A new node has ten peers that refuse headers slowly, and then an honest
 // archive that is just as near. It needs 30 empty blocks, and never asks the archive.
 func TestBugRealPeersThatRefuseHeadersSlowlyHideAnHonestArchive(t *testing.T) {
-	testmark.KnownBug(t, "B42")
+	testmark.Long(t)
 	blocks := []*chain.Block{child(keys.Genesis.Block().Header)}
 	for len(blocks) < 30 {
 		blocks = append(blocks, child(blocks[len(blocks)-1].Header))

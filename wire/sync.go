@@ -159,7 +159,7 @@ type GetHeaders struct {
 	First uint64
 	Count uint32
 	// Probe marks a search for a common ancestor, which may overshoot into
-	// headers that the asker has. The answer is the same.
+	// headers that the asker has. One that reaches up to Tip is refused if Tip is not held.
 	Probe bool
 }
 

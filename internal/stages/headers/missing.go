@@ -42,6 +42,9 @@ func (s *Stage) Missing() []Gap {
 	if s.seeking {
 		q.next = min(s.tree.Best().Height+seekHeaders, q.horizon)
 	}
+	if len(s.tree.Bottoms()) > 0 {
+		q.ready = s.tree.BestReady()
+	}
 	if s.overflow != nil && s.IsNew(s.overflow) {
 		q.overflow = s.overflow
 	}
@@ -64,6 +67,7 @@ type search struct {
 	tree     *blocktree.Tree
 	version  uint64 // of the tree
 	overflow *chain.Header
+	ready    *blocktree.Node // the best block that is whole with all its ancestors; nil without fragments
 	horizon  uint64
 	reach    uint64 // the length of a gap, at most
 	next     uint64 // if not zero, the headers up to this height come before all others
@@ -96,7 +100,8 @@ func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
 		gaps = append(gaps, q.gapsBelow(below, runs, true)...)
 	}
 	for _, bottom := range q.tree.Bottoms() {
-		if parent := bottom.ParentRef(); !slices.Contains(awaited, parent) {
+		// Defence: replayed headers of a lost branch are not probed.
+		if parent := bottom.ParentRef(); !slices.Contains(awaited, parent) && q.mayWin(bottom) {
 			gaps = append(gaps, q.gapsBelow(parent, runs, false)...)
 		}
 	}
@@ -114,6 +119,24 @@ func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
 		return cmp.Compare(urgency(b), urgency(a))
 	})
 	return gaps
+}
+
+// mayWin reports whether a fragment holds a header that beats what the node has whole. Anyone
+// can replay the others, and nobody need have what lies below them.
+func (q search) mayWin(bottom *blocktree.Node) bool {
+	for open := []*blocktree.Node{bottom}; len(open) > 0; {
+		n := open[len(open)-1]
+		open = open[:len(open)-1]
+		if q.ready == nil || n.Beats(q.ready.Header) {
+			return true
+		}
+		for child := range q.tree.At(n.Height + 1) {
+			if child.Previous() == n && !child.Dead() {
+				open = append(open, child)
+			}
+		}
+	}
+	return false
 }
 
 // urgency puts the gaps that are filled from the top down first, the highest of them first.
@@ -190,5 +213,5 @@ func (q search) hole(tip chain.Ref, low, last uint64) (Gap, bool) {
 }
 
 func (q search) fragmentBetween(low, high uint64) bool {
-	return slices.ContainsFunc(q.tree.Bottoms(), func(n *blocktree.Node) bool { return low < n.Height && n.Height <= high })
+	return slices.ContainsFunc(q.tree.Bottoms(), func(n *blocktree.Node) bool { return low < n.Height && n.Height <= high && q.mayWin(n) })
 }

@@ -32,13 +32,9 @@ func (r *round) planHeaders() {
 		if gap == gaps[0] && !slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.best != nil && s.best.Height >= gap.Last }) {
 			r.unreached = gap.Last
 		}
-		if urgent := gap.Last; r.unheld.height == 0 {
-			if gap.Rising {
-				urgent = gap.First
-			}
-			if !r.expects(func(s *supplier) bool { return s.claimsHeader(urgent) }) {
-				r.unheld = lack{"headers", urgent}
-			}
+		urgent := urgentIn(gap)
+		if r.unheld.height == 0 && !r.expects(func(s *supplier) bool { return s.claimsHeader(urgent) }) {
+			r.unheld = lack{"headers", urgent}
 		}
 	}
 }
@@ -146,6 +142,7 @@ func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 			f.lied(s, "sent a header with a bad signature")
 		} else if kept := f.chain.OfferHeaders(m.Headers...); kept > 0 {
 			f.credit(s, kept*chain.HeaderBytes)
+			f.earn(s, headerWork, worthOfBytes(kept*chain.HeaderBytes))
 		}
 		// Another branch, or a few headers at a time, must not earn more work.
 		if f.missesHeaders(r.headers) {

@@ -117,6 +117,7 @@ func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 			s.strike(f.env.Now())
 		default:
 			f.credit(s, len(m.Chunk))
+			f.earn(s, stateWork, worthOfBytes(len(m.Chunk)))
 			f.slivers.importedBytes += len(chunk.Entries)
 			if !sliver { // its sender may have picked it to mislead
 				f.stateSize.revise(chunk)

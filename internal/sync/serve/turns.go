@@ -186,7 +186,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 	switch m := request.(type) {
 	case *wire.GetHeaders:
 		s.chain.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
-			if len(headers) == 0 || headers[0].Height == 0 {
+			if len(headers) == 0 || headers[0].Height == 0 || missesTip(m, headers) {
 				done(nil)
 				return
 			}
@@ -216,6 +216,14 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 			done(&wire.Snapshot{ID: m.ID, Block: at, Chunk: chunk.Encode()})
 		})
 	}
+}
+
+// missesTip reports that a probe asks for its tip, and that some headers do not include it. They
+// are then of another branch, which is most likely the one that the asker has saved.
+func missesTip(m *wire.GetHeaders, headers []*chain.Header) bool {
+	asksForTip := m.Probe && m.First <= m.Tip.Height && m.Tip.Height-m.First < uint64(min(m.Count, wire.MaxHeaders))
+	// Defence: a probe for a branch that is not held is refused.
+	return asksForTip && !slices.ContainsFunc(headers, func(h *chain.Header) bool { return h.Ref() == m.Tip })
 }
 
 // plainBytes is what was read for an answer with payloads, before any compression.
