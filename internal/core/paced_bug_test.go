@@ -14,7 +14,7 @@ import (
 // other nodes lie: they play the true chain to it late, and a twentieth slower than it was signed.
 // The node takes that for a fresh tip, so it never dials its bootstrap again.
 func TestBugLiarsThatPlayTheChainLateKeepANodeFromItsHonestBootstrap(t *testing.T) {
-	testmark.KnownBug(t, "B47")
+	testmark.Long(t)
 	a := newArena(t, 1, 1<<10, `
 network:
   regions: [{name: here, share: 1, rtt_ms: [30]}]

@@ -214,6 +214,12 @@
 - name: A node that starts into an eclipse tries its bootstraps
   never: 'bs.tip.stale(now) && !bs.tip.everFresh'
   test: TestANodeThatStartsIntoAnEclipseTriesItsBootstraps
+- name: A node visits its bootstraps however fresh its tip looks
+  always: 'len(list) == 0'
+  test: TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart
+- name: A node stays with a bootstrap that is far ahead or far behind
+  always: '!c.dial.patrols'
+  test: TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart
 - name: Lonely nodes do not knock the bootstraps to death
   old: 'wait = min(max(wait, needed), bootstrapWhenAlone)'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps
@@ -729,6 +735,23 @@
 - name: A peer that claims and denies is asked ever less
   old: 's.restUntil = now.Add(min(firstRest<<min(s.strikes, 16), maxRest))'
   test: TestAPeerThatClaimsAndDeniesIsAskedEverLessAndOneThatWithholdsLosesScore
+- name: While a download is not gaining, every peer gets a turn
+  never: 't.holder == nil'
+  test: TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData
+- name: Dialling again wins no turn
+  old: 's.places[w].since = f.env.Now()'
+  new: '_ = w'
+  test: TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData
+- name: Replayed headers of a lost branch are not probed
+  always: 'q.mayWin(bottom)'
+  test: TestAReplayedHeaderThatIsLighterThanTheHeadCausesNoRequest
+- name: Gaps that nobody can fill share one rate of tries
+  old: 'time.Duration(len(s.misses))*maxRest'
+  new: 'maxRest'
+  test: TestHeavyHeadersThatNobodyCanLinkCostLittle
+- name: A probe for a branch that is not held is refused
+  never: 'asksForTip'
+  test: TestHeavyHeadersThatNobodyCanLinkCostLittle
 - name: Junk does not pass for progress
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'

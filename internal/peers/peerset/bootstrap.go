@@ -93,7 +93,7 @@ func (bs *bootstraps) tick(now time.Time) {
 	if starved && len(bs.table.peers) > 0 {
 		purpose = wire.ForFeeler
 	}
-	bs.visit(now, bs.list[bs.next%len(bs.list)], purpose)
+	bs.visit(now, bs.list[bs.next%len(bs.list)], dial{purpose: purpose})
 	bs.next++
 	bs.visits++
 	bs.visitAt = now.Add(bs.jitter(bs.gap(now, fewPeers, starved)))
@@ -119,11 +119,9 @@ func (bs *bootstraps) gap(now time.Time, fewPeers, starved bool) time.Duration {
 }
 
 // visit asks a bootstrap for addresses.
-func (bs *bootstraps) visit(now time.Time, b *bootstrap, purpose wire.Purpose) {
-	bs.dialer.start(now, &dial{
-		to: b.addresses.current(), purpose: purpose, name: b.name,
-		configured: true, askForAddresses: true,
-	})
+func (bs *bootstraps) visit(now time.Time, b *bootstrap, d dial) {
+	d.to, d.name, d.configured, d.askForAddresses = b.addresses.current(), b.name, true, true
+	bs.dialer.start(now, &d)
 	b.addresses.advance()
 }
 
@@ -135,7 +133,7 @@ func (bs *bootstraps) resolved(name string, addresses []wire.Address) {
 		}
 		changed := b.addresses.replace(bs.cfg.onlyAllowed(addresses), bs.env.Rand())
 		if changed && !b.sees.IsValid() {
-			bs.visit(bs.env.Now(), b, wire.ForVisit)
+			bs.visit(bs.env.Now(), b, dial{purpose: wire.ForVisit})
 		}
 	}
 }

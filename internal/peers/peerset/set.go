@@ -6,11 +6,13 @@
 // type that fills and empties it:
 //
 //   - [randomSlots] are drawn from the address book, one for each network group.
-//     Nothing a peer does can win it one.
+//     Nothing a peer does can win it one, unless it is a bootstrap.
 //   - [nearSlots] go to short round trips and good service. An attacker that is fast
 //     and close can win them all, and gains only speed to take away.
 //   - [feelers] are drawn while the tip is stale, and stay if they deliver. They
 //     displace nobody otherwise, so a halted chain moves no slot.
+//   - [patrol] goes round the bootstraps however well the node seems to be doing, and gives
+//     a random slot to one whose chain is far from the node's.
 //   - [inboundSlots] always admit a newcomer. Whom it displaces is decided by a
 //     lottery that dialling more often does not improve.
 //   - [puncher] joins nodes behind NAT to each other, through an [introducer]. Its slots
@@ -50,6 +52,7 @@ type Set struct {
 	dialer     *dialer
 	reach      *reachability
 	bootstraps *bootstraps
+	patrol     *patrol
 	discovery  *discovery
 	random     *randomSlots
 	near       *nearSlots
@@ -77,6 +80,7 @@ func New(env machine.Env, cfg Config) *Set {
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.reach = &reachability{base: b, table: s.table, own: s.own}
 	s.bootstraps = newBootstraps(b, s.table, s.dialer)
+	s.patrol = &patrol{base: b, table: s.table, bootstraps: s.bootstraps}
 	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
 	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
@@ -108,6 +112,7 @@ func (s *Set) Start(part machine.Part) {
 	s.random.start(now)
 	s.near.start(now)
 	s.bootstraps.start()
+	s.patrol.start()
 	s.env.ServeDialBacks(s.reach)
 	s.timer = s.env.After(0, s.tick)
 }
@@ -135,6 +140,7 @@ func (s *Set) tick() {
 	s.pins.connect(now, s.table, s.dialer)
 	if !s.cfg.Hidden {
 		s.bootstraps.tick(now)
+		s.patrol.tick(now)
 		s.discovery.tick(now)
 		s.feelers.tick(now)
 		s.review(now)
@@ -247,7 +253,7 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
 	s.bootstraps.answered(c)
 	// Defence: a starved node tries whoever claims to be ahead.
-	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) {
+	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
 		s.handshake.stay(now, c, m)
 	} else if !c.exchange.asked {
 		s.table.drop(c, wire.ByeDone)

@@ -1,0 +1,111 @@
+package peerset
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// patrolEvery is the mean time between a node's visits to its bootstraps, one at a time.
+	// 16,000 nodes then cost three bootstraps under 1 Mbit/s each.
+	patrolEvery = 10 * time.Minute
+	// A node whose head is old by its own clock goes oftener. When the chain halts every
+	// node does, so the gap grows with the head's age.
+	latePatrolEvery = time.Minute
+	// The whole network waits for the publisher, and there is only one.
+	publisherPatrolEvery = 20 * time.Second
+)
+
+// patrol is the backstop under every rule that decides whether a node needs other peers.
+// Those go by the tip, which the node's present peers can keep looking fresh, and which is
+// always fresh at the publisher. So a node visits its bootstraps in turn whatever its tip
+// is like, and stays with one that is far ahead of it or far behind.
+//
+// A bootstrap that lies about its weight wins one random slot.
+type patrol struct {
+	*base
+	table      *table
+	bootstraps *bootstraps
+
+	next   int
+	waited time.Duration // since the last visit, while the node was running
+
+	weights [2]uint64 // of the head, at the last two marks
+	markAt  time.Time
+}
+
+func (p *patrol) start() {
+	p.next, p.weights = p.bootstraps.next, [2]uint64{p.tip.weight, p.tip.weight}
+}
+
+func (p *patrol) tick(now time.Time) {
+	if !now.Before(p.markAt) {
+		p.weights, p.markAt = [2]uint64{p.weights[1], p.tip.weight}, now.Add(oldHead)
+	}
+	p.waited += tickEvery
+	list := p.bootstraps.list
+	// Each node has a pace of its own, so that those which started together do not stay in step.
+	pace := 0.5 + float64(fingerprint(p.cfg.Self))/(1<<32)
+	// Defence: a node visits its bootstraps however fresh its tip looks.
+	if len(list) == 0 || p.waited.Seconds() < pace*p.gap(now).Seconds() {
+		return
+	}
+	p.waited = 0
+	p.bootstraps.visit(now, list[p.next%len(list)], dial{purpose: wire.ForVisit, patrols: true})
+	p.next++
+}
+
+func (p *patrol) gap(now time.Time) time.Duration {
+	switch age := now.Sub(p.tip.signed); {
+	case p.publishing():
+		return publisherPatrolEvery
+	case age > oldHead:
+		return min(max(age/8, latePatrolEvery), patrolEvery)
+	}
+	return patrolEvery
+}
+
+func (p *patrol) publishing() bool { return p.cfg.Publishing != nil && p.cfg.Publishing() }
+
+// farApart reports that a weight differs from the head's by more than the head has gained in
+// the last oldHead or two. That needs neither a true clock nor a block's usual weight.
+func (p *patrol) farApart(now time.Time, weight uint64) bool {
+	own := p.tip.weight
+	gained := own - min(p.weights[0], own)
+	if weight > own {
+		return weight-own > gained
+	}
+	// A halted chain moves no slot.
+	return own-weight > gained && (p.publishing() || !p.tip.stale(now))
+}
+
+// adopt gives a random slot to a bootstrap that has answered with m, if one of the two has blocks for the other.
+func (p *patrol) adopt(now time.Time, c *conn, m *wire.Hello) bool {
+	// Defence: a node stays with a bootstrap that is far ahead or far behind.
+	if !c.dial.patrols || !p.farApart(now, m.Weight) {
+		return false
+	}
+	if holders := p.table.holders(wire.ForRandom); len(holders) >= p.slots.random {
+		p.table.drop(p.displaced(holders), wire.ByeReplaced)
+	}
+	p.table.reassign(c, wire.ForRandom)
+	return true
+}
+
+// displaced is the newest peer that was not adopted, so that one bootstrap cannot push out
+// another. A DNS name may stand for any number of nodes, so there is one slot for each entry.
+func (p *patrol) displaced(holders []*conn) *conn {
+	var adopted, drawn []*conn
+	for _, c := range holders {
+		if c.dial.patrols {
+			adopted = append(adopted, c)
+		} else {
+			drawn = append(drawn, c)
+		}
+	}
+	if len(adopted) >= min(len(p.bootstraps.list), p.slots.random-p.slots.protected) {
+		return adopted[0]
+	}
+	return drawn[len(drawn)-1]
+}
