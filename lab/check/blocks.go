@@ -87,6 +87,7 @@ type blockTree struct {
 	byHash    map[chain.Hash]*block
 	byAttempt map[uint64]*block
 	lines     []*line
+	height    uint64 // the greatest
 	final     *block
 	conflict  bool // certificates contradict each other, or name an invalid block
 	state     *stateTree
@@ -123,6 +124,7 @@ func (t *blockTree) add(b *chain.Block, at time.Duration) *block {
 	}
 	added.line.blocks = append(added.line.blocks, added)
 	t.byHash[added.Hash] = added
+	t.height = max(t.height, added.Height)
 	if h.Segments > 0 {
 		t.byAttempt[h.Attempt] = added
 	}

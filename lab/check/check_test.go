@@ -99,6 +99,14 @@ func (s *story) asksFor(h *chain.Header) {
 	s.Sent(s.now, &wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: h.Ref(), Body: true}}})
 }
 
+func (s *story) probesFor(tip, answer *chain.Header, times int) {
+	for range times {
+		s.now += time.Millisecond
+		s.Sent(s.now, &wire.GetHeaders{ID: 1, Tip: tip.Ref(), First: answer.Height, Count: 1, Probe: true})
+		s.Received(s.now, &wire.Headers{ID: 1, Headers: []*chain.Header{answer}})
+	}
+}
+
 func (s *story) pulls(h *chain.Header) {
 	s.now += time.Millisecond
 	s.Sent(s.now, &wire.Pull{Segment: segment.ID{Attempt: h.Attempt}, Stripes: segment.All, Count: 1})
@@ -122,6 +130,14 @@ func TestStories(t *testing.T) {
 		{"a head that heals a wrong root", "1: its head", func(s *story) {
 			wrong := s.sign(s.a[10], chain.Write{Key: []byte("k"), Value: []byte("v")})
 			s.says(live, s.sign(wrong, chain.Write{Key: []byte("k")}))
+		}},
+		{"probes that bring saved headers again and again", "2: its probes", func(s *story) {
+			s.says(live, s.a[10])
+			s.probesFor(s.sign(s.a[5]), s.a[4], maxOvershoots+1)
+		}},
+		{"probes that overshoot a few times", "", func(s *story) {
+			s.says(live, s.a[10])
+			s.probesFor(s.sign(s.a[5]), s.a[4], maxOvershoots)
 		}},
 		{"a change that was never written", "3: its changes", func(s *story) {
 			s.Replica(s.now, s.a[5].Ref(), map[string][]byte{"absent": nil, "k": []byte("v")})

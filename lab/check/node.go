@@ -24,6 +24,7 @@ type Node struct {
 
 	running, paused, cutOff bool
 	startedAt, progressAt   time.Duration
+	backlog                 uint64        // the greatest height that had been signed at its last progress, new headers apart
 	skew                    time.Duration // the most that its clock has been wrong
 	status                  Status        // the latest
 	head                    *block
@@ -71,7 +72,8 @@ func (c *Checker) Node(cfg NodeConfig) *Node {
 func (n *Node) Started(at time.Duration, found Disk) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
-	n.running, n.paused, n.startedAt, n.progressAt = true, false, at, at
+	n.running, n.paused, n.startedAt = true, false, at
+	n.progressed(at)
 	n.status, n.head, n.liveness = Status{}, nil, liveness{}
 	if found != DiskKept {
 		n.disk = disk{since: at, damaged: found == DiskDamaged}
@@ -106,7 +108,8 @@ func (n *Node) Crashed(at time.Duration, why string) {
 func (n *Node) Paused(at time.Duration, paused bool) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
-	n.paused, n.progressAt, n.dataAt, n.behindSince = paused, at, at, 0
+	n.paused, n.dataAt, n.behindSince = paused, at, 0
+	n.progressed(at)
 	n.forgetUnsaved(at)
 }
 
@@ -116,7 +119,8 @@ func (n *Node) CutOff(at time.Duration, cutOff bool) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
 	if n.cutOff != cutOff {
-		n.cutOff, n.progressAt = cutOff, at
+		n.cutOff = cutOff
+		n.progressed(at)
 	}
 }
 
@@ -125,6 +129,11 @@ func (n *Node) Skewed(d time.Duration) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
 	n.skew = max(n.skew, d.Abs())
+}
+
+// progressed gives the node its whole timeout again.
+func (n *Node) progressed(at time.Duration) {
+	n.progressAt, n.backlog = max(n.progressAt, at), n.c.chain.height
 }
 
 func (n *Node) reachable() bool { return n.running && !n.paused && !n.cutOff }
@@ -140,9 +149,10 @@ func (n *Node) Status(at time.Duration, s Status) {
 		return
 	}
 	if s.Head != n.status.Head || s.Bodies != n.status.Bodies || s.Diffs != n.status.Diffs {
-		n.progressAt, n.dataAt = at, at
-	} else if s.Headers != n.status.Headers {
-		n.progressAt = at
+		n.dataAt = at
+		n.progressed(at)
+	} else if s.Headers != n.status.Headers && min(s.Headers, n.status.Headers) < n.backlog {
+		n.progressAt = at // a chain that goes on always has new headers, so only old ones count
 	}
 	n.checkFinality(at, s, head)
 	n.checkSaved(at, s, head)

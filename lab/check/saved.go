@@ -13,6 +13,10 @@ import (
 // mayStayUnsaved is promise 2's bound on work that is downloaded but not saved.
 const mayStayUnsaved = 2 * time.Second
 
+// maxOvershoots bounds the probes for one tip that may bring saved headers in one life. The first
+// that does has found the common ancestor, and the rest allow for peers that were asked at once.
+const maxOvershoots = 8
+
 // stages is a set of the parts of a block.
 type stages uint8
 
@@ -39,6 +43,15 @@ type disk struct {
 	asked   map[uint64][]wire.Want // open requests for payloads, by id
 	arrived map[part]time.Duration // answers to them that no mark covers yet
 	sweptAt time.Duration
+
+	probes     map[uint64]probe   // open ones, by id
+	overshoots map[chain.Hash]int // by the tip that was probed for
+}
+
+// probe is a request for headers that searches for a common ancestor.
+type probe struct {
+	at  time.Duration
+	tip chain.Ref
 }
 
 // mark says that some stages of a block and of its ancestors were saved.
@@ -112,7 +125,7 @@ func (t *blockTree) mayLeave(b *block, height uint64) bool {
 // Concerns reports whether Sent or Received has any use for messages of a kind.
 func Concerns(kind wire.Kind) bool {
 	switch kind {
-	case wire.KindGetHeaders, wire.KindGetPayloads, wire.KindPull, wire.KindCancel, wire.KindRefusal, wire.KindPayloads, wire.KindSnapshot:
+	case wire.KindGetHeaders, wire.KindGetPayloads, wire.KindPull, wire.KindCancel, wire.KindRefusal, wire.KindHeaders, wire.KindPayloads, wire.KindSnapshot:
 		return true
 	}
 	return false
@@ -128,13 +141,18 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Cancel:
 		delete(n.asked, m.ID)
+		delete(n.probes, m.ID)
 	case *wire.Pull:
 		n.c.checked["pulls"]++
 		n.pulled(at, n.c.chain.byAttempt[m.Segment.Attempt], int(m.Count))
 	case *wire.GetHeaders:
 		n.c.checked["requests"]++
+		if m.Probe {
+			n.probed(at, m)
+			break
+		}
 		tip := n.c.chain.byHash[m.Tip.Hash]
-		for height := m.First; tip != nil && !m.Probe && height < m.First+uint64(m.Count) && height <= tip.Height; height++ {
+		for height := m.First; tip != nil && height < m.First+uint64(m.Count) && height <= tip.Height; height++ {
 			n.requested(at, tip.at(height), headers, chain.HeaderBytes)
 		}
 	case *wire.GetPayloads:
@@ -152,6 +170,29 @@ func (n *Node) Sent(at time.Duration, m wire.Message) {
 				n.requested(at, b, diffs, int(b.diffLen))
 			}
 		}
+	}
+}
+
+func (n *Node) probed(at time.Duration, m *wire.GetHeaders) {
+	if n.probes == nil {
+		n.probes, n.overshoots = make(map[uint64]probe), make(map[chain.Hash]int)
+	}
+	n.probes[m.ID] = probe{at, m.Tip}
+}
+
+// DeliveredHeaders is Received for an answer that begins with the given header.
+func (n *Node) DeliveredHeaders(at time.Duration, id uint64, first chain.Hash) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	p, probed := n.probes[id]
+	delete(n.probes, id)
+	b := n.c.chain.byHash[first]
+	if !probed || b == nil || n.mayLack(p.at, b) || !n.saved(b, headers, p.at) {
+		return
+	}
+	n.overshoots[p.tip.Hash]++
+	if n.overshoots[p.tip.Hash] > maxOvershoots {
+		n.broke(2, at, "its probes for %s have brought saved headers again %d times", p.tip, n.overshoots[p.tip.Hash])
 	}
 }
 
@@ -194,12 +235,16 @@ func (n *Node) Received(at time.Duration, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Payloads:
 		n.Delivered(at, m.ID, len(m.Bodies), len(m.Diffs))
+	case *wire.Headers:
+		if len(m.Headers) > 0 {
+			n.DeliveredHeaders(at, m.ID, m.Headers[0].Hash())
+		}
 	case *wire.Refusal:
 		n.Delivered(at, m.ID, 0, 0)
 	case *wire.Snapshot:
 		n.c.mu.Lock()
 		defer n.c.mu.Unlock()
-		n.progressAt = at
+		n.progressed(at)
 	}
 }
 
@@ -220,18 +265,22 @@ func (n *Node) Delivered(at time.Duration, id uint64, nBodies, nDiffs int) {
 		}
 	}
 	delete(n.asked, id)
+	delete(n.probes, id)
 }
 
 func (n *Node) arrive(at time.Duration, p part) {
 	n.dataAt = max(n.dataAt, at)
 	if _, again := n.arrived[p]; !again && p.block != nil && n.running {
-		n.arrived[p], n.progressAt = at, max(n.progressAt, at)
+		n.arrived[p] = at
+		n.progressed(at)
 	}
 }
 
 // forgetUnsaved excuses what arrived too shortly before a stop to be saved.
 func (n *Node) forgetUnsaved(stop time.Duration) {
 	clear(n.asked)
+	clear(n.probes)
+	clear(n.overshoots)
 	for p, at := range n.arrived {
 		if stop-at <= mayStayUnsaved+n.c.cfg.Slack {
 			delete(n.arrived, p)

@@ -70,6 +70,7 @@ type Note struct {
 type Delivery struct {
 	ID            uint64
 	Bodies, Diffs int
+	FirstHeader   *chain.Hash // if it has headers
 	Snapshot      bool
 }
 

@@ -33,7 +33,7 @@ type tappedEnv struct {
 func (e tappedEnv) Now() time.Time { return e.Env.Now().Add(time.Duration(e.p.skew.Load())) }
 
 func (e tappedEnv) Send(to *machine.Peer, m wire.Message) {
-	if k := m.Kind(); check.Concerns(k) && k.Stream() != wire.Bulk && k != wire.KindRefusal {
+	if k := m.Kind(); check.Concerns(k) && k.Stream() != wire.Bulk && k != wire.KindRefusal && k != wire.KindHeaders {
 		e.p.note(Note{Sent: wire.Append(nil, m)})
 	}
 	e.Env.Send(to, m)
@@ -60,6 +60,10 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Payloads:
 		d = &Delivery{ID: m.ID, Bodies: len(m.Bodies), Diffs: len(m.Diffs)}
+	case *wire.Headers:
+		if len(m.Headers) > 0 {
+			d = &Delivery{ID: m.ID, FirstHeader: new(m.Headers[0].Hash())}
+		}
 	case *wire.Refusal:
 		d = &Delivery{ID: m.ID}
 	case *wire.Snapshot:

@@ -313,6 +313,8 @@ func (m *member) heard(n labnode.Note) {
 		}
 	case n.Delivered != nil && n.Delivered.Snapshot:
 		m.checker.Received(n.At, new(wire.Snapshot))
+	case n.Delivered != nil && n.Delivered.FirstHeader != nil:
+		m.checker.DeliveredHeaders(n.At, n.Delivered.ID, *n.Delivered.FirstHeader)
 	case n.Delivered != nil:
 		m.checker.Delivered(n.At, n.Delivered.ID, n.Delivered.Bodies, n.Delivered.Diffs)
 	case n.Ban != nil:
