@@ -741,7 +741,7 @@
 - name: Dialling again wins no turn
   old: 's.places[w].since = f.env.Now()'
   new: '_ = w'
-  test: TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData
+  test: TestAPeerThatHasMissedItsTurnGetsAnotherAmongPeersThatKeepDiallingAgain
 - name: Replayed headers of a lost branch are not probed
   always: 'q.mayWin(bottom)'
   test: TestAReplayedHeaderThatIsLighterThanTheHeadCausesNoRequest

@@ -69,6 +69,26 @@ func TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData(t *testing.T) {
 	})
 }
 
+func TestAPeerThatHasMissedItsTurnGetsAnotherAmongPeersThatKeepDiallingAgain(t *testing.T) {
+	const liars = 20
+	w := newWorld(t, 2+liars)
+	head := tip(w.grow(nil, 8, kb))
+	n, honest := w.holder(nil), w.add(model.Start{Head: head})
+	for range liars {
+		refuseAndRedial(w.holder(head), n, wire.KindHeaders)
+	}
+	honest.tamper = func(m wire.Message, send sender) {
+		if answer, ok := m.(*wire.Headers); ok {
+			m = &wire.Refusal{ID: answer.ID, Why: wire.Busy}
+		}
+		send(m)
+	}
+	honest.dial(n)
+	w.run(time.Minute)
+	honest.tamper = nil
+	w.reach(head, 2*time.Minute, n)
+}
+
 func TestAReplayedHeaderThatIsLighterThanTheHeadCausesNoRequest(t *testing.T) {
 	w := newWorld(t, 2)
 	trunk := w.grow(nil, 10, kb)
