@@ -4,7 +4,7 @@
 
 - A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
   It then drops what it has salvaged, so a `--checkpoint` that is given later fetches the whole state.
-- Swapped logs get their names back only at a start, and not if they have exactly the same length. Swapped files of the state are treated as lost.
+- Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
 - `harm-files` works only in the simulator. The scrub's effect on tip lag was [measured](damaged-files.md#the-scrub-and-tip-lag) only on a state that fits in the page cache.

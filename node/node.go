@@ -139,7 +139,7 @@ func (n *Node) openDisk(policies *core.Config) error {
 	if err := durable.MakeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}
-	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log})
+	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done()})
 	if err != nil {
 		return err
 	}

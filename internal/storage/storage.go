@@ -25,6 +25,8 @@ type Store interface {
 	// Entries lists the saved headers from one height to another, both
 	// included, lowest first. It leaves out any that are damaged.
 	Entries(first, last uint64) ([]blockstore.Entry, error)
+	// Headless lists the payloads between two heights whose headers Entries has left out.
+	Headless(first, last uint64) (blockstore.Headless, error)
 	// Find looks up the height of a block of which anything is saved, or fails with ErrNotFound.
 	Find(hash chain.Hash) (uint64, error)
 	// Search is Find for many blocks, of which it may leave out those below a height.

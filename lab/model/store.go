@@ -135,6 +135,9 @@ func (s *Store) Search(hashes []chain.Hash, _ uint64) iter.Seq2[[]chain.Ref, err
 	}
 }
 
+// Headless returns none, as this store is never damaged.
+func (s *Store) Headless(_, _ uint64) (blockstore.Headless, error) { return nil, nil }
+
 // TakeLost returns none, as this store is never damaged.
 func (s *Store) TakeLost() blockstore.Spans { return nil }
 

@@ -7,6 +7,7 @@ package headers
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -46,16 +47,17 @@ type Stage struct {
 	finality *finality.Tracker
 	repairer *history.Repairer
 
-	overflow *chain.Header // the best header for which there was no room
-	seeking  bool          // see SeekNext
-	warned   bool          // that finality is too far below the head
+	headless blockstore.Headless // as found at the start; they need only their headers again
+	overflow *chain.Header       // the best header for which there was no room
+	seeking  bool                // see SeekNext
+	warned   bool                // that finality is too far below the head
 	invalid  uint64
 	memo     memo
 }
 
 // New makes the stage. Call Resume before anything is offered.
 func New(l *loop.Loop, tree *blocktree.Tree, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
-	return &Stage{loop: l, tree: tree, saver: sv, window: w, finality: f, repairer: r}
+	return &Stage{loop: l, tree: tree, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
 }
 
 // Resume reads the saved headers that are not in a final run. Each comes with the parts
@@ -74,6 +76,11 @@ func (s *Stage) Resume(store storage.Store) error {
 		for _, e := range entries {
 			s.finality.Add(e)
 		}
+		headless, err := store.Headless(run.Last+1, last)
+		if err != nil {
+			return fmt.Errorf("reading saved headers: %w", err)
+		}
+		maps.Copy(s.headless, headless)
 	}
 	return nil
 }
@@ -143,7 +150,7 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 
 // keep adds a new header to the tree and has it saved.
 func (s *Stage) keep(h *chain.Header, alone bool) {
-	n := s.finality.Add(blockstore.Entry{Header: h})
+	n := s.finality.Add(blockstore.Entry{Header: h, Parts: s.headless.Of(h.Hash())})
 	s.saver.Put(n, blockstore.Put{Header: h, Parts: blockstore.Header})
 	if alone && n.Previous() == nil && !n.Dead() {
 		s.checkHeight(n)

@@ -113,7 +113,8 @@ func pageName(number uint64) string { return fmt.Sprintf("%08d.page", number) }
 // page that is damaged or stale is built again from them.
 type index struct {
 	dir
-	rebuild func(number uint64, why error) (*page, error)
+	report  func(damage error)
+	rebuild func(number uint64) (*page, error)
 
 	mu      sync.Mutex
 	numbers []uint64 // of all pages, in order
@@ -121,14 +122,28 @@ type index struct {
 	// The manifest keeps them, so that an older copy of a page is noticed.
 	generations map[uint64]uint64
 	pages       map[uint64]*page
+	lost        map[uint64]*lostPage
 	clock       uint64
 	// prints are fingerprints, of four bytes of each slot's id, for the pages that have been
 	// searched by hash. A map by hash would cost a random write for each block.
 	prints map[uint64][]uint32
 }
 
-// page returns a page, or nil if there is none and create is not set.
-func (x *index) page(number uint64, create bool) (*page, error) {
+// page returns a page, or nil if there is none. For one that is lost, it unlocks the index for a while.
+func (x *index) page(number uint64) (*page, error) {
+	for {
+		p, err := x.soundPage(number, false)
+		if err != errPageLost {
+			return p, err
+		}
+		if err := x.restore(number); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// soundPage returns a page, or nil if there is none and create is not set. It may fail with errPageLost.
+func (x *index) soundPage(number uint64, create bool) (*page, error) {
 	p := x.pages[number]
 	if p == nil {
 		var err error
@@ -145,6 +160,9 @@ func (x *index) page(number uint64, create bool) (*page, error) {
 }
 
 func (x *index) load(number uint64, create bool) (*page, error) {
+	if x.lost[number] != nil {
+		return nil, errPageLost
+	}
 	i, exists := slices.BinarySearch(x.numbers, number)
 	if !exists {
 		if !create {
@@ -155,12 +173,12 @@ func (x *index) load(number uint64, create bool) (*page, error) {
 	}
 	data, err := x.readChecked(pageName(number))
 	if errors.Is(err, ErrDamaged) {
-		return x.rebuild(number, err)
+		return nil, x.lose(number, err)
 	} else if err != nil {
 		return nil, err
 	}
 	if binary.BigEndian.Uint64(data) < x.generations[number] {
-		return x.rebuild(number, fmt.Errorf("%s is an older copy: %w", x.join(pageName(number)), ErrDamaged))
+		return nil, x.lose(number, fmt.Errorf("%s is an older copy: %w", x.join(pageName(number)), ErrDamaged))
 	}
 	return decodePage(data[generationBytes:]), nil
 }
@@ -197,11 +215,14 @@ func (x *index) note(records []record) error {
 		if p == nil || number != r.height/pageHeights {
 			var err error
 			number = r.height / pageHeights
-			p, err = x.page(number, true)
-			if err != nil {
+			delete(x.prints, number)
+			p, err = x.soundPage(number, true)
+			if err == errPageLost {
+				x.lost[number].later = append(x.lost[number].later, record{kind: r.kind, height: r.height, id: r.id, place: r.place})
+				continue
+			} else if err != nil {
 				return err
 			}
-			delete(x.prints, number)
 		}
 		p.note(r)
 	}
@@ -212,7 +233,7 @@ func (x *index) note(records []record) error {
 func (x *index) slot(height uint64, block id) (slot, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	p, err := x.page(height/pageHeights, false)
+	p, err := x.page(height / pageHeights)
 	if p != nil {
 		if i, ok := p.find(height, block); ok {
 			return p.slots[i], nil
@@ -225,7 +246,7 @@ func (x *index) slot(height uint64, block id) (slot, error) {
 func (x *index) forget(r *record) (bool, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	p, err := x.page(r.height/pageHeights, false)
+	p, err := x.page(r.height / pageHeights)
 	if p != nil {
 		if i, ok := p.find(r.height, r.id); ok && p.slots[i].places[r.kind] == r.place {
 			p.slots[i].places[r.kind], p.dirty = place{}, true
@@ -248,7 +269,7 @@ func (x *index) between(first, last uint64) []uint64 {
 func (x *index) slots(number, first, last uint64) ([]slot, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	p, err := x.page(number, false)
+	p, err := x.page(number)
 	if p == nil {
 		return nil, err
 	}
@@ -263,9 +284,11 @@ func (x *index) flush(newest segment) (map[uint64]uint64, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, number := range x.numbers {
-		if p := x.pages[number]; p != nil && p.dirty {
-			// The generation follows the segments' numbers, so it rises even if the manifest has been lost.
-			generation := max(x.generations[number]+1, uint64(newest)<<32)
+		// The generation follows the segments' numbers, so it rises even if the manifest has been lost.
+		generation := max(x.generations[number]+1, uint64(newest)<<32)
+		if x.lost[number] != nil {
+			x.generations[number] = generation // its file lacks later records, even if it turns out readable
+		} else if p := x.pages[number]; p != nil && p.dirty {
 			data := p.encode(generation)
 			x.mu.Unlock()
 			err := x.replaceChecked(pageName(number), data)

@@ -49,7 +49,7 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 // resize records a segment's shorter size, so that its loss is reported only once.
 func (s *Store) resize(seg segment, size uint32) {
 	if seg&keptBit != 0 {
-		s.keptFiles[seg] = keptExtent{size, size}
+		s.keptFiles[seg] = keptExtent{size, size, s.keptFiles[seg].Pages}
 		return
 	}
 	sealed := slices.Clone(*s.sealed.Load())
@@ -72,7 +72,9 @@ func (l *logs) size(s segment) (uint32, error) {
 // Nothing else may be using the index.
 func (x *index) forgetAll(newest segment, isLost func(place) bool) (heights Spans, err error) {
 	for _, number := range x.numbers {
-		p, err := x.page(number, false)
+		x.mu.Lock()
+		p, err := x.page(number)
+		x.mu.Unlock()
 		if err != nil {
 			return nil, err
 		}

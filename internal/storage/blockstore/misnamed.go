@@ -56,8 +56,8 @@ func (s *Store) restoreNames(m manifest, names []string) error {
 	return nil
 }
 
-// absentSegments lists those that have had records, and are not under their names. It
-// reads no file that has the length which the manifest gives it.
+// absentSegments lists those that have had records, and are not under their names.
+// The right length proves nothing, as logs of blocks of one size can have the same.
 func (s *Store) absentSegments(m manifest, names []string) (absent []segment, _ error) {
 	lengths := map[segment]uint32{}
 	for _, seg := range segmentsIn(names) {
@@ -77,8 +77,7 @@ func (s *Store) absentSegments(m manifest, names []string) (absent []segment, _ 
 		if err != nil {
 			return nil, err
 		}
-		exists := size > 0 || slices.Contains(names, seg.name())
-		if exists && size == lengths[seg] {
+		if size == 0 && lengths[seg] == 0 && slices.Contains(names, seg.name()) {
 			continue
 		}
 		frame, err := s.logs.readAt(seg, identityBytes, make([]byte, frameBytes))

@@ -18,9 +18,9 @@ const (
 
 // summary describes a sealed segment.
 type summary struct {
-	Segment   segment
-	Bytes     uint32 // how much of it is durable, and may be referred to by the index
-	Low, High uint64 // the heights of its records
+	Segment segment
+	Bytes   uint32 // how much of it is durable, and may be referred to by the index
+	Pages   pageSet
 	// Due is the height that pruning must pass before the segment is retired, or
 	// zero if it holds nothing that can be pruned.
 	Due uint64
@@ -28,9 +28,9 @@ type summary struct {
 
 // tally sums up a segment as it is written.
 type tally struct {
-	low, high uint64
-	end       uint32
-	payloads  []weight
+	pages    pageSet
+	end      uint32
+	payloads []weight
 }
 
 type weight struct{ height, bytes uint64 }
@@ -38,11 +38,7 @@ type weight struct{ height, bytes uint64 }
 func (t *tally) add(records []record) {
 	for _, r := range records {
 		t.end = r.place.end()
-		if r.kind == kindCommit {
-			continue
-		}
-		t.low = min(cmp.Or(t.low, r.height), r.height)
-		t.high = max(t.high, r.height)
+		t.pages = t.pages.with(r)
 		if !r.kind.isPayload() {
 			continue
 		}
@@ -54,7 +50,7 @@ func (t *tally) add(records []record) {
 }
 
 func (t *tally) summary(seg segment) summary {
-	m := summary{Segment: seg, Bytes: t.end, Low: t.low, High: t.high}
+	m := summary{Segment: seg, Bytes: t.end, Pages: t.pages}
 	slices.SortFunc(t.payloads, func(a, b weight) int { return cmp.Compare(a.height, b.height) })
 	var total, bulk uint64
 	for _, w := range t.payloads {
@@ -152,7 +148,10 @@ func (s *slot) dependsOn(r record) bool {
 
 // keptExtent is how much of a file of kept records the index has taken in, and
 // how much of that it may refer to.
-type keptExtent struct{ Scanned, Needed uint32 }
+type keptExtent struct {
+	Scanned, Needed uint32
+	Pages           pageSet
+}
 
 func (s *Store) appendKept(records []record) (err error) {
 	if s.kept == nil || s.kept.size >= s.segmentBytes {
@@ -169,6 +168,10 @@ func (s *Store) appendKept(records []record) (err error) {
 	if err := s.writeTo(s.kept, records); err != nil {
 		return err
 	}
-	s.keptFiles[s.kept.segment] = keptExtent{s.kept.size, s.kept.size}
+	pages := s.keptFiles[s.kept.segment].Pages
+	for _, r := range records {
+		pages = pages.with(r)
+	}
+	s.keptFiles[s.kept.segment] = keptExtent{s.kept.size, s.kept.size, pages}
 	return s.index.note(records)
 }

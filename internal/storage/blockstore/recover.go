@@ -63,6 +63,11 @@ func (s *Store) checkpoint(retired []segment) error {
 		return err
 	}
 	s.sealed.Store(&sealed)
+	for seg, extent := range s.keptFiles {
+		if s.kept == nil || seg != s.kept.segment {
+			s.keptPages.Store(seg, extent.Pages)
+		}
+	}
 	retired, s.unused = append(retired, s.unused...), nil
 	for _, seg := range retired {
 		if err := s.logs.remove(seg); err != nil {
@@ -227,6 +232,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 		return err
 	}
 	err = s.logs.scan(seg, func(r record, _ bool) error {
+		extent.Pages = extent.Pages.with(r)
 		if r.place.offset < extent.Scanned || r.place.end() > size {
 			return nil
 		}
@@ -242,7 +248,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 	if err != nil {
 		return err
 	}
-	s.keptFiles[seg] = keptExtent{size, extent.Needed}
+	s.keptFiles[seg] = keptExtent{size, extent.Needed, extent.Pages}
 	_, err = s.index.flush(s.last + 1) // so that a replay of everything needs little memory
 	return err
 }
@@ -324,41 +330,4 @@ func (s *Store) readProgress(commit record) error {
 	}
 	s.progress.Store(p)
 	return nil
-}
-
-// rebuildPage makes a page of the index again, from the segments that can have
-// records for it.
-func (s *Store) rebuildPage(number uint64, why error) (*page, error) {
-	s.report(why)
-	names, err := s.logs.fs.List(s.logs.path)
-	if err != nil {
-		return nil, err
-	}
-	elsewhere := map[segment]bool{}
-	for _, m := range *s.sealed.Load() {
-		elsewhere[m.Segment] = number < m.Low/pageHeights || number > m.High/pageHeights
-	}
-	p := &page{dirty: true}
-	for _, seg := range segmentsIn(names) {
-		if elsewhere[seg] {
-			continue
-		}
-		// Records count only once the end of their batch has been seen.
-		var batch []record
-		err := s.logs.scan(seg, func(r record, _ bool) error {
-			if r.kind == kindCommit {
-				for i := range batch {
-					p.note(&batch[i])
-				}
-				batch = batch[:0]
-			} else if r.height/pageHeights == number {
-				batch = append(batch, r)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return p, nil
 }

@@ -82,7 +82,7 @@ func (x *index) search(number uint64, blocks *sought) (found []chain.Ref, err er
 	if known && !blocks.hasAny(prints) {
 		return nil, nil
 	}
-	p, err := x.page(number, false)
+	p, err := x.page(number)
 	if p == nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ package blockstore
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type Options struct {
 	Genesis      chain.Hash // of block 0: a store refuses to open for another chain
 	Log          *slog.Logger
 	SegmentBytes int // default 64 MiB
+	// Stopping, once closed, has reads that need a long scan fail with context.Canceled.
+	Stopping <-chan struct{}
 }
 
 // Store is the block store. It is safe for concurrent use.
@@ -70,6 +73,8 @@ type Store struct {
 	segmentBytes uint32
 	progress     atomic.Pointer[Progress]
 	sealed       atomic.Pointer[[]summary] // in order
+	keptPages    sync.Map                  // the pageSet of each file of kept records that no longer grows
+	stopping     <-chan struct{}
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
@@ -101,11 +106,12 @@ func Open(o Options) (*Store, error) {
 	s := &Store{
 		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		lock:         lock,
+		stopping:     o.Stopping,
 		logs:         logs{dir: d, files: map[segment]vfs.File{}},
-		index:        index{dir: d, pages: map[uint64]*page{}, prints: map[uint64][]uint32{}},
+		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
-	s.index.rebuild = s.rebuildPage
+	s.index.report, s.index.rebuild = s.report, s.rebuildPage
 	if err := inOrder(func() error { return s.recover(o.Genesis) }, s.createTail); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
@@ -209,7 +215,9 @@ func (s *Store) write(f func() error) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.failed == nil {
-		if err := f(); err != nil {
+		if err := f(); errors.Is(err, context.Canceled) {
+			return err // it was between two writes, and the index says where every record is
+		} else if err != nil {
 			s.failed = fmt.Errorf("%w; nothing that was reported as saved is lost", err)
 		}
 	}
@@ -347,6 +355,29 @@ func (s *Store) Entries(first, last uint64) ([]Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// Headless is the payloads that have outlived their headers. It may be nil.
+type Headless map[id]Parts
+
+// Of is the parts that are saved of a block whose header has been lost.
+func (h Headless) Of(block chain.Hash) Parts { return h[idOf(block)] }
+
+// Headless lists those from one height to another. Call it after Entries, which finds the damaged headers.
+func (s *Store) Headless(first, last uint64) (Headless, error) {
+	found := Headless{}
+	for _, number := range s.index.between(first, last) {
+		slots, err := s.index.slots(number, first, last)
+		if err != nil {
+			return nil, err
+		}
+		for _, slot := range slots {
+			if parts := slot.parts(); !parts.Has(Header) && parts&Payload != 0 {
+				found[slot.id] = parts & Payload
+			}
+		}
+	}
+	return found, nil
 }
 
 // neighbours counts the first slots whose headers are worth reading at once.

@@ -1,0 +1,25 @@
+# B31. One damaged page of the index stopped the head while the archive was scanned
+
+## How it showed
+
+With one page lost, no block was saved until half of the logs had been read, and SIGTERM had not ended that after 130 s. Each further page cost a scan of its own.
+
+## Cause
+
+The page was rebuilt under the index's lock, which every commit needs. A log was known only by its lowest and highest height, and in a catch-up every log has a header from the tip. `.kept` files were always read.
+
+## Fix
+
+The manifest lists the pages that each log and `.kept` file has records for, so a page is rebuilt from those alone. The first reader who needs it does that without the lock (`rebuild.go`).
+Commits to that page are queued and applied afterwards, and a stop ends the scan.
+
+Readers of that page wait for it, and so does pruning if it has to move records of that page, which then holds up commits for as long.
+The few pages that were the tip during a long catch-up still have records in every log of it.
+
+## Tests
+
+`TestBugNoBlockIsSavedWhileOneDamagedPageIsRebuiltFromTheWholeArchive` and `TestBugEveryLostPageIsRebuiltByAScanOfItsOwn`, which showed it, and the four in `rebuild_test.go`. It has not been run again on a real archive.
+
+## Cost
+
+The manifest has a few more numbers for each file, within format 4.
