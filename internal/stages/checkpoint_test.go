@@ -120,6 +120,7 @@ func TestAFetchedStateKeepsItsCheckpointWhenNoneIsGiven(t *testing.T) {
 	n.restartWith(chain.Ref{Height: 40, Hash: chain.Hash{1}})
 	n.wantMode(stages.Halted)
 	n.restartWith(chain.Ref{})
+	n.certify(tip.at(55))
 	n.wantMode(stages.Live)
 	if kept := n.store.Progress().Checkpoint; kept != tip.at(20).ref() {
 		t.Fatalf("its base is %s, and its checkpoint %s", n.Status().Base, kept)
@@ -170,6 +171,7 @@ func TestAnotherNodesFetchedStateDoesNotMoveTheBaseWithoutACheckpoint(t *testing
 // misled is a node that has fetched a part of the state at a checkpoint on a branch that has lost.
 func misled(t *testing.T) (n, from *node, tip *block) {
 	w := newWorld()
+	w.ballast = 4 // so that later blocks do not overwrite all that is wrong
 	tip = w.grow(w.genesis, 60)
 	other := w.grow(tip.at(5), 25)
 	n = start(t, w, stages.Config{Checkpoint: other.ref()})
@@ -231,6 +233,15 @@ func away(t *testing.T, blocks int) (n, from *node, tip *block) {
 	return n, source(t, n.world, tip), tip
 }
 
+func (n *node) serveUntilSkip() {
+	n.t.Helper()
+	for end := n.env.Now().Add(time.Hour); !n.Status().Snapshot; n.serve() {
+		if n.env.Now().After(end) {
+			n.t.Fatal("it does not skip")
+		}
+	}
+}
+
 func TestANodePastItsCheckpointDoesNotSkipForAnOutage(t *testing.T) {
 	n, from, tip := away(t, 100)
 	n.pass(time.Hour)
@@ -248,9 +259,7 @@ func TestANodeJustBelowFinalityWaitsLongerAndThenSkipsPastTheMissingBlock(t *tes
 	if n.Status().Snapshot {
 		t.Fatal("it has skipped for what may be a slow link")
 	}
-	for range 200 {
-		n.serve()
-	}
+	n.serveUntilSkip()
 	_, missing := n.MissingState()
 	at, chunk := from.chunk(56, missing[0])
 	n.OfferChunk(at, chunk, func(error) {})
@@ -260,13 +269,10 @@ func TestANodeJustBelowFinalityWaitsLongerAndThenSkipsPastTheMissingBlock(t *tes
 
 func TestARestartInASkipPastTheCheckpointKeepsWhatWasFetched(t *testing.T) {
 	n, from, tip := away(t, 100)
-	for n.Status().SnapshotShare == 0 {
-		n.sync(from, tip, time.Second)
-	}
+	n.serveUntilSkip()
+	n.serveChunk(from)
 	n.restartWith(n.config.Checkpoint)
-	for !n.Status().Snapshot {
-		n.serve()
-	}
+	n.serveUntilSkip()
 	if n.Status().SnapshotShare == 0 {
 		t.Fatal("the snapshot was begun again")
 	}
