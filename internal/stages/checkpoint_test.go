@@ -224,6 +224,32 @@ func TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint(t *testing.T)
 	}
 }
 
+func TestAReplayedStateOutlivesItsBlocksThoughTheOldHeadersAreSlowToCome(t *testing.T) {
+	w, n, tip := following(t, 60)
+	n.certify(tip.at(50))
+	n.push(w.grow(tip, 1))
+	n.stop()
+	if err := n.fs.RemoveAll("blocks"); err != nil {
+		t.Fatal(err)
+	}
+	tip = w.grow(tip, 5)
+	from := source(t, w, tip)
+	n.damaged, n.firstHeader, n.config.Checkpoint = true, 20, tip.at(20).ref()
+	n.mustBoot()
+	n.certify(tip.at(58))
+	n.sync(from, tip, 2*time.Minute)
+	n.wantHead(tip)
+	if c := n.Status().Counters; c.StateBytesImported > 0 {
+		t.Fatalf("it fetched %d bytes of state", c.StateBytesImported)
+	}
+	n.config.AllowStaleStart = true
+	n.cutPower()
+	n.wantMode(stages.Live)
+	n.firstHeader = 0
+	n.sync(from, tip, 2*time.Minute)
+	n.wantBlocks(tip, 1, 65)
+}
+
 // away is a node past its checkpoint, whose peer has pruned its next block.
 func away(t *testing.T, blocks int) (n, from *node, tip *block) {
 	n, _, tip = checkpointedAt20(t)

@@ -170,9 +170,9 @@ func (r *Recovery) resumeFrom(p point) {
 	switch {
 	case !r.history.MayMoveBase(): // the search has seen that the node itself checked the roots up to the state's base
 	case p.base.Height > r.history.Base().Height && p.base.Height >= first: // the store has lost the record of a snapshot
-		r.history.SetBase(p.base, first == 0)
-	case r.history.Base().Height == 0 && first > 0: // the state is older than the store's headers
-		r.history.SetBase(p.root.Ref(), false)
+		r.history.SetBase(p.base, first == 0 || r.finality.HasEarlier())
+	case r.history.Base().Height < first: // the state is older than the store's headers
+		r.history.SetBase(p.root.Ref(), r.finality.HasEarlier())
 	}
 	if p.refetches {
 		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)

@@ -117,6 +117,10 @@ func (r *Recovery) WatchNextBlock() {
 		})
 	case k.expired && r.needsPeers() && r.loop.Now().Sub(k.heardAt) > outageTime:
 		// The node is cut off, so no other snapshot would do better.
+	case k.expired && target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
+		// The state has outlived the blocks, and needs no header below the checkpoint.
+		k.stop()
+		r.finality.SkipTo(target)
 	case k.expired:
 		k.stop()
 		r.skipTo(target, whole)
