@@ -1,0 +1,21 @@
+# B56. After a long stall of finality, a missed reorg was never followed
+
+## How it showed
+
+With 262,144 blocks above finality, a node kept only headers that extended one that it had. If it missed the first header of a reorg, it dropped the later ones, and never asked for that one.
+
+## Cause
+
+The head's own chain counted towards the bound on stray headers, and the tip was expected only just above the certificate.
+
+## Fix
+
+The head's chain no longer counts, as it has [its own bound](B20-headers-in-memory.md). While finality stalls, the tip is expected near the head.
+
+## Tests
+
+The first case, `TestBugANodeNeverFollowsAReorgAfterALongStallOfFinality`, passes.
+
+## Cost
+
+None of its own. B20 bounds how long a stall a node follows: twelve days with the default `--memory`.
