@@ -1,0 +1,31 @@
+# B20. Headers were loaded into memory without bound, again at every start
+
+## How it showed
+
+A snapshot whose first chunk was old took a real node to 2,477 MiB of the 1,280 allowed. So did adding `--checkpoint` to a node that was still linking, and importing an export without a certificate.
+A peer that withheld all certificates did the same as that export. The index's fingerprints grew by four bytes a block.
+
+## Cause
+
+The tree held every header from its root up to a window above the head, or above a snapshot's newest chunk, and nothing bounded that distance.
+A run of final headers that was dropped from the progress was read into memory as if it were not final.
+
+## Fix
+
+[One rule](../docs/storage.md#headers-in-memory): above the root there are at most a set number of headers of the head's chain, and a few windows of others.
+
+- During a snapshot the root moves up over the saved blocks. Rolling forward reads their headers back, 4,096 at a time.
+- The window stops following a head that is more than one block for each 2 KiB of `--memory` above finality. The node warns, and goes on when a certificate comes.
+- A change of checkpoint keeps every run that a certificate made final. Of a run that only the old checkpoint did, all but the top 4,096 headers are deleted.
+- An export that ends above block 524,288 and below finality carries the certificate, with the headers up to it. An import without one stops at the bound, and says why.
+- Fingerprints are kept for the highest 2,560 pages, which is 40 MiB.
+
+## Tests
+
+The two first cases in `internal/stages/long_snapshot_bug_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
+`internal/ops/offline/long_export_test.go` and `blockstore.TestASearchOfAVeryLongChainKeepsOnlySoManyPrints` hold the last two points.
+
+## Cost
+
+If finality stalls for over twelve days at the default `--memory`, or three at 256 MiB, the head stops until a certificate comes or the node is given more. Paging out headers that are not final would avoid that, but every height above finality must stay readable.
+An export has format 3, and one of old blocks grows by 310 bytes for each later final block. A search by hash reads the index's pages that are over 10 million blocks below the tip. Its time was not measured.
