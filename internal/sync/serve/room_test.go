@@ -81,3 +81,18 @@ func TestASlowHerdLeavesRoomForAQuickPeer(t *testing.T) {
 		t.Errorf("it got %d answers of %d", got, requests)
 	}
 }
+
+// The Env ends such peers only if they take the room for quick ones too.
+func TestPeersThatNeverReadDoNotKeepAllRoomFromASlowOne(t *testing.T) {
+	const requests = 3
+	e := newSmallEnv()
+	e.held = smallRoomBytes - quickBytes
+	slow := peerAt(1)
+	for height := range requests {
+		e.ask(slow, uint64(1+height), true)
+		e.run(takeTime + time.Second)
+	}
+	if got := e.answers(slow); got != requests {
+		t.Errorf("it got %d answers of %d", got, requests)
+	}
+}

@@ -23,6 +23,7 @@ const (
 	herdTimeout = 5 * time.Second
 	// The last quickBytes of the Env's room are for peers that took their last answer within
 	// quickTime, or have had none. A slow herd then does not hold a quick peer to its own pace.
+	// Slow peers still get an answer in each herdTimeout, or some that never read could keep all other room.
 	quickBytes = 8 << 20
 	quickTime  = 2 * time.Second
 	// The transport does not say when it has drained a stream, so it is polled:
@@ -89,7 +90,7 @@ func (s *Server) next(now time.Time) *client {
 			continue
 		}
 		// Defence: a slow herd leaves room for quick peers.
-		if c.slow && room < quickBytes {
+		if c.slow && room < quickBytes && now.Sub(s.slowAt) < herdTimeout {
 			continue
 		}
 		class := s.classOf(c.queue[0])
@@ -146,6 +147,9 @@ func (s *Server) classOf(j *job) class {
 func (s *Server) start(c *client, j *job) {
 	s.turn = c.group.bytes
 	c.served = s.counters.Answers + 1
+	if c.slow {
+		s.slowAt = s.env.Now()
+	}
 	if m, ok := j.request.(*wire.GetPayloads); ok && s.refer(c, m) {
 		c.group.bytes += jobBytes
 		// Defence: referrals are rate-limited.
