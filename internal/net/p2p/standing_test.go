@@ -132,7 +132,9 @@ func TestALongFrameOfYamuxEndsItsSender(t *testing.T) {
 	cfg := Config{NoUDP: true}
 	victim := start(t, cfg)
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxYamuxBodyBytes+1)
-	intrude(t, cfg, victim).yamux.Conn.Write(header)
+	c := intrude(t, cfg, victim)
+	victim.await("the peer", func() bool { return len(victim.peers) == 1 }) // or the machine never hears of it
+	c.yamux.Conn.Write(header)
 	victim.await("the end", func() bool { return victim.dropped == errLongFrame.Error() })
 }
 
