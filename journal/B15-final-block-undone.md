@@ -24,6 +24,7 @@ In `internal/ops/rpc/resume_test.go`: `TestABlockThatASubscriberCallsFinalIsNotU
 `TestASubscriberIsToldIfTheNodesFinalityRulesOutItsOwn` and `TestAFollowerTellsEachNodeWhichBlockIsFinal`. Each fails if the node ignores the parameter.
 
 The outside check's `final-undone` passes once its second subscription sends `finalized`, which is the only change made to it. Unchanged it still fails, as it must.
+A storm (`--tree --seed 1`) whose followers send it undid no final block in 6,517 events.
 
 ## Cost
 
