@@ -77,7 +77,11 @@ func TestTheJournalKeepsWhatTheNodeHasNotFinalizedAndHandsItOverAgain(t *testing
 		if names := signedFiles(fs); len(names) != 4 {
 			r.Fatal("the node has finalized nothing, and the journal has only", names)
 		}
-		r.node.blocks = r.node.blocks[:2] // as from a backup
+		r.node.blocks = slices.Clone(r.node.blocks[:2]) // as from a backup
+		_, err := r.Extend(r.Context())
+		if err != nil || len(r.node.blocks) != 5 {
+			r.Fatalf("the node is at block %d: %v", len(r.node.blocks)-1, err)
+		}
 		r.seal(r.build())
 	})
 }
