@@ -1,7 +1,5 @@
 # B53. A wrong clock cost a node its peers, and its effects lingered
 
-**Partly open.** A node that has published for a signer whose clock was ahead stays off the tip for as long. Restart it after moving the signer.
-
 ## How it showed
 
 - A node whose clock was two hours off had no peer.
@@ -19,12 +17,12 @@
 - The certificate is valid from 1950 to 9999. Its dates guard nothing, since the handshake proves the key.
 - The start is counted back from the present time, by the monotonic clock. A step forward so also no longer lets a block from before the start pass for a new one.
   While the node waits for a new block, its reason now also names the clock.
-- The former publisher is not yet fixed.
+- A publisher also resigns for a segment that is higher on the chain than its own last one, whatever its time.
 
 ## Tests
 
 `p2p.TestBugAPeerWithAnotherClockAcceptsTheCertificate`, `stages.TestBugANodeThatStartedBeforeItsClockWasSteppedBackRefusesQueriesForHours` and
-`core.TestBugAFormerPublisherStaysOffTheTipAfterItsSignersClockWasAhead`.
+`core.TestBugAFormerPublisherStaysOffTheTipAfterItsSignersClockWasAhead`, which is that part's first case, and is simulated.
 
 The first case, `e2e/wrong_clock_bug.sh`, now passes: real nodes that are two hours ahead or behind follow the chain, with and without UDP. **The script has gained a part**, in which
 the clocks are then stepped to the right time, and every node must be live.

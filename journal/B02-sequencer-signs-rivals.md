@@ -1,0 +1,38 @@
+# B02. The sequencer signed rivals of its own blocks, final ones included
+
+## How it showed
+
+A sequencer that was started before its node had caught up signed a dead branch for ever without an error, or finalized it and halted nodes. Two sequencers could share one journal.
+
+## Cause
+
+`Open` built on any head. The node accepted a block that finality had ruled out. The journal was off by default, and had no lock.
+
+## Fix
+
+- `tessel_status` gives the `best` header and the highest `certified` block that the node knows, and says whether it is `isolated`: it knows of other nodes, but no peer has told it its tip.
+  `best` includes a former head that the node has lost from its disk.
+- `Open` waits up to 10 s for a node that is isolated, or knows of something better than the block that it would build on, and then fails with `ErrNodeBehind`.
+  Before each block the sequencer checks again, and signs nothing while the node has halted or knows of another signer's better block. `AllowRivals` opts out; the devnet uses it.
+- A block that finality rules out is an error, and neither it nor its segments are published.
+- The journal is required unless `NoJournal` is set. It and the state's directory are locked.
+- If the journal fails, `Seal` returns no block, and the sequencer signs nothing until it is opened again.
+- After a missed key rotation, the journal's blocks of the retired key are passed over, and not called damaged. The sequencer refuses to sign with a key that the genesis does not list for the height.
+
+A sequencer knows only what its journal and its node know. With a new journal, on a node that was given no other node, or whose first peer is itself behind or lying, it takes what it is shown for the chain.
+It stops as soon as the node learns better. Two signers with separate journals can also both sign before either's node has heard of the other. [The guide](../docs/launching.md#for-real) says how to fail over.
+
+## Tests
+
+The first cases pass: `sequencer.TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks`, `TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight`, `TestBugTwoSequencersShareOneJournal`,
+and on real processes `e2e.TestBugASequencerThatStartsBeforeItsNodeHasSyncedSignsADeadBranchForEver` (a long test).
+**The first two were altered:** they skipped themselves once a journal was required. They now run with `NoJournal`, and the second also demands that `Open` fails without it.
+
+The rest are in `sequencer/handover_test.go` and `node/submit_test.go`.
+
+In a run by hand, a signer that made a block every 5 ms was killed together with its node 30 times. The node's disk was wiped seven times, three of them with the journal. Of 2,902 confirmed blocks no two had one height, and no node saw a reorg.
+
+## Cost
+
+`sequencer.Config` needs `Journal` or `NoJournal`, so the journal's two fsyncs are now in every block's lag by default; they have not been measured. `tessel_status` has three more fields.
+A sequencer does not start while its node is isolated, nor go on while the node knows a better header, even one whose block is lost for good. That takes an operator, and `AllowRivals`.

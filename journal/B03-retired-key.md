@@ -1,0 +1,29 @@
+# B03. After a key rotation, a block signed with the retired key stayed the head
+
+## How it showed
+
+A node that was late to take the new genesis had followed whoever held the old key. Restarted with the new file, it answered from that block and offered it to its peers, which banned it.
+
+## Cause
+
+Saved headers were loaded without a check, as if the genesis could not change.
+
+## Fix
+
+The progress in `blocks/` records the keys under which its headers were verified. If a start finds other keys, or none, `storage.Retired` checks the saved headers before anything else reads them:
+
+- Above finality it checks every one. Those that fail are deleted, in one commit with the new keys. Recovery then undoes them in the state, as it does any block that the store does not vouch for.
+- Among final headers it checks where a run, an old key or a new key begins or ends, which covers the rest. If one fails, the file contradicts finality. The node refuses to start, and changes nothing.
+- `tessel db` refuses a directory with any such block, so that the wrong file given to a tool costs nothing.
+
+For the sequencer's journal, see [B02](B02-sequencer-signs-rivals.md).
+
+## Tests
+
+The four first cases pass, with real nodes in one process: `TestBugABlockSignedWithARetiredKeyStaysTheHead` and `TestBugANodeThatSavedABlockOfARetiredKeyIsBannedByHonestPeers`, and the two in `node/rotation_bug_test.go`.
+`node.TestAGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing` and `TestARotationUndoesExactlyTheBlocksOfTheRetiredKey` cover final headers, the state, a power cut and the tools.
+
+## Cost
+
+Each saved progress is about 100 bytes longer for each key. The first start after a rotation checks a signature for each header above finality; this has not been timed.
+A node that is started with an outdated file by mistake drops the blocks of the new key if none is final yet, and must fetch them again.

@@ -1,0 +1,28 @@
+# B13. Clients and tools accepted what they must not
+
+## How it showed
+
+- A liar proved every key absent to `tessel get`, by giving block 0 as the latest.
+- `SubmitCertificate` reported success on a proxy's 401.
+- Blocks that broke an embedder's `Rule` became its head through `tessel db import`.
+
+## Cause
+
+Nothing bounded the age of a proved block. Any JSON without an `error` counted as success. The tools know no rule, and the node trusted whatever had been applied.
+
+## Fix
+
+- `client.Verifier.Get` refuses block 0 unless it was asked for by height or hash. Any old block would serve a liar as well, so `tessel get` refuses a latest block older than a minute, and a finalized one older than a day (`--max-age`).
+  Within that age a liar can still choose the block: no proof says which is the latest.
+- Package `client` demands HTTP 200 and a result, or an error with a code, and that a certificate's reply names its block. A subscription likewise takes no other message for its start or for an event.
+- The progress in `blocks/` records from which height blocks may have been applied without a rule, as by a tool or a plain `tessel node`. A node with a rule applies it to those first.
+  It marks any that break it as invalid and leaves them, or refuses to start if one is final and applied. It cannot check blocks that have been pruned since, nor tell one rule from another.
+
+## Tests
+
+The first cases pass: `TestBugGetBelievesALiarThatEveryKeyIsAbsent`, `TestBugACertificateThatAProxyRefusedCountsAsSubmitted` and `e2e.TestBugAnImportGetsRoundAnEmbeddersRule`.
+Their siblings are `TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized`, `client.TestBlockZeroProvesNothingUnlessItWasAskedFor`, those in `client/nonanswers_test.go`, and `node.TestARuleIsAppliedToBlocksThatWereAppliedWithoutIt`.
+
+## Cost
+
+`tessel get` on a chain that has stopped, or with a wrong clock, needs `--max-age 0`. The first start with a rule reads every block that was applied without one, and answers nothing meanwhile; this has not been timed.

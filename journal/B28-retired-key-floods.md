@@ -1,0 +1,22 @@
+# B28. A retired sequencer key could flood the whole network
+
+## How it showed
+
+In the simulator, every honest node passed on what the holder of a retired key signed: rivals of an old block with ever greater weights, or segments whose parent had the height 2⁶⁴ − 1.
+
+## Cause
+
+A header that beat the best was relayed at any height. A segment's height wrapped to 0, which has the first key, while its parent counted as above finality.
+
+## Fix
+
+A header at or below the finalized height is never checked or relayed. Nor is one below the highest certificate, so that nodes which are catching up do not flood each other. A segment whose height wraps counts as forged.
+A retired key can still sign rivals at the heights that were its own, until finality has passed them.
+
+## Tests
+
+The first cases pass, simulated: `core.TestBugARetiredKeyFloodsTheWholeNetwork` and `TestBugTheFirstSequencerKeyCanFloodTheRelayForEver`. `relay.TestANodeThatIsCatchingUpRelaysNoHeaderBelowItsCertificate` is for the rest.
+
+## Cost
+
+None is expected, and none was measured. [The specification](../docs/protocol/relay.md) has both rules; no message has changed.
