@@ -307,7 +307,6 @@ func TestBugAfterASkipAFollowerCannotResumeAtBlocksThatAreRetained(t *testing.T)
 // A peer's status names its best header once. The node drops it if its own head is still the heavier 100 ms after
 // the certificate came, as when unwinding or one round trip takes that long. Here its disk is slow.
 func TestBugAfterFinalityRulesOutItsHeadANodeNeverLearnsItsPeersLighterTip(t *testing.T) {
-	testmark.KnownBug(t, "B50")
 	t.Parallel()
 	var slow atomic.Bool
 	own := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
