@@ -46,7 +46,7 @@ const (
 
 func init() {
 	for _, s := range []Spec{
-		{"status", Control, chain.HeaderBytes + chain.CertificateBytes + (MaxSpans+4)*entryBytes, func() Message { return new(Status) }},
+		{"status", Control, chain.HeaderBytes + chain.CertificateBytes + (MaxSpans+6)*entryBytes, func() Message { return new(Status) }},
 		{"finality", Control, chain.CertificateBytes + entryBytes, func() Message { return new(Finality) }},
 		{"refusal", Control, 2 * entryBytes, func() Message { return new(Refusal) }},
 		{"cancel", Control, entryBytes, func() Message { return new(Cancel) }},
@@ -89,6 +89,8 @@ type Status struct {
 	Certificate *chain.Certificate
 	Headers     Span   // held on Best's chain
 	Blocks      []Span // held whole on Best's chain, in rising order
+	// Slices is further whole blocks, which would take too many spans.
+	Slices Slices
 	// Following says that the sender is at the tip, so that Headers and the
 	// last of Blocks will grow with the chain, with no further Status.
 	Following bool
@@ -108,7 +110,33 @@ func (m *Status) Fields(c *Codec) {
 	c.Bool(5, &m.Following)
 	c.Bool(6, &m.Archive)
 	c.Bool(7, &m.Poll)
+	Optional(c, 8, &m.Slices, slicesFormat)
 }
+
+// Slices is evenly spaced spans of one length: the heights from First to Last whose
+// distance from First, modulo Period, is below Blocks. It is empty if either of those is zero.
+type Slices struct{ First, Last, Blocks, Period uint64 }
+
+// Next is the lowest of its heights from the given one up.
+func (s Slices) Next(height uint64) (uint64, bool) {
+	height = max(height, s.First)
+	if s.Blocks == 0 || s.Period == 0 || height > s.Last {
+		return 0, false
+	}
+	offset := (height - s.First) % s.Period
+	if offset < s.Blocks {
+		return height, true
+	}
+	skipped := s.Period - offset
+	return height + skipped, skipped <= s.Last-height
+}
+
+var slicesFormat = Nested(func(s *Slices, c *Codec) {
+	Uint(c, 1, &s.First)
+	Uint(c, 2, &s.Last)
+	Uint(c, 3, &s.Blocks)
+	Uint(c, 4, &s.Period)
+})
 
 // Finality passes on a certificate.
 type Finality struct{ Certificate *chain.Certificate }

@@ -8,6 +8,7 @@ package history
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
@@ -175,13 +176,13 @@ func (h *History) caughtUp() bool {
 	return h.head.HasState() && h.head.Recovered() && !h.finality.Halted() && reached
 }
 
-// Promised lists the whole blocks up to a height, or the highest of them if they are
-// in so many spans that a status would have none left for the download.
+// Promised lists the whole blocks up to a height: all of the node's slice, and its recent blocks, or the
+// highest of those if they are in so many spans that a status would have none left for the download.
 func (h *History) Promised(top uint64) blockstore.Spans {
 	const most = wire.MaxSpans * 3 / 4
 	var spans blockstore.Spans
 	if sl := h.kept.Slice; sl.Blocks > 0 && sl.Every > 0 {
-		for at := sl.Index * sl.Blocks; at < h.kept.From && len(spans) < most; at += sl.Every * sl.Blocks {
+		for at := sl.Index * sl.Blocks; at < h.kept.From; at += sl.Every * sl.Blocks {
 			spans = spans.With(max(at, h.start+1), min(at+sl.Blocks-1, top))
 		}
 	}
@@ -189,5 +190,9 @@ func (h *History) Promised(top uint64) blockstore.Spans {
 	for _, gap := range h.repairer.gaps {
 		spans = spans.Without(gap.First, gap.Last)
 	}
-	return spans[max(0, len(spans)-most):]
+	old := 0
+	for old < len(spans) && spans[old].Last < h.kept.From {
+		old++
+	}
+	return slices.Delete(spans, old, max(old, len(spans)-most))
 }

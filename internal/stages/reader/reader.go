@@ -44,7 +44,7 @@ func New(env machine.Env, l *loop.Loop, store storage.Store, st storage.State, t
 }
 
 // Held lists what is saved on the offered chain: its headers, and its whole blocks in
-// at most wire.MaxSpans rising spans. It takes time in proportion to the window.
+// rising spans, of which only a slice of history adds more than wire.MaxSpans. It takes time in proportion to the window.
 func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
 	last := r.view.Latest().Saved.Headers
 	whole := r.saver.WholeHeight()
@@ -58,18 +58,20 @@ func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
 	if first := max(r.saver.FinalRun().First, 1); last >= first {
 		headers = wire.Span{First: first, Last: last}
 	}
-	add := func(first, last uint64) {
-		if n := len(blocks); n > 0 && blocks[n-1].Last+1 >= first {
-			blocks[n-1].Last = max(blocks[n-1].Last, last)
-		} else if first <= last && n < wire.MaxSpans {
-			blocks = append(blocks, wire.Span{First: first, Last: last})
-		}
-	}
 	top := r.history.Applied()
 	if r.head.HasState() {
 		top = whole
 	}
-	for _, span := range r.history.Promised(top) {
+	promised := r.history.Promised(top)
+	most := max(wire.MaxSpans, len(promised)+wire.MaxSpans/4)
+	add := func(first, last uint64) {
+		if n := len(blocks); n > 0 && blocks[n-1].Last+1 >= first {
+			blocks[n-1].Last = max(blocks[n-1].Last, last)
+		} else if first <= last && n < most {
+			blocks = append(blocks, wire.Span{First: first, Last: last})
+		}
+	}
+	for _, span := range promised {
 		add(span.First, span.Last)
 	}
 	if !r.head.Rooted() {
