@@ -171,7 +171,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 - **A site behind a bottleneck recovers only after it has fallen up to a minute behind**, and may fall behind again as its nodes return to the relay ([left-behind.md](left-behind.md)). Worlds 5100 and 9189 have a p99 of over 10 s, and in some runs end in such a relapse.
   Worlds 9176 and 5179 end with 9 and 3 nodes not live. A node without UDP sees no losses, so it never confirms a jam, and its streams crowd out the others.
 - A node whose every path carries under a third of the chain's rate can fall half a minute behind. It returns to the relay only if it has UDP, and while its estimate of its downlink, which sinks to what arrives, has room for the stream.
-- Four peers that keep an uplink full can keep a recent block from its other peers for 30 s, and make them rest after each refusal. No adversary does this either.
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
 - In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
 - A clump of over three blocks after a gap of over 6 s makes every node refuse queries until it has most of them, as promise 3 asks. World 5142 ends in one, and so fails.

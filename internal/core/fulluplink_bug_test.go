@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -14,9 +13,8 @@ import (
 // the node's next blocks in requests for no parts. Those cost nothing, but each counts as a block that
 // has just been sent, so the node is told "busy" for 30 s, block after block.
 func TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer(t *testing.T) {
-	testmark.KnownBug(t, "B49")
 	for seed := uint64(1); seed <= 3; seed++ {
-		calm, attacked := rationed(t, seed, false), rationed(t, seed, true)
+		calm, attacked := rationed(t, seed, nil), rationed(t, seed, &wire.Want{})
 		t.Logf("seed %d: %v without the empty requests, and %v with them", seed, calm, attacked)
 		if attacked > calm+time.Minute {
 			t.Errorf("seed %d: the node took %v to reach the tip, against %v", seed, attacked, calm)
@@ -24,7 +22,15 @@ func TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer(t *testing.T) {
 	}
 }
 
-func rationed(t *testing.T, seed uint64, attack bool) time.Duration {
+// The same with requests for the diff alone, which is a few bytes.
+func TestRequestsForOnePartKeepNoBlocksFromAnotherPeer(t *testing.T) {
+	if calm, attacked := rationed(t, 1, nil), rationed(t, 1, &wire.Want{Diff: true}); attacked > calm+time.Minute {
+		t.Errorf("the node took %v to reach the tip, against %v", attacked, calm)
+	}
+}
+
+// rationed takes the parts that the attacker asks for, or nil for no attack.
+func rationed(t *testing.T, seed uint64, attack *wire.Want) time.Duration {
 	a := newArena(t, seed, 100<<10, `
 network:
   regions: [{name: here, share: 1, rtt_ms: [30]}]
@@ -79,10 +85,10 @@ nodes:
 		front := 2045 + int((claimer.host.Now()-begun)/(6*time.Second))
 		for height := max(2041, front-5); height <= min(front, 2100); height++ {
 			id++
-			claimer.Env.Send(server, &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: a.blocks[height].Header.Ref()}}})
+			claimer.Env.Send(server, &wire.GetPayloads{ID: id, Wants: []wire.Want{{Block: a.blocks[height].Header.Ref(), Diff: attack.Diff}}})
 		}
 	}
-	if attack {
+	if attack != nil {
 		claimer.host.Call(claim)
 	}
 	a.produce(2*time.Second, honest)

@@ -156,7 +156,7 @@ func (s *Server) start(c *client, j *job) {
 		s.waste.charge(s.env.Now(), c.peer, jobBytes) // each may search all peers for a holder
 		return
 	}
-	if m, ok := j.request.(*wire.GetPayloads); ok && s.isRecent(j) && !s.seeds.admit(s.env.Now(), m) {
+	if m, ok := j.request.(*wire.GetPayloads); ok && s.isRecent(j) && s.rations(c, m) {
 		c.group.bytes += jobBytes
 		s.refuse(c, j.id, wire.Busy)
 		return

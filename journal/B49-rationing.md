@@ -1,0 +1,21 @@
+# B49. Empty requests kept recent blocks from another peer, block after block
+
+## How it showed
+
+Six peers kept a server's uplink full, and a seventh named a victim's next blocks in requests for no parts. The victim, which had no other peer, was told "busy" for 30 s at each block.
+
+## Cause
+
+A full uplink sends each recent block once, and leaves the rest to the peer that got it. Any request counted as that one, and only the wait for each block was bounded, not a peer's whole wait.
+
+## Fix
+
+A request for no parts counts for nothing. Since a request for a diff is nearly as cheap, there is also a bound for each peer: if the server ends up sending a block that it had refused it, that peer is not rationed for nine times as long as it waited.
+
+## Tests
+
+`TestRequestsForOnePartKeepNoBlocksFromAnotherPeer`. The first case, `TestBugEmptyRequestsKeepRecentBlocksFromAnotherPeer`, now passes: the node reaches the tip in 24 to 26 s, against 22 to 28 s without the attack (simulated).
+
+## Cost
+
+A publisher on a full uplink sends more copies to peers whose neighbours are slow to pass blocks on. That was not measured apart.
