@@ -230,6 +230,9 @@ const (
 	longestWait      = 1500 * time.Millisecond
 	// A block that has made no progress for stallTimeout is left to be fetched.
 	stallTimeout = 2 * time.Second
+	// One that is not whole deliveryTimeout after its header is fetched as well. That leaves
+	// time to fetch it before the node would be three blocks behind.
+	deliveryTimeout = 4 * time.Second
 	// A peer is first asked for firstPull chunks, and then for pullGrowth times what it sent.
 	firstPull  = 4
 	pullGrowth = 8

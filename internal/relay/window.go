@@ -41,6 +41,7 @@ type attempt struct {
 	bytes        int           // of memory
 	usefulAt     time.Time     // when it was noticed, or last got a chunk that it needed
 	activeAt     time.Time
+	headerAt     time.Time // when its header came
 	state        attemptState
 	hinted       int // parts whose writes the chain has been given
 }
@@ -266,7 +267,7 @@ func (w *window) expect(h *chain.Header) {
 	if a == nil || a.header != nil {
 		return
 	}
-	a.header = h
+	a.header, a.headerAt = h, w.env.Now()
 	if body, diff := w.chain.Needs(h); !body && !diff {
 		w.close(a)
 	}
@@ -289,7 +290,10 @@ func (w *window) deliver(h *chain.Header) bool {
 		w.env.After(0, func() { w.expect(h) })
 		return h.Segments > 0 && h.Segments <= segment.MaxPerAttempt && a.parent == parentOf(h)
 	}
-	return a.state != closed && a.header.Hash() == h.Hash()
+	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
+	// Defence: a block that is dripped along is fetched as well.
+	overdue := a.state == collecting && w.env.Now().Sub(a.headerAt) > deliveryTimeout && !w.env.Link().DownBusy
+	return a.state != closed && a.header.Hash() == h.Hash() && !overdue
 }
 
 // rebuild decodes a segment, and then supplies the chunks that never came.
