@@ -41,6 +41,7 @@ type inboundSlots struct {
 	own   *ownAddress
 
 	displacing tokenbucket.Bucket
+	guests     guests
 }
 
 func (in *inboundSlots) takesSlot(c *conn) bool {
@@ -121,6 +122,9 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 	// Defence: a host that has just failed displaces nobody.
 	case in.judge.doubtful(c):
 		return true
+	// Defence: each group is now and then admitted as a guest.
+	case in.guests.welcomes(now, c, in.holders()):
+		return false
 	}
 	victim := in.victim(now)
 	better := in.judge.failing(victim) || in.crowded(victim.Group) || in.own.affinity(c) > in.own.affinity(victim)
@@ -162,6 +166,10 @@ func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
 		}
 		return
 	}
+	// Even a free slot may be fought over a moment later.
+	if in.guests.welcomes(now, newcomer, in.holders()) {
+		in.guests.begin(now, newcomer)
+	}
 	// A second eviction gives back slots that the uplink no longer carries.
 	for range 2 {
 		if in.full(newcomer) {
@@ -195,6 +203,10 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 	// Defence: the oldest inbound peers are protected.
 	// Defence: the newest inbound peers are protected.
 	candidates = candidates[oldest : len(candidates)-newest]
+	// Defence: a guest's stay is not cut short.
+	if others := slices.DeleteFunc(slices.Clone(candidates), func(c *conn) bool { return c.isGuest(now) }); len(others) > useful {
+		candidates = others
+	}
 	// Defence: the lottery decides who is evicted.
 	byAffinity := func(a, b *conn) int { return cmp.Compare(in.own.affinity(a), in.own.affinity(b)) }
 	// Defence: after a betrayal, whoever delivers is kept.

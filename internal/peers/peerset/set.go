@@ -14,7 +14,7 @@
 //   - [patrol] goes round the bootstraps however well the node seems to be doing, and gives
 //     a random slot to one whose chain is far from the node's.
 //   - [inboundSlots] always admit a newcomer. Whom it displaces is decided by a
-//     lottery that dialling more often does not improve.
+//     lottery that dialling more often does not improve, and [guests] lets the losers stay now and then.
 //   - [puncher] joins nodes behind NAT to each other, through an [introducer]. Its slots
 //     come on top of the rest, so an attacker that wins them all takes no other peer away.
 //   - [historySlots] and [pins] are chosen by the download and by the operator.

@@ -52,6 +52,7 @@ type conn struct {
 	hints           hintState         // nearSlots
 	punch           punchState        // puncher
 	applicant       applicantState    // introducer
+	guest           bool              // guests
 	askedLeads      bool              // feelers
 	askedToDialBack time.Time         // reachability
 }

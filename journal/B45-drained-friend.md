@@ -1,0 +1,25 @@
+# B45. Sybils drain the only honest peer's uplink
+
+**Open.** A node whose only honest peer is also asked for blocks from many subnets gets only an equal share of that peer's uplink. If the share is below the chain's rate, the node keeps advancing but falls behind, and refuses queries.
+To avoid it, give the node several honest peers, or one with a wide uplink or `--hidden`. No fix has been tried.
+
+## How it showed
+
+`scenarios/attacks/drained-friend.yaml`: Sybils in 60 subnets fetch from the victim's one honest peer, which has 100 Mbit/s. The victim answered 12% of queries in the second half of the run (simulated, seed 1).
+
+## Cause
+
+A server shares its uplink equally among network groups. With enough groups, nobody gets the chain's rate.
+
+## Fix
+
+None. The server cannot tell a Sybil that asks for each block from an honest node that does, so with *n* of them no rule can promise the honest one more than an *n*th.
+Favouring old connections would defeat these Sybils, which keep changing identity, but not ones that stay, and it would starve an honest node that has just come. A share that the operator reserves for pinned peers is left to try.
+
+## Tests
+
+`TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, and is expected to fail. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
+
+## Cost
+
+None.
