@@ -320,6 +320,13 @@
   old: 'candidates[oldest :'
   new: 'candidates[0*oldest :'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
+- name: Each group is now and then admitted as a guest
+  never: 'in.guests.welcomes(now, c, in.holders())'
+  test: TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn
+- name: A guest's stay is not cut short
+  old: 'return c.isGuest(now)'
+  new: 'return false'
+  test: TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege
 - name: The newest inbound peers are protected
   old: 'len(candidates)-newest]'
   new: 'len(candidates)-0*newest]'
@@ -752,6 +759,12 @@
 - name: A probe for a branch that is not held is refused
   never: 'asksForTip'
   test: TestHeavyHeadersThatNobodyCanLinkCostLittle
+- name: A block that is dripped along is fetched as well
+  never: 'a.state == collecting'
+  test: TestBugOneDripperKeepsANodeOffTheTip
+- name: A peer that nobody else supplies is seldom rationed
+  always: '!now.Before(r.exemptUntil)'
+  test: TestRequestsForOnePartKeepNoBlocksFromAnotherPeer
 - name: Junk does not pass for progress
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
