@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -233,5 +234,35 @@ func TestFewThinPeersAreAskedForTheHeadersOfAFastChain(t *testing.T) {
 	}
 	if wide, thin := asked(100_000), asked(1000); wide != 6 || thin != 2 {
 		t.Errorf("%d are asked where uplinks are wide, and %d where they are thin", wide, thin)
+	}
+}
+
+func TestANodeCanTakeHeadersFromChosenPeersAlone(t *testing.T) {
+	n := newWorld(t).newNode()
+	peers := n.suppliers(20, 0)
+	n.TakeHeadersFrom([]*machine.Peer{peers[7].end.peer})
+	n.w.run(5 * time.Second)
+	for i, p := range peers {
+		if asked := !p.subscription.NoHeaders; asked != (i == 7) {
+			t.Errorf("peer %d is asked for headers: %v", i, asked)
+		}
+	}
+}
+
+func TestAThinPublisherAnnouncesToEveryPeerThatDoesNotFollow(t *testing.T) {
+	n := newWorld(t).newNode()
+	n.link.Up = 1e6 / 8
+	peers := n.suppliers(30, 0)
+	for _, p := range peers[20:] {
+		p.offer.Following = false
+		p.sendOffer()
+	}
+	n.w.run(time.Second)
+	n.publish(n.w.sign(tiny))
+	n.w.run(2 * flight)
+	for i, p := range peers[20:] {
+		if len(heardOf[*wire.Announce](p)) == 0 {
+			t.Errorf("peer %d has not had the header", 20+i)
+		}
 	}
 }

@@ -992,3 +992,48 @@
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'
   test: TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink
+
+# Lean nodes, and their suppliers.
+- name: An invitation is good for one small request
+  never: '!open || !small'
+  test: TestOnlyOneSmallRequestForEachInvitationEscapesRationing
+- name: Groups, and not identities, take turns at invitations
+  never: 'other.peer.Group == p.Group'
+  test: TestTheWatchersOfOneGroupShareOneTurn
+- name: Watchers that never ask cannot book the uplink
+  never: 'w.idle()'
+  test: TestWatchersThatNeverAskDoNotBookTheUplink
+- name: A watcher hears of new blocks however full the uplink is
+  never: 'w.toldVersion != version'
+  test: TestAWatcherHearsOfNewBlocksWhileTheUplinkIsFull
+- name: No claim keeps a node lean for good
+  never: 'l.lateness <= lateAge/2'
+  test: TestALeanNodeReturnsToARelayThatWorksThoughItsPeersStillClaimThinUplinks
+- name: Feeders that keep a lean node behind end its leanness
+  never: 'starved || l.probation.failed()'
+  test: TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness
+- name: A lean node that is kept behind looks for other peers
+  never: 'l.probation.doubtful()'
+  test: TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness
+- name: A lean node whose headers come late looks for other peers
+  never: 'now.Sub(l.promptAt) > promptMemory'
+  test: TestALeanNodeWhosePeersPlayTheChainLateLooksForOthers
+- name: What a feeder withholds is asked of another
+  never: 'took > limit'
+  test: TestWhatAFeederWithholdsIsSoonAskedOfAnother
+- name: Answers that drip do not keep a lean node from asking others
+  always: 'r.inflow.rate(r.now) > trickleCopies*chainRate'
+  test: TestFeedersThatDripDoNotFillALeanNodesLink
+- name: A peer that supplies a lean node in its turn becomes a feeder
+  never: 'i >= 0'
+  test: TestAPeerThatSuppliesALeanNodeInItsTurnBecomesAFeeder
+- name: A false leader keeps a node from far peers only briefly
+  never: 't.short > t.patience'
+  test: TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly
+- name: Leads are passed on at a bounded rate
+  old: 'leadForwardGap-now'
+  new: '0*leadForwardGap-now'
+  test: TestLeadsArePassedOnAtABoundedRate
+- name: Claims of thin uplinks do not keep a late node in the relay for long
+  always: 'r.now.Sub(r.lean.onTimeAt) < largePatience'
+  test: TestANodeStaysInARelayOfLargeBlocksAmongThinUplinksButNotForEver

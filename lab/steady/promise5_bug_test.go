@@ -13,9 +13,13 @@ import (
 // Each scenario is a feasible world that runs for 150 s. In its last minute every node must be
 // live all the time, and no block may take over 6 s. Each takes 10 to 80 s of one core.
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
-	testmark.KnownBug(t, "B38")
+	testmark.Long(t)
+	open := map[string]string{"uplinks-40": "B38", "small-site": "B39", "bursts": "B40"}
 	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp"} {
 		t.Run(name, func(t *testing.T) {
+			if bug := open[name]; bug != "" {
+				testmark.KnownBug(t, bug)
+			}
 			t.Parallel()
 			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
 			if err != nil {

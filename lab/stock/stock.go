@@ -172,6 +172,9 @@ func (m *Mesh) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 // Follow does nothing: the router stays subscribed.
 func (m *Mesh) Follow(bool) {}
 
+// TakeHeadersFrom does nothing: headers come with their blocks.
+func (m *Mesh) TakeHeadersFrom([]*machine.Peer) {}
+
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (m *Mesh) Deliver(*chain.Header) bool { return false }
 

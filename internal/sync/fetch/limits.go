@@ -136,6 +136,8 @@ const (
 	// followerGap is the same for a peer at the tip, which has no use for news of
 	// a catch-up unless this node is its only honest peer.
 	followerGap = 8 * time.Second
+	// leanStatusGap is the same for a lean peer, which watches those whose news it needs.
+	leanStatusGap = 30 * time.Second
 	// verifyGap holds a peer that replays old signatures to 0.1% of a core.
 	verifyGap = 100 * time.Millisecond
 	// quietPoll is how long the best header may stand still before a few peers

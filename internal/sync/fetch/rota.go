@@ -193,7 +193,7 @@ func (r *round) demandForBlocks() demand {
 func (r *round) turn(w work, d demand) *round {
 	t := &r.rotas[w]
 	r.spendSlack(w, d.late)
-	waitsForSite := w == blockWork && r.site.deferring
+	waitsForSite := w == blockWork && (r.site.deferring || r.followsLeader(r.now))
 	due := d.late && (!waitsForSite || r.now.Sub(t.lateSince) > sitePause)
 	if s := t.holder; s != nil && (s.gone || t.holderSlack <= 0 || r.now.Sub(t.askedAt) > idleTurn || (d.late && !d.claims(s))) {
 		t.end(r.now, waitsForSite)

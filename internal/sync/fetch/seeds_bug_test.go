@@ -12,7 +12,7 @@ import (
 
 // These are the scenarios and limits of thin_test.go, which runs only seed 1.
 func TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo(t *testing.T) {
-	testmark.KnownBug(t, "B38")
+	testmark.Long(t)
 	const drippers = `
 warmup: 20s
 blocks: 90

@@ -71,6 +71,5 @@ func (r *round) hasSeveralSuppliers() bool {
 // A node without UDP sees no losses, so it cannot rule that out.
 func (r *round) atBottleneck() bool {
 	t := &r.site
-	blind := !slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return !s.peer.TCP })
-	return blind || t.jammed || (t.confirmed && r.now.Sub(t.jammedAt) < relapseTime) || r.farPathsLose()
+	return r.hasOnlyTCP() || t.jammed || (t.confirmed && r.now.Sub(t.jammedAt) < relapseTime) || r.farPathsLose()
 }

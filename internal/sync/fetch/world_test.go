@@ -103,10 +103,12 @@ type node struct {
 
 	// tamper, if set, sees what the node sends, and passes on what it likes.
 	tamper     func(m wire.Message, send func(wire.Message))
-	estimate   *machine.Link // if set, in place of the transport's
-	stream     float64       // the rate that following takes
-	copies     float64       // of a block that following takes
-	peerUplink float64       // that every peer claims
+	heard      func(p *machine.Peer, m wire.Message) // if set, sees what it receives
+	uplinks    map[wire.PeerID]float64               // that some peers claim
+	estimate   *machine.Link                         // if set, in place of the transport's
+	stream     float64                               // the rate that following takes
+	copies     float64                               // of a block that following takes
+	peerUplink float64                               // that every peer claims
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
@@ -142,7 +144,7 @@ func (n *node) boot() {
 			panic(err)
 		}
 		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n})
-		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive})
+		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, Invited: n.fetcher.Invited})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n
 	})
@@ -152,13 +154,17 @@ func (n *node) boot() {
 // Rate, Cost, Follow and Deliver make the node its own fetch.Relay.
 func (n *node) Rate() float64 { return n.stream }
 
-func (n *node) UplinkOf(*machine.Peer) float64 { return cmp.Or(n.peerUplink, 100e6/8) }
+func (n *node) UplinkOf(p *machine.Peer) float64 {
+	return cmp.Or(n.uplinks[p.ID], n.peerUplink, 100e6/8)
+}
 
 func (n *node) Cost(h *chain.Header) (pushed, fetched float64) {
 	return n.copies * float64(h.PayloadBytes()), float64(h.PayloadBytes())
 }
 
 func (n *node) Follow(on bool) { n.pruned = !on }
+
+func (n *node) TakeHeadersFrom([]*machine.Peer) {}
 
 func (n *node) Deliver(h *chain.Header) bool { return n.relaying || h.Hash() == n.replayed }
 
@@ -228,6 +234,9 @@ func (n *node) Connected(p *machine.Peer) {
 }
 
 func (n *node) Received(p *machine.Peer, m wire.Message) {
+	if n.heard != nil {
+		n.heard(p, m)
+	}
 	n.fetcher.Received(p, m)
 	n.server.Received(p, m)
 }

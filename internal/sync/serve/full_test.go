@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // askFullUplink has some peers ask for the same block while the uplink is full.
@@ -56,5 +57,16 @@ func TestACrowdIsSentEachBlockOnceButNobodyIsKeptFromItForLong(t *testing.T) {
 	b.run(time.Second)
 	if b.answers(late) != 1 {
 		t.Error("one peer that kept asking kept the block from another")
+	}
+}
+
+func TestAnInvitedRequestIsNotRationed(t *testing.T) {
+	b, _ := askFullUplink(10)
+	guest := &machine.Peer{Group: 10}
+	b.config.Invited = func(p *machine.Peer, _ *wire.GetPayloads) bool { return p == guest }
+	b.ask(guest, topHeight, false)
+	b.run(time.Second)
+	if b.answers(guest) != 1 {
+		t.Error("it was not answered")
 	}
 }

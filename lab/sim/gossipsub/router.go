@@ -103,6 +103,9 @@ func (r *Router) Cost(*chain.Header) (pushed, fetched float64) { return 0, 0 }
 // Follow does nothing: the router stays subscribed.
 func (r *Router) Follow(bool) {}
 
+// TakeHeadersFrom does nothing: headers come with their blocks.
+func (r *Router) TakeHeadersFrom([]*machine.Peer) {}
+
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (r *Router) Deliver(*chain.Header) bool { return false }
 

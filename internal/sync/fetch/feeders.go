@@ -1,0 +1,253 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// A lean node chooses chosenFeeders, nearFeeders of them for their round trip, or siteFeeders
+	// behind a shared link. With those that chose it, it has up to maxFeeders.
+	chosenFeeders = 8
+	nearFeeders   = 2
+	siteFeeders   = 5
+	maxFeeders    = 16
+	// In the draw, a claimed uplink counts up to believedUplink bytes a second, and a
+	// peer with only TCP has one chance in tcpHandicap.
+	believedUplink = 100e6 / 8
+	tcpHandicap    = 4
+	// A late node changes one feeder in each swapGap. What a feeder has supplied fades by suppliedFade in that time.
+	swapGap      = 2 * time.Second
+	suppliedFade = 0.8
+	// It takes headers from its best announcingFeeders.
+	announcingFeeders = 2
+	// A feeder's wait starts at firstWait, and grows with each slow answer up to maxWait.
+	firstWait = 250 * time.Millisecond
+	maxWait   = time.Second
+)
+
+// feeders are the peers that a lean node watches. Watching is mutual, so that
+// whatever any node has fetched is offered to some others.
+type feeders struct {
+	list       []*supplier // oldest first
+	swapAt     time.Time
+	wantHeader time.Time // when one was last asked for
+}
+
+// feeder is what is known about a peer as one of those. It is kept when the peer stops being one.
+type feeder struct {
+	on     bool
+	near   bool // it was chosen for its round trip
+	back   bool // it is watched because it watches
+	earned bool // a place, and has not had it yet
+	since  time.Time
+
+	invited   bool // and the invitation has not been used
+	invitedAt time.Time
+	allowed   int // bytes, by that invitation
+	// wait is how long a block is left to other feeders before this one is asked.
+	wait     time.Duration
+	supplied float64 // blocks, lately
+}
+
+// judge adjusts the wait after an answer, or when one is slow. Chance is from 1 to 2.
+func (f *feeder) judge(slow bool, chance float64) {
+	if slow {
+		f.wait = min(seconds(chance*max(f.wait, firstWait).Seconds()), maxWait)
+		return
+	}
+	f.wait = seconds(f.wait.Seconds() / chance)
+	if f.wait < firstWait/4 {
+		f.wait = 0
+	}
+}
+
+// noteSupplied takes in an answer that has brought so many blocks.
+func (f *Fetcher) noteSupplied(q *request, blocks int) {
+	feeder := &q.supplier.feeder
+	switch {
+	case q.lean != nil:
+		feeder.supplied += float64(blocks)
+		f.judgeFeeder(q, false)
+	case f.lean.on && !feeder.on && q.sentAt.After(f.lean.changedAt):
+		feeder.earned = true
+	}
+}
+
+// chooseFeeders keeps some near feeders, and some that are drawn from all peers.
+func (r *round) chooseFeeders() {
+	fs := &r.feeders
+	var dropped *supplier
+	due := !r.now.Before(fs.swapAt)
+	if due {
+		fs.swapAt = r.now.Add(swapGap)
+		dropped = r.dropWorstFeeder()
+	}
+	chosen, near := 0, 0
+	for _, s := range r.suppliers {
+		f, watches := &s.feeder, s.watcher.on && !s.watcher.back
+		switch {
+		case f.on && !r.mayFeed(s):
+			r.dropFeeder(s)
+		case f.on && !f.back:
+			chosen++
+		case f.on && !watches && f.supplied < 1:
+			r.dropFeeder(s)
+		case !f.on && watches && r.mayFeed(s) && len(fs.list) < maxFeeders:
+			r.addFeeder(s, false, true)
+		}
+		if f.on && (f.near || (r.sharing.on && r.isNear(s))) {
+			near++
+		}
+	}
+	candidates := func() []*supplier {
+		return slices.DeleteFunc(slices.Clone(r.suppliers), func(s *supplier) bool { return s.feeder.on || s == dropped || !r.mayFeed(s) })
+	}
+	if r.sharing.on && near < siteFeeders {
+		for _, s := range candidates() {
+			if near < siteFeeders && r.isNear(s) {
+				r.addFeeder(s, true, false)
+				chosen, near = chosen+1, near+1
+			}
+		}
+	}
+	for ; chosen < chosenFeeders; chosen++ {
+		from := candidates()
+		if len(from) == 0 {
+			break
+		}
+		forNearness := near < nearFeeders
+		if forNearness {
+			nearest := slices.MinFunc(from, func(a, b *supplier) int { return cmp.Compare(a.peer.RTT, b.peer.RTT) }).peer.RTT
+			from = slices.DeleteFunc(from, func(s *supplier) bool { return !asNearAs(s.peer.RTT, nearest) })
+			near++
+		}
+		r.addFeeder(r.drawFeeder(from), forNearness, false)
+	}
+	if due {
+		r.chooseAnnouncers()
+	}
+}
+
+// dropWorstFeeder makes room for another while the node is late, and returns the one that it dropped, or nil.
+func (r *round) dropWorstFeeder() *supplier {
+	var worst *supplier
+	for _, s := range r.feeders.list {
+		f := &s.feeder
+		f.supplied *= suppliedFade
+		tried := !f.back && r.now.Sub(f.since) > 2*swapGap
+		if tried && (worst == nil || f.supplied < worst.feeder.supplied) {
+			worst = s
+		}
+	}
+	another := slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return !s.feeder.on && r.mayFeed(s) })
+	if worst == nil || !another || r.lean.lateness <= lateAge/2 {
+		return nil
+	}
+	r.dropFeeder(worst)
+	return worst
+}
+
+// drawFeeder favours wide uplinks. Those are claims, so a peer that has supplied the node
+// although it is no feeder, as in its turn of the rota, goes before them.
+func (r *round) drawFeeder(from []*supplier) *supplier {
+	i := slices.IndexFunc(from, func(s *supplier) bool { return s.feeder.earned })
+	// Defence: a peer that supplies a lean node in its turn becomes a feeder.
+	if i >= 0 {
+		return from[i]
+	}
+	for _, s := range from {
+		s.lot = r.env.Rand().ExpFloat64() / min(max(r.config.Relay.UplinkOf(s.peer), 1), believedUplink)
+		if s.peer.TCP {
+			s.lot *= tcpHandicap
+		}
+	}
+	return slices.MinFunc(from, func(a, b *supplier) int { return cmp.Compare(a.lot, b.lot) })
+}
+
+func (r *round) addFeeder(s *supplier, near, back bool) {
+	f := &s.feeder
+	*f = feeder{on: true, near: near, back: back, since: r.now, wait: f.wait}
+	r.feeders.list = append(r.feeders.list, s)
+	r.watch(s)
+}
+
+func (f *Fetcher) watch(s *supplier) {
+	f.env.Send(s.peer, &wire.Watch{Back: s.feeder.back})
+}
+
+func (f *Fetcher) dropFeeder(s *supplier) {
+	if !s.feeder.on {
+		return
+	}
+	f.feeders.list = slices.DeleteFunc(f.feeders.list, func(other *supplier) bool { return other == s })
+	s.feeder.on = false
+	if !s.gone {
+		f.env.Send(s.peer, &wire.Watch{Off: true})
+	}
+}
+
+func (r *round) dropFeeders() {
+	for len(r.feeders.list) > 0 {
+		r.dropFeeder(r.feeders.list[0])
+	}
+	r.feeders.swapAt = time.Time{}
+	r.config.Relay.TakeHeadersFrom(nil)
+}
+
+// chooseAnnouncers has headers come the way that blocks do, and from one peer that no attacker
+// can arrange to be. Any other peer still reveals a better header by the weight in its offers.
+func (r *round) chooseAnnouncers() {
+	order := slices.Clone(r.feeders.list)
+	slices.SortStableFunc(order, func(a, b *supplier) int { return cmp.Compare(b.feeder.supplied, a.feeder.supplied) })
+	var peers []*machine.Peer
+	for _, s := range order[:min(len(order), announcingFeeders)] {
+		peers = append(peers, s.peer)
+	}
+	i := slices.IndexFunc(r.suppliers, func(s *supplier) bool { return s.peer.Random && !s.peer.Stalled && r.mayFeed(s) })
+	if i >= 0 {
+		peers = append(peers, r.suppliers[i].peer)
+	}
+	r.config.Relay.TakeHeadersFrom(peers)
+}
+
+func (f *Fetcher) takeHave(s *supplier, m *wire.Have) {
+	if !risingSpans(m.Blocks) {
+		f.lied(s, "sent a malformed list of its blocks")
+		return
+	}
+	if !s.feeder.on || len(m.Blocks) == 0 {
+		return // the Watch that ends them may be on its way
+	}
+	now := f.env.Now()
+	s.blocks = m.Blocks
+	if m.Bytes > 0 {
+		s.feeder.invited, s.feeder.invitedAt, s.feeder.allowed = true, now, int(min(m.Bytes, wire.MaxAnswerBytes))
+	}
+	ahead := m.Blocks[len(m.Blocks)-1].Last > f.chain.Status().Target.Height
+	if ahead && now.Sub(f.feeders.wantHeader) > invitationTime {
+		f.feeders.wantHeader = now
+		f.env.Send(s.peer, &wire.WantHeader{})
+	}
+	f.wake()
+}
+
+func risingSpans(spans []wire.Span) bool {
+	last := uint64(0)
+	for _, span := range spans {
+		if span.First <= last || span.Last < span.First {
+			return false
+		}
+		last = span.Last
+	}
+	return true
+}
+
+// claims reports that s has listed a block. That it follows the tip does not count.
+func (s *supplier) claims(height uint64) bool {
+	return slices.ContainsFunc(s.blocks, func(span wire.Span) bool { return span.Has(height) })
+}
