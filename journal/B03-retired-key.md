@@ -23,6 +23,10 @@ For the sequencer's journal, see [B02](B02-sequencer-signs-rivals.md).
 The four first cases pass, with real nodes in one process: `TestBugABlockSignedWithARetiredKeyStaysTheHead` and `TestBugANodeThatSavedABlockOfARetiredKeyIsBannedByHonestPeers`, and the two in `node/rotation_bug_test.go`.
 `node.TestAGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing` and `TestARotationUndoesExactlyTheBlocksOfTheRetiredKey` cover final headers, the state, a power cut and the tools.
 
+**One of the first cases was altered.** `TestBugANodeWithABlockOfARetiredKeyIsBanned…` wanted the node at the tip within half a second of some block. Its blocks come without their segments, so it passed only if the first
+was there before the nodes had connected, and it failed under `-race`. With that order reversed it fails on the old code even with no retired block. It now wants the node on the true chain within the same 20 s,
+then at its exact tip, and not banned. It still fails on the old code.
+
 ## Cost
 
 Each saved progress is about 100 bytes longer for each key. The first start after a rotation checks a signature for each header above finality; this has not been timed.
