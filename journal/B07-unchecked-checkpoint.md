@@ -22,6 +22,7 @@ Nothing recorded under which checkpoint a state had been fetched.
 
 The first cases pass: the six `TestBug…` tests of checkpoints in `internal/stages`, `node` and `e2e`, and the outside check's `low-checkpoint`.
 The first seven tests in `internal/stages/checkpoint_test.go` hold the rest, and each fails on the old code.
+`TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip` starts a node with true, mistyped and no checkpoints in turn. It showed that a first version of this fix could keep a mistyped one, and now passes 1,000 seeds.
 
 ## Cost
 

@@ -224,6 +224,22 @@ func TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint(t *testing.T)
 	}
 }
 
+func TestAMistypedCheckpointCanBeCorrectedAfterTheBlocksWereLost(t *testing.T) {
+	n, from, tip := checkpointedAt20(t)
+	n.stop()
+	if err := n.fs.RemoveAll("blocks"); err != nil {
+		t.Fatal(err)
+	}
+	n.damaged, n.config.Checkpoint = true, chain.Ref{Height: 20, Hash: chain.Hash{1}}
+	n.mustBoot()
+	n.certify(tip.at(58))
+	n.wantMode(stages.Halted)
+	n.restartWith(tip.at(20).ref())
+	n.sync(from, tip, 20*time.Second)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
 func TestAReplayedStateOutlivesItsBlocksThoughTheOldHeadersAreSlowToCome(t *testing.T) {
 	w, n, tip := following(t, 60)
 	n.certify(tip.at(50))
@@ -330,5 +346,59 @@ func TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips(t *testing.T
 				t.Fatalf("at block %d it is %s", n.Head().Height, n.Status().Reason)
 			}
 		}
+	}
+}
+
+// The node is started again and again, with a true checkpoint, a mistyped one or none, at any point of its sync.
+func TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	w.ballast = 1
+	tip := w.grow(w.genesis, 240)
+	from := source(t, w, tip)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, final, given := seeded(seed), uint64(20), false
+			n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) * 20, AllowStaleStart: true})
+			for left := 6; left > 0; left-- {
+				final += r.Uint64N(36)
+				n.config.Checkpoint = chain.Ref{}
+				if r.IntN(4) > 0 {
+					n.config.Checkpoint, given = tip.at(1+r.Uint64N(final)).ref(), true
+				}
+				mistyped := seed%2 == 0 && left > 1 && r.IntN(3) == 0
+				if mistyped {
+					n.config.Checkpoint = chain.Ref{Height: 1 + r.Uint64N(final+10), Hash: chain.Hash{1}}
+					n.damaged = true // it may rule out what was promised
+				}
+				n.firstBlock = r.Uint64N(2) * (final - 5)
+				n.promises.headers = 0 // they count from where the node begins
+				n.cutPower()
+				if mistyped {
+					n.neverLive()
+				}
+				for range r.IntN(4) * r.IntN(30) {
+					switch r.IntN(12) {
+					case 0:
+						n.OfferCertificate(tip.at(final - r.Uint64N(3)).certificate())
+					case 1:
+						n.serveChunk(from)
+					case 2:
+						n.pass(14 * time.Second)
+					default:
+						n.serveSome()
+					}
+				}
+			}
+			n.firstBlock = 0
+			n.certify(tip.at(235))
+			n.sync(from, tip, 5*time.Minute)
+			n.wantHead(tip)
+			n.wantMode(stages.Live)
+			s, p := n.Status(), n.store.Progress()
+			if s.Counters.Damaged > 0 || (s.Base.Height > 0 && (!given || p.Checkpoint.Height < p.Final[0].First)) {
+				t.Fatalf("%+v\n%+v", s, p)
+			}
+		})
 	}
 }

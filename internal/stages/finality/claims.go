@@ -40,6 +40,14 @@ func (t *Tracker) Unchecked() string {
 	return ""
 }
 
+// Confirmed is the checkpoint if it has been found in the first run, and otherwise zero.
+func (t *Tracker) Confirmed() chain.Ref {
+	if t.Halted() || t.Unchecked() != "" || t.checkpoint.Height > t.runs[0].Last {
+		return chain.Ref{}
+	}
+	return t.checkpoint
+}
+
 // AboveCheckpoint reports that the first run has yet to be extended down to the checkpoint.
 func (t *Tracker) AboveCheckpoint() bool {
 	return t.checkpoint.Height > 0 && t.checkpoint.Height < t.runs[0].First

@@ -6,6 +6,7 @@
 package history
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -142,7 +143,7 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	} else {
 		h.repairer.AddGap(h.applied+1, base.Height)
 	}
-	h.base, h.under = base, h.finality.Checkpoint()
+	h.base, h.under = base, cmp.Or(h.finality.Confirmed(), base)
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()

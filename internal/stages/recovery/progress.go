@@ -32,8 +32,9 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 	if f.Kept.From <= 1 {
 		f.Kept.Slice = slice // once anything is pruned, it is too late to choose another
 	}
-	if len(f.Final) == 0 {
-		f.begin(checkpoint)
+	if len(f.Final) == 0 { // the store is new, or has been lost
+		f.Checkpoint = checkpoint
+		f.Final = []blockstore.Run{f.firstRun()}
 		return f.Progress, checkpoint != chain.Ref{}, nil
 	}
 	if st.Head().Height > 0 && !f.importing() {
@@ -65,9 +66,9 @@ func (f *fitting) importing() bool {
 	return importing
 }
 
-// neverHadState reports that no block has been applied, and no snapshot completed.
-func (f *fitting) neverHadState() bool {
-	return f.state.Head().Height == 0 && f.Base == chain.Ref{} && f.Applied == 0 && !hasFirstBlock(f.store)
+// nothingBuilt reports that the store knows of no block that was applied, and no snapshot that was completed.
+func (f *fitting) nothingBuilt() bool {
+	return f.Base == chain.Ref{} && f.Applied == 0 && !hasFirstBlock(f.store)
 }
 
 // hasFirstBlock reports whether a replay from genesis has begun. After a crash, the
@@ -77,23 +78,15 @@ func hasFirstBlock(store storage.Store) bool {
 	return slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Whole) })
 }
 
-// begin chooses the first run of a store that has none: it is new, or has been lost.
-// A state that came from a snapshot needs no header below the checkpoint.
-func (f *fitting) begin(checkpoint chain.Ref) {
-	f.Checkpoint = checkpoint
-	fetched := f.state.Base().Height > 0 && f.state.Head().Height >= checkpoint.Height
-	if !fetched && !f.neverHadState() {
-		checkpoint = chain.Ref{}
+// firstRun is where a store on which nothing is built begins: at the checkpoint, unless
+// the node has a state that was replayed from block 0, or that is below the checkpoint.
+func (f *fitting) firstRun() blockstore.Run {
+	at, head := f.Checkpoint, f.state.Head().Height
+	fetched := f.state.Base().Height > 0 && head >= at.Height
+	if at.Height > 0 && f.nothingBuilt() && (fetched || head == 0) {
+		return blockstore.Run{First: at.Height, Last: at.Height, Hash: at.Hash}
 	}
-	f.Final = []blockstore.Run{f.runOf(checkpoint)}
-}
-
-// runOf is the first run of a node that begins at a checkpoint, or at block 0 if that is zero.
-func (f *fitting) runOf(checkpoint chain.Ref) blockstore.Run {
-	if checkpoint.Height == 0 {
-		return blockstore.Run{Hash: f.genesis}
-	}
-	return blockstore.Run{First: checkpoint.Height, Last: checkpoint.Height, Hash: checkpoint.Hash}
+	return blockstore.Run{Hash: f.genesis}
 }
 
 // undoSkip takes the progress back to before a skip that did not reach its base.
@@ -107,15 +100,23 @@ func (f *fitting) undoSkip() {
 	}
 }
 
-// keptCheckpoint is the one that stands if none is given, or zero.
+// keptCheckpoint is the one that stands if none is given, or zero. It is never one that
+// was given at a later start and did not fit.
 func (f *fitting) keptCheckpoint() chain.Ref {
+	run := f.Final[0]
 	switch {
 	case f.Base.Height > 0:
 		return cmp.Or(f.FetchedUnder, f.Base)
-	case f.Final[0].First > 0 && (f.importing() || !f.neverHadState()):
-		return f.Checkpoint
+	case run.First == 0 || (f.nothingBuilt() && f.state.Head().Height == 0 && !f.importing()):
+		return chain.Ref{}
 	}
-	return chain.Ref{}
+	if height := f.Checkpoint.Height; run.First <= height && height < run.Last {
+		line, err := storage.ReadFinal(f.store, run, height, height)
+		if err == nil && line[0].Header.Ref() == f.Checkpoint {
+			return f.Checkpoint
+		}
+	}
+	return chain.Ref{Height: run.Last, Hash: run.Hash}
 }
 
 // restsOnCheckpoint reports whether nothing but the saved checkpoint is known to make a run final.
@@ -134,7 +135,7 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 		if err := f.state.DropIncoming(); err != nil {
 			return err
 		}
-	case i == 0 && first.First > 0 && f.neverHadState():
+	case i == 0 && first.First > 0 && f.nothingBuilt():
 		if f.importing() {
 			if err := f.state.Reset(); err != nil {
 				return err
@@ -143,7 +144,7 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 	default:
 		i = -1
 	}
-	movable := f.neverHadState() && !f.importing() && (first.First > 0 || first.Last == 0)
+	movable := f.nothingBuilt() && !f.importing() && (first.First > 0 || first.Last == 0)
 	if i >= 0 {
 		if err := f.forget(i); err != nil {
 			return err
@@ -183,10 +184,11 @@ func (f *fitting) forget(i int) error {
 	return nil
 }
 
-// beginAgain makes the first run the one that holds the checkpoint. All the others stay
+// beginAgain makes the first run the one that holds the node's new start. All the others stay
 // final, so their headers are neither fetched again nor read into memory.
 func (f *fitting) beginAgain() error {
-	start := f.Checkpoint.Height
+	first := f.firstRun()
+	start := first.First
 	runs := slices.Concat(f.Earlier, f.Final)
 	f.Earlier, f.Final = nil, nil
 	for _, run := range runs {
@@ -201,7 +203,7 @@ func (f *fitting) beginAgain() error {
 		}
 	}
 	if len(f.Final) == 0 || f.Final[0].First > start {
-		f.Final = slices.Insert(f.Final, 0, f.runOf(f.Checkpoint))
+		f.Final = slices.Insert(f.Final, 0, first)
 	}
 	return nil
 }

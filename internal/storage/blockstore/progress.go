@@ -19,7 +19,7 @@ type Progress struct {
 	Conflict    *chain.Certificate // one that contradicts the rest; may be nil
 	Checkpoint  chain.Ref          // the one that the node was last run with
 	Base        chain.Ref          // the block at which a state that was fetched was complete
-	// FetchedUnder is the checkpoint of that time. It stands if none is configured.
+	// FetchedUnder is the checkpoint of that time, or Base if that had yet to be checked. It stands if none is configured.
 	FetchedUnder chain.Ref
 	// Earlier is runs below the first of Final, lowest first. A node that skips
 	// ahead to a snapshot has them until the headers between have come.
