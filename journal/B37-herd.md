@@ -14,12 +14,13 @@ The budget ended whoever had waited longest.
 - An answer is held once. When it is encoded, a stub takes the message's place. What yamux copies is limited to 128 KiB a connection, where it was 2 MB.
 - Answers have half of the budget, and are never a reason for the budget to end a connection.
 - The transport tells the server what answers hold and what they may (`Link.BulkHeld` and `BulkLimit`), and the server begins one only if it fits. There is one count, so the two cannot disagree.
-- Waiting must not let a few peers stop all service. The last 8 MiB are kept from peers that were slow, but for one answer in 5 s. If even those are taken, peers that take under 100 kbit/s are ended,
+- Waiting must not let a few peers stop all service. The last 8 MiB are kept from peers that were slow, but for one answer in 5 s. If even those are taken, and the uplink is not the reason, peers that take under 100 kbit/s are ended,
   the latest first and only until 8 MiB are free, so the answers that were begun first are always finished.
 
 ## Tests
 
 `e2e.TestBugAnHonestHerdIsNotDropped`, the first case, now passes: nobody is dropped, and 173 blocks arrive. So does `e2e.TestBugAHerdOfRealNodesIsNotDropped`, with 90 real nodes.
+Left running for 120 s, those got 583 blocks, and each got some. `e2e.TestAHerdThatSharesAThinUplinkIsNotDropped` holds the case in which the server's uplink is what is slow.
 `serve/room_test.go` and the last three tests of `p2p/standing_test.go` hold the parts.
 
 ## Cost

@@ -18,8 +18,10 @@ const (
 	clearedRoomBytes = 8 * wire.MaxAnswerBytes
 	// A peer is stalled if it takes less than writePiece in stallTime, which is 100 kbit/s.
 	stallTime = 5 * time.Second
-	// While the uplink has more than this to send, it is no peer's fault that it gets little.
+	// It is no peer's fault that it gets little while the uplink has busyBacklog to send, or answers
+	// take busyShare of it. The share is small, since the estimate of an uplink can be several times too high.
 	busyBacklog = 250 * time.Millisecond
+	busyShare   = 1.0 / 8
 )
 
 // taking is how a peer takes its answers. It belongs to the turn.
@@ -49,11 +51,13 @@ func (n *Network) beginAnswer(c *conn) {
 // endStalled runs for as long as any answer waits.
 func (n *Network) endStalled() {
 	var stalled []*conn
+	var takenByAll int64
 	for _, c := range n.conns {
 		held, taken := c.answers()
 		if c.taking.owed && held > 0 && taken-c.taking.taken < writePiece {
 			stalled = append(stalled, c)
 		}
+		takenByAll += taken - c.taking.taken
 		c.taking.taken, c.taking.owed = taken, held > 0
 	}
 	link := n.Link()
@@ -62,8 +66,9 @@ func (n *Network) endStalled() {
 		n.After(stallTime, n.endStalled)
 	}
 	room := link.BulkLimit - link.BulkHeld
+	uplinkBusy := link.BulkBacklog > busyBacklog || float64(takenByAll) >= busyShare*link.SureUp()*stallTime.Seconds()
 	// Defence: peers that do not take their answers give way to those that wait.
-	if room >= fullRoomBytes || link.BulkBacklog > busyBacklog {
+	if room >= fullRoomBytes || uplinkBusy {
 		return
 	}
 	slices.SortFunc(stalled, func(a, b *conn) int { return b.taking.since.Compare(a.taking.since) })
