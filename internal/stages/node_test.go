@@ -261,7 +261,8 @@ func (n *node) serveSome() bool {
 	if len(gaps) > 0 {
 		gap := gaps[n.rng.IntN(len(gaps))]
 		gap.First = max(gap.First, n.firstHeader)
-		if tip := n.world.blocks[gap.Tip]; tip != nil {
+		// The peer cannot answer for a chain that it does not know, or that has no block at that height.
+		if tip := n.world.blocks[gap.Tip]; tip != nil && tip.at(gap.Last).Header.Height == gap.Last {
 			n.serveHeaders(gap, tip)
 			return true
 		}
