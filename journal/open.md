@@ -3,7 +3,6 @@
 ## The block store and the stages
 
 - A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
-  It then drops what it has salvaged, so a `--checkpoint` that is given later fetches the whole state.
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
@@ -76,7 +75,7 @@
 - Salvage holds the damaged state's saved pages in memory, and at its start their file too, whatever `--memory` is.
 - Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
 - Nothing is salvaged if `checkpoint` is lost, or its header or top page is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
-- A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched. That has not been measured.
+- A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched ([B58](B58-repairs-of-the-state.md)).
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - The memory budget has room for one task at its largest, about 6 MiB. That figure is too low: tasks of 9 MB have been seen. [Shorter windows and fewer tasks](damaged-files.md#undo-records-of-a-windows-own-values) made the seeds pass, but nothing bounds a task itself. The seeded test allows the budget once for each worker.

@@ -34,7 +34,6 @@ func repairBugFiles(n *node, dir, suffix string) (paths []string) {
 // An undo file holds only the past. The tree at the head is whole without it, and so
 // is every block. Finality trails the head, as it always does on a running chain.
 func TestBugALostUndoFileDoesNotCostTheWholeTree(t *testing.T) {
-	testmark.KnownBug(t, "B58")
 	n, from, tip := pruned(t, 100)
 	n.stop()
 	undo := repairBugFiles(n, "state", ".undo")
@@ -103,7 +102,6 @@ func repairBugHalfFetched(t *testing.T) (n, from *node, tip *block) {
 }
 
 func TestBugOneDamagedValueDoesNotCostAnUnfinishedSnapshot(t *testing.T) {
-	testmark.KnownBug(t, "B58")
 	n, from, tip := repairBugHalfFetched(t)
 	n.stop()
 	// It is a value that has been fetched, and that a later block writes to.
@@ -126,7 +124,6 @@ func TestBugOneDamagedValueDoesNotCostAnUnfinishedSnapshot(t *testing.T) {
 
 // Every chunk is saved, and so is every block but one. That one comes 35 s late.
 func TestBugOneLateBlockDoesNotCostAWholeSnapshot(t *testing.T) {
-	testmark.KnownBug(t, "B58")
 	n, from, tip := repairBugHalfFetched(t)
 	n.withheld[tip.at(23).ref()] = true
 	n.certify(tip.at(25))
@@ -146,7 +143,6 @@ func TestBugOneLateBlockDoesNotCostAWholeSnapshot(t *testing.T) {
 }
 
 func TestBugADamagedIncomingSnapshotIsReported(t *testing.T) {
-	testmark.KnownBug(t, "B58")
 	n, from, tip := returning(t, stages.Config{}, true)
 	n.certify(tip.at(80))
 	n.pass(31 * time.Second)

@@ -20,6 +20,7 @@ func (s *Stages) publish() {
 	}
 	p.Mode, p.Reason = s.liveness.Decide(liveness.Activity{
 		Snapshot:           s.snapshot.Describe(),
+		Remains:            s.recovery.DescribeRemains(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
 		BelowApplied:       s.head.Height() < s.history.Applied(),
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,

@@ -20,6 +20,8 @@ import (
 // until the directory has been emptied.
 const incomingDir = "incoming"
 
+const incomingDamaged = "an unfinished snapshot of the state is damaged, and will be fetched again if it is needed; check the disk"
+
 func (d *OnDisk) incomingPath() string { return d.options.FS.PathJoin(d.options.Dir, incomingDir) }
 
 // current is the options of the store in use.
@@ -44,7 +46,8 @@ func (d *OnDisk) KeepAside() error {
 	}
 	d.incoming = true
 	err := d.open()
-	if errors.Is(err, state.ErrCorrupt) {
+	if errors.Is(d.noteDamage(err), state.ErrCorrupt) {
+		d.report(incomingDamaged, err)
 		return d.reset()
 	}
 	return err
@@ -64,7 +67,7 @@ func (d *OnDisk) DropIncoming() error {
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
 	if err := d.Store().Import(chunks...); err != nil {
-		return err
+		return d.noteDamage(err)
 	}
 	if p, _ := d.Importing(); len(p.Missing) > 0 {
 		return nil
@@ -75,7 +78,7 @@ func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
 // FinishImport implements State.
 func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
 	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
-		return err
+		return d.noteDamage(err)
 	}
 	d.swap.Lock()
 	defer d.swap.Unlock()
@@ -99,6 +102,7 @@ func (d *OnDisk) resumePromotion() error {
 	o.Dir = d.incomingPath()
 	store, err := state.Open(o)
 	if errors.Is(err, state.ErrCorrupt) {
+		d.report(incomingDamaged, err)
 		return d.removeIncoming()
 	} else if err != nil {
 		return err

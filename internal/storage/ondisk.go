@@ -17,6 +17,10 @@ type OnDisk struct {
 	store   atomic.Pointer[state.Store] // replaced by Reset
 	damage  error                       // for which OpenState emptied the state
 	remains *state.Remains              // nil unless those in remainsDir are open
+	// remainsBytes is the size of the state that they were, once they have been opened.
+	remainsBytes int64
+	// snapshotDamaged says that the next reset is for damage, and not because a snapshot is unwanted.
+	snapshotDamaged bool
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
@@ -35,11 +39,15 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	if !errors.Is(err, state.ErrCorrupt) {
 		return d, err
 	}
-	if o.Log != nil {
-		o.Log.Error("the state on disk is damaged and will be built again; check the disk", "err", err)
-	}
-	d.damage = err
+	d.report("the state on disk is damaged and will be built again; check the disk", err)
+	d.damage, d.snapshotDamaged = err, true
 	return d, d.reset()
+}
+
+func (d *OnDisk) report(damage string, err error) {
+	if d.options.Log != nil {
+		d.options.Log.Error(damage, "err", err)
+	}
 }
 
 func (d *OnDisk) open() error {
@@ -70,13 +78,10 @@ func (d *OnDisk) Reset() error {
 func (d *OnDisk) reset() error {
 	if !d.closed {
 		d.closed = true
-		_ = d.Store().Close() // whatever it could not write is in the saved blocks
+		_ = d.noteDamage(d.Store().Close()) // whatever it could not write is in the saved blocks
 	}
-	if !d.incoming {
-		d.closeRemains()
-		if err := state.SetAside(d.options.FS, d.options.Dir, d.remainsPath()); err != nil {
-			return err
-		}
+	if err := d.setAside(); err != nil {
+		return err
 	}
 	if err := state.Reset(d.options.FS, d.current().Dir); err != nil {
 		return err
@@ -153,9 +158,7 @@ func (d *OnDisk) ApplySpilled(ctx context.Context, blocks state.Blocks, last uin
 		if !errors.Is(err, state.ErrSpillDamaged) || spills == maxSpills {
 			return err
 		}
-		if log := d.options.Log; log != nil {
-			log.Error("a window of blocks will be sorted to disk again", "dir", d.options.Dir, "err", err)
-		}
+		d.report("a window of blocks will be sorted to disk again", err)
 		blocks = state.Above(d.Head().Height, blocks)
 	}
 }

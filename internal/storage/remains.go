@@ -17,9 +17,31 @@ const (
 	// for the copy to go on. That is far more than is written between two checks, so
 	// the remains are deleted before they can fill a disk that has room for one state.
 	salvageReserveBytes = 1 << 30
+	// Remains are kept through a replay only while one part in keepReserveShare of their size
+	// is free as well. Replay sizes its windows to what is free, but grows in larger steps.
+	keepReserveShare = 4
 )
 
 func (d *OnDisk) remainsPath() string { return d.options.FS.PathJoin(d.options.Dir, remainsDir) }
+
+// noteDamage passes on an error from the store in use.
+func (d *OnDisk) noteDamage(err error) error {
+	d.snapshotDamaged = d.snapshotDamaged || errors.Is(err, state.ErrCorrupt)
+	return err
+}
+
+// setAside keeps the files of the closed store that is about to be emptied, if they may be of use.
+func (d *OnDisk) setAside() (err error) {
+	d.closeRemains()
+	if d.snapshotDamaged {
+		err = state.SetSnapshotAside(d.options.FS, d.current().Dir, d.remainsPath())
+	}
+	d.snapshotDamaged = false
+	if err != nil || d.incoming {
+		return err
+	}
+	return state.SetAside(d.options.FS, d.options.Dir, d.remainsPath())
+}
 
 // Remains implements State.
 func (d *OnDisk) Remains() *state.Remains {
@@ -29,11 +51,25 @@ func (d *OnDisk) Remains() *state.Remains {
 	if d.remains == nil {
 		return nil
 	}
-	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
-	if err == nil && usage.AvailBytes < uint64(min(salvageReserveBytes, d.remains.LiveBytes())) {
+	d.remainsBytes = d.remains.LiveBytes()
+	if !d.hasRoom(min(salvageReserveBytes, d.remainsBytes)) {
 		return nil
 	}
 	return d.remains
+}
+
+func (d *OnDisk) hasRoom(bytes int64) bool {
+	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
+	return err != nil || usage.AvailBytes >= uint64(bytes)
+}
+
+// KeepRemains implements State.
+func (d *OnDisk) KeepRemains() (bool, error) {
+	d.closeRemains()
+	if d.hasRoom(max(min(salvageReserveBytes, d.remainsBytes), d.remainsBytes/keepReserveShare)) {
+		return true, nil
+	}
+	return false, d.DropRemains()
 }
 
 // DropRemains implements State.

@@ -74,6 +74,9 @@ type State interface {
 	Remains() *state.Remains
 	// DropRemains deletes them, once whatever has been imported is durable.
 	DropRemains() error
+	// KeepRemains frees their memory, and reports whether they are still on disk. It
+	// deletes them if the disk is short of room.
+	KeepRemains() (bool, error)
 
 	// Read answers at a block, with nil for an absent key and with proofs if
 	// asked, or fails with state.ErrNotRetained. So does Export.

@@ -168,6 +168,9 @@ func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 // Remains is nil, as this state is never damaged.
 func (s *State) Remains() *state.Remains { return nil }
 
+// KeepRemains has nothing to keep.
+func (s *State) KeepRemains() (bool, error) { return false, nil }
+
 // DropRemains does nothing.
 func (s *State) DropRemains() error { return nil }
 

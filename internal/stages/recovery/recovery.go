@@ -56,6 +56,7 @@ type Recovery struct {
 	// needs that block is of no use. It is nil unless the node has just skipped.
 	skippedFrom *uint64
 	skipTimer   skipTimer
+	remains     remainsPlan
 	cleanedUp   bool // any import that a skip has left behind is gone
 }
 
@@ -89,8 +90,9 @@ func (r *Recovery) Step() {
 		r.snapshot.GiveUp()
 		r.history.ForgetChecked()
 		r.head.Unroot()
-		r.corrupt = true
+		r.corrupt, r.remains.futile = true, true
 	}
+	r.tendRemains()
 	if r.due() {
 		run, done := r.attempt()
 		r.loop.DoState(machine.Cost{}, run, done)
@@ -103,6 +105,7 @@ func (r *Recovery) StateDamaged(err error) {
 	r.head.LoseState()
 	r.saver.SaveProgress() // with the last block that was checked
 	r.corrupt = true
+	r.remains.waited = false
 }
 
 // Corrupt reports that the state has been given up, and is yet to be emptied.
@@ -114,7 +117,7 @@ func (r *Recovery) AwaitedCertificate() uint64 { return r.awaited }
 func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
 	lost := r.corrupt || (!r.head.HasState() && !r.snapshot.Active())
-	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= r.awaited
+	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.remains.awaited)
 	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable()
 }
 
@@ -123,8 +126,10 @@ func (r *Recovery) attempt() (run, done func()) {
 	s := search{
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
-		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(),
+		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), futile: r.remains.futile, waited: r.remains.waited,
 	}
+	r.remains.stopWaiting()
+	r.remains.kept = nil
 	r.corrupt, r.unvouched = false, false
 	r.head.Unroot()
 	r.snapshot.Abandon()
@@ -146,6 +151,11 @@ func (r *Recovery) resumeFrom(p point) {
 		r.awaited = p.at.Height
 		return
 	}
+	if p.remainsHead > 0 {
+		r.awaitRemains(p)
+		return
+	}
+	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
 	r.window.Resume(p.plan, p.amidSpills)
 	if p.root != nil {
 		r.head.Reroot(p.root)
@@ -174,7 +184,9 @@ func (r *Recovery) resumeFrom(p point) {
 	case r.history.Base().Height < first: // the state is older than the store's headers
 		r.history.SetBase(p.root.Ref(), r.finality.HasEarlier())
 	}
-	if p.refetches {
+	if p.kept != nil {
+		r.loop.Log.Warn(r.DescribeRemains(), "from", p.at.Height+1)
+	} else if p.refetches {
 		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)
 	}
 	if r.awaited > 0 {

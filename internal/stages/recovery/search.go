@@ -11,12 +11,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
-	"github.com/tessel-network/tessel/proof"
 )
-
-// salvageHeights bounds the search for a final block that a damaged state can be read
-// at. The first will do, unless it is on a branch that has lost.
-const salvageHeights = 256
 
 // search looks on disk for the recovery point. It runs in a job, and so holds nothing
 // that the policies change.
@@ -30,6 +25,8 @@ type search struct {
 	stepBack      bool    // before searching, undo the state's last block
 	skippedFrom   *uint64 // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
+	futile        bool    // a snapshot from the remains has been given up
+	waited        bool    // for finality to reach the remains
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
@@ -45,6 +42,11 @@ type point struct {
 	ahead      bool            // the state cannot go back, and finality has not reached it
 	amidSpills bool
 	plan       state.Plan // if amidSpills
+	// kept is the block at which the remains of a damaged state are kept through a replay, or nil.
+	kept *chain.Header
+	// remainsHead, if set, is the only height at which the remains can be read, and is not final yet.
+	remainsHead  uint64
+	remainsBytes int64
 }
 
 func (s *search) run() (p point, err error) {
@@ -129,7 +131,7 @@ func (s *search) locate() (p point, err error) {
 	p.at, p.base = s.state.Head(), s.state.Base()
 	height := min(p.at.Height, run.Last)
 	belowStart := height < max(run.First, s.progress.Base.Height)
-	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height)
+	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) || s.remainsAbove(height) != nil
 	switch {
 	case cannotReplay && s.maySnapshot():
 		p.snapshot = &snapshot.Start{}
@@ -172,7 +174,7 @@ func (s *search) maySnapshot() bool {
 	if s.mayMoveBase || s.state.Head().Height > 0 {
 		return s.mayMoveBase
 	}
-	return s.progress.Final[0].Last <= s.checkedHeight || s.salvageBlock(s.state.Remains(), 0) != nil
+	return s.progress.Final[0].Last <= s.checkedHeight || (!s.futile && s.salvageBlock(s.state.Remains(), 0) != nil)
 }
 
 func (s *search) finalHeader(height uint64) (*chain.Header, error) {
@@ -191,44 +193,4 @@ func (s *search) prunedAbove(height uint64) bool {
 		}
 	}
 	return false
-}
-
-// useRemains has a snapshot copy from the remains of a damaged state, if it can, and
-// otherwise deletes them.
-func (s *search) useRemains(p *point) error {
-	start := p.snapshot
-	if start == nil {
-		return s.state.DropRemains()
-	}
-	remains := s.state.Remains()
-	at := s.salvageBlock(remains, start.Imported.Lowest)
-	if at == nil {
-		return s.state.DropRemains()
-	}
-	if !start.Rooted {
-		p.root = at
-		start.Rooted = true
-		start.Imported = state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
-	}
-	start.SalvageAt, start.SalvageBytes = at, remains.LiveBytes()
-	return nil
-}
-
-// salvageBlock is the highest final block, from a height up, at which the remains
-// can be read and from which the saved blocks go on. It is nil if there is none.
-func (s *search) salvageBlock(remains *state.Remains, lowest uint64) *chain.Header {
-	if remains == nil {
-		return nil
-	}
-	run := s.progress.Final[0]
-	oldest, head := remains.Heights()
-	highest := min(head, run.Last)
-	lowest = max(lowest, oldest, run.First, 1)
-	for height := highest; height >= lowest && highest-height < salvageHeights; height-- {
-		h, err := s.finalHeader(height)
-		if err == nil && remains.Has(h.Ref()) && !s.prunedAbove(height) {
-			return h
-		}
-	}
-	return nil
 }

@@ -26,9 +26,13 @@ const (
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
 	// That is more than are signed in skipTimeout, so a peer cannot hold it up with a trickle.
 	leastBlocks = 16
-	// Giving up a snapshot loses work. So a wait does not count if no peer was heard
-	// for outageTime, which is several polls of a quiet network. And each snapshot
-	// waits twice as long as the last, so that a slow link finishes in the end.
+	// Peers prune whole stretches, so if a snapshot lacks only lateBlocks between others, those
+	// are more likely late. It waits twice as long.
+	lateBlocks = 4
+	// Giving up a snapshot loses work. So it waits for as long as fetching that again would
+	// take, and a wait does not count if no peer was heard for outageTime, which is several
+	// polls of a quiet network. And each snapshot waits twice as long as the last, so that
+	// a slow link finishes in the end. Neither takes a wait beyond maxDoublings.
 	outageTime   = 15 * time.Second
 	maxDoublings = 7
 )
@@ -130,13 +134,37 @@ func (r *Recovery) WatchNextBlock() {
 // patience is how long to wait, and for how many blocks above a height.
 func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
 	wait = skipTimeout << min(r.skipTimer.restarts, maxDoublings)
+	if r.head.Importing() {
+		_, imported := r.state.Work()
+		wait = max(wait, min(patienceFor(imported), skipTimeout<<maxDoublings))
+	}
 	switch {
 	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:
 		return wait, leastBlocks
+	case r.head.Importing() && r.lacksFewBlocks(whole):
+		return 2 * wait, 1
 	case r.pastCheckpoint() && r.saver.FinalRun().Last <= whole+nearBlocks:
 		return max(wait, nearTimeout), 1
 	}
 	return wait, 1
+}
+
+// lacksFewBlocks reports whether the snapshot lacks from one to lateBlocks of the blocks
+// that it needs above a height, and has the last of them.
+func (r *Recovery) lacksFewBlocks(whole uint64) bool {
+	lacking, last := 0, r.snapshot.Height()
+	if r.tree.Best().Height < last {
+		return false
+	}
+	for n := r.tree.BestAt(last); n != nil && n.Height > whole; n = n.Previous() {
+		if !n.Notes.Saved().Has(blockstore.Whole) {
+			lacking++
+		}
+		if lacking > lateBlocks || (lacking > 0 && n.Height == last) {
+			return false
+		}
+	}
+	return lacking > 0
 }
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.

@@ -58,6 +58,9 @@ func (s *Syncer) Finish() {
 	s.loop.DoState(cost, func() {
 		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
 		progress, importing = s.state.Importing()
+		if err == nil {
+			err = s.state.DropRemains()
+		}
 	}, func() {
 		if importing {
 			d.Progress = progress // the next try need not read the same blocks

@@ -38,21 +38,32 @@ var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 // gives it up.
 type salvage struct {
 	at        *chain.Header // final
+	highest   uint64        // that any part may be of
 	liveBytes int64
 	untried   []proof.Prefix
 	losses    int
 }
 
-func newSalvage(at *chain.Header, liveBytes int64, missing []proof.Prefix, mayMoveBase bool) *salvage {
-	v := &salvage{at: at, liveBytes: liveBytes}
-	for _, p := range missing {
-		if mayMoveBase {
-			v.untried = append(v.untried, p.Without(peersPart)...)
-		} else {
-			v.untried = append(v.untried, p)
+func newSalvage(from Start, mayMoveBase bool) *salvage {
+	v := &salvage{at: from.SalvageAt, highest: from.SalvageAt.Height, liveBytes: from.SalvageBytes, untried: slices.Clone(from.Imported.Missing)}
+	if mayMoveBase {
+		v.leaveOut(peersPart)
+	}
+	if unfinished := from.SalvageSnapshot; unfinished != nil {
+		v.highest = unfinished.Highest
+		for _, p := range unfinished.Missing {
+			v.leaveOut(p)
 		}
 	}
 	return v
+}
+
+func (v *salvage) leaveOut(part proof.Prefix) {
+	var rest []proof.Prefix
+	for _, p := range v.untried {
+		rest = append(rest, p.Without(part)...)
+	}
+	v.untried = rest
 }
 
 // expectedBytes is the size of a part, if keys are spread evenly.
@@ -121,7 +132,9 @@ func (s *Syncer) Salvage() {
 		chunks = remains.SoundChunks(at, prefixes, s.config.Parallel)
 		sound = slices.DeleteFunc(slices.Clone(chunks), func(c *proof.Chunk) bool { return c == nil })
 		if len(sound) > 0 {
-			err = s.state.Import(sound...)
+			// An empty chunk has the snapshot rolled forward at least as far as any part may be.
+			highest := &proof.Chunk{Height: v.highest, Prefix: sound[0].Prefix}
+			err = s.state.Import(append(sound, highest)...)
 			progress, _ = s.state.Importing()
 		}
 	}, func() {
@@ -140,10 +153,18 @@ func (s *Syncer) Salvage() {
 	})
 }
 
-// endSalvage deletes the remains, and lets peers be asked for the rest.
+// endSalvage deletes the remains, and lets peers be asked for the rest. A node that may not move
+// its base keeps them, as the snapshot may yet prove futile; see package recovery.
 func (s *Syncer) endSalvage(d *download) {
+	keep := !s.history.MayMoveBase()
 	var err error
-	s.loop.DoState(machine.Cost{}, func() { err = s.state.DropRemains() }, func() {
+	s.loop.DoState(machine.Cost{}, func() {
+		if keep {
+			_, err = s.state.KeepRemains()
+		} else {
+			err = s.state.DropRemains()
+		}
+	}, func() {
 		if s.loop.Succeeded(err) {
 			s.loop.Log.Info("the sound parts of the damaged state are kept, and the rest will be fetched",
 				"at", d.salvage.at.Ref(), "share", d.share(), "damaged_parts", d.salvage.losses)

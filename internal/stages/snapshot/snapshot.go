@@ -96,6 +96,8 @@ type Start struct {
 	// SalvageAt, if set, is a final block at which a damaged state of SalvageBytes can be read.
 	SalvageAt    *chain.Header
 	SalvageBytes int64
+	// SalvageSnapshot is set if that state was an unfinished snapshot. SalvageAt is then its lowest block.
+	SalvageSnapshot *state.Progress
 	// Above is a height whose next block nobody has sent. A first chunk up to there is of no use.
 	Above uint64
 }
@@ -103,9 +105,9 @@ type Start struct {
 // Begin starts a snapshot, or resumes one.
 func (s *Syncer) Begin(from Start) {
 	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above, anchored: from.Rooted && from.SalvageAt == nil}
-	d.inherited = from.Rooted && d.share() > 0
+	d.inherited = (from.Rooted && d.share() > 0) || from.SalvageSnapshot != nil
 	if from.SalvageAt != nil {
-		d.salvage = newSalvage(from.SalvageAt, from.SalvageBytes, d.Missing, s.history.MayMoveBase())
+		d.salvage = newSalvage(from, s.history.MayMoveBase())
 	}
 	if from.Rooted {
 		s.head.BeginImport()

@@ -15,14 +15,33 @@ import (
 // another directory, in place of whatever was there. They then outlive a Reset. It
 // does nothing unless the checkpoint's header can be read and is of a whole state.
 func SetAside(fs vfs.FS, dir, aside string) error {
+	c := headerOf(fs, dir)
+	if c == nil || c.importing != nil || c.block.Height == 0 {
+		return nil
+	}
+	return c.linkFiles(fs, dir, aside)
+}
+
+// SetSnapshotAside is SetAside for a damaged snapshot that was never finished. It does not
+// replace the remains of a whole state, which can be proved.
+func SetSnapshotAside(fs vfs.FS, dir, aside string) error {
+	c, there := headerOf(fs, dir), headerOf(fs, aside)
+	if c == nil || c.importing == nil || (there != nil && there.importing == nil) {
+		return nil
+	}
+	return c.linkFiles(fs, dir, aside)
+}
+
+// headerOf is a directory's checkpoint without its pages, or nil if that cannot be read.
+func headerOf(fs vfs.FS, dir string) *checkpoint {
 	r, c, err := openCheckpoint(fs, dir)
-	if err != nil {
-		return nil
+	if err == nil {
+		_ = r.file.Close() // it was only read
 	}
-	_ = r.file.Close() // it was only read
-	if c.importing != nil || c.block.Height == 0 {
-		return nil
-	}
+	return c
+}
+
+func (c *checkpoint) linkFiles(fs vfs.FS, dir, aside string) error {
 	if err := fs.RemoveAll(aside); err != nil {
 		return err
 	}
@@ -44,11 +63,12 @@ func SetAside(fs vfs.FS, dir, aside string) error {
 }
 
 // Remains is a damaged state, open only for reading chunks. It never writes, and
-// nothing that it returns is to be trusted until it has passed Verify. Any number
+// nothing that it returns is to be trusted until a signed root has proved it. Any number
 // of goroutines may read it.
 type Remains struct {
 	disk     *disk
 	versions *versions
+	snapshot *Progress // nil if the state was whole
 }
 
 // OpenRemains opens what SetAside has kept. It needs only the checkpoint's header: a page
@@ -63,7 +83,9 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	d := &disk{limits: defaultLimits}
 	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
-	return &Remains{d, newVersions(c.version)}, nil
+	snapshot := c.importing
+	c.importing = nil // so that it can be viewed
+	return &Remains{d, newVersions(c.version), snapshot}, nil
 }
 
 // soundPages is pages for a file that may be damaged. The order of its records then does
@@ -146,14 +168,31 @@ func (r *Remains) Heights() (oldest, head uint64) {
 // LiveBytes is the size of the state, were it sound.
 func (r *Remains) LiveBytes() int64 { return r.versions.latest().liveBytes }
 
-// Has reports whether the state was on a block's chain, and can find its way back to it.
-func (r *Remains) Has(at chain.Ref) bool {
-	v, err := openView(r.disk, r.versions, at.Height)
+// Snapshot is how far the state had come, if it was an unfinished snapshot. It has no Heights then.
+func (r *Remains) Snapshot() (Progress, bool) {
+	if r.snapshot == nil {
+		return Progress{}, false
+	}
+	return *r.snapshot, true
+}
+
+// BlockAt is the state's block at a height, if it can find its way back to the top of that block's tree.
+func (r *Remains) BlockAt(height uint64) (chain.Ref, bool) {
+	v, err := openView(r.disk, r.versions, height)
 	if err != nil {
-		return false
+		return chain.Ref{}, false
 	}
 	defer v.Close()
-	return v.Block == at
+	w := v.walker()
+	defer w.close()
+	w.unfold(w.root())
+	return v.Block, w.err == nil
+}
+
+// Has reports whether the state was on a block's chain, and can find its way back to it.
+func (r *Remains) Has(at chain.Ref) bool {
+	block, ok := r.BlockAt(at.Height)
+	return ok && block == at
 }
 
 // Export is View.Export at a height, for a chunk of up to the largest size.
@@ -166,17 +205,32 @@ func (r *Remains) Export(height uint64, prefix proof.Prefix) (*proof.Chunk, erro
 	return v.Export(prefix, proof.MaxChunkBytes)
 }
 
-// SoundChunks is the leftmost chunk under each prefix, or nil where the block's root does not prove it.
+// soundChunk is the leftmost chunk under a prefix, or nil unless the block's root proves it.
+//
+// No root proves an unfinished snapshot, whose parts are of different blocks. Its chunks have only
+// passed its own hashes, and stand as of the block, which must be its lowest. FinishImport proves them.
+func (r *Remains) soundChunk(at *chain.Header, prefix proof.Prefix) *proof.Chunk {
+	if r.snapshot != nil {
+		chunk, err := r.Export(Latest, prefix)
+		if err != nil {
+			return nil
+		}
+		chunk.Height = at.Height
+		return chunk
+	}
+	chunk, err := r.Export(at.Height, prefix)
+	if err == nil && chunk.Height == at.Height && prefix.Covers(chunk.Prefix) && chunk.Verify(at.StateRoot) == nil {
+		return chunk
+	}
+	return nil
+}
+
+// SoundChunks is the leftmost chunk under each prefix, or nil where it is damaged.
 func (r *Remains) SoundChunks(at *chain.Header, prefixes []proof.Prefix, inParallel bool) []*proof.Chunk {
 	chunks := make([]*proof.Chunk, len(prefixes))
 	var readers sync.WaitGroup
 	for i, prefix := range prefixes {
-		readers.Go(func() {
-			chunk, err := r.Export(at.Height, prefix)
-			if err == nil && chunk.Height == at.Height && prefix.Covers(chunk.Prefix) && chunk.Verify(at.StateRoot) == nil {
-				chunks[i] = chunk
-			}
-		})
+		readers.Go(func() { chunks[i] = r.soundChunk(at, prefix) })
 		if !inParallel {
 			readers.Wait()
 		}

@@ -1,0 +1,121 @@
+package stages_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/proof"
+)
+
+func TestAStateThatHasLostItsUndoIsFetchedIfFinalityDoesNotCome(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 10)
+	n.stop()
+	for _, path := range repairBugFiles(n, "state", ".undo") {
+		if err := n.fs.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.damaged = true
+	n.mustBoot()
+	if reason := n.Status().Reason; !strings.Contains(reason, "certificate at height 40") {
+		t.Errorf("it says %q", reason)
+	}
+	n.supply(from, tip, 40*time.Second)
+	n.wantState(tip)
+}
+
+// replayingBesideItsRemains is a pruned node without a checkpoint, whose damaged state
+// finality has passed. Its peer has the blocks from a height on.
+func replayingBesideItsRemains(t *testing.T, firstBlock uint64) (n, from *node, tip *block) {
+	n, from, tip = prunedFromGenesis(t, goesOn)
+	keys := n.spoilValues(tip, 1)
+	n.damaged, n.firstBlock = true, firstBlock
+	n.withheld[tip.at(20).ref()] = true
+	n.mustBoot()
+	n.certify(tip.at(90))
+	_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+	n.supply(from, tip, time.Minute)
+	n.wantMode(stages.Syncing)
+	return n, from, tip
+}
+
+func TestACheckpointFinishesARepairFromWhatAReplayHasKept(t *testing.T) {
+	t.Parallel()
+	for _, firstBlock := range []uint64{0, 60} { // so that replay gets some way, or nowhere
+		n, from, tip := replayingBesideItsRemains(t, firstBlock)
+		n.stop()
+		n.mustBoot()
+		n.supply(from, tip, time.Minute)
+		reason := n.Status().Reason
+		_, advice, _ := strings.Cut(reason, "--checkpoint ")
+		var height uint64
+		if _, err := fmt.Sscanf(advice, "%d:", &height); err != nil || !strings.Contains(advice, tip.at(height).ref().Hash.String()) {
+			t.Fatalf("it says %q", reason)
+		}
+		n.stop()
+		n.config.Checkpoint = tip.at(height).ref()
+		n.mustBoot()
+		if fetched := n.supply(from, tip, 10*time.Second); fetched > stateBytes(tip)/8 {
+			t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+}
+
+func TestADamagedStateIsDeletedOnceReplayHasPassedIt(t *testing.T) {
+	t.Parallel()
+	n, from, tip := replayingBesideItsRemains(t, 0)
+	if _, err := n.fs.Stat("state/damaged"); err != nil {
+		t.Fatal(err)
+	}
+	clear(n.withheld)
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	w.ballast = 15
+	tip := w.grow(w.genesis, 30, everyTwoSeconds)
+	from := source(t, w, tip)
+	first := start(t, w, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
+	for _, height := range []uint64{15, 18, 20} {
+		first.certify(tip.at(height))
+		first.serveChunk(from)
+	}
+	first.stop()
+	for _, key := range slices.Sorted(maps.Keys(tip.at(15).state)) {
+		value, path := tip.at(15).state[key], proof.PathOf([]byte(key))
+		if path[0] < 0x40 && len(value) > 100 && !bytes.Equal(value, tip.at(25).state[key]) {
+			first.spoil("state", value)
+			break
+		}
+	}
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged, n.sound = true, func(*block) bool { return true }
+		n.mustBoot()
+		n.certify(tip.at(25))
+		n.supply(from, tip, 20*time.Second)
+		n.wantState(tip)
+	}
+	finish(first)
+	if first.Status().Counters.StateBytesSalvaged == 0 {
+		t.Error("nothing was salvaged")
+	}
+	for _, c := range cuts {
+		finish(newNode(t, w, c.fs, first.config))
+	}
+}

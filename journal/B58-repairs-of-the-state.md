@@ -1,0 +1,42 @@
+# B58. Repairs of the state discarded what was sound
+
+**Partly open.** No answer is wrong and nothing is lost, but these repairs cost more than they should:
+
+- A lost `.tree` file costs many times its size in downloads: 10.4 MB of a state of 24.8, for a file of 0.4. The file holds the newest patch of buckets all over the tree, and only that patch says where the rest of its bucket is.
+  Giving up nothing but those buckets was tried, and still cost 5.6 MB, with thousands of prefixes to track. A cure has to find the older records without their patches, and replay the saved diffs over them.
+  `stages.TestBugALostTreeFileCostsAboutWhatWasInIt` shows it.
+- Not tried: an archive replays everything for one bad bit. Nothing is salvaged if `checkpoint` is lost, with under 1 GiB free, or on a file system without hard links.
+  A snapshot in `incoming/` that is found damaged at a start is reported, but fetched again whole.
+
+To avoid a long repair, restore the data directory from a backup.
+
+## How it showed
+
+A lost undo file cost the whole tree. One damaged value, or one block that came 35 s late, cost a whole unfinished snapshot. A damaged `incoming/` was deleted unreported.
+A pruned node without a checkpoint dropped a state that was 99.95% sound, so that a checkpoint given later had to fetch all of it.
+
+## Cause
+
+Salvage read only whole states, and only at a block that was already final. It deleted the damaged state before it knew that the copy would be of use.
+A snapshot waited 30 s for a block, however much it had to lose.
+
+## Fix
+
+- A state that can be read only at its head waits for that to become final, for about as long as fetching it would take and at least 30 s.
+- A damaged unfinished snapshot is set aside and copied, as far as its own hashes hold. The signed root proves it at the end. If that fails, no block is blamed and it is not copied again.
+- A snapshot waits for a block at least as long as it would take to fetch again, and twice as long if it lacks at most four blocks between others.
+  Ten minutes was tried first, and was too long where the peer had pruned just those blocks (seed 810003 of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`).
+- A damaged `incoming/` is reported with the file's name.
+- A node without a checkpoint keeps the damaged state until replay has passed it or needs its room. Its status and its log name the `--checkpoint` that would finish the repair from it.
+
+## Tests
+
+Four of the five first cases in `internal/stages/staterepair_bug_test.go` now pass. `remains_test.go` adds the bound on the wait, the kept state with and without a checkpoint, and a power cut at every step of a snapshot's repair.
+
+The outside check's `damaged-pruned` expects the node to reach the tip without a checkpoint or an archive. It still does not, and must not: it would have to pass over roots that it never checked.
+A copy of that scenario which restarts the node with the checkpoint that it names passes, and keeps 99.95% of the state.
+
+## Cost
+
+After a lost undo file the node may refuse queries for the length of that wait before it asks any peer. A snapshot whose blocks really are pruned may be begun again later: by about the time that it took, and at most two hours.
+`damaged/` takes disk during a replay. A node that has replayed no block yet copies it again at each start. The formats are unchanged.
