@@ -23,6 +23,7 @@ The floor is itself on disk. If both `blocks/` and `state/` are lost or put back
 
 The four `TestBug…` tests of B08, `TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead`, `TestTheHeadLeavesARuledOutBranchOnlyOnceTheCertificateIsSaved` and `TestTheTipOutlivesTheLogThatHeldIt`.
 `TestAFormerHeadThatIsRuledOutHoldsNoStartBack` guards against refusing too much.
+The outside check's `stale-start`, which showed it, passes.
 
 ## Cost
 

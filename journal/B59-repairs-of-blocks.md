@@ -1,26 +1,29 @@
 # B59. Repairs of the blocks discarded what was sound
 
-**Partly open.** A damaged header above finality has its sound payload fetched again, and two swapped logs of exactly one length are dropped and fetched again.
-A user sees only the extra download. `TestBugADamagedHeaderHasItsSoundPayloadFetchedAgain` and `TestBugSwappedLogsOfOneLengthAreLost` show them.
-
 ## How it showed
 
 A node with a checkpoint lost `blocks/`, and 30 s later gave up its sound state and fetched all of it again.
+A damaged header above finality had its sound payload fetched again. Two swapped logs of exactly one length were dropped, and fetched again.
 
 ## Cause
 
 With a state but no progress, it began its headers at block 0, which it had never needed. They did not link to the checkpoint within 30 s, so it skipped ahead.
+A start learned of saved payloads only through their headers. A log with the right length was taken for the right log.
 
 ## Fix
 
 A state that was fetched, and is at or above the checkpoint, begins its headers at the checkpoint. One that was replayed from block 0 still tries for all headers.
 If they take over 30 s it goes on from the checkpoint with its state, and the rest becomes a gap.
 
+A start also lists the payloads that have no header (`Store.Headless`), and such a block is whole as soon as its header has come. It reads the first frame of every log, which says which log it is.
+
 ## Tests
 
 The first case, `TestBugACheckpointedNodeThatLosesItsBlocksFetchesItsSoundStateAgain`, passes.
 `TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint` and `TestAReplayedStateOutlivesItsBlocksThoughTheOldHeadersAreSlowToCome` fail without the fix.
+The other two cases, `TestBugADamagedHeaderHasItsSoundPayloadFetchedAgain` and `TestBugSwappedLogsOfOneLengthAreLost`, pass too.
 
 ## Cost
 
-In the last two cases the node reports its finalized block as its base, though it had checked earlier roots.
+With a newer checkpoint, or slow old headers, the node reports its finalized block as its base, though it had checked earlier roots.
+A start makes one small read of each log, of which an archive of 680 GB has 10,000. Not measured.

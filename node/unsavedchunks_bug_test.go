@@ -15,7 +15,7 @@ import (
 
 // chunkBugSavedShare is how much of a snapshot a power cut would leave.
 func chunkBugSavedShare(t *testing.T, cut vfs.FS, dir string) float64 {
-	s, err := state.Open(state.Options{FS: cut, Dir: dir, Inline: true})
+	s, err := state.Open(state.Options{FS: cut, Dir: dir, Genesis: keys.Genesis.Block().Header.Ref(), Inline: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +33,7 @@ func chunkBugSavedShare(t *testing.T, cut vfs.FS, dir string) float64 {
 
 // It needs snapshot_bug_test.go. A node fetches 20 MB of state at 1 MB a second.
 func TestBugAtMostTwoSecondsOfChunksAreUnsaved(t *testing.T) {
-	testmark.KnownBug(t, "B61")
+	testmark.Long(t)
 	const stateBytes, rate = 20e6, 1e6
 	blocks, final := snapBugChain(t, snapBugWrites(stateBytes/2000, 2000))
 	for _, fsync := range []time.Duration{0, 700 * time.Millisecond} {

@@ -87,7 +87,7 @@ func (s *Stages) Needs(h *chain.Header) (body, diff bool) { return s.payloads.Ne
 
 // Busy reports that saving has fallen behind, so that no more should be asked
 // for. What is offered is still taken.
-func (s *Stages) Busy() bool { return s.saver.Busy() }
+func (s *Stages) Busy() bool { return s.saver.Busy() || s.snapshot.Busy() }
 
 // What it is given. The caller has checked every signature.
 

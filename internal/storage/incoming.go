@@ -75,6 +75,16 @@ func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
 	return d.Flush()
 }
 
+// SaveImport implements State.
+func (d *OnDisk) SaveImport() error {
+	d.swap.RLock()
+	defer d.swap.RUnlock()
+	if _, importing := d.Importing(); d.closed || !importing {
+		return nil
+	}
+	return d.Flush()
+}
+
 // FinishImport implements State.
 func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
 	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {

@@ -91,6 +91,8 @@ type State interface {
 	// beside any other method.
 	DropIncoming() error
 	Import(chunks ...*proof.Chunk) error
+	// SaveImport makes the chunks so far durable. It may be called beside any other method.
+	SaveImport() error
 	Importing() (state.Progress, bool)
 	FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error
 }

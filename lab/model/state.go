@@ -183,6 +183,9 @@ func (s *State) DropIncoming() error { return nil }
 // Import always fails.
 func (s *State) Import(...*proof.Chunk) error { return errNoSnapshots }
 
+// SaveImport has nothing to save.
+func (s *State) SaveImport() error { return nil }
+
 // Importing reports that no import is under way.
 func (s *State) Importing() (state.Progress, bool) { return state.Progress{}, false }
 

@@ -25,8 +25,8 @@ const (
 	// lingerTime is how long a lone header or certificate waits to share the
 	// fsync of a payload. Saved at once, it would often make that payload wait.
 	lingerTime = 750 * time.Millisecond
-	// maxUnsavedAge is when a slow disk pauses downloads. With the commit that is
-	// under way, it keeps unsaved work within two seconds' worth.
+	// maxUnsavedAge is when a slow disk pauses downloads. With the answers that are
+	// then on their way, it keeps unsaved work within two seconds' worth.
 	maxUnsavedAge = time.Second
 	// inFlightBytes is more than can have been asked for when downloads pause.
 	// Only what arrives beyond that is dropped.
@@ -46,9 +46,8 @@ type Saver struct {
 	next   batch
 	linger machine.Timer // nil unless next is waiting for a payload to join it
 
-	committing      *batch // nil unless a commit is under way
-	committingSince time.Time
-	lastBarrier     Barrier
+	committing  *batch // nil unless a commit is under way
+	lastBarrier Barrier
 
 	reservedBytes  int // see Reserve
 	unsavedOutside int // puts for blocks that are not in the tree
@@ -67,7 +66,8 @@ type batch struct {
 	bytes      int
 	progressed bool
 	urgent     bool
-	written    bool // set by its job
+	hurriedAt  time.Time // when it became urgent
+	written    bool      // set by its job
 }
 
 func (b *batch) empty() bool { return len(b.Puts) == 0 && !b.progressed }
@@ -121,7 +121,11 @@ func (s *Saver) Discard(blocks ...chain.Ref) { s.next.Discards = append(s.next.D
 func (s *Saver) SaveProgress() { s.next.progressed = true }
 
 // Hurry has the next commit start without lingering.
-func (s *Saver) Hurry() { s.next.urgent = true }
+func (s *Saver) Hurry() {
+	if !s.next.urgent {
+		s.next.urgent, s.next.hurriedAt = true, s.loop.Now()
+	}
+}
 
 // HurryQueued is Hurry if anything is lingering, and reports whether it was.
 func (s *Saver) HurryQueued() bool {
@@ -149,7 +153,9 @@ func (s *Saver) Due() bool {
 	case !s.next.empty() && s.linger == nil:
 		s.linger = s.loop.After(lingerTime, func() {
 			s.linger = nil
-			s.next.urgent = !s.next.empty()
+			if !s.next.empty() {
+				s.Hurry()
+			}
 		})
 	}
 	return false
@@ -164,7 +170,6 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 	}
 	b := s.takeNext(progress)
 	s.committing = b
-	s.committingSince = s.loop.Now()
 	var err error
 	s.loop.Do(machine.Save, machine.Cost{SavedBytes: b.bytes, Fsyncs: 1}, func() { err = s.write(b) }, func() {
 		s.committing = nil
@@ -269,7 +274,7 @@ func (s *Saver) bytesInMemory() int {
 
 // Busy reports that saving has fallen behind, so that no more should be asked for.
 func (s *Saver) Busy() bool {
-	slow := s.Committing() && s.loop.Now().Sub(s.committingSince) > maxUnsavedAge
+	slow := s.Committing() && s.loop.Now().Sub(s.committing.hurriedAt) > maxUnsavedAge
 	return slow || s.bytesInMemory() >= s.memoryBytes
 }
 

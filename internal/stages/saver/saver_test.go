@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -48,6 +50,20 @@ func TestASlowDiskPausesDownloadsWithinTwoSeconds(t *testing.T) {
 	p.Pass(2 * time.Second)
 	if before || !p.Saver.Busy() {
 		t.Fatalf("busy at first: %v; later: %v", before, p.Saver.Busy())
+	}
+}
+
+func TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2)
+	p.Stuck[machine.Save] = true
+	p.Offer(blocks[0])
+	p.Offer(blocks[1])
+	p.Pass(2 * time.Second)
+	p.Stuck[machine.Save] = false
+	p.Loop.Listen(loop.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
+	p.Pass(0)
+	if saved := p.Saver.Diffs().Height; saved != 1 || !p.Saver.Busy() {
+		t.Fatalf("block %d is saved, and busy is %v", saved, p.Saver.Busy())
 	}
 }
 

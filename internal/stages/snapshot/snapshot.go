@@ -76,6 +76,7 @@ type download struct {
 	anchored  bool           // a peer has supplied a chunk near the certificate
 	salvage   *salvage       // peers are not asked until this is nil
 	importing []proof.Prefix // verified, and on their way into the state
+	unsaved   unsaved
 }
 
 // Counters count since the start.
@@ -286,6 +287,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 		d.importing = d.importing[1:]
 		if s.loop.Succeeded(err) {
 			d.Progress = progress
+			s.saveSoon(d)
 			s.counters.BytesImported += uint64(len(chunk.Entries))
 		}
 		done(err)
