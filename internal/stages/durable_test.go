@@ -171,3 +171,23 @@ func TestAReturningNodeThatHearsNothingNewSkipsAfterThirtySeconds(t *testing.T) 
 		t.Fatalf("it is %s (%s)", s.Mode, s.Reason)
 	}
 }
+
+func TestAStaleStartWhoseBlocksAreAnOlderCopyDoesNotAnswerFromThePast(t *testing.T) {
+	w := newWorld()
+	tip := w.grow(w.genesis, 30, signedAt(-time.Second))
+	n := start(t, w, stages.Config{AllowStaleStart: true})
+	n.announce(tip.at(10))
+	older := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.announce(tip)
+	n.stop()
+	err := n.fs.RemoveAll("blocks")
+	if _, copyErr := vfs.Clone(older, n.fs, "blocks", "blocks"); errors.Join(err, copyErr) != nil {
+		t.Fatal(err, copyErr)
+	}
+	n.damaged = true
+	n.mustBoot()
+	n.wantHead(tip.at(10))
+	n.wantMode(stages.Syncing)
+	n.announce(tip)
+	n.wantMode(stages.Live)
+}

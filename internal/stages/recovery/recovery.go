@@ -26,6 +26,9 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 )
 
+// maxUnsaved is the most blocks that can have been applied from memory before they were saved.
+const maxUnsaved = 2 * (blocktree.TipBlocks + 1)
+
 // Recovery finds out where the state is, whenever the node does not know.
 //
 // Invariant: the head is placed only at a block that is attached to a final header
@@ -47,6 +50,7 @@ type Recovery struct {
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
 
+	unheardOf int  // blocks of the state that were undone, and are above all that the store knows
 	unvouched bool // the state is at a block that the store cannot vouch for
 	corrupt   bool
 	// awaited is the height of a state that is ahead of the saved certificates, and
@@ -79,7 +83,7 @@ func (r *Recovery) Resume() {
 	}
 	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
 	noneSaved := r.store.Progress().Tip == nil && r.head.HasState() && found > r.tree.BestReady().Height+blocktree.TipBlocks+1
-	if r.awaited > 0 || noneSaved {
+	if r.awaited > 0 || noneSaved || r.unheardOf > maxUnsaved {
 		r.liveness.StateOutlivedBlocks(found)
 	}
 }
@@ -170,6 +174,9 @@ func (r *Recovery) resumeFrom(p point) {
 		at = r.tree.Get(p.at)
 		if at == nil || !at.Ready() {
 			r.unvouched = true
+			if tip := r.store.Progress().Tip; at == nil && tip != nil && p.at.Height > max(tip.Height, r.finality.Top().Height) {
+				r.unheardOf++
+			}
 			r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
 			return
 		}
