@@ -15,7 +15,7 @@ One backstop under all of those rules: the [rota](../internal/sync/fetch/rota.go
 
 - A download has up to 10 s of slack. Time spends it while the node is late, and verified data earns it back at 1.25 times the chain's pace. Only signed times and verified bytes count.
 - When it runs out, the peers that claim the next data take turns. The one whose turn it is gets work first, whatever its score, distance or site, and whatever the relay or the budget say.
-- A peer keeps its turn while it delivers at that pace, which brings the node to the tip. A refusal, a timeout or a slower pace sends it to the back.
+- A peer keeps its turn while it delivers at that pace, which brings the node to the tip, and still has it when the node is next late. A refusal, a timeout or a slower pace sends it to the back.
 - A new connection starts at the back. Every other turn goes to a peer that the node dialled and that has had none, since such a connection may be short.
 
 A liar that is ahead in the queue still costs one turn: a second or two if it refuses or is silent, and up to 45 s if it drips. Liars that deliver at 1.25 times the chain's pace, or at 640 KB/s, keep their turn.
@@ -23,10 +23,11 @@ A turn is for one peer, so honest peers that reach that pace only together are s
 
 ## Tests
 
-`TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData` covers all three kinds of data. The cases that first showed the bug, `TestBugPeersThatRefuseHeadersSlowlyHideTheHonestOnes`,
+`TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData` covers all three kinds of data, and two more tests beside it hold the order of turns. The cases that first showed the bug, `TestBugPeersThatRefuseHeadersSlowlyHideTheHonestOnes`,
 `TestBugPeersThatRefuseABlockSlowlyAndDialAgainHideTheHonestOnes` and, on real nodes, `TestBugRealPeersThatRefuseHeadersSlowlyHideAnHonestArchive`, now pass.
 
 ## Cost
 
 Nothing while a download gains. On a link or network that is slower than that, turns go on all the time, with pauses, and a block that is stuck may be asked for once more.
-With 20 nodes on 10 Mbit/s after an outage, they took 1.22 to 1.29 copies, against 1.22 to 1.26 (simulated, eight seeds, an early form of the rota). No format changes.
+With 20 nodes on 10 Mbit/s after an outage, they took 1.22 to 1.29 copies, against 1.22 to 1.26 (simulated, eight seeds, an early form of the rota).
+Seven attacks on 60 simulated nodes, one seed each, gave about the same lag and copies as before. No format changes.

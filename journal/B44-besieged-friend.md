@@ -22,7 +22,7 @@ The honest peer cannot tell three victims from 400 liars that ask just as they d
 ## Tests
 
 `TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege` and `TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn` hold the fix.
-`TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip` runs the first case, and is expected to fail: its victims advance, but some then stand still for longer than the checker allows.
+`TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip` runs the first case, and is expected to fail: on each of seeds 1 to 3, two of the three victims never become live, and on seed 3 one also stands still for longer than the checker allows.
 
 ## Cost
 

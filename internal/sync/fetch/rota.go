@@ -32,7 +32,7 @@ const (
 	sitePause = 2 * time.Minute
 	// Later blocks are no gain once the very next one has been awaited for maxPassedBy.
 	maxPassedBy = 30 * time.Second
-	// A turn lapses if its peer has not been needed for idleTurn.
+	// A turn lapses if the download is not gaining, and there has been nothing to ask its peer for idleTurn.
 	idleTurn = time.Minute
 )
 
@@ -79,7 +79,7 @@ type rota struct {
 	holder      *supplier // nil between turns
 	holderSlack time.Duration
 	beganAt     time.Time
-	askedAt     time.Time // when the holder last had a request open
+	askedAt     time.Time // when the holder last had a request open, or was not needed
 }
 
 // place is a peer's in one rota.
@@ -195,6 +195,9 @@ func (r *round) turn(w work, d demand) *round {
 	r.spendSlack(w, d.late)
 	waitsForSite := w == blockWork && (r.site.deferring || r.followsLeader(r.now))
 	due := d.late && (!waitsForSite || r.now.Sub(t.lateSince) > sitePause)
+	if !due || t.gaining() {
+		t.askedAt = r.now // the holder is not needed, and keeps its turn until it is
+	}
 	if s := t.holder; s != nil && (s.gone || t.holderSlack <= 0 || r.now.Sub(t.askedAt) > idleTurn || (d.late && !d.claims(s))) {
 		t.end(r.now, waitsForSite)
 	}

@@ -89,6 +89,45 @@ func TestAPeerThatHasMissedItsTurnGetsAnotherAmongPeersThatKeepDiallingAgain(t *
 	w.reach(head, 2*time.Minute, n)
 }
 
+// Otherwise liars could have the node go through the whole queue again and again, by behaving for a minute.
+func TestAPeerThatHasBroughtANodeToTheTipKeepsItsTurnForTheNextTime(t *testing.T) {
+	const liars = 30
+	w := newWorld(t, 2+liars)
+	first := w.grow(nil, 8, kb)
+	second := w.grow(tip(first), 8, kb)
+	n, honest := w.holder(nil), w.add(model.Start{Head: tip(first)})
+	all := []*node{honest}
+	for range liars {
+		liar := w.holder(tip(first))
+		liar.tamper = func(m wire.Message, send sender) {
+			if answer, ok := m.(*wire.Headers); ok {
+				liar.After(900*time.Millisecond, func() { send(&wire.Refusal{ID: answer.ID}) })
+				return
+			}
+			send(m)
+		}
+		liar.dial(n)
+		all = append(all, liar)
+	}
+	w.run(2 * time.Second)
+	honest.dial(n)
+	w.reach(tip(first), 2*time.Minute, n)
+	w.run(3 * time.Minute)
+	for _, peer := range all {
+		peer.host.Call(func() {
+			for _, b := range second {
+				peer.stages.OfferBlock(b)
+			}
+		})
+	}
+	n.host.Call(func() {
+		for _, p := range n.peers {
+			n.fetcher.Announced(p, tip(second))
+		}
+	})
+	t.Log(w.reach(tip(second), 10*time.Second, n))
+}
+
 func TestAReplayedHeaderThatIsLighterThanTheHeadCausesNoRequest(t *testing.T) {
 	w := newWorld(t, 2)
 	trunk := w.grow(nil, 10, kb)
