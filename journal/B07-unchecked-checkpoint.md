@@ -20,11 +20,11 @@ Nothing recorded under which checkpoint a state had been fetched.
 
 ## Tests
 
-The first cases pass: the six `TestBug…` tests of checkpoints in `internal/stages`, `node` and `e2e`, and the outside check's `low-checkpoint`.
+The first cases pass: the six `TestBug…` tests of checkpoints in `internal/stages`, `node` and `e2e`, and the outside check's `low-checkpoint`. So do its `restore`, `skips` and `returning`.
 The first seven tests in `internal/stages/checkpoint_test.go` hold the rest, and each fails on the old code.
 `TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip` starts a node with true, mistyped and no checkpoints in turn. It showed that a first version of this fix could keep a mistyped one, and now passes 1,000 seeds.
 
 ## Cost
 
-A node with a checkpoint below its first header refuses queries until some peer has sent the headers between, at one round trip and a commit or two for each 2,048. If no peer has them, it needs a higher checkpoint.
+A node with a checkpoint below its first header refuses queries until some peer has sent the headers between, at one round trip and a commit or two for each 2,048: 499,000 took 21 s on loopback. If no peer has them, it needs a higher checkpoint.
 A node that loses `blocks/` and is also started without its checkpoint replays from block 0. The progress has one more field.

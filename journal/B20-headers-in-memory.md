@@ -25,6 +25,15 @@ A run of final headers that was dropped from the progress was read into memory a
 The two first cases in `internal/stages/long_snapshot_bug_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
 `internal/ops/offline/long_export_test.go` and `blockstore.TestASearchOfAVeryLongChainKeepsOnlySoManyPrints` hold the last two points.
 
+The real cases were run again, once each, on 9 million blocks from `lab/longchain`, with real nodes and the default `--memory`:
+
+| Case | Most resident | |
+|---|---|---|
+| A first chunk at block 4,999,100, the rest 4 million blocks later, and a restart on the way | 239 MiB | live after under three minutes, with no damage reported |
+| `--checkpoint` at 7 million, added after 3.9 million headers had been linked | 84 MiB | live after 2 s |
+
+The first chunk was not older for want of disk. The import, and a head at the bound above finality, were run only with lowered bounds, so their memory has not been measured.
+
 ## Cost
 
 If finality stalls for over twelve days at the default `--memory`, or three at 256 MiB, the head stops until a certificate comes or the node is given more. Paging out headers that are not final would avoid that, but every height above finality must stay readable.
