@@ -25,14 +25,15 @@ A run of final headers that was dropped from the progress was read into memory a
 The two first cases in `internal/stages/long_snapshot_bug_test.go` pass. The tests in `internal/stages/memory_test.go` fail on the old code.
 `internal/ops/offline/long_export_test.go` and `blockstore.TestASearchOfAVeryLongChainKeepsOnlySoManyPrints` hold the last two points.
 
-The real cases were run again, once each, on 9 million blocks from `lab/longchain`, with real nodes and the default `--memory`:
+The real cases were run again, once each, the first two on 9 million blocks from `lab/longchain`, with real nodes and the default `--memory`:
 
 | Case | Most resident | |
 |---|---|---|
 | A first chunk at block 4,999,100, the rest 4 million blocks later, and a restart on the way | 239 MiB | live after under three minutes, with no damage reported |
 | `--checkpoint` at 7 million, added after 3.9 million headers had been linked | 84 MiB | live after 2 s |
+| A chain of a million blocks, of which ten are final | 541 MiB | the head stopped at 589,834 |
 
-The first chunk was not older for want of disk. The import, and a head at the bound above finality, were run only with lowered bounds, so their memory has not been measured.
+The first chunk was not older for want of disk. The import was run only with lowered bounds, so its memory has not been measured.
 
 ## Cost
 

@@ -106,7 +106,7 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 			s.overflow = h
 		}
 	}
-	if !room && s.window.AwaitsFinality() && !s.warned {
+	if s.window.AwaitsFinality() && !s.warned {
 		s.warned = true
 		s.loop.Log.Warn("the head is so far above finality that the node may have to wait for a certificate; if finality has stalled, raise --memory",
 			"final", s.tree.Root().Height)
