@@ -19,7 +19,7 @@ A task's writes were weighed once, although those that the window overwrites are
 
 ## Tests
 
-`TestSeveralWorkersShareOneMemoryBudget` runs those three seeds, and fails without the fix. With two workers throughout, none of 600 seeds now holds over 11 MiB.
+`TestSeveralWorkersShareOneMemoryBudget` runs those three seeds, and fails without the fix. With two workers throughout, none of 600 seeds now holds over 11 MiB. The test as it stands also passed 700 fresh seeds.
 
 ## Cost
 

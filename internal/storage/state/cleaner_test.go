@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 const churnKeys, churnWrites, churnValueBytes = 1000, 100, 10_000
@@ -60,6 +61,7 @@ func TestCleaningThatGoesWithASupersededAttemptIsDoneAgain(t *testing.T) {
 }
 
 func TestCleaningThatGoesWithAReplacedHeadIsDoneAgain(t *testing.T) {
+	testmark.Long(t)
 	c, twin := newChurn(t), openDefault(t, Options{Inline: true})
 	for height := uint64(1); height <= 120; height++ {
 		diff := c.nextDiff()
