@@ -174,6 +174,18 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			lived(func(l *life) { l.Damaged = true })(r)
 			reported(func(r *record, s *status) { s.Head = back(r, s.Head, 2) })(r)
 		}},
+		{"saved", "answers from the past after a loss that the node reported", func(r *record) {
+			l := r.Lives[len(r.Lives)-1]
+			lived(func(l *life) {
+				l.Disk, l.Damaged, l.AllowStaleStart, l.Alarms = "damaged", true, true, []string{"a log is damaged"}
+			})(r)
+			zero := check(r).tip.at(0).ref
+			past := func(s *status) { s.State, s.Reason, s.Head, s.Finalized, s.Base = "live", "", zero, zero, zero }
+			i := slices.IndexFunc(r.Probes, func(p probe) bool { return p.Node == l.Node && p.Before.Sent > l.Start && p.Before.ok() })
+			rewrite(&r.Probes[i].Before.Result, past)
+			r.Probes = slices.DeleteFunc(r.Probes[:i+1], func(p probe) bool { return p.Node != l.Node })
+			r.Probes[len(r.Probes)-1].After = unasked
+		}},
 		{"available", "a needless refusal", refused("tessel_getState", -32001, 0)},
 		{"available", "needless syncing", reported(func(_ *record, s *status) { s.State, s.Reason = "syncing", "no" })},
 		{"available", "no reply", func(r *record) { target(r, false).Ask.Failure = "reset" }},

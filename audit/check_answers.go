@@ -281,7 +281,11 @@ func (c *checker) mustHave(b bracket, ask call, l *link) bool {
 	}
 	switch ask.Method {
 	case "tessel_getHeader":
-		return l.Height >= b.CopiedStart && (b.Checkpoint == nil || l.Height >= b.Checkpoint.Height)
+		if b.Checkpoint == nil {
+			return l.Height >= b.CopiedStart
+		}
+		// A live node has linked its headers down to its checkpoint, whichever disk they came from.
+		return l.Height >= b.Checkpoint.Height && (b.before.live() || l.Height >= b.CopiedStart)
 	case "tessel_getBlock":
 		recent := b.History == 0 || l.Height > c.peak(b)-b.History || l.Height > b.after.Finalized.Height
 		return recent && l.Height > max(b.after.Base.Height, b.CopiedPruning)

@@ -81,12 +81,16 @@ func (c *checker) history(node int) {
 	calls = slices.CompactFunc(calls, func(a, b call) bool { return a.Sent == b.Sent && a.Got == b.Got && sameReply(a, b) })
 	c.node = node
 	var onDisk []*view
+	var answeredAt *view // the last live status of an earlier life on this disk, damaged or not
 	for _, l := range c.Lives {
 		if l.Node != node {
 			continue
 		}
 		if l.Disk != "kept" {
 			onDisk = nil
+		}
+		if l.Disk == "wiped" || l.Disk == "old" {
+			answeredAt = nil
 		}
 		var lastLive *view
 		for _, s := range calls {
@@ -107,6 +111,9 @@ func (c *checker) history(node int) {
 			if l.rebuilding(v) {
 				continue // once it is live again, it is held to what it showed before
 			}
+			if v.live() && answeredAt != nil && l.reportedDamage() {
+				c.hold("saved", c.mayFollow(answeredAt.head, v.head, v.Got), "it knows of damage, and is live at %v, below its former head %v", v.Head, answeredAt.Head)
+			}
 			if len(onDisk) > 0 && l.startedWithoutBlocks(onDisk[len(onDisk)-1], v) {
 				onDisk = nil
 			}
@@ -121,6 +128,7 @@ func (c *checker) history(node int) {
 				lastLive = v
 			}
 		}
+		answeredAt = cmp.Or(lastLive, answeredAt)
 	}
 }
 

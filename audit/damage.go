@@ -53,7 +53,7 @@ func (v *victim) damage(disk *settings) error {
 		} else if err != nil {
 			return err
 		}
-		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && pattern != "peers" && pattern != "node.key" {
+		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && strings.HasPrefix(path, filepath.Join(v.datadir(), "blocks")) {
 			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
 			if info.Name() == "blocks" {
 				v.inheritGaps(disk, from)
@@ -220,11 +220,14 @@ func (l *life) damaged(by int64) bool { return l.Damaged || (l.DamagedAt != 0 &&
 // rebuilding reports whether a status may be that of a node which is building its damaged state again.
 func (l *life) rebuilding(v *view) bool { return l.damaged(v.Got) && v.State == "syncing" }
 
+// reportedDamage reports whether the process said that some file of its own is damaged.
+func (l *life) reportedDamage() bool { return slices.ContainsFunc(l.Alarms, namesDamage.MatchString) }
+
 // startedWithoutBlocks reports whether damage during a stale start has taken blocks that the process before
-// had saved. Like one that starts on a damaged disk, the node cannot know how far it had come.
+// had saved, without the node's knowledge. To such a node its disk is simply an old one.
 func (l *life) startedWithoutBlocks(was, is *view) bool {
 	underfoot := l.DamagedAt != 0 && l.DamagedAt <= is.Got
-	return l.AllowStaleStart && was.Got < l.Start && underfoot && min(is.Saved.Bodies, is.Saved.Diffs) < was.Head.Height
+	return l.AllowStaleStart && was.Got < l.Start && underfoot && !l.reportedDamage() && min(is.Saved.Bodies, is.Saved.Diffs) < was.Head.Height
 }
 
 // fetchedAnew returns the base, above one block and on the way to another, at which
