@@ -1019,7 +1019,7 @@
   never: 'now.Sub(l.promptAt) > promptMemory'
   test: TestALeanNodeWhosePeersPlayTheChainLateLooksForOthers
 - name: What a feeder withholds is asked of another
-  never: 'took > limit'
+  never: 'took > limit || stalled'
   test: TestWhatAFeederWithholdsIsSoonAskedOfAnother
 - name: Answers that drip do not keep a lean node from asking others
   always: 'r.inflow.rate(r.now) > trickleCopies*chainRate'

@@ -123,7 +123,7 @@ func (r *round) chooseFeeders() {
 		forNearness := near < nearFeeders
 		if forNearness {
 			nearest := slices.MinFunc(from, func(a, b *supplier) int { return cmp.Compare(a.peer.RTT, b.peer.RTT) }).peer.RTT
-			from = slices.DeleteFunc(from, func(s *supplier) bool { return !asNearAs(s.peer.RTT, nearest) })
+			from = slices.DeleteFunc(from, func(s *supplier) bool { return s.peer.RTT > nearRadius(nearest) })
 			near++
 		}
 		r.addFeeder(r.drawFeeder(from), forNearness, false)

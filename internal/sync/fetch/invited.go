@@ -217,8 +217,10 @@ func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	if q.flows(now) && q.supplier.remaining(q, now) < max(took/2, expected) {
 		limit *= finishingFactor
 	}
+	// The last pieces of an answer can take seconds to be repaired.
+	stalled := now.Sub(later(q.sentAt, q.supplier.heardAt)) > expected+leanGrace/2
 	// Defence: what a feeder withholds is asked of another.
-	if !q.overdue && took > limit {
+	if !q.overdue && (took > limit || stalled) {
 		f.release(q)
 		f.counters.Timeouts++
 	}

@@ -20,6 +20,11 @@ const (
 	fitnessGap = 10 * time.Second
 	maxFitness = 8
 
+	// A leader names a deputy if a block takes its uplink slowHop, and it has been on time for firstDeputyPause.
+	// That grows whenever it falls behind with one.
+	slowHop          = 200 * time.Millisecond
+	firstDeputyPause = 20 * time.Second
+
 	// A follower is short while it is shortAge late, and fetches less than ampleCopies of the chain.
 	shortAge = 4500 * time.Millisecond
 	// It bears that for leastPatience, and on average patiencePerPeer more for each near peer
@@ -48,6 +53,7 @@ const (
 // A Lead is a claim. A follower that is not supplied loses its patience, and fetches from afar as well.
 type sharing struct {
 	on     bool
+	ownAt  time.Time // when it last had evidence of its own
 	siteAt time.Time // when the node last seemed to be at such a site
 
 	overflow   time.Duration // for which the link has lately seemed to, less that for which it has not
@@ -63,6 +69,11 @@ type sharing struct {
 	forward   alarm
 	passedAt  time.Time
 
+	deputy      *supplier     // of this node, while it leads
+	deputyPause time.Duration // beyond the first
+	crowdedAt   time.Time     // when the link last had no room for one
+	deputisedAt time.Time     // when it was last named as another's
+
 	notedAt        time.Time
 	short          time.Duration // for which it has lately been
 	patience       time.Duration
@@ -74,13 +85,24 @@ func outranks(a, b wire.Lead) bool {
 	return a.Fitness > b.Fitness || (a.Fitness == b.Fitness && a.Leader > b.Leader)
 }
 
-// asNearAs reports that a round trip is about as short as the shortest.
-func asNearAs(rtt, nearest time.Duration) bool { return rtt <= nearest*3/2+3*time.Millisecond }
+// nearRadius is the longest round trip that is about as short as the shortest.
+func nearRadius(nearest time.Duration) time.Duration { return nearest*3/2 + 3*time.Millisecond }
 
-func (f *Fetcher) isNear(s *supplier) bool { return asNearAs(s.peer.RTT, f.nearest) }
+func (f *Fetcher) isNear(s *supplier) bool { return s.peer.RTT <= f.radius }
 
-// behindWithSite reports that most near peers are behind or lean, and that a link between them and the rest seems to be the cause.
-func (f *Fetcher) behindWithSite() bool {
+// evidence is what speaks for a full link that the node shares with its near peers.
+type evidence uint8
+
+const (
+	noEvidence evidence = iota
+	// hearsay is a near peer's Lead. A full link leaves some nodes with few peers beyond it, and lengthens round trips.
+	hearsay
+	// ownEvidence is far peers that are at the tip, or whose datagrams are lost.
+	ownEvidence
+)
+
+// siteEvidence is none unless most near peers are behind or lean.
+func (f *Fetcher) siteEvidence() evidence {
 	var nearBehind, near, farAtTip, far int
 	for _, s := range f.suppliers {
 		atTip := 0
@@ -93,15 +115,17 @@ func (f *Fetcher) behindWithSite() bool {
 			farAtTip, far = farAtTip+atTip, far+1
 		}
 	}
-	if 2*nearBehind <= near {
-		return false
+	switch {
+	case 2*nearBehind <= near:
+	case nearBehind > leastMates && (2*farAtTip > far || f.sharedLinkOverflows()):
+		return ownEvidence
+	case f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge):
+		return hearsay
 	}
-	// A full link leaves some nodes with few peers beyond it, and lengthens round trips, so they go by their neighbours' word.
-	if f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge) {
-		return true
-	}
-	return nearBehind > leastMates && (2*farAtTip > far || f.sharedLinkOverflows())
+	return noEvidence
 }
+
+func (f *Fetcher) behindWithSite() bool { return f.siteEvidence() != noEvidence }
 
 func (f *Fetcher) toldOfLeader() bool { return f.env.Now().Sub(f.sharing.toldAt) < leadTimeout }
 
@@ -110,10 +134,13 @@ func (f *Fetcher) sharedLinkOverflows() bool { return f.sharing.overflow > overf
 
 // watchSite is for lean nodes and others alike.
 func (f *Fetcher) watchSite(passed time.Duration) {
-	f.nearest = time.Hour
+	// A queue on a thin link can double a short round trip, so what is small beside the mean is near too.
+	const nearPart, longestPath = 5, 300 * time.Millisecond
+	nearest, total := time.Hour, time.Duration(0)
 	for _, s := range f.suppliers {
-		f.nearest = min(f.nearest, s.peer.RTT)
+		nearest, total = min(nearest, s.peer.RTT), total+min(s.peer.RTT, longestPath)
 	}
+	f.radius = max(nearRadius(nearest), total/time.Duration(max(len(f.suppliers), 1))/nearPart)
 	if !f.farPeersLose() || f.peersLose(f.isNear) {
 		passed = -passed
 	}
@@ -140,7 +167,7 @@ func (r *round) mayFeed(s *supplier) bool { return !r.followsLeader(r.now) || r.
 
 // followsLeader reports that the node leaves it to another to fetch from afar.
 func (f *Fetcher) followsLeader(now time.Time) bool {
-	return f.sharing.on && !f.leads(now) && !now.Before(f.sharing.importingUntil)
+	return f.sharing.on && !f.leads(now) && !f.deputises(now) && !now.Before(f.sharing.importingUntil)
 }
 
 func (f *Fetcher) leads(now time.Time) bool {
@@ -148,27 +175,65 @@ func (f *Fetcher) leads(now time.Time) bool {
 	return !since.IsZero() && now.Sub(since) >= leadSettle
 }
 
-// importsByRelay reports that a leader should subscribe, since its site gets a large block
-// a second or more sooner if that need not first be whole at a far peer.
+// importsByRelay reports that a leader or its deputy should subscribe, since their site gets a large
+// block a second or more sooner if that need not first be whole at a far peer.
 func (r *round) importsByRelay(p projection) bool {
-	limit := lateAge / 2
-	if r.scheduler.following {
+	following, limit := r.scheduler.following, lateAge/2
+	if following {
 		limit = shortAge
 	}
-	return r.leads(r.now) && r.lean.lateness < limit && (p.fits || r.scheduler.following) && !r.hasOnlyTCP() && !r.uplinksAreThin()
+	imports := r.leads(r.now) || r.deputises(r.now)
+	return imports && r.lean.lateness < limit && (p.fits || following) && !r.hasOnlyTCP() && !r.uplinksAreThin()
+}
+
+func (f *Fetcher) deputises(now time.Time) bool {
+	return f.sharing.on && now.Sub(f.sharing.deputisedAt) < leadTimeout
+}
+
+// chooseDeputy has a second node import while blocks are so large that each hop within the site
+// is slow, and the shared link has room. That saves a hop.
+func (r *round) chooseDeputy() {
+	t := &r.sharing
+	if r.lean.lateness > shortAge {
+		t.crowdedAt = r.now
+		if t.deputy != nil {
+			t.deputyPause = min(2*t.deputyPause+firstDeputyPause, maxHoldOff)
+		}
+	}
+	slow := uplinkTime(r.env.Link(), int(r.scheduler.forecast.largest)) > slowHop
+	if !r.leads(r.now) || r.now.Sub(t.crowdedAt) < firstDeputyPause+t.deputyPause || (!slow && t.deputy == nil) {
+		t.deputy = nil
+		return
+	}
+	if t.deputy != nil && t.deputy.feeder.on {
+		return
+	}
+	t.deputy = nil
+	for _, s := range r.feeders.list {
+		wider := t.deputy == nil || r.config.Relay.UplinkOf(s.peer) > r.config.Relay.UplinkOf(t.deputy.peer)
+		if r.isNear(s) && s.lean && !s.peer.TCP && wider {
+			t.deputy = s
+		}
+	}
 }
 
 func (r *round) reviewSharing() {
 	t := &r.sharing
 	led := r.now.Sub(t.heardAt) < leadTimeout
-	if r.behindWithSite() && (t.on || led || r.lean.lateness > lateAge/2) {
+	evidence := r.siteEvidence()
+	if evidence == ownEvidence {
+		t.ownAt = r.now
+	}
+	if evidence != noEvidence && (t.on || led || r.lean.lateness > lateAge/2) {
 		t.siteAt = r.now
 		if !t.on {
 			r.startSharing()
 		}
 	}
 	t.overflowed = t.on && (t.overflowed || r.sharedLinkOverflows())
-	if t.on && r.now.Sub(t.siteAt) > siteMemory {
+	// Only a node with evidence of its own leads, or a region could keep itself a site by hearsay.
+	mayLead := r.now.Sub(t.ownAt) < siteMemory
+	if t.on && (r.now.Sub(t.siteAt) > siteMemory || (!mayLead && !r.toldOfLeader())) {
 		r.stopSharing()
 	}
 	if !t.on {
@@ -177,7 +242,7 @@ func (r *round) reviewSharing() {
 	if r.now.Sub(t.fitAt) >= fitnessGap {
 		t.own.Fitness, t.fitAt = r.fitness(), r.now
 	}
-	if led && outranks(t.best, t.own) {
+	if !mayLead || (led && outranks(t.best, t.own)) {
 		if r.leads(r.now) {
 			t.importingUntil = later(t.importingUntil, r.now.Add(2*leadSettle)) // until the other has begun
 			t.fitAt = time.Time{}
@@ -186,6 +251,7 @@ func (r *round) reviewSharing() {
 	} else {
 		r.lead()
 	}
+	r.chooseDeputy()
 	r.reviewPatience()
 }
 
@@ -203,6 +269,7 @@ func (r *round) startSharing() {
 }
 
 func (f *Fetcher) stopSharing() {
+	f.sharing.deputy = nil
 	f.sharing.on, f.sharing.overflowed, f.sharing.leadSince = false, false, time.Time{}
 }
 
@@ -237,7 +304,9 @@ func (r *round) lead() {
 func (f *Fetcher) sendLead(m wire.Lead) {
 	for _, s := range f.suppliers {
 		if f.isNear(s) && (s.lean || !s.following) {
-			f.env.Send(s.peer, &m)
+			sent := m
+			sent.Deputy = s == f.sharing.deputy
+			f.env.Send(s.peer, &sent)
 		}
 	}
 }
@@ -248,6 +317,9 @@ func (f *Fetcher) takeLead(s *supplier, m *wire.Lead) {
 		return
 	}
 	t.toldAt = now
+	if m.Deputy {
+		t.deputisedAt = now
+	}
 	// Only a leader whose blocks can come the same way counts.
 	if !s.feeder.on || (t.on && m.Leader == t.own.Leader) {
 		return
@@ -266,7 +338,7 @@ func (f *Fetcher) takeLead(s *supplier, m *wire.Lead) {
 }
 
 func (f *Fetcher) forwardLead() {
-	if t := &f.sharing; t.on && outranks(t.best, t.own) {
+	if t := &f.sharing; t.on && t.leadSince.IsZero() {
 		t.passedAt = f.env.Now()
 		f.sendLead(t.best)
 	}
