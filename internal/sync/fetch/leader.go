@@ -52,9 +52,10 @@ const (
 //
 // A Lead is a claim. A follower that is not supplied loses its patience, and fetches from afar as well.
 type sharing struct {
-	on     bool
-	ownAt  time.Time // when it last had evidence of its own
-	siteAt time.Time // when the node last seemed to be at such a site
+	on        bool
+	ownAt     time.Time // when it last had evidence of its own
+	convinced bool      // by that
+	siteAt    time.Time // when the node last seemed to be at such a site
 
 	overflow   time.Duration // for which the link has lately seemed to, less that for which it has not
 	overflowed bool          // the link has been seen to
@@ -117,7 +118,7 @@ func (f *Fetcher) siteEvidence() evidence {
 	}
 	switch {
 	case 2*nearBehind <= near:
-	case nearBehind > leastMates && (2*farAtTip > far || f.sharedLinkOverflows()):
+	case nearBehind > leastMates && (f.sharedLinkOverflows() || (2*farAtTip > far && !f.thinUplinksExplain())):
 		return ownEvidence
 	case f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge):
 		return hearsay
@@ -125,7 +126,40 @@ func (f *Fetcher) siteEvidence() evidence {
 	return noEvidence
 }
 
+// thinUplinksExplain reports that near peers may well be late without any shared link, since the far peers have
+// little to spare, or are lean themselves. Sharing would then only narrow the ways by which blocks can come.
+func (f *Fetcher) thinUplinksExplain() bool {
+	pushed, _ := f.scheduler.forecast.rates()
+	var far, lean, wide int
+	for _, s := range f.suppliers {
+		if f.isNear(s) {
+			continue
+		}
+		far++
+		if s.lean {
+			lean++
+		}
+		if f.config.Relay.UplinkOf(s.peer) > wideCopies*pushed {
+			wide++
+		}
+	}
+	thin := wide*widePeerShare < far
+	return !f.sharedLinkOverflows() && (2*lean > far || (thin && !f.sharing.overflowed))
+}
+
 func (f *Fetcher) behindWithSite() bool { return f.siteEvidence() != noEvidence }
+
+func (f *Fetcher) mostNearPeersAreLean() bool {
+	excess := 0
+	for _, s := range f.suppliers {
+		if f.isNear(s) && s.lean {
+			excess++
+		} else if f.isNear(s) {
+			excess--
+		}
+	}
+	return excess >= 0
+}
 
 func (f *Fetcher) toldOfLeader() bool { return f.env.Now().Sub(f.sharing.toldAt) < leadTimeout }
 
@@ -230,10 +264,11 @@ func (r *round) reviewSharing() {
 			r.startSharing()
 		}
 	}
-	t.overflowed = t.on && (t.overflowed || r.sharedLinkOverflows())
-	// Only a node with evidence of its own leads, or a region could keep itself a site by hearsay.
-	mayLead := r.now.Sub(t.ownAt) < siteMemory
-	if t.on && (r.now.Sub(t.siteAt) > siteMemory || (!mayLead && !r.toldOfLeader())) {
+	// Sharing ends the overflow, so that is remembered for as long as the neighbours share too.
+	t.overflowed = t.on && (r.sharedLinkOverflows() || (t.overflowed && r.mostNearPeersAreLean()))
+	// Only a node with evidence of its own leads or passes on Leads, or a region could keep itself a site by hearsay.
+	t.convinced = r.now.Sub(t.ownAt) < siteMemory && !r.thinUplinksExplain()
+	if t.on && (r.now.Sub(t.siteAt) > siteMemory || (!t.convinced && !r.toldOfLeader())) {
 		r.stopSharing()
 	}
 	if !t.on {
@@ -242,7 +277,7 @@ func (r *round) reviewSharing() {
 	if r.now.Sub(t.fitAt) >= fitnessGap {
 		t.own.Fitness, t.fitAt = r.fitness(), r.now
 	}
-	if !mayLead || (led && outranks(t.best, t.own)) {
+	if !t.convinced || (led && outranks(t.best, t.own)) {
 		if r.leads(r.now) {
 			t.importingUntil = later(t.importingUntil, r.now.Add(2*leadSettle)) // until the other has begun
 			t.fitAt = time.Time{}
@@ -338,7 +373,7 @@ func (f *Fetcher) takeLead(s *supplier, m *wire.Lead) {
 }
 
 func (f *Fetcher) forwardLead() {
-	if t := &f.sharing; t.on && t.leadSince.IsZero() {
+	if t := &f.sharing; t.on && t.convinced && t.leadSince.IsZero() {
 		t.passedAt = f.env.Now()
 		f.sendLead(t.best)
 	}
