@@ -272,14 +272,16 @@ func TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly(t *testing.T) {
 	}
 }
 
-func TestLeadsArePassedOnAtABoundedRate(t *testing.T) {
-	w := newThinNetwork(t, 6)
-	w.moveAway(w.peers[2:])
+// leadsPassedOn has a near peer send a lean node 100 Leads in 2 s, and counts those that reach another.
+func leadsPassedOn(t *testing.T, farUplink float64) (passed int) {
+	w := newThinNetwork(t, 7)
+	w.moveAway(w.peers[3:])
 	w.turnLean()
-	claimToLead(w.peers[0], true)
-	claimToLead(w.peers[1], true)
+	w.n.peerUplink = farUplink
+	for _, p := range w.peers[:3] {
+		claimToLead(p, true)
+	}
 	w.pass(5 * time.Second)
-	passed := 0
 	w.peers[1].heard = func(_ *machine.Peer, m wire.Message) {
 		if m.Kind() == wire.KindLead {
 			passed++
@@ -290,8 +292,18 @@ func TestLeadsArePassedOnAtABoundedRate(t *testing.T) {
 		p.host.Call(func() { p.Env.Send(p.peers[0], &wire.Lead{Leader: 1, Fitness: 255, Serial: 1000 + i}) })
 		w.run(20 * time.Millisecond)
 	}
-	if passed == 0 || passed > 12 {
-		t.Errorf("%d of 100 were passed on in 2 s", passed)
+	return passed
+}
+
+func TestLeadsArePassedOnAtABoundedRate(t *testing.T) {
+	if passed := leadsPassedOn(t, 100e6/8); passed == 0 || passed > 12 {
+		t.Errorf("%d were passed on", passed)
+	}
+}
+
+func TestARegionIsNotTakenForASiteWhereAllUplinksAreThin(t *testing.T) {
+	if passed := leadsPassedOn(t, 1e6/8); passed > 0 {
+		t.Errorf("%d Leads were passed on", passed)
 	}
 }
 
