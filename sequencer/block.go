@@ -52,7 +52,7 @@ func (s *Sequencer) Begin(ctx context.Context, sealBy time.Time) *Block {
 		b.cutter.Hurry()
 	}
 	s.begunOn = s.head
-	if s.cfg.Stream {
+	if s.cfg.Stream && s.refusal == nil && s.failed == nil { // or the segments could be a rival's
 		b.stream = startStream(ctx, &s.cfg, s.head.Ref(), attempt)
 	}
 	b.applying.Go(func() {
@@ -158,6 +158,7 @@ func (b *Block) Abandon() {
 // it is signed, in the journal and the head, but the node has not confirmed it. The next
 // Seal, Extend or Open hands it over again. If none is returned it is abandoned, and nobody
 // has seen its header: the error may be ErrNodeBehind, or a failure of the key or the journal.
+// After the last, the block may be in the journal all the same, and Open then passes it to Replayed.
 func (b *Block) Seal(ctx context.Context) (*seal.Sealed, error) {
 	// The header's time is when the last bytes were known, so that the lag which
 	// nodes report includes what is left of the sequencer's work.

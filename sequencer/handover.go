@@ -27,15 +27,38 @@ const (
 	maxUnconfirmed = 64
 )
 
-var errRuledOut = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
+var (
+	errRuledOut = errors.New("finality has ruled out the sequencer's head; open it again, to carry on from the node's")
+	errRefused  = errors.New("the node has refused it")
+)
 
-// awaitNode waits until the node is fit to be built on. It returns the node's status then,
-// and the journal's blocks that lead from its chain to a better tip.
-func (s *Sequencer) awaitNode(ctx context.Context) (api.Status, []entry, error) {
+// handOverJournal waits until the node is fit to be built on. It returns the node's status then,
+// and the journal's blocks that lead from its chain to a better tip, which the node has now saved.
+func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, error) {
 	last, err := s.journal.last()
 	if err != nil {
 		return api.Status{}, nil, err
 	}
+	status, path, err := s.awaitNode(ctx, last)
+	if err != nil {
+		return status, nil, err
+	}
+	taken, err := s.submitAgain(ctx, path)
+	if !errors.Is(err, errRefused) {
+		return status, path, err
+	}
+	if !s.cfg.AllowRivals {
+		return status, nil, fmt.Errorf("%w; if no node can take it, open once with AllowRivals to sign another in its place", err)
+	}
+	last = nil
+	if taken > 0 {
+		last = path[taken-1].Header
+	}
+	return s.awaitNode(ctx, last)
+}
+
+// awaitNode is planStart, tried for a few seconds.
+func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
 	for deadline := time.Now().Add(patience); ; {
 		status, err := s.cfg.Node.Status(ctx)
 		if err != nil {
@@ -45,10 +68,8 @@ func (s *Sequencer) awaitNode(ctx context.Context) (api.Status, []entry, error) 
 		if !errors.Is(err, ErrNodeBehind) || time.Now().After(deadline) {
 			return status, unadopted, err
 		}
-		select {
-		case <-ctx.Done():
-			return status, nil, errors.Join(err, ctx.Err())
-		case <-time.After(pollPeriod):
+		if ended := pause(ctx); ended != nil {
+			return status, nil, errors.Join(err, ended)
 		}
 	}
 }
@@ -67,8 +88,9 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	if last != nil && last.Beats(tip) {
 		unadopted, err = s.pathFromNode(ctx, status, last)
 		if err == nil {
-			tip = last
-		} else if err != errRuledOut {
+			tip, err = last, s.checkReplaced(status.Best, unadopted)
+		}
+		if err != nil && err != errRuledOut {
 			return nil, err
 		}
 	}
@@ -78,16 +100,32 @@ func (s *Sequencer) planStart(ctx context.Context, status api.Status, last *chai
 	return unadopted, s.judge(status, tip, api.TipOf(tip))
 }
 
+// checkReplaced fails if handing over a path from the journal would replace another signer's
+// block. That may be public, while the path was perhaps signed when the node was down.
+func (s *Sequencer) checkReplaced(best api.Tip, path []entry) error {
+	if s.cfg.AllowRivals || best.Weight == 0 || len(path) == 0 || best.Ref() == path[0].ParentRef() {
+		return nil
+	}
+	for e, err := range s.journal.newestFirst() {
+		if err != nil || e.Ref() == best.Ref() {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; remove the journal to give those up, or open once with AllowRivals",
+		ErrNodeBehind, best.Ref(), path[len(path)-1].Ref())
+}
+
 // judge fails if a node's status shows that a child of head might be a rival of another
 // signer's block. Heaviest is the best block that is known not to be such.
 func (s *Sequencer) judge(status api.Status, head *chain.Header, heaviest api.Tip) error {
 	final := status.Certified
+	own := slices.ContainsFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Ref() == status.Best.Ref() })
 	switch {
 	case status.State == api.Halted:
 		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
-	case status.Best.Weight > 0 && status.Best.Beats(heaviest) && !s.cfg.AllowRivals:
+	case status.Best.Weight > 0 && status.Best.Beats(heaviest) && !own && !s.cfg.AllowRivals:
 		return fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, status.Best.Ref(), heaviest.Ref())
 	}
 	return nil
@@ -104,7 +142,10 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 	}
 	if len(s.unconfirmed) > 0 {
 		if err := s.submitUnconfirmed(ctx, s.submit); err != nil {
-			return s.refuseIfAnswered(ctx, err)
+			if s.nodeAnswers(ctx) {
+				s.refusal = err
+			}
+			return err
 		}
 		status, err = s.askNode(ctx)
 		if err != nil || s.refusal != nil {
@@ -116,8 +157,8 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 	}
 	// The node has lost blocks that it confirmed, as with its disk, or has rejected one.
 	path, err := s.pathFromNode(ctx, status, s.head)
-	for i := 0; i < len(path) && err == nil; i++ {
-		_, err = s.submitAgain(ctx, path[i])
+	if err == nil {
+		_, err = s.submitAgain(ctx, path)
 	}
 	s.refusal = err
 	return err
@@ -125,6 +166,15 @@ func (s *Sequencer) checkNode(ctx context.Context) error {
 
 func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	status, err := s.cfg.Node.Status(ctx)
+	// A node that has been down cannot know whether another signer has taken over, until it
+	// has heard a peer. The wait is bounded, or one whose peers have left would stop the chain.
+	wasDown := !s.cfg.AllowRivals && (s.unanswered || len(s.unconfirmed) > 0)
+	for deadline := time.Now().Add(patience); err == nil && wasDown && status.Isolated && time.Now().Before(deadline); {
+		if err = pause(ctx); err == nil {
+			status, err = s.cfg.Node.Status(ctx)
+		}
+	}
+	s.unanswered = err != nil
 	if err != nil {
 		return status, err
 	}
@@ -133,12 +183,26 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	return status, nil
 }
 
-// refuseIfAnswered tells a node that has rejected a block from one that has gone away.
-func (s *Sequencer) refuseIfAnswered(ctx context.Context, err error) error {
-	if _, unanswered := s.cfg.Node.Status(ctx); unanswered == nil {
-		s.refusal = err
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(pollPeriod):
+		return nil
 	}
-	return err
+}
+
+// noteShown records that the node may know a block of this sequencer's.
+func (s *Sequencer) noteShown(h *chain.Header) {
+	if tip := api.TipOf(h); tip.Beats(s.heaviest) {
+		s.heaviest = tip
+	}
+}
+
+// nodeAnswers tells a node that has rejected a block from one that has gone away.
+func (s *Sequencer) nodeAnswers(ctx context.Context) bool {
+	_, err := s.cfg.Node.Status(ctx)
+	return err == nil
 }
 
 // nodeKeepsUp reports whether the node has saved the head's chain, as far as a status can show.
@@ -162,22 +226,28 @@ func (s *Sequencer) submitUnconfirmed(ctx context.Context, submit func(context.C
 		if err := submit(ctx, s.unconfirmed[0]); err != nil {
 			return err
 		}
+		s.noteShown(s.unconfirmed[0].Header)
 		s.unconfirmed[0] = nil
 		s.unconfirmed = s.unconfirmed[1:]
 	}
 	return nil
 }
 
-// submitAgain hands over a block from the journal, and returns it.
-func (s *Sequencer) submitAgain(ctx context.Context, e entry) (*chain.Block, error) {
-	block, err := s.journal.block(e)
-	if err != nil {
-		return nil, err
+// submitAgain hands over blocks from the journal, and says how many the node has taken.
+func (s *Sequencer) submitAgain(ctx context.Context, path []entry) (taken int, _ error) {
+	for i, e := range path {
+		block, err := s.journal.block(e)
+		if err != nil {
+			return i, err
+		}
+		if err := s.cfg.Node.SubmitBlock(ctx, block); err != nil {
+			if s.nodeAnswers(ctx) {
+				err = fmt.Errorf("%w: %w", errRefused, err)
+			}
+			return i, fmt.Errorf("submitting block %s again: %w", e.Ref(), err)
+		}
 	}
-	if err := s.cfg.Node.SubmitBlock(ctx, block); err != nil {
-		return nil, fmt.Errorf("submitting block %s again: %w", e.Ref(), err)
-	}
-	return block, nil
+	return len(path), nil
 }
 
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to

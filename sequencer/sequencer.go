@@ -13,7 +13,7 @@
 //     until the node reports it as finalized.
 //   - Before each block, the node is handed again whatever it lacks.
 //   - Nothing is signed while the node knows of a header or a certificate beyond what
-//     this sequencer has signed. Open also waits until the node has heard from a peer.
+//     this sequencer has handed over. Open also waits until the node has heard from a peer.
 //
 // # Streaming
 //
@@ -74,7 +74,8 @@ type Config struct {
 	// not saved may then get a rival, and one that the node loses cannot be handed over again.
 	NoJournal bool
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
-	// header. It is for development, and for a chain whose last blocks are lost for good.
+	// header. It is for development, and for a chain whose last blocks are lost for good, or
+	// are in the journal but invalid: Open leaves behind those that the node refuses.
 	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	Replayed func(*chain.Block)
@@ -96,13 +97,14 @@ type Sequencer struct {
 	// that block was not sealed.
 	begunOn *chain.Header
 
-	// heaviest is the best block that this sequencer has signed or carried on from. After
-	// Unwind it may not be the head. A header that beats it is another signer's.
+	// heaviest is the best block that this sequencer has handed over or carried on from. After
+	// Unwind it may not be the head. A header that beats it is unconfirmed, or another signer's.
 	heaviest api.Tip
 	// unconfirmed is the last blocks up to the head that the node has not said are saved.
 	unconfirmed []*seal.Sealed
 	// The journal forgets up to the lower of what the caller and the node have called final.
 	callerFinal, nodeFinal uint64
+	unanswered             bool  // the node did not give its status when it was last asked
 	refusal                error // why the node was unfit to build on when it last answered
 	failed                 error // of the journal, after which nothing is signed
 }
@@ -166,7 +168,7 @@ func (s *Sequencer) lock(dir string) error {
 }
 
 func (s *Sequencer) catchUp(ctx context.Context) error {
-	status, unadopted, err := s.awaitNode(ctx)
+	status, unadopted, err := s.handOverJournal(ctx)
 	if err != nil {
 		return err
 	}
@@ -185,7 +187,7 @@ func (s *Sequencer) catchUp(ctx context.Context) error {
 			if s.head.Height < shared {
 				block, err = s.nextOfNode(ctx)
 			} else {
-				block, err = s.submitAgain(ctx, unadopted[s.head.Height-shared])
+				block, err = s.journal.block(unadopted[s.head.Height-shared])
 			}
 			if err == nil {
 				err = block.Header.CheckParent(s.head)
@@ -285,6 +287,9 @@ func (s *Sequencer) Unwind(to *chain.Header) error {
 			return err
 		}
 	}
+	if len(s.unconfirmed) > 0 && s.unconfirmed[0].Header.Height > to.Height {
+		s.noteShown(s.unconfirmed[0].Header) // none after it has been offered
+	}
 	s.head = to
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b *seal.Sealed) bool { return b.Header.Height > to.Height })
 	return nil
@@ -325,9 +330,6 @@ func (s *Sequencer) extend(ctx context.Context, drafts []seal.Draft, sign func(s
 		return nil, s.failed
 	}
 	s.unconfirmed = append(s.unconfirmed, sealed...)
-	if head := api.TipOf(s.head); head.Beats(s.heaviest) {
-		s.heaviest = head
-	}
 	if nodeErr == nil {
 		nodeErr = s.submitUnconfirmed(ctx, submit)
 	}

@@ -1,0 +1,177 @@
+package sequencer_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer"
+)
+
+// failOver has the node go down while the sequencer signs three more blocks, and returns
+// the one block that a standby has signed meanwhile.
+func (r *rig) failOver(node *moodyNode) *chain.Block {
+	parent, err := r.sealEmpty()
+	r.check(err)
+	node.down = true
+	for range 3 {
+		if sealed, _ := r.sealEmpty(); sealed == nil {
+			r.Fatal("it signed nothing while the node was down")
+		}
+	}
+	node.down = false
+	diff := chain.NewDiff(nil)
+	standby, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{
+		Parent: parent.Header, Body: chain.NewBody([][]byte{{1}}, diff), Diff: diff, StateRoot: parent.Header.StateRoot})
+	r.check(err)
+	return standby.Block
+}
+
+func (r *rig) wantNodeAt(b *chain.Block) {
+	r.Helper()
+	if head := r.node.blocks[len(r.node.blocks)-1]; head != b {
+		r.Fatalf("the node was handed block %s, and has left block %s", head.Header.Ref(), b.Header.Ref())
+	}
+}
+
+func (n *moodyNode) reportHeadAsBest(s *api.Status) {
+	s.Best = api.TipOf(n.blocks[len(n.blocks)-1].Header)
+}
+
+func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		node.report = node.reportHeadAsBest
+		standby := r.failOver(node)
+		r.node.blocks = append(r.node.blocks, standby)
+		if sealed, err := r.sealEmpty(); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
+			r.Errorf("it returned %v and %v", sealed, err)
+		}
+		r.wantNodeAt(standby)
+
+		r.check(r.Close())
+		if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
+			s.Close()
+		}
+		r.wantNodeAt(standby)
+
+		r.cfg.AllowRivals = true
+		r.open()
+		if len(r.node.blocks) != 5 {
+			r.Error("with rivals allowed, the node is at block", len(r.node.blocks)-1)
+		}
+	})
+}
+
+func TestANodeThatComesBackIsHandedNothingUntilItHasHeardAPeer(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		standby, before := r.failOver(node), r.node.blocks[1]
+		connects := time.Now().Add(time.Second)
+		node.report = func(s *api.Status) {
+			if s.Isolated = time.Now().Before(connects); !s.Isolated {
+				s.Best = api.TipOf(standby.Header)
+			}
+		}
+		if sealed, err := r.sealEmpty(); sealed != nil || !errors.Is(err, sequencer.ErrNodeBehind) {
+			r.Errorf("it returned %v and %v", sealed, err)
+		}
+		r.wantNodeAt(before)
+	})
+}
+
+func TestANodeThatStaysWithoutPeersDelaysOneBlockOnly(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		r.failOver(node)
+		node.report = func(s *api.Status) { s.Isolated = true }
+		_, err := r.sealEmpty()
+		r.check(err)
+		began := time.Now()
+		_, err = r.sealEmpty()
+		r.check(err)
+		if waited := time.Since(began); waited > 0 {
+			r.Error("the next block waited", waited)
+		}
+	})
+}
+
+// The node may have saved a block whose confirmation was lost, and know it as its best.
+func TestItsOwnUnconfirmedBlockIsNotTakenForAStandbys(t *testing.T) {
+	for _, reopen := range []bool{false, true} {
+		withRig(t, false, func(r *rig) {
+			node, _ := r.withMoodyNode()
+			node.down = true
+			first, _ := r.sealEmpty()
+			r.sealEmpty()
+			node.down, node.report = false, func(s *api.Status) { s.Best = api.TipOf(first.Header) }
+			if reopen {
+				r.check(r.Close())
+				r.open()
+			}
+			_, err := r.Extend(r.Context())
+			if err != nil || len(r.node.blocks) != 3 {
+				r.Errorf("the node is at block %d: %v", len(r.node.blocks)-1, err)
+			}
+		})
+	}
+}
+
+// strictNode has found a block invalid, as by an embedder's rule.
+type strictNode struct {
+	*fakeNode
+	invalid chain.Ref
+}
+
+func (n strictNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
+	if b.Header.Ref() == n.invalid {
+		return errors.New("the block is invalid")
+	}
+	return n.fakeNode.SubmitBlock(ctx, b)
+}
+
+func TestAnInvalidBlockInTheJournalCanBeLeftBehind(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		r.journalled()
+		valid, _ := r.sealEmpty()
+		invalid, _ := r.sealEmpty()
+		r.check(r.Close())
+		r.node.blocks = slices.Clone(r.node.blocks[:1])
+		r.cfg.Node = strictNode{r.node, invalid.Header.Ref()}
+		if s, err := sequencer.Open(r.Context(), r.cfg); err == nil {
+			s.Close()
+			r.Error("it opened to sign a rival, though other nodes may have taken the block")
+		}
+
+		r.cfg.AllowRivals = true
+		r.open()
+		if r.Head().Ref() != valid.Header.Ref() {
+			r.Fatal("it is at block", r.Head().Ref())
+		}
+		r.seal(r.build())
+		r.check(r.Close())
+		r.cfg.AllowRivals = false
+		r.open()
+	})
+}
+
+func TestASequencerThatMayNotSignStreamsNothing(t *testing.T) {
+	withRig(t, true, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		node.report = func(s *api.Status) { s.Best = api.Tip{Height: 1, Weight: 9} }
+		if _, err := r.Extend(r.Context()); !errors.Is(err, sequencer.ErrNodeBehind) {
+			r.Fatal(err)
+		}
+		block, after := r.build()
+		if count := r.node.segmentCount(); count > 0 {
+			r.Errorf("it published %d segments of a rival", count)
+		}
+		node.report = nil
+		r.seal(block, after)
+	})
+}
