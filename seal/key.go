@@ -12,7 +12,9 @@ import (
 
 // GenerateKey writes a new key to a file that only its owner can read, as
 // PKCS #8 in PEM like `openssl genpkey -algorithm ed25519`. It never replaces a file.
-func GenerateKey(path string) (ed25519.PrivateKey, error) {
+func GenerateKey(path string) (ed25519.PrivateKey, error) { return generateKey(path, syncDir) }
+
+func generateKey(path string, syncDir func(string) error) (ed25519.PrivateKey, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
