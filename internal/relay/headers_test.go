@@ -266,3 +266,17 @@ func TestAThinPublisherAnnouncesToEveryPeerThatDoesNotFollow(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsCatchingUpRelaysNoSegmentBelowItsCertificate(t *testing.T) {
+	for height, want := range map[uint64]bool{1: true, 90: false} {
+		n := newWorld(t).newNode()
+		b := n.w.sign(tiny)
+		n.certificate = &chain.Certificate{Block: chain.Ref{Height: b.Header.Height + height - 1}}
+		retired, child := n.stranger(), n.stranger()
+		child.subscribe(1)
+		retired.hand(b)
+		if passed := len(heardOf[*wire.Chunk](child)); (passed > 0) != want {
+			t.Errorf("with a certificate at height %d, %d chunks were passed on", height, passed)
+		}
+	}
+}
