@@ -3,6 +3,7 @@ package stages
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -105,7 +106,10 @@ func (s *Stages) hasFinalRival(block chain.Ref) bool {
 	return false
 }
 
-// CertificateSaved reports whether a certificate that was offered is durable, or a higher
+// SubmitCertificate is OfferCertificate for this node's signer.
+func (s *Stages) SubmitCertificate(c *chain.Certificate) { s.finality.Submit(c) }
+
+// CertificateSaved reports whether a certificate that was submitted is durable, or a higher
 // one that it does not contradict. If not, it hurries the next commit. It fails if a halt
 // has kept the certificate from being taken.
 func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
@@ -118,7 +122,7 @@ func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
 	case taken.Conflict != nil && !names(taken.Certificate):
 		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
 	case s.finality.Comparing():
-		return false, nil
+	case reaches(taken.Final, c.Block.Height) && !reaches(durable.Final, c.Block.Height):
 	case durable.Certificate != nil && durable.Certificate.Block.Height >= c.Block.Height:
 		return true, nil
 	}
@@ -126,4 +130,9 @@ func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
 		s.loop.React()
 	}
 	return false, nil
+}
+
+// reaches reports whether one of some runs has a height, or begins from a certificate for it.
+func reaches(runs []blockstore.Run, height uint64) bool {
+	return slices.ContainsFunc(runs, func(r blockstore.Run) bool { return min(r.First, r.Last) <= height && height <= r.Last })
 }

@@ -105,13 +105,18 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 
 // Offer takes a certificate whose signature the caller has checked, and reports
 // whether it is the highest yet.
-func (t *Tracker) Offer(c *chain.Certificate) bool {
+func (t *Tracker) Offer(c *chain.Certificate) bool { return t.offer(c, t.lookups < maxLookups) }
+
+// Submit is Offer for the node's own signer, whose certificate is compared however many others are.
+func (t *Tracker) Submit(c *chain.Certificate) { t.offer(c, true) }
+
+func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	known := t.certificate != nil && t.certificate.Block == c.Block
 	if t.loop.Stopped() || t.conflict != nil || known {
 		return false
 	}
 	runs := len(t.runs)
-	if inside := t.finalize(claim{c.Block, c}); inside && t.lookups < maxLookups {
+	if inside := t.finalize(claim{c.Block, c}); inside && mayRead {
 		t.lookUp(claim{c.Block, c}, func(bool) {})
 	}
 	higher := t.conflict == nil && (t.certificate == nil || c.Block.Height > t.certificate.Block.Height)
