@@ -19,7 +19,9 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 //
 // That shows a value to be the one in a block that the sequencer signed. It
 // cannot show that no heavier branch has replaced the block, nor that the block
-// is the newest or is final: ask by hash, or set MaxAge.
+// is the newest or is final: ask by hash, or set MaxAge. Whoever holds a retired key
+// can still sign any root and time at the heights that were its own, so if one
+// has been stolen, check Header.Height too.
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis

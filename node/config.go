@@ -82,7 +82,8 @@ type Config struct {
 	// Cores is how many the state tree is hashed on. Zero is GOMAXPROCS.
 	Cores int
 	// Rule is an embedder's own validity rule. Start first applies it to the saved blocks that
-	// were applied without one, as by `tessel db import`, and fails if a final one breaks it.
+	// were applied without one, as by `tessel db import`, and fails if a final one breaks it,
+	// or if one above the Checkpoint has been pruned or damaged since.
 	// It cannot tell one rule from another: a stricter one needs an empty DataDir.
 	Rule chain.Rule
 

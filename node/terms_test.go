@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -142,4 +145,61 @@ func TestARuleIsAppliedToBlocksThatWereAppliedWithoutIt(t *testing.T) {
 	growTen(t, plain)
 	expectRefusal(t, with(refuseHeight(21)))
 	expectAnswerAt(t, with(refuseHeight(28)), 27)
+}
+
+func TestARetiredKeysBlocksStayDroppedWhenTheRecordOfThatIsLost(t *testing.T) {
+	cfg := outsideConfig(t)
+	growTen(t, cfg)
+	cfg.Genesis = rotatedAt(8)
+	expectAnswerAt(t, cfg, 7)
+	expectAnswerAt(t, cfg, 7)
+	logs, _ := filepath.Glob(filepath.Join(cfg.DataDir, BlocksDir, "*.log"))
+	pages, _ := filepath.Glob(filepath.Join(cfg.DataDir, BlocksDir, "*.page"))
+	for _, path := range append(pages, logs[len(logs)-1]) {
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectAnswerAt(t, cfg, 7)
+}
+
+// A deployment that is rolled back must not cost the blocks that the node has confirmed.
+func TestAnOlderGenesisFileDeletesNoBlocks(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	cfg.Genesis = rotatedAt(8)
+	growTen(t, cfg)
+	older := cfg
+	older.Genesis = rotatedAt()
+	expectRefusal(t, older)
+	expectAnswerAt(t, cfg, 10)
+
+	// To take a rotation back, the file lists the first key again.
+	older.Genesis.Sequencers = append(older.Genesis.Sequencers, chain.Sequencer{FromHeight: 8, PublicKey: keys.Genesis.Sequencers[0].PublicKey})
+	expectAnswerAt(t, older, 7)
+}
+
+func TestABlockThatTheRuleCannotSeeNeedsACheckpoint(t *testing.T) {
+	cfg := outsideConfig(t)
+	n := run(t, cfg)
+	c := newOutsideChain(t, n)
+	c.growTo(10)
+	c.finalize(6)
+	block, err := n.Block(api.AtHeight(4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Close()
+	log, _ := outsideLargest(t, cfg.DataDir, BlocksDir, "*.log")
+	data, _ := os.ReadFile(log)
+	data[bytes.Index(data, block.Diff.Bytes())+100] ^= 1
+	if err := os.WriteFile(log, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	cfg.Rule = refuseHeight(4)
+	expectRefusal(t, cfg)
+	cfg.Checkpoint = new(c.headers[3].Ref())
+	expectRefusal(t, cfg)
+	cfg.Checkpoint = new(c.headers[4].Ref())
+	run(t, cfg)
 }

@@ -89,7 +89,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
 	genesis := config.Genesis.Block()
-	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule}
+	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint}
 	if err := terms.Recheck(store, st, log); err != nil {
 		return nil, err
 	}
@@ -198,7 +198,8 @@ func (s *Stages) work() {
 
 // progress gathers what is saved besides the blocks.
 func (s *Stages) progress() blockstore.Progress {
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: s.saver.Durable().UnruledFrom}
+	saved := s.saver.Durable()
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, RetiredUpTo: saved.RetiredUpTo}
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	s.liveness.Record(&p)

@@ -10,34 +10,57 @@ import (
 )
 
 // Retired lists the saved blocks that are signed with a key which the genesis does not list
-// for their height. A node has such blocks if it was late to learn of a rotation. It reads
-// nothing if the store's headers were verified under the same keys.
+// for their height. A node has such blocks if it was late to learn of a rotation. If the store's
+// headers were verified under the same keys, it reads only where such blocks have been before.
 //
-// If such a block is final, the genesis contradicts the chain, and the error wraps
-// blockstore.ErrIncompatible.
-func Retired(store Store, genesis *chain.Genesis) (retired []chain.Ref, _ error) {
+// If such a block is final, or the genesis merely lacks a rotation that the store has seen,
+// it is the genesis that is wrong, and the error wraps blockstore.ErrIncompatible.
+func Retired(store Store, genesis *chain.Genesis) ([]chain.Ref, error) {
 	p := store.Progress()
-	if p.HasKeysOf(genesis) {
-		return nil, nil
-	}
 	runs := slices.Concat(p.Earlier, p.Final)
-	for _, height := range keyBoundaries(runs, slices.Concat(p.Keys, genesis.Sequencers)) {
+	if p.HasKeysOf(genesis) {
+		return retiredUpTo(store, genesis, runs, p.RetiredUpTo)
+	}
+	if err := checkFinalKeys(store, genesis, runs, p.Keys); err != nil {
+		return nil, err
+	}
+	retired, err := retiredUpTo(store, genesis, runs, math.MaxUint64)
+	earlier := blockstore.Progress{Keys: p.Keys[:min(len(p.Keys), len(genesis.Sequencers))]}
+	if len(retired) > 0 && earlier.HasKeysOf(genesis) {
+		return nil, fmt.Errorf("%w: the genesis lacks the rotation at height %d, under which block %s was saved; "+
+			"use the newer --genesis, or to take the rotation back, list the earlier key again from that height",
+			blockstore.ErrIncompatible, p.Keys[len(earlier.Keys)].FromHeight, retired[0])
+	}
+	return retired, err
+}
+
+// checkFinalKeys fails if the genesis disowns a final header, which was verified under the former keys.
+func checkFinalKeys(store Store, genesis *chain.Genesis, runs []blockstore.Run, former []chain.Sequencer) error {
+	for _, height := range keyBoundaries(runs, slices.Concat(former, genesis.Sequencers)) {
 		entries, err := store.Entries(height, height)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if final, ok := markedAt(entries, height); ok {
 			entries = slices.DeleteFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() != final })
 		}
 		for _, e := range entries {
 			if genesis.VerifyHeader(e.Header) != nil {
-				return nil, fmt.Errorf("%w: block %s is final in the data directory, but is signed with a key that the genesis does not list for its height; "+
+				return fmt.Errorf("%w: block %s is final in the data directory, but is signed with a key that the genesis does not list for its height; "+
 					"check --genesis, or sync again into an empty --datadir", blockstore.ErrIncompatible, e.Header.Ref())
 			}
 		}
 	}
+	return nil
+}
+
+// retiredUpTo checks every header up to a height that is not in a run.
+func retiredUpTo(store Store, genesis *chain.Genesis, runs []blockstore.Run, height uint64) (retired []chain.Ref, _ error) {
 	for _, span := range Unsettled(runs) {
-		entries, err := store.Entries(span.First, span.Last)
+		if span.First > height {
+			break
+		}
+		entries, err := store.Entries(span.First, min(span.Last, height))
 		if err != nil {
 			return nil, err
 		}

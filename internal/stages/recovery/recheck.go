@@ -20,6 +20,8 @@ const recheckHeights = 4096
 type Terms struct {
 	Genesis *chain.Genesis
 	Rule    chain.Rule // may be nil
+	// Checkpoint vouches for the blocks up to it, if the rule can no longer be applied to them.
+	Checkpoint chain.Ref
 }
 
 // Record notes in the progress that the saved blocks meet the terms. Recheck has come first.
@@ -47,6 +49,9 @@ func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) 
 	}
 	p := saved
 	t.Record(&p)
+	for _, block := range retired {
+		p.RetiredUpTo = max(p.RetiredUpTo, block.Height)
+	}
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
 	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom
@@ -64,7 +69,8 @@ func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) 
 }
 
 // applyRule checks the saved blocks that may have been applied without the rule, as by
-// `tessel db import`, and returns marks for those that break it.
+// `tessel db import`, and returns marks for those that break it. It fails if one that was
+// applied has been pruned or damaged, unless the checkpoint vouches for it.
 func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) (marks []blockstore.Put, _ error) {
 	p := store.Progress()
 	if t.Rule == nil || p.UnruledFrom == math.MaxUint64 {
@@ -87,11 +93,17 @@ func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) 
 		}
 		for _, e := range entries {
 			h := e.Header
-			if h.Height < first || !e.Parts.Has(blockstore.Whole) || e.Parts.Has(blockstore.Invalid) {
+			if h.Height < first || e.Parts.Has(blockstore.Invalid) {
 				continue
 			}
 			broken, err := t.breaksRule(store, h)
+			_, gone := errors.AsType[*storage.LostPayload](err)
 			switch {
+			case gone && h.Height > t.Checkpoint.Height && wasApplied(p, e, applied):
+				return nil, fmt.Errorf("%w: block %s was applied without this node's rule, and has been pruned or damaged since; "+
+					"give a checkpoint that is known to meet the rule, at or above block %d, or sync again into an empty directory",
+					blockstore.ErrIncompatible, h.Ref(), max(h.Height, p.Applied))
+			case gone:
 			case err != nil:
 				return nil, err
 			case broken == nil:
@@ -106,12 +118,16 @@ func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) 
 	return marks, nil
 }
 
-// breaksRule gives no verdict on a block that has been pruned or damaged.
+// wasApplied reports whether the state may rest on a block whose payload is gone. A progress
+// without keys has been lost, and does not say that the block was spared the rule.
+func wasApplied(p blockstore.Progress, e blockstore.Entry, applied uint64) bool {
+	kept := e.Parts.Has(blockstore.Whole) || e.Parts.Has(blockstore.Final) // recovery undoes any other
+	return kept && e.Header.Height <= applied && len(p.Keys) > 0
+}
+
 func (t Terms) breaksRule(store storage.Store, h *chain.Header) (verdict, err error) {
 	b, err := storage.ReadBlock(store, h, blockstore.Payload)
-	if _, lost := errors.AsType[*storage.LostPayload](err); lost {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if err := b.Check(); err != nil {

@@ -51,6 +51,9 @@ type Progress struct {
 	// Keys are the sequencer keys under which every saved header was verified, or none if
 	// that is not known.
 	Keys []chain.Sequencer `json:",omitempty"`
+	// RetiredUpTo is the highest block that was ever dropped since its key had been retired.
+	// Damage to the log can undo a deletion, so Keys vouch for no header up to there.
+	RetiredUpTo uint64 `json:",omitempty"`
 	// UnruledFrom is the lowest height at which a block may have been applied without an
 	// embedder's rule. It is the highest number if none has been.
 	UnruledFrom uint64 `json:",omitempty"`
