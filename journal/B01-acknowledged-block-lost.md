@@ -19,7 +19,7 @@ The other acknowledgements were gone through too:
 | Acknowledgement | Found | Now |
 |---|---|---|
 | `admin_banPeer`, and `admin_addPeer`, which lifts a ban | replied before the save, and hid its failure | reply after it, or with its error |
-| `seal.GenerateKey` | did not sync the directory | does. This has no test, as it takes no file system that a test could fail |
+| `seal.GenerateKey` | did not sync the directory | does |
 | `dev_put` | named a block even after the sequencer had failed | is then an error. It only queues, and says so |
 | a segment | is never saved | unchanged: its success promises nothing |
 | package `client` | took replies that were not a node's | see [B13](B13-clients-and-tools.md) |
@@ -39,3 +39,14 @@ So do the outside check's `kills`, `full-disk` and `conflict`.
 
 A submission takes a commit longer, so blocks that are submitted one after another no longer share one. `tessel devnet --history 3000` started in 10 and 13 s, against 5 s, in two runs each on three shared cores.
 That compares whole builds, so it includes the commit's second fsync (B60). Each block also waits for one `tessel_status` before it is signed, and a certificate has a commit of its own. What those add to the lag has not been measured.
+
+## Review
+
+Someone who did not write the fix read every path by which a block or certificate is confirmed, and aimed tests at the doubtful ones. Nothing was found for blocks. Two faults were found for a certificate below the highest, and fixed:
+
+- While peers kept both lookups busy with old certificates, it was confirmed without being compared, so a conflict did not halt the node. A submitted one is now always read against its run (`stages.TestASubmittedCertificateIsCompared…`).
+- One that began a run of its own was confirmed before that was saved, so a power cut lost the conflict (`TestASubmittedCertificateBelowOneThatIsNotLinkedYetIsSaved`).
+
+It is still confirmed unread, on the strength of the higher one, if it is below the node's first header, or falls between runs while eight are waiting to be linked.
+
+The directory sync of `seal.GenerateKey` now has a test of the call, though not of a power cut. The altered `TestTheJournalShrinksWithFinality…` is as strict as before: the old one demanded the forgetting that was the bug.

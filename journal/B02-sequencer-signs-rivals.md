@@ -36,3 +36,18 @@ In a run by hand, a signer that made a block every 5 ms was killed together with
 
 `sequencer.Config` needs `Journal` or `NoJournal`, so the journal's two fsyncs are now in every block's lag by default; they have not been measured. `tessel_status` has three more fields.
 A sequencer does not start while its node is isolated, nor go on while the node knows a better header, even one whose block is lost for good. That takes an operator, and `AllowRivals`.
+
+## Review
+
+Someone who did not write the fix tried failovers, invalid blocks and streaming against a stand-in node. Four faults were found and fixed; their tests are in `sequencer/failover_test.go`.
+
+- Blocks that were signed while the node was down outweighed a standby's, so they were handed over and replaced those. Any better header than the last that was *handed over* now stops the sequencer,
+  and `Open` refuses to replace a block that is not in its journal.
+- A node that had just come back was trusted before it had heard a peer. The sequencer now waits up to 10 s for that, once after each outage. Then it goes on, or a node whose peers have left would stop the chain.
+- Once the node had found the journal's last block invalid, `Open` failed for good, even with `AllowRivals`. With that it now leaves the block behind.
+- A sequencer that had refused to sign went on streaming segments.
+
+By reading, and left as they are: a first peer that is stale or lying is believed, and a heavier header that leads nowhere stops the sequencer until finality passes its height or it is opened with `AllowRivals`.
+Only a key that the genesis lists for that height can sign one, but any peer can replay one from a lost branch to a node that lacks the branch.
+
+The two altered tests are stricter than before, since they can no longer skip themselves.

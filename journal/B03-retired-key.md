@@ -30,4 +30,14 @@ then at its exact tip, and not banned. It still fails on the old code.
 ## Cost
 
 Each saved progress is about 100 bytes longer for each key. The first start after a rotation checks a signature for each header above finality; this has not been timed.
-A node that is started with an outdated file by mistake drops the blocks of the new key if none is final yet, and must fetch them again.
+
+## Review
+
+Someone who did not write the fix removed every file of `blocks/`, and every pair of them, after a rotation, and read how the fix meets checkpoints and the floor of B08. Two faults were found and fixed:
+
+- With the index and the log that held the deletion both lost, the retired key's blocks came back, and the node answered from them. The progress now keeps the highest height that was ever dropped,
+  and each start checks the headers up to it that are not final (`node.TestARetiredKeysBlocksStayDroppedWhenTheRecordOfThatIsLost`).
+- An older genesis file, as after a deployment is rolled back, made the node delete blocks that it had confirmed. It now refuses that file (`TestAnOlderGenesisFileDeletesNoBlocks`).
+  A file that lists *another* key is still obeyed.
+
+The rewritten test is sound. The old one also demanded a lag of half a second, which has nothing to do with keys. The new one keeps the deadline for reaching the true chain, and adds that there is no ban.

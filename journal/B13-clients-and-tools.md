@@ -16,7 +16,7 @@ Nothing bounded the age of a proved block. Any JSON without an `error` counted a
   Within that age a liar can still choose the block: no proof says which is the latest.
 - Package `client` demands HTTP 200 and a result, or an error with a code, and that a certificate's reply names its block. A subscription likewise takes no other message for its start or for an event.
 - The progress in `blocks/` records from which height blocks may have been applied without a rule, as by a tool or a plain `tessel node`. A node with a rule applies it to those first.
-  It marks any that break it as invalid and leaves them, or refuses to start if one is final and applied. It cannot check blocks that have been pruned since, nor tell one rule from another.
+  It marks any that break it as invalid and leaves them, or refuses to start if one is final and applied.
 
 ## Tests
 
@@ -26,3 +26,12 @@ Their siblings are `TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized`, `client.
 ## Cost
 
 `tessel get` on a chain that has stopped, or with a wrong clock, needs `--max-age 0`. The first start with a rule reads every block that was applied without one, and answers nothing meanwhile; this has not been timed.
+
+## Review
+
+Someone who did not write the fix read the client's paths, and pruned or damaged blocks that had been applied without the rule. The node passed over those in silence, and recorded that all its blocks met the rule.
+It now refuses to start, unless its checkpoint is at or above them (`stages.TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt`, `node.TestABlockThatTheRuleCannotSeeNeedsACheckpoint`).
+So a pruned directory of a plain node needs a checkpoint before an embedder can take it over.
+
+Two limits remain, by reading. One rule is not told from another. And a stolen key that has been retired can sign a fresh header at an old height, which `tessel get` takes for the latest:
+a client cannot know that the chain has reached the rotation. Check the height that it prints, or ask by hash.

@@ -20,3 +20,8 @@ The first cases pass, simulated: `core.TestBugARetiredKeyFloodsTheWholeNetwork` 
 ## Cost
 
 None is expected, and none was measured. [The specification](../docs/protocol/relay.md) has both rules; no message has changed.
+
+## Review
+
+Someone who did not write the fix read each place where the relay admits something signed. The rule about the highest certificate covered headers only, so nodes that were catching up still passed on a retired key's segments.
+One rule now serves both (`relay.TestANodeThatIsCatchingUpRelaysNoSegmentBelowItsCertificate`, simulated).

@@ -30,3 +30,8 @@ the clocks are then stepped to the right time, and every node must be live.
 ## Cost
 
 None. Another implementation that keeps libp2p's own certificate still cannot use QUIC with a node whose clock is over an hour behind its own.
+
+## Review
+
+Someone who did not write the fix went through the former publisher's rule by reading, with a successor at the same height, one on a shorter branch, and replayed segments, and ran its test again. Nothing was found.
+A successor whose clock is behind is followed once it is higher on the chain, and a publisher that resigns wrongly takes over again with its next segment.
