@@ -113,10 +113,17 @@ func TestSentDataIsChargedOnceAndUntilItIsAcknowledged(t *testing.T) {
 
 func TestADownloadLeavesNextToNothingCharged(t *testing.T) {
 	testmark.Long(t) // the race detector takes ten times as long over its 300 MB
+	testDownloadIsReleased(t, 150)
+}
+
+// This is the one that the race detector sees.
+func TestAShortDownloadLeavesNextToNothingCharged(t *testing.T) { testDownloadIsReleased(t, 10) }
+
+func testDownloadIsReleased(t *testing.T, megabytes int) {
 	overBoth(t, func(t *testing.T, cfg Config) {
 		from, to := start(t, cfg), start(t, cfg)
 		p, _ := connect(from, to)
-		pour(from, to, p, 150, maxNoteBytes)
+		pour(from, to, p, megabytes, maxNoteBytes)
 		for _, h := range []*host{from, to} {
 			h.await("the account to empty", func() bool { return h.memory.used() < 64<<10 })
 			if used := h.memory.used(); used < 0 {
