@@ -17,7 +17,7 @@ and only a dialled one had room for an answer.
 - Each standing has a share, and gives way only while it is above that. Otherwise a crowd that got itself asked could hoard the budget for good, at the cost of every other peer.
 
 [The threat model](../docs/threat-model.md#the-budget-for-peers) has the figures. One limit is left, since memory must stay bounded: if over 32 peers that were all asked fill their reserves and
-the budget is full, they are judged by age again, and a slow inbound peer may be among those that go.
+the budget is full, they are judged by age again, and a slow inbound peer may be among those that go. That is [B141](B141-asked-crowd.md), which is open.
 
 ## Tests
 
@@ -29,3 +29,14 @@ the budget is full, they are judged by age again, and a slow inbound peer may be
 ## Cost
 
 A large message that comes in a stream is copied once more as its room doubles, which was not measured. The protocol now limits a frame of yamux to 64 KiB.
+
+## Review
+
+Someone who did not write the fix read it, and aimed tests at the choice of whom to end.
+
+- **The fix had made a new way to drop honest peers.** In a crowd, an inbound peer kept no reserve at all, which is less than a stranger. Ending a quiet peer frees 3 KB, so with 50 peers inside their reserves,
+  one overrun of the budget ended 40 quiet peers of 40. Every connection now keeps 48 KiB (`p2p.TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded`). The budget can be passed by that much for each inbound peer.
+- The limit that is left breaks promise 5, so it is now a bug with a test.
+
+The changed test is as strict: 640 KiB are charged the megabyte that four bytes were, and another test holds the four bytes. The new field of the harness changes nothing unless it is set.
+The changed entries of `lab/defences` were run, and each test fails without its defence.

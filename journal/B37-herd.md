@@ -27,3 +27,13 @@ Left running for 120 s, those got 583 blocks, and each got some. `e2e.TestAHerdT
 
 At the default `--memory` a node sends 60 full answers at a time, and 52 to slow peers. The rest wait, so a larger herd does not fill its downlinks.
 The effect of the smaller queue in yamux on speed was not measured. The simulator has no budget for peers, so it shows none of this.
+
+## Review
+
+Someone who did not write the fix read it, and aimed tests at the room for answers. Three faults were found and fixed, each with a test that failed before.
+
+- **The fix let a crowd stop all service to an honest peer.** A group that has just come was always next, so peers that dialled again for each answer took every place that fell free.
+  While room is short, a new group now waits behind the others (`serve.TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn`). The crowd can still slow others, which is [B140](B140-room-for-answers.md), and open.
+- A quick peer that asked less often than every 2 s was taken for slow, and then held to one answer in 5 s (`serve.TestAQuickPeerThatAsksSeldomIsNotTakenForSlow`).
+- All that a peer had ever taken counted as taken in the last 5 s, once it was sent another answer. The uplink then seemed busy, and peers that took nothing kept their room
+  (`p2p.TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy`). `lab/defences` now names that test, since it skipped the long one that it named.

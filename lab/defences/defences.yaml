@@ -655,13 +655,20 @@
   test: TestALongFrameOfYamuxEndsItsSender
 - name: Peers that do not take their answers give way to those that wait
   always: 'room >= fullRoomBytes'
-  test: TestTheLatestOfThePeersThatTakeNothingGiveWayWhenAnswersHaveNoRoom
+  test: TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy
 - name: An answer is begun only if there is room for it
   never: 'room < 0'
   test: TestAnswersStayWithinTheRoomThatTheEnvHas
 - name: A slow herd leaves room for quick peers
   never: 'c.slow && room < quickBytes'
   test: TestASlowHerdLeavesRoomForAQuickPeer
+- name: A crowd of peers cannot have quiet ones dropped
+  old: 'reserve = strangerReserveBytes'
+  new: 'reserve = 0'
+  test: TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded
+- name: A new group waits behind the others while answers have little room
+  never: 's.room() < quickBytes'
+  test: TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood

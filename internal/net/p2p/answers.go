@@ -40,7 +40,7 @@ func (c *conn) answers() (held int, taken int64) {
 // beginAnswer is called before an answer is queued for c.
 func (n *Network) beginAnswer(c *conn) {
 	if held, _ := c.answers(); held == 0 {
-		c.taking = taking{since: time.Now()}
+		c.taking.since, c.taking.owed = time.Now(), false
 	}
 	if !n.watchingAnswers {
 		n.watchingAnswers = true

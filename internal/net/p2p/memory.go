@@ -182,8 +182,8 @@ func (a *account) change(bytes int64, now time.Time) {
 	a.since = now.Add(-time.Duration(kept * float64(now.Sub(a.since))))
 }
 
-// worst is the account to end. It is nil if only the reserves of strangers and of dialled
-// peers have passed the budget, and the number of each is bounded.
+// worst is the account to end. It is nil if only what accounts keep even in a crowd has
+// passed the budget, and their number is bounded.
 func (b *memoryBudget) worst() *account {
 	var held, reserved [standings]int64
 	for a := range b.accounts {
@@ -209,14 +209,17 @@ func (b *memoryBudget) worst() *account {
 
 // longestHolder is the account of a standing with the greatest product of bytes and waiting time
 // above its reserve, if any. Honest data waits for about a round trip, and an attacker that
-// turns its own over as quickly is only filling the link. In a crowd, only dialled peers keep a reserve.
+// turns its own over as quickly is only filling the link. In a crowd, a peer that was not
+// dialled keeps only a stranger's reserve.
 func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) {
 	now, most := time.Now(), 0.0
 	for a := range b.accounts {
-		bytes, waited := a.held, now.Sub(a.since)+time.Millisecond
-		if a.dialled || !crowded {
-			bytes -= a.reserve()
+		reserve := a.reserve()
+		if crowded && !a.dialled {
+			// Defence: a crowd of peers cannot have quiet ones dropped.
+			reserve = strangerReserveBytes
 		}
+		bytes, waited := a.held-reserve, now.Sub(a.since)+time.Millisecond
 		// Defence: what has waited longest goes first, and not what is largest.
 		byteSeconds := float64(bytes) * waited.Seconds()
 		if a.standing == s && byteSeconds > most {

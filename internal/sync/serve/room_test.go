@@ -14,6 +14,8 @@ type smallEnv struct {
 	quick      *machine.Peer
 	queued     map[*machine.Peer]int
 	held, most int
+	brisk      *machine.Peer       // takes each in a moment
+	taken      func(*machine.Peer) // if set, hears of each answer that has been taken
 }
 
 const (
@@ -42,9 +44,16 @@ func (e *smallEnv) Send(p *machine.Peer, m wire.Message) {
 	e.queued[p] += size
 	e.held += size
 	e.most = max(e.most, e.held)
-	e.After(takeTime, func() {
+	took := takeTime
+	if p == e.brisk {
+		took = quickTime / 20
+	}
+	e.After(took, func() {
 		e.queued[p] -= size
 		e.held -= size
+		if e.taken != nil {
+			e.taken(p)
+		}
 	})
 }
 

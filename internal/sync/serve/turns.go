@@ -71,7 +71,10 @@ func (s *Server) next(now time.Time) *client {
 		if c.unsent > 0 {
 			c.unsent = s.env.Queued(c.peer, wire.Bulk)
 			total += c.unsent
-			c.slow = now.Sub(c.answeredAt) > quickTime
+			// A stream that is found empty may have been so for long.
+			if c.unsent > 0 && now.Sub(c.answeredAt) > quickTime {
+				c.slow = true
+			}
 		}
 		if now.Sub(c.answeredAt) < herdTimeout {
 			fresh += c.unsent
@@ -256,7 +259,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 		s.counters.Answers++
 		s.counters.BytesSent += uint64(size)
 		c.unsent += size
-		c.answeredAt = s.env.Now()
+		c.answeredAt, c.slow = s.env.Now(), false
 		s.env.Send(c.peer, answer)
 	}
 	now, work := s.env.Now(), max(size, plainBytes(answer))
