@@ -19,3 +19,7 @@ Each port has a key of its own. Both still follow from the node's key, so a rest
 ## Cost
 
 None, but that the one restart into this version does not reset the connections of the last.
+
+## Review
+
+Someone who did not write the fix looked for another socket with one of those keys, and found none. The host that dials back uses the same two ports, and so knows the same connections.

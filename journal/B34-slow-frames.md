@@ -19,3 +19,8 @@ Before anything is decoded, the frames and blocks are counted from their headers
 ## Cost
 
 The protocol has a new limit, which a compressor that splits its blocks finely must keep to. Eight times is a bound on the bytes to hash; decompressing them takes time on top, in proportion to them.
+
+## Review
+
+Someone who did not write the fix built frames of the shortest matches, which the new limit allows. The worst, of 132 KB, took 3.5 ms to decode, where a plain megabyte took 0.6 ms.
+That is six times for an answer, and a peer may send one for each request. For each byte on the wire it is 45 times, which the threat model no longer rules out. No break was found.

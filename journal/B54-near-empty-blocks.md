@@ -19,3 +19,7 @@ A request for 2,048 blocks takes 90 KB, and the fetcher opened up to 48 in one t
 ## Cost
 
 One peer supplies at most 16,384 blocks in a round trip. That was not measured on a long path.
+
+## Review
+
+Someone who did not write the fix read the paths by which a request is opened, and found no break. A peer whose last request is overdue gets one more whatever is open, but only once a minute, and that fits the queue.

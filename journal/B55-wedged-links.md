@@ -27,3 +27,8 @@ The first cases now pass: `datagram.TestBugALinkFallsBackWhenOnlyTheWayBackLoses
 ## Cost
 
 A peer that crashes twice in a row, each time within two minutes of being dialled, is then dialled over TCP, which is slower for as long as that connection lasts. The same can befall a young node whose own network fails.
+
+## Review
+
+Someone who did not write the fix had each way of a simulated link change at random between clear, lossy, dead, held up and too narrow, with history going both ways.
+None of 3,000 runs wedged. `datagram.TestHistoryArrivesHoweverThePathHasChanged` keeps 100 of them. The turn to TCP was only read, and its tests run.

@@ -19,3 +19,7 @@ A session over IPv6 gives a local address of that family.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read it, and found no break. An IPv4 peer of a socket with both families is not taken for one of IPv6, since its address is unmapped first.

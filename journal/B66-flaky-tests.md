@@ -27,3 +27,8 @@ before, and passed in all 5 after, in under 40 s.
 ## Cost
 
 None. The race detector no longer sees that download, but does see the one of 80 MB in `paths_test.go`.
+
+## Review
+
+Someone who did not write the fix checked the two changes to tests. The intruder sends the same frames, only faster, and the test's limits are as they were.
+The mark on the download was a loosening, since no test of what a download leaves charged then ran in a plain `go test` or under the race detector. A short one now does, beside it.
