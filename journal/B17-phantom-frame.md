@@ -12,7 +12,7 @@ and only a dialled one had room for an answer.
 
 ## Fix
 
-- A frame of yamux may have 64 KiB, as in libp2p. Room for a message is made as it arrives, and is what is charged.
+- A frame of yamux is read in parts of 64 KiB ([B150](B150-long-yamux-frames.md)). Room for a message is made as it arrives, and is what is charged.
 - Each account has a standing: a stranger, a peer that has not been asked, or one that has. They give way in that order, and the last keeps room for an answer.
 - Each standing has a share, and gives way only while it is above that. Otherwise a crowd that got itself asked could hoard the budget for good, at the cost of every other peer.
 
@@ -28,7 +28,7 @@ the budget is full, they are judged by age again, and a slow inbound peer may be
 
 ## Cost
 
-A large message that comes in a stream is copied once more as its room doubles, which was not measured. The protocol now limits a frame of yamux to 64 KiB.
+A large message that comes in a stream is copied once more as its room doubles, which was not measured.
 
 ## Review
 

@@ -651,8 +651,8 @@
   new: 'size'
   test: TestTheLengthOfAMessageTakesLittleMemory
 - name: The header of a frame cannot take more than a little memory
-  never: 'length > maxYamuxBodyBytes'
-  test: TestALongFrameOfYamuxEndsItsSender
+  never: 'm.remaining > maxYamuxPartBytes'
+  test: TestTheHeaderOfALongFrameOfYamuxTakesLittleMemory
 - name: Peers that do not take their answers give way to those that wait
   always: 'room >= fullRoomBytes'
   test: TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy

@@ -15,17 +15,21 @@ const (
 	// each of stream id and length. Only data has a body.
 	yamuxHeaderBytes = 12
 	yamuxTypeData    = 0
+	yamuxFlagsAt     = 3 // the byte that has all that are in use
+	yamuxLengthAt    = 8
+	// yamuxClosingFlags are FIN and RST, which belong to a frame's last part. SYN and ACK belong to its first.
+	yamuxClosingFlags = 4 | 8
 	// yamux keeps a body in a buffer whose size is a power of two.
 	yamuxFrameOverheadBytes = 32
-	// maxYamuxBodyBytes is the longest that libp2p sends. yamux makes room for a body when it has
-	// read the header, so a longer one would let twelve bytes take megabytes.
-	maxYamuxBodyBytes = 64 << 10
+	// maxYamuxPartBytes is the longest body that yamux is shown. It makes room for one when it has
+	// read the header, so twelve bytes could take megabytes. A peer may fill its window with one frame.
+	maxYamuxPartBytes = 64 << 10
 	// maxYamuxCopyBytes is how much of what the node writes may wait in yamux, which would take 2 MB.
 	// Each of our streams may be waiting for credit with a frame, and still leave room for another.
 	maxYamuxCopyBytes = 4 * yamuxFrameBytes
 )
 
-var errLongFrame = errors.New("announced a frame of yamux of over 64 KiB")
+var errLongFrame = errors.New("announced a frame of yamux that is longer than any window")
 
 // yamuxMeter keeps a TCP connection's account, by following the frames that pass
 // between Noise and yamux. One goroutine reads it, and another writes.
@@ -35,52 +39,74 @@ type yamuxMeter struct {
 	in, out atomic.Uint64
 	copies  *semaphore.Weighted // of maxYamuxCopyBytes
 
-	header    [yamuxHeaderBytes]byte
-	filled    int // of header
-	remaining int // of the body that is being read
+	frame     [yamuxHeaderBytes]byte // the header of what is left of the peer's frame, after this part
+	part      [yamuxHeaderBytes]byte // the header that yamux is given
+	unsent    []byte                 // of part
+	cut       bool                   // the peer's frame has a further part
+	remaining int                    // of this part's body
 }
 
+// Read gives yamux the peer's frames, with each long one cut into several.
 func (m *yamuxMeter) Read(b []byte) (int, error) {
 	if m.account.ended.Err() != nil {
 		return 0, net.ErrClosed
 	}
+	if len(m.unsent) == 0 && m.remaining == 0 {
+		if err := m.beginPart(); err != nil {
+			return 0, err
+		}
+	}
+	if len(m.unsent) > 0 {
+		n := copy(b, m.unsent)
+		m.unsent = m.unsent[n:]
+		return n, nil
+	}
+	n, err := m.readPeer(b[:min(len(b), m.remaining)])
+	m.remaining -= n
+	return n, err
+}
+
+func (m *yamuxMeter) readPeer(b []byte) (int, error) {
 	n, err := m.Conn.Read(b)
 	m.in.Add(uint64(n))
 	if n < min(len(b), paidFrameBytes) { // a tiny message of Noise costs what a tiny frame does
 		m.account.chargeFrames(1)
 	}
-	for rest := b[:n]; len(rest) > 0; {
-		body := min(m.remaining, len(rest))
-		m.remaining -= body
-		copied := copy(m.header[m.filled:], rest[body:])
-		m.filled += copied
-		rest = rest[body+copied:]
-		if m.filled == yamuxHeaderBytes {
-			if err := m.beginFrame(); err != nil {
-				m.account.close(err)
-				return 0, err
-			}
-		}
-	}
 	return n, err
 }
 
-// beginFrame charges for the whole body, for which yamux makes room at once.
-func (m *yamuxMeter) beginFrame() error {
-	m.filled = 0
-	if m.header[1] == yamuxTypeData {
-		length := binary.BigEndian.Uint32(m.header[8:])
-		// Defence: the header of a frame cannot take more than a little memory.
-		if length > maxYamuxBodyBytes {
+// beginPart charges for the part's whole body, for which yamux makes room at once.
+func (m *yamuxMeter) beginPart() error {
+	for filled := 0; !m.cut && filled < yamuxHeaderBytes; {
+		n, err := m.readPeer(m.frame[filled:])
+		if err != nil {
+			return err
+		}
+		filled += n
+	}
+	m.part, m.cut = m.frame, false
+	if m.frame[1] == yamuxTypeData {
+		length := binary.BigEndian.Uint32(m.frame[yamuxLengthAt:])
+		if length > maxWindow {
+			m.account.close(errLongFrame)
 			return errLongFrame
 		}
 		m.remaining = int(length)
 	}
+	// Defence: the header of a frame cannot take more than a little memory.
+	if m.remaining > maxYamuxPartBytes {
+		binary.BigEndian.PutUint32(m.part[yamuxLengthAt:], maxYamuxPartBytes)
+		binary.BigEndian.PutUint32(m.frame[yamuxLengthAt:], uint32(m.remaining-maxYamuxPartBytes))
+		m.part[yamuxFlagsAt] &^= yamuxClosingFlags
+		m.frame[yamuxFlagsAt] &= yamuxClosingFlags
+		m.remaining, m.cut = maxYamuxPartBytes, true
+	}
+	m.unsent = m.part[:]
 	if m.remaining < paidFrameBytes {
 		m.account.chargeFrames(1)
 	}
 	if m.remaining > 0 {
-		id := binary.BigEndian.Uint32(m.header[4:])
+		id := binary.BigEndian.Uint32(m.part[4:])
 		m.arrived(int64(id), inOrder, int64(m.remaining), yamuxFrameOverheadBytes+1<<bits.Len(uint(m.remaining-1)))
 	}
 	return nil

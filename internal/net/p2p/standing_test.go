@@ -1,7 +1,10 @@
 package p2p
 
 import (
+	"crypto/rand"
 	"encoding/binary"
+	"io"
+	"net"
 	"runtime"
 	"slices"
 	"testing"
@@ -131,11 +134,44 @@ func TestTheLengthOfAMessageTakesLittleMemory(t *testing.T) {
 func TestALongFrameOfYamuxEndsItsSender(t *testing.T) {
 	cfg := Config{NoUDP: true}
 	victim := start(t, cfg)
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxYamuxBodyBytes+1)
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxWindow+1)
 	c := intrude(t, cfg, victim)
 	victim.await("the peer", func() bool { return len(victim.peers) == 1 }) // or the machine never hears of it
 	c.yamux.Conn.Write(header)
 	victim.await("the end", func() bool { return victim.dropped == errLongFrame.Error() })
+}
+
+func TestTheHeaderOfALongFrameOfYamuxTakesLittleMemory(t *testing.T) {
+	cfg := Config{NoUDP: true}
+	victim := start(t, cfg)
+	intrude(t, cfg, victim).yamux.Conn.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxWindow))
+	victim.await("room to be made", func() bool { return victim.memory.used() >= maxYamuxPartBytes })
+	if used := victim.memory.used(); used >= 2*maxYamuxPartBytes {
+		t.Errorf("%d bytes are held", used)
+	}
+}
+
+// js-libp2p sends as much in one frame as its window allows.
+func TestALongFrameOfYamuxIsReadInPartsThatMeanTheSame(t *testing.T) {
+	const syn, fin, ping = 1, 4, 2
+	frame := func(kind, flags byte, body []byte) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{0, kind, 0, flags, 0, 0, 0, 7}, uint32(len(body))), body...)
+	}
+	body := make([]byte, 2*maxYamuxPartBytes+5)
+	rand.Read(body)
+	after := slices.Concat(frame(ping, syn, nil), frame(yamuxTypeData, syn|fin, body[:maxYamuxPartBytes]))
+	peer, socket := net.Pipe()
+	go func() {
+		peer.Write(slices.Concat(frame(yamuxTypeData, syn|fin, body), after))
+		peer.Close()
+	}()
+	got, err := io.ReadAll(&yamuxMeter{Conn: socket, unread: newUnread(newMemoryBudget(0).open(false))})
+	socket.Close()
+	parts := slices.Collect(slices.Chunk(body, maxYamuxPartBytes))
+	want := slices.Concat(frame(yamuxTypeData, syn, parts[0]), frame(yamuxTypeData, 0, parts[1]), frame(yamuxTypeData, fin, parts[2]), after)
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("yamux read %d bytes, which should be %d and the same: %v", len(got), len(want), err)
+	}
 }
 
 func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {

@@ -1,0 +1,23 @@
+# B150. A peer built on js-libp2p was dropped when it sent a large message over TCP
+
+## How it showed
+
+`.ci/second-client` failed after [B17](B17-phantom-frame.md) was fixed: the node closed the JavaScript client's connection at its first message of over 64 KiB.
+
+## Cause
+
+That fix ended any peer that sent a frame of yamux with over 64 KiB, which is the most that go-libp2p sends. yamux has no such limit, and js-libp2p fills its whole window with one frame.
+
+## Fix
+
+The meter between Noise and yamux cuts a long frame into frames of 64 KiB as it arrives, so a header still takes no more memory than that. Only a frame longer than any window, 24 MiB, ends its sender.
+
+## Tests
+
+`TestALongFrameOfYamuxIsReadInPartsThatMeanTheSame` and `TestTheHeaderOfALongFrameOfYamuxTakesLittleMemory`. `.ci/second-client`, which is the first case, passes.
+
+`TestALongFrameOfYamuxEndsItsSender` was altered, as it required this bug. Its frame is now one byte over the largest window, and the second test above holds the bound on memory that it stood for.
+
+## Cost
+
+None known; speed was not measured. The protocol's limit of 64 KiB is gone again.
