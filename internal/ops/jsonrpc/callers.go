@@ -204,22 +204,34 @@ func (t *callerTable) victimFor(needy *conn) (worst *conn) {
 	return worst
 }
 
-// hoarderFor finds a connection to close if others than needy hold too much memory of some
-// kind between them. Of the caller that holds most, it picks the one with most of that kind.
+// hoarderFor finds a connection to close if others than needy hold too much memory of some kind
+// between them. Of the caller that holds most of that kind, it picks the one with most.
 func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int) (worst *conn) {
-	total, most := 0, 0
-	for c := range t.holders {
-		bytes := min(c.entry.counted, ofKind(c)-freeBytes)
-		if c == needy || bytes <= 0 {
-			continue
+	hoard := func(c *conn) int {
+		if c == needy {
+			return 0
 		}
-		total += bytes
-		if worst == nil || ranksWorse(c, worst, cmp.Or(c.caller.bytes-worst.caller.bytes, bytes-most)) {
-			worst, most = c, bytes
+		return min(c.entry.counted, ofKind(c)-freeBytes)
+	}
+	total, byCaller := 0, map[*caller]int{}
+	for c := range t.holders {
+		if bytes := hoard(c); bytes > 0 {
+			total += bytes
+			byCaller[c.caller] += bytes
 		}
 	}
 	if total <= t.maxBytes/parkedShare {
 		return nil
+	}
+	most := 0
+	for c := range t.holders {
+		bytes := hoard(c)
+		if bytes <= 0 {
+			continue
+		}
+		if worst == nil || ranksWorse(c, worst, cmp.Or(byCaller[c.caller]-byCaller[worst.caller], bytes-most)) {
+			worst, most = c, bytes
+		}
 	}
 	return worst
 }

@@ -184,3 +184,22 @@ func TestStalledUploadsOfManyAddressesGiveWayToOneThatHoldsMore(t *testing.T) {
 	}
 	f.hear(proxied, call("repeat", "null"), `"result"`)
 }
+
+// What the honest address holds most of is its query. Closing its subscriber would free next to nothing.
+func TestAQueryDisplacesHoardersAndNotAModestSubscriberAtItsOwnAddress(t *testing.T) {
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxBytes = 8 << 20
+	f.server.callers.mu.Unlock()
+	modest := f.dial()
+	f.hear(modest, call("sub", `{"n":20000}`), `"result":1`)
+	waiting := f.waitForEver()
+	for host := range 30 {
+		_, _ = io.WriteString(f.connectFrom(byte(2+host)), rawPost("", call("wait", `{"n":270000}`)))
+		f.await("it to wait", func() bool { return waiting() == host+1 })
+	}
+	if _, reply := f.exchange(f.connectFrom(1), rawPost("", repeat(1<<20))); !strings.Contains(reply, "result") {
+		t.Errorf("a large query got %.200s", reply)
+	}
+	f.hear(modest, call("repeat", "null"), `"result"`)
+}
