@@ -152,11 +152,7 @@ func (c *conn) finish() {
 
 // hungUp looks, without reading or waiting, whether the caller has gone.
 func (c *conn) hungUp() (gone bool) {
-	err := c.raw.Control(func(fd uintptr) {
-		var one [1]byte
-		n, _, err := unix.Recvfrom(int(fd), one[:], unix.MSG_PEEK)
-		gone = n <= 0 && !wouldBlock(err)
-	})
+	err := c.raw.Control(func(fd uintptr) { gone = hasEnded(int(fd)) })
 	return gone || err != nil
 }
 
