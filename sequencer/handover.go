@@ -60,11 +60,13 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 // awaitNode is planStart, tried for a few seconds.
 func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Status, []entry, error) {
 	for deadline := time.Now().Add(patience); ; {
+		var unadopted []entry
 		status, err := s.cfg.Node.Status(ctx)
-		if err != nil {
-			return status, nil, err
+		if err == nil {
+			unadopted, err = s.planStart(ctx, status, last)
+		} else if errors.Is(err, api.ErrNotLive) { // it is still starting
+			err = fmt.Errorf("%w: %w", ErrNodeBehind, err)
 		}
-		unadopted, err := s.planStart(ctx, status, last)
 		if !errors.Is(err, ErrNodeBehind) || time.Now().After(deadline) {
 			return status, unadopted, err
 		}

@@ -24,6 +24,7 @@ import (
 type moodyNode struct {
 	*fakeNode
 	down   bool
+	starts time.Time // until which it refuses every call
 	report func(*api.Status)
 }
 
@@ -32,6 +33,9 @@ var errDown = errors.New("connection refused")
 func (n *moodyNode) Status(ctx context.Context) (api.Status, error) {
 	if n.down {
 		return api.Status{}, errDown
+	}
+	if time.Now().Before(n.starts) {
+		return api.Status{}, api.ErrNotLive.With("starting")
 	}
 	status, err := n.fakeNode.Status(ctx)
 	if n.report != nil {
@@ -131,6 +135,18 @@ func TestOpenWaitsForAnIsolatedNodeUnlessRivalsAreAllowed(t *testing.T) {
 		r.cfg.AllowRivals = true
 		r.open()
 		r.seal(r.build())
+	})
+}
+
+func TestOpenTakesANodeThatIsStartingForOneThatIsBehind(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		r.check(r.Close())
+		node.starts = time.Now().Add(15 * time.Second)
+		if _, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
+			r.Fatal(err)
+		}
+		r.open()
 	})
 }
 
