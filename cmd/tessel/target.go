@@ -13,11 +13,12 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 )
 
-// callTimeout is far above what a healthy node takes, and below a person's patience.
-const callTimeout = 10 * time.Second
+// callTimeout is far above what a healthy node takes, and lets one that is starting say so.
+const callTimeout = rpc.StartWait + 3*time.Second
 
 // target is the flags that say which node a command is about.
 type target struct {

@@ -12,9 +12,9 @@ import (
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 )
 
-// startWait is how long a call waits for a node that is starting. An ordinary start takes
+// StartWait is how long a call waits for a node that is starting. An ordinary start takes
 // less, and so refuses nobody. One that replays its blocks can take hours.
-const startWait = 10 * time.Second
+const StartWait = 10 * time.Second
 
 const startingReason = "starting: the node is opening its disk and recovering what it had saved"
 
@@ -46,7 +46,7 @@ func (s *Server) awaitBegin(ctx context.Context) error {
 	if s.hasBegun() {
 		return nil
 	}
-	waiting, cancel := context.WithTimeout(ctx, startWait-jsonrpc.Slept(ctx))
+	waiting, cancel := context.WithTimeout(ctx, StartWait-jsonrpc.Slept(ctx))
 	defer cancel()
 	_ = jsonrpc.Wait(waiting, s.begun) // either way, look once more
 	if !s.hasBegun() {
