@@ -47,9 +47,12 @@ func main() {
 		gologshim.SetDefaultHandler(slog.DiscardHandler)
 	}
 	args := asFlags(os.Args[1:])
-	if err := run(ctx, args, os.Stdout); err != nil {
-		os.Exit(reportFailure(err, args, os.Stderr))
+	stderr, code := &logWriter{out: os.Stderr}, 0
+	if err := run(ctx, args, os.Stdout, stderr); err != nil {
+		code = reportFailure(err, args, stderr)
 	}
+	stderr.flush()
+	os.Exit(code)
 }
 
 // asFlags accepts `help [COMMAND]` and `version`, which people try first.
@@ -63,9 +66,9 @@ func asFlags(args []string) []string {
 	return args
 }
 
-// run gives a command's Run method its choice of the context, the output, the
+// run gives a command's Run method its choice of the context, the output, the log's writer, the
 // parsed command line and the sources of its settings.
-func run(ctx context.Context, args []string, out io.Writer) error {
+func run(ctx context.Context, args []string, out io.Writer, stderr *logWriter) error {
 	sources := new(sources)
 	parser := kong.Must(new(commands),
 		kong.Name("tessel"),
@@ -75,7 +78,7 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
 		kong.Writers(out, os.Stderr),
 		kong.Resolvers(sources),
-		kong.Bind(sources),
+		kong.Bind(sources, stderr),
 		kong.BindFor(ctx),
 		kong.BindFor(out),
 	)

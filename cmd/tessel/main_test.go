@@ -35,7 +35,7 @@ func newShell(t *testing.T) shell {
 // run returns the output, followed by any error.
 func (s shell) run(line string) string {
 	var out strings.Builder
-	if err := run(s.Context(), strings.Fields(line), &out); err != nil {
+	if err := run(s.Context(), strings.Fields(line), &out, &logWriter{out: os.Stderr}); err != nil {
 		out.WriteString("error: " + err.Error())
 	}
 	return out.String()
@@ -78,7 +78,7 @@ func (s shell) node(datadir, flags string) string {
 	s.Cleanup(func() { stop(); running.Wait() })
 	running.Go(func() {
 		line := "node --log-level error --rpc off --memory 64MiB --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --datadir " + datadir + " " + flags
-		if err := run(ctx, strings.Fields(line), nil); err != nil {
+		if err := run(ctx, strings.Fields(line), nil, &logWriter{out: os.Stderr}); err != nil {
 			s.Error(err)
 		}
 	})

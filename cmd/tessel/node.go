@@ -22,7 +22,7 @@ func (*nodeCommand) Help() string {
 		"It exits with 78 for bad settings, 73 for a full disk, 74 for a failing disk, 75 if its port or directory is in use, and otherwise 1."
 }
 
-func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
+func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -34,11 +34,12 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources) error {
 	}
 	cfg.TuneRuntime()
 	var screen *screen
-	cfg.Log = c.logger(os.Stderr)
+	cfg.Log = c.logger(stderr)
 	if c.LogFormat == "text" && isTerminal(os.Stderr) {
-		screen = newScreen(os.Stderr)
+		screen = newScreen(stderr)
 		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
 	}
+	stderr.dropped = func(lines int) { cfg.Log.Warn("some of the log was dropped, because nothing read it", "lines", lines) }
 	for _, name := range from.strayVariables() {
 		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
 	}
