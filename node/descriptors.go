@@ -13,12 +13,20 @@ const (
 	reservedDescriptors = 4096
 	// Under a limit too low for that, callers still get one in leastCallerShare.
 	leastCallerShare = 8
+	// peerDescriptors of the reserved ones are for sockets that peers open.
+	peerDescriptors = 1024 + 512
 )
 
 // callersPartOf is how many of the process's descriptors all callers together may hold.
 func callersPartOf(limit int) int { return max(limit-reservedDescriptors, limit/leastCallerShare) }
 
-func (n *Node) descriptorsForCallers() int {
+// peersPartOf is how many sockets peers may open. Under a low limit it shrinks with the stores' part.
+func peersPartOf(limit int) int {
+	return (limit - callersPartOf(limit)) * peerDescriptors / reservedDescriptors
+}
+
+// descriptorLimit is the process's limit on open files.
+func (n *Node) descriptorLimit() int {
 	files := syscall.Rlimit{Cur: reservedDescriptors}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // if it fails, callers get little
 	limit := int(min(files.Cur, math.MaxInt32))
@@ -26,5 +34,5 @@ func (n *Node) descriptorsForCallers() int {
 		n.cfg.Log.Warn("the limit on open files is too low for a large state and many peers; raise it with ulimit -n or LimitNOFILE",
 			"limit", limit, "advised", 4*reservedDescriptors)
 	}
-	return callersPartOf(limit)
+	return limit
 }

@@ -95,20 +95,25 @@ func (n *Node) open() error {
 	if err != nil {
 		return configError{err}
 	}
-	portsErr := n.openPorts()
-	server, stopPorts := n.servePorts()
-	n.onClose(stopPorts)
-	if err := n.openDisk(&policies); err != nil {
+	descriptors := n.descriptorLimit()
+	// The ports come after the lock, or of two nodes that start together each could get one.
+	var server *rpc.Server
+	var stopPorts func()
+	err = n.openDisk(&policies, func() error {
+		if err := n.openPorts(); err != nil {
+			return configError{err}
+		}
+		server, stopPorts = n.servePorts(callersPartOf(descriptors))
+		n.onClose(stopPorts)
+		return nil
+	})
+	if err != nil {
 		return err
-	}
-	// If a node runs already, that its directory is in use says more than that its port is.
-	if portsErr != nil {
-		return configError{portsErr}
 	}
 	n.network, err = p2p.Listen(p2p.Config{
 		Key: cfg.Key, Listen: listen, Advertise: policies.Peers.Advertise, Allow: cfg.AllowNet,
 		NoUDP: cfg.NoUDP, NoTCP: cfg.NoTCP, NoDatagrams: cfg.NoDatagrams, PortMapping: cfg.PortMapping,
-		MemoryBytes: cfg.peerBytes(), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
+		MemoryBytes: cfg.peerBytes(), InboundSockets: peersPartOf(descriptors), ListenUDP: seams.Of(cfg).ListenUDP, Log: cfg.Log,
 	})
 	if err != nil {
 		return configError{err}
@@ -126,20 +131,25 @@ func (n *Node) open() error {
 	select {
 	case <-n.core.Stages.View().Recovered():
 	case <-n.ctx.Done():
-		return context.Cause(n.ctx)
+	}
+	n.network.Call(func() {}) // recovery also ends by failing, which is told later in the same turn
+	if err := context.Cause(n.ctx); err != nil {
+		return err
 	}
 	return n.serve(server, stopPorts)
 }
 
 // openDisk opens the block store first: it takes the lock, and checks that the
-// directory is this chain's.
-func (n *Node) openDisk(policies *core.Config) error {
+// directory is this chain's. Locked is called before anything that may take long.
+func (n *Node) openDisk(policies *core.Config, locked func() error) error {
 	cfg, fs := &n.cfg, seams.Of(&n.cfg).FS
 	genesis := cfg.Genesis.Block().Header.Ref()
 	if err := durable.MakeDir(fs, cfg.DataDir); err != nil {
 		return configError{fmt.Errorf("cannot use %s as the data directory: %w", cfg.DataDir, err)}
 	}
-	store, err := blockstore.Open(blockstore.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done()})
+	store, err := blockstore.Open(blockstore.Options{
+		FS: fs, Dir: fs.PathJoin(cfg.DataDir, BlocksDir), Genesis: genesis.Hash, Log: cfg.Log, Stopping: n.ctx.Done(), Locked: locked,
+	})
 	if err != nil {
 		return err
 	}

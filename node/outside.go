@@ -20,14 +20,14 @@ import (
 	"github.com/tessel-network/tessel/internal/util/version"
 )
 
-// servePorts answers on the ports from the very start, so that a supervisor sees the node
+// servePorts answers on the ports from the start, so that a supervisor sees the node
 // alive however long it takes to recover. Calls wait for serve. The result may be called twice.
-func (n *Node) servePorts() (server *rpc.Server, stop func()) {
+func (n *Node) servePorts(descriptors int) (server *rpc.Server, stop func()) {
 	server = rpc.New(rpc.Config{
 		Backend:     n,
 		Cores:       n.cfg.Cores,
 		MemoryBytes: n.cfg.MemoryBytes,
-		Descriptors: n.descriptorsForCallers(),
+		Descriptors: descriptors,
 		WithPeers:   n.orderPeers,
 		More:        seams.Of(&n.cfg).Methods,
 		Origins:     n.cfg.RPCOrigins,

@@ -1,19 +1,29 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/http"
 	"net/netip"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.T) {
@@ -21,7 +31,7 @@ func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.
 	opening, opened := make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(opening) })
 	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if strings.Contains(op.Path, BlocksDir) {
+		if strings.Contains(op.Path, BlocksDir+"/") && op.Kind != errorfs.OpLock {
 			reached()
 			<-opened
 		}
@@ -74,6 +84,72 @@ func TestANodeOnAMachineWithoutAddressesStillHasOne(t *testing.T) {
 	for _, own := range [][]net.Addr{nil, {linkLocal}} {
 		if got := spellOut(netip.MustParseAddrPort("0.0.0.0:7340"), own); len(got) != 1 {
 			t.Errorf("with %v it has %v", own, got)
+		}
+	}
+}
+
+type unreadableStore struct{ storage.Store }
+
+func (unreadableStore) Diff(chain.Ref) (*chain.Diff, error) { return nil, syscall.EIO }
+
+// slowEnv lets other goroutines run in the middle of a turn.
+type slowEnv struct{ machine.Env }
+
+func (e slowEnv) After(d time.Duration, f func()) machine.Timer {
+	time.Sleep(10 * time.Millisecond)
+	return e.Env.After(d, f)
+}
+
+// A node that went on to let calls through would report a lower head than it had before.
+func TestAStartWhoseReplayFailsIsAnError(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	first := run(t, config(disk))
+	newOutsideChain(t, first).growTo(3)
+	first.Close()
+	if err := disk.RemoveAll("/var/tessel/state"); err != nil {
+		t.Fatal(err)
+	}
+	cfg := config(disk)
+	seams.Of(&cfg).Policies = func(c *core.Config, _ *p2p.Network) { c.Store = unreadableStore{c.Store} }
+	seams.Of(&cfg).Machine = func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
+		return honest(slowEnv{env})
+	}
+	n, err := Start(cfg)
+	if err == nil {
+		t.Errorf("it started, with the head %v", n.Status().Head)
+		n.Close()
+	} else if !errors.Is(err, syscall.EIO) {
+		t.Error(err)
+	}
+}
+
+// Each needs the lock and the port, so neither may get one while the other has the other.
+func TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns(t *testing.T) {
+	t.Parallel()
+	for range 20 {
+		free, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		free.Close()
+		dir := t.TempDir()
+		var nodes [2]*Node
+		var errs [2]error
+		var both sync.WaitGroup
+		for i := range nodes {
+			cfg := config(vfs.Default)
+			cfg.DataDir, cfg.RPC = dir, free.Addr().String()
+			both.Go(func() { nodes[i], errs[i] = Start(cfg) })
+		}
+		both.Wait()
+		running := cmp.Or(nodes[:]...)
+		if running == nil {
+			t.Fatal(errs)
+		}
+		running.Close()
+		if !errors.Is(errors.Join(errs[:]...), blockstore.ErrLocked) {
+			t.Fatal(errs)
 		}
 	}
 }

@@ -51,6 +51,9 @@ type Config struct {
 	// MemoryBytes is what all connections together may make the node hold. Less
 	// than 96 MiB counts as that.
 	MemoryBytes int
+	// InboundSockets bounds the TCP sockets that others open, in a handshake or after it. Zero
+	// leaves that to the limits on handshakes and connections.
+	InboundSockets int
 	// ListenUDP, if set, opens one socket for all of QUIC, dials included.
 	ListenUDP func(netip.AddrPort) (net.PacketConn, error)
 	Log       *slog.Logger

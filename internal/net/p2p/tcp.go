@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,7 +28,7 @@ const unsentBytes = 32 << 10
 
 // listenTCP adds libp2p's TCP with Noise and yamux, for where UDP is blocked.
 func (n *Network) listenTCP(connections *swarm.Swarm, key crypto.PrivKey) error {
-	n.tcp = &gatedUpgrader{gate: n.gate}
+	n.tcp = &gatedUpgrader{gate: n.gate, maxSockets: n.cfg.InboundSockets}
 	t, err := n.newTCPTransport(key, connections.ResourceManager(), n.tcp)
 	if err != nil {
 		return err
@@ -111,6 +112,16 @@ type gatedUpgrader struct {
 	libp2ptransport.Upgrader
 	gate       *gate
 	handshakes places
+	maxSockets int          // zero for no limit
+	sockets    atomic.Int32 // accepted, and not yet closed
+}
+
+// enter is the gate's, for a socket that has just been accepted.
+func (u *gatedUpgrader) enter(c manet.Conn) (leave func(), ok bool) {
+	if u.maxSockets > 0 && int(u.sockets.Load()) >= u.maxSockets {
+		return nil, false
+	}
+	return u.gate.enter(addrPortOf(c.RemoteAddr()).Addr(), true, &u.handshakes)
 }
 
 func (u *gatedUpgrader) GateMaListener(l manet.Listener) libp2ptransport.GatedMaListener {
@@ -128,13 +139,15 @@ func (l gatedListener) Accept() (manet.Conn, network.ConnManagementScope, error)
 		if err != nil {
 			return nil, nil, err
 		}
-		leave, ok := l.upgrader.gate.enter(addrPortOf(c.RemoteAddr()).Addr(), true, &l.upgrader.handshakes)
+		leave, ok := l.upgrader.enter(c)
 		if !ok {
 			c.Close()
 			scope.Done()
 			continue
 		}
 		gated := &gatedSocket{tcpSocket: c.(tcpSocket), left: make(chan struct{})}
+		l.upgrader.sockets.Add(1)
+		gated.closed = sync.OnceFunc(func() { l.upgrader.sockets.Add(-1) })
 		gated.leave = sync.OnceFunc(func() {
 			leave()
 			close(gated.left)
@@ -162,9 +175,10 @@ type tcpSocket interface {
 // since libp2p would answer any number of proposals.
 type gatedSocket struct {
 	tcpSocket
-	leave func()
-	left  chan struct{}
-	read  int
+	leave  func()
+	left   chan struct{}
+	closed func()
+	read   int
 }
 
 func (s *gatedSocket) Read(b []byte) (int, error) {
@@ -180,5 +194,6 @@ func (s *gatedSocket) Read(b []byte) (int, error) {
 
 func (s *gatedSocket) Close() error {
 	defer s.leave()
+	defer s.closed()
 	return s.tcpSocket.Close()
 }

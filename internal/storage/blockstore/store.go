@@ -62,6 +62,8 @@ type Options struct {
 	SegmentBytes int // default 64 MiB
 	// Stopping, once closed, has reads that need a long scan fail with context.Canceled.
 	Stopping <-chan struct{}
+	// Locked, if set, is called once Open has the lock and before it reads anything. An error is Open's.
+	Locked func() error
 }
 
 // Store is the block store. It is safe for concurrent use.
@@ -102,6 +104,12 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s %w (%v): stop the node that is using this data directory, or choose another with --datadir", o.Dir, ErrLocked, err)
+	}
+	if o.Locked != nil {
+		if err := o.Locked(); err != nil {
+			_ = lock.Close() // nothing was written
+			return nil, err
+		}
 	}
 	s := &Store{
 		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
