@@ -280,3 +280,19 @@ func TestANodeThatIsCatchingUpRelaysNoSegmentBelowItsCertificate(t *testing.T) {
 		}
 	}
 }
+
+// It fails only under the race detector.
+func TestABlockMayBeSubmittedWhileItIsBeingAssembled(t *testing.T) {
+	n := newWorld(t).newNode()
+	b, peer := n.w.sign(tiny), n.stranger()
+	n.PublishSegment(b.segments[0])
+	peer.say(&wire.Announce{Header: b.Header})
+	for range 10_000 {
+		if n.w.run(ms / 10); n.jobs > 0 {
+			n.publishHeader(b)
+			n.w.run(flight)
+			return
+		}
+	}
+	t.Fatal("the block was never assembled")
+}

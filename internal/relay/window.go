@@ -367,7 +367,8 @@ func (w *window) assemble(a *attempt) {
 	var err error
 	// Joining and hashing takes about a third as long as decoding.
 	job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: a.header.PayloadBytes() / 3}}
-	job.Run = func() { block, err = segment.Assemble(a.header, segments) }
+	header := a.header // Saved may set it again while the job runs
+	job.Run = func() { block, err = segment.Assemble(header, segments) }
 	w.env.Do(job, func() {
 		if err == nil {
 			_, err = w.chain.OfferBlock(block)

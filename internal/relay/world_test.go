@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -182,6 +183,7 @@ type node struct {
 	withholds func(*segment.Chunk) bool
 
 	certificate *chain.Certificate
+	jobs        int // under way
 }
 
 // end is a node's side of a connection.
@@ -299,9 +301,14 @@ func (n *node) Recall(p *machine.Peer, _ wire.Stream, match func(wire.Message) b
 	}
 }
 
+// Do runs a job beside the policy, as a real node does, so that the race detector sees what they share.
 func (n *node) Do(job machine.Job, done func()) {
+	var running sync.WaitGroup
+	running.Go(job.Run)
+	n.jobs++
 	n.w.after(ms, func() {
-		job.Run()
+		running.Wait()
+		n.jobs--
 		done()
 	})
 }

@@ -1,0 +1,22 @@
+# B100. A job that assembled a block read what the relay was writing
+
+## How it showed
+
+`sequencer.TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain` failed now and then under `-race`.
+
+## Cause
+
+The job read the attempt's header on a worker. If the same block was submitted or saved meanwhile, the policy set that field again. Both headers have one hash, so no wrong block came of it.
+
+## Fix
+
+The job is given the header when it starts.
+
+## Tests
+
+`relay.TestABlockMayBeSubmittedWhileItIsBeingAssembled` fails without the fix, under `-race` only. **The relay's test world was altered:** it now runs each job on a goroutine of its own, so that
+the detector sees any such sharing. A job still ends at the same simulated time. The first case was run again 40 times under `-race`, and passed.
+
+## Cost
+
+None.
