@@ -148,35 +148,50 @@ func TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch(t *testing
 	tr, tip := newTree(r)
 	var trunk []*signed
 	for i := range 16 {
-		state := maps.Clone(tip.state)
 		var writes []chain.Write
 		for _, k := range tr.random.Perm(24)[:15] {
 			w := chain.Write{Key: []byte{byte(k)}}
-			delete(state, string(w.Key))
 			if (i+k)%7 > 0 {
 				w.Value = bytes.Repeat([]byte{byte(i), byte(k)}, 32_000)
-				state[string(w.Key)] = w.Value
 			}
 			writes = append(writes, w)
 		}
-		diff := chain.NewDiff(writes)
-		sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{Parent: tip.Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state)})
-		r.check(err)
-		tip = &signed{sealed.Block, state}
-		tr.blocks[tip.hash()], trunk = tip, append(trunk, tip)
+		tip = tr.signWrites(tip, writes)
+		trunk = append(trunk, tip)
 	}
 	give(r, trunk...)
-	var mirrors []*mirror
-	for range 3 {
-		mirrors = append(mirrors, tr.mirror(r.changes(api.Filter{}), api.Filter{}, tip))
+	tr.reorgUnder(3, tip, tr.sign(trunk[1], 1, 100)[0])
+}
+
+func (tr *tree) signWrites(parent *signed, writes []chain.Write) *signed {
+	state := maps.Clone(parent.state)
+	for _, w := range writes {
+		delete(state, string(w.Key))
+		if w.Value != nil {
+			state[string(w.Key)] = w.Value
+		}
 	}
-	rival := give(r, tr.sign(trunk[1], 1, 100)...)
+	diff := chain.NewDiff(writes)
+	sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(seal.Draft{Parent: parent.Header, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.Root(state)})
+	tr.check(err)
+	block := &signed{sealed.Block, state}
+	tr.blocks[block.hash()] = block
+	return block
+}
+
+// reorgUnder has subscribers to every key follow the node from its tip to a rival.
+func (tr *tree) reorgUnder(subscribers int, tip, rival *signed) {
+	var mirrors []*mirror
+	for range subscribers {
+		mirrors = append(mirrors, tr.mirror(tr.changes(api.Filter{}), api.Filter{}, tip))
+	}
+	give(tr.rig, rival)
 	// All must read at once, and a mirror may fail only on the test's goroutine.
 	var reading sync.WaitGroup
 	for _, m := range mirrors {
 		stream, heard := m.events, new(recording)
 		m.events = heard
-		reading.Go(func() { heard.record(t.Context(), stream, rival.hash()) })
+		reading.Go(func() { heard.record(tr.Context(), stream, rival.hash()) })
 	}
 	reading.Wait()
 	for _, m := range mirrors {
@@ -210,4 +225,26 @@ func (r *recording) Next(context.Context) (event api.ChangeEvent, _ error) {
 	}
 	event, r.events = r.events[0], r.events[1:]
 	return event, nil
+}
+
+// Small diffs hide large values, so a plan finds out only at the fork that it does not fit, and must try again.
+func TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues(t *testing.T) {
+	r := start(t, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
+	tr, tip := newTree(r)
+	const blocks, keysPerBlock = 14, 15
+	var trunk []*signed
+	for i := range 2 * blocks {
+		var writes []chain.Write
+		for k := range keysPerBlock {
+			w := chain.Write{Key: []byte{byte(i % blocks), byte(k)}}
+			if i < blocks {
+				w.Value = bytes.Repeat(w.Key, 32_000)
+			}
+			writes = append(writes, w)
+		}
+		tip = tr.signWrites(tip, writes)
+		trunk = append(trunk, tip)
+	}
+	give(r, trunk...)
+	tr.reorgUnder(2, tip, tr.sign(trunk[blocks-1], 1, 100)[0])
 }
