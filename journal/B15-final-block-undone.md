@@ -29,3 +29,10 @@ A storm (`--tree --seed 1`) whose followers send it undid no final block in 6,51
 ## Cost
 
 A new parameter, which older nodes refuse, so a new `Follower` needs new nodes. A subscriber hears nothing from a node that has left its final block, until that node is back.
+
+## Review
+
+Someone who did not write the fix read it for a way to an `undo` of the final block: a second reorg amid a plan, a final block that is pruned or above the head, and a node that is behind. None was found.
+The four tests fail when the node ignores the parameter. `.ci/fleet` passes.
+
+The change to the outside check is right. No node can know what another has called final, so the caller must say, and the check judges what it did before. `final-undone` was run again with it, and passes.

@@ -22,3 +22,12 @@ The metrics port also had the full 96 MiB for callers, whatever `--memory` said.
 
 Fewer callers under a low limit: `--rpc` keeps 11,136 connections under the 16,384 of `deploy/tessel.service` (it was 12,288), 464 under 4,096, and 104 under 1,024.
 The budget is a node's, so a program that embeds several needs a limit to match.
+
+## Review
+
+Someone who did not write the fix tried to break it, and found that **peers could still do what callers no longer can**. Their bounds did not shrink with the limit, and under one of 512,
+600 silent TCP sockets from as many addresses stopped a real node. Sockets that peers open now get three eighths of what callers leave, up to 1,536
+(`TestSilentPeersDoNotTakeAllOfALowLimitOnOpenFiles`, `TestInboundSocketsAreBoundedAndEachPlaceIsFreedAgain`).
+The cost is that under a low limit, such as 1,024, which leaves 336, a crowd can keep new inbound TCP peers out. QUIC and the node's own dials are not affected.
+
+The 104 connections of `--rpc` under a limit of 1,024 stay. Go raises the soft limit to the hard one, so it takes a hard limit that low, and the node warns of it.

@@ -28,3 +28,15 @@ It now requires the same refusal on the subscriber's own connection, and on othe
 ## Cost
 
 When memory runs out, honest subscribers whose filters take over 24 MiB together can be closed, largest first, and must resume. A batch whose calls wait for successive heights needs a `waitMs` that covers them all. Speed was not measured.
+
+## Review
+
+Someone who did not write the fix tried to break it, and found two faults, both now fixed.
+
+- **A query closed the honest subscribers of its own address before any hoarder.** Addresses were ranked by all that they held, which for the needy one includes the answer that it is asking for.
+  They are now ranked by the kind of memory that must give way (`TestAQueryDisplacesHoardersAndNotAModestSubscriberAtItsOwnAddress`).
+- **A hang-up went unnoticed behind a byte that had not been read**, such as a WebSocket's close, so the wait ran its course. On Linux it no longer does (`TestAWaitEndsWhenItsCallerHangsUpAfterSendingMore`). On other systems it still does, for up to 30 s.
+
+Eviction from another goroutine held. With 30 callers and 1,007 evictions under the race detector, and 3,839 without, no message was garbled, no subscriber had a gap, and all memory came back.
+
+The altered test was wrong: it required the very lockout that the first cases forbid. The new one keeps each of its other refusals and adds one, so it is as strict.

@@ -19,3 +19,7 @@ A message that nests more than 16 levels deep is refused with `-32005` before it
 ## Cost
 
 Two more quick passes over each message, and a slower one if it has over 16 brackets. Not measured. No valid call nests more than 6 deep.
+
+## Review
+
+Someone who did not write the fix read the scan for a message that it passes and the decoder does not stop at: escapes, closing brackets first, and bytes after the value. None was found. The first case fails when the limit is raised.

@@ -40,3 +40,9 @@ The outside check's `scrub-stop` passes. In an empty network namespace the old p
 ## Cost
 
 The admin socket's profiles have a plain list for an index, and only the CPU profile takes `seconds`. A running node holds one more descriptor.
+
+## Review
+
+Someone who did not write the fixes read those of SIGPIPE, the exit code and the lock. A reader of the log that stalls, and does not close, still stopped the node: that is [B151](B151-stalled-log.md). `scrub-stop` passes.
+
+The altered test was wrong: it waited for words from a process that had ended. The one change is which process it watches, so it is as strict.

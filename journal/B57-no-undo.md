@@ -28,3 +28,11 @@ as `client.Follower` and `examples/mirror` do. It is never sent a wrong value.
 
 Each plan may read the diffs of all the rest of the branch, so for a subscriber to every key the time grows with the square of the depth. Not measured beyond 40 full blocks.
 The fork's state is needed until the last plan, so a slow subscriber to every key is cut off if finality passes the fork first.
+
+## Review
+
+Someone who did not write the fix aimed at the loop that plans again. It must end, since each try that fails with one step reserves half as much again.
+`TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues` is new, has plans that outgrow the memory only at the fork, and passes. So did 32 subscribers short of memory, given a block of 60,000 writes.
+
+With plans not cut into parts, `TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks` still passes, and it is `TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` that does not.
+By reading, the undo of one block that overwrote more than about 12 MiB of values never fits an address's share. That subscriber is cut off with `-32005`, and must resume with `after`.

@@ -22,3 +22,7 @@ The case of 9 million blocks has not been run again.
 ## Cost
 
 None known; not measured. The first search after a start still reads the index from disk, and on a long chain may need a second try.
+
+## Review
+
+Someone who did not write the fix read the search and the lowest block, and found no fault. The first test fails if the lowest block is the base again, and `resume-skipped` passes. Nine million blocks were not run.
