@@ -13,7 +13,7 @@ The page was rebuilt under the index's lock, which every commit needs. A log was
 The manifest lists the pages that each log and `.kept` file has records for, so a page is rebuilt from those alone. The first reader who needs it does that without the lock (`rebuild.go`).
 Commits to that page are queued and applied afterwards, and a stop ends the scan.
 
-Readers of that page wait for it, and so does pruning if it has to move records of that page, which then holds up commits for as long.
+Readers of that page wait for it, and so does pruning, before it takes the lock that commits need.
 The few pages that were the tip during a long catch-up still have records in every log of it.
 
 ## Tests
@@ -23,3 +23,7 @@ The few pages that were the tip during a long catch-up still have records in eve
 ## Cost
 
 The manifest has a few more numbers for each file, within format 4.
+
+## Review
+
+Someone who did not write the fix read it for races between a rebuild, commits and pruning, and found none. Pruning still rebuilt a page while it held up commits. It now loads its pages first (`TestCommitsGoOnWhilePruningWaitsForAPage`).

@@ -70,6 +70,9 @@ func (t *tally) summary(seg segment) summary {
 // whose payloads keep does not name. Commits wait for it, so call it when none
 // is expected.
 func (s *Store) Compact(keep Retention) error {
+	if err := s.loadPages(s.due(keep)); err != nil {
+		return err
+	}
 	return s.write(func() error {
 		if err := s.leaveDamagedFiles(); err != nil {
 			return err
@@ -85,6 +88,22 @@ func (s *Store) Compact(keep Retention) error {
 		}
 		return s.roll(due)
 	})
+}
+
+// loadPages reads the pages that pruning some segments will need. If one has to be
+// built again, commits then go on meanwhile.
+func (s *Store) loadPages(segments []segment) error {
+	for _, m := range *s.sealed.Load() {
+		if !slices.Contains(segments, m.Segment) {
+			continue
+		}
+		for _, number := range m.Pages {
+			if _, err := s.index.slot(number*pageHeights, id{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Overdue reports whether Compact would delete as much as one call may.

@@ -65,6 +65,27 @@ func TestCommitsToAPageGoOnWhileItIsRebuiltAndAreInItAfterwards(t *testing.T) {
 	}
 }
 
+func TestCommitsGoOnWhilePruningWaitsForAPage(t *testing.T) {
+	fs, _ := withLostPage(t)
+	var s *Store
+	var opened, scanned, heldUp atomic.Bool
+	s = open(t, rebuildWatch(fs, func(string) {
+		if !opened.Load() || scanned.Swap(true) {
+			return
+		}
+		if !s.writing.TryLock() {
+			heldUp.Store(true)
+			return
+		}
+		s.writing.Unlock()
+	}))
+	opened.Store(true)
+	must(t, s.Compact(Retention{From: 60}))
+	if !scanned.Load() || heldUp.Load() {
+		t.Fatalf("it scanned the logs: %t, and a commit would have waited: %t", scanned.Load(), heldUp.Load())
+	}
+}
+
 func TestAStopEndsTheRebuildingOfAPage(t *testing.T) {
 	fs, puts := withLostPage(t)
 	stopping := make(chan struct{})
