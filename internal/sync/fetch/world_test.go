@@ -109,6 +109,7 @@ type node struct {
 	stream     float64                               // the rate that following takes
 	copies     float64                               // of a block that following takes
 	peerUplink float64                               // that every peer claims
+	slowDisk   int                                   // each fsync takes so many times as long
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
@@ -139,7 +140,7 @@ func (n *node) boot() {
 		var err error
 		log, genesis, archive := slog.New(slog.DiscardHandler), n.w.keys.Genesis, n.start.History == 0
 		n.Env = env
-		n.stages, err = stages.New(env, n.store, n.state, log, stages.Config{Genesis: genesis, History: n.start.History, AllowStaleStart: true})
+		n.stages, err = stages.New(diskEnv{env, n}, n.store, n.state, log, stages.Config{Genesis: genesis, History: n.start.History, AllowStaleStart: true})
 		if err != nil {
 			panic(err)
 		}
@@ -220,6 +221,17 @@ func (n *node) Link() machine.Link {
 func (n *node) Do(job machine.Job, done func()) {
 	n.checked += job.Cost.Signatures
 	n.Env.Do(job, done)
+}
+
+// diskEnv is the Env of a node's stages.
+type diskEnv struct {
+	machine.Env
+	n *node
+}
+
+func (e diskEnv) Do(job machine.Job, done func()) {
+	job.Cost.Fsyncs *= max(e.n.slowDisk, 1)
+	e.Env.Do(job, done)
 }
 
 func (n *node) sent(kind wire.Kind) int64     { return n.host.Traffic.SentByKind[kind] }

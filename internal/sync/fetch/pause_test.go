@@ -1,0 +1,67 @@
+package fetch_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/sync/fetch"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/scenario"
+)
+
+// mostUnsaved has a peer slow down from 100 Mbit/s in mid-download, and the disk with it.
+// It returns the most bytes of blocks that a power cut could then have cost.
+func mostUnsaved(t *testing.T, bytesPerSecond float64, slowDisk int) (most float64) {
+	w := newWorld(t, 2)
+	peer, n := w.holder(tip(w.grow(nil, 1000, 100*kb))), w.holder(nil)
+	n.dial(peer)
+	w.run(4 * time.Second)
+	peer.host.SetLink(scenario.Link{Down: 100e6, Up: scenario.Rate(8 * bytesPerSecond)})
+	w.run(100 * time.Millisecond)
+	n.slowDisk = slowDisk
+	for range 300 {
+		w.run(100 * time.Millisecond)
+		most = max(most, float64(n.fetcher.Status().Counters.BytesKept)-float64(n.stages.Status().Counters.PayloadBytesSaved))
+	}
+	t.Logf("%.1f s of downloads were unsaved", most/bytesPerSecond)
+	return most
+}
+
+func TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend(t *testing.T) {
+	const answerBytes = 100e6 / 8 / 4 // a quarter of a second at the old rate
+	if most := mostUnsaved(t, 1e6, 2000); most > 2*answerBytes {
+		t.Errorf("%.0f bytes were unsaved, which is more than the answer that began the pause and one other", most)
+	}
+}
+
+// Answers that were sized for a peer's old rate are each a second or more at its new one.
+func TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *testing.T) {
+	testmark.KnownBug(t, "B61")
+	const bytesPerSecond = 2.5e6
+	if mostUnsaved(t, bytesPerSecond, 350) > 2*bytesPerSecond {
+		t.Fail()
+	}
+}
+
+// savingHeaders is a local chain whose slow disk falls behind with the header of each new block.
+type savingHeaders struct {
+	*stages.Stages
+	w *world
+}
+
+func (l savingHeaders) Busy() bool { return l.w.net.Now()%(2*time.Second) > 1200*time.Millisecond }
+
+func TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer(t *testing.T) {
+	w := newWorld(t, 2)
+	head := tip(w.grow(nil, 5, 500*kb))
+	peer, n := w.holder(head), w.holder(nil)
+	n.host.Call(func() {
+		n.fetcher = fetch.New(n, savingHeaders{n.stages, w}, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis, Relay: n})
+		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed})
+	})
+	peer.host.SetLink(scenario.Link{Down: 1e6, Up: 1e6})
+	n.dial(peer)
+	w.reach(head, time.Minute, n) // its link alone needs 20 s
+}
