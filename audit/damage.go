@@ -53,7 +53,7 @@ func (v *victim) damage(disk *settings) error {
 		} else if err != nil {
 			return err
 		}
-		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && strings.HasPrefix(path, filepath.Join(v.datadir(), "blocks")) {
+		if from := map[string]*settings{"stale": v.backup, "abandoned": v.abandoned}[how]; from != nil && strings.HasPrefix(path+"/", filepath.Join(v.datadir(), "blocks")+"/") {
 			disk.CopiedCheckpoint = cmp.Or(from.Checkpoint, from.CopiedCheckpoint, disk.CopiedCheckpoint)
 			if info.Name() == "blocks" {
 				v.inheritGaps(disk, from)

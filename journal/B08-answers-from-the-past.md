@@ -11,14 +11,14 @@ Nothing recorded how far the node had come, outside the log that was lost. And t
 
 ## Fix
 
-Every commit records the *tip*: the best block whose whole chain is then saved, which no head can have beaten. It is in the progress, and also in `TAIL` and the manifest, so it outlives the log.
+Every commit records the *tip*: the best block whose whole chain is then saved, which no head can have beaten. It is in the progress, and also in the manifest and in `blocks.tail`, which lies beside `blocks/`. So it outlives the log, and the whole of that directory.
 A starting node goes live only when its head is as good as that tip, or the tip is invalid, excluded, passed by finality or signed with a retired key (`liveness/floor.go`).
-If all of `blocks/` is lost or is an older copy, the height of the state stands in for it, provided that the state is more than eight blocks ahead: a crash can explain fewer. Both are saved, so a second start refuses too. `tessel db unwind` lowers them, for a chain whose blocks nobody has.
+If `blocks.tail` is lost too, and anything shows a loss, the former head is unknown, and the node needs a head signed since its start. That is saved, so a second start refuses too. `tessel db unwind` lifts both, for a chain whose blocks nobody has.
 
 The applier leaves a ruled-out branch only once the finality that rules it out is saved. Until then the node is `unwinding`.
 
 A node cannot tell that its tip is ruled out if it has also lost the headers that would show it. It then refuses until a heavier head comes, or finality passes that height.
-The floor is itself on disk. If both `blocks/` and `state/` are lost or put back from an older copy, the directory is an old disk, and nothing is detected.
+The floor is itself on disk. An older copy of `blocks.tail` that fits the logs passes for the present one, so together with a loss it gives too low a floor. If it is lost together with blocks whose loss leaves no trace, the directory is an old disk.
 
 ## Tests
 
@@ -28,5 +28,13 @@ The outside check's `stale-start`, which showed it, passes.
 
 ## Cost
 
-The format of `blocks/` is 4. Every commit that completes a block carries the progress, which is about 1.5 KB. An unwind for finality waits for one commit.
+The format of `blocks/` is 4. Every commit that completes a block carries the progress, which is about 1.5 KB. It also reads `blocks.tail` back, which is 1 KB; that was not measured. An unwind for finality waits for one commit.
 A node that has lost blocks refuses until it has them again, which for one that was catching up means all that it had downloaded without a gap.
+
+## Review
+
+Someone who did not write the fix tried to break it, and did. The tip was kept only inside `blocks/`, with the state's height standing in for it. So the node answered below its former head if `blocks/` was lost or
+was an older copy while the state lagged, or if the newest log was lost together with the tail. The tail has moved out of `blocks/`, is written again if it is deleted under a running node, and its loss beside another ends the stale start.
+Certificates had no floor at all, which is [B121](B121-lost-certificate.md).
+
+`TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory` and `TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart` failed on the first fix. The rest of `floor_test.go` guards the new steps.

@@ -6,11 +6,11 @@ Half of the newest log was removed after a power cut, with blocks that had been 
 
 ## Cause
 
-Only `TAIL` knows how long that log should be, and it was never synced.
+Only the tail file knows how long that log should be, and it was never synced.
 
 ## Fix
 
-`TAIL` is synced after the log and before the commit returns. It also holds the tip of [B08](B08-answers-from-the-past.md), which must be as new as any answer.
+That file, which is now `blocks.tail`, is synced after the log and before the commit returns. It also holds the tip of [B08](B08-answers-from-the-past.md), which must be as new as any answer.
 
 ## Tests
 
@@ -22,5 +22,10 @@ An existing test held a commit to one fsync, and had to change. It is now `TestA
 
 A commit is two fsyncs in turn, where it was one. A new block is applied meanwhile, so it is later only where two fsyncs take longer than applying it. Not measured on a real disk.
 
-The simulator still charges a commit one fsync, so its tip lags are too low by up to one. With two charged, the case "tiny segments among drippers" of
-`TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` missed its limit. That case already fails on other seeds (B38). Charge two in `Saver.Commit` once that is fixed.
+The simulator charges both.
+
+## Review
+
+Someone who did not write the fix read it, and found that a tail which was deleted under a running node was never written again; see [B08](B08-answers-from-the-past.md).
+The simulator had been left charging one fsync, because a test failed with two. It now charges two, and that test passes unchanged, with the later fixes for thin networks.
+The changed test of a commit's fsyncs is right: no loss at the end of a log can be told from a crash without a second durable write, and the test is as exact as the old one.

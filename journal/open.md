@@ -17,7 +17,6 @@
 
 ## The lab
 
-- The simulator charges a commit one fsync, and a real one has two ([B60](B60-tail-not-synced.md)).
 - If a node hangs while it starts, a devnet run of the audit does not end, and no rule names the hang.
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.

@@ -50,7 +50,7 @@ func Open(o Options) (*Data, error) {
 		o.Progress = func(string, uint64, uint64) {}
 	}
 	if o.ReadOnly {
-		o.FS = newOverlay(o.FS, o.BlocksDir, o.StateDir)
+		o.FS = newOverlay(o.FS, o.BlocksDir, blockstore.TailPath(o.BlocksDir), o.StateDir)
 	}
 	genesis := o.Genesis.Block().Header.Ref()
 	store, err := blockstore.Open(blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log})
@@ -194,7 +194,7 @@ func (d *Data) Unwind(ctx context.Context, height uint64) (removed int, err erro
 // lowerFloor saves that the node need not come back above a height before it answers queries.
 // It does so before any block is removed, as the removal may be cut short.
 func (d *Data) lowerFloor(p *blockstore.Progress, height, final uint64) error {
-	p.LostHeight = min(p.LostHeight, height)
+	p.Doubt = 0
 	if p.Tip != nil && p.Tip.Height > height {
 		p.Tip, _ = d.finalHeader(final) // if that is lost, the node will fetch it
 	}

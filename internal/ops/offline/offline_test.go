@@ -2,12 +2,15 @@ package offline
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -228,4 +231,33 @@ func FuzzImport(f *testing.F) {
 			t.Fatal(head, err)
 		}
 	})
+}
+
+func TestAReadOnlyOpenPassesOverTheLostAndFoundOfAVolume(t *testing.T) {
+	d, _, _ := synced(t)
+	must(t, errors.Join(d.Close(), d.FS.MkdirAll("blocks/lost+found", 0o700)))
+	o := d.Options
+	o.ReadOnly = true
+	o.FS = errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, "lost+found") {
+			return os.ErrPermission
+		}
+		return nil
+	}))
+	d, err := Open(o)
+	must(t, err)
+	wantSound(t, d)
+	must(t, d.Close())
+}
+
+func TestAnUnwindLetsANodeStartThatHasLostTheRecordOfItsFormerHead(t *testing.T) {
+	d, head, _ := synced(t)
+	p := d.progress()
+	p.Doubt = blockstore.TipLost
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	_, err := d.Unwind(t.Context(), head.Height)
+	must(t, errors.Join(err, d.Close()))
+	if p := open(t, d.FS).progress(); p.Doubt != 0 {
+		t.Fatal("it would still wait for a new block")
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// overlay shows some directories of a disk, and keeps every change to them in memory.
+// overlay shows some files and directories of a disk, and keeps every change to them in memory.
 // Opening a store recovers it, which repairs or empties what is damaged. On an overlay it
 // does that just as the node would, and the damage is still on the disk afterwards.
 //
@@ -18,16 +18,16 @@ import (
 // linked, replaced and removed. The stores never write to a file that they have not created.
 type overlay struct {
 	*vfs.MemFS
-	disk vfs.FS
-	dirs []string
-	mark []byte // begins the files that name one of the disk's; random, so that no other does
+	disk  vfs.FS
+	paths []string
+	mark  []byte // begins the files that name one of the disk's; random, so that no other does
 }
 
 // maxPathBytes is the longest path that Linux takes.
 const maxPathBytes = 4096
 
-func newOverlay(disk vfs.FS, dirs ...string) *overlay {
-	return &overlay{MemFS: vfs.NewMem(), disk: disk, dirs: dirs, mark: []byte(rand.Text())}
+func newOverlay(disk vfs.FS, paths ...string) *overlay {
+	return &overlay{MemFS: vfs.NewMem(), disk: disk, paths: paths, mark: []byte(rand.Text())}
 }
 
 // Lock takes the lock on the disk. Only then do the files appear, as no node can change them.
@@ -36,8 +36,8 @@ func (o *overlay) Lock(name string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, dir := range o.dirs {
-		if err := o.show(dir); err != nil {
+	for _, path := range o.paths {
+		if err := o.show(path); err != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}
@@ -62,6 +62,9 @@ func (o *overlay) show(path string) error {
 	names, err := o.disk.List(path)
 	err = errors.Join(err, o.MkdirAll(path, 0o755))
 	for _, name := range names {
+		if name == "lost+found" {
+			continue // the directory is the top of a volume, and only root can read this
+		}
 		err = errors.Join(err, o.show(o.disk.PathJoin(path, name)))
 	}
 	return err

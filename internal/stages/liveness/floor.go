@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"fmt"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -11,13 +13,13 @@ import (
 // The head moves after the commit that saves its block, so no commit can name it. Each
 // names the best chain that is then whole instead. On a sound disk a start regains that by itself.
 type floor struct {
-	atStart    *chain.Header // the Tip then; may be nil
-	tip        *chain.Header // see blockstore.Progress for both
-	lostHeight uint64
+	atStart *chain.Header // the Tip then; may be nil
+	tip     *chain.Header // see blockstore.Progress
+	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
 }
 
 func newFloor(p blockstore.Progress) floor {
-	return floor{atStart: p.Tip, tip: p.Tip, lostHeight: p.LostHeight}
+	return floor{atStart: p.Tip, tip: p.Tip, unknown: p.Doubt == blockstore.TipLost}
 }
 
 // Record fills in the floor for the next start, given that all parts that are held go into this commit.
@@ -28,36 +30,36 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
-	p.Tip, p.LostHeight = f.tip, f.lostHeight
+	p.Tip = f.tip
+	if f.unknown {
+		p.Doubt = blockstore.TipLost
+	}
 }
 
-// StateOutlivedBlocks notes that the state was found at a height of which the saved blocks know nothing.
-func (m *Monitor) StateOutlivedBlocks(height uint64) {
-	if height > m.floor.lostHeight {
-		m.floor.lostHeight = height
-		m.saver.SaveProgress()
-		m.saver.Hurry()
-	}
+// LoseFloor notes that the node has lost blocks, and with them the record of how far it had come.
+func (m *Monitor) LoseFloor() {
+	m.floor.unknown = true
+	m.saver.SaveProgress()
+	m.saver.Barrier()
 }
 
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
-	if m.floor.lostHeight > 0 {
-		m.floor.lostHeight = 0
+	if m.floor.unknown {
+		m.floor.unknown = false
 		m.saver.SaveProgress()
 	}
 }
 
-// formerHeight is the height of a former head that the node has yet to regain, or zero.
-func (m *Monitor) formerHeight() uint64 {
-	f, head := &m.floor, m.head.Node().Header
-	switch {
-	case m.outranks(f.atStart, head):
-		return f.atStart.Height
-	case head.Height < f.lostHeight && !m.headIsFresh(): // its weight is lost, and a heavier chain may be shorter
-		return f.lostHeight
+// belowFloor says why the head may be worse than one from before the start. It is empty if it is not.
+func (m *Monitor) belowFloor() string {
+	switch f := &m.floor; {
+	case m.outranks(f.atStart, m.head.Node().Header):
+		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, see `tessel db unwind`", f.atStart.Height)
+	case f.unknown && !m.headIsFresh():
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, see `tessel db unwind`"
 	}
-	return 0
+	return ""
 }
 
 // BestKnown is a header, or the former head if that has been lost and could still beat it.

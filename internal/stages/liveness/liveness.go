@@ -123,8 +123,8 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
 		return Syncing, "replaying saved blocks"
-	case m.formerHeight() > 0:
-		return Syncing, fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, see `tessel db unwind`", m.formerHeight())
+	case m.belowFloor() != "":
+		return Syncing, m.belowFloor()
 	case m.tree.Root().Height < m.finality.Checkpoint().Height:
 		return Syncing, "reaching the checkpoint"
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // maxUnsaved is the most blocks that can have been applied from memory before they were saved.
@@ -50,7 +51,6 @@ type Recovery struct {
 	snapshot *snapshot.Syncer
 	genesis  *chain.Header
 
-	unheardOf int  // blocks of the state that were undone, and are above all that the store knows
 	unvouched bool // the state is at a block that the store cannot vouch for
 	corrupt   bool
 	// awaited is the height of a state that is ahead of the saved certificates, and
@@ -82,9 +82,10 @@ func (r *Recovery) Resume() {
 		done()
 	}
 	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
-	noneSaved := r.store.Progress().Tip == nil && r.head.HasState() && found > r.tree.BestReady().Height+blocktree.TipBlocks+1
-	if r.awaited > 0 || noneSaved || r.unheardOf > maxUnsaved {
-		r.liveness.StateOutlivedBlocks(found)
+	p := r.store.Progress()
+	farAhead := r.head.HasState() && found > r.tree.BestReady().Height+maxUnsaved
+	if unconfirmed := p.Tip == nil || p.Doubt == blockstore.TailLost; unconfirmed && (r.awaited > 0 || farAhead) {
+		r.liveness.LoseFloor()
 	}
 }
 
@@ -174,9 +175,6 @@ func (r *Recovery) resumeFrom(p point) {
 		at = r.tree.Get(p.at)
 		if at == nil || !at.Ready() {
 			r.unvouched = true
-			if tip := r.store.Progress().Tip; at == nil && tip != nil && p.at.Height > max(tip.Height, r.finality.Top().Height) {
-				r.unheardOf++
-			}
 			r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
 			return
 		}

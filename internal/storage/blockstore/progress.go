@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -30,12 +31,10 @@ type Progress struct {
 	// ancestors down to the base, stay checked even if the state is lost.
 	Checked chain.Ref
 	// Tip is the best block whose whole chain has been saved, and which is not known to be
-	// ruled out; nil is none. No head was ever better. It is also kept outside the log,
-	// so that it outlives the loss of the blocks that it names.
-	Tip *chain.Header
-	// LostHeight is where the state stood when it was found to have outlived the saved
-	// blocks and their Tip. It is zero once the node has answered queries again.
-	LostHeight uint64
+	// ruled out; nil is none. No head was ever better. Like the certificates it is also kept
+	// in the tail file, so that it outlives the loss of the blocks that it names.
+	Tip   *chain.Header
+	Doubt Doubt `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
 	// the former head. The state's last window is then not the last that was reported.
 	Regaining bool
@@ -58,6 +57,17 @@ type Progress struct {
 	// embedder's rule. It is the highest number if none has been.
 	UnruledFrom uint64 `json:",omitempty"`
 }
+
+// Doubt says whether the Tip and the certificates may be older than the node's last answer.
+type Doubt uint8
+
+const (
+	// TailLost means that the tail file could not confirm them, but nothing has shown a loss.
+	TailLost Doubt = iota + 1
+	// TipLost means that there has also been a loss, so the former head is not known.
+	// It stands until the node has answered queries again.
+	TipLost
+)
 
 // HasKeysOf reports whether Keys are a genesis's.
 func (p Progress) HasKeysOf(g *chain.Genesis) bool {
@@ -88,31 +98,35 @@ type savedProgress struct {
 
 // MarshalJSON writes the form that is saved.
 func (p Progress) MarshalJSON() ([]byte, error) {
-	encode := func(c *chain.Certificate) []byte {
-		if c == nil {
-			return nil
-		}
-		return c.Encode()
-	}
-	return json.Marshal(savedProgress{plainProgress(p), encode(p.Certificate), encode(p.Conflict), encodeTip(p.Tip)})
+	return json.Marshal(savedProgress{plainProgress(p), encodeCertificate(p.Certificate), encodeCertificate(p.Conflict), encodeTip(p.Tip)})
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
 func (p *Progress) UnmarshalJSON(data []byte) error {
 	var saved savedProgress
-	err := json.Unmarshal(data, &saved)
-	decode := func(b []byte) (c *chain.Certificate) {
-		if len(b) > 0 && err == nil {
-			c, err = chain.DecodeCertificate(b)
-		}
-		return c
+	if err := json.Unmarshal(data, &saved); err != nil {
+		return err
 	}
 	*p = Progress(saved.plainProgress)
-	p.Certificate, p.Conflict = decode(saved.Certificate), decode(saved.Conflict)
-	if err == nil {
-		p.Tip, err = decodeTip(saved.Tip)
+	var errs [3]error
+	p.Certificate, errs[0] = decodeCertificate(saved.Certificate)
+	p.Conflict, errs[1] = decodeCertificate(saved.Conflict)
+	p.Tip, errs[2] = decodeTip(saved.Tip)
+	return errors.Join(errs[:]...)
+}
+
+func encodeCertificate(c *chain.Certificate) []byte {
+	if c == nil {
+		return nil
 	}
-	return err
+	return c.Encode()
+}
+
+func decodeCertificate(b []byte) (*chain.Certificate, error) {
+	if len(b) == 0 {
+		return nil, nil
+	}
+	return chain.DecodeCertificate(b)
 }
 
 func encodeTip(tip *chain.Header) []byte {

@@ -88,7 +88,7 @@ func inOrder(steps ...func() error) error {
 
 // roll starts a new active segment, and makes a checkpoint of all before it.
 func (s *Store) roll(retired []segment) error {
-	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) })
+	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) }, s.writeTail)
 }
 
 func (s *Store) startSegment() (err error) {
@@ -122,13 +122,13 @@ func (s *Store) recover(genesis chain.Hash) error {
 		return err
 	}
 	segments = segmentsIn(names)
-	tail, err := s.readTail()
+	tail, err := s.tail.load()
 	if err != nil {
 		return err
 	}
 	s.adopt(m)
-	s.last = max(s.last, tail.segment)
-	if m.Active && m.Next != tail.segment && !slices.Contains(segments, m.Next) {
+	s.last = max(s.last, s.ownEnd(tail).segment)
+	if m.Active && m.Next != s.ownEnd(tail).segment && !slices.Contains(segments, m.Next) {
 		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
 	}
 	for _, seg := range segments {
@@ -136,6 +136,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 	}
 	var doubtful []record
 	var retired []segment
+	var sound place // where the last sound batch that was replayed ends
 	replayed := m.Next == 0
 	for _, seg := range segments {
 		_, sealed := slices.BinarySearchFunc(m.Sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
@@ -147,19 +148,20 @@ func (s *Store) recover(genesis chain.Hash) error {
 			retired = append(retired, seg) // just before a crash
 		default:
 			replayed = true
-			doubtful, err = s.replay(seg, tail, doubtful)
+			var end uint32
+			if doubtful, end, err = s.replay(seg, doubtful); end > 0 {
+				sound = place{segment: seg, offset: end}
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if tail.segment >= max(m.Next, 1) && !slices.Contains(segments, tail.segment) {
-		s.checkTail(tail, 0)
-	}
 	lost, err := s.forgetLost()
 	if err != nil {
 		return err
 	}
+	s.compareTail(tail, m, segments, sound)
 	progress := s.Progress()
 	for _, span := range lost {
 		progress.Gaps = progress.Gaps.With(span.First, span.Last)
@@ -168,7 +170,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 		return err
 	}
 	if !replayed && len(lost) == 0 && len(retired) == 0 {
-		return s.checkpoint(nil)
+		return inOrder(func() error { return s.checkpoint(nil) }, s.writeTail)
 	}
 	if err := s.append(doubtful, &progress); err != nil {
 		return err
@@ -258,8 +260,8 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 // Only its last batch can be torn. That batch may also be readable but not
 // durable, if the process died before its fsync or the fsync failed; and syncing
 // it again would prove nothing. So what is sound in it is added to doubtful, to
-// be written afresh.
-func (s *Store) replay(seg segment, tail tail, doubtful []record) ([]record, error) {
+// be written afresh. It also says where the last sound batch ends.
+func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, _ error) {
 	var batch []record
 	var count tally
 	torn := false
@@ -278,18 +280,15 @@ func (s *Store) replay(seg segment, tail tail, doubtful []record) ([]record, err
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	sealed := append(*s.sealed.Load(), count.summary(seg))
 	s.sealed.Store(&sealed)
 	if _, err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
-		return nil, err
+		return nil, 0, err
 	}
-	doubtful, end, err := s.salvage(batch, torn, doubtful)
-	if seg == tail.segment && err == nil {
-		s.checkTail(tail, max(count.end, end))
-	}
-	return doubtful, err
+	doubtful, end, err = s.salvage(batch, torn, doubtful)
+	return doubtful, max(count.end, end), err
 }
 
 // salvage adds to doubtful what is sound in a last batch. If all is, it also says where that ends.

@@ -85,7 +85,7 @@ type Store struct {
 
 	writing      sync.Mutex // guards the rest
 	active, kept *appender
-	tail         vfs.File // see tailName
+	tail         tailFile
 	keptFiles    map[segment]keptExtent
 	tally        tally // of active
 	last         segment
@@ -116,11 +116,12 @@ func Open(o Options) (*Store, error) {
 		lock:         lock,
 		stopping:     o.Stopping,
 		logs:         logs{dir: d, files: map[segment]vfs.File{}},
+		tail:         newTailFile(o),
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
 	s.index.report, s.index.rebuild = s.report, s.rebuildPage
-	if err := inOrder(func() error { return s.recover(o.Genesis) }, s.createTail); err != nil {
+	if err := s.recover(o.Genesis); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
 	}
@@ -136,7 +137,7 @@ func (s *Store) Close() error {
 	case errClosed:
 		return nil
 	case nil:
-		err = inOrder(s.seal, func() error { return s.checkpoint(nil) }, s.removeTail)
+		err = inOrder(s.seal, func() error { return s.checkpoint(nil) })
 	}
 	s.failed = errClosed
 	return errors.Join(err, s.release())
@@ -148,9 +149,7 @@ func (s *Store) release() error {
 			a.file.Close() // all that matters in it has been synced
 		}
 	}
-	if s.tail != nil {
-		s.tail.Close()
-	}
+	s.tail.close()
 	s.logs.close()
 	return s.lock.Close()
 }

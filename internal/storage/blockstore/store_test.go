@@ -167,7 +167,7 @@ func TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce(t
 	})))
 	synced = nil
 	must(t, s.Commit(&Batch{Puts: []Put{put(1, 0, 1<<20)}, Progress: &Progress{}}))
-	want := []string{s.logs.join(s.active.segment.name()), s.logs.join(tailName)}
+	want := []string{s.logs.join(s.active.segment.name()), TailPath(s.logs.path) + tempSuffix} // the names that they were made with
 	if stats, _ := s.Stats(); !reflect.DeepEqual(synced, want) || stats.LogBytes+stats.IndexBytes > 1<<20+4<<10 {
 		t.Fatalf("fsyncs of %v, %+v", synced, stats)
 	}

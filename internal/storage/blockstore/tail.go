@@ -1,81 +1,197 @@
 package blockstore
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // The manifest has no length for the active segment, so losing the end of that would look
-// like a crash in mid-write. The tail file has it, and the progress's Tip, which would be lost
-// with it. It is overwritten and synced after each commit's own fsync and before the commit
-// returns. So it never says more than is durable, nor less than was reported as saved.
-const tailName = "TAIL"
+// like a crash in mid-write. The tail file has it, and those parts of the progress that
+// no loss may take back: the Tip and the certificates. It lies beside the store's directory,
+// so that it also outlives the loss of all that, or its return from an older copy.
+//
+// It is overwritten and synced after each commit's own fsync and before the commit returns.
+// So it never says more than is durable, nor less than was reported as saved.
 
-// tailBytes is the file's length but for its checksum: a segment, an offset, the length of the
-// Tip, and room for that. It is within one sector, so a power cut does not tear it.
-const tailBytes = 4 + 4 + 2 + chain.HeaderBytes
+// TailPath is where the store in a directory has its tail file.
+func TailPath(dir string) string { return filepath.Clean(dir) + ".tail" }
 
-// tail is where the last commit ended, and the Tip then.
+// tail is what the file says.
 type tail struct {
-	place
-	tip *chain.Header
+	place                 // where the last commit ended
+	salt                  uint32
+	doubt                 Doubt
+	tip                   *chain.Header
+	certificate, conflict *chain.Certificate
 }
 
-// readTail returns the zero tail if the file says nothing.
-func (s *Store) readTail() (t tail, _ error) {
-	data, err := s.logs.readChecked(tailName)
-	if errors.Is(err, ErrDamaged) {
-		return t, nil
-	} else if err != nil {
-		return t, err
+// tailFile is two sectors, so that a power cut tears neither. Each is a list of fields that
+// begin with their lengths, and ends in a checksum that covers the chain's identity.
+type tailFile struct {
+	dir            // the one above the store's
+	name    string // in that
+	genesis chain.Hash
+	file    vfs.File // nil until it is first written
+}
+
+func newTailFile(o Options) tailFile {
+	path := TailPath(o.Dir)
+	return tailFile{dir: dir{fs: o.FS, path: o.FS.PathDir(path)}, name: o.FS.PathBase(path), genesis: o.Genesis}
+}
+
+func (f *tailFile) sum(data []byte) uint32 {
+	return crc32.Update(checksum(f.genesis[:]), castagnoli, data)
+}
+
+func (f *tailFile) encodeSector(fields ...[]byte) []byte {
+	data := make([]byte, 0, sectorBytes)
+	for _, field := range fields {
+		data = append(binary.BigEndian.AppendUint16(data, uint16(len(field))), field...)
 	}
+	data = data[:sectorBytes-crc32.Size]
+	return binary.BigEndian.AppendUint32(data, f.sum(data))
+}
+
+// decodeSector returns the two fields of a sector, if it is sound.
+func (f *tailFile) decodeSector(sector []byte) (fields [2][]byte, ok bool) {
+	data := sector[:sectorBytes-crc32.Size]
+	if f.sum(data) != binary.BigEndian.Uint32(sector[len(data):]) {
+		return fields, false
+	}
+	for i := range fields {
+		end := 2 + binary.BigEndian.Uint16(data)
+		fields[i], data = data[2:end], data[end:]
+	}
+	return fields, true
+}
+
+func (f *tailFile) encode(t tail) []byte {
 	be := binary.BigEndian
-	t.segment, t.offset = segment(be.Uint32(data)), be.Uint32(data[4:])
-	t.tip, err = decodeTip(data[10:][:be.Uint16(data[8:])])
-	return t, err
+	numbers := be.AppendUint32(be.AppendUint32(be.AppendUint32(nil, t.salt), uint32(t.segment)), t.offset)
+	return slices.Concat(
+		f.encodeSector(append(numbers, byte(t.doubt)), encodeTip(t.tip)),
+		f.encodeSector(encodeCertificate(t.certificate), encodeCertificate(t.conflict)))
 }
 
-// checkTail reports a segment whose sound batches end before the tail does. Unless
-// they go on beyond it, the tail's Tip is the newest.
-func (s *Store) checkTail(t tail, soundBytes uint32) {
-	if soundBytes < t.offset {
-		name := s.logs.join(t.segment.name())
-		s.report(fmt.Errorf("%s is missing, cut short or %w: %d bytes were saved, and %d are sound", name, ErrDamaged, t.offset, soundBytes))
+// load returns nil if the file is missing or damaged.
+func (f *tailFile) load() (*tail, error) {
+	data, err := f.read(f.name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return nil, err
 	}
-	if soundBytes <= t.offset {
-		progress := s.Progress()
-		progress.Tip = t.tip
-		s.progress.Store(&progress)
+	if err != nil || len(data) < 2*sectorBytes {
+		return nil, nil
+	}
+	first, firstSound := f.decodeSector(data)
+	second, secondSound := f.decodeSector(data[sectorBytes:])
+	if !firstSound || !secondSound {
+		return nil, nil
+	}
+	be, numbers := binary.BigEndian, first[0]
+	t := &tail{salt: be.Uint32(numbers), doubt: Doubt(numbers[12])}
+	t.segment, t.offset = segment(be.Uint32(numbers[4:])), be.Uint32(numbers[8:])
+	var errs [3]error
+	t.tip, errs[0] = decodeTip(first[1])
+	t.certificate, errs[1] = decodeCertificate(second[0])
+	t.conflict, errs[2] = decodeCertificate(second[1])
+	return t, errors.Join(errs[:]...)
+}
+
+// save makes a tail durable. An fsync also succeeds on a file that has been deleted or
+// replaced, so it then reads the file by its name, and makes a new one if that differs.
+func (f *tailFile) save(t tail) error {
+	data := f.encode(t)
+	if f.file != nil {
+		if _, err := f.file.WriteAt(slices.Clone(data), 0); err != nil {
+			return err
+		}
+		if err := f.file.SyncData(); err != nil {
+			return err
+		}
+		if found, err := f.read(f.name); err == nil && bytes.Equal(found, data) {
+			return nil
+		}
+	}
+	file, err := durable.Restore(f.fs, f.join(f.name), bytes.NewReader(data), int64(len(data)))
+	if err == nil {
+		f.close()
+		f.file = file
+	}
+	return err
+}
+
+func (f *tailFile) close() {
+	if f.file != nil {
+		f.file.Close() // already synced
 	}
 }
 
-func (s *Store) createTail() (err error) {
-	s.tail, err = s.logs.fs.Create(s.logs.join(tailName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return s.logs.sync()
-}
-
-// removeTail is called after a checkpoint that leaves no active segment.
-func (s *Store) removeTail() error { return s.logs.fs.RemoveAll(s.logs.join(tailName)) }
-
-// writeTail is called after each commit.
+// writeTail is called after each commit, and whenever there is a new active segment.
 func (s *Store) writeTail() error {
-	be, tip := binary.BigEndian, encodeTip(s.Progress().Tip)
-	data := make([]byte, tailBytes, tailBytes+crc32.Size)
-	be.PutUint32(data, uint32(s.active.segment))
-	be.PutUint32(data[4:], s.active.size)
-	be.PutUint16(data[8:], uint16(len(tip)))
-	copy(data[10:], tip)
-	if _, err := s.tail.WriteAt(be.AppendUint32(data, s.logs.fileSum(tailName, data)), 0); err != nil {
-		return err
+	p := s.Progress()
+	end := place{segment: s.active.segment, offset: s.active.size}
+	return s.tail.save(tail{place: end, salt: s.logs.salt, doubt: p.Doubt, tip: p.Tip, certificate: p.Certificate, conflict: p.Conflict})
+}
+
+// ownEnd is where the tail says that the last commit to this store ended, or zero.
+func (s *Store) ownEnd(t *tail) place {
+	if t == nil || t.salt != s.logs.salt {
+		return place{}
 	}
-	return s.tail.SyncData()
+	return t.place
+}
+
+// compareTail ends a recovery that has found sound batches up to a place. It reports what
+// the log lacks, and takes into the progress what the tail knows better.
+func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place) {
+	p, end := s.Progress(), s.ownEnd(t)
+	wasClosed := m.Next > 0 && !m.Active && sound.segment == 0
+	if t == nil && (len(m.Pages) > 0 || sound.segment > 0) {
+		s.log.Warn("a file is missing or unreadable, and is being written again", "file", s.tail.join(s.tail.name))
+	}
+	switch {
+	case t != nil && end.segment == 0:
+		if t.tip != nil && t.tip.Height > 0 {
+			s.report(fmt.Errorf("%s is not the directory in which block %s was saved, and that one is lost or %w", s.logs.path, t.tip.Ref(), ErrDamaged))
+		}
+		p.takeTail(t)
+	case t != nil && end.segment >= max(m.Next, sound.segment):
+		if sound.segment != end.segment {
+			sound.offset = 0
+		}
+		if sound.offset < end.offset || !slices.Contains(segments, end.segment) {
+			s.report(fmt.Errorf("%s is missing, cut short or %w: %d bytes were saved, and %d are sound", s.logs.join(end.segment.name()), ErrDamaged, end.offset, sound.offset))
+		}
+		if sound.offset <= end.offset {
+			p.takeTail(t)
+		}
+	case len(segments) == 0 && m.Next == 0: // the store is new
+	case wasClosed && t != nil: // the manifest is the last word
+	case !wasClosed && s.damaged.Load() > 0:
+		p.Doubt = TipLost
+	default:
+		p.Doubt = max(p.Doubt, TailLost)
+	}
+	s.progress.Store(&p)
+}
+
+// takeTail takes in a tail that is at least as new as the progress.
+func (p *Progress) takeTail(t *tail) {
+	p.Tip, p.Doubt, p.Conflict = t.tip, t.doubt, cmp.Or(p.Conflict, t.conflict)
+	if c := t.certificate; c != nil && (p.Certificate == nil || c.Block.Height > p.Certificate.Block.Height) {
+		p.Certificate = c
+	}
 }

@@ -1,0 +1,213 @@
+package stages_test
+
+// These tests hold a node that has lost data to take no answer back, even with a stale start.
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+const tailFile = "blocks.tail"
+
+func (n *node) snapshotOfDisk() *vfs.MemFS { return n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
+
+// cutPowerAndLose leaves the node down, and without some files.
+func (n *node) cutPowerAndLose(paths ...string) {
+	n.t.Helper()
+	n.fs, n.damaged = n.snapshotOfDisk(), true
+	for _, path := range paths {
+		if err := n.fs.RemoveAll(path); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	for _, dir := range []string{"", "blocks"} {
+		if d, err := n.fs.OpenDir(dir); err == nil {
+			_ = errors.Join(d.Sync(), d.Close()) // a disk in memory does not fail
+		}
+	}
+}
+
+func (n *node) newestLog() string {
+	names, _ := n.fs.List("blocks")
+	return "blocks/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+}
+
+// stopped is a live node on a chain that has stopped. Its state is on disk at one height, and
+// its head is at another. It also returns the disk as it was at block 2.
+func stopped(t *testing.T, state, head uint64) (n *node, tip *block, older *vfs.MemFS) {
+	w := newWorld()
+	tip = w.grow(w.genesis, int(head), signedAt(-time.Second))
+	n = start(t, w, stages.Config{AllowStaleStart: true})
+	n.announce(tip.at(2))
+	older = n.snapshotOfDisk()
+	n.announce(tip.at(state))
+	flush(n)
+	n.push(tip.after(state)...)
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+	return n, tip, older
+}
+
+// wantRefusalsUpTo has a node start twice, and be given all but the last block of a chain.
+func (n *node) wantRefusalsUpTo(tip *block) {
+	n.t.Helper()
+	n.withheld[tip.ref()] = true
+	for range 2 { // the second start finds no new damage
+		n.mustBoot()
+		n.wantMode(stages.Syncing)
+		n.announce(tip.parent)
+		n.pass(time.Minute)
+		n.wantMode(stages.Syncing)
+		n.fs = n.snapshotOfDisk()
+	}
+	clear(n.withheld)
+	n.mustBoot()
+}
+
+func (n *node) putBack(older vfs.FS, path string) {
+	n.t.Helper()
+	if _, err := vfs.Clone(older, n.fs, path, path, vfs.CloneSync); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory(t *testing.T) {
+	for name, lose := range map[string]func(n *node, older vfs.FS){
+		"all of it":                   func(n *node, _ vfs.FS) { n.cutPowerAndLose("blocks") },
+		"all of it, and the state":    func(n *node, _ vfs.FS) { n.cutPowerAndLose("blocks", "state") },
+		"the newest log and manifest": func(n *node, _ vfs.FS) { n.cutPowerAndLose(n.newestLog(), "blocks/MANIFEST") },
+		"all since an older copy": func(n *node, older vfs.FS) {
+			n.cutPowerAndLose("blocks")
+			n.putBack(older, "blocks")
+		},
+	} {
+		for _, state := range []uint64{3, 8, 20} {
+			t.Run(name, func(t *testing.T) {
+				n, tip, older := stopped(t, state, 24)
+				lose(n, older)
+				n.wantRefusalsUpTo(tip)
+				n.announce(tip)
+				n.wantHead(tip)
+				n.wantMode(stages.Live)
+			})
+		}
+	}
+}
+
+func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.T) {
+	for name, lose := range map[string]func(n *node, older vfs.FS){
+		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks/TAIL", n.newestLog()) },
+		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks") },
+		"all blocks since an older copy": func(n *node, older vfs.FS) {
+			n.cutPowerAndLose(tailFile, "blocks")
+			n.putBack(older, "blocks")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, tip, older := stopped(t, 20, 24)
+			lose(n, older)
+			n.wantRefusalsUpTo(tip)
+			n.announce(n.world.grow(tip, 1, signedAt(time.Second)))
+			n.wantMode(stages.Live)
+			n.pass(time.Second)
+			n.cutPower()
+			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestLosingTheTailAloneHoldsNoStartBack(t *testing.T) {
+	n, tip, _ := stopped(t, 20, 24)
+	n.cutPowerAndLose(tailFile)
+	n.mustBoot()
+	n.wantHead(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestATailThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
+	n, tip, _ := stopped(t, 20, 24)
+	if err := errors.Join(n.fs.RemoveAll(tailFile), n.fs.RemoveAll("blocks/TAIL")); err != nil {
+		t.Fatal(err)
+	}
+	tip = n.world.grow(tip, 1, signedAt(-time.Second))
+	n.push(tip)
+	n.cutPowerAndLose(n.newestLog())
+	n.wantRefusalsUpTo(tip)
+	n.announce(tip)
+	n.wantMode(stages.Live)
+}
+
+func TestAPowerCutInTheStartThatFindsALossKeepsTheFormerHead(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.cutPowerAndLose(n.newestLog())
+	disk := n.fs.(*vfs.MemFS)
+	var cuts []*vfs.MemFS
+	n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	n.mustBoot()
+	for _, n.fs = range cuts {
+		n.wantRefusalsUpTo(tip)
+		n.announce(tip)
+		n.wantMode(stages.Live)
+	}
+}
+
+func TestALostLogBringsBackNoBranchThatFinalityHadRuledOut(t *testing.T) {
+	n, heavy, _ := stopped(t, 10, 10)
+	n.stop()
+	n.mustBoot()
+	light := n.world.grow(heavy.at(4), 2, signedAt(-time.Second))
+	n.certify(light)
+	n.wantHead(light)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose(n.newestLog())
+	n.mustBoot()
+	n.announce(heavy)
+	n.wantHead(light)
+	n.wantMode(stages.Live)
+}
+
+func TestALostLogTakesBackNeitherFinalityNorAHalt(t *testing.T) {
+	n, tip, _ := stopped(t, 10, 10)
+	n.stop()
+	n.mustBoot()
+	n.certify(tip.at(8))
+	n.cutPowerAndLose(n.newestLog())
+	n.mustBoot()
+	n.pass(time.Second)
+	if final := n.Status().Finalized; final.Height != 8 {
+		t.Errorf("block %s is final", final.Ref())
+	}
+	n.certify(tip.at(8))
+	n.certify(n.world.grow(tip.at(7), 1))
+	n.wantMode(stages.Halted)
+	n.cutPowerAndLose(n.newestLog())
+	n.mustBoot()
+	n.wantMode(stages.Halted)
+}
+
+// The state on disk is on a long branch that has lost to a short one, and finality has deleted its blocks.
+func TestAStateOnADiscardedBranchIsNotTakenForALoss(t *testing.T) {
+	n, long, _ := stopped(t, 30, 30)
+	before := n.snapshotOfDisk()
+	short := n.world.grow(long.at(4), 2, signedAt(-time.Second), heavier(1000))
+	n.announce(short)
+	n.certify(short)
+	n.push(n.world.grow(short, 1, signedAt(-time.Second)))
+	n.cutPowerAndLose("state")
+	n.putBack(before, "state") // as if it had not reached the disk since
+	n.mustBoot()
+	n.wantMode(stages.Live)
+}
