@@ -21,3 +21,7 @@ The outside check's `offline` passes.
 ## Cost
 
 Final blocks that are saved but not yet applied can no longer be unwound either.
+
+## Review
+
+Someone who did not write the fix read it against a lagging state, a lost log, an invalid final block and a second unwind, and found no way below a block that had been reported as final.

@@ -24,3 +24,7 @@ The outside check's `deleted-log`, which showed it, passes.
 ## Cost
 
 One `stat` for each commit, and one for each of the state's files at a checkpoint. Not measured.
+
+## Review
+
+Someone who did not write the fix read it and `durable.Restore` against files that are deleted, replaced, swapped and cut short in place. The logs held. The tail file had been left out; see [B08](B08-answers-from-the-past.md).

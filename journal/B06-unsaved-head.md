@@ -20,3 +20,7 @@ Refusing to apply an unsaved final block would not have been enough: a block can
 ## Cost
 
 A start reads up to 4,096 more headers. Not measured.
+
+## Review
+
+Someone who did not write the fix read it against several unsaved batches, a ruled-out branch, pruning and a lost record of a snapshot, and found nothing.

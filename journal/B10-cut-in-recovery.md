@@ -20,3 +20,7 @@ Not spilling during a recovery would have been simpler, but a damaged state of a
 ## Cost
 
 Two small commits in a start that spills, and a field in the progress.
+
+## Review
+
+Someone who did not write the fix read it for a power cut at each step of setting and clearing `Regaining`, and found nothing.

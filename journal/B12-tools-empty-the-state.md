@@ -25,3 +25,8 @@ lost blocks above a lagging state, and took a block that a crash had left unsave
 ## Cost
 
 The report has a new field, `faults`. If `MANIFEST` or the pages are lost, a read-only command holds the rebuilt index in memory: about 500 MB for 9 million blocks, by calculation. The other commands open the directory twice.
+
+## Review
+
+Someone who did not write the fix read the overlay. It listed every directory below `blocks/` and `state/`, so the tools failed where one of those is a volume with a `lost+found` that only root can read.
+It now passes over that (`TestAReadOnlyOpenPassesOverTheLostAndFoundOfAVolume`). The count of 800 is right: of 1,500 ruined blocks 700 are restored, and the old test had the check miss ten.

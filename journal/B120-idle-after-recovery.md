@@ -19,3 +19,7 @@ It now causes another turn.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing.

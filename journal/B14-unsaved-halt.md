@@ -21,3 +21,7 @@ The outside check's `conflict`, which showed it, passes: 45 stops of 45.
 ## Cost
 
 `halted` shows up to two commits later, and a stop can take two commits longer.
+
+## Review
+
+Someone who did not write the fix read each way to a halt against the barrier, and the clean stop. Those held. A halt was still forgotten with the newest log, which is [B121](B121-lost-certificate.md).

@@ -19,3 +19,7 @@ Every tip that beats the head counts as a cause, and data on the chain of any di
 ## Cost
 
 A node now refuses in those reorgs, as promise 3 asks. Each event looks at all tips; not measured.
+
+## Review
+
+Someone who did not write the fix read it against unattached tips, a lighter distant chain and an empty budget, and found nothing.

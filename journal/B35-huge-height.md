@@ -19,3 +19,7 @@ They pass over the stretches in which nothing is saved and nothing has to be, an
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read both loops for overflow and for long empty stretches, and found nothing that a header can cause.

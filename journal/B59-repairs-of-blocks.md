@@ -27,3 +27,7 @@ The other two cases, `TestBugADamagedHeaderHasItsSoundPayloadFetchedAgain` and `
 
 With a newer checkpoint, or slow old headers, the node reports its finalized block as its base, though it had checked earlier roots.
 A start makes one small read of each log, of which an archive of 680 GB has 10,000. Not measured.
+
+## Review
+
+Someone who did not write them read the fixes for swapped logs and for a damaged header, also for a crash between two renamings, and found nothing.

@@ -24,3 +24,8 @@ The outside check's `withheld` passes, with a refusal of 9.9 s.
 ## Cost
 
 None but the later refusal above.
+
+## Review
+
+Someone who did not write the fix read it against promise 3, and found no breach. That an empty budget makes a distant chain count from its first block follows from "more headers alone never renew it".
+The sooner finality comes, the more often the sequencer's key can cause ten seconds of refusals, each time with a new chain.

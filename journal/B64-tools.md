@@ -22,3 +22,7 @@ An import that saves nothing, and whose last block is older than those that the 
 ## Cost
 
 Such an import exits with 1. `db check` does not read the chunks of an unfinished snapshot.
+
+## Review
+
+Someone who did not write the fix read the changes to `check` and `import`, and found nothing.
