@@ -10,7 +10,7 @@ That fix ended any peer that sent a frame of yamux with over 64 KiB, which is th
 
 ## Fix
 
-The meter between Noise and yamux cuts a long frame into frames of 64 KiB as it arrives, so a header still takes no more memory than that. Only a frame longer than any window, 24 MiB, ends its sender.
+The meter between Noise and yamux cuts a long frame into frames of 64 KiB as it arrives, so a header still takes no more memory than that. Only a frame longer than any window, 32 MiB, ends its sender.
 
 ## Tests
 
@@ -21,3 +21,7 @@ The meter between Noise and yamux cuts a long frame into frames of 64 KiB as it 
 ## Cost
 
 None known; speed was not measured. The protocol's limit of 64 KiB is gone again.
+
+## Review
+
+Someone who did not write the fix read it. The limit was the largest window of QUIC, 24 MiB, though that of yamux is 32, and it has been corrected. The altered test and the new one are together as strict as the old.

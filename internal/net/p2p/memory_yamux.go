@@ -87,7 +87,7 @@ func (m *yamuxMeter) beginPart() error {
 	m.part, m.cut = m.frame, false
 	if m.frame[1] == yamuxTypeData {
 		length := binary.BigEndian.Uint32(m.frame[yamuxLengthAt:])
-		if length > maxWindow {
+		if length > yamuxMaxWindow {
 			m.account.close(errLongFrame)
 			return errLongFrame
 		}

@@ -134,7 +134,7 @@ func TestTheLengthOfAMessageTakesLittleMemory(t *testing.T) {
 func TestALongFrameOfYamuxEndsItsSender(t *testing.T) {
 	cfg := Config{NoUDP: true}
 	victim := start(t, cfg)
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxWindow+1)
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), yamuxMaxWindow+1)
 	c := intrude(t, cfg, victim)
 	victim.await("the peer", func() bool { return len(victim.peers) == 1 }) // or the machine never hears of it
 	c.yamux.Conn.Write(header)
@@ -144,7 +144,7 @@ func TestALongFrameOfYamuxEndsItsSender(t *testing.T) {
 func TestTheHeaderOfALongFrameOfYamuxTakesLittleMemory(t *testing.T) {
 	cfg := Config{NoUDP: true}
 	victim := start(t, cfg)
-	intrude(t, cfg, victim).yamux.Conn.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), maxWindow))
+	intrude(t, cfg, victim).yamux.Conn.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 4), 99), yamuxMaxWindow))
 	victim.await("room to be made", func() bool { return victim.memory.used() >= maxYamuxPartBytes })
 	if used := victim.memory.used(); used >= 2*maxYamuxPartBytes {
 		t.Errorf("%d bytes are held", used)
