@@ -37,3 +37,13 @@ Someone who did not write the fix read it, and aimed tests at the room for answe
 - A quick peer that asked less often than every 2 s was taken for slow, and then held to one answer in 5 s (`serve.TestAQuickPeerThatAsksSeldomIsNotTakenForSlow`).
 - All that a peer had ever taken counted as taken in the last 5 s, once it was sent another answer. The uplink then seemed busy, and peers that took nothing kept their room
   (`p2p.TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy`). `lab/defences` now names that test, since it skipped the long one that it named.
+
+The outside check's `herd` was run with 36 real nodes in place of 80, on four cores. That is too few to fill the room, and nobody was dropped. **It still fails:** nodes on 1 Mbit/s take in up to twice what they need, and come back late.
+
+| Build | Half were at the tip by | The last by | Not there throughout 200 to 300 s | The source sent at most |
+|---|---|---|---|---|
+| `f1f1ff0`, one run | 81 s | 210 s | 2 | 62 Mbit/s |
+| with the fixes, two runs | 126 and 109 s | 263 s, and only after the chain had stopped at 300 | 6 and 7 | 35 and 38 Mbit/s |
+
+So it has become slower, mostly by `lowerToDrained`, which finds thin uplinks for B38. Askers with thin downlinks report queues too, and the wide source then lowers its own estimate. With that switched off
+it sent 63 and 56 Mbit/s in two shorter runs. Lowering only to rates under 12.5 Mbit/s gave 42, and lowering only while most reports show a queue gave 52, in one run each. Neither was kept.

@@ -39,4 +39,4 @@ A successor whose clock is behind is followed once it is higher on the chain, an
 Another read the other uses of the time of day in the peer set, the address book, the relay and the fetcher, and found none that keeps a node from peers or blocks after a step.
 After a step back the peer set does not count new blocks as signed since its start, which only has it try its bootstraps sooner.
 
-The script's new part only adds to what it demands. It would have passed with no wrong clock at all if its patch of `time.Now` had not applied, so it now checks that. CI runs it, as `.ci/clocks`.
+The script's new part only adds to what it demands, and fails without the fix. It would have passed with no wrong clock at all if its patch of `time.Now` had not applied, so it now checks that. CI runs it, as `.ci/clocks`.

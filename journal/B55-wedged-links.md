@@ -31,4 +31,4 @@ A peer that crashes twice in a row, each time within two minutes of being dialle
 ## Review
 
 Someone who did not write the fix had each way of a simulated link change at random between clear, lossy, dead, held up and too narrow, with history going both ways.
-None of 3,000 runs wedged. `datagram.TestHistoryArrivesHoweverThePathHasChanged` keeps 100 of them. The turn to TCP was only read, and its tests run.
+None of 3,000 runs wedged, though some do without the fix. `datagram.TestHistoryArrivesHoweverThePathHasChanged` keeps 100 of them. The turn to TCP was only read, and its tests run.

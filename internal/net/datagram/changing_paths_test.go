@@ -9,7 +9,8 @@ import (
 // Each way in turn is clear, lossy, dead, held up, or too narrow for full datagrams. It then stays clear or dead.
 func TestHistoryArrivesHoweverThePathHasChanged(t *testing.T) {
 	const runs, answers, patience = 100, 12, 5 * time.Minute
-	for seed := range uint64(runs) {
+	const firstSeed = 2220 // two of these wedged before B55 was fixed
+	for seed := uint64(firstSeed); seed < firstSeed+runs; seed++ {
 		w, a, b := pair(t, true)
 		chance := rand.New(rand.NewPCG(seed, 0))
 		within := func(most time.Duration) time.Duration { return time.Duration(chance.Int64N(int64(most))) }
