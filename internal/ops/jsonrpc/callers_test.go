@@ -191,9 +191,8 @@ func TestAQueryDisplacesHoardersAndNotAModestSubscriberAtItsOwnAddress(t *testin
 	f.server.callers.mu.Lock()
 	f.server.callers.maxBytes = 8 << 20
 	f.server.callers.mu.Unlock()
-	modest := f.dial()
+	waiting, modest := f.waitForEver(), f.dial()
 	f.hear(modest, call("sub", `{"n":20000}`), `"result":1`)
-	waiting := f.waitForEver()
 	for host := range 30 {
 		_, _ = io.WriteString(f.connectFrom(byte(2+host)), rawPost("", call("wait", `{"n":270000}`)))
 		f.await("it to wait", func() bool { return waiting() == host+1 })
