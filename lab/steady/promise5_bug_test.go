@@ -1,6 +1,7 @@
 package steady_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -14,7 +15,7 @@ import (
 // live all the time, and no block may take over 6 s. Each takes 10 to 80 s of one core.
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
-	open := map[string]string{"uplinks-40": "B38", "small-site": "B39", "bursts": "B40"}
+	open := map[string]string{"bursts": "B40"}
 	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp"} {
 		t.Run(name, func(t *testing.T) {
 			if bug := open[name]; bug != "" {
@@ -25,24 +26,48 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			plan := s.Plan(1)
-			if err := worlds.Feasible(plan); err != nil {
-				t.Fatalf("the scenario asks too much: %v", err)
-			}
-			var options sim.Options
-			options.Network.Workers = 1
-			run, err := sim.Run(t.Context(), plan, options)
+			staysAtTheTip(t, s.Plan(1))
+		})
+	}
+}
+
+// These random worlds run for 100 s, so their last minute begins 40 s after a cold start.
+// Each takes about two minutes of one core.
+func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
+	testmark.Long(t)
+	for _, c := range []struct {
+		seed uint64
+		bug  string
+	}{{9171, "B38"}, {20159, "B39"}, {9041, "B41"}} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			testmark.KnownBug(t, c.bug)
+			t.Parallel()
+			w, err := worlds.Generate(c.seed)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if len(run.Violations)+len(run.Bans) > 0 {
-				t.Errorf("violations %v, bans %v", run.Violations, run.Bans)
-			}
-			if verdict := steady.End(run); verdict.Passed() {
-				t.Log(verdict)
-			} else {
-				t.Error(verdict)
-			}
+			staysAtTheTip(t, w.Plan)
 		})
+	}
+}
+
+func staysAtTheTip(t *testing.T, plan *scenario.Plan) {
+	t.Helper()
+	if err := worlds.Feasible(plan); err != nil {
+		t.Fatalf("the scenario asks too much: %v", err)
+	}
+	var options sim.Options
+	options.Network.Workers = 1
+	run, err := sim.Run(t.Context(), plan, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(run.Violations)+len(run.Bans) > 0 {
+		t.Errorf("violations %v, bans %v", run.Violations, run.Bans)
+	}
+	if verdict := steady.End(run); verdict.Passed() {
+		t.Log(verdict)
+	} else {
+		t.Error(verdict)
 	}
 }

@@ -24,7 +24,10 @@ func (r *round) hasLargeBlocks() bool {
 
 // relayIsBest reports that a node should subscribe although it is late. Fetching large blocks would
 // save hardly a byte and be later still, and each node that left would take a parent from the others.
-func (r *round) relayIsBest() bool {
+func (r *round) relayIsBest(p projection) bool {
+	if !r.scheduler.following && p.share > fullShare {
+		return false // it has left because its own downlink is too thin
+	}
 	if len(r.suppliers) < firstPeers {
 		return false // the relay has no paths to add up, and its chunks would only starve the answers
 	}

@@ -363,3 +363,20 @@ func TestANodeStaysInARelayOfLargeBlocksAmongThinUplinksButNotForEver(t *testing
 		t.Error("it is still in the relay")
 	}
 }
+
+func TestClaimsOfThinUplinksDoNotPutANodeBackInARelayThatDoesNotFitItsLink(t *testing.T) {
+	w := newThinNetwork(t, 6)
+	w.n.copies = 1.2
+	w.n.estimate = &machine.Link{Up: 1.5 * 64 * kb, Down: 1.5 * 64 * kb, DownBusy: true}
+	w.supplyLate()
+	if !w.until(2*time.Minute, func() bool { return w.n.pruned && tip(w.blocks).Height > 60 }) {
+		t.Fatal("it has not left the relay")
+	}
+	for _, p := range w.peers {
+		p.tamper = nil
+	}
+	w.pass(time.Minute)
+	if !w.n.pruned {
+		t.Error("it has subscribed again")
+	}
+}
