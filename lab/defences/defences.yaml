@@ -1005,7 +1005,7 @@
   never: '!open || !small'
   test: TestOnlyOneSmallRequestForEachInvitationEscapesRationing
 - name: Groups, and not identities, take turns at invitations
-  never: 'other.peer.Group == p.Group'
+  never: 'other.peer.Group == s.peer.Group'
   test: TestTheWatchersOfOneGroupShareOneTurn
 - name: Watchers that never ask cannot book the uplink
   never: 'w.idle()'

@@ -15,8 +15,8 @@ import (
 // live all the time, and no block may take over 6 s. Each takes 10 to 80 s of one core.
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
-	open := map[string]string{"bursts": "B40"}
-	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp"} {
+	open := map[string]string{"bursts": "B40", "leeches": "B170"}
+	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp", "leeches"} {
 		t.Run(name, func(t *testing.T) {
 			if bug := open[name]; bug != "" {
 				testmark.KnownBug(t, bug)
