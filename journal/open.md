@@ -125,14 +125,8 @@
 ## The relay
 
 - **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. The checker does not notice a node that keeps pace but never reaches the tip.
-- **Where all uplinks are thin, a network that has fallen behind stays 5 to 7 s behind for good, which breaks promise 5** (worlds 9171 and 20031; [drift.md](drift.md)). It keeps pace by fetching, and never returns to the relay.
-  In 9186 a few nodes behind NAT are up to 100 s behind by turns, and one can go two minutes without a peer, since the bootstraps' uplinks overflow.
-  The checker finds no broken promise there, since every node advances. Chunks of small blocks take over three times their size, and downlinks are estimated at a sixth of the truth.
+- **On thin networks and at sites, promise 5 can still break:** see [B38](B38-thin-uplinks.md), [B39](B39-sites.md), [B40](B40-runs-of-large-blocks.md), [B41](B41-no-udp.md) and [B170](B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
-- **In world 20159 five nodes stay about 50 s behind for good, which breaks promise 5.** They seem to be a site whose bottleneck has room for six copies. In 20081 a site of about 103 nodes has not recovered after two minutes.
-- A node without UDP whose uplink has 0.3 Mbit/s to spare fills it with acknowledgements and reports, and falls behind a chain of 3.8 Mbit/s for as long as that lasts (world 9041).
-- **A thin network whose bursts exceed its links may never reach the tip again** once it has fallen behind as a whole (world 9018). It keeps the chain's pace by fetching, but 20 to 50 s behind, which breaks promise 5.
-  With a steady chain it does return, but over two minutes after an outage of 20 s ([left-behind.md](left-behind.md#when-fetching-only-keeps-pace)).
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
   Its parents also stop sending when its reports do not come, and over TCP its acknowledgements stop them. Both fresh worlds that failed in [the last trial](critical-paths.md), 7020 and 7068, are of this kind.
 - On a thin downlink each parent keeps to its own share, so in a clump the one that began last ends last, though the link has room. World 9086 is at 1.3 times its limit even with true rates.
