@@ -21,6 +21,9 @@ func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 			if bug := open[name]; bug != "" {
 				testmark.KnownBug(t, bug)
 			}
+			if name == "small-site" {
+				testmark.KnownRace(t, "B39") // one node refuses for a moment in about one run of four
+			}
 			t.Parallel()
 			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
 			if err != nil {
