@@ -23,6 +23,12 @@ func (n *node) snapshotOfDisk() *vfs.MemFS { return n.fs.(*vfs.MemFS).CrashClone
 func (n *node) cutPowerAndLose(paths ...string) {
 	n.t.Helper()
 	n.fs, n.damaged = n.snapshotOfDisk(), true
+	n.lose(paths...)
+}
+
+// lose deletes files for good.
+func (n *node) lose(paths ...string) {
+	n.t.Helper()
 	for _, path := range paths {
 		if err := n.fs.RemoveAll(path); err != nil {
 			n.t.Fatal(err)
@@ -104,7 +110,7 @@ func TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory(t *testin
 
 func TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart(t *testing.T) {
 	for name, lose := range map[string]func(n *node, older vfs.FS){
-		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks/TAIL", n.newestLog()) },
+		"the newest log": func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, n.newestLog()) },
 		"all blocks":     func(n *node, _ vfs.FS) { n.cutPowerAndLose(tailFile, "blocks") },
 		"all blocks since an older copy": func(n *node, older vfs.FS) {
 			n.cutPowerAndLose(tailFile, "blocks")
@@ -134,9 +140,7 @@ func TestLosingTheTailAloneHoldsNoStartBack(t *testing.T) {
 
 func TestATailThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
 	n, tip, _ := stopped(t, 20, 24)
-	if err := errors.Join(n.fs.RemoveAll(tailFile), n.fs.RemoveAll("blocks/TAIL")); err != nil {
-		t.Fatal(err)
-	}
+	n.lose(tailFile)
 	tip = n.world.grow(tip, 1, signedAt(-time.Second))
 	n.push(tip)
 	n.cutPowerAndLose(n.newestLog())
