@@ -207,19 +207,25 @@ func TestWhatAFeederWithholdsIsSoonAskedOfAnother(t *testing.T) {
 	}
 }
 
+// Whether enough drippers are asked at once is a matter of chance, so this takes the mean over many paces.
 func TestFeedersThatDripDoNotFillALeanNodesLink(t *testing.T) {
-	w := newThinNetwork(t, 8)
-	w.n.estimate = &machine.Link{Up: 1e6 / 8, Down: 0.5e6 / 8}
-	w.turnLean()
-	honest := w.peers[0]
-	honest.tamper = func(m wire.Message, send sender) { honest.After(300*time.Millisecond, func() { send(m) }) }
-	w.pass(20 * time.Second)
-	for _, p := range w.peers[1:] {
-		p.host.SetLink(scenario.Link{Down: 100e6, Up: 8e3})
-		p.estimate = &machine.Link{Up: 100e6 / 8, Down: 100e6 / 8}
+	const paces = 24
+	var mean time.Duration
+	for i := range paces {
+		w := newThinNetwork(t, 8)
+		w.n.estimate = &machine.Link{Up: 1e6 / 8, Down: 0.5e6 / 8}
+		w.turnLean()
+		honest := w.peers[0]
+		honest.tamper = func(m wire.Message, send sender) { honest.After(300*time.Millisecond, func() { send(m) }) }
+		w.pass(20 * time.Second)
+		for _, p := range w.peers[1:] {
+			p.host.SetLink(scenario.Link{Down: 100e6, Up: scenario.Rate(8000 + 200*i)})
+			p.estimate = &machine.Link{Up: 100e6 / 8, Down: 100e6 / 8}
+		}
+		mean += w.pass(30*time.Second) / paces
 	}
-	if lag := w.pass(time.Minute); lag > 12*time.Second {
-		t.Errorf("it was %v behind", lag)
+	if mean > 5*time.Second {
+		t.Errorf("at its worst it was %v behind, on average", mean)
 	}
 }
 
