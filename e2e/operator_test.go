@@ -14,10 +14,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -60,6 +64,16 @@ func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
 			t.Errorf("%s %v said: %s", c.variable, c.args, out)
 		}
 	}
+}
+
+func TestAStateOfAnotherLaunchIsAWrongSetting(t *testing.T) {
+	t.Parallel()
+	home := newPlace(t, writeGenesis(t, refchain.NewNetwork(1).Genesis))
+	other, err := state.Open(state.Options{FS: vfs.Default, Dir: filepath.Join(home.datadir, "state"), Genesis: chain.Ref{Hash: chain.Hash{1}}})
+	check(t, err)
+	check(t, other.Import(&proof.Chunk{Height: 1}))
+	check(t, other.Close())
+	refused(t, exitSettings, "another launch", home.args())
 }
 
 func TestANodeOutlivesAHangupAndSaysWhatToDoInstead(t *testing.T) {

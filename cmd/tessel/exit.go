@@ -46,7 +46,7 @@ var exits = []struct {
 	{[]error{syscall.EIO, syscall.EROFS}, exitDiskError, "Check the disk and how it is mounted, and then run `tessel db check`."},
 	{[]error{syscall.EADDRINUSE, blockstore.ErrLocked}, exitInUse, ""},
 	{[]error{fs.ErrPermission}, exitSettings, "Check which user runs this, and who owns the files."},
-	{[]error{node.ErrConfig, blockstore.ErrIncompatible, state.ErrFormat}, exitSettings, ""},
+	{[]error{node.ErrConfig, blockstore.ErrIncompatible, state.ErrFormat, state.ErrOtherChain}, exitSettings, ""},
 }
 
 func classify(err error) (code int, advice string) {
