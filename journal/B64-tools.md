@@ -26,3 +26,7 @@ Such an import exits with 1. `db check` does not read the chunks of an unfinishe
 ## Review
 
 Someone who did not write the fix read the changes to `check` and `import`, and found nothing.
+
+## Review of the skip
+
+Someone who did not write the fix read how the next block is asked for before a skip, and found no fault there. The wait also ran out while the node's own disk had stalled: [B111](B111-needless-skips.md).

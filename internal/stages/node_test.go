@@ -47,6 +47,8 @@ type node struct {
 	state    *storage.OnDisk
 	plan     state.Plan // in place of the state's own, which is far too small to spill
 	spills   []uint64   // the size of each spilled window
+	size     int64      // if set, in place of the state's own
+	log      bytes.Buffer
 	changes  []stages.HeadChange
 	fatal    error
 	withheld map[chain.Ref]bool // payloads that the peer will not send
@@ -85,7 +87,7 @@ func (n *node) boot() (err error) {
 	if n.state, err = storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
-	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.DiscardHandler), n.config); err != nil {
+	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelWarn})), n.config); err != nil {
 		return err
 	}
 	n.fatal, n.changes, n.announced = nil, nil, nil

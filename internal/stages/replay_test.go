@@ -25,6 +25,11 @@ type planned struct {
 
 func (p planned) Plan(uint64) state.Plan { return p.node.plan }
 
+func (p planned) Work() (diffBytes, liveBytes int64) {
+	diffBytes, liveBytes = p.OnDisk.Work()
+	return diffBytes, max(liveBytes, p.node.size)
+}
+
 func (p planned) WindowBytes() int {
 	if p.node.plan.SpillBytes > 0 {
 		return 1

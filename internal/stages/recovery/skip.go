@@ -24,15 +24,16 @@ const (
 	nearBlocks  = 64
 	nearTimeout = 10 * time.Minute
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
-	// That is more than are signed in skipTimeout, so a peer cannot hold it up with a trickle.
+	// That is more than are signed in skipTimeout, though not in a longer wait.
 	leastBlocks = 16
 	// Peers prune whole stretches, so if a snapshot lacks only lateBlocks between others, those
 	// are more likely late. It waits twice as long.
 	lateBlocks = 4
-	// Giving up a snapshot loses work. So it waits for as long as fetching that again would
-	// take, and a wait does not count if no peer was heard for outageTime, which is several
-	// polls of a quiet network. And each snapshot waits twice as long as the last, so that
-	// a slow link finishes in the end. Neither takes a wait beyond maxDoublings.
+	// Giving up a snapshot, or a state that is past the checkpoint, loses work. So the node waits
+	// for as long as fetching that again would take, and a wait does not count if no peer was heard
+	// for outageTime, which is several polls of a quiet network. And each of a kind waits twice as
+	// long as the last, so that a slow link finishes in the end, and a peer that withholds
+	// blocks now and then gains ever less. Neither takes a wait beyond maxDoublings.
 	outageTime   = 15 * time.Second
 	maxDoublings = 7
 )
@@ -46,6 +47,7 @@ type skipTimer struct {
 	expired  bool
 	heardAt  time.Time
 	restarts int // snapshots that have been given up
+	skips    int // states past the checkpoint that have been given up
 }
 
 func (k *skipTimer) stop() {
@@ -104,7 +106,8 @@ func (r *Recovery) skipTarget() int {
 func (r *Recovery) WatchNextBlock() {
 	k := &r.skipTimer
 	target := r.skipTarget()
-	if target < 0 || r.loop.StateBusy() || r.applier.Gathering() {
+	ownDelay := r.loop.StateBusy() || r.applier.Gathering() || r.saver.StalledFor(outageTime)
+	if target < 0 || ownDelay {
 		k.stop()
 		r.dropUnusedImport()
 		return
@@ -133,10 +136,14 @@ func (r *Recovery) WatchNextBlock() {
 
 // patience is how long to wait, and for how many blocks above a height.
 func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
-	wait = skipTimeout << min(r.skipTimer.restarts, maxDoublings)
-	if r.head.Importing() {
-		_, imported := r.state.Work()
-		wait = max(wait, min(patienceFor(imported), skipTimeout<<maxDoublings))
+	doublings := r.skipTimer.restarts
+	if r.pastCheckpoint() {
+		doublings = r.skipTimer.skips
+	}
+	wait = skipTimeout << min(doublings, maxDoublings)
+	if r.head.Importing() || r.pastCheckpoint() {
+		_, stateBytes := r.state.Work()
+		wait = max(wait, min(patienceFor(stateBytes), skipTimeout<<maxDoublings))
 	}
 	switch {
 	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:
@@ -172,6 +179,8 @@ func (r *Recovery) skipTo(target int, whole uint64) {
 	r.loop.Log.Warn("no peer has sent the next block, so the node will fetch the state at a later one", "height", whole+1)
 	if r.head.Importing() {
 		r.skipTimer.restarts++
+	} else if r.pastCheckpoint() {
+		r.skipTimer.skips++
 	}
 	if lost := r.finality.Lost(); lost != nil {
 		whole = max(whole, lost.Last)

@@ -130,7 +130,9 @@ func (s *Saver) Hurry() {
 // HurryQueued is Hurry if anything is lingering, and reports whether it was.
 func (s *Saver) HurryQueued() bool {
 	lingering := !s.next.empty() && !s.next.urgent
-	s.next.urgent = s.next.urgent || lingering
+	if lingering {
+		s.Hurry()
+	}
 	return lingering
 }
 
@@ -274,8 +276,12 @@ func (s *Saver) bytesInMemory() int {
 
 // Busy reports that saving has fallen behind, so that no more should be asked for.
 func (s *Saver) Busy() bool {
-	slow := s.Committing() && s.loop.Now().Sub(s.committing.hurriedAt) > maxUnsavedAge
-	return slow || s.bytesInMemory() >= s.memoryBytes
+	return s.StalledFor(maxUnsavedAge) || s.bytesInMemory() >= s.memoryBytes
+}
+
+// StalledFor reports whether the commit that is under way has been awaited for longer than d.
+func (s *Saver) StalledFor(d time.Duration) bool {
+	return s.Committing() && s.loop.Now().Sub(s.committing.hurriedAt) > d
 }
 
 // Full reports that more has arrived since Busy turned true than can have been asked for.

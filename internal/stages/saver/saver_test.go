@@ -53,6 +53,18 @@ func TestASlowDiskPausesDownloadsWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestACommitThatWasHurriedByAWaitingCallerIsNotSlowAtOnce(t *testing.T) {
+	p := stagetest.New(t, stagetest.Config{})
+	p.Stuck[machine.Save] = true
+	p.Headers.Offer(stagetest.Grow(stagetest.Genesis, 1).Tip())
+	p.Saver.HurryQueued()
+	p.Loop.React()
+	p.Pass(0)
+	if !p.Saver.Committing() || p.Saver.Busy() {
+		t.Fatalf("committing: %v; busy: %v", p.Saver.Committing(), p.Saver.Busy())
+	}
+}
+
 func TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved(t *testing.T) {
 	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2)
 	p.Stuck[machine.Save] = true
