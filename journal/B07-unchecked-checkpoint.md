@@ -28,3 +28,9 @@ The first seven tests in `internal/stages/checkpoint_test.go` hold the rest, and
 
 A node with a checkpoint below its first header refuses queries until some peer has sent the headers between, at one round trip and a commit or two for each 2,048: 499,000 took 21 s on loopback. If no peer has them, it needs a higher checkpoint.
 A node that loses `blocks/` and is also started without its checkpoint replays from block 0. The progress has one more field.
+
+## Review
+
+Someone who did not write the fix read it, and ran it with wrong checkpoints on real branches. No node answered without its checkpoint.
+But a wrong one that was given in mid-snapshot, above the first chunk, was recorded as the one under which the state was fetched. With the flag left out the node kept it, and halted.
+It now keeps the block of its first chunk, or its base: `TestAWrongCheckpointThatWasGivenInMidSnapshotIsNotKeptWhenNoneIsGiven`.

@@ -13,7 +13,7 @@ The progress was fitted to the new flag in memory, and saved only when a certifi
 `recovery.ReadProgress` commits a change of checkpoint before anything else runs. Its three rules are at the top of `recovery/progress.go`.
 A checkpoint on which no state was built is now forgotten even if headers had been linked to it; those stay final, and are not fetched again.
 
-One case is unchanged: a wrong checkpoint that has been linked to the chain of a node with a state counts as built on. The node halts when the true chain contradicts it, and needs `tessel db unwind` or an empty directory.
+Once a node has saved a lost branch's blocks as final under a checkpoint, it has built on it. It halts when a certificate contradicts them, as for any two final blocks that conflict, and needs an empty directory.
 
 ## Tests
 
@@ -23,3 +23,14 @@ The first cases pass: `stages.TestBugARemovedCheckpointComesBackAtTheNextStart` 
 ## Cost
 
 One commit at a start with another checkpoint.
+
+## Review
+
+Someone who did not write the fix tried to break it, with checkpoints on real branches that had lost. It broke, and was mended:
+
+- A wrong checkpoint that had only been linked could not be taken back, and the node stayed halted for good. Now the headers that the head has not reached, and that nothing else makes final,
+  are split off and forgotten, with any snapshot of them. Saved payloads stay, and what was reported as finalized stays so.
+- A node that had already halted went on to link that checkpoint and to build on it. A run that the one above contradicts is no longer joined to the node's chain.
+
+`internal/stages/replaced_checkpoint_test.go` holds these, with power cuts. `TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip` found three of the cases, and now passes 4,000 seeds.
+The cost: if a true checkpoint is raised or removed before any certificate at or above it has been linked, all but 4,096 of the headers that only it made final are fetched again.

@@ -352,6 +352,20 @@ func TestANodeFarBelowItsCheckpointAsksForItsNextBlockBeforeItSkips(t *testing.T
 // The node is started again and again, with a true checkpoint, a mistyped one or none, at any point of its sync.
 func TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip(t *testing.T) {
 	t.Parallel()
+	keepChangingCheckpoints(t, func(_ *node, at *block) chain.Ref { return chain.Ref{Height: at.Header.Height, Hash: chain.Hash{1}} })
+}
+
+// The same with checkpoints on branches that have lost, of which peers have the headers but not the blocks.
+func TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip(t *testing.T) {
+	t.Parallel()
+	keepChangingCheckpoints(t, func(n *node, at *block) chain.Ref {
+		rival := n.world.grow(at.parent, 1).ref()
+		n.withheld[rival] = true
+		return rival
+	})
+}
+
+func keepChangingCheckpoints(t *testing.T, wrong func(n *node, at *block) chain.Ref) {
 	w := newWorld()
 	w.ballast = 1
 	tip := w.grow(w.genesis, 240)
@@ -368,7 +382,7 @@ func TestCheckpointsThatKeepChangingLeaveANodeThatReachesTheTip(t *testing.T) {
 				}
 				mistyped := seed%2 == 0 && left > 1 && r.IntN(3) == 0
 				if mistyped {
-					n.config.Checkpoint = chain.Ref{Height: 1 + r.Uint64N(final+10), Hash: chain.Hash{1}}
+					n.config.Checkpoint = wrong(n, tip.at(1+r.Uint64N(final+10)))
 					n.damaged = true // it may rule out what was promised
 				}
 				n.firstBlock = r.Uint64N(2) * (final - 5)

@@ -97,6 +97,8 @@ func (t *Tracker) linkRuns() {
 		case run.First-1 > below.Last:
 		case run.Parent != below.Hash:
 			t.haltOnContradiction(*below, *run)
+		case i+1 < len(t.runs) && t.runs[i+1].First-1 == run.Last:
+			// The run above contradicts this one. Joined, it would be built on, and a wrong checkpoint could not be taken back.
 		default:
 			below.Last, below.Hash = run.Last, run.Hash
 			t.runs = slices.Delete(t.runs, i, i+1)

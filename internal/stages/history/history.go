@@ -6,7 +6,6 @@
 package history
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -143,7 +142,11 @@ func (h *History) SetBase(base chain.Ref, skipped bool) {
 	} else {
 		h.repairer.AddGap(h.applied+1, base.Height)
 	}
-	h.base, h.under = base, cmp.Or(h.finality.Confirmed(), base)
+	h.base, h.under = base, base
+	// A checkpoint that was raised in mid-snapshot may be above the base, and the state does not rest on it.
+	if checkpoint := h.finality.Confirmed(); checkpoint.Height > 0 && checkpoint.Height <= base.Height {
+		h.under = checkpoint
+	}
 	h.NoteApplied(base.Height)
 	h.saver.SaveProgress()
 	h.saver.Hurry()

@@ -15,7 +15,7 @@ import (
 //
 //   - a state that was, or is being, fetched under a checkpoint keeps that one if none is given;
 //   - what only a replaced checkpoint made final is forgotten, with any snapshot of it,
-//     unless the head has been built on it;
+//     as far down as the head has not been built on it;
 //   - a directory on which nothing is built begins at the present checkpoint, or at block 0.
 //
 // Package finality then checks the checkpoint against the chain, wherever that begins.
@@ -110,11 +110,14 @@ func (f *fitting) keptCheckpoint() chain.Ref {
 	case run.First == 0 || (f.nothingBuilt() && f.state.Head().Height == 0 && !f.importing()):
 		return chain.Ref{}
 	}
-	if height := f.Checkpoint.Height; run.First <= height && height < run.Last {
-		line, err := storage.ReadFinal(f.store, run, height, height)
-		if err == nil && line[0].Header.Ref() == f.Checkpoint {
-			return f.Checkpoint
+	// The first chunk is never below the checkpoint of its time, so a higher one came later.
+	if imported, importing := f.state.Importing(); importing && run.First <= imported.Lowest && imported.Lowest < f.Checkpoint.Height {
+		if h, err := storage.ReadFinalHeader(f.store, nil, run, imported.Lowest); err == nil {
+			return h.Ref()
 		}
+	}
+	if f.holds(run, f.Checkpoint) {
+		return f.Checkpoint
 	}
 	return chain.Ref{Height: run.Last, Hash: run.Hash}
 }
@@ -127,12 +130,15 @@ func (f *fitting) restsOnCheckpoint(r blockstore.Run) bool {
 
 // replaceCheckpoint forgets what rests on the saved checkpoint, and takes up another.
 func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
+	if err := f.splitOffUnbuilt(checkpoint); err != nil {
+		return err
+	}
 	first := f.Final[0]
 	i := slices.IndexFunc(f.Final, f.restsOnCheckpoint)
 	switch {
 	case i > 0:
 		// The snapshot goes first, so that a crash cannot leave it without its checkpoint.
-		if err := f.state.DropIncoming(); err != nil {
+		if err := f.dropSnapshotAbove(first.Last); err != nil {
 			return err
 		}
 	case i == 0 && first.First > 0 && f.nothingBuilt():
@@ -157,8 +163,80 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 	return nil
 }
 
-// forget removes a run. Its headers may be far more than fit in memory, so all but the
-// highest are deleted, and at every commit the progress lists those that are left.
+// dropSnapshotAbove deletes the snapshot of a skip, and any other that has a chunk above a height.
+func (f *fitting) dropSnapshotAbove(height uint64) error {
+	if imported, importing := f.state.Importing(); importing && imported.Highest > height {
+		if err := f.state.Reset(); err != nil {
+			return err
+		}
+	}
+	return f.state.DropIncoming()
+}
+
+// splitOffUnbuilt undoes the linking of the saved checkpoint to the node's own chain.
+// The headers that the head has not reached, and that nothing else makes final, are a run of their own again.
+func (f *fitting) splitOffUnbuilt(checkpoint chain.Ref) error {
+	run := f.Final[0]
+	if !f.restsOnCheckpoint(run) || (run.First > 0 && f.nothingBuilt()) {
+		return nil
+	}
+	kept := max(f.Applied, run.First)
+	if head := f.state.Head(); f.holds(run, head) {
+		kept = max(kept, head.Height)
+	}
+	kept, err := f.wholeUpTo(run, kept) // the head may have been there before a crash
+	if err != nil {
+		return err
+	}
+	if f.holds(run, checkpoint) {
+		kept = max(kept, checkpoint.Height)
+	}
+	if c := f.Certificate; c != nil && f.holds(run, c.Block) {
+		kept = max(kept, c.Block.Height)
+	}
+	if kept >= run.Last {
+		return nil
+	}
+	upper, err := f.withParent(blockstore.Run{First: kept + 1, Last: run.Last, Hash: run.Hash})
+	if err != nil || upper.Empty() {
+		return err
+	}
+	f.Final[0].Last, f.Final[0].Hash = upper.First-1, upper.Parent
+	f.Final = slices.Insert(f.Final, 1, upper)
+	return nil
+}
+
+// wholeUpTo is how far a run's blocks are saved without a gap, going on from a height.
+func (f *fitting) wholeUpTo(run blockstore.Run, height uint64) (uint64, error) {
+	for height < run.Last {
+		last := min(height+forgetHeights, run.Last)
+		entries, err := f.store.Entries(height+1, last)
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range entries {
+			if e.Header.Height == height+1 && e.Parts.Has(blockstore.Final|blockstore.Whole) {
+				height++
+			}
+		}
+		if height < last {
+			break
+		}
+	}
+	return height, nil
+}
+
+// holds reports whether a block can be read back from a run.
+func (f *fitting) holds(run blockstore.Run, block chain.Ref) bool {
+	if block.Height < max(run.First, 1) || block.Height > run.Last {
+		return false
+	}
+	line, err := storage.ReadFinal(f.store, run, block.Height, block.Height)
+	return err == nil && line[0].Header.Ref() == block
+}
+
+// forget removes a run. Its headers may be far more than fit in memory, so all but the highest
+// and those with a payload are deleted, and at every commit the progress lists those that are left.
 func (f *fitting) forget(i int) error {
 	for run := &f.Final[i]; !run.Empty() && run.Last-run.First >= forgetHeights; {
 		next := run.First + forgetHeights
@@ -168,7 +246,7 @@ func (f *fitting) forget(i int) error {
 		}
 		var discards []chain.Ref
 		for _, e := range entries {
-			if e.Header.Height < next {
+			if e.Header.Height < next && e.Parts&blockstore.Payload == 0 {
 				discards = append(discards, e.Header.Ref())
 			}
 		}
