@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // inMemory counts the blocks whose headers the node has in memory.
@@ -143,5 +145,50 @@ func TestALongSnapshotHaltsAtAnInvalidBlockThatHasLeftMemory(t *testing.T) {
 	n.wantMode(stages.Halted)
 	if entries, _ := n.store.Entries(100, 100); !entries[0].Parts.Has(blockstore.Invalid) {
 		t.Fatal("the verdict was not saved")
+	}
+}
+
+// stalled is a node whose chain has gone on without finality for longer than it has memory for.
+func stalled(t *testing.T) (n *node, tip *block) {
+	w := newWorld()
+	tip = w.grow(w.genesis, 300)
+	n = start(t, w, stages.Config{WindowHeaders: 16, UnfinalHeaders: 100})
+	n.announce(tip.at(100))
+	if n.log.Len() > 0 {
+		t.Fatal(n.log.String())
+	}
+	for range 50 {
+		n.announce(tip)
+	}
+	return n, tip
+}
+
+func TestANodeSaysThatItsHeadWaitsForFinalityInEachStall(t *testing.T) {
+	n, tip := stalled(t)
+	n.certify(tip.at(290))
+	tip = n.world.grow(tip, 300)
+	for range 50 {
+		n.announce(tip)
+	}
+	if count := strings.Count(n.log.String(), "raise --memory"); count != 2 {
+		t.Fatalf("it warned %d times of two stalls", count)
+	}
+}
+
+// Promise 5 does not depend on finality. The bound on the headers in memory does.
+func TestBugTheHeadStopsInALongStallOfFinality(t *testing.T) {
+	testmark.KnownBug(t, "B110")
+	n, tip := stalled(t)
+	n.wantHead(tip)
+}
+
+func TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt(t *testing.T) {
+	testmark.KnownBug(t, "B110")
+	const window, unfinal = 16, 20
+	_, n, tip := following(t, 300)
+	n.config.WindowHeaders, n.config.UnfinalHeaders = window, unfinal
+	n.cutPower()
+	if held := n.inMemory(tip.after(0)); held > unfinal+5*window {
+		t.Fatalf("%d headers are in memory", held)
 	}
 }

@@ -106,11 +106,7 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 			s.overflow = h
 		}
 	}
-	if s.window.AwaitsFinality() && !s.warned {
-		s.warned = true
-		s.loop.Log.Warn("the head is so far above finality that the node may have to wait for a certificate; if finality has stalled, raise --memory",
-			"final", s.tree.Root().Height)
-	}
+	s.warnOfStall()
 	if kept == 0 && overflow == s.overflow {
 		return 0
 	}
@@ -120,6 +116,15 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	s.finality.Link()
 	s.loop.React()
 	return kept
+}
+
+// warnOfStall says, once in each stall of finality, that the head has run too far above it.
+func (s *Stage) warnOfStall() {
+	if s.window.AwaitsFinality() && !s.warned {
+		s.loop.Log.Warn("the head is so far above finality that the node may have to wait for a certificate; if finality has stalled, raise --memory",
+			"final", s.tree.Root().Height)
+	}
+	s.warned = s.window.AwaitsFinality()
 }
 
 // IsNew reports whether a header is neither held nor settled by finality.
