@@ -25,3 +25,12 @@ Two tests in `state/fault_test.go` reopened a state without naming its genesis, 
 
 `state/` has format 5. If a final block really has a wrong root, a node that was restarted in mid-snapshot fetches the state once more before it halts.
 A new node loses its unfinished snapshot if its checkpoint is changed before any certificate has been linked to it.
+
+## Review
+
+Someone who did not write the fix tried to break it.
+
+- A state of another launch ended the node with code 1, so a supervisor would start it for ever. It is now 78: `e2e.TestAStateOfAnotherLaunchIsAWrongSetting`.
+- The salvage of [B58](B58-repairs-of-the-state.md) does not keep a wrong root from ever being judged: `TestAFinalBlockWithAWrongRootStillHaltsANodeThatRestartedInItsSnapshot` passed at once.
+- A directory of `f1f1ff0`, with formats 3 and 4, is refused with 78 by the node and by `db stats`, `db check` and `db check --repair`, and no byte of it changes. So is its `state/` alone, by the node.
+- The two tests in `state/fault_test.go` only name the genesis that they had written, and are as strict as before.

@@ -21,3 +21,7 @@ and `TestReplayedCertificatesDoNotFillMemoryWithTheHeadersAboveThem` fail on the
 ## Cost
 
 Under that attack the highest certificate is linked a little later. Not measured.
+
+## Review
+
+Someone who did not write the fix read it for ways to pass the bound on runs, or to keep the highest certificate or the checkpoint from being linked, and found none. No new test was aimed at it.

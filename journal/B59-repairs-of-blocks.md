@@ -31,3 +31,7 @@ A start makes one small read of each log, of which an archive of 680 GB has 10,0
 ## Review
 
 Someone who did not write them read the fixes for swapped logs and for a damaged header, also for a crash between two renamings, and found nothing.
+
+## Review of the checkpoint's part
+
+Someone who did not write the fix read how a state that has outlived its blocks is taken up, and found no fault. No new test was aimed at it.
