@@ -99,15 +99,19 @@ func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
 }
 
 // SubmitCertificate publishes a finality certificate, and returns once it is durably saved,
-// or a higher one is. One that contradicts what is final is saved too, and halts the node.
+// or a higher one that it has been found to agree with. One that contradicts what is final is
+// saved too, and halts the node. It fails if the node has a higher one, and cannot compare them.
 func (n *Node) SubmitCertificate(ctx context.Context, c *chain.Certificate) error {
 	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
 		return err
 	}
-	if err := n.call(func() error { return n.core.SubmitCertificate(c) }); err != nil {
-		return err
-	}
-	return n.until(ctx, func() (bool, error) { return n.core.Stages.CertificateSaved(c) })
+	var submitted *stages.Submission
+	return n.until(ctx, func() (bool, error) {
+		if submitted == nil {
+			submitted = n.core.Stages.SubmitCertificate(c)
+		}
+		return n.core.Stages.CertificateSaved(submitted)
+	})
 }
 
 // until runs f as a turn of the policies, and again after each change in the stages, until

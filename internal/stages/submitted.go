@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -106,24 +107,30 @@ func (s *Stages) hasFinalRival(block chain.Ref) bool {
 	return false
 }
 
-// SubmitCertificate is OfferCertificate for this node's signer.
-func (s *Stages) SubmitCertificate(c *chain.Certificate) { s.finality.Submit(c) }
+// Submission is a certificate that this node's signer has submitted.
+type Submission = finality.Submission
 
-// CertificateSaved reports whether a certificate that was submitted is durable, or a higher
-// one that it does not contradict. If not, it hurries the next commit. It fails if a halt
-// has kept the certificate from being taken.
-func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
+// SubmitCertificate is OfferCertificate for this node's signer.
+func (s *Stages) SubmitCertificate(c *chain.Certificate) *Submission { return s.finality.Submit(c) }
+
+// CertificateSaved reports whether a certificate that was submitted is durable, or its block is
+// on the final chain and that is durable. If not, it hurries the next commit. It fails if the
+// certificate has been neither kept nor found to agree with a higher one.
+func (s *Stages) CertificateSaved(c *Submission) (bool, error) {
 	names := func(other *chain.Certificate) bool { return other != nil && other.Block == c.Block }
-	durable, taken := s.saver.Durable(), s.progress()
+	durable, taken, height := s.saver.Durable(), s.progress(), c.Block.Height
 	switch {
+	case c.Reading:
 	case names(durable.Conflict), names(durable.Certificate):
 		return true, nil
-	case names(taken.Conflict):
-	case taken.Conflict != nil && !names(taken.Certificate):
+	case names(taken.Conflict), names(taken.Certificate):
+	case taken.Conflict != nil:
 		return false, fmt.Errorf("the node has halted: %s", s.finality.HaltReason())
-	case s.finality.Comparing():
-	case reaches(taken.Final, c.Block.Height) && !reaches(durable.Final, c.Block.Height):
-	case durable.Certificate != nil && durable.Certificate.Block.Height >= c.Block.Height:
+	case !c.Compared || !reaches(taken.Final, height):
+		return false, fmt.Errorf("the certificate for block %s was not kept: the node has a higher one, and lacks the headers to compare them; "+
+			"submit it again once the node has caught up, or to a node whose headers go back to that block", c.Block)
+	case !reaches(durable.Final, height):
+	case durable.Certificate != nil && durable.Certificate.Block.Height >= height:
 		return true, nil
 	}
 	if s.saver.HurryQueued() {
@@ -132,7 +139,7 @@ func (s *Stages) CertificateSaved(c *chain.Certificate) (bool, error) {
 	return false, nil
 }
 
-// reaches reports whether one of some runs has a height, or begins from a certificate for it.
+// reaches reports whether one of some runs has a height, or names the block there as its parent.
 func reaches(runs []blockstore.Run, height uint64) bool {
-	return slices.ContainsFunc(runs, func(r blockstore.Run) bool { return min(r.First, r.Last) <= height && height <= r.Last })
+	return slices.ContainsFunc(runs, func(r blockstore.Run) bool { return r.First <= height+1 && height <= r.Last })
 }

@@ -12,15 +12,8 @@ import (
 // submit hands over a certificate as a signer does, and cuts the power as soon as it is confirmed.
 func (n *node) submit(c *chain.Certificate) {
 	n.t.Helper()
-	n.SubmitCertificate(c)
-	for {
-		saved, err := n.CertificateSaved(c)
-		if saved {
-			break
-		}
-		if err != nil || !n.step() {
-			n.t.Fatal("the certificate is never confirmed:", err)
-		}
+	if err := n.refusal(c); err != nil {
+		n.t.Fatal("the certificate is refused:", err)
 	}
 	n.cutPower()
 }
@@ -49,7 +42,8 @@ type anyBlock struct{}
 
 func (anyBlock) Check(*chain.Block) error { return nil }
 
-func TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt(t *testing.T) {
+// prunedWithoutARule is a stopped node and its head, which is block 300 and final.
+func prunedWithoutARule(t *testing.T) (*node, *block) {
 	w := newWorld()
 	n := start(t, w, stages.Config{History: 5, MemoryBytes: 8 << 10})
 	tip := w.genesis
@@ -65,6 +59,11 @@ func TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt(t *testing.T) {
 		t.Fatal("nothing has been pruned")
 	}
 	n.stop()
+	return n, tip
+}
+
+func TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt(t *testing.T) {
+	n, tip := prunedWithoutARule(t)
 	n.config.Rule = anyBlock{}
 	if err := n.boot(); !errors.Is(err, blockstore.ErrIncompatible) {
 		t.Fatal("starting it gave", err)
@@ -74,5 +73,84 @@ func TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt(t *testing.T) {
 	}
 	n.config.Checkpoint = tip.ref()
 	n.mustBoot()
+	n.wantHead(tip)
+}
+
+// refusal is the error that a signer gets for a certificate, or nil if that is confirmed.
+func (n *node) refusal(c *chain.Certificate) error {
+	n.t.Helper()
+	submitted := n.SubmitCertificate(c)
+	for {
+		if saved, err := n.CertificateSaved(submitted); saved || err != nil {
+			return err
+		}
+		if !n.step() {
+			n.t.Fatal("the certificate is neither confirmed nor refused")
+		}
+	}
+}
+
+func TestACertificateBelowTheFirstHeaderIsNotConfirmed(t *testing.T) {
+	n, _, tip := checkpointedAt20(t)
+	n.certify(tip)
+	if n.refusal(n.world.grow(tip.at(3), 2).certificate()) == nil {
+		t.Error("a conflicting certificate was confirmed, though neither saved nor compared")
+	}
+}
+
+func TestACertificateThatFindsNoRoomAmongTheRunsIsRefusedUntilItCanBeCompared(t *testing.T) {
+	w, n, tip := following(t, 5)
+	far := w.grow(tip, 60)
+	for i := range uint64(9) {
+		n.OfferCertificate(far.at(25 + 5*i).certificate())
+	}
+	n.pass(0)
+	rival := w.grow(tip, 8).certificate()
+	if n.refusal(rival) == nil {
+		t.Fatal("a conflicting certificate was confirmed, though neither saved nor compared")
+	}
+	n.announce(far)
+	if err := n.refusal(far.at(13).certificate()); err != nil {
+		t.Fatal(err)
+	}
+	n.submit(rival)
+	n.wantMode(stages.Halted)
+}
+
+func TestPeersThatReplayCertificatesDoNotHoldUpASubmittedOne(t *testing.T) {
+	_, n, tip := following(t, 30)
+	n.certify(tip.at(25))
+	submitted := n.SubmitCertificate(tip.at(7).certificate())
+	for range 1000 {
+		n.OfferCertificate(tip.at(5).certificate())
+		if saved, err := n.CertificateSaved(submitted); saved {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		n.step()
+	}
+	t.Error("it is never confirmed")
+}
+
+func TestACheckpointThatIsNotOnTheChainDoesNotVouchForARule(t *testing.T) {
+	n, tip := prunedWithoutARule(t)
+	n.config.Rule, n.config.Checkpoint = anyBlock{}, n.world.grow(tip.at(290), 20).ref()
+	n.mustBoot()
+	n.stop()
+	n.config.Checkpoint = chain.Ref{}
+	if err := n.boot(); !errors.Is(err, blockstore.ErrIncompatible) {
+		t.Fatal("without the checkpoint, starting it gave", err)
+	}
+}
+
+func TestACheckpointThatHasVouchedForARuleCanBeLeftOut(t *testing.T) {
+	n, tip := prunedWithoutARule(t)
+	n.config.Rule, n.config.Checkpoint = anyBlock{}, tip.ref()
+	n.mustBoot()
+	tip = n.world.grow(tip, 1)
+	n.announce(tip)
+	n.certify(tip)
+	n.restartWith(chain.Ref{})
 	n.wantHead(tip)
 }

@@ -107,9 +107,6 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 // whether it is the highest yet.
 func (t *Tracker) Offer(c *chain.Certificate) bool { return t.offer(c, t.lookups < maxLookups) }
 
-// Submit is Offer for the node's own signer, whose certificate is compared however many others are.
-func (t *Tracker) Submit(c *chain.Certificate) { t.offer(c, true) }
-
 func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 	known := t.certificate != nil && t.certificate.Block == c.Block
 	if t.loop.Stopped() || t.conflict != nil || known {
@@ -205,6 +202,3 @@ func (t *Tracker) Checkpoint() chain.Ref { return t.checkpoint }
 
 // Reading reports whether a job is reading final headers from disk.
 func (t *Tracker) Reading() bool { return t.loading || t.lookups > 0 }
-
-// Comparing reports whether a certificate is still being compared with a final header on disk.
-func (t *Tracker) Comparing() bool { return t.lookups > 0 }
