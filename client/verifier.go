@@ -19,9 +19,12 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 //
 // That shows a value to be the one in a block that the sequencer signed. It
 // cannot show that no heavier branch has replaced the block, nor that the block
-// is the newest or is final: ask by hash, or set MaxAge. Whoever holds a retired key
-// can still sign any root and time at the heights that were its own, so if one
-// has been stolen, check Header.Height too.
+// is the newest or is final: ask by hash, or set MaxAge.
+//
+// Whoever holds a retired key can still sign any root and time at the heights that were
+// its own. So only the last key that the genesis lists is believed, unless a block is asked
+// for by hash: until a rotation is final, use the file from before it. Header and Block also
+// take an earlier key for a height, so if one has been stolen, follow the parent hashes.
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis
@@ -66,6 +69,19 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 	if err := v.Genesis.VerifyHeader(h); err != nil {
 		return fmt.Errorf("%w: %w (is the genesis this node's?)", ErrUnverified, err)
 	}
+	if at.Height == nil && at.Hash == nil {
+		return v.checkKeyInUse(h)
+	}
+	return nil
+}
+
+// checkKeyInUse fails for a block of any other key than the last that the genesis lists.
+func (v Verifier) checkKeyInUse(h *chain.Header) error {
+	last := v.Genesis.Sequencers[len(v.Genesis.Sequencers)-1].FromHeight
+	if h.Height > 0 && !v.Genesis.SequencerKey(h.Height).Equal(v.Genesis.SequencerKey(last)) {
+		return fmt.Errorf("%w: block %s is signed with a key that the genesis retires by height %d; "+
+			"until the chain is final up to there, ask by hash, or use the genesis file from before that rotation", ErrUnverified, h.Ref(), last)
+	}
 	return nil
 }
 
@@ -83,6 +99,9 @@ func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Prov
 	header, err := v.Header(ctx, api.AtHash(answer.Hash))
 	if err == nil {
 		err = v.checkHeader(header, at)
+	}
+	if err == nil && at.Height != nil { // no node has the state below finality
+		err = v.checkKeyInUse(header)
 	}
 	if err != nil {
 		return Proved{}, err

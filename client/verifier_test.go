@@ -109,3 +109,24 @@ func TestBlockZeroProvesNothingUnlessItWasAskedFor(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Its thief can sign any root and time at the heights that were its own.
+func TestARetiredKeyProvesNoValueUnlessItsBlockWasAskedForByHash(t *testing.T) {
+	stolen := tell(t, network, "false", time.Now())
+	v, old := stolen.verifier(t), network.Genesis
+	v.Genesis = &chain.Genesis{ChainID: old.ChainID, Block0: old.Block0, FinalityKey: old.FinalityKey, Sequencers: []chain.Sequencer{
+		old.Sequencers[0], {FromHeight: 1000, PublicKey: refchain.NewNetwork(2).Genesis.Sequencers[0].PublicKey}}}
+	for at, want := range map[api.BlockID]struct{ value, block error }{
+		api.Latest:                     {client.ErrUnverified, client.ErrUnverified},
+		api.Finalized:                  {client.ErrUnverified, client.ErrUnverified},
+		api.AtHeight(1):                {client.ErrUnverified, nil},
+		api.AtHash(stolen.answer.Hash): {},
+	} {
+		_, getErr := v.Get(t.Context(), at, []byte("k"))
+		_, headerErr := v.Header(t.Context(), at)
+		_, blockErr := v.Block(t.Context(), at)
+		if !errors.Is(getErr, want.value) || !errors.Is(headerErr, want.block) || !errors.Is(blockErr, want.block) {
+			t.Errorf("as block %s: %v, %v and %v", at, getErr, headerErr, blockErr)
+		}
+	}
+}
