@@ -19,7 +19,7 @@ A sequencer that was started before its node had caught up signed a dead branch 
 - If the journal fails, `Seal` returns no block, and the sequencer signs nothing until it is opened again.
 - After a missed key rotation, the journal's blocks of the retired key are passed over, and not called damaged. The sequencer refuses to sign with a key that the genesis does not list for the height.
 
-A sequencer knows only what its journal and its node know. With a new journal, on a node that was given no other node, or whose first peer is itself behind or lying, it takes what it is shown for the chain.
+A sequencer knows only what its journal and its node know. With a new journal, on a node that was given no other node, or whose peers of the first 5 s are all behind or lying, it takes what it is shown for the chain.
 It stops as soon as the node learns better. Two signers with separate journals can also both sign before either's node has heard of the other. [The guide](../docs/launching.md#for-real) says how to fail over.
 
 ## Tests
@@ -47,7 +47,18 @@ Someone who did not write the fix tried failovers, invalid blocks and streaming 
 - Once the node had found the journal's last block invalid, `Open` failed for good, even with `AllowRivals`. With that it now leaves the block behind.
 - A sequencer that had refused to sign went on streaming segments.
 
-By reading, and left as they are: a first peer that is stale or lying is believed, and a heavier header that leads nowhere stops the sequencer until finality passes its height or it is opened with `AllowRivals`.
-Only a key that the genesis lists for that height can sign one, but any peer can replay one from a lost branch to a node that lacks the branch.
-
 The two altered tests are stricter than before, since they can no longer skip themselves.
+
+A second reviewer read those repairs, and fixed two faults. Both tests use the stand-in node, and failed before.
+
+- The wait of 10 s began again with each call. A caller with a shorter timeout so never got its blocks to a node that had no peer (`TestTheWaitForAPeerIsBoundedThoughEachCallEndsSooner`).
+- A signer that took over built at once on the word of its node's first peer, though a second was about to show the tip. Unless the node's head is the journal's last block, or the node has no peers, `Open` now
+  gives it 5 s and then judges it again (`TestANewSignerDoesNotTakeTheWordOfTheFirstPeer`). That is the cost: a failover takes 5 s longer, as does a first start, or any with `NoJournal`.
+
+Two limits cannot be removed.
+
+- **Blocks that no peer shows.** Take a chain that stopped at block 9, and one whose block 10 is held only by nodes that have not been heard yet. A signer with a new journal sees the same in both, for as long as
+  the network cares to be slow. It must sign block 10 in the first, so it signs a rival in the second. Only knowledge from outside helps, such as the old journal. It stops once its node hears of a better block.
+- **A heavier header that leads nowhere** stops the sequencer until finality passes its height, or it is opened with `AllowRivals`. Only a key that the genesis lists for that height can sign one, but any peer can replay
+  one from a lost branch to a node that lacks the branch. It looks the same as another signer's block that is slow to arrive, so any timeout would sign rivals. Stopping is what is promised: the sequencer does not build
+  on a node that knows of a better header. Nothing is lost, no answer is wrong, and the error names the header.

@@ -175,3 +175,49 @@ func TestASequencerThatMayNotSignStreamsNothing(t *testing.T) {
 		r.seal(block, after)
 	})
 }
+
+func TestTheWaitForAPeerIsBoundedThoughEachCallEndsSooner(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		r.failOver(node)
+		node.report = func(s *api.Status) { s.Isolated = true }
+		for range 10 {
+			ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+			_, err := r.Extend(ctx)
+			cancel()
+			if err == nil {
+				return
+			}
+		}
+		r.Error("the node is never handed the blocks")
+	})
+}
+
+func TestANewSignerDoesNotTakeTheWordOfTheFirstPeer(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		r.check(r.Close())
+		stale := time.Now().Add(8 * time.Second)
+		honest := stale.Add(3 * time.Second)
+		node.report = func(s *api.Status) {
+			s.Isolated, s.Peers.Outbound = time.Now().Before(stale), 1
+			if time.Now().After(honest) {
+				s.Best = api.Tip{Height: 9, Weight: 9}
+			}
+		}
+		if s, err := sequencer.Open(r.Context(), r.cfg); !errors.Is(err, sequencer.ErrNodeBehind) {
+			r.Error("it opened at block 0 of a chain of 9:", err)
+			s.Close()
+		}
+
+		node.report = func(s *api.Status) { s.Peers.Outbound = 1 }
+		r.open()
+		r.seal(r.build())
+		r.check(r.Close())
+		began := time.Now()
+		r.open()
+		if waited := time.Since(began); waited > 0 {
+			r.Error("on its own last block it waited", waited)
+		}
+	})
+}

@@ -23,6 +23,9 @@ const (
 	// and apply the last few blocks. It asks once in pollPeriod.
 	patience   = 10 * time.Second
 	pollPeriod = 20 * time.Millisecond
+	// settleTime is how long a signer that takes over lets its node hear other peers than the
+	// first, which may be behind. No wait can exclude an honest peer that is slower still.
+	settleTime = 5 * time.Second
 	// maxUnconfirmed bounds the blocks that are signed, and held in memory, while the node is down.
 	maxUnconfirmed = 64
 )
@@ -40,6 +43,12 @@ func (s *Sequencer) handOverJournal(ctx context.Context) (api.Status, []entry, e
 		return api.Status{}, nil, err
 	}
 	status, path, err := s.awaitNode(ctx, last)
+	takesOver := len(path) == 0 && (last == nil || last.Ref() != status.Head)
+	if err == nil && takesOver && status.Peers != (api.PeerCounts{}) && !s.cfg.AllowRivals {
+		if err = pause(ctx, settleTime); err == nil {
+			status, path, err = s.awaitNode(ctx, last)
+		}
+	}
 	if err != nil {
 		return status, nil, err
 	}
@@ -70,7 +79,7 @@ func (s *Sequencer) awaitNode(ctx context.Context, last *chain.Header) (api.Stat
 		if !errors.Is(err, ErrNodeBehind) || time.Now().After(deadline) {
 			return status, unadopted, err
 		}
-		if ended := pause(ctx); ended != nil {
+		if ended := pause(ctx, pollPeriod); ended != nil {
 			return status, nil, errors.Join(err, ended)
 		}
 	}
@@ -171,10 +180,15 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	// A node that has been down cannot know whether another signer has taken over, until it
 	// has heard a peer. The wait is bounded, or one whose peers have left would stop the chain.
 	wasDown := !s.cfg.AllowRivals && (s.unanswered || len(s.unconfirmed) > 0)
-	for deadline := time.Now().Add(patience); err == nil && wasDown && status.Isolated && time.Now().Before(deadline); {
-		if err = pause(ctx); err == nil {
+	for err == nil && wasDown && status.Isolated && s.isolatedFor < patience {
+		began := time.Now()
+		if err = pause(ctx, pollPeriod); err == nil {
 			status, err = s.cfg.Node.Status(ctx)
 		}
+		s.isolatedFor += time.Since(began)
+	}
+	if ctx.Err() == nil { // otherwise the next call goes on with the same wait
+		s.isolatedFor = 0
 	}
 	s.unanswered = err != nil
 	if err != nil {
@@ -185,11 +199,11 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	return status, nil
 }
 
-func pause(ctx context.Context) error {
+func pause(ctx context.Context, d time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(pollPeriod):
+	case <-time.After(d):
 		return nil
 	}
 }

@@ -34,6 +34,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -107,11 +108,14 @@ type Sequencer struct {
 	unanswered             bool  // the node did not give its status when it was last asked
 	refusal                error // why the node was unfit to build on when it last answered
 	failed                 error // of the journal, after which nothing is signed
+	// isolatedFor is how long the node has been waited for to hear a peer, since it came back.
+	isolatedFor time.Duration
 }
 
 // Open carries on from the last block in the journal, and hands the node the blocks that it
 // lacks, or from the node's head if that is better. If the node is behind the chain, or cannot
-// tell, Open waits a few seconds for it and then fails with ErrNodeBehind.
+// tell, Open waits a few seconds for it and then fails with ErrNodeBehind. If the node has
+// peers, and its head is not the journal's last block, Open first gives it 5 s to hear more of them.
 func Open(ctx context.Context, cfg Config) (*Sequencer, error) {
 	if cfg.NoJournal == (cfg.Journal != "") {
 		return nil, errors.New("a sequencer needs either a Journal directory, or NoJournal, with which a crash may give a block a rival")
