@@ -33,5 +33,5 @@ Someone who did not write the fix read the client's paths, and pruned or damaged
 It now refuses to start, unless its checkpoint is at or above them (`stages.TestARuleIsNotTakenToHoldForBlocksThatWerePrunedWithoutIt`, `node.TestABlockThatTheRuleCannotSeeNeedsACheckpoint`).
 So a pruned directory of a plain node needs a checkpoint before an embedder can take it over.
 
-Two limits remain, by reading. One rule is not told from another. And a stolen key that has been retired can sign a fresh header at an old height, which `tessel get` takes for the latest:
-a client cannot know that the chain has reached the rotation. Check the height that it prints, or ask by hash.
+A second reviewer found that any checkpoint would do for that, even one of another chain, and that it could then be left out. The blocks now count as checked only once the checkpoint has been found on the node's chain
+(`stages.TestACheckpointThatIsNotOnTheChainDoesNotVouchForARule`, which failed before). Two limits that the first had noted are fixed as [B101](B101-retired-key-fools-clients.md) and [B102](B102-changed-rule.md).

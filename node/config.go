@@ -84,8 +84,10 @@ type Config struct {
 	// Rule is an embedder's own validity rule. Start first applies it to the saved blocks that
 	// were applied without one, as by `tessel db import`, and fails if a final one breaks it,
 	// or if one above the Checkpoint has been pruned or damaged since.
-	// It cannot tell one rule from another: a stricter one needs an empty DataDir.
 	Rule chain.Rule
+	// RuleName must change whenever what Rule accepts does. Start then judges the saved blocks
+	// again, as if they had met no rule. Empty is the name of Rule's type, as %T prints it.
+	RuleName string
 
 	// RPC is the HOST:PORT for JSON-RPC, health, metrics and the status page.
 	// It never accepts blocks. Empty serves none.

@@ -203,3 +203,31 @@ func TestABlockThatTheRuleCannotSeeNeedsACheckpoint(t *testing.T) {
 	cfg.Checkpoint = new(c.headers[4].Ref())
 	run(t, cfg)
 }
+
+func TestAStricterRuleIsAppliedToTheSavedBlocks(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	cfg.Rule, cfg.RuleName = refuseHeight(99), "first"
+	growTen(t, cfg)
+
+	cfg.Rule, cfg.RuleName = refuseHeight(4), "second"
+	expectRefusal(t, cfg)
+	type otherType struct{ refuseHeight }
+	cfg.Rule, cfg.RuleName = refuseHeight(99), ""
+	growTen(t, cfg)
+	cfg.Rule = otherType{18}
+	expectAnswerAt(t, cfg, 17)
+}
+
+func TestTheVerdictsOfAnotherRuleDoNotStand(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	growTen(t, cfg)
+	cfg.Rule, cfg.RuleName = refuseHeight(8), "first"
+	expectAnswerAt(t, cfg, 7)
+
+	cfg.Rule, cfg.RuleName = refuseHeight(99), "second"
+	n := run(t, cfg)
+	await(t, "the blocks that were refused", func() bool { return n.head().Height == 10 })
+	n.Close()
+	cfg.Rule, cfg.RuleName = refuseHeight(8), "first"
+	expectAnswerAt(t, cfg, 7)
+}

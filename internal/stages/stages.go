@@ -35,6 +35,7 @@ package stages
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -89,7 +90,8 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	config.MaxHeadAge = cmp.Or(config.MaxHeadAge, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 64<<20)
 	genesis := config.Genesis.Block()
-	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint}
+	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
+		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
 	if err := terms.Recheck(store, st, log); err != nil {
 		return nil, err
 	}
@@ -199,12 +201,12 @@ func (s *Stages) work() {
 // progress gathers what is saved besides the blocks.
 func (s *Stages) progress() blockstore.Progress {
 	saved := s.saver.Durable()
-	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, RetiredUpTo: saved.RetiredUpTo}
+	p := blockstore.Progress{Scrubbed: s.scrubber.Position(), UnruledFrom: saved.UnruledFrom, Rule: saved.Rule, RetiredUpTo: saved.RetiredUpTo}
 	s.finality.Record(&p)
 	s.history.Record(&p)
 	s.liveness.Record(&p)
 	s.applier.Record(&p)
-	s.terms.Record(&p)
+	s.terms.Record(&p, s.finality.Confirmed())
 	return p
 }
 

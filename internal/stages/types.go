@@ -30,6 +30,8 @@ type Config struct {
 	MaxHeadAge      time.Duration // default 60 s
 	AllowStaleStart bool
 	Rule            chain.Rule
+	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
+	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default
 	// 64 MiB.
 	MemoryBytes int

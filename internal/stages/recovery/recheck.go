@@ -20,24 +20,41 @@ const recheckHeights = 4096
 type Terms struct {
 	Genesis *chain.Genesis
 	Rule    chain.Rule // may be nil
+	// RuleName tells the rule from those of earlier starts.
+	RuleName string
 	// Checkpoint vouches for the blocks up to it, if the rule can no longer be applied to them.
 	Checkpoint chain.Ref
+
+	vouched bool // it has done so, which counts only once it is known to be on their chain
 }
 
 // Record notes in the progress that the saved blocks meet the terms. Recheck has come first.
-func (t Terms) Record(p *blockstore.Progress) {
+// Confirmed is the checkpoint if that has been found on the node's chain.
+func (t *Terms) Record(p *blockstore.Progress, confirmed chain.Ref) {
 	p.Keys = t.Genesis.Sequencers
-	if t.Rule != nil {
-		p.UnruledFrom = math.MaxUint64
-	} else {
+	switch {
+	case t.Rule == nil:
 		p.UnruledFrom = min(p.UnruledFrom, p.Applied+1)
+	case t.vouched && confirmed != t.Checkpoint:
+		p.UnruledFrom, p.Rule = t.unruledFrom(*p), t.RuleName
+	default:
+		p.UnruledFrom, p.Rule = math.MaxUint64, t.RuleName
 	}
+}
+
+// unruledFrom is the lowest height at which a block may have been applied without this rule.
+func (t *Terms) unruledFrom(p blockstore.Progress) uint64 {
+	if p.Rule != t.RuleName {
+		return 0
+	}
+	return p.UnruledFrom
 }
 
 // Recheck comes before anything else reads the store. It deletes the blocks whose key has been
 // retired, and marks those that break a rule which they were spared. Recovery then takes the
 // state back from them. If such a block is final and cannot be left, it fails and changes nothing.
-func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) error {
+// Blocks that were found invalid under another rule will be judged again.
+func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) error {
 	saved := store.Progress()
 	retired, err := storage.Retired(store, t.Genesis)
 	if err != nil {
@@ -47,15 +64,20 @@ func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) 
 	if err != nil {
 		return err
 	}
+	pardons, err := t.formerVerdicts(store)
+	if err != nil {
+		return err
+	}
 	p := saved
-	t.Record(&p)
+	t.Record(&p, chain.Ref{})
 	for _, block := range retired {
 		p.RetiredUpTo = max(p.RetiredUpTo, block.Height)
 	}
 	// A power cut may keep a later block and lose the progress that came with it. So a record
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
-	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom
-	if len(retired)+len(broken) == 0 && !outdated {
+	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom ||
+		(saved.Rule != "" && p.Rule != saved.Rule)
+	if len(retired)+len(broken)+len(pardons) == 0 && !outdated {
 		return nil
 	}
 	if len(retired) > 0 {
@@ -65,18 +87,39 @@ func (t Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger) 
 	if slices.Contains(retired, p.Checked) || slices.ContainsFunc(broken, isChecked) {
 		p.Checked = chain.Ref{}
 	}
-	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Progress: &p})
+	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
+}
+
+// formerVerdicts lists the blocks that are marked invalid, if that may be by another rule.
+// With no rule they all stand, so that a tool does not apply what the node has refused.
+func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error) {
+	p := store.Progress()
+	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
+		return nil, nil
+	}
+	for _, span := range storage.Unsettled(slices.Concat(p.Earlier, p.Final)) {
+		entries, err := store.Entries(span.First, span.Last)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if e.Parts.Has(blockstore.Invalid) {
+				blocks = append(blocks, e.Header.Ref())
+			}
+		}
+	}
+	return blocks, nil
 }
 
 // applyRule checks the saved blocks that may have been applied without the rule, as by
 // `tessel db import`, and returns marks for those that break it. It fails if one that was
 // applied has been pruned or damaged, unless the checkpoint vouches for it.
-func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) (marks []blockstore.Put, _ error) {
+func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) (marks []blockstore.Put, _ error) {
 	p := store.Progress()
-	if t.Rule == nil || p.UnruledFrom == math.MaxUint64 {
+	if t.Rule == nil || t.unruledFrom(p) == math.MaxUint64 {
 		return nil, nil
 	}
-	first, runs := max(p.UnruledFrom, p.Base.Height+1), slices.Concat(p.Earlier, p.Final)
+	first, runs := max(t.unruledFrom(p), p.Base.Height+1), slices.Concat(p.Earlier, p.Final)
 	if applied >= first {
 		log.Info("checking the blocks that were applied without this node's rule", "from", first, "to", applied)
 	}
@@ -104,6 +147,7 @@ func (t Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger) 
 					"give a checkpoint that is known to meet the rule, at or above block %d, or sync again into an empty directory",
 					blockstore.ErrIncompatible, h.Ref(), max(h.Height, p.Applied))
 			case gone:
+				t.vouched = t.vouched || wasApplied(p, e, applied)
 			case err != nil:
 				return nil, err
 			case broken == nil:
@@ -125,7 +169,7 @@ func wasApplied(p blockstore.Progress, e blockstore.Entry, applied uint64) bool 
 	return kept && e.Header.Height <= applied && len(p.Keys) > 0
 }
 
-func (t Terms) breaksRule(store storage.Store, h *chain.Header) (verdict, err error) {
+func (t *Terms) breaksRule(store storage.Store, h *chain.Header) (verdict, err error) {
 	b, err := storage.ReadBlock(store, h, blockstore.Payload)
 	if err != nil {
 		return nil, err

@@ -56,6 +56,8 @@ type Progress struct {
 	// UnruledFrom is the lowest height at which a block may have been applied without an
 	// embedder's rule. It is the highest number if none has been.
 	UnruledFrom uint64 `json:",omitempty"`
+	// Rule names the rule that the blocks below UnruledFrom have met.
+	Rule string `json:",omitempty"`
 }
 
 // Doubt says whether the Tip and the certificates may be older than the node's last answer.
