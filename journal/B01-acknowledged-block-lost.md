@@ -47,6 +47,12 @@ Someone who did not write the fix read every path by which a block or certificat
 - While peers kept both lookups busy with old certificates, it was confirmed without being compared, so a conflict did not halt the node. A submitted one is now always read against its run (`stages.TestASubmittedCertificateIsCompared…`).
 - One that began a run of its own was confirmed before that was saved, so a power cut lost the conflict (`TestASubmittedCertificateBelowOneThatIsNotLinkedYetIsSaved`).
 
-It is still confirmed unread, on the strength of the higher one, if it is below the node's first header, or falls between runs while eight are waiting to be linked.
-
 The directory sync of `seal.GenerateKey` now has a test of the call, though not of a power cut. The altered `TestTheJournalShrinksWithFinality…` is as strict as before: the old one demanded the forgetting that was the bug.
+
+A second reviewer then tried to break those two repairs, and found three more faults. Each has a test that failed before, in `stages/submitted_test.go`.
+
+- A certificate below the node's first header, or between runs while eight waited to be linked, was confirmed though it was neither kept nor compared.
+- A peer that kept replaying an old certificate held up the reply for good, since that waited for every lookup.
+
+One rule now covers them, and by reading a damaged header too: a certificate is confirmed only if it is saved, or if its own comparison has succeeded and the run is saved. Anything else is an error.
+The cost is that a node refuses a certificate from before its first header, even a true one.

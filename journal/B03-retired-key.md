@@ -41,3 +41,5 @@ Someone who did not write the fix removed every file of `blocks/`, and every pai
   A file that lists *another* key is still obeyed.
 
 The rewritten test is sound. The old one also demanded a lag of half a second, which has nothing to do with keys. The new one keeps the deadline for reaching the true chain, and adds that there is no ban.
+
+A second reviewer read those two repairs against a lost progress, the tools and a rotation that is taken back, and found nothing.

@@ -20,3 +20,9 @@ the detector sees any such sharing. A job still ends at the same simulated time.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read the relay's two jobs. The other reads a manifest that is set only once, and a copy of the chunks. The test fails under `-race` with the fix undone.
+
+The altered world is sound, and no less strict: each job's result is still used at the same simulated time, and no check was changed. Only a job that shares what the policy writes could now behave differently, which is what it is meant to find.

@@ -40,3 +40,5 @@ Someone who did not write the fix read it, and aimed tests at the choice of whom
 
 The changed test is as strict: 640 KiB are charged the megabyte that four bytes were, and another test holds the four bytes. The new field of the harness changes nothing unless it is set.
 The changed entries of `lab/defences` were run, and each test fails without its defence.
+
+A second reviewer read the repair, for a crowd that can no longer be ended and for memory without bound, and found neither. Its test fails with it undone.

@@ -25,3 +25,4 @@ None is expected, and none was measured. [The specification](../docs/protocol/re
 
 Someone who did not write the fix read each place where the relay admits something signed. The rule about the highest certificate covered headers only, so nodes that were catching up still passed on a retired key's segments.
 One rule now serves both (`relay.TestANodeThatIsCatchingUpRelaysNoSegmentBelowItsCertificate`, simulated).
+A second reviewer read that rule at height 0, at the wrap and at the certificate's own height, and found nothing new. That last height stays open to its key until the node has applied the block, or has a higher certificate.
