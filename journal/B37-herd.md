@@ -49,3 +49,4 @@ So it has become slower, mostly by `lowerToDrained`, which finds thin uplinks fo
 it sent 63 and 56 Mbit/s in two shorter runs. Lowering only to rates under 12.5 Mbit/s gave 42, and lowering only while most reports show a queue gave 52, in one run each. Neither was kept.
 
 A second reviewer read those three repairs, for a newcomer that never gets a turn, a way round the rule for new groups, and a slow peer that passes for quick. Nothing was found beyond B140. Each test fails with its repair undone.
+That a slow peer can become quick again had no test, and now has (`serve.TestAPeerThatHasBeenSlowCanBeQuickAgain`).

@@ -77,3 +77,20 @@ func TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip(t *testi
 		t.Errorf("it got %d blocks of %d", got, blocks)
 	}
 }
+
+func TestAPeerThatHasBeenSlowCanBeQuickAgain(t *testing.T) {
+	const blocks = 20
+	e, p := newSmallEnv(), peerAt(1)
+	e.ask(p, 1, true)
+	e.run(2 * quickTime)
+	e.pump() // which sees that the answer is still there
+	e.run(takeTime)
+	e.held, e.brisk = smallRoomBytes-quickBytes, p
+	for id := range uint64(blocks) {
+		e.ask(p, 2+id, true)
+		e.run(time.Second)
+	}
+	if got := e.answers(p) - 1; got != blocks {
+		t.Errorf("it got %d blocks of %d", got, blocks)
+	}
+}
