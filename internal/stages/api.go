@@ -72,9 +72,15 @@ func (s *Stages) Replaying() bool {
 // The slice must not be changed.
 func (s *Stages) MissingHeaders() []Gap { return s.headers.Missing() }
 
+// MissingHeadersOf is the part of MissingHeaders that a peer with a best header should have.
+func (s *Stages) MissingHeadersOf(tip chain.Ref) []Gap { return s.headers.MissingOf(tip) }
+
 // MissingPayloads yields the bodies and diffs to ask for, most urgent first.
 // The stages must not be offered anything until it has returned.
 func (s *Stages) MissingPayloads() iter.Seq[Need] { return s.payloads.Missing() }
+
+// MissingPayloadsOf is the part of MissingPayloads that a peer with a best header should have.
+func (s *Stages) MissingPayloadsOf(tip chain.Ref) iter.Seq[Need] { return s.payloads.MissingOf(tip) }
 
 // MissingState lists the parts of a snapshot to ask for, and the lowest height at
 // which a chunk will do.

@@ -752,6 +752,28 @@
 - name: While a download is not gaining, every peer gets a turn
   never: 't.holder == nil'
   test: TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData
+- name: A peer cannot sit on its turn
+  never: 't.asked || !s.freeFor(w, now)'
+  test: TestAPeerThatRestsCannotSitOnItsTurn
+- name: A peer that is made to refuse what nobody has still gets its turn
+  old: '(s.restsForLack || !now.Before(s.restUntil))'
+  new: 's.ready(now)'
+  test: TestAPeerThatIsKeptRestingByALostBranchStillGetsItsTurn
+- name: A turn is not spent on headers that nobody has
+  never: 'r.rotas[headerWork].ownChain'
+  test: TestAHeavyHeaderThatNobodyCanLinkDoesNotWasteTheHonestPeersTurns
+- name: A turn is not spent on blocks that nobody has
+  never: 'r.rotas[blockWork].ownChain'
+  test: TestLostBranchesWhoseBlocksNobodyHasDoNotWasteTheHonestPeersTurns
+- name: A block that no peer is free to be asked for is late
+  never: 'r.frontier.since.IsZero()'
+  test: TestAHeavyHeaderThatNobodyCanLinkDoesNotWasteTheHonestPeersTurns
+- name: Every other turn goes to a peer that the node has just dialled
+  never: 'r.rotas[w].turns%2 == 0'
+  test: TestAPeerThatTheNodeHasJustDialledNeedNotWaitForTheWholeQueue
+- name: Later blocks do not hide that the next is withheld
+  never: 'stuck'
+  test: TestLaterBlocksDoNotHideThatTheNextIsWithheld
 - name: Dialling again wins no turn
   old: 's.places[w].since = f.env.Now()'
   new: '_ = w'

@@ -20,6 +20,8 @@ type Gap struct {
 	// Forked says that the node holds a rival at Last, so that Tip's chain meets
 	// one that is held somewhere in the gap: probe before asking.
 	Forked bool
+	// Loose says that only a header that anyone can replay leads to Tip, so nobody need have it.
+	Loose bool
 }
 
 // seekHeaders is how many headers above the best are asked for by SeekNext.
@@ -56,6 +58,14 @@ func (s *Stage) Missing() []Gap {
 		gaps = slices.Concat(gaps, gapOf(lost))
 	}
 	return gaps
+}
+
+// MissingOf is Missing without the loose gaps that are not the first below a header.
+func (s *Stage) MissingOf(tip chain.Ref) []Gap {
+	for n := s.tree.Get(tip); n != nil && !n.Attached(); n = n.Previous() {
+		tip = n.ParentRef()
+	}
+	return slices.DeleteFunc(slices.Clone(s.Missing()), func(g Gap) bool { return g.Loose && g.Tip != tip })
 }
 
 func gapOf(lost *storage.LostHeaders) []Gap {
@@ -164,6 +174,7 @@ func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (g
 	if above > 0 {
 		low := max(floor, runs[above].First-min(runs[above].First, q.reach))
 		if gap, ok := q.hole(tip, low, tip.Height); ok {
+			gap.Loose = !awaited
 			gaps = append(gaps, gap)
 		}
 		// A certificate whose block nobody has must not stop the chain below it.
@@ -179,7 +190,7 @@ func (q search) gapsBelow(tip chain.Ref, runs []blockstore.Run, awaited bool) (g
 		last++ // dead headers show nothing about tip's chain, and the head will never pass them to make room
 	}
 	if gap, ok := q.hole(tip, floor, last); ok {
-		gap.Rising = !gap.Forked
+		gap.Rising, gap.Loose = !gap.Forked, !awaited
 		gaps = append(gaps, gap)
 	}
 	return gaps

@@ -37,14 +37,20 @@ func needOf(h *chain.Header, missing blockstore.Parts) Need {
 // Missing yields, most urgent first, the parts that are neither saved nor being
 // saved, of every chain that could replace the head, within the window. Repairs come
 // last. The stages must not be offered anything until it has returned.
-func (s *Stage) Missing() iter.Seq[Need] {
+func (s *Stage) Missing() iter.Seq[Need] { return s.missing(nil) }
+
+// MissingOf is Missing without the branches that do not lead to a block, if that is
+// attached and beats the head.
+func (s *Stage) MissingOf(tip chain.Ref) iter.Seq[Need] { return s.missing(s.tree.Get(tip)) }
+
+func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
 	return func(yield func(Need) bool) {
 		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() {
 			return
 		}
 		reach := s.window.Bytes()
-		for _, tip := range s.wantedTips() {
-			for n := range s.toFetch(tip) {
+		for _, branch := range s.branches(toward) {
+			for n := range branch {
 				if !s.window.Contains(n, reach) {
 					break
 				}
@@ -63,6 +69,23 @@ func (s *Stage) Missing() iter.Seq[Need] {
 			}
 		}
 	}
+}
+
+// branches lists the stretches of blocks that are wanted. Toward may be nil.
+func (s *Stage) branches(toward *blocktree.Node) (list []iter.Seq[*blocktree.Node]) {
+	best := s.tree.Best()
+	if s.stall.stalled && toward != nil && toward.Attached() && !toward.Dead() && !toward.Ready() && toward.Beats(s.head.Node().Header) {
+		if s.tree.OnBest(toward) {
+			return append(list, s.bestUpTo(best))
+		}
+		if fork := s.tree.Fork(toward, best); fork != nil {
+			return append(list, s.bestUpTo(fork), s.toFetch(toward))
+		}
+	}
+	for _, tip := range s.wantedTips() {
+		list = append(list, s.toFetch(tip))
+	}
+	return list
 }
 
 // wantedTips lists the tips whose chains are wanted: the best, and its rivals
@@ -86,8 +109,14 @@ func (s *Stage) wantedTips() []*blocktree.Node {
 // chain, or of a rival above its fork.
 func (s *Stage) toFetch(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
 	if best := s.tree.Best(); tip != best {
-		return slices.Values(forkchoice.Path(s.tree.Fork(tip, best), tip))
+		return func(yield func(*blocktree.Node) bool) {
+			slices.Values(forkchoice.Path(s.tree.Fork(tip, best), tip))(yield)
+		}
 	}
+	return s.bestUpTo(tip)
+}
+
+func (s *Stage) bestUpTo(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
 	return func(yield func(*blocktree.Node) bool) {
 		for height := s.saver.WholeHeight() + 1; height <= tip.Height; height++ {
 			if !yield(s.tree.BestAt(height)) {

@@ -24,10 +24,6 @@ func (r *round) planHeaders() {
 	}
 	for _, gap := range gaps {
 		r.missing = true
-		if gap.Forked {
-			// The fork is somewhere below: walk down to it in growing steps.
-			gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
-		}
 		r.shareOut(gap)
 		if gap == gaps[0] && !slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.best != nil && s.best.Height >= gap.Last }) {
 			r.unreached = gap.Last
@@ -40,6 +36,10 @@ func (r *round) planHeaders() {
 }
 
 func (r *round) shareOut(gap stages.Gap) {
+	if gap.Forked {
+		// The fork is somewhere below: walk down to it in growing steps.
+		gap.First, gap.Rising = max(gap.First, gap.Last-min(gap.Last, r.probeDepth)+1), false
+	}
 	for {
 		span, ok := r.unasked(gap)
 		if !ok || !r.available() || !r.askHeaders(gap, span) {
@@ -147,6 +147,7 @@ func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 		// Another branch, or a few headers at a time, must not earn more work.
 		if f.missesHeaders(r.headers) {
 			s.miss(r.tip, f.env.Now())
+			s.restsForLack = signed
 		}
 	})
 }

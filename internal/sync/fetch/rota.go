@@ -33,6 +33,7 @@ const (
 	// Later blocks are no gain once the very next one has been awaited for maxPassedBy.
 	maxPassedBy = 30 * time.Second
 	// A turn lapses if the download is not gaining, and there has been nothing to ask its peer for idleTurn.
+	// That time is free only until the first request.
 	idleTurn = time.Minute
 )
 
@@ -61,6 +62,16 @@ func (s *supplier) worksOn(w work) bool {
 	return slices.ContainsFunc(s.requests, func(q *request) bool { return q.work() == w })
 }
 
+// freeFor reports that s can be asked for one kind of work in its turn. Other kinds do not
+// stand in the way, nor does a rest for lacking something, since liars can bring about both.
+func (s *supplier) freeFor(w work, now time.Time) bool {
+	if s.worksOn(w) {
+		return s.ready(now)
+	}
+	// Defence: a peer that is made to refuse what nobody has still gets its turn.
+	return !s.silent(now) && (s.restsForLack || !now.Before(s.restUntil))
+}
+
 // rota is the backstop under every rule that ranks or excludes peers. While a download is not
 // gaining on the chain, the peers that claim what it needs next take turns. The peer whose
 // turn it is gets work before all others, whatever its score, pace, distance or site, and
@@ -69,6 +80,9 @@ func (s *supplier) worksOn(w work) bool {
 // A peer keeps its turn for as long as it delivers at gainingPace, which brings the node to
 // the tip whoever it is. Otherwise it goes to the back of the queue, where new connections
 // start too. So each peer that is ahead of an honest one can delay it once, and for a bounded time.
+//
+// Liars can also replay headers whose ancestors or blocks nobody has. So a peer is asked for
+// its own chain, and having had to refuse other things does not cost it its turn.
 type rota struct {
 	slack     time.Duration // of the download; time spends it, and all verified data earns it
 	lateSince time.Time     // zero while the download is not late
@@ -80,6 +94,8 @@ type rota struct {
 	holderSlack time.Duration
 	beganAt     time.Time
 	askedAt     time.Time // when the holder last had a request open, or was not needed
+	asked       bool      // the holder has been, since its turn began and the download became late
+	ownChain    bool      // the holder is asked for what leads to its own best header
 }
 
 // place is a peer's in one rota.
@@ -119,6 +135,13 @@ func (f *Fetcher) earn(s *supplier, w work, worth time.Duration) {
 // gaining reports that the download is well within its slack. The holder then keeps its turn without being favoured.
 func (t *rota) gaining() bool { return t.slack > maxSlack/2 }
 
+// noteRequest starts the holder's clock, however soon it answers.
+func (t *rota) noteRequest(s *supplier, now time.Time) {
+	if s == t.holder {
+		t.asked, t.askedAt = true, now
+	}
+}
+
 // fail ends the turn of s, if it has it.
 func (t *rota) fail(s *supplier) {
 	if s == t.holder {
@@ -139,7 +162,7 @@ func (r *round) giveTurns() {
 	if turn := r.turn(headerWork, demand{late: len(gaps) > 0, claims: func(s *supplier) bool {
 		return slices.ContainsFunc(gaps, func(g stages.Gap) bool { return s.claimsHeader(urgentIn(g)) && !s.missed(g.Tip, r.now) })
 	}}); turn != nil {
-		turn.planHeaders()
+		turn.askNextHeaders(gaps)
 	}
 	blocks := r.demandForBlocks()
 	if turn := r.turn(blockWork, blocks); turn != nil {
@@ -160,16 +183,17 @@ func urgentIn(g stages.Gap) uint64 {
 
 // frontier times the wait for the lowest block that is not saved.
 type frontier struct {
-	saved uint64
-	since time.Time // it was first asked for, or left to the relay; zero until then
+	saved  uint64
+	seenAt time.Time // it was first missed
+	since  time.Time // it was first asked for, or left to the relay; zero until then
 }
 
 func (r *round) demandForBlocks() demand {
 	for next := range r.chain.MissingPayloads() {
 		height := next.Header.Height
 		claims := func(s *supplier) bool { return s.nextBlock(height) == height }
-		if saved := r.status.Saved.Diffs; saved != r.frontier.saved {
-			r.frontier = frontier{saved: saved}
+		if saved := r.status.Saved.Diffs; saved != r.frontier.saved || r.frontier.seenAt.IsZero() {
+			r.frontier = frontier{saved: saved, seenAt: r.now}
 		}
 		_, asked := r.asked[next.Header.Hash()]
 		if r.frontier.since.IsZero() && (asked || r.config.Relay.Deliver(next.Header)) {
@@ -178,11 +202,14 @@ func (r *round) demandForBlocks() demand {
 		// Peers can make the link look thin, so it excuses only so much.
 		excuse := min(overdueFactor*r.inflow.drain(r.flowing(r.now)), maxExcuse)
 		stuck := !r.frontier.since.IsZero() && r.now.Sub(r.frontier.since) > backlogTime+excuse
+		// Defence: later blocks do not hide that the next is withheld.
 		if stuck && r.now.Sub(r.frontier.since) > maxPassedBy {
 			r.rotas[blockWork].slack = 0
 		}
 		old := signedAfter(r.chain.Best(), next.Header) > backlogTime
-		return demand{late: stuck || old, stuck: stuck, claims: claims}
+		// Defence: a block that no peer is free to be asked for is late.
+		neglected := r.frontier.since.IsZero() && r.now.Sub(r.frontier.seenAt) > backlogTime
+		return demand{late: stuck || old || neglected, stuck: stuck, claims: claims}
 	}
 	r.frontier = frontier{}
 	return demand{}
@@ -192,12 +219,13 @@ func (r *round) demandForBlocks() demand {
 // in which only that peer is asked.
 func (r *round) turn(w work, d demand) *round {
 	t := &r.rotas[w]
-	r.spendSlack(w, d.late)
+	passed := min(r.now.Sub(t.seenAt), planTick) // a longer gap was the node's own doing
+	t.seenAt = r.now
+	t.spendSlack(r.now, passed, d.late)
 	waitsForSite := w == blockWork && (r.site.deferring || r.followsLeader(r.now))
 	due := d.late && (!waitsForSite || r.now.Sub(t.lateSince) > sitePause)
-	if !due || t.gaining() {
-		t.askedAt = r.now // the holder is not needed, and keeps its turn until it is
-	}
+	needed := due && !t.gaining()
+	t.chargeHolder(w, r.now, passed, needed)
 	if s := t.holder; s != nil && (s.gone || t.holderSlack <= 0 || r.now.Sub(t.askedAt) > idleTurn || (d.late && !d.claims(s))) {
 		t.end(r.now, waitsForSite)
 	}
@@ -205,7 +233,7 @@ func (r *round) turn(w work, d demand) *round {
 	if t.holder == nil && due && t.slack <= 0 && !r.now.Before(t.nextAt) {
 		t.begin(r.nextInTurn(w, d), w, r.now)
 	}
-	if t.holder == nil || !due || t.gaining() || !t.holder.ready(r.now) || r.awaitsBudget(w) {
+	if t.holder == nil || !needed || !t.holder.freeFor(w, r.now) || r.awaitsBudget(w) {
 		return nil
 	}
 	return &round{Fetcher: r.Fetcher, now: r.now, status: r.status, ready: []*supplier{t.holder}, listed: true, inTurn: true}
@@ -223,22 +251,30 @@ func (r *round) awaitsBudget(w work) bool {
 	return !usual.hasRoom(usual.all)
 }
 
-// spendSlack charges the download for the time in which it is late, and the holder
-// for that in which it has been asked for something.
-func (r *round) spendSlack(w work, late bool) {
-	t := &r.rotas[w]
-	passed := min(r.now.Sub(t.seenAt), planTick) // a longer gap was the node's own doing
-	t.seenAt = r.now
+// spendSlack charges the download for the time in which it is late.
+func (t *rota) spendSlack(now time.Time, passed time.Duration, late bool) {
 	switch {
 	case !late:
-		t.lateSince = time.Time{}
+		t.lateSince, t.asked = time.Time{}, false
 	case t.lateSince.IsZero():
-		t.slack, t.lateSince = maxSlack, r.now
+		t.slack, t.lateSince = maxSlack, now
 	default:
 		t.slack = max(t.slack-passed, 0)
 	}
-	if t.holder != nil && t.holder.worksOn(w) {
-		t.holderSlack, t.askedAt = t.holderSlack-passed, r.now
+}
+
+// chargeHolder takes the time in which the holder is at work, and that in which it is needed.
+// It could otherwise keep its turn for ever, by being hard to ask and quick to answer.
+func (t *rota) chargeHolder(w work, now time.Time, passed time.Duration, needed bool) {
+	switch s := t.holder; {
+	case s == nil:
+	case s.worksOn(w):
+		t.holderSlack, t.askedAt = t.holderSlack-passed, now
+	case !needed:
+		t.askedAt = now // it keeps its turn until it is
+	// Defence: a peer cannot sit on its turn.
+	case t.asked || !s.freeFor(w, now):
+		t.holderSlack -= passed
 	}
 }
 
@@ -246,6 +282,8 @@ func (t *rota) begin(s *supplier, w work, now time.Time) {
 	if s == nil {
 		return
 	}
+	// Its best header may itself be one whose block nobody has, so after a futile turn it is asked for anything.
+	t.ownChain, t.asked = s.places[w].futile%2 == 0, false
 	s.places[w] = place{since: now, had: true, futile: s.places[w].futile + 1}
 	t.holder, t.holderSlack = s, firstSlack+2*s.peer.RTT
 	t.beganAt, t.askedAt, t.nextAt = now, now, now.Add(turnGap)
@@ -270,13 +308,14 @@ func (r *round) nextInTurn(w work, d demand) *supplier {
 	fresh := 0
 	for _, s := range r.suppliers {
 		// One that is at work, or rests after a failure of its own, is not being passed over.
-		passedOver := s.ready(r.now) && (d.stuck || !s.worksOn(w))
+		passedOver := s.freeFor(w, r.now) && (d.stuck || !s.worksOn(w))
 		if !passedOver || !d.claims(s) || s.places[w].waits(r.now) {
 			continue
 		}
 		if longest == nil || s.places[w].since.Before(longest.places[w].since) {
 			longest = s
 		}
+		// Defence: every other turn goes to a peer that the node has just dialled.
 		if r.rotas[w].turns%2 == 0 && s.peer.Outbound && !s.places[w].had {
 			fresh++
 			if r.env.Rand().IntN(fresh) == 0 {
@@ -290,11 +329,28 @@ func (r *round) nextInTurn(w work, d demand) *supplier {
 	return longest
 }
 
+// askNextHeaders asks the peer whose turn it is for the most urgent headers.
+func (r *round) askNextHeaders(gaps []stages.Gap) {
+	// Defence: a turn is not spent on headers that nobody has.
+	if s := r.ready[0]; r.rotas[headerWork].ownChain && s.best != nil {
+		if own := r.chain.MissingHeadersOf(s.best.Ref()); len(own) > 0 {
+			gaps = own
+		}
+	}
+	for _, gap := range gaps {
+		r.shareOut(gap)
+	}
+}
+
 // askNextBlocks asks the peer whose turn it is for the most urgent blocks that are not on
 // their way. If the download is stuck, it asks for the very next block in any case.
 func (r *round) askNextBlocks(stuck bool) {
 	s, best := r.ready[0], r.chain.Best()
 	needs := r.chain.MissingPayloads()
+	// Defence: a turn is not spent on blocks that nobody has.
+	if r.rotas[blockWork].ownChain && s.best != nil {
+		needs = r.chain.MissingPayloadsOf(s.best.Ref())
+	}
 	if !stuck {
 		needs = r.spread(needs)
 	}

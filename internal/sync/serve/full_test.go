@@ -70,3 +70,14 @@ func TestAnInvitedRequestIsNotRationed(t *testing.T) {
 		t.Error("it was not answered")
 	}
 }
+
+func TestARequestForNoPartsKeepsABlockFromNobody(t *testing.T) {
+	var s seeds
+	now := time.Now()
+	s.fullAt = now
+	s.admit(now, &wire.GetPayloads{Wants: []wire.Want{{}}})
+	whole := &wire.GetPayloads{Wants: []wire.Want{{Body: true, Diff: true}}}
+	if first, second := s.admit(now, whole), s.admit(now, whole); !first || second {
+		t.Errorf("the first true request was admitted: %v, and the second: %v", first, second)
+	}
+}
