@@ -220,6 +220,13 @@
 - name: A node stays with a bootstrap that is far ahead or far behind
   always: '!c.dial.patrols'
   test: TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart
+- name: Peers cannot keep a node ten seconds behind one that it dials
+  old: 'p.gained()/leadShare'
+  new: 'p.gained()'
+  test: TestAFeelerThatIsSecondsAheadOfAContentNodeGetsATrial
+- name: A bootstrap or pin that is named at wrong addresses is still dialled
+  always: '!d.configured'
+  test: TestDialsToItsIdAtWrongAddressesDoNotHoldUpAVisitToABootstrap
 - name: Lonely nodes do not knock the bootstraps to death
   old: 'wait = min(max(wait, needed), bootstrapWhenAlone)'
   test: TestANodeWithNoPeersDoesNotHammerItsBootstraps

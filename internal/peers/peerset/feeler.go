@@ -30,6 +30,7 @@ type feelers struct {
 	own       *ownAddress
 	near      *nearSlots
 	discovery *discovery
+	patrol    *patrol
 
 	searching bool // the tip is stale, or comes from too few
 	sendAt    time.Time
@@ -167,7 +168,7 @@ func (f *feelers) send(now time.Time) bool {
 
 // claim reports whether a node that has answered with m gets a trial.
 func (f *feelers) claim(now time.Time, m *wire.Hello) bool {
-	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead
+	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead || f.patrol.farAhead(m.Weight)
 	// Defence: a feeler stays only if it claims more.
 	ahead := behind && m.Weight > f.tip.weight
 	anotherSupplier := f.fewSuppliersLeft(now) && m.Weight >= f.tip.weight

@@ -15,6 +15,8 @@ const (
 	latePatrolEvery = time.Minute
 	// The whole network waits for the publisher, and there is only one.
 	publisherPatrolEvery = 20 * time.Second
+	// A lead counts if it is one part in leadShare of the recent gain, which is 5 to 10 s of the chain.
+	leadShare = 3
 )
 
 // patrol is the backstop under every rule that decides whether a node needs other peers.
@@ -68,22 +70,31 @@ func (p *patrol) gap(now time.Time) time.Duration {
 
 func (p *patrol) publishing() bool { return p.cfg.Publishing != nil && p.cfg.Publishing() }
 
-// farApart reports that a weight differs from the head's by more than the head has gained in
-// the last oldHead or two. That needs neither a true clock nor a block's usual weight.
-func (p *patrol) farApart(now time.Time, weight uint64) bool {
-	own := p.tip.weight
-	gained := own - min(p.weights[0], own)
-	if weight > own {
-		return weight-own > gained
+// gained is the weight that the head has gained in the last oldHead or two. As a
+// yardstick it needs neither a true clock nor a block's usual weight.
+func (p *patrol) gained() uint64 { return p.tip.weight - min(p.weights[0], p.tip.weight) }
+
+// farAhead reports that a weight is more than a few seconds ahead of the head's.
+func (p *patrol) farAhead(weight uint64) bool {
+	// Defence: peers cannot keep a node ten seconds behind one that it dials.
+	return weight > p.tip.weight && weight-p.tip.weight > p.gained()/leadShare
+}
+
+// farBehind is stricter at the publisher. Every other node would rush to a bootstrap that lagged a little.
+func (p *patrol) farBehind(now time.Time, weight uint64) bool {
+	lag := p.tip.weight - min(weight, p.tip.weight)
+	if p.publishing() {
+		return lag > p.gained()/leadShare
 	}
 	// A halted chain moves no slot.
-	return own-weight > gained && (p.publishing() || !p.tip.stale(now))
+	return lag > p.gained() && !p.tip.stale(now)
 }
 
 // adopt gives a random slot to a bootstrap that has answered with m, if one of the two has blocks for the other.
 func (p *patrol) adopt(now time.Time, c *conn, m *wire.Hello) bool {
+	farApart := p.farAhead(m.Weight) || p.farBehind(now, m.Weight)
 	// Defence: a node stays with a bootstrap that is far ahead or far behind.
-	if !c.dial.patrols || !p.farApart(now, m.Weight) {
+	if !c.dial.patrols || !farApart {
 		return false
 	}
 	if holders := p.table.holders(wire.ForRandom); len(holders) >= p.slots.random {

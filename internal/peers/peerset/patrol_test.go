@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ func TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart(t *testing.
 	for name, c := range map[string]struct {
 		lead  int // of the bootstrap, in blocks
 		stays bool
-	}{"far ahead": {100, true}, "a block ahead": {1, false}, "a block behind": {-1, false}, "far behind": {-100, true}} {
+	}{"far ahead": {100, true}, "twelve seconds ahead": {6, true}, "a block ahead": {1, false}, "a block behind": {-1, false}, "far behind": {-100, true}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
@@ -33,5 +34,61 @@ func TestAContentNodeStaysWithABootstrapOnlyIfTheirChainsAreFarApart(t *testing.
 				t.Errorf("it has %d random peers", held)
 			}
 		})
+	}
+}
+
+// Liars can put the bootstrap's id in the book at dead addresses, and keep the node dialling those.
+func TestDialsToItsIdAtWrongAddressesDoNotHoldUpAVisitToABootstrap(t *testing.T) {
+	r := newRig(t)
+	liar, bootstrap := r.crowd(1, 1, far)[0], r.crowd(1, 1, far)[0]
+	liar.knows = nil
+	for i := range 200 {
+		at := netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, byte(i), 0, 1}), 7400)
+		liar.knows = append(liar.knows, &remote{Address: wire.Address{ID: bootstrap.ID, At: at}})
+	}
+	r.halted, bootstrap.silent, bootstrap.weight = true, true, 1000
+	r.boot(Config{}, liar, bootstrap)
+	r.run(time.Minute)
+	bootstrap.silent = false
+	r.run(2 * time.Minute)
+	if hellos := len(sent[*wire.Hello](bootstrap)); hellos == 0 {
+		t.Errorf("it was not visited, in %d dials", len(r.dialled))
+	}
+}
+
+// Its peers play it the chain late, but not so late that its head looks old.
+func TestAFeelerThatIsSecondsAheadOfAContentNodeGetsATrial(t *testing.T) {
+	for lead, want := range map[uint64]bool{1: false, 6: true} {
+		r, crowd := settled(t)
+		tried := false
+		r.each(10*time.Minute, func() {
+			for _, x := range crowd[1:] {
+				x.weight = r.height + lead
+			}
+			tried = tried || len(r.inSlot(wire.ForFeeler)) > 0
+		})
+		if tried != want {
+			t.Errorf("%d blocks ahead: tried is %v", lead, tried)
+		}
+	}
+}
+
+// Sybils that surround it can pass its blocks on, but late.
+func TestAPublisherStaysWithABootstrapThatIsSecondsBehind(t *testing.T) {
+	for lag, want := range map[uint64]bool{1: false, 6: true} {
+		r := newRig(t)
+		crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
+		r.height, bootstrap.silent = 1000, true
+		r.boot(Config{Publishing: func() bool { return true }}, crowd[0], bootstrap)
+		r.run(time.Minute)
+		bootstrap.silent = false
+		stayed := false
+		r.each(5*time.Minute, func() {
+			bootstrap.weight, crowd[0].weight = r.height-lag, r.height
+			stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.patrols)
+		})
+		if stayed != want {
+			t.Errorf("%d blocks behind: stayed is %v", lag, stayed)
+		}
 	}
 }

@@ -86,7 +86,7 @@ func New(env machine.Env, cfg Config) *Set {
 	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.history = &historySlots{base: b, table: s.table, dialer: s.dialer, own: s.own}
 	s.feelers = &feelers{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own,
-		near: s.near, discovery: s.discovery}
+		near: s.near, discovery: s.discovery, patrol: s.patrol}
 	s.puncher = &puncher{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach}
 	s.introducer = &introducer{base: b, table: s.table, judge: s.judge}
 	s.inbound = &inboundSlots{base: b, table: s.table, judge: s.judge, own: s.own}
