@@ -31,3 +31,9 @@ A turn is for one peer, so honest peers that reach that pace only together are s
 Nothing while a download gains. On a link or network that is slower than that, turns go on all the time, with pauses, and a block that is stuck may be asked for once more.
 With 20 nodes on 10 Mbit/s after an outage, they took 1.22 to 1.29 copies, against 1.22 to 1.26 (simulated, eight seeds, an early form of the rota).
 Seven attacks on 60 simulated nodes, one seed each, gave about the same lag and copies as before. No format changes.
+
+## Review
+
+Someone who did not write the fix tried to break it, and did in six ways: see [B160](B160-stolen-turns.md). A liar that claims only the next two blocks gained nothing, nor did thirty that drip the last parts of a snapshot.
+Tests were added for the turns of newly dialled peers, for later blocks that hide a withheld one, and for a lean node among slow refusers. Liars that supply a large snapshot at just 640 KB/s were not tried.
+By reading, liars can still let a node fall about 15 s behind again and again while the relay brings it nothing, since the slack is renewed whenever it has caught up.

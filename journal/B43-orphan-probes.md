@@ -22,3 +22,9 @@ The first cases, `TestBugOneReplayedHeaderOfALostBranchIsNotProbedForEver` and `
 ## Cost
 
 The protocol changes for probes, in a way that old askers already handle. A peer that has long lacked a branch, among many such gaps, may be asked for it up to 8 s later for each of them.
+
+## Review
+
+Someone who did not write the fix tried to break it. Replayed headers that beat the node's head still make gaps, as they must, and together with slow refusers they stopped the download: see [B160](B160-stolen-turns.md).
+The checker's new bounds on headers and probes were read, and are stricter than before. They blamed no node in 300 whole and 200 streamed seeds of the swarm.
+By reading, they could blame a sound node if more than eight peers answered one probe late, or if a liar answered probes with saved headers.

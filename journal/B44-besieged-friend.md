@@ -27,3 +27,7 @@ The honest peer cannot tell three victims from 400 liars that ask just as they d
 ## Cost
 
 A full node evicts up to three more peers a second while groups that it has not seen keep coming. Not measured on honest networks.
+
+## Review
+
+Someone who did not write the fix read it, and ran no new attack. By reading, a group that says hello while there is room for a guest, and stays only once there is none, evicts a peer without using up its stay or the rate of displacements. That was not tested.

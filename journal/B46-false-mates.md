@@ -20,3 +20,7 @@ A turn that brings data too slowly is followed by a pause of two minutes, so tha
 ## Cost
 
 At a site that stays jammed for over two minutes, each node fetches from outside for a few seconds in every two minutes. That is about three more copies for a hundred nodes, by calculation; it was not measured.
+
+## Review
+
+Someone who did not write the fix read it, and ran no new attack on a site. The holes in the rota under it are in [B160](B160-stolen-turns.md).

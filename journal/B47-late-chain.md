@@ -19,3 +19,7 @@ As for B29. The first case, `TestBugLiarsThatPlayTheChainLateKeepANodeFromItsHon
 ## Cost
 
 See B29.
+
+## Review
+
+Someone who did not write the fix tried to break it. A delay of under 15 s still worked ([B162](B162-seconds-late.md)), and so did blocking the dial ([B161](B161-blocked-dials.md)).

@@ -19,3 +19,7 @@ The first case, `TestBugOneDripperKeepsANodeOffTheTip`, now passes: the node is 
 ## Cost
 
 A dripper can still delay each block by those 4 s. Where the honest relay takes longer than that, a block may come twice: copies rose from 1.23 to 1.28 in `thin/bursts`, and from 1.42 to 1.46 in `thin/small-site` (simulated, 40 nodes, one seed).
+
+## Review
+
+Someone who did not write the fix read how the fetcher and the rota take over from the relay, and ran no new attack with chunks.

@@ -19,3 +19,8 @@ A request for no parts counts for nothing. Since a request for a diff is nearly 
 ## Cost
 
 A publisher on a full uplink sends more copies to peers whose neighbours are slow to pass blocks on. That was not measured apart.
+
+## Review
+
+Someone who did not write the fix had the attacker follow the victim's head, and hand it each block after 20 s so that it would never be exempt. The victim reached the tip in 60 s (simulated, two seeds).
+The rule for empty requests now has a test of its own. The change to the first case's helper only adds a parameter, and the case asks for what it did before.

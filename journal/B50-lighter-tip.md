@@ -19,3 +19,7 @@ The first cases, `TestBugAfterFinalityRulesOutItsHeadANodeNeverLearnsItsPeersLig
 ## Cost
 
 One header in memory for each peer.
+
+## Review
+
+Someone who did not write the fix read the fetcher's part, looking for other ways in which a peer's one header is dropped, and found none. No new attack was run.

@@ -21,3 +21,7 @@ on real nodes, `TestBugANewNodeNeverAsksForSlicesThatDoNotFitAStatus`, now pass.
 ## Cost
 
 One more optional field in the protocol. A client that ignores it sees none of the folded spans. The speed was not measured.
+
+## Review
+
+Someone who did not write the fix read the folding and its arithmetic, and found nothing. The change to `TestTheFullestMessagesFitTheirLimits` only makes its status larger; it now sets every flag too.

@@ -781,6 +781,9 @@
 - name: Later blocks do not hide that the next is withheld
   never: 'stuck'
   test: TestLaterBlocksDoNotHideThatTheNextIsWithheld
+- name: A rival at the tip does not hide that the download is late
+  never: 'r.bestChainIsLate()'
+  test: TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate
 - name: Dialling again wins no turn
   old: 's.places[w].since = f.env.Now()'
   new: '_ = w'

@@ -206,13 +206,23 @@ func (r *round) demandForBlocks() demand {
 		if stuck && r.now.Sub(r.frontier.since) > maxPassedBy {
 			r.rotas[blockWork].slack = 0
 		}
-		old := signedAfter(r.chain.Best(), next.Header) > backlogTime
+		// Defence: a rival at the tip does not hide that the download is late.
+		old := signedAfter(r.chain.Best(), next.Header) > backlogTime || r.bestChainIsLate()
 		// Defence: a block that no peer is free to be asked for is late.
 		neglected := r.frontier.since.IsZero() && r.now.Sub(r.frontier.seenAt) > backlogTime
 		return demand{late: stuck || old || neglected, stuck: stuck, claims: claims}
 	}
 	r.frontier = frontier{}
 	return demand{}
+}
+
+// bestChainIsLate leaves out the rivals, which come before the best chain at random.
+func (r *round) bestChainIsLate() bool {
+	best := r.chain.Best()
+	for next := range r.chain.MissingPayloadsOf(best.Ref()) {
+		return signedAfter(best, next.Header) > backlogTime
+	}
+	return false
 }
 
 // turn moves a rota on. If a peer has the turn and room for more, it returns a round

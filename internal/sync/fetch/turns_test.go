@@ -172,3 +172,46 @@ func TestLaterBlocksDoNotHideThatTheNextIsWithheld(t *testing.T) {
 		source.publish(blocks[len(blocks)-1:], n)
 	}
 }
+
+// The liars supply half of the chain's pace. In the pauses the node wants the rival too, whose block is not old.
+func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
+	const liars = 20
+	w := newWorld(t, 2+liars)
+	blocks := w.history(200, 1)
+	n := w.holder(nil)
+	for _, b := range blocks {
+		n.isReplayed(b.Header)
+	}
+	n.isReplayed(tip(w.grow(blocks[197].Header, 1, 1)))
+	var supply func()
+	supply = func() {
+		n.stages.OfferBlock(blocks[min(n.stages.Head().Height, 199)])
+		n.After(4*time.Second, supply)
+	}
+	n.host.Call(supply)
+	w.refusers(liars, tip(blocks), n, wire.KindPayloads)
+	w.add(model.Start{Head: tip(blocks)}).dial(n)
+	t.Log(w.reach(tip(blocks), 3*time.Minute, n))
+}
+
+func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *testing.T) {
+	for _, honest := range []int{0, 11} {
+		w := newThinNetwork(t, 12)
+		w.bytes = 8 * kb
+		w.turnLean()
+		for i, liar := range w.peers {
+			liar.tamper = func(m wire.Message, send sender) {
+				if answer, ok := m.(*wire.Payloads); ok && i != honest {
+					liar.After(900*time.Millisecond, func() { send(&wire.Refusal{ID: answer.ID, Why: wire.Busy}) })
+					return
+				}
+				send(m)
+			}
+		}
+		first, then := w.pass(2*time.Minute), w.pass(2*time.Minute)
+		t.Log(first, then, w.lean)
+		if then > 15*time.Second {
+			t.Errorf("it was %v behind at first, and then still %v", first, then)
+		}
+	}
+}
