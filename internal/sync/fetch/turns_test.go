@@ -197,7 +197,6 @@ func TestARivalAtTheTipDoesNotHideThatTheDownloadIsLate(t *testing.T) {
 func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *testing.T) {
 	for _, honest := range []int{0, 11} {
 		w := newThinNetwork(t, 12)
-		w.bytes = 8 * kb
 		w.turnLean()
 		for i, liar := range w.peers {
 			liar.tamper = func(m wire.Message, send sender) {
@@ -209,8 +208,7 @@ func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *tes
 			}
 		}
 		first, then := w.pass(2*time.Minute), w.pass(2*time.Minute)
-		t.Log(first, then, w.lean)
-		if then > 15*time.Second {
+		if then > 3*time.Second {
 			t.Errorf("it was %v behind at first, and then still %v", first, then)
 		}
 	}
