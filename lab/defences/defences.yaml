@@ -180,7 +180,7 @@
   test: TestAnchorsAndBansSurviveAPowerCut
 - name: Naming an honest node at wrong addresses does not keep it from being dialled
   always: '!d.prompted()'
-  test: TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled
+  test: TestNamingAKnownNodeAtWrongAddressesDoesNotKeepItFromBeingDialled
 - name: Dials are rate-limited
   always: 'rate.Allow(now, limit)'
   test: TestDialsAreRateLimitedHoweverOftenPeersHangUp

@@ -280,3 +280,16 @@ func TestNamingAnHonestNodeAtWrongAddressesDoesNotKeepItFromBeingDialled(t *test
 		t.Errorf("it is not a peer, after dials to %v", r.dialled)
 	}
 }
+
+// The same for a node that is no bootstrap, and is only in the book.
+func TestNamingAKnownNodeAtWrongAddressesDoesNotKeepItFromBeingDialled(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(2, 2, far)
+	honest := crowd[1]
+	r.boot(Config{}, crowd[0])
+	r.Seek(wire.Address{ID: honest.ID, At: netip.AddrPortFrom(honest.At.Addr(), honest.At.Port()+1)})
+	r.run(3 * time.Second) // that dial takes 5 s to fail
+	if !r.has(honest) {
+		t.Errorf("it is not a peer, after dials to %v", r.dialled)
+	}
+}

@@ -29,6 +29,29 @@ func (w *world) history(count, bytes int) (blocks []*chain.Block) {
 	return blocks
 }
 
+// claimsNoMore has a peer claim only what it holds, and not the blocks to come.
+func (n *node) claimsNoMore() {
+	before := n.tamper
+	n.tamper = func(m wire.Message, send sender) {
+		if status, ok := m.(*wire.Status); ok {
+			status.Following = false
+		}
+		if before == nil {
+			send(m)
+			return
+		}
+		before(m, send)
+	}
+}
+
+func (n *node) withholdsStatus() {
+	n.tamper = func(m wire.Message, send sender) {
+		if m.Kind() != wire.KindStatus {
+			send(m)
+		}
+	}
+}
+
 func (n *node) isReplayed(headers ...*chain.Header) {
 	n.host.Call(func() { n.stages.OfferHeaders(headers...) })
 }
@@ -148,28 +171,35 @@ func TestAPeerThatTheNodeHasJustDialledNeedNotWaitForTheWholeQueue(t *testing.T)
 func TestLaterBlocksDoNotHideThatTheNextIsWithheld(t *testing.T) {
 	const liars = 20
 	w := newWorld(t, 3+liars)
-	blocks := w.grow(nil, 1, kb)
-	n, source := w.holder(nil), w.holder(tip(blocks))
-	source.tamper = func(m wire.Message, send sender) {
-		if status, ok := m.(*wire.Status); ok {
-			status.Following, status.Blocks = false, []wire.Span{{First: 2, Last: 1000}}
-		}
-		send(m)
+	blocks := w.history(300, 1)
+	n, source, first := w.holder(nil), w.holder(tip(blocks)), blocks[0].Header
+	n.withholdsStatus()
+	claim := wire.Status{Blocks: []wire.Span{{First: 2, Last: 2}}}
+	source.withholdsStatus()
+	var claimMore func()
+	claimMore = func() {
+		claim.Blocks = []wire.Span{{First: 2, Last: claim.Blocks[0].Last + 1}}
+		source.Env.Send(source.peers[0], new(claim))
+		source.After(time.Second, claimMore)
 	}
 	source.dial(n)
+	w.run(time.Second)
+	source.host.Call(claimMore)
+	for _, b := range blocks {
+		n.isReplayed(b.Header)
+	}
 	for range liars {
-		liar := w.holder(tip(blocks))
+		liar := w.holder(first)
 		refuseAndRedial(liar, n, wire.KindPayloads)
+		liar.claimsNoMore()
 	}
 	w.run(2 * time.Second)
-	honest := w.add(model.Start{Head: tip(blocks)})
+	honest := w.add(model.Start{Head: first})
+	honest.claimsNoMore()
 	honest.dial(n)
-	for start := w.net.Now(); n.stages.Head().Height == 0; w.run(400 * time.Millisecond) {
-		if w.net.Now()-start > 90*time.Second {
-			t.Fatal("the first block has not come")
-		}
-		blocks = append(blocks, w.grow(tip(blocks), 1, 400*kb)...)
-		source.publish(blocks[len(blocks)-1:], n)
+	w.run(3 * time.Minute)
+	if n.stages.Head().Height == 0 {
+		t.Errorf("the first block has not come: %+v", n.fetcher.Status())
 	}
 }
 
