@@ -11,6 +11,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ import (
 	"strings"
 
 	"gopkg.in/yaml.v3"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 const list = "lab/defences/defences.yaml"
@@ -72,31 +75,56 @@ func (d *defence) mutant(x *index) (mutant, error) {
 	return m, nil
 }
 
-var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+// failures runs the tests whose names begin so, the long ones too, and returns those that
+// failed. One that shows an open bug fails anyway, and does not count.
+func (m mutant) failures(tests string, flags ...string) (failed []string, err error) {
+	command := exec.Command("go", slices.Concat([]string{"test", "-json", "-vet=off", "-timeout=10m", "-run", "^" + tests}, flags, []string{"./" + m.testedIn})...)
+	command.Env = append(os.Environ(), testmark.Variable+"=1")
+	out, err := command.CombinedOutput()
+	var output strings.Builder
+	showsBug, judged := map[string]bool{}, err == nil
+	for line := range bytes.Lines(out) {
+		var event struct{ Action, Test, Output string }
+		if json.Unmarshal(line, &event) != nil {
+			event.Output = string(line)
+		}
+		output.WriteString(event.Output)
+		test, _, _ := strings.Cut(event.Test, "/")
+		if strings.Contains(event.Output, testmark.MustFail) || strings.Contains(event.Output, testmark.MayFail) {
+			showsBug[test] = true
+		}
+		if event.Action == "fail" && test != "" && event.Test == test {
+			judged = true
+			if !showsBug[test] {
+				failed = append(failed, test)
+			}
+		}
+	}
+	if !judged {
+		return nil, fmt.Errorf("the tests did not run to a verdict:\n%.600s", output.String())
+	}
+	return failed, nil
+}
 
 // check returns those of the tests whose names begin so that failed without the defence.
 func (m mutant) check(tests, scratch string) ([]string, error) {
-	test := []string{"test", "-vet=off", "-timeout=5m", "-run", "^" + tests, "./" + m.testedIn}
-	if out, err := exec.Command("go", test...).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("the test fails even with it:\n%.600s", out)
+	failed, err := m.failures(tests)
+	if err != nil {
+		return nil, err
+	}
+	if len(failed) > 0 {
+		return nil, fmt.Errorf("%s fails even with it", failed[0])
 	}
 	changed, overlay := filepath.Join(scratch, "changed.go"), filepath.Join(scratch, "overlay.json")
 	replace, _ := json.Marshal(map[string]map[string]string{"Replace": {m.file: changed}})
 	if err := errors.Join(os.WriteFile(changed, []byte(m.source), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return nil, err
 	}
-	out, err := exec.Command("go", slices.Insert(test, 1, "-overlay", overlay)...).CombinedOutput()
-	if err == nil {
-		return nil, errors.New("no test fails without it")
+	failed, err = m.failures(tests, "-overlay", overlay)
+	if err == nil && len(failed) == 0 {
+		err = errors.New("no test fails without it")
 	}
-	var failed []string
-	for _, match := range failure.FindAllSubmatch(out, -1) {
-		failed = append(failed, string(match[1]))
-	}
-	if len(failed) == 0 {
-		return nil, fmt.Errorf("the tests did not run to a verdict:\n%.600s", out)
-	}
-	return failed, nil
+	return failed, err
 }
 
 func load() (all []defence, x *index, err error) {

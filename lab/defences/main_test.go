@@ -1,8 +1,13 @@
 package main
 
 import (
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The whole check takes too long for every change, and an edit to a defence
@@ -41,5 +46,43 @@ func TestADefenceIsFoundAfterARenameOrAMoveButNotAfterItHasChanged(t *testing.T)
 		if got := strings.TrimPrefix(m.source, comment); got != want {
 			t.Errorf("%q became %q: %v", code, got, err)
 		}
+	}
+}
+
+// markedTests stands for a package with a long test of a defence, and a test of an open bug.
+var markedTests = fmt.Sprintf(`package gate
+
+import ("os"; "testing")
+
+func mark(t *testing.T, as string) {
+	if os.Getenv(%q) == "" {
+		t.Skip()
+	}
+	t.Log(as)
+}
+
+func TestLong(t *testing.T) {
+	if mark(t, %q); !shut {
+		t.Fail()
+	}
+}
+
+func TestOpenBug(t *testing.T) { mark(t, %q); t.Fail() }
+`, testmark.Variable, testmark.MustPass, testmark.MustFail)
+
+func TestALongTestHoldsADefenceAndATestOfAnOpenBugDoesNot(t *testing.T) {
+	const gate = "package gate\n\nconst shut = "
+	t.Chdir(t.TempDir())
+	for name, source := range map[string]string{"go.mod": "module gate\n", "gate.go": gate + "true", "gate_test.go": markedTests} {
+		if err := os.WriteFile(name, []byte(source), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m := mutant{"gate.go", gate + "false", "."}
+	if failed, err := m.check("Test", t.TempDir()); err != nil || !slices.Equal(failed, []string{"TestLong"}) {
+		t.Errorf("%v failed: %v", failed, err)
+	}
+	if failed, err := m.check("TestOpenBug", t.TempDir()); err == nil {
+		t.Errorf("%v held it", failed)
 	}
 }
