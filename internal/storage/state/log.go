@@ -31,6 +31,7 @@ type log struct {
 	fs              vfs.FS
 	dir, suffix     string
 	minSegmentBytes uint64
+	saved           savedPages // nil except in Remains
 
 	segments atomic.Pointer[[]*segment] // by offset; replaced, never changed
 	end      atomic.Uint64

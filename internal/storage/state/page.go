@@ -134,7 +134,9 @@ func (r *ref) open(tree *log, space *scratch) ([]ref, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodePage(b), nil
+	p := decodePage(b)
+	tree.saved.locate(r.at, p)
+	return p, nil
 }
 
 // bucketAlong finds the bucket that a path leads to in a subtree.

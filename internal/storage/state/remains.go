@@ -78,74 +78,13 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.file.Close()
-	r.soundPages(&c.root)
 	d := &disk{limits: defaultLimits}
 	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
+	r.lendPages(c, d.tree)
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
 	snapshot := c.importing
 	c.importing = nil // so that it can be viewed
 	return &Remains{d, newVersions(c.version), snapshot}, nil
-}
-
-// soundPages is pages for a file that may be damaged. The order of its records then does
-// not say where each belongs, so they are matched to their parents by their hashes. A
-// page with fewer than two keys has no hash of its own, and is taken only if it comes
-// straight after its predecessor.
-func (r *checkpointReader) soundPages(root *ref) {
-	const sectorBytes = 4 << 10
-	data := make([]byte, r.size)
-	for offset := 0; offset < len(data); offset += sectorBytes {
-		_, _ = r.file.ReadAt(data[offset:min(offset+sectorBytes, len(data))], int64(offset)) // the checksums will tell
-	}
-	pageAt := func(offset int) (p page, end int) {
-		body, intact := r.salt.contentsOf(data[offset:min(len(data), offset+frameBytes+pageSlots*refBytes)], uint64(offset))
-		if !intact || len(body) == 0 || len(body)%refBytes != 0 {
-			return nil, offset + 1
-		}
-		return decodePage(body), offset + frameBytes + len(body)
-	}
-	byHash := map[chain.Hash]int{}
-	for offset := int(r.offset); offset < len(data); {
-		p, end := pageAt(offset)
-		if p != nil {
-			hash, _ := hashOfTiles(p, int(p[0].depth-1)/pageBits*pageBits)
-			byHash[hash] = offset
-		}
-		offset = end
-	}
-	next := int(r.offset) // zero after a page that is lost
-	var attach func(at *ref)
-	attach = func(at *ref) {
-		if !at.isSaved() {
-			return
-		}
-		if at.keys == many {
-			next = byHash[at.hash]
-		}
-		p, end := pageAt(next)
-		if next == 0 || p == nil {
-			next = 0
-			return
-		}
-		next = end
-		at.holdWithQuarters(p)
-		for i := range at.held() {
-			attach(&at.held()[i])
-		}
-	}
-	attach(root)
-}
-
-// hashOfTiles hashes the subtree at a depth from the refs that tile it.
-func hashOfTiles(refs []ref, depth int) (chain.Hash, population) {
-	if len(refs) == 1 {
-		return refs[0].hash, refs[0].keys
-	}
-	leftRefs, rightRefs := halves(refs, depth)
-	left, leftKeys := hashOfTiles(leftRefs, depth+1)
-	right, rightKeys := hashOfTiles(rightRefs, depth+1)
-	return parentHash(left, right, leftKeys, rightKeys)
 }
 
 func openWhatIsLeft(fs vfs.FS, dir, suffix string, listed []segmentRef) *log {
