@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -118,4 +120,30 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 	for _, c := range cuts {
 		finish(newNode(t, w, c.fs, first.config))
 	}
+}
+
+// Only its last root can show that an unfinished snapshot is wrong.
+func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsCopiedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
+	n.loseState()
+	other := newWorld()
+	other.rng, other.ballast = seeded(99), 5
+	_, wrong := source(t, other, other.grow(other.genesis, 20)).chunk(20, proof.Prefix{Len: 1})
+	wrong.Height = 70
+	remains, err := state.Open(state.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(remains.Import(wrong), remains.Close()); err != nil {
+		t.Fatal(err)
+	}
+	n.damaged, n.firstBlock = true, 60
+	n.mustBoot()
+	n.supply(from, tip, 20*time.Second)
+	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StateBytesSalvaged != uint64(len(wrong.Entries)) {
+		t.Errorf("it copied %d bytes of %d, and blamed %d blocks", c.StateBytesSalvaged, len(wrong.Entries), c.BlocksInvalid)
+	}
+	n.wantState(tip)
+	n.wantBaseZero()
 }

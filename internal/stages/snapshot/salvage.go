@@ -39,6 +39,7 @@ var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 type salvage struct {
 	at        *chain.Header // final
 	highest   uint64        // that any part may be of
+	proved    bool          // the remains are of a whole state, so at's root proves each part
 	liveBytes int64
 	untried   []proof.Prefix
 	losses    int
@@ -46,6 +47,7 @@ type salvage struct {
 
 func newSalvage(from Start, mayMoveBase bool) *salvage {
 	v := &salvage{at: from.SalvageAt, highest: from.SalvageAt.Height, liveBytes: from.SalvageBytes, untried: slices.Clone(from.Imported.Missing)}
+	v.proved = from.SalvageSnapshot == nil
 	if mayMoveBase {
 		v.leaveOut(peersPart)
 	}
@@ -154,9 +156,10 @@ func (s *Syncer) Salvage() {
 }
 
 // endSalvage deletes the remains, and lets peers be asked for the rest. A node that may not move
-// its base keeps them, as the snapshot may yet prove futile; see package recovery.
+// its base keeps them, as the snapshot may yet prove futile; see package recovery. Those that
+// nothing has proved always go, or a wrong root at the end would have them copied for ever.
 func (s *Syncer) endSalvage(d *download) {
-	keep := !s.history.MayMoveBase()
+	keep := d.salvage.proved && !s.history.MayMoveBase()
 	var err error
 	s.loop.DoState(machine.Cost{}, func() {
 		if keep {
