@@ -1,11 +1,16 @@
 package state
 
 import (
+	"math"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -50,4 +55,87 @@ func TestTheRemainsOfAStateAreReadWithoutLoadingItsPages(t *testing.T) {
 		t.Fail()
 	}
 	runtime.KeepAlive(s)
+}
+
+// importParts gives a client the parts that it lacks, up to a count, each as of any block from a height on.
+func importParts(t *testing.T, client, server *Store, random *rand.Rand, lowest uint64, count int) {
+	for range count {
+		p, importing := client.Importing()
+		if !importing {
+			p.Missing = []proof.Prefix{{}}
+		}
+		if len(p.Missing) == 0 {
+			return
+		}
+		height := lowest + random.Uint64N(server.Head().Height-lowest+1)
+		must(t, client.Import(export(t, server, height, p.Missing[random.IntN(len(p.Missing))], random.IntN(3000))))
+	}
+}
+
+// copySnapshot imports what is sound of an unfinished snapshot, as package snapshot does.
+func copySnapshot(t *testing.T, client *Store, remains *Remains) {
+	p, _ := remains.Snapshot()
+	lowest := new(chain.Header)
+	lowest.Height = p.Lowest
+	for untried := []proof.Prefix{{}}; len(untried) > 0; untried = untried[1:] {
+		prefix := untried[0]
+		if slices.ContainsFunc(p.Missing, func(m proof.Prefix) bool { return m.Covers(prefix) }) {
+			continue
+		}
+		c, partial := remains.soundChunk(lowest, prefix), slices.ContainsFunc(p.Missing, prefix.Covers)
+		if c != nil && !partial {
+			must(t, client.Import(c, &proof.Chunk{Height: p.Highest, Prefix: c.Prefix}))
+		} else if prefix.Len < 8 {
+			untried = append(untried, prefix.Child(0), prefix.Child(1))
+		}
+	}
+}
+
+// The power is cut at every write of a snapshot and of its rolling forward. Each disk is then either
+// opened with another budget, or damaged and copied. Only the last root would show a wrong value.
+func TestASnapshotThatIsCutOffOrDamagedAtAnyStepStillLeadsToTheRoot(t *testing.T) {
+	const cutsPerSeed = 40
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		tip := modelGenesis.grow(random, 30, 60, random.Float64())
+		server, disk := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()
+		must(t, server.Apply(t.Context(), Each(tip.after(0)...)))
+		finish := func(client *Store) {
+			importParts(t, client, server, random, 10, math.MaxInt)
+			must(t, client.FinishImport(t.Context(), Each(tip.after(0)...), tip.Ref, tip.Root, tip.Ref))
+		}
+		var cuts []*vfs.MemFS
+		client := openTiny(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+			}
+			return nil
+		})))
+		importParts(t, client, server, random, 1, 5)
+		finish(client)
+		for _, i := range random.Perm(len(cuts))[:min(len(cuts), cutsPerSeed)] {
+			fs := cuts[i]
+			must(t, SetSnapshotAside(fs, "state", "aside"))
+			names, _ := fs.List("aside")
+			if slices.Sort(names); len(names) > 0 && random.IntN(2) == 0 {
+				must(t, Reset(fs, "state"))
+				path := "aside/" + names[max(len(names)-1-random.IntN(3), 0)] // the checkpoint, or a late segment
+				data := readFile(t, fs, path)
+				data[random.IntN(len(data))] ^= 1
+				writeFile(t, fs, path, data)
+			}
+			again, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true, MemoryBytes: 1 << random.IntN(16)}, tiny)
+			must(t, err)
+			if _, importing := again.Importing(); !importing && again.Head() != tip.Ref {
+				if remains, err := OpenRemains(fs, "aside"); err == nil {
+					copySnapshot(t, again, remains)
+				}
+			}
+			if again.Head() != tip.Ref {
+				finish(again)
+			}
+			checkHeight(t, again, tip, random, modelKeys)
+			must(t, again.Scrub(t.Context()))
+		}
+	}
 }
