@@ -122,28 +122,53 @@ func TestAPowerCutAnywhereInTheRepairOfAnUnfinishedSnapshotEndsInTheRightState(t
 	}
 }
 
+// leaveOnlyRemainsOf starts a node that has no state, but an unfinished snapshot that was set aside.
+func (n *node) leaveOnlyRemainsOf(chunks ...*proof.Chunk) {
+	n.loseState()
+	remains, err := state.Open(state.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	if err := errors.Join(remains.Import(chunks...), remains.Close()); err != nil {
+		n.t.Fatal(err)
+	}
+	n.damaged, n.firstBlock = true, 60
+	n.mustBoot()
+}
+
 // Only its last root can show that an unfinished snapshot is wrong.
 func TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsCopiedOnlyOnce(t *testing.T) {
 	t.Parallel()
 	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
-	n.loseState()
 	other := newWorld()
 	other.rng, other.ballast = seeded(99), 5
 	_, wrong := source(t, other, other.grow(other.genesis, 20)).chunk(20, proof.Prefix{Len: 1})
 	wrong.Height = 70
-	remains, err := state.Open(state.Options{FS: n.fs, Dir: "state/damaged", Genesis: n.world.genesis.ref(), Inline: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(remains.Import(wrong), remains.Close()); err != nil {
-		t.Fatal(err)
-	}
-	n.damaged, n.firstBlock = true, 60
-	n.mustBoot()
+	n.leaveOnlyRemainsOf(wrong)
 	n.supply(from, tip, 20*time.Second)
 	if c := n.Status().Counters; c.BlocksInvalid > 0 || c.StateBytesSalvaged != uint64(len(wrong.Entries)) {
 		t.Errorf("it copied %d bytes of %d, and blamed %d blocks", c.StateBytesSalvaged, len(wrong.Entries), c.BlocksInvalid)
 	}
 	n.wantState(tip)
 	n.wantBaseZero()
+}
+
+// The peer's chunks are older than some that were copied, and have to be rolled forward to those.
+func TestACopiedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked(t *testing.T) {
+	t.Parallel()
+	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
+	left, right := proof.Prefix{}.Child(0), proof.Prefix{}.Child(1)
+	_, older := from.chunk(69, right.Child(0))
+	_, newer := from.chunk(70, left)
+	n.leaveOnlyRemainsOf(older, newer)
+	n.announce(tip)
+	if _, missing := n.MissingState(); !slices.Equal(missing, []proof.Prefix{right.Child(1)}) {
+		t.Fatal("it asks for", missing)
+	}
+	at, rest := from.chunk(69, right.Child(1))
+	n.OfferChunk(at, rest, func(error) {})
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > len(rest.Entries) {
+		t.Errorf("it fetched %d bytes, and lacked %d", fetched, len(rest.Entries))
+	}
+	n.wantState(tip)
 }

@@ -107,3 +107,28 @@ func TestPagesThatDoNotFitASmallerBudgetGoToTheLogAsTheStateOpens(t *testing.T) 
 		must(t, again.Close())
 	}
 }
+
+// Finality alone makes a new checkpoint, with no write that would look at the tree. Where all
+// keys have been deleted, the pages are all that it needs of the log.
+func TestACheckpointStraightAfterASmallerBudgetKeepsThePagesThatWentToTheLog(t *testing.T) {
+	for _, deletes := range []float64{0, 1} {
+		random, fs := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem()
+		tip := modelGenesis.child(random, modelKeys, 0).child(random, modelKeys, deletes)
+		openWith := func(memoryBytes int) *Store {
+			s, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, MemoryBytes: memoryBytes, Inline: true}, tiny)
+			must(t, err)
+			return s
+		}
+		s := openWith(1 << 20)
+		must(t, s.Apply(t.Context(), Each(tip.parent.Block)))
+		must(t, s.Apply(t.Context(), Each(tip.Block))) // which brings every page into memory
+		must(t, s.Close())
+		s = openWith(2 << 10)
+		s.Finalize(1)
+		must(t, s.Flush())
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		s = openWith(2 << 10)
+		checkHeight(t, s, tip, random, modelKeys)
+		checkHeight(t, s, tip.parent, random, modelKeys)
+	}
+}

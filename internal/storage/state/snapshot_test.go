@@ -111,3 +111,17 @@ func TestRollingForwardCarriesOnFromWhereAPowerCutLeftIt(t *testing.T) {
 	must(t, client.FinishImport(t.Context(), Each(), tip.Ref, tip.Root, tip.Ref))
 	checkHeight(t, client, tip, random, modelKeys)
 }
+
+func TestEachWindowOfRollingForwardIsDurableBeforeTheNext(t *testing.T) {
+	tip := modelGenesis.grow(rand.New(rand.NewPCG(1, 1)), 10, 100, 0.3)
+	server, disk := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()
+	must(t, server.Apply(t.Context(), Each(tip.after(0)...)))
+	client, err := open(Options{FS: disk, Dir: "state", Genesis: modelGenesis.Ref}, tiny)
+	must(t, err)
+	client.upkeep.stop() // which would save it too, but only some time later
+	must(t, client.Import(export(t, server, 1, proof.Prefix{}, proof.MaxChunkBytes)))
+	_ = client.FinishImport(t.Context(), failingAfter(tip.after(1)[:3], io.ErrUnexpectedEOF), tip.Ref, tip.Root, tip.Ref)
+	if p, _ := openTiny(t, disk.CrashClone(vfs.CrashCloneCfg{})).Importing(); p.Lowest != 4 {
+		t.Fatalf("the snapshot is at %+v", p)
+	}
+}
