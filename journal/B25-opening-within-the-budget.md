@@ -13,7 +13,7 @@ The checkpoint holds the pages that were in memory, and they exist nowhere else.
 If the saved pages do not fit, they are read one at a time, and those that the budget has no place for are appended to the tree's log. Until the next checkpoint the old one stays valid.
 Setting a damaged state aside now reads only the checkpoint's header.
 
-Two readers still load every saved page, since they write nothing: the `tessel db` tools, which have no budget, and the copying of a damaged state. [open.md](open.md) lists the latter.
+The copying of a damaged state writes nothing there, and reads the saved pages from their file as it needs them. The `tessel db` tools have no budget, and still load them all.
 
 ## Tests
 

@@ -71,7 +71,7 @@
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
 - A damaged state is [salvaged](state-salvage.md) only by a node that would otherwise fetch it. One that holds all its blocks still replays them all: that takes no download, but as long as its first replay.
-- Salvage holds the damaged state's saved pages in memory, and at its start their file too, whatever `--memory` is.
+- Salvage holds an index of the damaged state's saved pages, a tenth of their size or less, whatever `--memory` is.
 - Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
 - Nothing is salvaged if `checkpoint` is lost, or its header or top page is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
 - A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched ([B58](B58-repairs-of-the-state.md)).

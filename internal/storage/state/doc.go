@@ -61,8 +61,8 @@
 //
 // Users choose the keys and values, so nothing relies on their being spread
 // evenly. No bucket is overfull at any retained height, no undo record is larger
-// than a bucket (undo.go), undoing reads each record once (rewind.go), and a task
-// that turns out too large is divided (divide.go).
+// than a bucket (undo.go), undoing reads each record at most once for each entry of
+// its bucket (rewind.go), and a task that turns out too large is divided (divide.go).
 //
 // # How it is changed
 //
