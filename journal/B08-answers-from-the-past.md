@@ -38,3 +38,5 @@ was an older copy while the state lagged, or if the newest log was lost together
 Certificates had no floor at all, which is [B121](B121-lost-certificate.md).
 
 `TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory` and `TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart` failed on the first fix. The rest of `floor_test.go` guards the new steps.
+Each of those, and `TestAFormerHeadThatIsRuledOutHoldsNoStartBack`, was seen to fail with its step taken out.
+Afterwards the outside check's `stale-start`, `deleted-log`, `conflict`, `offline` and `restore` passed, and so did three audits with `--damage`, one of them with `--power-cuts`.
