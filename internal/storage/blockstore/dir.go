@@ -34,11 +34,8 @@ func (d dir) join(name string) string { return d.fs.PathJoin(d.path, name) }
 
 func (d dir) sync() error { return durable.SyncDir(d.fs, d.path) }
 
-// create makes the directory, and makes that survive a power cut.
-func (d dir) create() error {
-	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
-		return err
-	}
+// syncParents has the directory survive a power cut, if it is new.
+func (d dir) syncParents() error {
 	for path := d.path; d.fs.PathDir(path) != path; {
 		path = d.fs.PathDir(path)
 		if err := durable.SyncDir(d.fs, path); errors.Is(err, fs.ErrPermission) {
