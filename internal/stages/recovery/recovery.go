@@ -194,9 +194,9 @@ func (r *Recovery) resumeFrom(p point) {
 	} else if p.refetches {
 		r.loop.Log.Warn("the state will be built again from blocks that were pruned and must be fetched; with a --checkpoint the node would fetch the state instead", "from", p.at.Height+1)
 	}
-	if r.awaited > 0 {
-		r.awaited = 0
-		r.repairer.AddGap(max(r.history.Applied(), r.history.Start())+1, p.root.Height)
+	r.awaited = 0
+	if p.lacksFrom > 0 {
+		r.repairer.AddGap(p.lacksFrom, p.root.Height)
 	}
 	r.history.NoteApplied(p.root.Height)
 }

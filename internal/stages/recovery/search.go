@@ -13,6 +13,9 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
+// scanHeights is how many entries are read at once.
+const scanHeights = 1024
+
 // search looks on disk for the recovery point. It runs in a job, and so holds nothing
 // that the policies change.
 type search struct {
@@ -34,12 +37,14 @@ type search struct {
 
 // point is what a search finds.
 type point struct {
-	at         chain.Ref       // the state's block
-	base       chain.Ref       // the state's own record of its base
-	refetches  bool            // replay needs blocks that have been pruned
-	root       *chain.Header   // the highest final block at or below that; nil for a new snapshot
-	snapshot   *snapshot.Start // if replay cannot go on from there
-	ahead      bool            // the state cannot go back, and finality has not reached it
+	at        chain.Ref       // the state's block
+	base      chain.Ref       // the state's own record of its base
+	refetches bool            // replay needs blocks that have been pruned
+	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
+	snapshot  *snapshot.Start // if replay cannot go on from there
+	ahead     bool            // the state cannot go back, and finality has not reached it
+	// lacksFrom, if set, is the lowest block that the state has passed and the store never saved.
+	lacksFrom  uint64
 	amidSpills bool
 	plan       state.Plan // if amidSpills
 	// kept is the block at which the remains of a damaged state are kept through a replay, or nil.
@@ -165,7 +170,31 @@ func (s *search) locate() (p point, err error) {
 		p.plan = s.state.Plan(run.Last)
 	}
 	p.root, err = s.finalHeader(height)
+	if err == nil && p.snapshot == nil {
+		p.lacksFrom, err = s.firstUnsaved(p.base.Height, height)
+	}
 	return p, err
+}
+
+// firstUnsaved is the lowest final block up to a height that the store lacks, or zero. Up to the
+// state's base, a header is enough. Above Applied, the state may have got there with another store.
+func (s *search) firstUnsaved(base, height uint64) (uint64, error) {
+	for next := max(s.progress.Applied+1, s.progress.Final[0].First); next <= height; {
+		last := min(next+scanHeights, height)
+		entries, err := s.store.Entries(next, last)
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range entries {
+			if e.Header.Height == next && e.Parts.Has(blockstore.Final) && (next <= base || e.Parts.Has(blockstore.Whole)) {
+				next++
+			}
+		}
+		if next <= last {
+			return next, nil
+		}
+	}
+	return 0, nil
 }
 
 // maySnapshot reports whether the node may move its base, or else whether it has lost its

@@ -1,0 +1,25 @@
+# B112. A state that had outlived its blocks hid what the store lacked
+
+## How it showed
+
+The outside check's `restore` put back an older `blocks/`, or removed it, and kept `state/`. The node went live and listed no gaps, but `tessel db check` found up to 398 blocks missing.
+The node offered those to its peers, and found each loss only when the block was read. In `lost-blocks`, a node with a checkpoint never fetched the checkpoint's own header again. No wrong answer was seen.
+
+## Cause
+
+Recovery added a gap only if it had had to wait for finality to reach the state. It does not wait if the older store, or the certificates that outlive the store, reach far enough already.
+And it takes the state back below a missing block only if the state can go back so far.
+
+## Fix
+
+Whenever recovery resumes at a state, it reads the store's entries for the final blocks that the state has passed, above the highest that the store knows to have been applied.
+From the first that is missing, all are a gap until they have been read back. Up to the state's base only the header is needed.
+
+## Tests
+
+The three tests in `internal/stages/outlived_test.go` fail without the fix. The last gives a state a store from a random moment, with power cuts: 20 of 100 seeds failed before, and 400 pass now.
+The outside check's `lost-blocks` and `restore` pass, in one run each with the seeds that had failed.
+
+## Cost
+
+After a crash, a start reads the headers of the final blocks that were applied since the progress was last saved. Not measured.
