@@ -34,3 +34,6 @@ Someone who did not write the fix tried to break it, with checkpoints on real br
 
 `internal/stages/replaced_checkpoint_test.go` holds these, with power cuts. `TestCheckpointsOnLostBranchesLeaveANodeThatReachesTheTip` found three of the cases, and now passes 4,000 seeds.
 The cost: if a true checkpoint is raised or removed before any certificate at or above it has been linked, all but 4,096 of the headers that only it made final are fetched again.
+
+A second reviewer tried to break those repairs, and those in [B07](B07-unchecked-checkpoint.md), and found no fault. Checkpoints up to 40 blocks along a lost branch pass 1,000 seeds (`TestCheckpointsFarUpLostBranchesLeaveANodeThatReachesTheTip`).
+In a single trial, a linked branch of 9,000 headers with a few saved payloads was taken back with a power cut at nine points; each time the node reached the tip, and no block of that branch was left.

@@ -23,3 +23,7 @@ The outside check's `no-holder`, `skips` and `returning` still pass.
 ## Cost
 
 A node that is past its checkpoint, and whose next block really is gone, waits for up to 64 minutes before it fetches a large state. With a checkpoint above its head it still waits for 30 s.
+
+## Review
+
+Someone who did not write the fix read it, and found no fault. A node below its checkpoint still skips after 30 s, even with a simulated state of 300 GB: `TestBelowItsCheckpointEvenALargeStateWaitsOnlyThirtySeconds`.

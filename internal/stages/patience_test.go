@@ -70,3 +70,16 @@ func TestBugAPeerThatDripsOldBlocksKeepsANodeAtAnOldState(t *testing.T) {
 	}
 	n.wantHead(tip)
 }
+
+func TestBelowItsCheckpointEvenALargeStateWaitsOnlyThirtySeconds(t *testing.T) {
+	n, from, tip := returning(t, stages.Config{}, true)
+	n.size = 300 << 30
+	began := n.env.Now()
+	n.certify(tip.at(80))
+	n.serveUntilSkip()
+	if waited := n.env.Now().Sub(began); waited < 30*time.Second || waited > 35*time.Second {
+		t.Fatal(waited)
+	}
+	n.sync(from, tip, time.Minute)
+	n.wantHead(tip)
+}

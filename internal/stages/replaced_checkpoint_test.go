@@ -217,3 +217,15 @@ func TestAFinalBlockWithAWrongRootStillHaltsANodeThatRestartedInItsSnapshot(t *t
 	serve(forged, bad, 3)
 	n.wantMode(stages.Halted)
 }
+
+func TestCheckpointsFarUpLostBranchesLeaveANodeThatReachesTheTip(t *testing.T) {
+	t.Parallel()
+	keepChangingCheckpoints(t, func(n *node, at *block) chain.Ref {
+		b := at.parent
+		for range 1 + at.Header.Height%40 {
+			b = n.world.grow(b, 1)
+			n.withheld[b.ref()] = true
+		}
+		return b.ref()
+	})
+}
