@@ -65,3 +65,22 @@ func TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer(t *testing.T) {
 	n.dial(peer)
 	w.reach(head, time.Minute, n) // its link alone needs 20 s
 }
+
+// What has come of an answer that is withdrawn is lost, and on a thin link that is most of it.
+func TestPausesWasteNoAnswersOnAThinLink(t *testing.T) {
+	w := newWorld(t, 5)
+	head := tip(w.grow(nil, 60, 90*kb))
+	n := w.holder(nil)
+	n.host.Call(func() {
+		n.fetcher = fetch.New(n, savingHeaders{n.stages, w}, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis, Relay: n})
+		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed})
+	})
+	n.host.SetLink(scenario.Link{Down: 1e6, Up: 1e6})
+	for range 4 {
+		n.dial(w.holder(head))
+	}
+	took := w.reach(head, 5*time.Minute, n)
+	if cancels := n.fetcher.Status().Counters.Cancels; cancels > 6 {
+		t.Errorf("it withdrew %d requests, and took %v", cancels, took)
+	}
+}
