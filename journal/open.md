@@ -158,6 +158,8 @@
 
 ## The download
 
+Streamed swarm seed 33000488 ends with a node on 1 Mbit/s that is still catching up, at two thirds of its link, since its slow disk keeps pausing the download ([B163](B163-wasted-answers.md)).
+
 See [congestion-collapse.md](congestion-collapse.md).
 
 - **A site behind a bottleneck recovers only after it has fallen up to a minute behind**, and may fall behind again as its nodes return to the relay ([left-behind.md](left-behind.md)). Worlds 5100 and 9189 have a p99 of over 10 s, and in some runs end in such a relapse.

@@ -1,0 +1,23 @@
+# B163. Pauses for a slow disk threw away a third of a thin link
+
+## How it showed
+
+In streamed swarm seed 33000488, a node on 1 Mbit/s with an fsync of 200 ms withdrew about eight half-received blocks every 20 s, and kept 62 KB/s (simulated).
+
+## Cause
+
+Since the fix of B61, a pause withdraws old requests, in case they were sized for a rate that their peer no longer has. On a thin link every request is old before it ends.
+
+## Fix
+
+The answer that is arriving is left alone if it is one block, or of the least size that is ever asked for. The node of that seed now keeps about 80 KB/s.
+
+The seed still fails, with no broken promise: its node must fetch over 15 MB after a reorg at block 0, and is paused for two fifths of the time because its commits take over a second. See [open.md](open.md).
+
+## Tests
+
+`TestPausesWasteNoAnswersOnAThinLink`.
+
+## Cost
+
+One more block from each peer at work may arrive during a pause.
