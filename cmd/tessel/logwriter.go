@@ -45,7 +45,8 @@ func (w *logWriter) Write(line []byte) (int, error) {
 func (w *logWriter) add(line []byte) <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bytes >= logBacklogBytes {
+	// Once begun, a gap lasts until the backlog is written, so that its notice has room and is in its place.
+	if w.bytes >= logBacklogBytes || w.lost > 0 {
 		w.lost++
 		return nil
 	}
@@ -63,33 +64,49 @@ func (w *logWriter) add(line []byte) <-chan struct{} {
 
 func (w *logWriter) drain() {
 	for {
-		lines, lost := w.take()
-		if lines == nil {
+		switch line, lost, more := w.take(); {
+		case !more:
 			return
-		}
-		for _, line := range lines {
+		case lost > 0:
+			w.dropped(lost)
+		default:
 			_, _ = w.out.Write(line) // there is nobody else to tell
 		}
-		if lost > 0 {
-			w.dropped(lost)
-		}
 	}
 }
 
-// take returns the backlog and the count of lines lost after it, or else marks all as written.
-func (w *logWriter) take() (lines [][]byte, lost int) {
+// take returns the oldest line, or else the count of those lost after the last, or else marks all as written.
+func (w *logWriter) take() (line []byte, lost int, more bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lines, lost = w.backlog, w.lost
-	w.backlog, w.bytes, w.lost = nil, 0, 0
-	if lines == nil {
-		close(w.drained)
-		w.drained, w.stalled = nil, false
+	switch {
+	case len(w.backlog) > 0:
+		line, w.backlog[0] = w.backlog[0], nil
+		w.backlog, w.bytes = w.backlog[1:], w.bytes-len(line)
+		return line, 0, true
+	case w.lost > 0:
+		lost, w.lost = w.lost, 0
+		return nil, lost, true
 	}
-	return lines, lost
+	close(w.drained)
+	w.drained, w.stalled = nil, false
+	return nil, 0, false
 }
 
-// flush gives the reader a last chance.
+// makeWay drops the lines that the reader does not take soon, so that it gets the next
+// one, which says why the process ends, however far behind it was.
+func (w *logWriter) makeWay() {
+	w.flush()
+	w.mu.Lock()
+	lost := w.lost + len(w.backlog)
+	w.backlog, w.bytes, w.lost = nil, 0, 0
+	w.mu.Unlock()
+	if lost > 0 {
+		w.dropped(lost)
+	}
+}
+
+// flush gives the reader a chance to catch up.
 func (w *logWriter) flush() {
 	w.mu.Lock()
 	drained := w.drained

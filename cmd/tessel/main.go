@@ -47,12 +47,22 @@ func main() {
 		gologshim.SetDefaultHandler(slog.DiscardHandler)
 	}
 	args := asFlags(os.Args[1:])
-	stderr, code := &logWriter{out: os.Stderr}, 0
-	if err := run(ctx, args, os.Stdout, stderr); err != nil {
-		code = reportFailure(err, args, stderr)
+	stderr := &logWriter{out: os.Stderr}
+	os.Exit(finish(run(ctx, args, os.Stdout, stderr), args, stderr))
+}
+
+// finish writes the last lines, and returns the exit code. Only a node gives up on their
+// reader, since its supervisor must be able to restart it.
+func finish(err error, args []string, stderr *logWriter) int {
+	defer stderr.flush()
+	switch {
+	case err == nil:
+		return 0
+	case args[0] != "node":
+		return reportFailure(err, args, stderr.out)
 	}
-	stderr.flush()
-	os.Exit(code)
+	stderr.makeWay()
+	return reportFailure(err, args, stderr)
 }
 
 // asFlags accepts `help [COMMAND]` and `version`, which people try first.
