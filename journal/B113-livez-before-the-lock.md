@@ -10,8 +10,7 @@ The review of [B30](B30-livez-at-the-start.md) put the ports after the lock, and
 
 ## Fix
 
-The directory itself is locked first, which writes nothing and already keeps other nodes out. The ports are opened then, before the lock file and the syncs.
-They still wait for the disk if the directories have yet to be made, or if the file system cannot lock a directory.
+The ports are opened before the disk is touched. If one is in use, a node that gets the lock waits up to 2 s for it, so of two that start together one still runs.
 
 ## Tests
 
@@ -19,4 +18,9 @@ They still wait for the disk if the directories have yet to be made, or if the f
 
 ## Cost
 
-A node that is started while a `tessel db` command holds only the lock file may open its ports for a moment before it exits.
+A node whose directory is in use may open its ports for a moment before it exits. A port that is in use is reported 2 s later.
+
+## Review
+
+The first fix opened the ports once the directory itself was locked. They still waited for the disk if it had yet to be made or could not be locked, which
+`TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` forbids in its original form. Someone who did not write that fix replaced it with the one above, and kept its test.

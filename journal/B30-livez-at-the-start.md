@@ -10,7 +10,7 @@ The ports were served only after recovery, since until then the head may be lowe
 
 ## Fix
 
-The ports are opened and served as soon as the directory is locked, before anything is read. `/livez` and `/metrics` answer at once, and `/readyz` says 503 and why.
+The ports are opened and served before the disk is touched. `/livez` and `/metrics` answer at once, and `/readyz` says 503 and why.
 Calls and submissions wait up to 10 s for recovery to end, and then fail with `-32001`, so no head is reported early. The admin socket is still made only after recovery.
 
 SIGTERM needed no change: `tessel node` does not wait for a start that is under way.
@@ -22,17 +22,21 @@ The outside check's `starts`, which sends SIGTERM at any instant of 1,881 starts
 
 ## Cost
 
-`tessel_status` can now fail, with `-32001`.
+`tessel_status` can now fail, with `-32001`. A port for callers that is in use is reported 2 s later than it was.
 
 ## Review
 
 Someone who did not write the fix tried to break it, and found four faults, all now fixed.
 
-- **Of two nodes that started together with the same settings, both could fail**: one took the port, and the other the lock. The lock comes first again (`TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns`).
-  So `TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` was altered: it holds the node at its first file after the lock, and asserts what it did.
+- **Of two nodes that started together with the same settings, both could fail**: one took the port, and the other the lock. The one with the lock now waits up to 2 s for its port
+  (`TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns`, `TestANodeThatHasItsLockWaitsAMomentForItsPort`).
 - **A start whose replay had failed could succeed, and report block 0** to the calls that were waiting. A failure ends recovery a moment before it is told. The race is narrow, and the test widens it (`TestAStartWhoseReplayFailsIsAnError`).
 - `tessel status` gave up after the same 10 s, and so said that no node answers. It now waits for 13 (`TestStatusSaysThatANodeIsStartingAndNotThatNoneAnswers`).
 - `sequencer.Open` took the new refusal for a final error. It is now `ErrNodeBehind` (`TestOpenTakesANodeThatIsStartingForOneThatIsBehind`).
 
 **The refusal of `tessel_status` stays.** A status must name a head, and any that the node could name may be below one that it has reported. Until recovery ends it is in none of the four states, and before the fix the same calls hung.
 The audit is unchanged: it counts a start of over 10 s as a fault, whether the call hangs or is refused. The outside check's `starts` passes again, with 1,269 starts.
+
+A third person checked those repairs. The first had put the lock before the ports, and altered `TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` to allow it.
+That test was right: the lock takes a write and several fsyncs, so on a disk that stood still the ports stayed closed, as the outside check's `slow-start` showed.
+The test is restored, and the repair replaced by the wait above. The other three were read, and held.

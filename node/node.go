@@ -96,17 +96,20 @@ func (n *Node) open() error {
 		return configError{err}
 	}
 	descriptors := n.descriptorLimit()
-	// The ports come after the lock, or of two nodes that start together each could get one.
 	var server *rpc.Server
 	var stopPorts func()
-	err = n.openDisk(&policies, func() error {
+	takePorts := func() error {
 		if err := n.openPorts(); err != nil {
 			return configError{err}
 		}
 		server, stopPorts = n.servePorts(callersPartOf(descriptors))
 		n.onClose(stopPorts)
 		return nil
-	})
+	}
+	// The ports do not wait for the disk. But if a node runs already, that its directory is
+	// in use says more than that its port is, so a clash counts only once we have the lock.
+	portsErr := takePorts()
+	err = n.openDisk(&policies, func() error { return outwaitClash(portsErr, takePorts) })
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,17 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// clashPatience is how long a node that has its directory's lock waits for a port that is in use.
+	clashPatience = 2 * time.Second
+	clashRetry    = 20 * time.Millisecond
 )
 
 // ports are the node's TCP listeners for callers. One that is not configured is nil.
@@ -13,6 +22,7 @@ type ports struct {
 }
 
 // openPorts takes the ports early, so that /livez answers, and a clash is reported, before a long recovery.
+// After a failure, another call takes those that are left.
 func (n *Node) openPorts() error {
 	for _, port := range []struct {
 		flag     string
@@ -23,7 +33,7 @@ func (n *Node) openPorts() error {
 		{"--submit", n.cfg.Submit, &n.ports.submit},
 		{"--metrics", n.cfg.Metrics, &n.ports.metrics},
 	} {
-		if port.hostPort == "" {
+		if port.hostPort == "" || *port.listener != nil {
 			continue
 		}
 		listener, err := net.Listen("tcp", port.hostPort)
@@ -34,6 +44,16 @@ func (n *Node) openPorts() error {
 		n.onClose(func() { listener.Close() })
 	}
 	return nil
+}
+
+// outwaitClash tries again for a moment while a port is in use. Of two nodes that start together, one may
+// have the lock and the other the port. That one is about to fail, and without the wait both would.
+func outwaitClash(err error, try func() error) error {
+	for waited := time.Duration(0); errors.Is(err, syscall.EADDRINUSE) && waited < clashPatience; waited += clashRetry {
+		time.Sleep(clashRetry)
+		err = try()
+	}
+	return err
 }
 
 // RPCURL is where the node serves JSON-RPC, or empty.

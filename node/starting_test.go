@@ -31,7 +31,7 @@ func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.
 	opening, opened := make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(opening) })
 	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if strings.Contains(op.Path, BlocksDir+"/") && op.Kind != errorfs.OpLock {
+		if strings.Contains(op.Path, BlocksDir) {
 			reached()
 			<-opened
 		}
@@ -151,5 +151,27 @@ func TestOfTwoNodesThatStartTogetherWithTheSameSettingsOneRuns(t *testing.T) {
 		if !errors.Is(errors.Join(errs[:]...), blockstore.ErrLocked) {
 			t.Fatal(errs)
 		}
+	}
+}
+
+// As when a twin, which is about to fail for want of the lock, has been first at the port.
+func TestANodeThatHasItsLockWaitsAMomentForItsPort(t *testing.T) {
+	t.Parallel()
+	twin, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer twin.Close()
+	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLock {
+			time.AfterFunc(100*time.Millisecond, func() { twin.Close() })
+		}
+		return nil
+	})))
+	cfg.RPC = twin.Addr().String()
+	caller := client.New(run(t, cfg).RPCURL())
+	defer caller.Close()
+	if _, err := caller.Status(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

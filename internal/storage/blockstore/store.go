@@ -62,7 +62,7 @@ type Options struct {
 	SegmentBytes int // default 64 MiB
 	// Stopping, once closed, has reads that need a long scan fail with context.Canceled.
 	Stopping <-chan struct{}
-	// Locked, if set, is called once no other store can take the lock, and before Open reads or syncs anything. An error is Open's.
+	// Locked, if set, is called once Open has the lock and before it reads anything. An error is Open's.
 	Locked func() error
 }
 
@@ -96,26 +96,24 @@ type Store struct {
 // Open locks, and creates or recovers, the store in a directory.
 func Open(o Options) (*Store, error) {
 	d := dir{fs: o.FS, path: o.Dir}
-	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
+	if err := o.FS.MkdirAll(o.Dir, 0o755); err != nil {
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
-	var lockedErr error
-	lock, err := durable.LockThen(o.FS, d.join(lockName), func() {
-		if o.Locked != nil {
-			lockedErr = o.Locked()
-		}
-	})
+	lock, err := durable.Lock(o.FS, d.join(lockName))
 	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s %w (%v): stop the node that is using this data directory, or choose another with --datadir", o.Dir, ErrLocked, err)
 	}
-	if lockedErr != nil {
-		_ = lock.Close() // nothing was written
-		return nil, lockedErr
+	if o.Locked != nil {
+		if err := o.Locked(); err != nil {
+			_ = lock.Close() // nothing was written
+			return nil, err
+		}
 	}
+	// This may be slow, so one that cannot have the lock has been told by now.
 	if err := d.syncParents(); err != nil {
-		_ = lock.Close()
+		_ = lock.Close() // nothing was written
 		return nil, fmt.Errorf("creating the block store: %w", err)
 	}
 	s := &Store{

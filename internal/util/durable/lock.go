@@ -3,7 +3,6 @@ package durable
 import (
 	"errors"
 	"io"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,30 +14,20 @@ import (
 // The file's own lock lets one process in twice if it spells the path in two ways, and
 // then closing either frees both. So the directory is locked first, in a way that does not.
 func Lock(fs vfs.FS, path string) (io.Closer, error) {
-	return LockThen(fs, path, func() {})
-}
-
-// LockThen is Lock, and calls won as soon as no other caller of either can get in. That is
-// before anything is written if the file system can lock a directory, and Lock may then still fail.
-func LockThen(fs vfs.FS, path string, won func()) (io.Closer, error) {
 	dir, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
 		return nil, err
 	}
 	l := lock{dir: dir}
-	won = sync.OnceFunc(won)
 	// Any other failure is of a file system that has no such locks.
 	if err := l.flock(syscall.LOCK_EX | syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, errors.Join(err, dir.Close())
-	} else if err == nil {
-		won()
 	}
 	l.file, err = fs.Lock(path)
 	if err != nil {
 		l.releaseDir()
 		return nil, err
 	}
-	won()
 	return l, nil
 }
 
@@ -50,7 +39,7 @@ type lock struct {
 func (l lock) flock(how int) error {
 	fd := l.dir.Fd()
 	if fd == vfs.InvalidFd {
-		return errors.ErrUnsupported
+		return nil
 	}
 	return syscall.Flock(int(fd), how)
 }
