@@ -25,3 +25,6 @@ None known; speed was not measured. The protocol's limit of 64 KiB is gone again
 ## Review
 
 Someone who did not write the fix read it. The limit was the largest window of QUIC, 24 MiB, though that of yamux is 32, and it has been corrected. The altered test and the new one are together as strict as the old.
+
+A third person had the real yamux read 200 frames of up to 400 KB on two streams, from a socket that yielded pieces of random sizes. All arrived intact in 20 runs.
+With about 20,000 tiny pieces, which is a peer's whole budget, 3 runs of 10 were closed, and none was garbled. `lab/defences` confirms that the test of the header fails without the cutting.

@@ -31,3 +31,5 @@ Someone who did not write the fix tried to break it, and found that **peers coul
 The cost is that under a low limit, such as 1,024, which leaves 336, a crowd can keep new inbound TCP peers out. QUIC and the node's own dials are not affected.
 
 The 104 connections of `--rpc` under a limit of 1,024 stay. Go raises the soft limit to the hard one, so it takes a hard limit that low, and the node warns of it.
+
+A third person read the count of sockets for a way to leak a place, and found none.

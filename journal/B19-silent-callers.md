@@ -40,3 +40,5 @@ Someone who did not write the fix tried to break it, and found two faults, both 
 Eviction from another goroutine held. With 30 callers and 1,007 evictions under the race detector, and 3,839 without, no message was garbled, no subscriber had a gap, and all memory came back.
 
 The altered test was wrong: it required the very lockout that the first cases forbid. The new one keeps each of its other refusals and adds one, so it is as strict.
+
+A third person read both repairs, and found no fault.

@@ -2,6 +2,7 @@
 
 **Partly open.** When a certificate rules out the node's head, a subscriber is cut off with `-32004` and is sent no `undo`, even if it was waiting. It must resume with `after`, and take back its newer blocks itself,
 as `client.Follower` and `examples/mirror` do. It is never sent a wrong value.
+It is also cut off, with `-32005` after 15 s, if a single removed block overwrote more than about 12 MiB of the values that it follows. The remedy is the same, and a narrower filter avoids it.
 
 ## How it showed
 
@@ -35,4 +36,6 @@ Someone who did not write the fix aimed at the loop that plans again. It must en
 `TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues` is new, has plans that outgrow the memory only at the fork, and passes. So did 32 subscribers short of memory, given a block of 60,000 writes.
 
 With plans not cut into parts, `TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks` still passes, and it is `TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` that does not.
-By reading, the undo of one block that overwrote more than about 12 MiB of values never fits an address's share. That subscriber is cut off with `-32005`, and must resume with `after`.
+The undo of one block that overwrote more than about 12 MiB of values never fits an address's share, and by reading one of over 8 MiB may not.
+`TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues` shows it with 15 MB, and is expected to fail. No fix was tried. One block can delete gigabytes,
+so no larger share would do: an `undo` would have to come in parts, which changes the API and every client.

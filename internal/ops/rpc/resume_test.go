@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -247,4 +248,25 @@ func TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues(
 	}
 	give(r, trunk...)
 	tr.reorgUnder(2, tip, tr.sign(trunk[blocks-1], 1, 100)[0])
+}
+
+// A block of a few kilobytes can delete any number of large values, and its undo is one event.
+func TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues(t *testing.T) {
+	testmark.KnownBug(t, "B57")
+	r := start(t)
+	tr, tip := newTree(r)
+	var trunk []*signed
+	var deletions []chain.Write
+	for i := range 16 {
+		var writes []chain.Write
+		for k := range 15 {
+			key := []byte{byte(i), byte(k)}
+			writes = append(writes, chain.Write{Key: key, Value: bytes.Repeat(key, 32_000)})
+			deletions = append(deletions, chain.Write{Key: key})
+		}
+		tip = tr.signWrites(tip, writes)
+		trunk = append(trunk, tip)
+	}
+	removed := give(r, append(trunk, tr.signWrites(tip, deletions))...)
+	tr.reorgUnder(1, removed, tr.sign(tip, 1, 100)[0])
 }
