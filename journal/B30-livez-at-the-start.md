@@ -39,4 +39,4 @@ The audit is unchanged: it counts a start of over 10 s as a fault, whether the c
 
 A third person checked those repairs. The first had put the lock before the ports, and altered `TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` to allow it.
 That test was right: the lock takes a write and several fsyncs, so on a disk that stood still the ports stayed closed, as the outside check's `slow-start` showed.
-The test is restored, and the repair replaced by the wait above. The other three were read, and held.
+The test is restored, and the repair replaced by the wait above. `slow-start` now passes, and so does `starts`, with 1,733 starts. The other three were read, and held.
