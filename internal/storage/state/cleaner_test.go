@@ -84,6 +84,7 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestCleaningThatAWindowHasNoRoomForIsDoneBeforeTheNext(t *testing.T) {
+	testmark.Long(t)
 	for _, spilled := range []bool{false, true} {
 		c, twin := newChurn(t), openDefault(t, Options{Inline: true})
 		c.store.fs = nearlyFull{c.store.fs}
