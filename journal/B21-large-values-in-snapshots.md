@@ -24,3 +24,9 @@ The first cases, `node.TestBugASlowHonestPeerCanSupplyAStateOfLargeValues` and `
 ## Cost
 
 In a state of large values a slow peer is asked for up to 512 KiB at once. The protocol is unchanged.
+
+## Review
+
+Someone who did not write the fix tried to break it. The widening was read against a liar's chunks: it comes before the proof is checked, and a chunk is taken only if it brings something that is missing.
+Nothing was found. Both first cases passed again, and taking out the widening or the overlap each fails a test.
+The helper `chunkOf` only moves code, and the entry of the defence against slivers follows a rename and is still seen to fail.

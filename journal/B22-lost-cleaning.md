@@ -22,3 +22,7 @@ In the first case, `node.TestBugSupersededAttemptsDoNotFillTheDisk`, the state n
 ## Cost
 
 After a superseded attempt, the next block may lose its speculation. A reorg takes longer if over 32 MiB of cleaning is overdue. Neither has been measured.
+
+## Review
+
+Someone who did not write the fix tried to break it. The paths that discard a version were read, and nothing was found. The first case passed again, and taking out either half of the fix fails its test.

@@ -21,3 +21,8 @@ In the first cases, `state.TestBugRollingASnapshotForwardTakesManyTimesTheStateI
 ## Cost
 
 Rolling forward now cleans, and syncs after each window. Its time has not been compared. The format is unchanged.
+
+## Review
+
+Someone who did not write the fix tried to break it. It held. `state.TestASnapshotThatIsCutOffOrDamagedAtAnyStepStillLeadsToTheRoot` cuts the power at writes throughout an import and its rolling forward, and reopens with any budget. It passed 60 seeds of 40 cuts.
+Both first cases passed again. The test of the power cut passed without the sync after each window, so `TestEachWindowOfRollingForwardIsDurableBeforeTheNext` now holds that.

@@ -20,3 +20,10 @@ The first case, `state.TestBugNewKeysBesideLargeValuesDoNotFillTheDiskWithUndo`,
 ## Cost
 
 `state/` has a new format. A proof or a chunk of a past height reads the other parts of a bucket that has split since: usually one, and at most 48. The time has not been measured.
+
+## Review
+
+Someone who did not write the fix tried to break it. No wrong value, proof or undo was found. With every untouched entry listed, however small, the model test passed 1,500 runs and the seeded test 60 fresh seeds.
+As the code stands they passed 6,000 runs and 300 fresh seeds. The first case fails without the fix, and the model test without `bringBack`.
+
+By reading, there is one more cost: each part of a split bucket is followed back over the records that they all share. So a bucket that was prepared for it can have those read up to 48 times. That was not measured.

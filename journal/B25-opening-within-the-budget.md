@@ -23,3 +23,11 @@ The model test draws a new budget at each start.
 ## Cost
 
 Such a start writes the pages that it sheds, and so needs that much free disk.
+
+## Review
+
+Someone who did not write the fix tried to break it. Copying a damaged state still held all its saved pages, and at first their file too, whatever the budget. They now stay in the file, behind an index that the budget does not count.
+In `state.TestTheRemainsOfAStateAreReadWithoutLoadingItsPages` that holds 2.4 MB where it held 24.2. Each chunk that is copied reads its pages again; the time has not been measured.
+
+The shedding itself held under power cuts. But no test saw a checkpoint lose the pages that were shed, if the log's end was not noted, and only some runs of the model test if their epoch was not.
+`TestACheckpointStraightAfterASmallerBudgetKeepsThePagesThatWentToTheLog` now fails for either. By reading, the tools never shed.

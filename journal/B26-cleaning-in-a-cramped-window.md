@@ -22,3 +22,7 @@ The first case, `state.TestBugAWindowThatIsPlannedToFitTheDiskDoesFit`, now pass
 ## Cost
 
 None with ample disk. On a nearly full one the postponed cleaning uses one core, and holds up the next window. That has not been timed.
+
+## Review
+
+Someone who did not write the fix tried to break it. Nothing was found by reading. The first case passed again. Taking out the bound, the postponed cleaning or the cleaner's checkpoint each fails a test.

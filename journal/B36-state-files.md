@@ -26,3 +26,8 @@ The first cases, `e2e.TestBugADamagedSpillIsWrittenAgainAndDoesNotStopTheNode` a
 ## Cost
 
 `state/` has a new format. A read may fetch up to a sixteenth more than its record; the time has not been measured.
+
+## Review
+
+Someone who did not write the fix tried to break it. With the tree's log begun four epochs below the wrap, the model test passed 1,500 runs and the seeded test 60 fresh seeds. Comparing epochs as plain numbers fails the new test.
+The first case of the spill passed again. The change to `spilled_test.go` follows a rename.

@@ -24,3 +24,8 @@ A task's writes were weighed once, although those that the window overwrites are
 ## Cost
 
 A state whose budget is under 512 MiB runs fewer tasks at once, which may slow a cold state. That has not been measured.
+
+## Review
+
+Someone who did not write the fix tried to break it. The seeded test is stricter than it was, and draws the same numbers from each seed. It passed 300 fresh seeds.
+The three kept seeds still pass if only the double weight of writes is taken out, so they do not hold that part of the fix.
