@@ -46,7 +46,7 @@ After a lost undo file the node may refuse queries for the length of that wait b
 Someone who did not write the fix tried to break it. One new bug was found and fixed. A node without a checkpoint kept the remains of an unfinished snapshot. If they led to a wrong root it copied them again and again, and did not get its state back.
 Remains that no root has proved are now deleted once they have been copied (`stages.TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsCopiedOnlyOnce`).
 
-No wrong answer or verdict was found: not in snapshots that were cut off at any write, damaged and copied ([B23](B23-rolling-forward.md)), nor in 4,000 fresh seeds of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`.
+No wrong answer or verdict was found: not in snapshots that were cut off at random writes, damaged and copied ([B23](B23-rolling-forward.md)), nor in 4,000 fresh seeds of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`.
 No test had held that a copy ends at its newest part, or leaves out what it lacked. `TestACopiedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked` now does.
 
 The old `damaged-pruned` was wrong: without a checkpoint the base stays at block 0. But the copy above is not as strict, as it would pass a node that fetched everything, and it drops the repair from an archive.

@@ -91,7 +91,7 @@ func copySnapshot(t *testing.T, client *Store, remains *Remains) {
 	}
 }
 
-// The power is cut at every write of a snapshot and of its rolling forward. Each disk is then either
+// The power is cut at writes drawn from all of a snapshot and its rolling forward. Each disk is then either
 // opened with another budget, or damaged and copied. Only the last root would show a wrong value.
 func TestASnapshotThatIsCutOffOrDamagedAtAnyStepStillLeadsToTheRoot(t *testing.T) {
 	const cutsPerSeed = 40
