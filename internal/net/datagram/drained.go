@@ -15,6 +15,10 @@ const (
 	// peers have reported a queue within drainedPeriod.
 	drainedSlack  = 1.25
 	drainedPeriod = 10 * time.Second
+	// It does not while runs commonly pass others by passingMargin, which jitter does not explain.
+	// A peer that has never seen the path empty reports too little, so it also takes one part in passingPart of the queue.
+	passingMargin = 2 * jitterError
+	passingPart   = 4
 )
 
 // drained is the rate at which pieces are delivered while some are waiting to be. Unlike
@@ -25,7 +29,43 @@ type drained struct {
 
 	delayed congestion.Witnesses // the peers that have reported a queue for history
 	since   time.Duration
+	former  float64 // the estimate before it was lowered, or zero
+	passing passing
 }
+
+// passing tells queues at the peers' own downlinks from one at the uplink. That is first in, first
+// out, so a run that arrives before one that was sent earlier shows that the other waited elsewhere.
+type passing struct {
+	peer  uint32        // of the last run
+	queue time.Duration // that it reported
+	left  time.Duration // when it left that
+
+	// Each peer has one vote: whether its last run that followed a delayed one passed it.
+	voters, passed congestion.PeerSet
+	commonUntil    time.Duration
+}
+
+// add takes in the runs in the order in which they were sent.
+func (p *passing) add(r *record) {
+	if !r.measured || r.tunnelled {
+		return
+	}
+	if r.Peer != p.peer && p.queue >= clearQueue && r.at+passingMargin <= p.left {
+		var voter congestion.PeerSet
+		voter.Add(r.Peer)
+		p.voters, p.passed = p.voters|voter, p.passed&^voter
+		if ahead := p.left - r.at; ahead-r.delay >= max(passingMargin, ahead/passingPart) {
+			p.passed |= voter
+		}
+		if p.passed.Len() >= congestion.Quorum && 2*p.passed.Len() >= p.voters.Len() {
+			p.commonUntil = r.at + drainedPeriod
+		}
+	}
+	p.peer, p.queue, p.left = r.Peer, r.Queue, r.at+r.Queue
+}
+
+// common reports that the runs of half of the peers have lately passed others.
+func (p *passing) common(now time.Duration) bool { return now < p.commonUntil }
 
 // add takes in a report of some bytes, which could have come at the earliest at due.
 func (d *drained) add(now, due time.Duration, bytes int) {
@@ -51,13 +91,20 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 	if now-d.since > drainedPeriod {
 		d.delayed, d.since = congestion.Witnesses{}, now
 	}
+	// Askers that come one after another cannot be told from a thin uplink until their runs overlap.
+	if u.Measured(now) {
+		d.former = 0 // chunks have told more
+	} else if d.passing.common(now) {
+		u.Raise(d.former)
+		d.former = 0
+	}
 	if queue < clearQueue {
 		return
 	}
 	d.delayed.Add(l.id, l.peer.Outbound)
-	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed)
+	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed) && !d.passing.common(now)
 	if rate := d.rate(); witnessed && rate > 0 && u.Rate() > drainedSlack*rate {
+		d.former, d.delayed = max(d.former, u.Rate()), congestion.Witnesses{}
 		u.Lower(rate)
-		d.delayed = congestion.Witnesses{}
 	}
 }
