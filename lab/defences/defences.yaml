@@ -1037,7 +1037,8 @@
   never: '!open || !small'
   test: TestOnlyOneSmallRequestForEachInvitationEscapesRationing
 - name: Groups, and not identities, take turns at invitations
-  never: 'other.peer.Group == s.peer.Group'
+  old: 'cmp.Or(byGroup,'
+  new: 'cmp.Or(0*byGroup,'
   test: TestTheWatchersOfOneGroupShareOneTurn
 - name: Watchers that never ask cannot book the uplink
   never: 'w.idle()'
@@ -1047,7 +1048,13 @@
   test: TestAWatcherHearsOfNewBlocksWhileTheUplinkIsFull
 - name: No claim keeps a node lean for good
   never: 'l.lateness <= lateAge/2'
-  test: TestALeanNodeReturnsToARelayThatWorksThoughItsPeersStillClaimThinUplinks
+  test: TestALeanNodeAmongThinUplinksTriesTheRelayWithoutGivingUpItsFeeders
+- name: Feeders that are always a little late do not keep a node lean for good
+  never: 'overstayed > overdueGrace'
+  test: TestFeedersThatKeepALeanNodeJustInsideItsProbationDoNotKeepItFromTheRelay
+- name: Feeders cannot keep the last blocks of a stopped chain from a lean node
+  never: 'r.firstMissing() != nil'
+  test: TestALeanNodeThatFollowsAFalseLeaderGetsTheLastBlocksOfAChainThatStops
 - name: Feeders that keep a lean node behind end its leanness
   never: 'starved || l.probation.failed()'
   test: TestFeedersThatKeepALeanNodeBehindFirstMakeItSearchAndThenEndItsLeanness

@@ -128,3 +128,51 @@ func TestAWatcherHearsOfNewBlocksWhileTheUplinkIsFull(t *testing.T) {
 		t.Errorf("it had %d invitations, and news %d times", p.invitations, p.news)
 	}
 }
+
+// Each name asks for nothing of a large block, which books the uplink for seconds, and then makes way for the next.
+func TestAGroupWinsNoTurnsByWatchingUnderOneNameAtATime(t *testing.T) {
+	for name, hangsUp := range map[string]bool{"ending each watch": false, "hanging up": true} {
+		t.Run(name, func(t *testing.T) {
+			const names = 12
+			w := &watched{world: newWorld(t, 2+names)}
+			large := w.grow(nil, 1, 400*kb)
+			w.blocks = w.grow(tip(large), 4, 32*kb)
+			w.supplier = w.holder(tip(w.blocks))
+			w.supplier.estimate = &machine.Link{Up: 128 * kb, Down: 128 * kb}
+			var crowd []*watcher
+			next := func() {
+				if len(crowd) > 0 {
+					crowd[0].begin()
+					crowd = crowd[1:]
+				}
+			}
+			for range names {
+				var greedy *watcher
+				var seen *machine.Peer
+				leave := func() {
+					if hangsUp {
+						w.supplier.host.Call(func() { w.supplier.Disconnected(seen) })
+					} else {
+						greedy.say(&wire.Watch{Off: true})
+					}
+					greedy.After(100*time.Millisecond, next)
+				}
+				greedy, seen = w.watch(func(p *watcher) {
+					p.say(&wire.GetPayloads{ID: 1, Wants: []wire.Want{{Block: tip(large).Ref()}}})
+					p.After(100*time.Millisecond, leave)
+				})
+				seen.Group = 1 << 20
+				crowd = append(crowd, greedy)
+			}
+			p, _ := w.watch(w.take)
+			p.begin()
+			w.run(5 * time.Second)
+			p.invitations = 0
+			next()
+			w.run(30 * time.Second)
+			if p.invitations < 45 {
+				t.Errorf("it was invited %d times while the uplink had room for 120", p.invitations)
+			}
+		})
+	}
+}
