@@ -21,7 +21,7 @@ Tried, and dropped: letting followers import whenever they were short, which fil
 
 ## Tests
 
-The first cases are in `TestBugNodesReachTheTipAndStayThere`. `lean_test.go` in `fetch` has false leaders. The outside check's `site` was not run again. Simulated, with the worst lag in the last minute:
+The first cases are in `TestBugNodesReachTheTipAndStayThere`. `lean_test.go` in `fetch` has false leaders. Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Seed 1 | Seeds 201 and 202, not tuned on |
 |---|---|---|---|
@@ -29,6 +29,9 @@ The first cases are in `TestBugNodesReachTheTipAndStayThere`. `lean_test.go` in 
 | `small-site` | 12.5 s | 5.6, and one node refused briefly | 5.4, 5.2 |
 
 `small-site` is at its limit. It fails in about one run of four, by one node, and any change of policy or timing decides anew whether seed 1 is such a run. So it is marked as a test that may fail.
+
+The outside check's `site` **still fails**, in one run of 24 real nodes at `f5456c1`. All were back 23 s after a cut-off, but the link filled again and again, and nodes were up to 8 s behind, where they had been 26.
+By their logs the site's nodes stayed lean, but most stopped sharing and began again after two minutes. Why is not known. That rig adds no delay, so near and far peers differ little.
 
 Still open: world 20159, which is expected to fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. Six nodes fail, and are up to 15 s behind, where they were 50.
 In world 20081 all 103 nodes of the site elect a leader, but it does not gain, and after a minute their probation ends and they fill the link again. Followers probably need to drop most of their far connections.

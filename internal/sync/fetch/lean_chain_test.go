@@ -32,6 +32,7 @@ func (w *thinNetwork) show(blocks []*chain.Block) {
 	for _, p := range w.peers {
 		p.host.Call(func() {
 			for _, b := range blocks {
+				p.stages.OfferHeaders(b.Header)
 				p.stages.OfferBlock(b)
 			}
 			p.fetcher.Announced(p.peers[0], tip(blocks))
@@ -89,6 +90,21 @@ func TestALeanNodeFollowsAReorgAtWhichTheChainStops(t *testing.T) {
 		if len(w.n.liars) > 0 {
 			t.Errorf("it blames %d honest peers for a reorg of %d blocks", len(w.n.liars), depth)
 		}
+	}
+}
+
+func TestALeanNodeFollowsFinalityToALighterBranch(t *testing.T) {
+	w := newThinNetwork(t, 8)
+	w.turnLean()
+	w.pass(40 * time.Second)
+	branch := w.grow(w.blocks[len(w.blocks)-10].Header, 3, 4*kb)
+	for _, n := range w.nodes {
+		n.host.Call(func() { n.stages.OfferCertificate(w.certify(branch[0])) })
+	}
+	w.show(branch)
+	w.reach(tip(branch), 5*time.Second, w.n)
+	if !w.lean || len(w.n.liars) > 0 {
+		t.Errorf("it is lean: %v, and blames %d honest peers", w.lean, len(w.n.liars))
 	}
 }
 

@@ -1,0 +1,31 @@
+# B175. Askers with thin downlinks made a wide server take its own uplink for thin
+
+The fix of [B38](B38-thin-uplinks.md) brought this in.
+
+## How it showed
+
+In the outside check's `herd` on 36 real nodes, an unshaped source sent at most 35 to 38 Mbit/s where it had sent 62, and the herd came back later ([B37](B37-herd.md)).
+In a simulated transport, six askers on 0.5 to 1 Mbit/s left a node on 200 Mbit/s with an estimate of 4.3. That estimate also paces its chunks, and decides when it is "busy".
+
+## Cause
+
+`lowerToDrained` lowers the estimate to what is being delivered once three peers report a queue. A peer's own thin downlink makes such a queue too.
+
+## Fix
+
+An uplink is first in, first out. So when a run arrives well before one that was sent earlier to another peer, that one waited elsewhere. While that holds for half of the peers, the estimate is not lowered, and an earlier lowering is taken back.
+
+Tried, and dropped: counting only runs that met no queue, since thin downlinks have few; and a share of all runs, which two liars in sixteen could reach.
+
+## Tests
+
+`datagram.TestAskersWithThinDownlinksDoNotPassForAThinUplink` failed before. `TestAFewLiarsDoNotHideAThinUplink` holds the other side.
+
+The outside check's `herd` was run again, once, on four cores that it saturated. The source sent up to 61 Mbit/s in 5 s. Half of the nodes were at the tip by 92 s, and the last by 219 s.
+That is near `f1f1ff0` (81 and 210 s), and like it **still fails the check**: five nodes were late after 200 s.
+On 30 seeds of `uplinks-40`, simulated, three failed without this and the next two fixes, and one with them. The mean lag was 1.8 s in both.
+
+## Cost
+
+Askers whose answers never overlap still pass for a thin uplink, until some do or chunks measure it. Liars that are half of those being sent to can hide a thin uplink, as could anybody before B38.
+Nobody but its author has tried to break this fix.
