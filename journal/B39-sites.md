@@ -40,3 +40,10 @@ World 610008 on 180 nodes was run once, before the deputy: all nodes were at the
 ## Cost
 
 A follower is up to 5 s behind with blocks of 800 KB. One near liar can keep a real site from its leader ([the threat model](../docs/threat-model.md#what-is-not-defended)).
+
+## Review
+
+Someone who did not write the fix read it, and aimed tests at false leaders. One could keep the last blocks of a stopped chain from a node ([B177](B177-lean-and-held.md), fixed).
+By reading, and not fixed: a near liar can name every node a deputy, or silence a leader for a while by a `Lead` with its number and a high serial. Like a false leader, both only fill the shared link again.
+
+Simulated, `large-site` passed on 3 seeds and 6 takes of seed 1, at 1.8 to 3.1 s. `small-site` failed on seed 1, by one node at 6.1 s, and passed on seeds 2 to 5, at 4.7 to 5.1 s. Seed 1 has passed at other commits, so its mark is right.

@@ -1,6 +1,6 @@
 # B40. After a run of large blocks, a thin network never reached the tip again
 
-**Partly open.** The network now comes back after each run. But while a run exceeds the links, nodes are 6 to 9 s behind, and refuse queries for 5 to 10% of the time.
+**Partly open.** The network now comes back after each run. But while a run exceeds the links, nodes are 6 to 9 s behind, and now and then 16, and refuse queries for 5 to 10% of the time.
 Links that carry the runs, and not only the mean, avoid it.
 
 ## How it showed
@@ -27,3 +27,7 @@ The rule also cures a thin network whose publisher was cut off, which `TestBugPr
 ## Cost
 
 A backlog of large blocks gets only what the relay leaves, for up to a minute. Peers that claim thin uplinks can bring that about.
+
+## Review
+
+Someone who did not write the fix read it, and found no fault in the rule. `bursts` failed in all of three takes of seed 1, simulated, by 27 to 45 nodes, so its mark is right. In one of them a node was **16 s** behind.

@@ -30,3 +30,7 @@ World 9041, in which uplinks narrow during the judged minute, is expected to fai
 ## Cost
 
 Such a node stays out of the relay for at least 16 minutes, and pushes chunks to nobody meanwhile.
+
+## Review
+
+Someone who did not write the fix read it, and found no fault of its own. Simulated, `no-udp` passed on 4 seeds and 6 takes of seed 1, at 0.6 to 2.8 s.

@@ -16,13 +16,15 @@ import (
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	open := map[string]string{"bursts": "B40", "leeches": "B170"}
+	// In these a node or two fail in one run of five to fifteen, and any change of policy draws that anew.
+	sometimes := map[string]string{"uplinks-40": "B38", "few-listeners": "B38", "small-site": "B39"}
 	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp", "leeches"} {
 		t.Run(name, func(t *testing.T) {
 			if bug := open[name]; bug != "" {
 				testmark.KnownBug(t, bug)
 			}
-			if name == "small-site" {
-				testmark.KnownRace(t, "B39") // one node refuses for a moment in about one run of four
+			if bug := sometimes[name]; bug != "" {
+				testmark.KnownRace(t, bug)
 			}
 			t.Parallel()
 			s, err := scenario.Load("../../scenarios/thin/" + name + ".yaml")
