@@ -77,3 +77,101 @@ One file for each key decision: the problem, the options with their numbers, the
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its tests and its cost. Those from B100 were found while the others were fixed. [open.md](open.md) lists what is left.
+
+| | | |
+|---|---|---|
+| [B01](B01-acknowledged-block-lost.md) | A block that the sequencer's node had acknowledged was lost, and the chain halted for good | fixed |
+| [B02](B02-sequencer-signs-rivals.md) | The sequencer signed rivals of its own blocks, final ones included | fixed |
+| [B03](B03-retired-key.md) | After a key rotation, a block signed with the retired key stayed the head | fixed |
+| [B04](B04-unwind-below-finality.md) | After a crash, `tessel db unwind` deleted final blocks | fixed |
+| [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
+| [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
+| [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
+| [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
+| [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
+| [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
+| [B12](B12-tools-empty-the-state.md) | `db stats` or a plain `db check` emptied a damaged state | fixed |
+| [B13](B13-clients-and-tools.md) | Clients and tools accepted what they must not | fixed |
+| [B14](B14-unsaved-halt.md) | A halt was reported before it was saved | fixed |
+| [B15](B15-final-block-undone.md) | A subscriber to `changes` was sent `undo` for a block that it had been told was final | fixed |
+| [B16](B16-withheld-header-hides-reorg.md) | One withheld header let a node answer through a deep reorg | fixed |
+| [B17](B17-phantom-frame.md) | A stranger could have a node's honest peers dropped with 24 bytes | fixed |
+| [B18](B18-descriptors.md) | Idle callers of two ports stopped the node with "too many open files" | fixed |
+| [B19](B19-silent-callers.md) | A few silent callers locked everyone out of blocks and `changes` | fixed |
+| [B20](B20-headers-in-memory.md) | Headers were loaded into memory without bound, again at every start | fixed |
+| [B21](B21-large-values-in-snapshots.md) | A value of 64 KiB made a snapshot endless | fixed |
+| [B22](B22-lost-cleaning.md) | Superseded stream attempts grew the disk without bound | fixed |
+| [B23](B23-rolling-forward.md) | Rolling a snapshot forward freed no garbage, and a restart began it again | fixed |
+| [B24](B24-undo-of-splits.md) | Any user of the chain could fill every node's disk with undo | fixed |
+| [B25](B25-opening-within-the-budget.md) | Opening the state ignored `--memory` | fixed |
+| [B26](B26-cleaning-in-a-cramped-window.md) | A spilled window that was planned to fit filled the disk at every start | fixed |
+| [B27](B27-replayed-certificates.md) | Replayed certificates grew memory, writes and CPU without bound | fixed |
+| [B28](B28-retired-key-floods.md) | A retired sequencer key could flood the whole network | fixed |
+| [B29](B29-surrounded-publisher.md) | A publisher that Sybils surrounded never looked for the network | fixed |
+| [B30](B30-livez-at-the-start.md) | `/livez` hung for the whole replay at a start | fixed |
+| [B31](B31-page-rebuild.md) | One damaged page of the index stopped the head while the archive was scanned | fixed |
+| [B32](B32-nested-brackets.md) | Nested brackets held megabytes of stack for each connection | fixed |
+| [B33](B33-stateless-reset.md) | Repeating one overheard packet ended a QUIC connection | fixed |
+| [B34](B34-slow-frames.md) | A compressed answer could cost 450 times a plain one | fixed |
+| [B35](B35-huge-height.md) | One signed header with a huge height hung `db check` and `db unwind` | fixed |
+| [B36](B36-smaller-stops.md) | Smaller stops and holes: SIGPIPE, the exit code after a scrub, pprof, the lock, a panic and the key's mode | fixed |
+| [B36](B36-state-files.md) | A garbled spill stopped the node, and the tree's log wrapped at 52 bits | fixed |
+| [B37](B37-herd.md) | An honest herd livelocked its server | fixed |
+| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | **partly open** |
+| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | **partly open** |
+| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | **partly open** |
+| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | **partly open** |
+| [B42](B42-slow-refusals.md) | Ten peers that refused slowly froze a node beside twenty honest ones | fixed |
+| [B43](B43-orphan-probes.md) | Replayed headers of a lost branch stopped the download | fixed |
+| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | **partly open** |
+| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | **open** |
+| [B46](B46-false-mates.md) | False site mates kept a node from asking any honest peer | fixed |
+| [B47](B47-late-chain.md) | Liars that played the chain late kept a node from its honest bootstrap | fixed |
+| [B48](B48-dripper.md) | One dripper kept a node off the tip | fixed |
+| [B49](B49-rationing.md) | Empty requests kept recent blocks from another peer, block after block | fixed |
+| [B50](B50-lighter-tip.md) | After a heavier branch had lost, a node did not learn of its honest peer's lighter tip | fixed |
+| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | **partly open** |
+| [B52](B52-long-slices.md) | From 12.1 million blocks, pruned nodes stopped offering their slices | fixed |
+| [B53](B53-wrong-clocks.md) | A wrong clock cost a node its peers, and its effects lingered | fixed |
+| [B54](B54-near-empty-blocks.md) | On near-empty blocks a node dropped its honest peer every few seconds | fixed |
+| [B55](B55-wedged-links.md) | Links wedged | fixed |
+| [B56](B56-stalled-finality.md) | After a long stall of finality, a missed reorg was never followed | fixed |
+| [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | **partly open** |
+| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | **partly open** |
+| [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
+| [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | **partly open** |
+| [B62](B62-refusal-on-headers-alone.md) | Headers alone kept a node refusing queries | fixed |
+| [B63](B63-resuming-refused.md) | `changes` refused to resume where it should | fixed |
+| [B64](B64-tools.md) | Two tools gave the wrong verdict, and a node skipped without asking | fixed |
+| [B65](B65-autonat-ipv6.md) | AutoNAT never counted a dial-back over QUIC and IPv6 | fixed |
+| [B66](B66-flaky-tests.md) | Three tests failed now and then | fixed |
+| [B67](B67-holes-in-the-checkers.md) | Broken promises passed the project's own checkers | fixed |
+| [B67](B67-state-memory-budget.md) | The state's seeded test allowed the memory budget once for each worker | fixed |
+| [B68](B68-weakened-documents.md) | Documents were weakened after failing runs | fixed |
+| [B100](B100-race-in-assembly.md) | A job that assembled a block read what the relay was writing | fixed |
+| [B101](B101-retired-key-fools-clients.md) | A stolen key still proved any value to clients after it had been retired | fixed |
+| [B102](B102-changed-rule.md) | A node took one embedder's rule for another | fixed |
+| [B110](B110-head-stops-without-finality.md) | In a very long stall of finality the head stops | **open** |
+| [B111](B111-needless-skips.md) | A sound node gave up its state after 30 s without a block | fixed |
+| [B112](B112-unlisted-gaps.md) | A state that had outlived its blocks hid what the store lacked | fixed |
+| [B113](B113-livez-before-the-lock.md) | The ports stayed closed while the disk stood still at a start | fixed |
+| [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
+| [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **open** |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **open** |
+| [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
+| [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
+| [B160](B160-stolen-turns.md) | Liars could keep a turn for good, waste the honest peer's, or keep turns from beginning | fixed |
+| [B161](B161-blocked-dials.md) | Dials to a bootstrap's id at dead addresses kept the node from dialling the real one | fixed |
+| [B162](B162-seconds-late.md) | Liars could keep a node, or the whole network, up to 15 s behind for good | fixed |
+| [B163](B163-wasted-answers.md) | Pauses for a slow disk threw away a third of a thin link | fixed |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **open** |
+| [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
+| [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
+| [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |

@@ -1,5 +1,35 @@
 # What is still wrong or missing
 
+## Open bugs
+
+Each has a page, a test that is expected to fail, and a line in [the README](../README.md#known-issues).
+
+| | What | State | Promise |
+|---|---|---|---|
+| [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
+| [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
+| [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
+| [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5 |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
+| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | partly open | 5 |
+| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | open | 5 |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | open | 5 |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | open | 5 |
+| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | partly open | 5 |
+| [B110](B110-head-stops-without-finality.md) | In a very long stall of finality the head stops | open | 5, memory |
+| [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
+| [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | partly open | `changes` |
+
+## Not yet settled
+
+- Never explained: a fall of `saved.diffs` after a restart; a false report of damage when a peer's read races a commit; stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured;
+  and nodes left stuck when 90% Sybils attack a restarting publisher.
+- Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, [B31](B31-page-rebuild.md) on a real archive, and the siege on a state that fills its share of memory.
+- The pages of B44 and B160 to B162 name ways, found by reading and not tried, in which liars may still keep a node some seconds behind.
+
+The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
+
 ## The block store and the stages
 
 - A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
@@ -17,7 +47,7 @@
 
 ## The lab
 
-- If a node hangs while it starts, a devnet run of the audit does not end, and no rule names the hang.
+- The audit holds a node to its former head only in a life in which it has reported damage, and not in the next.
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.
@@ -66,7 +96,6 @@
 
 ## The state
 
-- A node that is stopped after the scrub has found its state damaged, and before the next block, exits with 1 and not 0. The audit's seed 9741 [fails on that](../results/audit.md#runs-on-the-last-commits).
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
@@ -77,8 +106,7 @@
 - A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched ([B58](B58-repairs-of-the-state.md)).
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
-- The memory budget has room for one task at its largest, about 6 MiB. That figure is too low: tasks of 9 MB have been seen. [Shorter windows and fewer tasks](damaged-files.md#undo-records-of-a-windows-own-values) made the seeds pass, but nothing bounds a task itself. The seeded test allows the budget once for each worker.
-  It does not count a window's diffs either, which are the model's.
+- A task of the state is reckoned from its writes, and [nothing but the seeded test](B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.
 - Reading the past takes time in proportion to the blocks since. If finality stalls for a day, so does a proof or a chunk at the finalized block. Skip links in the undo lists would bound it.
 - A write reads its bucket, which may be one value of 64 KiB. In a state of such values, a block of 100,000 deletions of absent keys reads gigabytes.
 - Over a megabyte of entries whose paths share 64 bits cannot be cut into snapshot chunks. Finding such keys takes about 2^64 hashes.
@@ -93,7 +121,6 @@
 - A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
 - Batches of whole blocks from one address can hold its memory between them until they time out.
 - Callers behind a proxy share one address. `X-Forwarded-For` is not read.
-- A subscriber is cut off, and not sent `undo`, if finality passes a reorg's fork before it has been served.
 - A search for an unknown hash goes through the whole index. It is charged, but has been measured only on 31,000 blocks.
 
 ## The libp2p host
@@ -124,7 +151,7 @@
 
 ## The relay
 
-- **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. The checker does not notice a node that keeps pace but never reaches the tip.
+- **The target on random worlds is missed** ([results](../results/worlds.md)): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - **On thin networks and at sites, promise 5 can still break:** see [B38](B38-thin-uplinks.md), [B39](B39-sites.md), [B40](B40-runs-of-large-blocks.md), [B41](B41-no-udp.md) and [B170](B170-leeches-on-thin-uplinks.md).
 - A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
 - A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).
