@@ -6,6 +6,7 @@ To avoid it, give the node several honest peers, or one with a wide uplink or `-
 ## How it showed
 
 `scenarios/attacks/drained-friend.yaml`: Sybils in 60 subnets fetch from the victim's one honest peer, which has 100 Mbit/s. The victim answered 12% of queries in the second half of the run (simulated, seed 1).
+After the other fixes of the time, seeds 1 to 3 answered 33%, 100% and 54%, and were up to 110, 5.9 and 60 s behind in that half.
 
 ## Cause
 
@@ -19,6 +20,9 @@ Favouring old connections would defeat these Sybils, which keep changing identit
 ## Tests
 
 `TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, and is expected to fail. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
+
+The first of these ran only seed 1, and began to pass by luck when other policies changed: its lag was 5.8 s, against a limit of 6. Seed 2 passed as narrowly. Seeds 3 to 8 failed, with lags of 8 to 54 s.
+It now asks that all of seeds 1 to 8 meet the same limit. With Sybils that keep their identities, seeds 1 to 4 of the small form all passed, so it is the changing of identity that hurts there; why was not traced.
 
 ## Cost
 

@@ -12,12 +12,14 @@ import (
 )
 
 // verdict simulates a scenario, and returns its broken promises and missed limits.
-func verdict(t *testing.T, text []byte) error {
+func verdict(t *testing.T, text []byte) error { return verdictOfSeed(t, text, 1) }
+
+func verdictOfSeed(t *testing.T, text []byte, seed uint64) error {
 	s, err := scenario.Parse(text)
 	if err != nil {
 		t.Fatal(err)
 	}
-	recorded, err := sim.Run(t.Context(), s.Plan(1), sim.Options{})
+	recorded, err := sim.Run(t.Context(), s.Plan(seed), sim.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -72,9 +74,12 @@ func TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip(t *testing.T) {
 	}
 }
 
+// A victim is lucky in about one seed of four, so no single seed can show a cure.
 func TestBugSybilsDrainTheOnlyHonestPeersUplink(t *testing.T) {
 	testmark.KnownBug(t, "B45")
-	if err := verdict(t, drainedFriend(60)); err != nil {
-		t.Error(err)
+	for seed := uint64(1); seed <= 8; seed++ {
+		if err := verdictOfSeed(t, drainedFriend(60), seed); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }
