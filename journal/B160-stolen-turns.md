@@ -31,3 +31,8 @@ Those in `internal/sync/fetch/turns_test.go`. Each part is a defence that `lab/d
 ## Cost
 
 A holder for which there is nothing to do loses its turn within 10 s, where it had a minute. The scenarios of `lab/steady` ended as before (simulated, one seed each). No format changes.
+
+## Review
+
+Someone who did not write the fix read it, and took out two of its parts: asking a peer for its own chain, and `bestChainIsLate`. Their tests then failed.
+The limit named under Fix could not be shown. With twenty slow refusers, up to 300 lost branches, and withheld headers on a heavier branch or above the honest peer's head, the node always got the honest peer's blocks within a minute (simulated). No break was found.

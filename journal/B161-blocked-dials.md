@@ -19,3 +19,7 @@ Only another dial that the operator configured, or one to the same address, hold
 ## Cost
 
 One more dial may be open for each bootstrap or pin.
+
+## Review
+
+Someone who did not write the fix read it, and took it out; its test then failed. No new attack was run, and no break was found.

@@ -18,4 +18,8 @@ The account is kept by group, and outlasts the watchers. Up to 1,024 groups are 
 
 ## Cost
 
-Some tens of kilobytes at most. Many groups still get a share each, as in [B45](B45-drained-friend.md). Nobody but its author has tried to break this fix.
+Some tens of kilobytes at most. Many groups still get a share each, as in [B45](B45-drained-friend.md).
+
+## Review
+
+Someone who did not write the fix read it, and took the groups' accounts out of the order of turns; its test then failed. So did `TestTheWatchersOfOneGroupShareOneTurn`, so the entry in `lab/defences` that was rewritten still holds that defence. No new attack was run, and no break was found.

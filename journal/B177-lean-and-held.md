@@ -24,4 +24,7 @@ In `fetch`, `TestFeedersThatKeepALeanNodeJustInsideItsProbationDoNotKeepItFromTh
 ## Cost
 
 Thin networks that are behind when the chain pauses must turn lean again afterwards; that was not measured. Feeders can still keep a node up to 6 s late until its try is due, which takes 16 to 32 minutes.
-Nobody but its author has tried to break this fix.
+
+## Review
+
+Someone who did not write the fix read it, and took out each of its two rules; the test of each then failed. The defence *No claim keeps a node lean for good* now names another test, and that one fails without it too. No new attack was run, and no break was found.
