@@ -13,7 +13,7 @@ In a simulated transport, six askers on 0.5 to 1 Mbit/s left a node on 200 Mbit/
 
 ## Fix
 
-An uplink is first in, first out. So when a run arrives well before one that was sent earlier to another peer, that one waited elsewhere. While that holds for half of the peers, the estimate is not lowered, and an earlier lowering is taken back.
+An uplink is first in, first out. So when a run arrives well before one that was sent earlier to another peer, that one waited elsewhere. While that holds for half of the peers, and the link has carried twice the rate that it was first lowered to, the estimate is not lowered, and an earlier lowering is taken back.
 
 Tried, and dropped: counting only runs that met no queue, since thin downlinks have few; and a share of all runs, which two liars in sixteen could reach.
 
@@ -24,6 +24,9 @@ Tried, and dropped: counting only runs that met no queue, since thin downlinks h
 The outside check's `herd` was run again, once, on four cores that it saturated. The source sent up to 61 Mbit/s in 5 s. Half of the nodes were at the tip by 92 s, and the last by 219 s.
 That is near `f1f1ff0` (81 and 210 s), and like it **still fails the check**: five nodes were late after 200 s.
 On 30 seeds of `uplinks-40`, simulated, three failed without this and the next two fixes, and one with them. The mean lag was 1.8 s in both.
+
+The first form of the fix lacked the condition on what the link has carried, and made world 9171 worse: 218 to 261 of its 267 nodes failed in four simulated runs, against 89 to 147 in seven without the fix.
+With the condition 128 to 169 fail, in three runs, so a small cost may remain. Only that world shows the need for it. The herd and the 30 seeds were run before it was added, and not again.
 
 ## Cost
 

@@ -53,7 +53,7 @@ Nine attacks on small networks ended as before, with a p99 within 4%, but for `d
 Someone who did not write the fix read it, and aimed tests at it. Three faults were found and fixed: [B175](B175-thin-askers.md), [B176](B176-fresh-names.md) and [B177](B177-lean-and-held.md).
 A lean node followed reorgs of up to 70 blocks, and finality to a lighter branch, to exactly the tip, and blamed nobody (`lean_chain_test.go`). Restarts, and the memory and work that the three messages cause, were checked only by reading.
 
-**The table above is too kind: two of its scenarios still fail now and then,** by one or two nodes. Simulated, after those fixes. A *take* keeps seed 1's world and draws all other chances anew.
+**The table above is too kind: two of its scenarios still fail now and then,** by one or two nodes. Simulated, after those fixes but for the last condition of B175. A *take* keeps seed 1's world and draws all other chances anew.
 
 | Scenario | Runs that failed | Worst lag | In the test |
 |---|---|---|---|

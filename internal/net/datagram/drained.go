@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
@@ -19,6 +20,8 @@ const (
 	// A peer that has never seen the path empty reports too little, so it also takes one part in passingPart of the queue.
 	passingMargin = 2 * jitterError
 	passingPart   = 4
+	// And the link must have carried refutingFactor times the rate that it was first lowered to.
+	refutingFactor = 2
 )
 
 // drained is the rate at which pieces are delivered while some are waiting to be. Unlike
@@ -30,6 +33,7 @@ type drained struct {
 	delayed congestion.Witnesses // the peers that have reported a queue for history
 	since   time.Duration
 	former  float64 // the estimate before it was lowered, or zero
+	firstTo float64 // the rate to which it was first lowered, or zero
 	passing passing
 }
 
@@ -92,9 +96,11 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 		d.delayed, d.since = congestion.Witnesses{}, now
 	}
 	// Askers that come one after another cannot be told from a thin uplink until their runs overlap.
+	// Peers that connect during a queue seem to pass it, so the link must also have carried far more since.
+	refuted := d.passing.common(now) && d.firstTo > 0 && u.carried.rate() > refutingFactor*d.firstTo
 	if u.Measured(now) {
 		d.former = 0 // chunks have told more
-	} else if d.passing.common(now) {
+	} else if refuted {
 		u.Raise(d.former)
 		d.former = 0
 	}
@@ -102,9 +108,10 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 		return
 	}
 	d.delayed.Add(l.id, l.peer.Outbound)
-	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed) && !d.passing.common(now)
+	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed) && !refuted
 	if rate := d.rate(); witnessed && rate > 0 && u.Rate() > drainedSlack*rate {
 		d.former, d.delayed = max(d.former, u.Rate()), congestion.Witnesses{}
+		d.firstTo = cmp.Or(d.firstTo, rate)
 		u.Lower(rate)
 	}
 }
