@@ -15,6 +15,9 @@ const (
 	// blockWorkBytes, since even an empty one takes time to replay.
 	checkpointRatio = 4
 	blockWorkBytes  = 8 << 10
+	// A disk is cramped with less free than roomIntervals times the writing between two
+	// checkpoints. That allows for the block which overshoots, and for the new file beside the old.
+	roomIntervals = 4
 )
 
 // checkpointer makes the head durable, and then frees the segments that nobody needs.
@@ -47,8 +50,25 @@ func (c *checkpointer) noteWork(writtenBytes int64, blocks int) {
 	c.unsavedBytes.Add(writtenBytes + int64(blocks)*blockWorkBytes)
 }
 
+// isDue says whether enough has been written for a checkpoint, or the disk needs the space that one would free.
 func (c *checkpointer) isDue() bool {
-	return c.unsavedBytes.Load() >= max(c.disk.limits.checkpointBytes, checkpointRatio*c.savedBytes.Load())
+	interval := max(c.disk.limits.checkpointBytes, checkpointRatio*c.savedBytes.Load())
+	if c.unsavedBytes.Load() >= interval {
+		return true
+	}
+	return c.wouldFreeSegment() && c.lacksRoomFor(roomIntervals*interval)
+}
+
+// wouldFreeSegment says whether the last checkpoint needs a segment of the tree that the head
+// does not. The next one ends that, so a cramped disk costs one checkpoint for each segment at most.
+func (c *checkpointer) wouldFreeSegment() bool {
+	oldest := c.disk.tree.segmentAt(c.versions.latest().treeFloor())
+	return oldest != nil && oldest.start > c.saved.Load().treeFloor()
+}
+
+func (c *checkpointer) lacksRoomFor(bytes int64) bool {
+	usage, err := c.disk.fs.GetDiskUsage(c.disk.dir)
+	return err == nil && usage.AvailBytes < uint64(bytes)
 }
 
 // saveIfDue saves the head, or else starts writing the logs back, so that the next sync is short.

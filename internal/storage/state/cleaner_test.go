@@ -102,3 +102,43 @@ func TestCleaningThatAWindowHasNoRoomForIsDoneBeforeTheNext(t *testing.T) {
 		}
 	}
 }
+
+// boundedDisk has room for so many bytes of one store.
+type boundedDisk struct {
+	vfs.FS
+	store *Store
+	bytes int64
+}
+
+func (d boundedDisk) free() int64 { return d.bytes - d.store.Stats().DiskBytes }
+
+func (d boundedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(max(d.free(), 0))}, nil
+}
+
+// checkpointsOn follows the tip on a disk of some size, and counts the checkpoints that it makes.
+func checkpointsOn(t *testing.T, diskBytes int64) (count int) {
+	c := newChurn(t)
+	disk := boundedDisk{c.store.fs, c.store, diskBytes}
+	c.store.fs = disk
+	for range 40 {
+		before := c.store.Durable()
+		c.store.Finalize(c.store.Head().Height + 1)
+		produce(t, c.store, c.nextDiff())
+		c.clean()
+		if disk.free() < 0 {
+			t.Fatalf("at height %d the disk of %d bytes is full: %+v", c.store.Head().Height, diskBytes, c.store.Stats())
+		}
+		if c.store.Durable() != before {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCleanedSegmentsDoNotWaitForACheckpointWhileTheDiskFills(t *testing.T) {
+	cramped, ample := checkpointsOn(t, 3*churnKeys*churnValueBytes), checkpointsOn(t, 1<<40)
+	if ample > cramped/2 {
+		t.Errorf("%d checkpoints on an ample disk, and %d on a cramped one", ample, cramped)
+	}
+}
