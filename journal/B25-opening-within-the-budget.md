@@ -31,3 +31,6 @@ In `state.TestTheRemainsOfAStateAreReadWithoutLoadingItsPages` that holds 2.4 MB
 
 The shedding itself held under power cuts. But no test saw a checkpoint lose the pages that were shed, if the log's end was not noted, and only some runs of the model test if their epoch was not.
 `TestACheckpointStraightAfterASmallerBudgetKeepsThePagesThatWentToTheLog` now fails for either. By reading, the tools never shed.
+
+Another person then tried to break the reading of saved pages from their file, and found nothing. `TestRemainsGiveEveryRetainedHeightOrNothingWhateverBefallsTheirSavedPages` reads every retained height under many budgets,
+with that file sound, doubled, flipped, zeroed in part or cut short. It ran once with 400 seeds, and keeps 8.

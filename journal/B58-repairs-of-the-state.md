@@ -51,3 +51,6 @@ No test had held that a copy ends at its newest part, or leaves out what it lack
 
 The old `damaged-pruned` was wrong: without a checkpoint the base stays at block 0. But the copy above is not as strict, as it would pass a node that fetched everything, and it drops the repair from an archive.
 It was run again with both: 5,584 bytes came for a state of 4.9 MB, and with an archive and no checkpoint the node reached the tip from block 0 and deleted `damaged/`.
+
+Another person then tried to break the deleting of unproved remains, and found nothing. Its test fails without it, and also passes with wrong remains that hold the whole key space.
+By reading, no snapshot is rolled forward before they are deleted. Power cuts were not tried again.

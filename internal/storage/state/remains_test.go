@@ -139,3 +139,48 @@ func TestASnapshotThatIsCutOffOrDamagedAtAnyStepStillLeadsToTheRoot(t *testing.T
 		}
 	}
 }
+
+// exportAll checks each sixteenth of the remains at a block, and counts those that cannot be read.
+func exportAll(t *testing.T, remains *Remains, at *modelBlock) (lost int) {
+	for part := range uint64(16) {
+		c, err := remains.Export(at.Ref.Height, proof.Prefix{Bits: part << 60, Len: 4})
+		if err != nil {
+			lost++
+			continue
+		}
+		must(t, c.Verify(at.Root))
+	}
+	return lost
+}
+
+func TestRemainsGiveEveryRetainedHeightOrNothingWhateverBefallsTheirSavedPages(t *testing.T) {
+	for seed := range uint64(8) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		tip, fs := modelGenesis.grow(random, 12, 1+random.IntN(300), random.Float64()), vfs.NewMem()
+		s, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true, MemoryBytes: 4 << 10 << random.IntN(12)}, tiny)
+		must(t, err)
+		must(t, s.Apply(t.Context(), Each(tip.after(0)...)))
+		must(t, s.Close())
+		const path = "state/" + checkpointName
+		sound := readFile(t, fs, path)
+		flipped, zeroed := slices.Clone(sound), slices.Clone(sound)
+		flipped[random.IntN(len(sound))] ^= 1
+		from := random.IntN(len(sound))
+		clear(zeroed[from:min(from+4096, len(sound))])
+		for i, data := range [][]byte{sound, append(slices.Clone(sound), sound...), flipped, zeroed, sound[:from]} {
+			harmless := i < 2
+			writeFile(t, fs, path, data)
+			remains, err := OpenRemains(fs, "state")
+			if err != nil && !harmless {
+				continue
+			}
+			must(t, err)
+			for b := tip; b != nil; b = b.parent {
+				if lost := exportAll(t, remains, b); lost > 0 && harmless {
+					t.Errorf("seed %d: %d parts are lost at height %d", seed, lost, b.Ref.Height)
+				}
+			}
+			must(t, remains.Close())
+		}
+	}
+}
