@@ -221,3 +221,44 @@ func TestANewSignerDoesNotTakeTheWordOfTheFirstPeer(t *testing.T) {
 		}
 	})
 }
+
+// hangingNode takes calls, and while it hangs, answers none.
+type hangingNode struct {
+	sequencer.Node
+	from, until time.Time
+}
+
+func (n *hangingNode) Status(ctx context.Context) (api.Status, error) {
+	if now := time.Now(); now.After(n.from) && now.Before(n.until) {
+		<-ctx.Done()
+		return api.Status{}, ctx.Err()
+	}
+	return n.Node.Status(ctx)
+}
+
+func TestANodeThatHangsWhileItWaitsForAPeerIsWaitedForAgain(t *testing.T) {
+	withRig(t, false, func(r *rig) {
+		node, _ := r.withMoodyNode()
+		r.check(r.Close())
+		hanging := &hangingNode{Node: node}
+		r.cfg.Node = hanging
+		r.open()
+		standby := r.failOver(node)
+		hanging.from, hanging.until = time.Now().Add(time.Second), time.Now().Add(14*time.Second)
+		heard := hanging.until.Add(3 * time.Second)
+		node.report = func(s *api.Status) {
+			if s.Isolated = time.Now().Before(heard); !s.Isolated {
+				s.Best = api.TipOf(standby.Header)
+			}
+		}
+		held := len(r.node.blocks)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(r.Context(), 15*time.Second)
+			_, _ = r.Extend(ctx)
+			cancel()
+		}
+		if len(r.node.blocks) != held {
+			r.Error("the node was handed rivals of the standby's block before it had heard a peer")
+		}
+	})
+}

@@ -180,12 +180,17 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 	// A node that has been down cannot know whether another signer has taken over, until it
 	// has heard a peer. The wait is bounded, or one whose peers have left would stop the chain.
 	wasDown := !s.cfg.AllowRivals && (s.unanswered || len(s.unconfirmed) > 0)
+	if err != nil {
+		s.isolatedFor = 0 // it may have been restarted by the time that it answers
+	}
 	for err == nil && wasDown && status.Isolated && s.isolatedFor < patience {
 		began := time.Now()
 		if err = pause(ctx, pollPeriod); err == nil {
 			status, err = s.cfg.Node.Status(ctx)
 		}
-		s.isolatedFor += time.Since(began)
+		if err == nil { // a node that hangs hears no peer meanwhile
+			s.isolatedFor += time.Since(began)
+		}
 	}
 	if ctx.Err() == nil { // otherwise the next call goes on with the same wait
 		s.isolatedFor = 0
