@@ -23,8 +23,9 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 //
 // Whoever holds a retired key can still sign any root and time at the heights that were
 // its own. So only the last key that the genesis lists is believed, unless a block is asked
-// for by hash: until a rotation is final, use the file from before it. Header and Block also
-// take an earlier key for a height, so if one has been stolen, follow the parent hashes.
+// for by hash: until the block that is read has reached a rotation, use the file from before it.
+// Header and Block also take an earlier key for a height, so if one has been stolen, follow
+// the parent hashes.
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis
@@ -80,7 +81,7 @@ func (v Verifier) checkKeyInUse(h *chain.Header) error {
 	last := v.Genesis.Sequencers[len(v.Genesis.Sequencers)-1].FromHeight
 	if h.Height > 0 && !v.Genesis.SequencerKey(h.Height).Equal(v.Genesis.SequencerKey(last)) {
 		return fmt.Errorf("%w: block %s is signed with a key that the genesis retires by height %d; "+
-			"until the chain is final up to there, ask by hash, or use the genesis file from before that rotation", ErrUnverified, h.Ref(), last)
+			"for a block below that, ask by hash, or use the genesis file from before that rotation", ErrUnverified, h.Ref(), last)
 	}
 	return nil
 }

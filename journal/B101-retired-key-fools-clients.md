@@ -23,3 +23,13 @@ the thief's, and the verifier has never claimed that a block was not replaced. I
 ## Cost
 
 A client that is given the new genesis early refuses until the chain has reached the rotation, or for `finalized`, until that is final. Until then it should keep the former file, and the error says so.
+
+## Review
+
+Someone who did not write the fix read each path of `Verifier`, and saw the test fail without the fix. No way was found to pass off a retired key's value. No real processes were run.
+
+A rotation that is listed far ahead does stop an honest client, as the cost says: with that file every read by tag or height fails until block N. That includes an operator's `tessel get` with the node's own file.
+The client cannot tell a rotation to come from one that a liar hides, so this was left. It is a refusal, and never a wrong answer.
+
+The guide and the error said to keep the former file until block N is final. By reading, that would fail every read of `latest` from block N until then, since that file lacks the new key. Both are corrected.
+No one file serves on both sides of a rotation.
