@@ -231,3 +231,13 @@ func TestTheVerdictsOfAnotherRuleDoNotStand(t *testing.T) {
 	cfg.Rule, cfg.RuleName = refuseHeight(8), "first"
 	expectAnswerAt(t, cfg, 7)
 }
+
+func TestABlockThatBreaksBothRulesIsNotPardoned(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	growTen(t, cfg)
+	cfg.Rule, cfg.RuleName = refuseHeight(8), "first"
+	expectAnswerAt(t, cfg, 7)
+	cfg.RuleName = "second"
+	expectAnswerAt(t, cfg, 7)
+	expectAnswerAt(t, cfg, 7)
+}

@@ -90,20 +90,28 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
 }
 
-// formerVerdicts lists the blocks that are marked invalid, if that may be by another rule.
+// formerVerdicts lists the blocks that are marked invalid, if that may be by another rule. One
+// that breaks this rule too keeps its mark, since the state may not have left it yet.
 // With no rule they all stand, so that a tool does not apply what the node has refused.
 func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error) {
 	p := store.Progress()
 	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
 		return nil, nil
 	}
-	for _, span := range storage.Unsettled(slices.Concat(p.Earlier, p.Final)) {
+	for _, span := range spansToJudge(p, p.Base.Height+1) {
 		entries, err := store.Entries(span.First, span.Last)
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range entries {
-			if e.Parts.Has(blockstore.Invalid) {
+			if !e.Parts.Has(blockstore.Invalid) {
+				continue
+			}
+			broken, err := t.breaksRule(store, e.Header)
+			if _, gone := errors.AsType[*storage.LostPayload](err); err != nil && !gone {
+				return nil, err
+			}
+			if broken == nil {
 				blocks = append(blocks, e.Header.Ref())
 			}
 		}
@@ -119,17 +127,11 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 	if t.Rule == nil || t.unruledFrom(p) == math.MaxUint64 {
 		return nil, nil
 	}
-	first, runs := max(t.unruledFrom(p), p.Base.Height+1), slices.Concat(p.Earlier, p.Final)
+	first := max(t.unruledFrom(p), p.Base.Height+1)
 	if applied >= first {
 		log.Info("checking the blocks that were applied without this node's rule", "from", first, "to", applied)
 	}
-	spans := storage.Unsettled(runs)
-	for _, run := range runs {
-		for height := max(run.First, first); height <= run.Last; height += recheckHeights {
-			spans = append(spans, blockstore.Span{First: height, Last: min(height+recheckHeights-1, run.Last)})
-		}
-	}
-	for _, span := range spans {
+	for _, span := range spansToJudge(p, first) {
 		entries, err := store.Entries(span.First, span.Last)
 		if err != nil {
 			return nil, err
@@ -160,6 +162,18 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 		}
 	}
 	return marks, nil
+}
+
+// spansToJudge covers the heights that are not final, and the final ones from first on.
+func spansToJudge(p blockstore.Progress, first uint64) []blockstore.Span {
+	runs := slices.Concat(p.Earlier, p.Final)
+	spans := storage.Unsettled(runs)
+	for _, run := range runs {
+		for height := max(run.First, first); height <= run.Last; height += recheckHeights {
+			spans = append(spans, blockstore.Span{First: height, Last: min(height+recheckHeights-1, run.Last)})
+		}
+	}
+	return spans
 }
 
 // wasApplied reports whether the state may rest on a block whose payload is gone. A progress

@@ -1,0 +1,63 @@
+package stages_test
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/stages/recovery"
+)
+
+type notAtHeight uint64
+
+func (r notAtHeight) Check(b *chain.Block) error {
+	if b.Header.Height == uint64(r) {
+		return errors.New("it breaks the embedder's rule")
+	}
+	return nil
+}
+
+func TestABlockThatIsStillAppliedIsNotPardonedUnlessItMeetsTheNewRule(t *testing.T) {
+	_, n, tip := following(t, 10)
+	n.pass(time.Minute)
+	n.stop()
+	n.mustBoot()
+	// A start that ends once it has marked the block, and before the state has left it.
+	first := recovery.Terms{Genesis: n.config.Genesis, Rule: notAtHeight(8), RuleName: "first"}
+	if err := first.Recheck(n.store, n.state, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	n.config.Rule, n.config.RuleName = notAtHeight(8), "second"
+	n.promises = promises{saved: n.saved} // a new rule may lower the head
+	n.cutPower()
+	n.pass(time.Second)
+	n.wantHead(tip.at(7))
+}
+
+func TestAFinalBlockThatAnotherRuleRefusedIsJudgedAgain(t *testing.T) {
+	w := newWorld()
+	n := start(t, w, stages.Config{Rule: notAtHeight(8), RuleName: "mistaken"})
+	tip := w.grow(w.genesis, 10)
+	n.withheld[tip.at(8).ref()] = true
+	n.announce(tip)
+	n.certify(tip)
+	clear(n.withheld)
+	n.push(tip.at(8))
+	n.pass(time.Second)
+	n.wantMode(stages.Halted)
+
+	n.stop()
+	n.config.RuleName = "still mistaken"
+	n.mustBoot()
+	n.announce(tip)
+	n.wantMode(stages.Halted)
+
+	n.stop()
+	n.config.Rule, n.config.RuleName = anyBlock{}, "mended"
+	n.mustBoot()
+	n.announce(tip)
+	n.wantHead(tip)
+}
