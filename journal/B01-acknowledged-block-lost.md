@@ -56,3 +56,5 @@ A second reviewer then tried to break those two repairs, and found three more fa
 
 One rule now covers them, and by reading a damaged header too: a certificate is confirmed only if it is saved, or if its own comparison has succeeded and the run is saved. Anything else is an error.
 The cost is that a node refuses a certificate from before its first header, even a true one.
+
+A third reviewer read that rule, ran its tests with `-race`, and found no fault. The tests' `submit` is as strict as before: it still fails on an error or a stall, and cuts the power once the certificate is confirmed.

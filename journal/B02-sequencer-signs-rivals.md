@@ -62,3 +62,6 @@ Two limits cannot be removed.
 - **A heavier header that leads nowhere** stops the sequencer until finality passes its height, or it is opened with `AllowRivals`. Only a key that the genesis lists for that height can sign one, but any peer can replay
   one from a lost branch to a node that lacks the branch. It looks the same as another signer's block that is slow to arrive, so any timeout would sign rivals. Stopping is what is promised: the sequencer does not build
   on a node that knows of a better header. Nothing is lost, no answer is wrong, and the error names the header.
+
+A third reviewer saw the second's two tests fail without their fixes, and found one fault, now fixed. Time in which a node hung counted towards its 10 s, so once it came back it was handed blocks before it could
+hear of a standby's (`TestANodeThatHangsWhileItWaitsForAPeerIsWaitedForAgain`, with the stand-in node, which failed before).

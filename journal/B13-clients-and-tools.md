@@ -35,3 +35,5 @@ So a pruned directory of a plain node needs a checkpoint before an embedder can 
 
 A second reviewer found that any checkpoint would do for that, even one of another chain, and that it could then be left out. The blocks now count as checked only once the checkpoint has been found on the node's chain
 (`stages.TestACheckpointThatIsNotOnTheChainDoesNotVouchForARule`, which failed before). Two limits that the first had noted are fixed as [B101](B101-retired-key-fools-clients.md) and [B102](B102-changed-rule.md).
+
+A third reviewer read how a checkpoint vouches for a rule, ran its tests with `-race`, and found no fault there.

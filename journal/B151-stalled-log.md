@@ -31,3 +31,5 @@ Someone who did not write the fix tried to break it, and found three faults, all
 - The notice of a gap could be dropped too, with its count, and lines after a gap could come before its notice (`TestEachGapInALogIsCountedWhereItIs`).
 
 A reader that takes nothing in those 4 s still misses the last line, and has only the exit code. The notice is a warning, so `--log-level error` hides it.
+
+A second reviewer read those repairs, ran their tests with `-race`, and found no fault.
