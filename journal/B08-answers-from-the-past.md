@@ -18,7 +18,7 @@ If `blocks.tail` is lost too, and anything shows a loss, the former head is unkn
 The applier leaves a ruled-out branch only once the finality that rules it out is saved. Until then the node is `unwinding`.
 
 A node cannot tell that its tip is ruled out if it has also lost the headers that would show it. It then refuses until a heavier head comes, or finality passes that height.
-The floor is itself on disk. An older copy of `blocks.tail` that fits the logs passes for the present one, so together with a loss it gives too low a floor. If it is lost together with blocks whose loss leaves no trace, the directory is an old disk.
+The floor is itself on disk. If `blocks.tail` is lost together with blocks whose loss leaves no trace, the directory is an old disk.
 
 ## Tests
 
@@ -40,3 +40,19 @@ Certificates had no floor at all, which is [B121](B121-lost-certificate.md).
 `TestTheFormerHeadIsKnownExactlyWhateverIsLostInTheBlocksDirectory` and `TestALossThatAlsoTakesTheRecordOfTheFormerHeadEndsTheStaleStart` failed on the first fix. The rest of `floor_test.go` guards the new steps.
 Each of those, and `TestAFormerHeadThatIsRuledOutHoldsNoStartBack`, was seen to fail with its step taken out.
 Afterwards the outside check's `stale-start`, `deleted-log`, `conflict`, `offline` and `restore` passed, and so did three audits with `--damage`, one of them with `--power-cuts`.
+
+## An older tail
+
+A third person put back older copies of `blocks.tail` on top of a loss, in the stages' harness. The node answered below its former head even where the disk showed that the copy was old. That is fixed, and such a node waits for a block signed since its start:
+
+- The state is above the tail's tip, and has passed final blocks that the store lacks, or had to be undone by more than the 8 blocks that a crash explains (`disprovesTip`).
+- The tail is from a former `blocks/`, and the present one is damaged. Such a tail also used to replace a better tip, and to end a wait for a new block (`mergeTail`).
+
+The tests are in `older_tail_test.go`, and those of these cases failed before. The cost is that a crash which leaves the state a few blocks ahead, together with a loss of final blocks, now also ends the stale start.
+
+What is left cannot be told from the disk. One node stops at block 8 and loses its newest log. Another goes on to 10, loses that log, and is given its tail from block 8.
+`TestAnOlderTailAndALostLogCanLeaveTheVeryBytesOfAnOldDiskThatLostItsLog` shows that every file of the two is the same, so no rule can let the first answer at 8 and hold the second back.
+One more record on disk would only be one more file to put back. Two cases are left for a like reason, by reading: a state that is at most 8 blocks ahead looks like a crash, and one that leaves the final chain looks like a branch that finality has deleted.
+
+The only cure is to hold both back: to want a new block after every loss. That was tried. On a chain that has stopped, no node then comes back by regaining its former head, and
+`TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead` and two more tests, which require that, fail. So it was not kept, and in those cases the floor is still too low.

@@ -23,3 +23,10 @@ The outside check's `lost-blocks` and `restore` pass, in one run each with the s
 ## Cost
 
 After a crash, a start reads the headers of the final blocks that were applied since the progress was last saved. Not measured.
+
+## Review
+
+Someone who did not write the fix read `firstUnsaved` for its bounds, forks and damaged headers, and found nothing. The three tests fail when the gap is not added.
+In the stages' harness a state at block 1,500 was given an older store, and the power was cut at about 80 of the 622 fsyncs of the start and the repair that followed. The gap was listed after each. That trial was not kept as a test, and the outside check was not run again.
+
+If `blocks.tail` was as old as the store, the node listed the gap but answered below its former head. That is fixed under [B08](B08-answers-from-the-past.md#an-older-tail).

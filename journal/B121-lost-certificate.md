@@ -20,3 +20,12 @@ Only the best block was kept outside the log, and the branch that had been ruled
 ## Cost
 
 The file has two sectors. Deleting `blocks/` no longer ends a halt: `tessel db unwind` does, or an empty data directory.
+
+## Review
+
+Someone who did not write the fix read `compareTail` and `Resume` case by case. A halted node was given six losses: `blocks/`, that and the state, the newest log and the manifest, an older `blocks/`, no tail, and an older tail.
+The power was cut at every fsync of the next start, and it stayed halted. Power cuts in a start that finds the former head unknown did not end its refusal either. These were trials in the stages' harness, and were not kept as tests.
+
+An older copy of the tail did break the floor, which [B08](B08-answers-from-the-past.md#an-older-tail) describes. By reading, a certificate or a halt is also taken back if the log that held it is lost and the tail is lost or older too, as nothing on disk then has it.
+
+Two checks were altered with the fix, and both are as strict. The test of a commit's fsyncs only follows the tail's new name. `audit/damage.go` still excuses a copied checkpoint only for files in `blocks/`, and not for `blocks.tail`.

@@ -52,6 +52,7 @@ type Recovery struct {
 	genesis  *chain.Header
 
 	unvouched bool // the state is at a block that the store cannot vouch for
+	outlived  bool // the state has passed final blocks that the store lacks
 	corrupt   bool
 	// awaited is the height of a state that is ahead of the saved certificates, and
 	// cannot go back. It is kept, and waits until finality has reached it again.
@@ -84,9 +85,20 @@ func (r *Recovery) Resume() {
 	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
 	p := r.store.Progress()
 	farAhead := r.head.HasState() && found > r.tree.BestReady().Height+maxUnsaved
-	if unconfirmed := p.Tip == nil || p.Doubt == blockstore.TailLost; unconfirmed && (r.awaited > 0 || farAhead) {
+	unconfirmed := p.Tip == nil || p.Doubt == blockstore.TailLost
+	if (unconfirmed && (r.awaited > 0 || farAhead)) || (p.Tip != nil && r.disprovesTip(found, p.Tip.Height)) {
 		r.liveness.LoseFloor()
 	}
+}
+
+// disprovesTip reports whether the state, as it was found at the start, has passed blocks that are
+// lost and that the saved Tip knows nothing of. The Tip is then from an older copy of the tail file.
+func (r *Recovery) disprovesTip(found, tip uint64) bool {
+	if r.awaited > 0 || r.outlived {
+		return found > tip
+	}
+	// A state that left the final chain may have been on a branch that finality has deleted.
+	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found > max(tip, r.head.Height())+maxUnsaved
 }
 
 // Step looks for it again in a job, if the node has lost its state.
@@ -196,6 +208,7 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	r.awaited = 0
 	if p.lacksFrom > 0 {
+		r.outlived = true
 		r.repairer.AddGap(p.lacksFrom, p.root.Height)
 	}
 	r.history.NoteApplied(p.root.Height)

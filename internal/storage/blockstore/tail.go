@@ -159,6 +159,7 @@ func (s *Store) ownEnd(t *tail) place {
 func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place) {
 	p, end := s.Progress(), s.ownEnd(t)
 	wasClosed := m.Next > 0 && !m.Active && sound.segment == 0
+	mayLackEnd := !wasClosed && s.damaged.Load() > 0
 	if t == nil && (len(m.Pages) > 0 || sound.segment > 0) {
 		s.log.Warn("a file is missing or unreadable, and is being written again", "file", s.tail.join(s.tail.name))
 	}
@@ -167,7 +168,10 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		if t.tip != nil && t.tip.Height > 0 {
 			s.report(fmt.Errorf("%s is not the directory in which block %s was saved, and that one is lost or %w", s.logs.path, t.tip.Ref(), ErrDamaged))
 		}
-		p.takeTail(t)
+		p.mergeTail(t)
+		if mayLackEnd {
+			p.Doubt = TipLost
+		}
 	case t != nil && end.segment >= max(m.Next, sound.segment):
 		if sound.segment != end.segment {
 			sound.offset = 0
@@ -180,12 +184,22 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		}
 	case len(segments) == 0 && m.Next == 0: // the store is new
 	case wasClosed && t != nil: // the manifest is the last word
-	case !wasClosed && s.damaged.Load() > 0:
+	case mayLackEnd:
 		p.Doubt = TipLost
 	default:
 		p.Doubt = max(p.Doubt, TailLost)
 	}
 	s.progress.Store(&p)
+}
+
+// mergeTail takes in the tail of another store. Either of the two may be the older.
+func (p *Progress) mergeTail(t *tail) {
+	merged := *t
+	if p.Tip != nil && (t.tip == nil || p.Tip.Beats(t.tip)) {
+		merged.tip = p.Tip
+	}
+	merged.doubt = max(p.Doubt, t.doubt)
+	p.takeTail(&merged)
 }
 
 // takeTail takes in a tail that is at least as new as the progress.
