@@ -20,3 +20,8 @@ A third of that is enough: for a bootstrap or a feeler that is ahead, and at the
 ## Cost
 
 Nodes that are 5 to 15 s late take slots at the bootstraps too. A liar that claims a heavy head gets a trial of 3 s from a content node that happens to test it. Neither was measured.
+
+## Review
+
+Someone who did not write the fix read it, and put the old threshold back; all three tests then failed. The one existing test that changed only gained a case.
+The limit that remains is shown by a test, and is open as [B166](B166-two-blocks-behind.md).

@@ -31,4 +31,7 @@ With the condition 128 to 169 fail, in three runs, so a small cost may remain. O
 ## Cost
 
 Askers whose answers never overlap still pass for a thin uplink, until some do or chunks measure it. Liars that are half of those being sent to can hide a thin uplink, as could anybody before B38.
-Nobody but its author has tried to break this fix.
+
+## Review
+
+Someone who did not write the fix read it, and turned it off; its first test then failed. **It was broken:** votes never lapse, so one liar that keeps connecting is enough to hide a thin uplink. That is open as [B165](B165-stale-votes.md).
