@@ -1,7 +1,4 @@
-# B165. One liar that keeps connecting can hide a thin uplink long after it has stopped
-
-**Open.** A node on a thin uplink that sends only history can be made to take it for 25 Mbit/s, the first guess. That is the wrong estimate behind [B38](B38-thin-uplinks.md), where such a node takes on more than it can send.
-It takes a liar that is served on about as many connections as there are honest askers, one after another. A restart clears it. No fix has been tried.
+# B165. One liar that keeps connecting could hide a thin uplink long after it had stopped
 
 ## How it showed
 
@@ -10,17 +7,17 @@ Five minutes after the last, the estimate was still 25 Mbit/s. With two connecti
 
 ## Cause
 
-`passing` in `internal/net/datagram/drained.go` gives a vote to each connection, and never forgets one. Only a later connection with the same number modulo 64 replaces it.
-Once such votes are half of all, each honest vote renews their verdict, and `lowerToDrained` never lowers the estimate.
+`passing` in `internal/net/datagram/drained.go` gave a vote to each connection, and never forgot one. Only a later connection with the same number modulo 64 replaced it.
+Once such votes were half of all, each honest vote renewed their verdict, and `lowerToDrained` never lowered the estimate.
 
 ## Fix
 
-None. Votes should lapse after `drainedPeriod`, and those of peers that dialled the node should need the trust that witnesses need.
+A vote lapses after ten seconds. Liars that are half of the connections served within that time can still hide a thin uplink, for as long as they keep it up; see [B175](B175-thin-askers.md#cost).
 
 ## Tests
 
-`datagram.TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAfterItHasStopped` is expected to fail. `TestALiarOnTwoConnectionsDoesNotHideAThinUplink` is the same with too few votes.
+The first case, `datagram.TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAfterItHasStopped`, failed before and passes. So do the tests of B175, and `lab/steady` ends as it is marked.
 
 ## Cost
 
-None.
+512 bytes for each node. No format changed.

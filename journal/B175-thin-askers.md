@@ -34,4 +34,4 @@ Askers whose answers never overlap still pass for a thin uplink, until some do o
 
 ## Review
 
-Someone who did not write the fix read it, and turned it off; its first test then failed. **It was broken:** votes never lapse, so one liar that keeps connecting is enough to hide a thin uplink. That is open as [B165](B165-stale-votes.md).
+Someone who did not write the fix read it, and turned it off; its first test then failed. **It was broken:** votes never lapsed, so one liar that kept connecting was enough to hide a thin uplink. That is fixed as [B165](B165-stale-votes.md).

@@ -45,7 +45,9 @@ type passing struct {
 	left  time.Duration // when it left that
 
 	// Each peer has one vote: whether its last run that followed a delayed one passed it.
+	// A vote lapses after drainedPeriod, or connections that have ended would outvote the rest.
 	voters, passed congestion.PeerSet
+	votedAt        [64]time.Duration // by place in a PeerSet
 	commonUntil    time.Duration
 }
 
@@ -55,6 +57,8 @@ func (p *passing) add(r *record) {
 		return
 	}
 	if r.Peer != p.peer && p.queue >= clearQueue && r.at+passingMargin <= p.left {
+		p.lapse(r.at)
+		p.votedAt[r.Peer%64] = r.at
 		var voter congestion.PeerSet
 		voter.Add(r.Peer)
 		p.voters, p.passed = p.voters|voter, p.passed&^voter
@@ -66,6 +70,16 @@ func (p *passing) add(r *record) {
 		}
 	}
 	p.peer, p.queue, p.left = r.Peer, r.Queue, r.at+r.Queue
+}
+
+func (p *passing) lapse(now time.Duration) {
+	var old congestion.PeerSet
+	for place, at := range p.votedAt {
+		if now-at > drainedPeriod {
+			old.Add(uint32(place))
+		}
+	}
+	p.voters, p.passed = p.voters&^old, p.passed&^old
 }
 
 // common reports that the runs of half of the peers have lately passed others.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // sendRounds has a hub send 40 KB to each of some peers at once, at 1.3 Mbit/s on average.
@@ -42,6 +40,5 @@ func TestALiarOnTwoConnectionsDoesNotHideAThinUplink(t *testing.T) {
 }
 
 func TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAfterItHasStopped(t *testing.T) {
-	testmark.KnownBug(t, "B165")
 	checkThinUplinkAfterLiars(t, 12)
 }
