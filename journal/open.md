@@ -13,9 +13,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
 | [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | partly open | 5 |
 | [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | open | 5 |
-| [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
-| [B165](B165-stale-votes.md) | One liar that keeps connecting can hide a thin uplink long after it has stopped | open | 5 |
-| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | open | 5 |
 | [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | open | 5 |
 | [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | partly open | 5 |
@@ -23,6 +20,8 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | partly open | `changes` |
+| [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
+| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
 
 ## Not yet settled
 
