@@ -65,3 +65,6 @@ Two limits cannot be removed.
 
 A third reviewer saw the second's two tests fail without their fixes, and found one fault, now fixed. Time in which a node hung counted towards its 10 s, so once it came back it was handed blocks before it could
 hear of a standby's (`TestANodeThatHangsWhileItWaitsForAPeerIsWaitedForAgain`, with the stand-in node, which failed before).
+
+A fourth found that this held only if the call failed. A node that answered the waiting call when it came back still had the whole hang counted. One call now counts for a second at most
+(`TestAHangThatEndsInAnAnswerIsNoWaitForAPeer`, with the stand-in node, which failed before). So an isolated node that takes longer than that over each answer is waited for longer than 10 s. Nobody else has checked this last change.

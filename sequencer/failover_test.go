@@ -222,25 +222,41 @@ func TestANewSignerDoesNotTakeTheWordOfTheFirstPeer(t *testing.T) {
 	})
 }
 
-// hangingNode takes calls, and while it hangs, answers none.
+// hangingNode takes calls, and while it hangs, answers none. It may answer them late.
 type hangingNode struct {
 	sequencer.Node
 	from, until time.Time
+	answersLate bool
 }
 
 func (n *hangingNode) Status(ctx context.Context) (api.Status, error) {
 	if now := time.Now(); now.After(n.from) && now.Before(n.until) {
-		<-ctx.Done()
-		return api.Status{}, ctx.Err()
+		var resumed <-chan time.Time
+		if n.answersLate {
+			resumed = time.After(time.Until(n.until))
+		}
+		select {
+		case <-ctx.Done():
+			return api.Status{}, ctx.Err()
+		case <-resumed:
+		}
 	}
 	return n.Node.Status(ctx)
 }
 
 func TestANodeThatHangsWhileItWaitsForAPeerIsWaitedForAgain(t *testing.T) {
+	checkWaitAfterHang(t, false)
+}
+
+func TestAHangThatEndsInAnAnswerIsNoWaitForAPeer(t *testing.T) {
+	checkWaitAfterHang(t, true)
+}
+
+func checkWaitAfterHang(t *testing.T, answersLate bool) {
 	withRig(t, false, func(r *rig) {
 		node, _ := r.withMoodyNode()
 		r.check(r.Close())
-		hanging := &hangingNode{Node: node}
+		hanging := &hangingNode{Node: node, answersLate: answersLate}
 		r.cfg.Node = hanging
 		r.open()
 		standby := r.failOver(node)

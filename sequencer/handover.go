@@ -188,8 +188,8 @@ func (s *Sequencer) askNode(ctx context.Context) (api.Status, error) {
 		if err = pause(ctx, pollPeriod); err == nil {
 			status, err = s.cfg.Node.Status(ctx)
 		}
-		if err == nil { // a node that hangs hears no peer meanwhile
-			s.isolatedFor += time.Since(began)
+		if err == nil { // a node that hangs hears no peer meanwhile, even if it answers in the end
+			s.isolatedFor += min(time.Since(began), patience/10)
 		}
 	}
 	if ctx.Err() == nil { // otherwise the next call goes on with the same wait
