@@ -33,3 +33,6 @@ Someone who did not write the fix aimed tests at the pardons, and found two faul
   That costs one more pass over the final headers when the name changes, which was not timed.
 
 A block that breaks both rules, and that the state has left, was already refused again (`node.TestABlockThatBreaksBothRulesIsNotPardoned`).
+
+A second reviewer read those two fixes, ran their tests, and damaged a marked block that was still applied, so that the new rule could not see it. The mark is lifted then, but the state leaves the block
+(`stages.TestADamagedBlockThatIsStillAppliedIsLeftWhenItIsPardoned`). No fault was found.

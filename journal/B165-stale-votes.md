@@ -21,3 +21,7 @@ The first case, `datagram.TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAft
 ## Cost
 
 512 bytes for each node. No format changed.
+
+## Review
+
+Someone who did not write the fix read it, and found no fault; no new test was aimed at it. By reading, honest votes lapse too, so askers that overlap less often than every ten seconds may no longer reach the quorum that undoes a wrongly lowered estimate.

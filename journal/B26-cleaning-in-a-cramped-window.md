@@ -27,6 +27,8 @@ None with ample disk. On a nearly full one the postponed cleaning uses one core,
 
 Someone who did not write the fix tried to break it. Nothing was found by reading. The first case passed again. Taking out the bound, the postponed cleaning or the cleaner's checkpoint each fails a test.
 
+A second reviewer read the later rule, below, for upkeep in the background, and found no race and no loop: what it reads is atomic or under a lock, and each checkpoint ends the condition that called for it. No new test was aimed at it.
+
 ## Following the tip could still fill the disk
 
 The first case later failed once on a loaded machine, before its window: `saving the state: no space left on device`, while it followed the tip with 100 MB free.

@@ -27,3 +27,7 @@ It now asks that all of seeds 1 to 8 meet the same limit. With Sybils that keep 
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not make the change to eight seeds checked it. It is stricter: seed 1, the scenario and the limit are as before, and seven more seeds must pass. In one run it failed as marked, at seed 3.

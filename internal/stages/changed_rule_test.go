@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/stages/recovery"
@@ -60,4 +62,22 @@ func TestAFinalBlockThatAnotherRuleRefusedIsJudgedAgain(t *testing.T) {
 	n.mustBoot()
 	n.announce(tip)
 	n.wantHead(tip)
+}
+
+func TestADamagedBlockThatIsStillAppliedIsLeftWhenItIsPardoned(t *testing.T) {
+	_, n, tip := following(t, 10)
+	n.pass(time.Minute)
+	n.stop()
+	n.mustBoot()
+	first := recovery.Terms{Genesis: n.config.Genesis, Rule: notAtHeight(8), RuleName: "first"}
+	if err := first.Recheck(n.store, n.state, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.spoil("blocks", tip.at(8).Body.Bytes())
+	n.config.Rule, n.config.RuleName = notAtHeight(8), "second"
+	n.promises = promises{saved: n.saved} // a new rule may lower the head
+	n.mustBoot()
+	n.pass(time.Second)
+	n.wantHead(tip.at(7))
 }
