@@ -1,5 +1,8 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
+**Partly open.** If `blocks.tail` is put back from an older copy, *and* the newest blocks are lost, *and* the state on disk shows nothing newer than that copy, a node with `--allow-stale-start` reports the loss
+and answers once it is back at the copy's head, which is below its former one. Never restore `blocks.tail` by itself: delete it instead, or start without the flag. See [An older tail](#an-older-tail).
+
 ## How it showed
 
 A node that had answered at block 100 lost the end of its newest log, said so, and answered at 71 with `stale: false`.
@@ -55,4 +58,4 @@ What is left cannot be told from the disk. One node stops at block 8 and loses i
 One more record on disk would only be one more file to put back. Two cases are left for a like reason, by reading: a state that is at most 8 blocks ahead looks like a crash, and one that leaves the final chain looks like a branch that finality has deleted.
 
 The only cure is to hold both back: to want a new block after every loss. That was tried. On a chain that has stopped, no node then comes back by regaining its former head, and
-`TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead` and two more tests, which require that, fail. So it was not kept, and in those cases the floor is still too low.
+`TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead` and two more tests, which require that, fail. So it was not kept, and `TestBugAnOlderTailThatNothingContradictsGivesTooLowAFloor` is marked as a known bug.

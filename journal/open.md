@@ -6,6 +6,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 | | What | State | Promise |
 |---|---|---|---|
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 3 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
