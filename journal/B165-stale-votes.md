@@ -20,7 +20,7 @@ The first case, `datagram.TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAft
 
 ## Cost
 
-512 bytes for each node. No format changed.
+512 bytes for each node. No format changed. In one simulated run of world 9171, which fails either way (B38), 199 of 267 nodes failed, against 128 to 169 in a few runs before. So it may cost something there.
 
 ## Review
 

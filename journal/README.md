@@ -91,7 +91,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
 | [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
 | [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | **partly open** |
 | [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
 | [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
 | [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
