@@ -67,4 +67,5 @@ A third reviewer saw the second's two tests fail without their fixes, and found 
 hear of a standby's (`TestANodeThatHangsWhileItWaitsForAPeerIsWaitedForAgain`, with the stand-in node, which failed before).
 
 A fourth found that this held only if the call failed. A node that answered the waiting call when it came back still had the whole hang counted. One call now counts for a second at most
-(`TestAHangThatEndsInAnAnswerIsNoWaitForAPeer`, with the stand-in node, which failed before). So an isolated node that takes longer than that over each answer is waited for longer than 10 s. Nobody else has checked this last change.
+(`TestAHangThatEndsInAnAnswerIsNoWaitForAPeer`, with the stand-in node, which failed before). So an isolated node that takes longer than that over each answer is waited for longer than 10 s.
+A fifth read that change and found no fault. Its test failed without it, and passed five times under `-race`. No real node was run.

@@ -44,6 +44,14 @@ Certificates had no floor at all, which is [B121](B121-lost-certificate.md).
 Each of those, and `TestAFormerHeadThatIsRuledOutHoldsNoStartBack`, was seen to fail with its step taken out.
 Afterwards the outside check's `stale-start`, `deleted-log`, `conflict`, `offline` and `restore` passed, and so did three audits with `--damage`, one of them with `--power-cuts`.
 
+A fourth person read `disprovesTip` and `mergeTail`, and started sound disks from about 26,000 kills and power cuts at fsyncs in the stages' harness: random forks with checkpoints and spilled windows, and long reorgs.
+None was reported as damaged. But in two cases a sound node says that it has lost data, and waits for a new block despite `--allow-stale-start`. Both need a crash while the state on disk is more than 8 blocks up a branch that it is leaving:
+
+- **Open, and new with `disprovesTip`:** a saved certificate has ruled the branch out, and the headers below the certified block have not come yet.
+- **Open, and older:** the start before had a retired key or a new rule, which dropped the branch.
+
+No answer is wrong, and the next signed block ends the wait. These trials were not kept as tests.
+
 ## An older tail
 
 A third person put back older copies of `blocks.tail` on top of a loss, in the stages' harness. The node answered below its former head even where the disk showed that the copy was old. That is fixed, and such a node waits for a block signed since its start:
