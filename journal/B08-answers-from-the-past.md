@@ -47,10 +47,10 @@ Afterwards the outside check's `stale-start`, `deleted-log`, `conflict`, `offlin
 A fourth person read `disprovesTip` and `mergeTail`, and started sound disks from about 26,000 kills and power cuts at fsyncs in the stages' harness: random forks with checkpoints and spilled windows, and long reorgs.
 None was reported as damaged. But in two cases a sound node says that it has lost data, and waits for a new block despite `--allow-stale-start`. Both need a crash while the state on disk is more than 8 blocks up a branch that it is leaving:
 
-- **Open, and new with `disprovesTip`:** a saved certificate has ruled the branch out, and the headers below the certified block have not come yet.
+- **Fixed:** a saved certificate has ruled the branch out, and the headers below the certified block have not come yet. That was new with `disprovesTip` (`TestAStateOnABranchThatACertificateRuledOutIsNotTakenForALoss`).
 - **Open, and older:** the start before had a retired key or a new rule, which dropped the branch.
 
-No answer is wrong, and the next signed block ends the wait. These trials were not kept as tests.
+No answer is wrong, and the next signed block ends the wait. The open case is `TestBugAPowerCutWhileANewRuleDropsALongBranchIsTakenForALoss`. Nobody else has checked the fix.
 
 ## An older tail
 
