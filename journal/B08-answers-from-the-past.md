@@ -2,6 +2,8 @@
 
 **Partly open.** If `blocks.tail` is put back from an older copy, *and* the newest blocks are lost, *and* the state on disk shows nothing newer than that copy, a node with `--allow-stale-start` reports the loss
 and answers once it is back at the copy's head, which is below its former one. Never restore `blocks.tail` by itself: delete it instead, or start without the flag. See [An older tail](#an-older-tail).
+The fix also costs availability. A node that has lost data and the record of its head cannot know when it is back, so it waits for a new block even with the flag. The outside check met that once, on a stopped chain
+and a directory that had been copied file by file while its node ran. A crash just after a new rule has dropped a long branch has the same effect on a sound disk.
 
 ## How it showed
 
@@ -50,7 +52,7 @@ None was reported as damaged. But in two cases a sound node says that it has los
 - **Fixed:** a saved certificate has ruled the branch out, and the headers below the certified block have not come yet. That was new with `disprovesTip` (`TestAStateOnABranchThatACertificateRuledOutIsNotTakenForALoss`).
 - **Open, and older:** the start before had a retired key or a new rule, which dropped the branch.
 
-No answer is wrong, and the next signed block ends the wait. The open case is `TestBugAPowerCutWhileANewRuleDropsALongBranchIsTakenForALoss`. Nobody else has checked the fix.
+No answer is wrong, and the next signed block ends the wait. The open case is `TestBugAPowerCutWhileANewRuleDropsALongBranchIsTakenForALoss`. Someone else read that fix and ran its test, with no new attack.
 
 ## An older tail
 
