@@ -1,0 +1,55 @@
+package rpc_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/node"
+)
+
+// subscribeAndNeverRead asks for every change after a block.
+func subscribeAndNeverRead(r *rig, from string, after chain.Hash) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
+	transport := &http.Transport{DialContext: dialer.DialContext}
+	ws, _, err := websocket.Dial(r.Context(), r.node.RPCURL(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	r.check(err)
+	r.Cleanup(func() { ws.CloseNow() })
+	const subscribe = `{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes","after":["0x%x"]}}`
+	r.check(ws.Write(r.Context(), websocket.MessageText, fmt.Appendf(nil, subscribe, after[:])))
+}
+
+// docs/threat-model.md: an unread reply is "closed when another caller needs the room".
+func TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks(t *testing.T) {
+	testmark.KnownBug(t, "B152")
+	r := start(t, func(c *node.Config) { c.MemoryBytes = jsonrpc.LeastMemoryBytes })
+	r.step(1)
+	after := r.sequencer.Head().Ref().Hash
+	r.openSequencer(chain.MaxPayloadBytes)
+	r.step(3)
+	_, err := r.Block(t.Context(), api.Latest)
+	r.check(err)
+
+	for i := range 400 {
+		subscribeAndNeverRead(r, fmt.Sprintf("127.7.%d.%d", i/200, 1+i%200), after)
+	}
+	asked, refused := 0, 0
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		asked++
+		if _, err := r.Block(t.Context(), api.Latest); err != nil {
+			refused++
+			t.Logf("after %.1f s: %v (%s)", time.Since(began).Seconds(), err, lockoutHeld(r))
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d of %d calls of tessel_getBlock were refused", refused, asked)
+	}
+}
