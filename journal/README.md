@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B111](B111-needless-skips.md) | A sound node gave up its state after 30 s without a block | fixed |
 | [B112](B112-unlisted-gaps.md) | A state that had outlived its blocks hid what the store lacked | fixed |
 | [B113](B113-livez-before-the-lock.md) | The ports stayed closed while the disk stood still at a start | fixed |
+| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | **open** |
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **open** |

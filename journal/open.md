@@ -21,9 +21,10 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | partly open | `changes` |
-| [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | open | hostile callers |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
+| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | open | the base |
+| [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | open | hostile callers |
 
 ## Not yet settled
 
