@@ -15,7 +15,7 @@ import (
 )
 
 // Each of the herd gets 64 kbit/s, as when all share an uplink of 4 Mbit/s. Their answers fill
-// the server's room, and each would count as stalled if the uplink had more to give.
+// the half of the server's room in which they are held whole.
 func TestAHerdThatSharesAThinUplinkIsNotDropped(t *testing.T) {
 	testmark.Long(t)
 	const herd, period = 60, 25 * time.Second
@@ -45,8 +45,11 @@ func TestAHerdThatSharesAThinUplinkIsNotDropped(t *testing.T) {
 	}
 	time.Sleep(period)
 	holder.Call(func() {
-		if link := holder.Link(); link.BulkHeld < link.BulkLimit*9/10 {
+		if link := holder.Link(); link.BulkHeld < link.BulkLimit/2 {
 			t.Errorf("answers hold only %d bytes of %d", link.BulkHeld, link.BulkLimit)
+		}
+		if served := holder.server.Counters().Answers; served < herd {
+			t.Errorf("only %d answers were begun", served)
 		}
 		if len(holder.drops) > 0 {
 			t.Errorf("honest peers were dropped %d times: %s", len(holder.drops), holder.drops[0])

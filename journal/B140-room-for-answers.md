@@ -1,33 +1,47 @@
 # B140. A crowd that takes its answers slowly keeps a server from its other peers
 
-**Open.** About 60 hostile peers can keep a node's room for answers full, for 100 kbit/s each. A peer that has no other supplier then gets about one answer each time that the room turns over,
-which the crowd can make a minute or two, and more on a thin uplink. It advances but does not reach the tip, which breaks promise 5. One that takes under 100 kbit/s may be dropped before each full block has arrived.
-New blocks in the relay are not affected.
-
-To avoid it, give the server room for every peer: a `--memory` of 17 MiB for each peer, and 400 MiB more. That is 2.5 GiB for 120 peers, or `--max-peers 36` at the default. This follows from the limits, and was not tried.
-
 ## How it showed
 
-The review of [B37](B37-herd.md) found it, with a stand-in for the transport. No real process was attacked so.
+The review of [B37](B37-herd.md) found it, with a stand-in for the transport. On the real one, beside 100 peers that each took 128 kbit/s, two quick peers got no block in 20 s.
+A peer that took under 100 kbit/s was dropped before each full block had arrived.
 
 ## Cause
 
-An answer is held whole until it has been taken, and the room holds about 60. The last 8 MiB are for quick peers, but a peer that has just come counts as quick, and nothing takes room back from one that proves slow.
+An answer was held whole until it had been taken, and the room held about 60, which is fewer than a node has peers. Nothing can take room back from a peer that proves slow, except ending it.
 
 ## Fix
 
-None yet. Turns are now fair, so the crowd no longer takes them all: in the test a quick peer gets 11 blocks of 60, where it got 1. These were considered, and not built:
+Every peer has a reserve, which no other can take (`serve/room.go`). Half of the room is a pool in which answers are held whole, as before. The other half is shared out equally.
 
-- Ending whoever is slow in the room for quick peers drops an honest herd again, since all of that has just come too.
-- Recalling such an answer is gentler, but one in a stream cannot be recalled, so it needs the first as well.
-- A lower pace for a stall spares slower peers, and lets the crowd hold the room for longer.
+- An answer for which the pool has no room is given to the transport in *excerpts* of half a reserve. Each time that the peer has taken one, the answer is read and encoded again.
+  The bytes on the wire are the same, so the protocol has not changed, and every client gains.
+- The second reading asks for exactly what the first one gave, and must have the same length and checksum. If it has been pruned meanwhile, the answer is withdrawn and the request refused.
+  A stream cannot withdraw, so there the connection is closed. Other bytes are never sent.
+- A chunk of state cannot be read again, since finality moves on. It is cut to fit the reserve.
+- Nobody is ended for being slow while the room is full, and a new group no longer waits behind the others. Both rules are gone.
 
-The cure is probably to hold only the part of an answer that is under way, and to read the rest from the disk when it is due.
+Considered and not built: ending or recalling whoever is slow, which drops an honest herd again; a new message for parts of a block, which would help only clients that know it;
+and writing answers to a file, which lets a peer make the node write to its disk.
 
 ## Tests
 
-`serve.TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip` and `p2p.TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers` are expected to fail.
+- `e2e.TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.
+- `serve.TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip`, the first case, passes. Its stand-in has learnt to take excerpts, at the pace at which it takes whole answers.
+- `p2p/excerpt_test.go` sends and recalls excerpts in the stream, the tunnel and datagrams. `serve/excerpt_test.go` holds each kind of answer, a chain that grows or is pruned meanwhile, and cancelling.
+- The herds of B37 pass. Both of 90 peers now get all 270 blocks that their links carry, where the first got 173.
+
+**Existing tests have changed.**
+
+- `p2p.TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers` called the function that ended peers. It now waits for 16 s with a peer that takes nothing, and fails on the old code.
+- `p2p.TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy` and `TestTheLatestOfThePeersThatTakeNothingGiveWayWhenAnswersHaveNoRoom` demanded that peers be ended to make room, and are gone. The first test above demands that none is, and that others are served.
+- `e2e.TestAHerdThatSharesAThinUplinkIsNotDropped` made sure that the room was nine tenths full. It now makes sure that the pool is, and that every peer's answer has begun.
+- `p2p.TestLittleWaitsInYamuxForAPeerThatDoesNotRead` waits on another counter.
 
 ## Cost
 
-None so far.
+- At the default `--memory`, 30 full answers are held whole, where 60 were. Beyond that each is read and compressed up to 9 times, or 11 at the least budget. Neither cost was measured.
+- Peers that never read over UDP now keep their part of the pool for as long as they stay.
+- **A reserve bounds the rate.** While a crowd fills the pool, a peer gets about 256 KiB in a round trip and 40 ms. By calculation that is 1.5 times the rate of full blocks up to a round trip of about 150 ms, if an excerpt is always under way.
+  A `--memory` above 4 GiB gives larger reserves.
+- With over 128 askers the reserves shrink, and can [pass the budget](../docs/threat-model.md#the-budget-for-peers) by a bounded amount.
+- `machine.Env` has `SendExcerpt` and `BulkHeld`, and package `wire` has `Excerpt` and `AnswerID`. The simulator has no budget for peers, so it sends no excerpts.

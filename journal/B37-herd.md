@@ -17,6 +17,8 @@ The budget ended whoever had waited longest.
 - Waiting must not let a few peers stop all service. The last 8 MiB are kept from peers that were slow, but for one answer in 5 s. If even those are taken, and the uplink is not the reason, peers that take under 100 kbit/s are ended,
   the latest first and only until 8 MiB are free, so the answers that were begun first are always finished.
 
+The last two have since given way to a reserve for each peer, with which nobody waits or is ended: see [B140](B140-room-for-answers.md). The cost below, and some tests that this page names, went with them.
+
 ## Tests
 
 `e2e.TestBugAnHonestHerdIsNotDropped`, the first case, now passes: nobody is dropped, and 173 blocks arrive. So does `e2e.TestBugAHerdOfRealNodesIsNotDropped`, with 90 real nodes.
@@ -33,7 +35,7 @@ The effect of the smaller queue in yamux on speed was not measured. The simulato
 Someone who did not write the fix read it, and aimed tests at the room for answers. Three faults were found and fixed, each with a test that failed before.
 
 - **The fix let a crowd stop all service to an honest peer.** A group that has just come was always next, so peers that dialled again for each answer took every place that fell free.
-  While room is short, a new group now waits behind the others (`serve.TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn`). The crowd can still slow others, which is [B140](B140-room-for-answers.md), and open.
+  While room is short, a new group now waits behind the others (`serve.TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn`). The crowd can still slow others, which was [B140](B140-room-for-answers.md).
 - A quick peer that asked less often than every 2 s was taken for slow, and then held to one answer in 5 s (`serve.TestAQuickPeerThatAsksSeldomIsNotTakenForSlow`).
 - All that a peer had ever taken counted as taken in the last 5 s, once it was sent another answer. The uplink then seemed busy, and peers that took nothing kept their room
   (`p2p.TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy`). `lab/defences` now names that test, since it skipped the long one that it named.

@@ -164,7 +164,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | **open** |
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
-| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **open** |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | fixed |
 | [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **open** |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |

@@ -70,20 +70,6 @@ func (m *Payloads) Shed() *Payloads {
 	return &Payloads{ID: m.ID, compressed: m.compressed, shedBytes: m.PlainBytes()}
 }
 
-// Stub stands for an answer that has been encoded, and holds none of its content. It has the
-// answer's kind and ID, and for payloads their PlainBytes. Any other message stands for itself.
-func Stub(answer Message) Message {
-	switch m := answer.(type) {
-	case *Payloads:
-		return &Payloads{ID: m.ID, shedBytes: m.PlainBytes()}
-	case *Headers:
-		return &Headers{ID: m.ID}
-	case *Snapshot:
-		return &Snapshot{ID: m.ID}
-	}
-	return answer
-}
-
 // PlainBytes is the size of the answer's parts without compression.
 func (m *Payloads) PlainBytes() int {
 	return max(Size(&Payloads{Bodies: m.Bodies, Diffs: m.Diffs}), m.shedBytes)

@@ -302,7 +302,7 @@ func (o *ordeal) probe(height uint64) {
 			o.t.Fatalf("a peer is sent a wrong payload for %s", want.ref())
 		}
 	})
-	o.ReadChunk(height, proof.Prefix{}, func(at chain.Ref, chunk *proof.Chunk) {
+	o.ReadChunk(height, proof.Prefix{}, proof.MaxChunkBytes, func(at chain.Ref, chunk *proof.Chunk) {
 		if chunk != nil && chunk.Verify(o.world.blocks[at].Header.StateRoot) != nil {
 			o.t.Fatalf("a peer is sent a false chunk of %s", at)
 		}

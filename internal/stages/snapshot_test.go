@@ -17,7 +17,7 @@ func source(t testing.TB, w *world, tip *block) *node {
 }
 
 func (n *node) chunk(minHeight uint64, prefix proof.Prefix) (at chain.Ref, chunk *proof.Chunk) {
-	n.ReadChunk(minHeight, prefix, func(ref chain.Ref, c *proof.Chunk) { at, chunk = ref, c })
+	n.ReadChunk(minHeight, prefix, proof.MaxChunkBytes, func(ref chain.Ref, c *proof.Chunk) { at, chunk = ref, c })
 	n.pass(0)
 	return at, chunk
 }

@@ -660,22 +660,20 @@
 - name: The header of a frame cannot take more than a little memory
   never: 'm.remaining > maxYamuxPartBytes'
   test: TestTheHeaderOfALongFrameOfYamuxTakesLittleMemory
-- name: Peers that do not take their answers give way to those that wait
-  always: 'room >= fullRoomBytes'
-  test: TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy
-- name: An answer is begun only if there is room for it
-  never: 'room < 0'
+- name: Every peer has a reserve for its answers
+  old: '!s.reserveIsFree(c, room)'
+  new: 'true'
+  test: TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip
+- name: An answer is held whole only if there is room for it
+  always: 'r.pool >= wholeBytes'
   test: TestAnswersStayWithinTheRoomThatTheEnvHas
 - name: A slow herd leaves room for quick peers
-  never: 'c.slow && room < quickBytes'
-  test: TestASlowHerdLeavesRoomForAQuickPeer
+  never: 'slow && r.pool < quickBytes'
+  test: TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers
 - name: A crowd of peers cannot have quiet ones dropped
   old: 'reserve = strangerReserveBytes'
   new: 'reserve = 0'
   test: TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded
-- name: A new group waits behind the others while answers have little room
-  never: 's.room() < quickBytes'
-  test: TestACrowdThatKeepsDiallingAgainDoesNotTakeEveryTurn
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood

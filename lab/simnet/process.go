@@ -158,6 +158,13 @@ func (p *process) Queued(to *machine.Peer, stream wire.Stream) int {
 	return bytes
 }
 
+// The simulator has no budget for peers, so it holds every answer whole.
+func (p *process) BulkHeld(*machine.Peer) int { return 0 }
+
+func (p *process) SendExcerpt(*machine.Peer, wire.Excerpt) {
+	panic("an excerpt was sent though there is no limit on answers")
+}
+
 func (p *process) Arrived(from *machine.Peer, stream wire.Stream) int64 {
 	c := p.known(from)
 	if c == nil {

@@ -14,9 +14,9 @@ import (
 type historySender struct {
 	waiting   fifo[*Body]
 	offset    int            // of the next fragment in the first of those
+	between   wire.Message   // the stub of a message of which an excerpt has been cut, and the next has not begun to be
 	bytes     int            // that are in no fragment yet
 	pinned    int            // the bytes of all messages that have not been wholly delivered
-	delivered int64          // bytes, ever
 	fragments fifo[*message] // with unsent pieces, by number
 	next      uint16
 	limit     uint16 // the first number that the receiver has no room for
@@ -30,6 +30,15 @@ type historySender struct {
 
 // SendHistory queues a message of the bulk stream whose encoding has a size.
 func (l *Link) SendHistory(now time.Duration, m wire.Message, size int) {
+	l.sendBody(now, &Body{Message: m, Size: size})
+}
+
+// SendExcerpt queues the next bytes of such a message.
+func (l *Link) SendExcerpt(now time.Duration, e wire.Excerpt) {
+	l.sendBody(now, &Body{Size: len(e.Bytes), encoded: e.Bytes, leaving: e.Answer, continues: !e.Last()})
+}
+
+func (l *Link) sendBody(now time.Duration, b *Body) {
 	s := &l.out
 	if s.history == nil {
 		s.history = &historySender{limit: maxFragments}
@@ -38,10 +47,15 @@ func (l *Link) SendHistory(now time.Duration, m wire.Message, size int) {
 	if h.bytes == 0 && s.flying[History] == 0 {
 		h.window.Resume(now)
 	}
-	h.waiting.push(&Body{Message: m, Size: size})
-	h.bytes += size
-	h.pinned += size + messageBytes
+	h.waiting.push(b)
+	h.count(1, b)
 	l.touch()
+}
+
+// count adds a body to what waits, or with a sign of -1 takes it off.
+func (h *historySender) count(sign int, b *Body) {
+	h.bytes += sign * b.Size
+	h.pinned += sign * (b.Size + messageBytes)
 }
 
 // recallMark is the length of a last fragment that voids those before it. No other
@@ -57,24 +71,35 @@ func (h *historySender) begun() *Body {
 }
 
 // recall drops the matching messages that have not begun to leave, and cuts short one
-// that has. On a thin link its rest could take a minute.
-func (h *historySender) recall(match func(wire.Message) bool) {
+// that has. On a thin link its rest could take a minute. It reports whether it has queued a fragment.
+func (h *historySender) recall(match func(wire.Message) bool) bool {
 	if h == nil {
-		return
+		return false
 	}
 	begun := h.begun()
-	if begun != nil && begun.recalled == 0 && match(cmp.Or(begun.Message, begun.leaving)) {
-		begun.recalled = begun.Size - h.offset - recallMark
+	matches := func(b *Body) bool {
+		m := cmp.Or(b.Message, b.leaving) // nil for the mark that ends a recalled message
+		return m != nil && match(m)
+	}
+	if begun != nil && begun.recalled == 0 && matches(begun) {
+		begun.recalled, begun.continues = begun.Size-h.offset-recallMark, false
 		h.bytes -= begun.recalled
 	}
 	h.waiting.deleteFunc(func(b *Body) bool {
-		if b == begun || !match(b.Message) {
+		if b == begun || !matches(b) {
 			return false
 		}
-		h.bytes -= b.Size
-		h.pinned -= b.Size + messageBytes
+		h.count(-1, b)
 		return true
 	})
+	if h.between == nil || !match(h.between) {
+		return false
+	}
+	mark := &Body{Size: recallMark, encoded: make([]byte, recallMark)}
+	h.between = nil
+	h.waiting.pushFront(mark)
+	h.count(1, mark)
+	return true
 }
 
 func (l *Link) nextHistory(now time.Duration) (*message, time.Duration) {
@@ -119,9 +144,13 @@ func (l *Link) cutFragment(now time.Duration) bool {
 	h.next++
 	h.bytes -= bytes
 	h.offset += bytes
+	h.between = nil
 	if h.offset == body.end() {
 		h.waiting.pop()
 		h.offset = 0
+		if body.continues {
+			h.between = body.leaving
+		}
 	}
 	l.enqueue(m, m.data())
 	return true
@@ -129,7 +158,6 @@ func (l *Link) cutFragment(now time.Duration) bool {
 
 // finish notes that a fragment has been delivered.
 func (h *historySender) finish(m *message) {
-	h.delivered += int64(m.Bytes)
 	m.body.delivered += int(m.Bytes)
 	if m.body.delivered == m.body.end() {
 		h.pinned -= m.body.Size + messageBytes

@@ -74,17 +74,15 @@ func (l *Link) Buffered() int {
 	if h := l.in.history; h != nil {
 		bytes += h.partsBytes + h.unread
 	}
-	answers, _ := l.Answers()
-	return bytes + answers
+	return bytes + l.Answers()
 }
 
-// Answers counts the bytes of history that are held until they have been delivered, and
-// all that have ever been delivered.
-func (l *Link) Answers() (held int, delivered int64) {
+// Answers counts the bytes of history that are held until they have been delivered.
+func (l *Link) Answers() int {
 	if h := l.out.history; h != nil {
-		return h.pinned, h.delivered
+		return h.pinned
 	}
-	return 0, 0
+	return 0
 }
 
 // IsControl reports whether messages of a kind are for SendControl. They are the

@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // rank orders messages, and the links that hold them. The lower goes first.
 type rank struct{ priority, order uint64 }
@@ -123,6 +126,8 @@ func (f *fifo[T]) push(item T) {
 	}
 	f.items = append(f.items, item)
 }
+
+func (f *fifo[T]) pushFront(item T) { f.items = slices.Insert(f.items, f.head, item) }
 
 func (f *fifo[T]) pop() T {
 	var zero T

@@ -83,6 +83,7 @@ type Body struct {
 	leaving   wire.Message   // a stub, which takes the place of Message once that is encoded
 	delivered int            // bytes of history
 	recalled  int            // bytes at its end that will not be sent
+	continues bool           // it is an excerpt, and its message goes on in another Body
 }
 
 // end is how many bytes of history are sent in all.

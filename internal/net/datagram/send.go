@@ -167,7 +167,9 @@ func (l *Link) Recall(stream wire.Stream, match func(wire.Message) bool) {
 	s := &l.out
 	switch stream {
 	case wire.Bulk:
-		s.history.recall(match)
+		if s.history.recall(match) {
+			l.touch()
+		}
 	case wire.Live:
 		for _, f := range s.flights.all() {
 			if m := f.message; m.class == Tip && m.unsent == 0 && !m.dropped {
@@ -384,7 +386,7 @@ func (l *Link) launch(now time.Duration, m *message, pieces Pieces) bool {
 	r := Run{
 		Last: true, Class: m.class, Number: m.number, Shape: m.Shape, Pieces: pieces, Body: m.body, Offset: m.offset,
 		Held: m.class == Tip && s.held,
-		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.end(),
+		Ends: m.class == History && m.offset+int(m.Bytes) == m.body.end() && !m.body.continues,
 	}
 	// Defence: false reports get a peer five copies at most.
 	r.Tunnelled = !l.route.direct() || m.exhausted()

@@ -33,7 +33,6 @@ type conn struct {
 	gone    bool // the machine has been told that the connection has ended
 
 	standing standing // as its account has it
-	taking   taking
 }
 
 var (

@@ -53,51 +53,22 @@ func TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
 	})
 }
 
-// fullServer is a node whose room for answers is full. It has a peer that takes no more of its
-// answer than a test says, and one that awaits none.
-func fullServer(t *testing.T) (node *host, owed, idle *conn) {
+// The peer takes only its first window, and so is slower than any that is honest.
+func TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
+	testmark.Long(t)
 	cfg := Config{NoUDP: true}
-	node = start(t, cfg)
+	node := start(t, cfg)
 	admit := func() (c *conn) {
 		id := must(ParseID(intrude(t, cfg, node).LocalPeer().String()))
 		node.await("the peer", func() bool { c = node.byID[id]; return c != nil })
 		return c
 	}
-	owed, idle = admit(), admit()
-	node.Call(func() {
-		node.watchingAnswers = true // the test looks in place of the timer
-		node.Send(owed.peer, &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)})
-	})
-	const firstWindowBytes = 256 << 10 // of yamux, less a few bytes for the proposal
-	node.await("its window to fill", func() bool { return owed.streams[wire.Bulk].written.Load() >= firstWindowBytes-writePiece })
-	idle.account.chargeAnswer(leastMemoryBytes/8*answerEighths - maxNoteBytes)
-	return node, owed, idle
-}
-
-func TestWhatAPeerTookLongAgoDoesNotMakeTheUplinkSeemBusy(t *testing.T) {
-	node, owed, idle := fullServer(t)
-	node.Call(func() {
-		idle.streams[wire.Bulk].written.Add(1 << 40)
-		node.endStalled()
-		node.beginAnswer(idle)
-		node.endStalled()
-		if endedFor(owed.account) != errSlow {
-			t.Error("the peer that takes nothing has kept its room")
-		}
-	})
-}
-
-// Each time that it dials again and asks for a full block, the same happens.
-func TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T) {
-	testmark.KnownBug(t, "B140")
-	const bytesPerSecond = 8000
-	node, owed, _ := fullServer(t)
-	node.Call(func() {
-		node.endStalled()
-		owed.streams[wire.Bulk].written.Add(bytesPerSecond * int64(stallTime/time.Second))
-		node.endStalled()
-		if err := endedFor(owed.account); err != nil {
-			t.Errorf("a peer that takes 64 kbit/s was ended: %v", err)
-		}
-	})
+	owed, others := admit(), admit()
+	others.account.chargeAnswer(leastMemoryBytes/8*answerEighths - maxNoteBytes)
+	node.Call(func() { node.Send(owed.peer, &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)}) })
+	select {
+	case <-owed.account.ended.Done():
+		t.Errorf("it was ended: %v", endedFor(owed.account))
+	case <-time.After(16 * time.Second):
+	}
 }

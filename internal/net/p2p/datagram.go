@@ -140,7 +140,11 @@ func (k *carrier) sendHistory(m wire.Message, size int) bool {
 		k.conn.abandon()
 		return true
 	}
-	k.link.SendHistory(transportTime(), m, size)
+	if e, ok := m.(excerpt); ok {
+		k.link.SendExcerpt(transportTime(), e.Excerpt)
+	} else {
+		k.link.SendHistory(transportTime(), m, size)
+	}
 	k.charge()
 	return true
 }
@@ -325,7 +329,7 @@ func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.De
 
 // charge brings the connection's account up to date with what the link holds.
 func (k *carrier) charge() {
-	answers, _ := k.link.Answers()
+	answers := k.link.Answers()
 	held := k.link.Buffered() - answers
 	k.conn.account.add(int64(held-k.charged), int64(answers-k.chargedAnswers))
 	k.charged, k.chargedAnswers = held, answers

@@ -49,7 +49,8 @@ type host struct {
 	peers    map[wire.PeerID]*machine.Peer
 	notes    []*note
 	chunks   []*segment.Chunk
-	others   int // messages that are neither
+	replies  []wire.Message // answers and refusals
+	others   int            // messages that are neither
 	garbled  []error
 	left     int
 	dropped  string                     // why the last to leave was
@@ -76,6 +77,9 @@ func (h *host) Received(p *machine.Peer, m wire.Message) {
 		h.chunks = append(h.chunks, c.Chunk)
 	} else if m.Kind() < firstNoteKind {
 		h.others++
+		if wire.AnswerID(m) != 0 || m.Kind() == wire.KindRefusal {
+			h.replies = append(h.replies, m)
+		}
 	} else if h.received != nil {
 		h.received(p, m.(*note))
 	} else {

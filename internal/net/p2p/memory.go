@@ -60,7 +60,7 @@ var (
 // sent or acknowledged.
 //
 // Answers have a share that the machine is told of, and within which it begins them. So
-// the budget never ends a connection for its answers. See answers.go.
+// the budget never ends a connection for its answers.
 //
 // The rest cannot be refused in advance. Receive windows count payload, while quic-go and
 // yamux keep each frame at up to 160 times its size, and they must be wide for a fast link.
@@ -116,6 +116,13 @@ func (b *memoryBudget) answerBytes() (held, share int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return int(b.answers), int(b.limit / 8 * answerEighths)
+}
+
+// answerBytes is what the answers to this peer take.
+func (a *account) answerBytes() int {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return int(a.answers)
 }
 
 func (a *account) setStanding(s standing) {

@@ -96,8 +96,6 @@ type Network struct {
 	transport transport
 	soon      []func()     // to run before this turn ends
 	written   []*sendQueue // whose writers are woken when this turn ends
-
-	watchingAnswers bool // a timer is set for endStalled
 }
 
 var _ machine.Env = (*Network)(nil)

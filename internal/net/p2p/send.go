@@ -33,7 +33,6 @@ type sendQueue struct {
 	woken   chan struct{}
 	reading atomic.Bool // whether the peer has opened its side
 	arrived atomic.Int64
-	written atomic.Int64
 
 	expiring bool // a timer is set; it belongs to the turn
 
@@ -62,15 +61,32 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 		m = answer.Shed()
 	}
 	c.updateStanding()
-	if m.Kind().Stream() == wire.Bulk {
-		n.beginAnswer(c)
-	}
 	n.circuits.sending(c, m)
 	size := wire.Size(m)
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)
 	}
 }
+
+// SendExcerpt implements machine.Env.
+func (n *Network) SendExcerpt(p *machine.Peer, e wire.Excerpt) {
+	c := n.open(p)
+	if c == nil {
+		return
+	}
+	if e.Offset == 0 {
+		n.traffic.sent[e.Answer.Kind()].add(e.Size)
+	}
+	if m := (excerpt{e}); !c.carrier.send(m, len(e.Bytes)) {
+		c.stream(m, len(e.Bytes))
+	}
+}
+
+// excerpt waits in the queues like a message. Its bytes are encoded already.
+type excerpt struct{ wire.Excerpt }
+
+func (e excerpt) Kind() wire.Kind  { return e.Answer.Kind() }
+func (excerpt) Fields(*wire.Codec) {}
 
 // stream queues a message for the stream of its kind, bypassing the datagrams.
 func (c *conn) stream(m wire.Message, size int) { c.streams[m.Kind().Stream()].add(m, size) }
@@ -127,7 +143,10 @@ func (n *Network) Recall(p *machine.Peer, id wire.Stream, match func(wire.Messag
 	if c := n.open(p); c != nil {
 		c.carrier.link.Recall(id, match)
 		c.carrier.charge()
-		c.streams[id].drop(func(m wire.Message) bool { return m.Kind() != wire.KindTunnel && match(m) })
+		c.streams[id].drop(func(m wire.Message) bool {
+			_, begun := m.(excerpt) // a stream has no way to end a message early
+			return !begun && m.Kind() != wire.KindTunnel && match(m)
+		})
 	}
 }
 
@@ -138,6 +157,15 @@ func (n *Network) Queued(p *machine.Peer, id wire.Stream) int {
 		return 0
 	}
 	return c.streams[id].queued() + c.carrier.link.Queued(id)
+}
+
+// BulkHeld implements machine.Env.
+func (n *Network) BulkHeld(p *machine.Peer) int {
+	c := n.conns[p]
+	if c == nil {
+		return 0
+	}
+	return c.account.answerBytes()
 }
 
 func (l *sendQueue) queued() int {
@@ -244,6 +272,13 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 	}
 	for i, o := range batch {
 		batch[i].message = nil
+		if e, ok := o.message.(excerpt); ok {
+			if e.Offset == 0 {
+				frames = binary.AppendUvarint(frames, uint64(e.Size))
+			}
+			frames = append(frames, e.Bytes...)
+			continue
+		}
 		frames = wire.Append(binary.AppendUvarint(frames, uint64(o.size)), o.message)
 		l.conn.network.traffic.sent[o.message.Kind()].add(o.size)
 	}
@@ -252,7 +287,6 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 		if _, err := s.Write(piece); err != nil {
 			return err
 		}
-		l.written.Add(int64(len(piece)))
 	}
 	return nil
 }

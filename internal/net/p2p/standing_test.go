@@ -14,7 +14,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -186,7 +185,7 @@ func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {
 		}
 		return bulk != nil
 	})
-	node.await("some to leave", func() bool { return bulk.written.Load() > 0 })
+	node.await("some to leave", func() bool { _, out := bulk.conn.wireBytes(); return out > writePiece })
 	// The peer reads its socket no more, and yet gives each stream plenty of credit.
 	c.account.budget.mu.Lock()
 	defer c.account.budget.mu.Unlock()
@@ -228,32 +227,5 @@ func TestAnAnswerThatIsLeavingIsHeldAndChargedOnce(t *testing.T) {
 				t.Errorf("an answer of %d bytes is charged %d, and %d in all", size, held, a.memory.used())
 			}
 		})
-	})
-}
-
-func TestTheLatestOfThePeersThatTakeNothingGiveWayWhenAnswersHaveNoRoom(t *testing.T) {
-	testmark.Long(t)
-	const each = 4
-	cfg := Config{NoUDP: true}
-	node := start(t, cfg)
-	var served []*machine.Peer
-	for range leastMemoryBytes / 8 * answerEighths / (each * maxNoteBytes) {
-		id := must(ParseID(intrude(t, cfg, node).LocalPeer().String()))
-		node.await("the peer", func() bool { return node.peers[id] != nil })
-		node.Call(func() {
-			served = append(served, node.peers[id])
-			for range each {
-				node.Send(node.peers[id], &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)})
-			}
-		})
-	}
-	node.await("room", func() bool {
-		link := node.Link()
-		return node.left > 0 && link.BulkLimit-link.BulkHeld >= clearedRoomBytes
-	})
-	node.Call(func() {
-		if first := slices.IndexFunc(served, func(p *machine.Peer) bool { return node.conns[p] == nil }); first < len(served)-3 {
-			t.Errorf("peer %d of %d was ended: %s", first, len(served), node.dropped)
-		}
 	})
 }

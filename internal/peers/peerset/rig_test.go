@@ -314,6 +314,8 @@ func (r *rig) Allot(*machine.Peer, float64)                               {}
 func (r *rig) Link() machine.Link                                         { return r.link }
 func (r *rig) Recall(*machine.Peer, wire.Stream, func(wire.Message) bool) {}
 func (r *rig) Queued(*machine.Peer, wire.Stream) int                      { return 0 }
+func (r *rig) BulkHeld(*machine.Peer) int                                 { return 0 }
+func (r *rig) SendExcerpt(*machine.Peer, wire.Excerpt)                    {}
 func (r *rig) Arrived(p *machine.Peer, _ wire.Stream) int64               { return r.byPeer[p].arrived }
 
 func (r *rig) Do(job machine.Job, done func()) {

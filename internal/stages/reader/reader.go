@@ -267,17 +267,17 @@ func (a *answer) find(wants []wire.Want) (_ *chain.Block, err error) {
 	return nil, nil
 }
 
-// ReadChunk passes done the state under a prefix, or its leftmost part, at the
+// ReadChunk passes done the state under a prefix, or its leftmost part that has at most maxBytes, at the
 // finalized block or at minHeight if that is higher. It passes nil if it cannot.
-func (r *Reader) ReadChunk(minHeight uint64, prefix proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+func (r *Reader) ReadChunk(minHeight uint64, prefix proof.Prefix, maxBytes int, done func(chain.Ref, *proof.Chunk)) {
 	var at chain.Ref
 	var chunk *proof.Chunk
-	r.read(machine.Cost{ReadBytes: proof.MaxChunkBytes}, func() (err error) {
+	r.read(machine.Cost{ReadBytes: maxBytes}, func() (err error) {
 		// Finality may move on while the job waits, so the block is chosen here.
 		p := r.view.Latest()
 		if height := max(minHeight, p.Finalized.Height); p.HasState && height <= p.Head.Height {
 			at = p.Recent[height-p.Finalized.Height].Ref()
-			chunk, err = r.state.Export(at, prefix, proof.MaxChunkBytes)
+			chunk, err = r.state.Export(at, prefix, maxBytes)
 		}
 		return err
 	}, func() { done(at, chunk) })

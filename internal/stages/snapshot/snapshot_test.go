@@ -18,7 +18,7 @@ func chunkOf(t *testing.T, blocks stagetest.Chain, prefix proof.Prefix) (chunk *
 	peer.Apply(blocks...)
 	peer.Finalize(blocks[len(blocks)-1])
 	peer.Publish(liveness.Live)
-	peer.Reader.ReadChunk(0, prefix, func(_ chain.Ref, c *proof.Chunk) { chunk = c })
+	peer.Reader.ReadChunk(0, prefix, proof.MaxChunkBytes, func(_ chain.Ref, c *proof.Chunk) { chunk = c })
 	peer.Pass(0)
 	return chunk
 }

@@ -36,7 +36,7 @@ type exporter struct {
 	cut func(proof.Prefix) *proof.Chunk
 }
 
-func (l exporter) ReadChunk(_ uint64, p proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+func (l exporter) ReadChunk(_ uint64, p proof.Prefix, _ int, done func(chain.Ref, *proof.Chunk)) {
 	done(chain.Ref{}, l.cut(p))
 }
 

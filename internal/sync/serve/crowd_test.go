@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // keepRoomFull has more peers than there is room for each ask for one answer, take it slowly, and dial again.
@@ -68,7 +67,6 @@ func TestAQuickPeerThatAsksSeldomIsNotTakenForSlow(t *testing.T) {
 
 // Each of the crowd counts as quick until it has been given its answer, which it then keeps for long.
 func TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip(t *testing.T) {
-	testmark.KnownBug(t, "B140")
 	const blocks = 60
 	e := newSmallEnv()
 	e.keepRoomFull()

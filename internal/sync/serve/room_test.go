@@ -12,6 +12,7 @@ import (
 type smallEnv struct {
 	*bench
 	quick      *machine.Peer
+	freeAt     map[*machine.Peer]time.Time // when it will have taken all its excerpts
 	queued     map[*machine.Peer]int
 	held, most int
 	brisk      *machine.Peer       // takes each in a moment
@@ -24,7 +25,7 @@ const (
 )
 
 func newSmallEnv() *smallEnv {
-	e := &smallEnv{bench: newBench(Config{}), queued: map[*machine.Peer]int{}}
+	e := &smallEnv{bench: newBench(Config{}), queued: map[*machine.Peer]int{}, freeAt: map[*machine.Peer]time.Time{}}
 	e.Server = New(e, e.bench, e.bench, Config{})
 	return e
 }
@@ -52,6 +53,34 @@ func (e *smallEnv) Send(p *machine.Peer, m wire.Message) {
 		e.queued[p] -= size
 		e.held -= size
 		if e.taken != nil {
+			e.taken(p)
+		}
+	})
+}
+
+func (e *smallEnv) BulkHeld(p *machine.Peer) int { return e.queued[p] }
+
+// SendExcerpt has a peer take an answer's excerpts in the time in which it would take it whole.
+func (e *smallEnv) SendExcerpt(p *machine.Peer, x wire.Excerpt) {
+	if x.Last() {
+		e.bench.Send(p, x.Answer)
+	}
+	if p == e.quick {
+		return
+	}
+	size, took := len(x.Bytes), takeTime
+	e.queued[p] += size
+	e.held += size
+	e.most = max(e.most, e.held)
+	if p == e.brisk {
+		took = quickTime / 20
+	}
+	wait := max(e.freeAt[p].Sub(e.now), 0) + took*time.Duration(size)/time.Duration(x.Size)
+	e.freeAt[p] = e.now.Add(wait)
+	e.After(wait, func() {
+		e.queued[p] -= size
+		e.held -= size
+		if e.taken != nil && x.Last() {
 			e.taken(p)
 		}
 	})
@@ -91,7 +120,6 @@ func TestASlowHerdLeavesRoomForAQuickPeer(t *testing.T) {
 	}
 }
 
-// The Env ends such peers only if they take the room for quick ones too.
 func TestPeersThatNeverReadDoNotKeepAllRoomFromASlowOne(t *testing.T) {
 	const requests = 3
 	e := newSmallEnv()
@@ -103,5 +131,24 @@ func TestPeersThatNeverReadDoNotKeepAllRoomFromASlowOne(t *testing.T) {
 	}
 	if got := e.answers(slow); got != requests {
 		t.Errorf("it got %d answers of %d", got, requests)
+	}
+}
+
+// Through its reserve it would need several round trips for each.
+func TestASlowHerdLeavesAQuickPeerRoomForWholeAnswers(t *testing.T) {
+	e := newSmallEnv()
+	e.taken = func(p *machine.Peer) {
+		if p != e.brisk {
+			e.ask(p, 1, true)
+		}
+	}
+	for host := range smallRoomBytes / 2 / blockBytes * 5 / 4 {
+		e.ask(peerAt(host), 1, true)
+	}
+	e.run(3*takeTime + takeTime/4)
+	e.brisk = peerAt(255)
+	const blocks = 30
+	if got := e.follow(e.brisk, blocks, time.Second); got != blocks || !e.freeAt[e.brisk].IsZero() {
+		t.Errorf("it got %d blocks of %d, and its last excerpt at %v", got, blocks, e.freeAt[e.brisk])
 	}
 }

@@ -127,7 +127,7 @@ func (b *bench) ReadHeaders(_ chain.Ref, _ uint64, _ int, done func([]*chain.Hea
 	b.After(0, func() { done(nil) })
 }
 
-func (b *bench) ReadChunk(_ uint64, _ proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+func (b *bench) ReadChunk(_ uint64, _ proof.Prefix, _ int, done func(chain.Ref, *proof.Chunk)) {
 	b.After(0, func() { done(chain.Ref{}, nil) })
 }
 

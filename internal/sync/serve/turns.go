@@ -1,7 +1,7 @@
 package serve
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,16 +16,10 @@ const (
 	// Once all streams together have totalStreamBytes, only empty ones are filled.
 	streamBytes      = 2 << 20
 	totalStreamBytes = 16 << 20
-	// History waits while streams hold herdBytes, even if the Env has room for more. An answer
-	// older than herdTimeout does not count, so peers that never read must fill all of that
-	// room to stop the service. The Env then ends some of them.
+	// No more history is held whole while streams hold herdBytes, even if the Env has room for it.
+	// An answer older than herdTimeout does not count, so peers that never read cannot stop the service.
 	herdBytes   = 64 << 20
 	herdTimeout = 5 * time.Second
-	// The last quickBytes of the Env's room are for peers that took their last answer within
-	// quickTime, or have had none. A slow herd then does not hold a quick peer to its own pace.
-	// Slow peers still get an answer in each herdTimeout, or some that never read could keep all other room.
-	quickBytes = 8 << 20
-	quickTime  = 2 * time.Second
 	// The transport does not say when it has drained a stream, so it is polled:
 	// quickly at first, and less often while nothing moves.
 	pumpTick    = 10 * time.Millisecond
@@ -43,15 +37,19 @@ const (
 func (s *Server) pump() {
 	now := s.env.Now()
 	for s.reading.haveRoom(ofTip, s.config.Cores) {
-		c := s.next(now)
+		c, whole := s.next(now)
 		if c == nil {
 			break
 		}
 		s.pace.tick = pumpTick
-		s.start(c, s.dequeue(c, 0))
+		if c.begun != nil {
+			s.resume(c, whole)
+		} else {
+			s.start(c, s.dequeue(c, 0), whole)
+		}
 	}
 	s.turnAway(now)
-	if s.timer == nil && slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.queue) > 0 }) {
+	if s.timer == nil && slices.ContainsFunc(s.clients, func(c *client) bool { return c.head() != nil }) {
 		s.pace.tick = min(max(s.pace.tick*5/4, pumpTick), maxPumpTick)
 		s.timer = s.env.After(s.pace.tick, func() {
 			s.timer = nil
@@ -60,10 +58,11 @@ func (s *Server) pump() {
 	}
 }
 
-// next picks, from the group that has had least, the peer that has waited longest.
-func (s *Server) next(now time.Time) *client {
+// next picks, from the group that has had least, the peer that has waited longest. It says
+// whether that peer's answer can be held whole.
+func (s *Server) next(now time.Time) (best *client, whole bool) {
 	if !s.pace.allows(now, s.config.UploadBytesPerSec) {
-		return nil
+		return nil, false
 	}
 	yielding := s.pace.yielding(now, s.chain.Head(), s.chain.Best())
 	total, fresh := 0, 0
@@ -80,23 +79,13 @@ func (s *Server) next(now time.Time) *client {
 			fresh += c.unsent
 		}
 	}
-	// Defence: a herd waits for its answers, and is not dropped.
-	yielding = yielding || fresh >= herdBytes
 	full, room := s.uplinkFull(), s.room()
-	// Defence: an answer is begun only if there is room for it.
-	if room < 0 {
-		return nil
-	}
-	var best *client
 	for _, c := range s.clients {
-		if len(c.queue) == 0 || s.awaits(c.queue[0], now) || (full && s.isRecent(c.queue[0])) {
+		j := c.head()
+		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.isRecent(j)))) {
 			continue
 		}
-		// Defence: a slow herd leaves room for quick peers.
-		if c.slow && room < quickBytes && now.Sub(s.slowAt) < herdTimeout {
-			continue
-		}
-		class := s.classOf(c.queue[0])
+		class := s.classOf(j)
 		// Defence: history waits for a new block.
 		if (yielding && class != ofTip) || !s.reading.haveRoom(class, s.config.Cores) {
 			continue
@@ -108,27 +97,35 @@ func (s *Server) next(now time.Time) *client {
 		}
 		held := c.unsent + len(c.reading)*wire.MaxAnswerBytes
 		// Defence: a peer that never reads is read no more answers.
-		if held > 0 && (held >= streamBytes || total >= totalStreamBytes) {
+		behind := held > 0 && (held >= streamBytes || total >= totalStreamBytes)
+		// Defence: a herd waits for its answers, and is not dropped.
+		herded := fresh >= herdBytes && class != ofTip
+		fitsWhole := !behind && !herded && room.holdsWhole(c)
+		// Defence: every peer has a reserve for its answers.
+		if !fitsWhole && !s.reserveIsFree(c, room) {
 			continue
 		}
 		// A group cannot save up turns while it asks for nothing.
 		c.group.bytes = max(c.group.bytes, s.turn)
 		if best == nil || c.group.bytes < best.group.bytes || (c.group.bytes == best.group.bytes && c.served < best.served) {
-			best = c
+			best, whole = c, fitsWhole
 		}
 	}
-	return best
+	return best, whole
 }
 
-// room is the bytes that the Env would have left for answers if one more were begun, and
-// it and all that are being read were of the greatest size.
-func (s *Server) room() int {
-	link := s.env.Link()
-	if link.BulkLimit == 0 {
-		return math.MaxInt
+// head is the job that the peer's next turn is for, if there is one.
+func (c *client) head() *job {
+	switch {
+	// An answer that may turn out to be sent in excerpts needs the stream to itself.
+	case len(c.reading) > 0 && (c.begun != nil || !c.reading[0].whole):
+		return nil
+	case c.begun != nil:
+		return c.begun
+	case len(c.queue) > 0:
+		return c.queue[0]
 	}
-	begun := 1 + s.reading[ofTip] + s.reading[ofHistory] + s.reading[ofState]
-	return link.BulkLimit - link.BulkHeld - begun*wire.KindPayloads.Spec().MaxBytes
+	return nil
 }
 
 // awaits reports that a request is for a block that will be here in a moment.
@@ -147,12 +144,13 @@ func (s *Server) classOf(j *job) class {
 	return ofHistory
 }
 
-func (s *Server) start(c *client, j *job) {
+func (s *Server) takeTurn(c *client) {
 	s.turn = c.group.bytes
 	c.served = s.counters.Answers + 1
-	if c.slow {
-		s.slowAt = s.env.Now()
-	}
+}
+
+func (s *Server) start(c *client, j *job, whole bool) {
+	s.takeTurn(c)
 	if m, ok := j.request.(*wire.GetPayloads); ok && s.refer(c, m) {
 		c.group.bytes += jobBytes
 		// Defence: referrals are rate-limited.
@@ -164,14 +162,18 @@ func (s *Server) start(c *client, j *job) {
 		s.refuse(c, j.id, wire.Busy)
 		return
 	}
+	s.beginReading(c, j, whole)
+}
+
+func (s *Server) beginReading(c *client, j *job, whole bool) {
 	// The size is not known until the data is read, so the most is charged now.
 	// Defence: each seek is charged for.
 	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
 	s.pace.upload.Spend(wire.MaxAnswerBytes)
 	c.reading = append(c.reading, j)
-	j.class, j.readAt = s.classOf(j), s.env.Now()
+	j.class, j.readAt, j.whole = s.classOf(j), s.env.Now(), whole
 	s.reading[j.class]++
-	s.read(j.request, func(answer wire.Message) { s.finish(c, j, answer) })
+	s.read(j, func(answer wire.Message) { s.finish(c, j, answer) })
 }
 
 // seeks counts the places on disk that a request can touch. Each is charged for,
@@ -189,8 +191,8 @@ func seeks(request wire.Message) uint64 {
 }
 
 // read passes done the answer to a request, or nil if the data is not held.
-func (s *Server) read(request wire.Message, done func(wire.Message)) {
-	switch m := request.(type) {
+func (s *Server) read(j *job, done func(wire.Message)) {
+	switch m := j.request.(type) {
 	case *wire.GetHeaders:
 		s.chain.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
 			if len(headers) == 0 || headers[0].Height == 0 || missesTip(m, headers) {
@@ -215,7 +217,7 @@ func (s *Server) read(request wire.Message, done func(wire.Message)) {
 			s.env.Do(job, func() { done(answer) })
 		})
 	case *wire.GetSnapshot:
-		s.chain.ReadChunk(m.MinHeight, prefixOf(m), func(at chain.Ref, chunk *proof.Chunk) {
+		s.chain.ReadChunk(m.MinHeight, prefixOf(m), s.chunkBytes(j), func(at chain.Ref, chunk *proof.Chunk) {
 			if chunk == nil {
 				done(nil)
 				return
@@ -250,18 +252,20 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	}
 	switch {
 	case c.gone:
+	case j == c.begun:
+		sent = s.sendRest(c, answer)
+	case j.partial.size > 0: // it was withdrawn meanwhile
 	case answer == nil:
 		s.refuse(c, j.id, wire.NotHeld)
 	case j.cancelled:
 		s.refuse(c, j.id, wire.Cancelled)
 	default:
-		sent = size
 		s.counters.Answers++
-		s.counters.BytesSent += uint64(size)
-		c.unsent += size
-		c.answeredAt, c.slow = s.env.Now(), false
-		s.env.Send(c.peer, answer)
+		j.partial.slow, c.answeredAt, c.slow = c.slow, s.env.Now(), false
+		sent = s.send(c, j, answer, size)
 	}
+	s.counters.BytesSent += uint64(sent)
+	c.unsent += sent
 	now, work := s.env.Now(), max(size, plainBytes(answer))
 	// Defence: a chunk of state is charged for its time.
 	if j.class == ofState {
@@ -273,6 +277,6 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	// Defence: seeks that yield nothing are rate-limited.
 	s.waste.charge(now, c.peer, jobBytes*int(seeks(j.request))-size)
 	c.group.bytes = c.group.bytes + uint64(work) - wire.MaxAnswerBytes
-	s.pace.upload.Refund(float64(wire.MaxAnswerBytes - size))
+	s.pace.upload.Refund(float64(wire.MaxAnswerBytes - cmp.Or(sent, size)))
 	s.pump()
 }

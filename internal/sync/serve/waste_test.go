@@ -59,7 +59,7 @@ func TestAnswersThatAreReadAndNotTakenAreRateLimitedAndOthersAreNot(t *testing.T
 // stuckState never finishes reading a chunk.
 type stuckState struct{ *bench }
 
-func (stuckState) ReadChunk(uint64, proof.Prefix, func(chain.Ref, *proof.Chunk)) {}
+func (stuckState) ReadChunk(uint64, proof.Prefix, int, func(chain.Ref, *proof.Chunk)) {}
 
 func TestHistoryNeverTakesTheLastReaderFromTheTip(t *testing.T) {
 	b := newBench(Config{})
@@ -106,7 +106,7 @@ type slowState struct {
 	busy time.Duration
 }
 
-func (s *slowState) ReadChunk(_ uint64, _ proof.Prefix, done func(chain.Ref, *proof.Chunk)) {
+func (s *slowState) ReadChunk(_ uint64, _ proof.Prefix, _ int, done func(chain.Ref, *proof.Chunk)) {
 	s.busy += time.Second / 2
 	s.After(time.Second/2, func() { done(chain.Ref{}, &proof.Chunk{}) })
 }
