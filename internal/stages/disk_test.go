@@ -33,7 +33,7 @@ func TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault(t *testing.T) {
 			n := start(t, w, stages.Config{})
 			n.push(w.grow(w.genesis, 3).after(0)...)
 			n.stop()
-			if err := damage(n.fs); err != nil {
+			if err := errors.Join(damage(n.fs), n.fs.Remove("state/checkpoint.spare")); err != nil {
 				t.Fatal(err)
 			}
 			var log bytes.Buffer

@@ -141,6 +141,9 @@ func TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost(t *testing.T) {
 	for _, harm := range []string{"a flipped bit", "a zeroed stretch", "a zeroed end"} {
 		n, from, tip := pruned(t, 300)
 		n.stop()
+		if err := n.fs.Remove("state/checkpoint.spare"); err != nil {
+			t.Fatal(err)
+		}
 		data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("state/checkpoint")
 		switch harm {
 		case "a flipped bit":

@@ -20,7 +20,7 @@ import (
 // until the directory has been emptied.
 const incomingDir = "incoming"
 
-const incomingDamaged = "an unfinished snapshot of the state is damaged, and will be fetched again if it is needed; check the disk"
+const incomingDamaged = "an unfinished snapshot of the state is damaged, and its sound parts will be copied if it is needed; check the disk"
 
 func (d *OnDisk) incomingPath() string { return d.options.FS.PathJoin(d.options.Dir, incomingDir) }
 
@@ -93,6 +93,7 @@ func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chai
 	d.swap.Lock()
 	defer d.swap.Unlock()
 	d.closed = true
+	d.closeRemains()
 	if err := d.Store().Close(); err != nil {
 		return err
 	}
@@ -110,10 +111,13 @@ func (d *OnDisk) resumePromotion() error {
 	}
 	o := d.options
 	o.Dir = d.incomingPath()
+	if _, err := d.mendCheckpoint(o.Dir); err != nil {
+		return err
+	}
 	store, err := state.Open(o)
 	if errors.Is(err, state.ErrCorrupt) {
 		d.report(incomingDamaged, err)
-		return d.removeIncoming()
+		return nil // KeepAside sets it aside, or DropIncoming deletes it
 	} else if err != nil {
 		return err
 	}
@@ -141,6 +145,9 @@ func (d *OnDisk) promote() error {
 		return err
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
+		if name == remainsDir {
+			continue
+		}
 		if err := vfs.LinkOrCopy(files, files.PathJoin(d.incomingPath(), name), files.PathJoin(dir, name)); err != nil {
 			return err
 		}
@@ -165,7 +172,7 @@ func (d *OnDisk) hasIncoming() (bool, error) {
 }
 
 // removeIncoming deletes the directory. Whatever part of it a crash leaves is
-// either still whole, or fails to open and is deleted then.
+// either still whole, or fails to open and is treated as damaged.
 func (d *OnDisk) removeIncoming() error {
 	if exists, err := d.hasIncoming(); !exists {
 		return err

@@ -16,7 +16,8 @@ type OnDisk struct {
 	options state.Options
 	store   atomic.Pointer[state.Store] // replaced by Reset
 	damage  error                       // for which OpenState emptied the state
-	remains *state.Remains              // nil unless those in remainsDir are open
+	mended  error                       // see MendedAtOpen
+	remains *state.Remains              // nil unless those in a remainsDir are open
 	// remainsBytes is the size of the state that they were, once they have been opened.
 	remainsBytes int64
 	// snapshotDamaged says that the next reset is for damage, and not because a snapshot is unwanted.
@@ -35,7 +36,11 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	if err := d.resumePromotion(); err != nil {
 		return d, err
 	}
-	err := d.open()
+	var err error
+	if d.mended, err = d.mendCheckpoint(o.Dir); err != nil {
+		return d, err
+	}
+	err = d.open()
 	if !errors.Is(err, state.ErrCorrupt) {
 		return d, err
 	}
@@ -48,6 +53,15 @@ func (d *OnDisk) report(damage string, err error) {
 	if d.options.Log != nil {
 		d.options.Log.Error(damage, "err", err)
 	}
+}
+
+// mendCheckpoint is state.MendCheckpoint, and reports the damage.
+func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {
+	damage, err = state.MendCheckpoint(d.options.FS, dir)
+	if damage != nil {
+		d.report("a file of the state on disk was damaged, and has been written again from its copy; check the disk", damage)
+	}
+	return damage, err
 }
 
 func (d *OnDisk) open() error {
@@ -63,6 +77,9 @@ func (d *OnDisk) open() error {
 // DamageAtOpen is why OpenState emptied the state, or nil if it did not or if
 // the state has been Reset since.
 func (d *OnDisk) DamageAtOpen() error { return d.damage }
+
+// MendedAtOpen is the damage that OpenState has mended without any loss, or nil.
+func (d *OnDisk) MendedAtOpen() error { return d.mended }
 
 // Store is the store in use, until the next Reset or snapshot.
 func (d *OnDisk) Store() *state.Store { return d.store.Load() }

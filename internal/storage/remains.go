@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// remainsDir is inside the state's directory. It holds the files of a damaged
-	// state until its sound parts have been copied. Nothing depends on it, so a crash
-	// may leave any part of it.
+	// remainsDir is inside the directory of the state, or of an incoming one. It holds its files,
+	// if they were damaged, until their sound parts have been copied. Nothing depends on it, so a
+	// crash may leave any part of it.
 	remainsDir = "damaged"
 	// salvageReserveBytes of disk, or the state's size if that is less, must be free
 	// for the copy to go on. That is far more than is written between two checks, so
@@ -22,7 +22,14 @@ const (
 	keepReserveShare = 4
 )
 
-func (d *OnDisk) remainsPath() string { return d.options.FS.PathJoin(d.options.Dir, remainsDir) }
+// remainsPaths lists where there may be remains for the store in use, the best first.
+func (d *OnDisk) remainsPaths() []string {
+	paths := []string{d.options.FS.PathJoin(d.options.Dir, remainsDir)}
+	if d.incoming {
+		paths = append(paths, d.options.FS.PathJoin(d.incomingPath(), remainsDir))
+	}
+	return paths
+}
 
 // noteDamage passes on an error from the store in use.
 func (d *OnDisk) noteDamage(err error) error {
@@ -33,20 +40,25 @@ func (d *OnDisk) noteDamage(err error) error {
 // setAside keeps the files of the closed store that is about to be emptied, if they may be of use.
 func (d *OnDisk) setAside() (err error) {
 	d.closeRemains()
+	files, dir := d.options.FS, d.current().Dir
+	aside := files.PathJoin(dir, remainsDir)
+	_, _ = d.mendCheckpoint(dir) // it may have been lost since the start; if this fails, less is kept
 	if d.snapshotDamaged {
-		err = state.SetSnapshotAside(d.options.FS, d.current().Dir, d.remainsPath())
+		err = state.SetSnapshotAside(files, dir, aside)
 	}
 	d.snapshotDamaged = false
-	if err != nil || d.incoming {
+	if err != nil {
 		return err
 	}
-	return state.SetAside(d.options.FS, d.options.Dir, d.remainsPath())
+	return state.SetAside(files, dir, aside)
 }
 
 // Remains implements State.
 func (d *OnDisk) Remains() *state.Remains {
-	if d.remains == nil {
-		d.remains, _ = state.OpenRemains(d.options.FS, d.remainsPath()) // if not, peers have it all
+	for _, path := range d.remainsPaths() {
+		if d.remains == nil {
+			d.remains, _ = state.OpenRemains(d.options.FS, path) // if not, peers have it all
+		}
 	}
 	if d.remains == nil {
 		return nil
@@ -75,7 +87,16 @@ func (d *OnDisk) KeepRemains() (bool, error) {
 // DropRemains implements State.
 func (d *OnDisk) DropRemains() error {
 	d.closeRemains()
-	_, err := d.options.FS.Stat(d.remainsPath())
+	for _, path := range d.remainsPaths() {
+		if err := d.removeRemains(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *OnDisk) removeRemains(path string) error {
+	_, err := d.options.FS.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -84,10 +105,10 @@ func (d *OnDisk) DropRemains() error {
 			return err
 		}
 	}
-	if err := d.options.FS.RemoveAll(d.remainsPath()); err != nil {
+	if err := d.options.FS.RemoveAll(path); err != nil {
 		return err
 	}
-	return durable.SyncDir(d.options.FS, d.options.Dir)
+	return durable.SyncDir(d.options.FS, d.options.FS.PathDir(path))
 }
 
 func (d *OnDisk) closeRemains() {

@@ -28,6 +28,7 @@ type Report struct {
 	Faults uint64 `json:"faults"`
 
 	verdicts []chain.Ref // the invalid blocks
+	mended   bool        // all the state's damage is mended by opening it
 }
 
 // Sound reports whether nothing is damaged.
@@ -93,6 +94,8 @@ func (d *Data) Check(ctx context.Context) (r Report, err error) {
 	r.DamagedState = errors.Is(err, state.ErrCorrupt) || errors.Is(err, proof.ErrUnproved)
 	if r.DamagedState {
 		err = nil
+	} else if d.state.MendedAtOpen() != nil {
+		r.DamagedState, r.mended = true, true
 	}
 	return r, err
 }
@@ -195,7 +198,7 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 // if it has pruned them, from its sound parts and its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.
 func (d *Data) Repair(r Report) error {
-	if r.DamagedState {
+	if r.DamagedState && !r.mended {
 		if err := d.state.Reset(); err != nil {
 			return err
 		}

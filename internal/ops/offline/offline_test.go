@@ -219,6 +219,19 @@ func TestCheckReportsAStateThatCouldNotBeOpened(t *testing.T) {
 	}
 }
 
+func TestARepairKeepsAStateThatHasLostOnlyItsCheckpoint(t *testing.T) {
+	d, head, _ := synced(t)
+	must(t, d.Close())
+	must(t, d.FS.Remove("state/checkpoint"))
+	d = open(t, d.FS)
+	report, err := d.Check(t.Context())
+	must(t, err)
+	must(t, d.Repair(report))
+	if d.state.Head() != head {
+		t.Fatalf("the state is at %s", d.state.Head())
+	}
+}
+
 // FuzzImport checks that no file leads anywhere but along the signed chain.
 func FuzzImport(f *testing.F) {
 	from, _, file := synced(f)

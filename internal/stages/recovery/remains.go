@@ -105,9 +105,13 @@ func (s *search) useRemains(p *point) error {
 	if remains == nil {
 		return s.state.DropRemains()
 	}
-	at := s.salvageBlock(remains, start.Imported.Lowest)
+	lowest := start.Imported.Lowest
+	if s.skippedFrom != nil {
+		lowest = max(lowest, *s.skippedFrom+1)
+	}
+	at := s.salvageBlock(remains, lowest)
 	if unfinished, ok := remains.Snapshot(); ok {
-		at = s.lowestBlock(unfinished, start.Imported.Lowest)
+		at = s.lowestBlock(unfinished, lowest)
 		start.SalvageSnapshot = &unfinished
 	}
 	switch {

@@ -18,13 +18,14 @@ import (
 
 // The checkpoint file is the only thing that says what the logs mean. It holds
 // a header record, then the pages that were in memory, parents first. It is
-// replaced by a rename, after everything that it refers to is durable.
+// replaced by a rename, after everything that it refers to is durable. A second
+// file has the same bytes; see spare.go.
 //
 // The header is the root of the chain of checksums: it has the salt of the rest
 // of the file, and the length and salt of every segment.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = "tessel/state\x05"
+	checkpointFormat = "tessel/state\x06"
 	// headerSalt is the only salt that a reader knows without being told.
 	headerSalt salt = 0
 )
@@ -88,27 +89,37 @@ func decodeCheckpoint(b []byte) (_ *checkpoint, pages salt, _ error) {
 	return c, pages, nil
 }
 
-// save replaces the checkpoint file and returns its size.
+// save replaces the checkpoint file and its spare, and returns the size of each.
 func (c *checkpoint) save(fs vfs.FS, dir string) (size int64, err error) {
-	path := fs.PathJoin(dir, checkpointName)
-	err = durable.Replace(fs, path+".new", path, func(file vfs.File) error {
-		w, pages := checkpointWriter{file: file, salt: headerSalt}, newSalt()
-		w.out.begin()
-		w.out.b = c.appendHeader(w.out.b, pages)
-		w.out.end()
-		w.flush()
-		w.salt = pages
-		w.pages(&c.root)
-		w.flush()
-		size = int64(w.offset)
-		// This sync of the directory is for new segments, which must be there
-		// whenever the new checkpoint is.
-		return errors.Join(w.err, file.Sync(), durable.SyncDir(fs, dir))
+	path, sparePath := fs.PathJoin(dir, checkpointName), fs.PathJoin(dir, spareName)
+	pages := newSalt()
+	err = durable.Replace(fs, sparePath+draftSuffix, sparePath, func(spare vfs.File) error {
+		if _, err := c.write(spare, pages); err != nil {
+			return err
+		}
+		return durable.Replace(fs, path+draftSuffix, path, func(file vfs.File) (err error) {
+			size, err = c.write(file, pages)
+			// This sync of the directory is for new segments, which must be there
+			// whenever the new checkpoint is.
+			return errors.Join(err, file.Sync(), spare.Sync(), durable.SyncDir(fs, dir))
+		})
 	})
 	if err == nil {
 		err = durable.SyncDir(fs, dir)
 	}
 	return size, err
+}
+
+func (c *checkpoint) write(file vfs.File, pages salt) (size int64, err error) {
+	w := checkpointWriter{file: file, salt: headerSalt}
+	w.out.begin()
+	w.out.b = c.appendHeader(w.out.b, pages)
+	w.out.end()
+	w.flush()
+	w.salt = pages
+	w.pages(&c.root)
+	w.flush()
+	return int64(w.offset), w.err
 }
 
 type checkpointWriter struct {
@@ -147,7 +158,10 @@ func (w *checkpointWriter) flush() {
 
 // openCheckpoint reads the header, and returns a reader of the pages, whose file the caller closes.
 func openCheckpoint(fs vfs.FS, dir string) (*checkpointReader, *checkpoint, error) {
-	path := fs.PathJoin(dir, checkpointName)
+	return openCheckpointFile(fs, fs.PathJoin(dir, checkpointName))
+}
+
+func openCheckpointFile(fs vfs.FS, path string) (*checkpointReader, *checkpoint, error) {
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil, corrupt("%s is missing", path)

@@ -11,44 +11,54 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// SetAside gives the files of a damaged state, which is not open, second names in
-// another directory, in place of whatever was there. They then outlive a Reset. It
-// does nothing unless the checkpoint's header can be read and is of a whole state.
+// SetAside moves the files of a damaged state, which is not open, to another directory, in place
+// of whatever was there. The state must then be Reset. It does nothing unless the checkpoint's
+// header can be read and is of a whole state.
 func SetAside(fs vfs.FS, dir, aside string) error {
-	c := headerOf(fs, dir)
+	c, _ := headerOf(fs, dir)
 	if c == nil || c.importing != nil || c.block.Height == 0 {
 		return nil
 	}
-	return c.linkFiles(fs, dir, aside)
+	return c.moveFiles(fs, dir, aside)
 }
 
 // SetSnapshotAside is SetAside for a damaged snapshot that was never finished. It does not
 // replace the remains of a whole state, which can be proved.
 func SetSnapshotAside(fs vfs.FS, dir, aside string) error {
-	c, there := headerOf(fs, dir), headerOf(fs, aside)
+	c, _ := headerOf(fs, dir)
+	there, _ := headerOf(fs, aside)
 	if c == nil || c.importing == nil || (there != nil && there.importing == nil) {
 		return nil
 	}
-	return c.linkFiles(fs, dir, aside)
+	return c.moveFiles(fs, dir, aside)
 }
 
-// headerOf is a directory's checkpoint without its pages, or nil if that cannot be read.
-func headerOf(fs vfs.FS, dir string) *checkpoint {
+// headerOf is a directory's checkpoint without its pages, and their salt. It is nil if it cannot be read.
+func headerOf(fs vfs.FS, dir string) (*checkpoint, salt) {
 	r, c, err := openCheckpoint(fs, dir)
-	if err == nil {
-		_ = r.file.Close() // it was only read
+	if err != nil {
+		return nil, 0
 	}
-	return c
+	_ = r.file.Close() // it was only read
+	return c, r.salt
 }
 
-func (c *checkpoint) linkFiles(fs vfs.FS, dir, aside string) error {
-	if err := fs.RemoveAll(aside); err != nil {
-		return err
+// moveFiles leaves the checkpoint in both directories. So after a crash the state is
+// still found damaged, and the move goes on where it had stopped.
+func (c *checkpoint) moveFiles(fs vfs.FS, dir, aside string) error {
+	_, ours := headerOf(fs, dir)
+	if _, there := headerOf(fs, aside); there != ours {
+		if err := errors.Join(fs.RemoveAll(aside), fs.MkdirAll(aside, 0o755)); err != nil {
+			return err
+		}
+		if vfs.LinkOrCopy(fs, fs.PathJoin(dir, checkpointName), fs.PathJoin(aside, checkpointName)) != nil {
+			return fs.RemoveAll(aside) // the disk is full, and needs the room of the segments
+		}
+		if err := errors.Join(durable.SyncDir(fs, aside), durable.SyncDir(fs, dir)); err != nil {
+			return err
+		}
 	}
-	if err := fs.MkdirAll(aside, 0o755); err != nil {
-		return err
-	}
-	names := []string{checkpointName}
+	var names []string
 	for _, r := range c.tree {
 		names = append(names, segmentName(r.start, treeSuffix))
 	}
@@ -56,8 +66,11 @@ func (c *checkpoint) linkFiles(fs vfs.FS, dir, aside string) error {
 		names = append(names, segmentName(r.start, undoSuffix))
 	}
 	for _, name := range names {
-		// A file that is missing, or cannot be linked, is only more damage.
-		_ = fs.Link(fs.PathJoin(dir, name), fs.PathJoin(aside, name))
+		// A link comes first, as not every file system makes a rename between directories atomic.
+		from, to := fs.PathJoin(dir, name), fs.PathJoin(aside, name)
+		if fs.Link(from, to) != nil {
+			_ = fs.Rename(from, to) // a file that is missing is only more damage
+		}
 	}
 	return errors.Join(durable.SyncDir(fs, aside), durable.SyncDir(fs, dir))
 }

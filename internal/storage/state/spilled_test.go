@@ -214,7 +214,7 @@ func TestWindowsGrowWithTheStateAndShrinkToFitTheDisk(t *testing.T) {
 		s, err := Open(Options{FS: smallDisk{vfs.NewMem(), freeBytes}, Dir: "state", MemoryBytes: 1 << 30, Inline: true})
 		must(t, err)
 		s.versions.head.block.Height, s.versions.head.liveBytes = height, int64(height*blockBytes)
-		s.checkpointer.savedBytes.Store(int64(settledDisk * float64(s.versions.head.liveBytes))) // stands for all its files
+		s.checkpointer.savedBytes.Store(int64(settledDisk * float64(s.versions.head.liveBytes) / 2)) // with its spare, it stands for all the files
 		s.writer.builder.growthBytes.Store(growthBytes)
 		return s.Plan(goal)
 	}

@@ -247,7 +247,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	undo, spill, saved := s.undo.diskBytes(), s.spillBytes.Load(), s.checkpointer.savedBytes.Load()
 	return Stats{
-		DiskBytes:     s.tree.diskBytes() + undo + spill + saved,
+		DiskBytes:     s.tree.diskBytes() + undo + spill + 2*saved,
 		UndoBytes:     undo,
 		SpillBytes:    spill,
 		LiveBytes:     s.versions.latest().liveBytes,

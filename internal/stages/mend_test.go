@@ -1,0 +1,157 @@
+package stages_test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/state"
+)
+
+func (n *node) flip(path string, at func(size int) int) {
+	data, err := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	data[at(len(data))] ^= 1
+	n.damaged = true
+}
+
+func (n *node) remove(path string) {
+	if err := n.fs.Remove(path); err != nil {
+		n.t.Fatal(err)
+	}
+	n.damaged = true
+}
+
+func TestALostOrDamagedCheckpointFileIsReportedAndCostsNothing(t *testing.T) {
+	t.Parallel()
+	n, _, tip := pruned(t, 30)
+	for name, harm := range map[string]func(path string){
+		"lost":      n.remove,
+		"header":    func(path string) { n.flip(path, func(int) int { return 30 }) },
+		"last page": func(path string) { n.flip(path, func(size int) int { return size - 1 }) },
+	} {
+		for _, path := range []string{"state/checkpoint", "state/checkpoint.spare"} {
+			n.stop()
+			harm(path)
+			var log bytes.Buffer
+			d, err := storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: n.world.genesis.ref(), Log: slog.New(slog.NewTextHandler(&log, nil))})
+			if err = errors.Join(err, d.Close()); err != nil {
+				t.Fatal(err)
+			}
+			if d.Head() != tip.ref() || !strings.Contains(log.String(), "level=ERROR") || !strings.Contains(log.String(), path+" ") {
+				t.Fatalf("%s, %s: the state is at %s, and the log says %q", path, name, d.Head(), log.String())
+			}
+			n.mustBoot()
+			n.wantState(tip)
+		}
+	}
+}
+
+func TestACheckpointFileThatIsLostInUseDoesNotPreventASalvage(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 30)
+	keys := n.spoilValues(tip, 1)
+	n.remove("state/checkpoint")
+	n.wantRefused(keys)
+	n.certify(tip.at(35))
+	if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/8 {
+		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+}
+
+type withoutLinks struct{ vfs.FS }
+
+func (withoutLinks) Link(string, string) error { return errors.ErrUnsupported }
+
+func TestAStateIsSalvagedWithoutHardLinksThroughAnyPowerCut(t *testing.T) {
+	t.Parallel()
+	first, from, tip := pruned(t, 20)
+	first.stop()
+	keys := first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) (fetched int) {
+		n.fs, n.damaged = withoutLinks{n.fs}, true
+		n.mustBoot()
+		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		fetched = n.supply(from, tip, 40*time.Second)
+		n.wantState(tip)
+		return fetched
+	}
+	if fetched := finish(first); fetched > stateBytes(tip)/4 {
+		t.Fatalf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+	}
+	for i, c := range cuts {
+		// A cut that keeps some of what was not synced may keep only one half of a rename.
+		if fetched := finish(newNode(t, first.world, c.fs, first.config)); fetched > stateBytes(tip)/4 && i%3 != 1 {
+			t.Fatalf("after cut %d it fetched %d bytes of %d", i, fetched, stateBytes(tip))
+		}
+	}
+}
+
+func TestASnapshotThatIsFoundDamagedAtAStartKeepsItsSoundParts(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	w.ballast = 20
+	tip := w.grow(w.genesis, 90, everyTwoSeconds)
+	from := source(t, w, tip)
+	first := start(t, w, stages.Config{})
+	first.announce(tip.at(20))
+	first.certify(tip.at(15))
+	first.stop()
+	first.config.Checkpoint, first.firstBlock = tip.at(70).ref(), 70
+	first.mustBoot()
+	first.certify(tip.at(80))
+	first.pass(31 * time.Second)
+	for range 3 {
+		first.serveChunk(from)
+	}
+	first.stop()
+	first.cutShort(slices.Max(repairBugFiles(first, "state/incoming", ".tree")))
+
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged, n.firstBlock = true, 70
+		n.mustBoot()
+		n.certify(tip.at(85))
+		if fetched := n.supply(from, tip, 50*time.Second); fetched > stateBytes(tip)/2 {
+			t.Fatalf("it lacked a quarter, and fetched %d bytes of %d", fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+	finish(first)
+	if _, err := first.fs.Stat("state/incoming"); err == nil {
+		t.Error("the damaged snapshot still takes up the disk")
+	}
+	for i := 0; i < len(cuts); i += 2 {
+		finish(newNode(t, w, cuts[i].fs, first.config))
+	}
+}
+
+// cutShort takes a file's last byte.
+func (n *node) cutShort(path string) {
+	data, _ := n.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+	data = slices.Clone(data)
+	file, err := n.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	_, err = file.Write(data[:len(data)-1])
+	dir, _ := n.fs.OpenDir(n.fs.PathDir(path))
+	if err := errors.Join(err, file.Sync(), file.Close(), dir.Sync(), dir.Close()); err != nil {
+		n.t.Fatal(err)
+	}
+	n.damaged = true
+}

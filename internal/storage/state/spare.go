@@ -1,0 +1,81 @@
+package state
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/util/durable"
+)
+
+// Without the checkpoint no record of the logs can be found or proved, so it is kept twice.
+// Both files are replaced before any segment is removed, and a crash between the two
+// renames leaves two checkpoints of which either will do.
+const (
+	spareName   = "checkpoint.spare"
+	draftSuffix = ".new"
+)
+
+// MendCheckpoint writes the checkpoint again from its spare, or the spare from the checkpoint,
+// in a directory that is not open. It returns the damage that it has mended, if there was any.
+// If neither file is sound it changes nothing, and Open will say so.
+func MendCheckpoint(fs vfs.FS, dir string) (damage, err error) {
+	from, to := checkCheckpoint(fs, dir, checkpointName), checkCheckpoint(fs, dir, spareName)
+	if errors.Is(from.err, ErrCorrupt) {
+		from, to = to, from
+	}
+	if from.err != nil || (to.err == nil && to.pages == from.pages) {
+		return nil, nil
+	}
+	if !from.empty { // a crash may leave a new directory with one of the two
+		damage = to.err
+	}
+	return damage, copyDurably(fs, from.path, to.path)
+}
+
+// checkedFile is a checkpoint file that has been read to its end.
+type checkedFile struct {
+	path  string
+	pages salt // which tells one checkpoint from all others
+	empty bool
+	err   error
+}
+
+func checkCheckpoint(fs vfs.FS, dir, name string) checkedFile {
+	path := fs.PathJoin(dir, name)
+	r, c, err := openCheckpointFile(fs, path)
+	if err != nil {
+		return checkedFile{path: path, err: err}
+	}
+	defer r.file.Close()
+	return checkedFile{path, r.salt, c.block.Height == 0 && c.importing == nil, r.skipPages(&c.root)}
+}
+
+// skipPages checks the saved pages of a subtree, and keeps none.
+func (r *checkpointReader) skipPages(at *ref) error {
+	if !at.isSaved() {
+		return nil
+	}
+	b, err := r.next()
+	p := decodePage(b)
+	for i := 0; err == nil && i < len(p); i++ {
+		err = r.skipPages(&p[i])
+	}
+	return err
+}
+
+func copyDurably(fs vfs.FS, from, to string) error {
+	err := durable.Replace(fs, to+draftSuffix, to, func(draft vfs.File) error {
+		source, err := fs.Open(from)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(draft, source)
+		return errors.Join(err, source.Close(), draft.Sync())
+	})
+	if err != nil {
+		return writeFailed(err)
+	}
+	return durable.SyncDir(fs, fs.PathDir(to))
+}
