@@ -22,7 +22,11 @@ const (
 	// bucketOverheadBytes is a typical bucket's record without its entries,
 	// together with its ref.
 	bucketOverheadBytes = frameBytes + bucketHeaderBytes + groups*33 + refBytes
-	bucketHeaderBytes   = 8 + 4 + 1 + 1 + 1 + 1 // older record, size, count, deletions, groups present, groups of one key
+	// A header has bucketTag, the depth, the height, the older record, the size, the count,
+	// the deletions, the groups present, and the groups of one key.
+	bucketHeaderBytes = 1 + 1 + 4 + 8 + 4 + 1 + 1 + 1 + 1
+	// bucketTag tells a bucket's record from a page's, which begins with a depth of at least 1.
+	bucketTag = 0
 )
 
 // entry is a key and its value. In a patch or an undo record a nil value
@@ -74,6 +78,11 @@ func findEntry(run, key []byte) (value []byte, found bool) {
 // its hash, the length of its entries as a uvarint, and the entries. A record
 // that names an older one is a patch, and holds only what changed.
 type bucketHeader struct {
+	// Depth and height are only for a scan of a damaged state; see mender.go. The record has
+	// the writes of the blocks up to that height, which saturates, and of no later one above finality.
+	depth  uint8
+	height uint32
+
 	older       address
 	size, count int // of the whole bucket's entries
 	deletions   int // an upper bound on those in this patch and the older ones
@@ -82,12 +91,16 @@ type bucketHeader struct {
 }
 
 func (h bucketHeader) append(b []byte) []byte {
+	b = le.AppendUint32(append(b, bucketTag, h.depth), h.height)
 	b = le.AppendUint32(le.AppendUint64(b, uint64(h.older)), uint32(h.size))
 	return append(b, byte(h.count), byte(h.deletions), h.present, h.alone)
 }
 
 func cutBucketHeader(b []byte) (h bucketHeader, rest []byte) {
-	return bucketHeader{address(le.Uint64(b)), int(le.Uint32(b[8:])), int(b[12]), int(b[13]), b[14], b[15]}, b[bucketHeaderBytes:]
+	return bucketHeader{
+		depth: b[1], height: le.Uint32(b[2:]), older: address(le.Uint64(b[6:])), size: int(le.Uint32(b[14:])),
+		count: int(b[18]), deletions: int(b[19]), present: b[20], alone: b[21],
+	}, b[bucketHeaderBytes:]
 }
 
 func cutGroup(b []byte) (hash *chain.Hash, run, rest []byte) {

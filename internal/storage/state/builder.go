@@ -58,6 +58,7 @@ func (b *builder) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, 
 	window, handles := newWindow(diffs, counts, b.disk.workers)
 	u := b.newUpdate(v, len(handles)+int(cleanBytes/movedBytesPerWrite))
 	u.window, u.keepUndo = window, keepUndo
+	u.height += uint64(len(diffs))
 	diffBytes := int64(window.bytes)
 	u.clean(v, b.affordable(cleanBytes, diffBytes))
 	u.writeBytes = (1 - gatheringShare) * float64(u.window.bytes) / float64(max(len(handles), 1))
@@ -70,7 +71,8 @@ func (b *builder) pass(v *version, diffs [][]byte, counts []int, keepUndo bool, 
 
 // newUpdate prepares an update of a version that copies as many pages as so many writes do.
 func (b *builder) newUpdate(v *version, writes int) *update {
-	return &update{disk: b.disk, window: new(window), totals: new(totals), writes: writes, resident: b.memory.residencyAfter(v, writes), cold: b.memory.isCold(v)}
+	return &update{disk: b.disk, window: new(window), totals: new(totals), writes: writes, height: v.block.Height,
+		resident: b.memory.residencyAfter(v, writes), cold: b.memory.isCold(v)}
 }
 
 // sweep prepares the update to read about so many bytes of a tree, besides what
@@ -117,7 +119,7 @@ func (b *builder) rewound(v *version, height uint64) (*version, error) {
 	}
 	undoBytes := int64(v.undoEnd - mark.from)
 	u := b.newUpdate(v, int(undoBytes/undoneBytesPerWrite))
-	u.rewindFrom, u.rewindTo = &v.root, &mark
+	u.rewindFrom, u.rewindTo, u.height = &v.root, &mark, height
 	// Undoing a write reads a bucket, which is many times its undo record.
 	u.sweep(max(v.liveBytes, undoBytes), 16*undoBytes)
 	next, _, err := b.derive(v, u, nil)

@@ -278,7 +278,7 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 	stays := r.old.records > 0 && !d.epoch.below(t.cleanBelow)
 	// Reading a bucket takes time in the square of the entries in its patches.
 	patchable := stays && deletions <= t.limits.bucketEntries
-	h := bucketHeader{size: r.size, count: r.count}
+	h := bucketHeader{depth: uint8(at.depth), height: uint32(min(t.height, math.MaxUint32)), size: r.size, count: r.count}
 	switch {
 	case stays && patchBytes == 0:
 	case r.count == 0:

@@ -25,7 +25,8 @@ type update struct {
 	*disk
 	window   *window
 	resident residency
-	writes   int // the update's size: the number of writes that would copy as many pages
+	writes   int    // the update's size: the number of writes that would copy as many pages
+	height   uint64 // see bucketHeader
 
 	cold       bool   // see memoryBudget.isCold
 	keepUndo   bool   // write undo records
