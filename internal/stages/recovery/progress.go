@@ -10,10 +10,11 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// The progress on disk was saved under the checkpoint of an earlier start. Three rules
+// The progress on disk was saved under the checkpoint of an earlier start. Four rules
 // fit it to the present one:
 //
 //   - a state that was, or is being, fetched under a checkpoint keeps that one if none is given;
+//   - a state that was replayed from block 0 keeps none, whatever the store says;
 //   - what only a replaced checkpoint made final is forgotten, with any snapshot of it,
 //     as far down as the head has not been built on it;
 //   - a directory on which nothing is built begins at the present checkpoint, or at block 0.
@@ -37,13 +38,20 @@ func ReadProgress(store storage.Store, st storage.State, genesis chain.Hash, che
 		f.Final = []blockstore.Run{f.firstRun()}
 		return f.Progress, checkpoint != chain.Ref{}, nil
 	}
-	if st.Head().Height > 0 && !f.importing() {
+	hasState := st.Head().Height > 0 && !f.importing()
+	if hasState {
 		f.undoSkip()
 	}
-	if checkpoint == (chain.Ref{}) {
+	replayed := hasState && st.Base().Height == 0
+	disowns := checkpoint == chain.Ref{} && replayed && (f.Base.Height > 0 || f.Final[0].First > 0)
+	if disowns {
+		if err := f.disownBase(); err != nil {
+			return p, false, err
+		}
+	} else if checkpoint == (chain.Ref{}) {
 		checkpoint = f.keptCheckpoint()
 	}
-	if checkpoint == f.Checkpoint {
+	if checkpoint == f.Checkpoint && !disowns {
 		return f.Progress, false, nil
 	}
 	if err := f.replaceCheckpoint(checkpoint); err != nil {
@@ -98,6 +106,18 @@ func (f *fitting) undoSkip() {
 	if i >= 0 {
 		f.Earlier, f.Final = f.Earlier[:i], slices.Concat(f.Earlier[i:], f.Final)
 	}
+}
+
+// disownBase takes the start back to block 0, for a state that was replayed from there. The store
+// is then another directory's, or newer than the state, or has noted a skip that was never completed.
+// Its headers stay final, but it no longer vouches for any root that the state has yet to reach.
+func (f *fitting) disownBase() error {
+	if f.Start > 0 { // the blocks below were not pruned, but never there
+		f.Start, f.Kept.From = 0, 0
+	}
+	f.Applied = min(f.Applied, f.state.Head().Height, max(f.Kept.From, 1)-1)
+	f.Base, f.FetchedUnder, f.Checked = chain.Ref{}, chain.Ref{}, chain.Ref{}
+	return f.beginWith(blockstore.Run{Hash: f.genesis})
 }
 
 // keptCheckpoint is the one that stands if none is given, or zero. It is never one that
@@ -158,7 +178,7 @@ func (f *fitting) replaceCheckpoint(checkpoint chain.Ref) error {
 	}
 	f.Checkpoint = checkpoint
 	if movable {
-		return f.beginAgain()
+		return f.beginWith(f.firstRun())
 	}
 	return nil
 }
@@ -262,10 +282,9 @@ func (f *fitting) forget(i int) error {
 	return nil
 }
 
-// beginAgain makes the first run the one that holds the node's new start. All the others stay
+// beginWith makes the first run the one that holds the node's new start. All the others stay
 // final, so their headers are neither fetched again nor read into memory.
-func (f *fitting) beginAgain() error {
-	first := f.firstRun()
+func (f *fitting) beginWith(first blockstore.Run) error {
 	start := first.First
 	runs := slices.Concat(f.Earlier, f.Final)
 	f.Earlier, f.Final = nil, nil
