@@ -34,6 +34,8 @@ type checker struct {
 	// What is being checked, for messages.
 	node int
 	when int64
+	// replayedState says that the disk being checked has had a state from block 0 written out by a clean stop.
+	replayedState bool
 }
 
 func check(r *record) *checker {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"syscall"
 )
 
 // farBehind reports whether a better chain had been signed that needs more than 64 blocks
@@ -82,6 +83,8 @@ func (c *checker) history(node int) {
 	c.node = node
 	var onDisk []*view
 	var answeredAt *view // the last live status of an earlier life on this disk, damaged or not
+	knowsDamage := false // some life has reported damage, and none has been live since
+	c.replayedState = false
 	for _, l := range c.Lives {
 		if l.Node != node {
 			continue
@@ -90,8 +93,9 @@ func (c *checker) history(node int) {
 			onDisk = nil
 		}
 		if l.Disk == "wiped" || l.Disk == "old" {
-			answeredAt = nil
+			answeredAt, knowsDamage, c.replayedState = nil, false, false
 		}
+		knowsDamage = knowsDamage || l.reportedDamage()
 		var lastLive *view
 		for _, s := range calls {
 			if s.Sent <= l.Start || s.Got >= l.End {
@@ -111,7 +115,7 @@ func (c *checker) history(node int) {
 			if l.rebuilding(v) {
 				continue // once it is live again, it is held to what it showed before
 			}
-			if v.live() && answeredAt != nil && l.reportedDamage() {
+			if v.live() && answeredAt != nil && knowsDamage {
 				c.hold("saved", c.mayFollow(answeredAt.head, v.head, v.Got), "it knows of damage, and is live at %v, below its former head %v", v.Head, answeredAt.Head)
 			}
 			if len(onDisk) > 0 && l.startedWithoutBlocks(onDisk[len(onDisk)-1], v) {
@@ -128,7 +132,11 @@ func (c *checker) history(node int) {
 				lastLive = v
 			}
 		}
-		answeredAt = cmp.Or(lastLive, answeredAt)
+		if lastLive != nil {
+			answeredAt, knowsDamage = lastLive, false
+			stoppedCleanly := l.Signal == syscall.SIGTERM && l.DiedOf == 0 && l.ExitCode == 0
+			c.replayedState = c.replayedState || (stoppedCleanly && lastLive.Base.Height == 0 && lastLive.Head.Height > 0)
+		}
 	}
 }
 
@@ -140,7 +148,8 @@ func (c *checker) status(l *life, v *view) {
 	c.hold("final", c.tip.contains(v.final) && (checkpoint || c.mayBeFinal(v.Finalized.Height, v.Got)), "%v is not final", v.Finalized)
 	c.hold("saved", min(v.Saved.Headers, v.Saved.Bodies, v.Saved.Diffs) >= v.Head.Height, "the head %v is above what is saved, %+v", v.Head, v.Saved)
 	if l.Checkpoint == nil {
-		copied := l.CopiedCheckpoint != nil && v.Base.Height >= l.CopiedCheckpoint.Height
+		mayLackState := !c.replayedState || l.StateHarmed
+		copied := l.CopiedCheckpoint != nil && mayLackState && v.Base.Height >= l.CopiedCheckpoint.Height
 		c.hold("base", v.Base.Height == 0 || copied, "the base is %v without a checkpoint", v.Base)
 	} else if v.live() && l.Disk == "wiped" {
 		c.hold("base", v.Base.Height >= l.Checkpoint.Height, "live on the base %v, below the checkpoint %v", v.Base, *l.Checkpoint)

@@ -59,9 +59,14 @@ func (v *victim) damage(disk *settings) error {
 				v.inheritGaps(disk, from)
 			}
 		}
+		disk.StateHarmed = disk.StateHarmed || v.inState(path)
 		done = append(done, strings.TrimPrefix(path, v.datadir())+" "+how)
 	}
 	return v.note(done...)
+}
+
+func (v *victim) inState(path string) bool {
+	return strings.HasPrefix(path, filepath.Join(v.datadir(), "state"))
 }
 
 // inheritGaps notes what a disk may lack once all of its blocks/ is another's. That makes it an
@@ -79,7 +84,7 @@ func (v *victim) inheritGaps(disk, from *settings) {
 
 // loseFile deletes or halves a file that a stopped node needs. It returns that file's name if
 // the node must miss it, which is so if the process stopped cleanly and met no damage underfoot.
-func (v *victim) loseFile() (string, error) {
+func (v *victim) loseFile(disk *settings) (string, error) {
 	files, _ := filepath.Glob(filepath.Join(v.datadir(), pick(v.rng, "blocks/FORMAT", "blocks/MANIFEST", "blocks/*.log", "blocks/*.log", "state/checkpoint", "state/*.tree")))
 	if len(files) == 0 {
 		return "", nil
@@ -89,6 +94,7 @@ func (v *victim) loseFile() (string, error) {
 	if err != nil || info.Size() <= emptyLogBytes {
 		return "", err
 	}
+	disk.StateHarmed = disk.StateHarmed || v.inState(path)
 	if how == "deleted" {
 		err = os.Remove(path)
 	} else {

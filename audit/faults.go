@@ -186,7 +186,7 @@ func (v *victim) restart(ctx context.Context, fault string, down time.Duration) 
 	case fault == damageStopped:
 		err = v.damage(&next.settings)
 	case fault == loseFile:
-		next.Lost, err = v.loseFile()
+		next.Lost, err = v.loseFile(&next.settings)
 	case fault == "add-checkpoint":
 		next.Checkpoint = &tip.Finalized
 	case fault == "wipe" || fault == "checkpoint":

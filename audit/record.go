@@ -78,9 +78,10 @@ type settings struct {
 	MaxHeadAge      int64
 	AllowStaleStart bool
 	Damaged         bool // some file has been, since the disk was last wiped
-	// CopiedCheckpoint is that of another disk from which blocks/ has since been given files. The
-	// node may keep it, as it does its own when the flag is left out.
+	// CopiedCheckpoint is that of another disk from which blocks/ has since been given files. A node
+	// that has no state of its own cannot tell that from its own, which it keeps when the flag is left out.
 	CopiedCheckpoint *ref
+	StateHarmed      bool // some file of state/ has been, since the disk was last wiped
 	// If all of blocks/ is another disk's, CopiedStart is the height at which that disk's headers may
 	// begin, and CopiedPruning the highest block that it can have pruned, if it kept less history.
 	CopiedStart, CopiedPruning int64
