@@ -1,25 +1,29 @@
 # B114. The `blocks/` of a checkpointed directory moves the base of a state that was replayed
 
-**Open.** If `blocks/` alone is put back from a directory that had a checkpoint, a node without one takes over that checkpoint and its base, and logs that its state was fetched under it.
-Its state was replayed from block 0, so the base should stay there. No answer is wrong. Restore only whole data directories.
-
 ## How it showed
 
-A storm of [the outside check](../results/promises.md#every-failed-run) at `6e7253e`, seed 7005.
+In a storm of [the outside check](../results/promises.md#every-failed-run) at `6e7253e`, seed 7005, `blocks/` alone was put back from a directory that had a checkpoint.
+A node without one took over that checkpoint and its base, and logged that its state had been fetched under it. That state was replayed from block 0. No answer was wrong.
 
 ## Cause
 
-By reading: `keptCheckpoint` in `recovery/progress.go` believes the base that `blocks/` records, and does not compare it with the state's own. The rule that keeps a checkpoint came with [B07](B07-unchecked-checkpoint.md).
-The audit's excuse `CopiedCheckpoint` still allows this.
+`keptCheckpoint`, which came with [B07](B07-unchecked-checkpoint.md), believed the base that `blocks/` records, and did not compare it with the state's own.
 
 ## Fix
 
-None has been tried. A state whose own base is block 0 should make the node forget the store's checkpoint, and link its headers down to block 0. A skip that is under way, which keeps the old state, must not be mistaken for that.
+If no checkpoint is given and the state's own base is block 0, that is the base (`disownBase` in `recovery/progress.go`). The node forgets the store's checkpoint and base, and the roots that the store
+says were checked. It keeps the headers and blocks, and links them down to block 0.
+
+The same rule covers the `blocks/` of a directory that had skipped ahead or was still fetching its state, an older copy of the node's own state from before a skip, and a crash in the last step of a skip.
+
+A node that has no state cannot tell another directory's `blocks/` from its own, and keeps their checkpoint. The audit's excuse `CopiedCheckpoint` is now given only then:
+if a file of the state was harmed too, or no clean stop has written one out.
 
 ## Tests
 
-`stages.TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed` is expected to fail.
+`TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed` passes, and the storm's seed was not run again. `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` starts all 49 pairs of the blocks and states of seven directories.
+Both fail without the fix. `TestACopiedCheckpointExcusesABaseOnlyIfTheNodeMayHaveLostItsOwnState` holds the audit.
 
 ## Cost
 
-None.
+Such a node refuses queries until a peer has sent it the headers down to block 0. If its state is older than any peer's blocks, it needs `--checkpoint` again.

@@ -21,7 +21,7 @@ Records that had been doctored to break a promise passed, and an outside check f
 
 ## Fix
 
-The last column. Two excuses remain, because the contract makes them: a loss that leaves no trace is simply an old disk, and a directory keeps the checkpoint under which its state was fetched. The second is still too wide, and hides [B114](B114-base-from-other-blocks.md).
+The last column. Two excuses remain, because the contract makes them: a loss that leaves no trace is simply an old disk, and a directory keeps the checkpoint under which its state was fetched. The second was too wide, and hid [B114](B114-base-from-other-blocks.md); it has been narrowed.
 
 ## Tests
 

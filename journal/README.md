@@ -91,7 +91,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
 | [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
 | [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | **partly open** |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
 | [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
 | [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
 | [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
@@ -161,7 +161,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B111](B111-needless-skips.md) | A sound node gave up its state after 30 s without a block | fixed |
 | [B112](B112-unlisted-gaps.md) | A state that had outlived its blocks hid what the store lacked | fixed |
 | [B113](B113-livez-before-the-lock.md) | The ports stayed closed while the disk stood still at a start | fixed |
-| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | **open** |
+| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | fixed |
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | fixed |

@@ -6,7 +6,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 | | What | State | Promise |
 |---|---|---|---|
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 3 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
@@ -22,7 +21,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | partly open | `changes` |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
-| [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | open | the base |
 | [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | open | hostile callers |
 
 ## Not yet settled
@@ -51,7 +49,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The lab
 
-- The audit holds a node to its former head only in a life in which it has reported damage, and not in the next.
 - The first relay was scored on only a part of the 200 worlds, and mostly the lighter ones ([results](../results/worlds.md)).
 - The simulator's median for whole blocks is a fifth to a third below that of 100 real machines, though its p99 is within 7%. It takes all machines to be equally quick, and lets no datagram overtake another.
 - An attack on 4,000 simulated nodes can need more than 32 GB, and so can `tip-16000`.

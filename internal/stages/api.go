@@ -148,7 +148,10 @@ func (s *Stages) RepairFrom(height uint64) {
 }
 
 // Heard notes that some peer has sent something, whatever it was.
-func (s *Stages) Heard() { s.recovery.Heard() }
+func (s *Stages) Heard() {
+	s.liveness.Heard()
+	s.recovery.Heard()
+}
 
 // Stuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.

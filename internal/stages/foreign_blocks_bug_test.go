@@ -8,11 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed(t *testing.T) {
-	testmark.KnownBug(t, "B114")
 	other, from, tip := checkpointedAt20(t) // whose base is 30
 	other.stop()
 	n := start(t, other.world, stages.Config{})

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantOnlyANewBlockToEndTheRefusals is for a node that cannot know its former head, which was a tip.
@@ -136,14 +135,6 @@ func TestAnOlderTailAloneHoldsNoStartBack(t *testing.T) {
 	n.mustBoot()
 	n.wantHead(tip)
 	n.wantMode(stages.Live)
-}
-
-func TestBugAnOlderTailThatNothingContradictsGivesTooLowAFloor(t *testing.T) {
-	testmark.KnownBug(t, "B08")
-	n, tip, older := stopped(t, 2, 8)
-	n.cutPowerAndLose(tailFile, n.newestLog())
-	n.putBack(older, tailFile)
-	n.wantRefusalsUpTo(tip)
 }
 
 // This is why not every older tail can be told: see journal/B08-answers-from-the-past.md.

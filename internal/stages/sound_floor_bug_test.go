@@ -8,11 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestBugAPowerCutWhileANewRuleDropsALongBranchIsTakenForALoss(t *testing.T) {
-	testmark.KnownBug(t, "B08")
 	n, _, _ := stopped(t, 30, 30)
 	n.stop()
 	n.config.Rule, n.config.RuleName = notAtHeight(5), "new"

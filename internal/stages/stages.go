@@ -122,7 +122,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.headers = headers.New(s.loop, s.tree, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
-		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart})
+		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart, KnowsPeers: config.KnowsPeers})
 	s.view = view.NewWriter(view.Config{Store: store, State: st, Genesis: genesis, Now: env.Now, MaxHeadAge: config.MaxHeadAge, Timeout: config.ReaderTimeout})
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
@@ -178,6 +178,7 @@ func (s *Stages) work() {
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
+	s.recovery.WatchFloor()
 
 	// One commit saves what this event, and all of the above, have changed.
 	if s.saver.Due() {

@@ -27,6 +27,7 @@ func (s *Stages) publish() {
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	})
+	p.HeldByLoss = s.liveness.HeldByLoss()
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
 	p.Gaps = s.repairer.Gaps()

@@ -29,7 +29,10 @@ type Config struct {
 	Slice           blockstore.Slice
 	MaxHeadAge      time.Duration // default 60 s
 	AllowStaleStart bool
-	Rule            chain.Rule
+	// KnowsPeers reports whether the node has anyone to dial, whom a stale start waits for
+	// after a loss on disk. It is nil if there is no network.
+	KnowsPeers func() bool
+	Rule       chain.Rule
 	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
 	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default

@@ -37,6 +37,8 @@ type Store interface {
 	Diff(block chain.Ref) (*chain.Diff, error)
 	// TakeLost returns, without waiting, the heights at which reads have found damage since the last call.
 	TakeLost() blockstore.Spans
+	// FoundDamage reports, without waiting, whether there has been any since the store was opened.
+	FoundDamage() bool
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
 	// Compact does upkeep, and may drop the payloads that keep does not name.
@@ -61,11 +63,14 @@ type State interface {
 	Unwind(height uint64) error
 	Finalize(height uint64)
 	Durable() chain.Ref
+	Flush() error
 	WindowBytes() int
 	Work() (diffBytes, liveBytes int64)
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
+	// DamageAtOpen is why the state was emptied when it was opened, or nil.
+	DamageAtOpen() error
 	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error

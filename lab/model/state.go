@@ -42,6 +42,15 @@ func (s *State) Base() chain.Ref { return chain.Ref{} }
 // Durable is the head after a power cut.
 func (s *State) Durable() chain.Ref { return s.durable.Header.Ref() }
 
+// Flush makes the head durable.
+func (s *State) Flush() error {
+	s.durable = s.head
+	return nil
+}
+
+// DamageAtOpen is nil, as this state is never damaged.
+func (s *State) DamageAtOpen() error { return nil }
+
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }
 

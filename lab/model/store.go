@@ -141,6 +141,9 @@ func (s *Store) Headless(_, _ uint64) (blockstore.Headless, error) { return nil,
 // TakeLost returns none, as this store is never damaged.
 func (s *Store) TakeLost() blockstore.Spans { return nil }
 
+// FoundDamage is false, likewise.
+func (s *Store) FoundDamage() bool { return false }
+
 // Body reads a saved body.
 func (s *Store) Body(block chain.Ref) (*chain.Body, error) {
 	b, err := s.find(block.Hash, blockstore.Body)

@@ -219,7 +219,10 @@ func noNewBlocks(e evidence) *api.Finding {
 		return nil
 	}
 	advice := "The sequencer has probably stopped. If it has not, this node is cut off, and is searching for better peers."
-	if waiting {
+	switch {
+	case e.Chain.HeldByLoss:
+		advice += " The node has lost data and may have been further than this, so --allow-stale-start does not let it answer queries. If the chain will not go on, see `tessel db unwind`."
+	case waiting:
 		advice += " To answer queries on a chain that has stopped, start with --allow-stale-start."
 	}
 	return finding(api.Problem, "no-new-blocks",

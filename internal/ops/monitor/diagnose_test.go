@@ -120,3 +120,12 @@ func TestAFindingThatComesAndGoesCannotFillTheLog(t *testing.T) {
 		t.Errorf("%d lines in an hour", lines)
 	}
 }
+
+func TestANodeThatALossHoldsBackIsNotAdvisedToStartStale(t *testing.T) {
+	e := healthy()
+	e.Chain.Mode, e.Chain.HeldByLoss = stages.Syncing, true
+	e.headIs(2 * time.Minute)
+	if f := noNewBlocks(e); strings.Contains(f.Advice, "start with") || !strings.Contains(f.Advice, "db unwind") {
+		t.Errorf("the advice is %q", f.Advice)
+	}
+}

@@ -355,6 +355,12 @@ func (s *Set) HeadChanged(h *chain.Header) {
 // If the history slots are full, it replaces the one that has been idle longest.
 func (s *Set) Seek(a wire.Address) { s.history.seek(s.env.Now(), a) }
 
+// KnowsAnyone reports whether the node has any address to dial.
+func (s *Set) KnowsAnyone() bool {
+	untried, tried := s.book.Len()
+	return untried+tried+len(s.cfg.Bootstraps)+len(s.cfg.BootstrapNames)+len(s.cfg.Pins) > 0
+}
+
 // Starved reports that the node is looking for peers and has next to no suppliers.
 func (s *Set) Starved() bool {
 	return s.feelers.searching && s.judge.suppliers(s.ticked) < enoughSuppliers/2

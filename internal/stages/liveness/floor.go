@@ -2,24 +2,41 @@ package liveness
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
+
+// hearingTime is how long a stale start that has lost data goes on listening after the first
+// word from a peer, who may be a liar. That is longer than a node with no peers waits between
+// visits to its bootstraps, so they have had a turn too.
+const hearingTime = 20 * time.Second
 
 // floor is how far the node had come before this start. It goes live only once it has
 // come as far again, so that a loss on disk never takes answers back.
 //
 // The head moves after the commit that saves its block, so no commit can name it. Each
 // names the best chain that is then whole instead. On a sound disk a start regains that by itself.
+//
+// Where one file is damaged, that record may be an older copy, so after any loss it is only the
+// least that the node must regain. Unless its head was signed since the start, it also waits for
+// every other witness: the block at which its state was found, and whatever signed header or
+// certificate its peers show. A liar can prolong that wait only with a signed block that nobody
+// supplies, and only while the chain stands still.
 type floor struct {
 	atStart *chain.Header // the Tip then; may be nil
 	tip     *chain.Header // see blockstore.Progress
+	damaged bool          // the node has found a loss, and has not answered since
 	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
+	state   chain.Ref     // see blockstore.Progress.LostState
+
+	heard, heardEnough bool // a peer has spoken, and hearingTime has passed since
 }
 
 func newFloor(p blockstore.Progress) floor {
-	return floor{atStart: p.Tip, tip: p.Tip, unknown: p.Doubt == blockstore.TipLost}
+	return floor{atStart: p.Tip, tip: p.Tip, state: p.LostState,
+		damaged: p.Doubt.Has(blockstore.Damaged | blockstore.TipLost), unknown: p.Doubt.Has(blockstore.TipLost)}
 }
 
 // Record fills in the floor for the next start, given that all parts that are held go into this commit.
@@ -30,37 +47,111 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
-	p.Tip = f.tip
+	p.Tip, p.LostState = f.tip, f.state
+	if f.damaged {
+		p.Doubt |= blockstore.Damaged
+	}
 	if f.unknown {
-		p.Doubt = blockstore.TipLost
+		p.Doubt |= blockstore.TipLost
+	}
+}
+
+// NoteDamage notes that the node has found a loss on disk. That matters only until it first goes live.
+func (m *Monitor) NoteDamage() {
+	if !m.wasLive && !m.floor.damaged {
+		m.floor.damaged = true
+		m.saveFloor()
 	}
 }
 
 // LoseFloor notes that the node has lost blocks, and with them the record of how far it had come.
 func (m *Monitor) LoseFloor() {
-	m.floor.unknown = true
+	m.floor.damaged, m.floor.unknown = true, true
+	m.saveFloor()
+}
+
+func (m *Monitor) saveFloor() {
 	m.saver.SaveProgress()
 	m.saver.Barrier()
 }
 
+// FoundState takes the block at which the state was at the start. After a loss, one that is better
+// than the Tip is not put down to a crash: it may as well show that the Tip is from an older copy.
+func (m *Monitor) FoundState(at chain.Ref) {
+	f, n := &m.floor, m.tree.Get(at)
+	switch {
+	case !f.damaged || f.unknown || at.Height == 0:
+	case n != nil && (n.Ready() || n.Dead()):
+	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
+		m.LoseFloor()
+	case f.state == chain.Ref{}:
+		f.state = at // it may be on a shorter branch that is heavier, which its header will show
+		m.saveFloor()
+	}
+}
+
+// WeighState settles the block that FoundState has left open, once its header has come or finality has passed it.
+func (m *Monitor) WeighState() {
+	f := &m.floor
+	if f.state == (chain.Ref{}) {
+		return
+	}
+	n := m.tree.Get(f.state)
+	if n == nil && f.state.Height > m.tree.Root().Height {
+		return
+	}
+	f.state = chain.Ref{}
+	if n != nil && !n.Dead() && (f.atStart == nil || n.Beats(f.atStart)) {
+		m.LoseFloor()
+	}
+}
+
+// Heard notes that some peer has sent something, whatever it was.
+func (m *Monitor) Heard() {
+	if f := &m.floor; !f.heard && !m.wasLive && m.mayAskPeers() {
+		f.heard = true
+		m.loop.After(hearingTime, func() { f.heardEnough = true })
+	}
+}
+
+func (m *Monitor) mayAskPeers() bool { return m.config.AllowStaleStart && m.config.KnowsPeers != nil }
+
+// awaitsPeers reports whether there may be a peer that has not had its chance to show a better chain.
+func (m *Monitor) awaitsPeers() bool {
+	return m.mayAskPeers() && !m.floor.heardEnough && (m.floor.heard || m.config.KnowsPeers())
+}
+
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
-	if m.floor.unknown {
-		m.floor.unknown = false
-		m.saver.SaveProgress()
+	if f := &m.floor; f.damaged {
+		f.damaged, f.unknown, f.state = false, false, chain.Ref{}
+		m.loop.After(0, m.saver.SaveProgress) // in a turn of its own, as this one is past its commit
 	}
 }
 
 // belowFloor says why the head may be worse than one from before the start. It is empty if it is not.
 func (m *Monitor) belowFloor() string {
-	switch f := &m.floor; {
-	case m.outranks(f.atStart, m.head.Node().Header):
-		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, see `tessel db unwind`", f.atStart.Height)
-	case f.unknown && !m.headIsFresh():
-		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, see `tessel db unwind`"
+	const wayOut = "see `tessel db unwind`"
+	f, head, best := &m.floor, m.head.Node().Header, m.headers.Heaviest()
+	switch {
+	case m.outranks(f.atStart, head):
+		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
+	case !f.damaged || m.headIsFresh():
+		return ""
+	case f.unknown:
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
+	case f.state != chain.Ref{}:
+		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.state, wayOut)
+	case best.Beats(head) || m.finality.Top().Height > head.Height:
+		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data; if no peer has it, %s", max(best.Height, m.finality.Top().Height), wayOut)
+	case m.awaitsPeers():
+		return fmt.Sprintf("listening to its peers for %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
 	}
 	return ""
 }
+
+// HeldByLoss reports whether a loss on disk would keep the node from answering even with a stale start.
+func (m *Monitor) HeldByLoss() bool { return !m.wasLive && m.floor.damaged && m.belowFloor() != "" }
 
 // BestKnown is a header, or the former head if that has been lost and could still beat it.
 func (m *Monitor) BestKnown(h *chain.Header) *chain.Header {

@@ -30,6 +30,8 @@ const (
 type Config struct {
 	MaxHeadAge      time.Duration
 	AllowStaleStart bool
+	// KnowsPeers reports whether there is anyone to dial. It is nil if there is no network.
+	KnowsPeers func() bool
 }
 
 // Activity is what the state stage is doing.
@@ -118,7 +120,7 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, m.finality.Unchecked()
 	case m.wasLive:
 		return Live, ""
-	case !m.config.AllowStaleStart && !m.headIsFresh():
+	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.floor.unknown:
 		return Syncing, "waiting for a block signed since this node started; if the chain has stopped, use --allow-stale-start, and if it has not, check this machine's clock"
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.

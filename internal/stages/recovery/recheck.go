@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // recheckHeights bounds the final headers that are in memory while a rule is applied to their blocks.
@@ -83,11 +85,31 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	if len(retired) > 0 {
 		log.Warn("saved blocks are signed with a key that the genesis has retired, and are dropped", "count", len(retired), "first", retired[0])
 	}
+	if err := leaveRetired(st, retired); err != nil {
+		return err
+	}
 	isChecked := func(put blockstore.Put) bool { return put.Header.Height <= p.Checked.Height }
 	if slices.Contains(retired, p.Checked) || slices.ContainsFunc(broken, isChecked) {
 		p.Checked = chain.Ref{}
 	}
 	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
+}
+
+// leaveRetired takes the state on disk off blocks that are about to be deleted. Found on
+// them after a crash, it would seem to have outlived a loss.
+func leaveRetired(st storage.State, retired []chain.Ref) error {
+	if !slices.Contains(retired, st.Head()) {
+		return nil
+	}
+	lowest := slices.MinFunc(retired, func(a, b chain.Ref) int { return cmp.Compare(a.Height, b.Height) })
+	err := st.Unwind(lowest.Height - 1)
+	if err == nil {
+		err = st.Flush()
+	}
+	if errors.Is(err, state.ErrNotRetained) || errors.Is(err, state.ErrCorrupt) {
+		return nil // recovery will meet it again
+	}
+	return err
 }
 
 // formerVerdicts lists the blocks that are marked invalid, if that may be by another rule. One

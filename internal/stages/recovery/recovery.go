@@ -77,31 +77,49 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
 	found := r.state.Head()
+	if r.state.DamageAtOpen() != nil {
+		r.liveness.NoteDamage()
+	}
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
 		done()
 	}
-	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
-	p := r.store.Progress()
-	farAhead := r.head.HasState() && found.Height > r.tree.BestReady().Height+maxUnsaved
-	unconfirmed := p.Tip == nil || p.Doubt == blockstore.TailLost
-	if (unconfirmed && (r.awaited > 0 || farAhead)) || (p.Tip != nil && r.disprovesTip(found, p.Tip.Height)) {
+	if r.outranTip(found) {
 		r.liveness.LoseFloor()
 	}
+	r.WatchFloor()
+	r.liveness.FoundState(found)
 }
 
-// disprovesTip reports whether the state, as it was found at the start, has passed blocks that are
-// lost and that the saved Tip knows nothing of. The Tip is then from an older copy of the tail file.
-func (r *Recovery) disprovesTip(found chain.Ref, tip uint64) bool {
-	if r.awaited > 0 || r.outlived {
-		return found.Height > tip
+// WatchFloor passes on what bears on the head from before the start.
+func (r *Recovery) WatchFloor() {
+	if r.repairer.Reports() > 0 || r.store.FoundDamage() {
+		r.liveness.NoteDamage()
 	}
+	r.liveness.WeighState()
+}
+
+// outranTip reports whether the state, as it was found at the start, has passed blocks that are
+// lost and that the saved Tip knows nothing of. That may be all that shows a loss.
+func (r *Recovery) outranTip(found chain.Ref) bool {
 	if n := r.tree.Get(found); n != nil && n.Dead() { // the block is not lost, but ruled out
 		return false
 	}
+	// A crash can leave the state ahead of the saved blocks, but only by the few that were in memory.
+	p := r.store.Progress()
+	farAhead := r.head.HasState() && found.Height > r.tree.BestReady().Height+maxUnsaved
+	unconfirmed := p.Tip == nil || p.Doubt.Has(blockstore.TailLost)
+	switch {
+	case unconfirmed && (r.awaited > 0 || farAhead):
+		return true
+	case p.Tip == nil:
+		return false
+	case r.awaited > 0 || r.outlived:
+		return found.Height > p.Tip.Height
+	}
 	// A state that left the final chain may have been on a branch that finality has deleted.
-	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found.Height > max(tip, r.head.Height())+maxUnsaved
+	return r.head.HasState() && r.head.Height() >= r.finality.Runs()[0].Last && found.Height > max(p.Tip.Height, r.head.Height())+maxUnsaved
 }
 
 // Step looks for it again in a job, if the node has lost its state.

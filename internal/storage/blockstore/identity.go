@@ -15,7 +15,7 @@ import (
 )
 
 // Format is the version of everything in a store's directory.
-const Format = 4
+const Format = 5
 
 const (
 	identityName   = "FORMAT"

@@ -35,6 +35,11 @@ type Progress struct {
 	// in the tail file, so that it outlives the loss of the blocks that it names.
 	Tip   *chain.Header
 	Doubt Doubt `json:",omitempty"`
+	// PriorTip is the Tip before the last commit that changed it, which the store fills in.
+	// A crash leaves the tail file with one of the two.
+	PriorTip chain.Ref `json:",omitzero"`
+	// LostState is the block at which the state was found after a loss, until that is known to be no better than the Tip.
+	LostState chain.Ref `json:",omitzero"`
 	// Regaining says that a start has spilled a window of replay before it had regained
 	// the former head. The state's last window is then not the last that was reported.
 	Regaining bool
@@ -60,16 +65,42 @@ type Progress struct {
 	Rule string `json:",omitempty"`
 }
 
-// Doubt says whether the Tip and the certificates may be older than the node's last answer.
+// Doubt is a set of reasons why the Tip and the certificates may be older than the node's last answer.
 type Doubt uint8
 
 const (
-	// TailLost means that the tail file could not confirm them, but nothing has shown a loss.
-	TailLost Doubt = iota + 1
+	// TailLost means that the tail file could not confirm them, which a crash can also cause.
+	TailLost Doubt = 1 << iota
 	// TipLost means that there has also been a loss, so the former head is not known.
 	// It stands until the node has answered queries again.
 	TipLost
+	// Damaged means that some file was lost, damaged or an older copy, so others may be older
+	// copies too. It stands for as long as TipLost does.
+	Damaged
 )
+
+// Has reports whether a reason is in the set.
+func (d Doubt) Has(reason Doubt) bool { return d&reason != 0 }
+
+func refOf(tip *chain.Header) chain.Ref {
+	if tip == nil {
+		return chain.Ref{}
+	}
+	return tip.Ref()
+}
+
+// after is a copy of the progress that is fit to be saved after another. It is nil for nil.
+func (p *Progress) after(last Progress) *Progress {
+	if p == nil {
+		return nil
+	}
+	next := *p
+	next.PriorTip = last.PriorTip
+	if refOf(p.Tip) != refOf(last.Tip) {
+		next.PriorTip = refOf(last.Tip)
+	}
+	return &next
+}
 
 // HasKeysOf reports whether Keys are a genesis's.
 func (p Progress) HasKeysOf(g *chain.Genesis) bool {

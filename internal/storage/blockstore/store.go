@@ -200,9 +200,12 @@ func (s *Store) Commit(b *Batch) error {
 				return err
 			}
 		}
-		return inOrder(func() error { return s.append(records, b.Progress) }, s.writeTail)
+		return inOrder(func() error { return s.append(records, b.Progress.after(s.Progress())) }, s.writeTail)
 	})
 }
+
+// FoundDamage reports whether the store has met any damage since it was opened.
+func (s *Store) FoundDamage() bool { return s.damaged.Load() > 0 }
 
 // leaveDamagedFiles stops appending to a file in which damage has been found. Its
 // name may now be another file's, and then nothing written to it could be read.

@@ -99,6 +99,9 @@ func TestEverythingCommittedSurvivesAPowerCutAndALostIndex(t *testing.T) {
 				t.Fatalf("without %q, block %d: %v", lose, p.Header.Height, err)
 			}
 		}
+		if lose == manifestName {
+			progress.Doubt = Damaged // it is missed at once, and a page only when it is read
+		}
 		all, _ := s.Entries(0, math.MaxUint64)
 		_, err := s.Find(rival.Header.Hash())
 		if len(all) != 121 || !errors.Is(err, ErrNotFound) || held(t, s, rival) != 0 || held(t, s, invalid) != Header|Invalid || !reflect.DeepEqual(s.Progress(), progress) {

@@ -160,8 +160,10 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 	p, end := s.Progress(), s.ownEnd(t)
 	wasClosed := m.Next > 0 && !m.Active && sound.segment == 0
 	mayLackEnd := !wasClosed && s.damaged.Load() > 0
-	if t == nil && (len(m.Pages) > 0 || sound.segment > 0) {
-		s.log.Warn("a file is missing or unreadable, and is being written again", "file", s.tail.join(s.tail.name))
+	missing := t == nil && (len(m.Pages) > 0 || sound.segment > 0)
+	older := end.segment > 0 && end.before(sound, m) && refOf(t.tip) != refOf(p.Tip) && refOf(t.tip) != p.PriorTip
+	if missing || older {
+		s.log.Warn("a file is missing, unreadable or an older copy, and is being written again", "file", s.tail.join(s.tail.name))
 	}
 	switch {
 	case t != nil && end.segment == 0:
@@ -170,9 +172,9 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 		}
 		p.mergeTail(t)
 		if mayLackEnd {
-			p.Doubt = TipLost
+			p.Doubt |= TipLost
 		}
-	case t != nil && end.segment >= max(m.Next, sound.segment):
+	case t != nil && !older && end.segment >= max(m.Next, sound.segment):
 		if sound.segment != end.segment {
 			sound.offset = 0
 		}
@@ -185,11 +187,19 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 	case len(segments) == 0 && m.Next == 0: // the store is new
 	case wasClosed && t != nil: // the manifest is the last word
 	case mayLackEnd:
-		p.Doubt = TipLost
+		p.Doubt |= TipLost
 	default:
-		p.Doubt = max(p.Doubt, TailLost)
+		p.Doubt |= TailLost
+	}
+	if missing || older || s.damaged.Load() > 0 {
+		p.Doubt |= Damaged
 	}
 	s.progress.Store(&p)
+}
+
+// before reports whether the manifest, or the sound batches that end at a place, go on after this one.
+func (at place) before(sound place, m manifest) bool {
+	return at.segment < max(m.Next, sound.segment) || (at.segment == sound.segment && at.offset < sound.offset)
 }
 
 // mergeTail takes in the tail of another store. Either of the two may be the older.
@@ -198,7 +208,7 @@ func (p *Progress) mergeTail(t *tail) {
 	if p.Tip != nil && (t.tip == nil || p.Tip.Beats(t.tip)) {
 		merged.tip = p.Tip
 	}
-	merged.doubt = max(p.Doubt, t.doubt)
+	merged.doubt = p.Doubt | t.doubt
 	p.takeTail(&merged)
 }
 
