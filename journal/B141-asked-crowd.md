@@ -1,27 +1,38 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
-**Open.** If hostile peers fill the budget for peers, and over 32 of them (24 at the least budget) hold unfinished answers to requests, a slow honest peer that dialled this node is dropped in the middle of its answer.
-A node that has no other honest peer then does not advance for as long as they keep that up, which breaks promise 5.
-
-A peer that the node has dialled is never dropped for one answer, so pin one that can be dialled. Or give a `--memory` of 32 MiB for each peer, at which all reserves fit.
-
 ## How it showed
 
-The author of the fix for [B17](B17-phantom-frame.md) named it as a limit, and its review wrote the test, on the budget alone. That the fetcher can have so many requests open is from reading: an overdue one stays open.
+The author of the fix for [B17](B17-phantom-frame.md) named it as a limit, and its review wrote a test on the budget alone. If hostile peers filled the budget for peers, and over 32 of them
+(24 at the least budget) held unfinished answers, a slow honest peer that had dialled this node was dropped in the middle of its own. On real connections it was the first to go.
 
 ## Cause
 
-Until an answer is whole, nothing tells an honest one from a hostile one, and the budget does not hold one for each peer. The oldest goes first.
+Until an answer is whole, nothing tells an honest one from a hostile one, and the budget does not hold one for each peer. The oldest went first, and with its connection it lost any claim to have waited.
 
 ## Fix
 
-None yet. These were considered, and not built. Ending the newest lets those that came first stay for good. Drawing lots gives a slow peer a chance that shrinks with the time that it needs.
-The cure is probably for the fetcher to tell the transport whose turn it is, so that this peer keeps its reserve as a dialled one does.
+The memory that cannot be shared out is shared in time (`p2p/memory_turns.go`).
+
+- **A peer that was asked is not ended for an unfinished answer.** What has come is freed, and the rest is passed over. The fetcher then gets "busy" in its place, and asks again. The peer sees nothing of it.
+- **Some inbound peers have a turn**, in which they keep their reserve as a dialled one does: 21 at the default `--memory`, and 16 at the least. The last third of the share is for whoever is quick, as before.
+- A free place goes to the connection that has waited longest, of those that hold an answer or have lost one. New connections join at the back, so each peer ahead of an honest one delays it once.
+  A connection's turns double from 5 minutes to 40, which holds two answers at 9 kbit/s. Below that a sender gives up by itself.
+
+Considered and not built: asking no more peers than have a reserve, with which two dozen that drip would keep a *quick* honest peer waiting too; ending the newest, which lets the first stay for good;
+drawing lots for each loss, which gives a slow peer a chance that shrinks with the time that it needs; and ending a turn that brings too little, which a crowd avoids for 1 KB/s each.
 
 ## Tests
 
-`p2p.TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer` is expected to fail.
+- `p2p.TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer`, the first case, passes unchanged.
+- `p2p.TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer` is the same with 112 real connections, and the honest one over QUIC or TCP.
+- `p2p.TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` loses an answer in the stream, the tunnel and datagrams, and gets the next.
+- `p2p.TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept` has the honest peer come last, on the budget alone with a simulated clock.
+
+No whole node was attacked so.
 
 ## Cost
 
-None so far.
+**Waiting for a turn can take long.** Behind 100 hostile peers that stay, keep being asked and keep their answers younger, a slow inbound peer waits up to four hours, by calculation, and then has about a sixth of the time.
+Some wait cannot be avoided while a block can be checked only whole and the budget holds fewer blocks than there are peers. Dialled peers never wait.
+
+An answer that is given up has been sent in vain. One that comes in a stream is now read in parts of 16 KiB and joined once, which was not measured. No format or protocol has changed.

@@ -165,7 +165,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
 | [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | fixed |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **open** |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | fixed |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
 | [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | **open** |

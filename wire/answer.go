@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 // Stub stands for an answer that has been encoded, and holds none of its content. It has the
 // answer's kind and ID, and for payloads their PlainBytes. Any other message stands for itself.
 func Stub(answer Message) Message {
@@ -36,4 +38,17 @@ func AnswerID(answer Message) uint64 {
 		return m.ID
 	}
 	return 0
+}
+
+// IsAnswer reports whether messages of the kind answer a request in the bulk stream.
+func (k Kind) IsAnswer() bool { return k == KindPayloads || k == KindHeaders || k == KindSnapshot }
+
+// BegunAnswerID is AnswerID for the first bytes of an encoding. It is zero if they do not begin with the ID.
+func BegunAnswerID(head []byte) uint64 {
+	const idTag = 1 << 3 // field 1, a varint
+	if len(head) < 2 || !Kind(head[0]).IsAnswer() || head[1] != idTag {
+		return 0
+	}
+	id, _ := binary.Uvarint(head[2:])
+	return id
 }

@@ -674,6 +674,15 @@
   old: 'reserve = strangerReserveBytes'
   new: 'reserve = 0'
   test: TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded
+- name: A peer that was asked is not ended for an unfinished answer
+  never: 'worst.standing == asked'
+  test: TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays
+- name: In a crowd, peers take turns at keeping their reserves
+  never: 'now.Before(a.turn.ends)'
+  test: TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer
+- name: A peer that has lost an answer gets its turn, though it holds nothing
+  never: 'a.turn.owed'
+  test: TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing
 - name: Tables that never shrink stay charged
   never: 's.small > s.places+2*s.mostFull'
   test: TestFramesBehindAGapAreChargedUntilReadAndTheirPlacesForGood

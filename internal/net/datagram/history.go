@@ -188,6 +188,31 @@ type historyReceiver struct {
 	parts      [][]byte       // of the message that is being put together
 	partsBytes int            // what those are charged
 	unread     int            // the charge for deliveries that the driver has not handled
+	lost       uint64         // unless zero, the ID of the answer whose remaining fragments are thrown away
+}
+
+// unfinishedID is that of the answer that is being put together, or zero.
+func (h *historyReceiver) unfinishedID() uint64 {
+	if h == nil || len(h.parts) == 0 {
+		return 0
+	}
+	return wire.BegunAnswerID(h.parts[0])
+}
+
+// Unfinished counts the bytes of Buffered that GiveUp would free.
+func (l *Link) Unfinished() int {
+	if l.in.history.unfinishedID() == 0 {
+		return 0
+	}
+	return l.in.history.partsBytes
+}
+
+// GiveUp throws away the answer that is arriving, if one is. Its end brings a Delivery that is Lost.
+func (l *Link) GiveUp() {
+	h := l.in.history
+	if id := h.unfinishedID(); id != 0 {
+		h.lost, h.parts, h.partsBytes = id, nil, 0
+	}
 }
 
 // limit is the first number for which the peer is promised no room.
@@ -236,6 +261,9 @@ func (l *Link) takeHistory(now time.Duration, r *Run, content []byte, out []Deli
 // assemble adds the next fragment to its message. One that is longer than any
 // message may be is delivered as it is, so that the driver finds it garbled.
 func (h *historyReceiver) assemble(p *partial, out []Delivery) []Delivery {
+	if h.lost != 0 {
+		return h.skip(p, out)
+	}
 	if p.ends && p.Bytes == recallMark && h.partsBytes > 0 {
 		h.parts, h.partsBytes = nil, 0
 		return out
@@ -251,6 +279,19 @@ func (h *historyReceiver) assemble(p *partial, out []Delivery) []Delivery {
 	out = append(out, Delivery{Class: History, Body: p.body, Parts: h.parts, charge: h.partsBytes})
 	h.unread += h.partsBytes
 	h.parts, h.partsBytes = nil, 0
+	return out
+}
+
+// skip passes over a fragment of an answer that has been given up.
+func (h *historyReceiver) skip(p *partial, out []Delivery) []Delivery {
+	if !p.ends {
+		return out
+	}
+	// A sender that withdraws its answer refuses the request itself.
+	if p.Bytes != recallMark {
+		out = append(out, Delivery{Class: History, Lost: h.lost})
+	}
+	h.lost = 0
 	return out
 }
 

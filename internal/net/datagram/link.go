@@ -20,9 +20,11 @@ type Carrier interface {
 
 // Delivery is a whole message of the transport's: for Control a bundle.
 type Delivery struct {
-	Class  Class
-	Body   *Body    // in the simulator
-	Parts  [][]byte // in a node: the encoding, in a row
+	Class Class
+	Body  *Body    // in the simulator
+	Parts [][]byte // in a node: the encoding, in a row
+	// Lost, unless zero, is the ID of an answer that was given up, and is all that is delivered of it.
+	Lost   uint64
 	charge int
 }
 

@@ -22,6 +22,7 @@ type conn struct {
 	streams [wire.Streams]sendQueue
 
 	carrier  *carrier
+	arriving *unfinished    // the answer in its bulk stream
 	observed netip.AddrPort // this node, as the peer's hello says that it sees it
 
 	// ctx ends when the session is to be closed, which ends its goroutines.
@@ -118,7 +119,7 @@ func (n *Network) newConn(s *session, punched bool) *conn {
 	c.ctx, c.cancel = context.WithCancelCause(n.ctx)
 	n.conns[c.peer], n.byID[s.id] = c, c
 	n.gate.connections.Add(1)
-	c.carrier = newCarrier(c)
+	c.carrier, c.arriving = newCarrier(c), c.account.newUnfinished(nil)
 	for id := range wire.Streams {
 		l := &c.streams[id]
 		l.conn, l.id = c, id

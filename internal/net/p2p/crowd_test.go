@@ -39,7 +39,6 @@ func TestACrowdOfPeersWithinTheirReservesCannotHaveQuietOnesEnded(t *testing.T) 
 
 // Their reserves do not fit the budget, and of all their answers the honest one is the oldest.
 func TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer(t *testing.T) {
-	testmark.KnownBug(t, "B141")
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget(0)
 		honest := budget.holder(asked, wire.MaxAnswerBytes)

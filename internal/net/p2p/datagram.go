@@ -55,6 +55,7 @@ type carrier struct {
 	received, sent uint64              // at the IP layer
 	charged        int                 // to the connection's account, for what has come
 	chargedAnswers int                 // and for what is to leave
+	arriving       *unfinished         // the answer in its link, which is charged apart
 	deafUntil      time.Duration       // to control messages, as the peer has sent too many
 	history        []datagram.Delivery // that waits for the decoder
 	offered        bool                // our Upgrade has been sent
@@ -72,6 +73,7 @@ func newCarrier(c *conn) *carrier {
 		controlRate: tokenbucket.NewLimiter(ownMessagesPerSecond, ownMessageBurst),
 		historyRate: tokenbucket.NewLimiter(streamMessagesPerSecond, streamMessagesPerSecond/10),
 	}
+	k.arriving = c.account.newUnfinished(func() { n.Call(k.charge) })
 	if c.quic != nil && !n.cfg.NoDatagrams {
 		k.drawKeys()
 	}
@@ -329,10 +331,17 @@ func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.De
 
 // charge brings the connection's account up to date with what the link holds.
 func (k *carrier) charge() {
-	answers := k.link.Answers()
-	held := k.link.Buffered() - answers
+	answers, unfinished := k.link.Answers(), k.link.Unfinished()
+	held := k.link.Buffered() - answers - unfinished
+	// What leaves one part of the account for the other must not be counted twice.
+	if unfinished == 0 {
+		k.arriving.resize(0)
+	}
 	k.conn.account.add(int64(held-k.charged), int64(answers-k.chargedAnswers))
 	k.charged, k.chargedAnswers = held, answers
+	if unfinished > 0 && !k.arriving.resize(unfinished) {
+		k.link.GiveUp()
+	}
 }
 
 // decodeHistory delivers history in order, until none is left. It takes one message
@@ -360,10 +369,15 @@ func (k *carrier) deliver(deliveries []datagram.Delivery) (pause time.Duration) 
 	n := k.conn.network
 	for _, d := range deliveries {
 		var messages []wire.Message
-		err := d.Decode(func(m wire.Message, size int) {
-			n.traffic.received[m.Kind()].add(size)
-			messages = append(messages, m)
-		})
+		var err error
+		if d.Lost != 0 {
+			messages = append(messages, inPlaceOf(d.Lost))
+		} else {
+			err = d.Decode(func(m wire.Message, size int) {
+				n.traffic.received[m.Kind()].add(size)
+				messages = append(messages, m)
+			})
+		}
 		if d.Class == datagram.Control && !k.controlRate.Allow(len(messages)) {
 			pause = n.surplus.Reserve(len(messages))
 		}

@@ -65,7 +65,8 @@ var (
 // The rest cannot be refused in advance. Receive windows count payload, while quic-go and
 // yamux keep each frame at up to 160 times its size, and they must be wide for a fast link.
 // Anyone may use what is free. When the budget is passed, a connection is ended, of the
-// lowest standing that is over its share. See worst.
+// lowest standing that is over its share. See worst. One that was asked loses only its
+// unfinished answer, if it has one. See memory_turns.go.
 //
 // Invariant: total is the sum of what the accounts hold, and answers that of their answers.
 type memoryBudget struct {
@@ -87,10 +88,12 @@ type account struct {
 	end   context.CancelCauseFunc
 
 	// The budget's lock guards these.
-	standing standing
-	answers  int64     // that the peer has yet to take
-	held     int64     // all else
-	since    time.Time // when that arrived, on average
+	standing   standing
+	answers    int64         // that the peer has yet to take
+	held       int64         // all else
+	since      time.Time     // when that arrived, on average
+	unfinished []*unfinished // one for each way by which answers come
+	turn       turn
 }
 
 func newMemoryBudget(limit int) *memoryBudget {
@@ -100,6 +103,7 @@ func newMemoryBudget(limit int) *memoryBudget {
 // open makes the account of a stranger.
 func (b *memoryBudget) open(dialled bool) *account {
 	a := &account{budget: b, dialled: dialled, frames: tokenbucket.NewLimiter(unpaidFramesPerSecond, unpaidFrameBurst)}
+	a.turn.ends = time.Now()
 	a.ended, a.end = context.WithCancelCause(context.Background())
 	return a
 }
@@ -157,9 +161,13 @@ func (a *account) add(held, answers int64) {
 	if held == 0 && answers == 0 {
 		return
 	}
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.addLocked(held, answers)
+}
+
+func (a *account) addLocked(held, answers int64) {
 	b := a.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	if a.ended.Err() != nil {
 		return
 	}
@@ -175,6 +183,10 @@ func (a *account) add(held, answers int64) {
 		worst := b.worst()
 		if worst == nil {
 			return
+		}
+		// Defence: a peer that was asked is not ended for an unfinished answer.
+		if worst.standing == asked && worst.giveUpAnswers() {
+			continue
 		}
 		b.remove(worst, errOverBudget)
 	}
@@ -207,6 +219,9 @@ func (b *memoryBudget) worst() *account {
 		// have every peer ended that passes its own for a moment.
 		// Defence: reserves do not take a whole share.
 		crowded := s != stranger && reserved[s] > shares[s] && held[s]-reserved[s] < shares[s]/4
+		if crowded && s == asked {
+			b.giveTurns(shares[s])
+		}
 		if a := b.longestHolder(s, crowded); a != nil {
 			return a
 		}
@@ -217,12 +232,14 @@ func (b *memoryBudget) worst() *account {
 // longestHolder is the account of a standing with the greatest product of bytes and waiting time
 // above its reserve, if any. Honest data waits for about a round trip, and an attacker that
 // turns its own over as quickly is only filling the link. In a crowd, a peer that was not
-// dialled keeps only a stranger's reserve.
+// dialled keeps only a stranger's reserve, unless it has its turn.
 func (b *memoryBudget) longestHolder(s standing, crowded bool) (worst *account) {
 	now, most := time.Now(), 0.0
 	for a := range b.accounts {
 		reserve := a.reserve()
-		if crowded && !a.dialled {
+		// Defence: in a crowd, peers take turns at keeping their reserves.
+		hasTurn := s == asked && now.Before(a.turn.ends)
+		if crowded && !a.dialled && !hasTurn {
 			// Defence: a crowd of peers cannot have quiet ones dropped.
 			reserve = strangerReserveBytes
 		}

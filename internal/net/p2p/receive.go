@@ -21,6 +21,10 @@ const readBufferBytes = 2 << 10
 // firstFrameBytes is the room that a message gets before any of it has come. It holds a chunk.
 const firstFrameBytes = 36 << 10
 
+// answerPartBytes of an answer are read at a time. That leaves a peer whose answer has been given
+// up well within strangerReserveBytes.
+const answerPartBytes = 16 << 10
+
 // paceBatch is how many messages are paid for at once, to spare timers.
 const paceBatch = 100
 
@@ -193,6 +197,9 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 	case spec.Stream != stream:
 		return nil, garbled{fmt.Errorf("%s: in the wrong stream", kind)}
 	}
+	if kind.IsAnswer() && size > firstFrameBytes {
+		return c.readAnswer(kind, size, r)
+	}
 	var frame []byte
 	defer func() { c.account.charge(-len(frame)) }()
 	for filled := 0; filled < size; filled = len(frame) {
@@ -205,11 +212,40 @@ func (c *conn) readFrame(stream wire.Stream, r *bufio.Reader) (wire.Message, err
 		}
 	}
 	n.traffic.received[kind].add(size)
+	return decode(frame)
+}
+
+func decode(frame []byte) (wire.Message, error) {
 	m, err := wire.Decode(frame)
 	if err != nil {
 		return nil, garbled{err}
 	}
 	return m, nil
+}
+
+// readAnswer leaves what has come with the account, so that the budget can free it while the peer is silent.
+func (c *conn) readAnswer(kind wire.Kind, size int, r *bufio.Reader) (wire.Message, error) {
+	c.account.charge(answerPartBytes)
+	defer c.account.charge(-answerPartBytes)
+	var id uint64
+	for filled := 0; filled < size; {
+		part := make([]byte, min(size-filled, answerPartBytes))
+		if _, err := io.ReadFull(r, part); err != nil {
+			c.arriving.finish()
+			return nil, err
+		}
+		if filled == 0 {
+			id = wire.BegunAnswerID(part)
+		}
+		c.arriving.keep(part)
+		filled += len(part)
+	}
+	c.network.traffic.received[kind].add(size)
+	frame := c.arriving.finish()
+	if frame == nil {
+		return inPlaceOf(id), nil
+	}
+	return decode(frame)
 }
 
 // readLength reads a varint of at most four bytes that is not zero.

@@ -1,0 +1,179 @@
+package p2p
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// askedCrowd is peers that hold most of an answer each, and begin another as soon as they have lost it.
+type askedCrowd []*unfinished
+
+func newAskedCrowd(b *memoryBudget, size int) (crowd askedCrowd) {
+	for range size {
+		crowd = append(crowd, b.holder(asked, 0).newUnfinished(nil))
+	}
+	return crowd
+}
+
+func (crowd askedCrowd) press() {
+	for _, u := range crowd {
+		if !u.resize(answerReserveBytes) {
+			u.resize(answerReserveBytes)
+		}
+	}
+}
+
+// The honest peer is the last to come, and takes as long over an answer as a sender may. The crowd
+// keeps its answers younger, on the same connections or on new ones.
+func TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept(t *testing.T) {
+	const size, places, minutes = 80, 16, 18
+	for _, churn := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := newMemoryBudget(0)
+			crowd := newAskedCrowd(budget, size)
+			crowd.press()
+			time.Sleep(time.Second)
+			honest := budget.holder(asked, 1).newUnfinished(nil)
+			limit := time.Now().Add((size/places + 1) * (2*longestTurn + minutes*time.Minute))
+			for whole := false; !whole; {
+				if time.Now().After(limit) || endedFor(honest.account) != nil {
+					t.Fatalf("it has finished no answer, and its end is %v", endedFor(honest.account))
+				}
+				honest.keep(make([]byte, wire.MaxAnswerBytes))
+				for range minutes {
+					time.Sleep(time.Minute)
+					if churn {
+						crowd[0].account.close(errClosed)
+						crowd = append(crowd[1:], newAskedCrowd(budget, 1)...)
+					}
+					crowd.press()
+					if budget.used() > budget.limit {
+						t.Fatalf("%d bytes are held", budget.used())
+					}
+				}
+				whole = honest.finish() != nil
+			}
+		})
+	}
+}
+
+// Places may always fall free while it is passing over the rest of what it has lost.
+func TestAPeerThatHasLostAnAnswerGetsItsTurnThoughItHoldsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(0)
+		first := newAskedCrowd(budget, 16)
+		time.Sleep(time.Second)
+		honest := budget.holder(asked, 1).newUnfinished(nil)
+		honest.keep(make([]byte, wire.MaxAnswerBytes))
+		time.Sleep(time.Second)
+		crowd := append(first, newAskedCrowd(budget, 64)...)
+		crowd.press()
+		time.Sleep(firstTurn)
+		crowd.press()
+		if honest.finish() != nil {
+			t.Fatal("it has not lost its first answer")
+		}
+		honest.keep(make([]byte, wire.MaxAnswerBytes))
+		for range 4 {
+			time.Sleep(time.Minute)
+			crowd.press()
+		}
+		if honest.finish() == nil {
+			t.Error("it has lost its second answer")
+		}
+	})
+}
+
+// lose has the budget give up what a connection holds of an answer, while older peers have all turns.
+func lose(t *testing.T, victim *host, p *machine.Peer, older askedCrowd) {
+	var a *account
+	victim.await("most of the answer", func() bool {
+		a = victim.conns[p].account
+		return victim.memory.used() > wire.MaxAnswerBytes*3/4
+	})
+	for _, u := range older {
+		u.resize(answerReserveBytes)
+	}
+	victim.await("its loss", func() bool {
+		newAskedCrowd(victim.memory, 1).press()
+		victim.memory.mu.Lock()
+		defer victim.memory.mu.Unlock()
+		return a.turn.owed || a.ended.Err() != nil
+	})
+	if err := endedFor(a); err != nil {
+		t.Fatalf("the peer was ended: %v", err)
+	}
+}
+
+func TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays(t *testing.T) {
+	overEachRoute(t, func(t *testing.T, a, b *host, toB *machine.Peer) {
+		older := newAskedCrowd(b.memory, 16)
+		var toA *machine.Peer
+		b.Call(func() {
+			toA = b.peers[a.Self().ID]
+			b.memory.mu.Lock()
+			defer b.memory.mu.Unlock()
+			b.conns[toA].account.turn.ends = time.Now()
+		})
+		answer, next := fullAnswer(300), fullAnswer(301)
+		a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, 0, 900_000)) })
+		lose(t, b, toA, older)
+		b.await("its memory to be freed", func() bool {
+			c := b.conns[toA]
+			b.memory.mu.Lock()
+			defer b.memory.mu.Unlock()
+			for other := range b.memory.accounts {
+				if other != c.account {
+					b.memory.remove(other, errClosed)
+				}
+			}
+			return c.carrier.link.Buffered() < strangerReserveBytes && c.arriving.parts == nil && c.account.held < strangerReserveBytes
+		})
+		a.Call(func() {
+			a.SendExcerpt(toB, excerptOf(answer, 900_000, wire.Size(answer)))
+			a.Send(toB, next)
+		})
+		b.awaitReplies(&wire.Refusal{ID: answer.ID, Why: wire.Busy}, next)
+	})
+}
+
+// Real connections, which all really send most of an answer, and later than the honest one.
+func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
+	overBoth(t, func(t *testing.T, honestCfg Config) {
+		const crowd = leastMemoryBytes/wire.MaxAnswerBytes + 16
+		victim, answer := start(t, Config{}), fullAnswer(1)
+		frame := frameOf(answer)
+		honest := intrude(t, honestCfg, victim).mustOpen(t, streamProtocols[wire.Bulk])
+		honest.Write(frame[:len(frame)-1])
+		victim.await("most of the answer", func() bool { return victim.memory.used() > wire.MaxAnswerBytes })
+		hostile := frame[:len(frame)-1]
+		for range crowd {
+			intrude(t, Config{NoUDP: true}, victim).mustOpen(t, streamProtocols[wire.Bulk]).Write(hostile)
+		}
+		victim.await("all to have come", func() bool {
+			for p := range victim.conns {
+				if victim.Arrived(p, wire.Bulk) < int64(len(hostile)) {
+					return false
+				}
+			}
+			return true
+		})
+		if used := victim.memory.used(); used > leastMemoryBytes {
+			t.Errorf("%d bytes are held", used)
+		}
+		honest.Write(frame[len(frame)-1:])
+		victim.await("the answer, or the end of some peer", func() bool { return len(victim.replies)+victim.left > 0 })
+		victim.Call(func() {
+			if victim.left > 0 {
+				t.Errorf("%d peers were ended: %s", victim.left, victim.dropped)
+			}
+		})
+		if !t.Failed() {
+			victim.awaitReplies(answer)
+		}
+	})
+}
