@@ -180,3 +180,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
 | [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
 | [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |
+| [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
+| [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |

@@ -24,7 +24,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 ## Not yet settled
 
-- Never explained: a fall of `saved.diffs` after a restart; a false report of damage when a peer's read races a commit; stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured;
+- Never explained: stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured;
   and nodes left stuck when 90% Sybils attack a restarting publisher.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, [B31](B31-page-rebuild.md) on a real archive, and the siege on a state that fills its share of memory.
 - The pages of B44 and B160 to B162 name ways, found by reading and not tried, in which liars may still keep a node some seconds behind.

@@ -66,8 +66,10 @@ func (s *Stages) reportStages(status *Status) {
 	// to show a reorg, so only final headers count: no restart or rival takes those back.
 	if hasState {
 		status.Saved.Headers = max(status.Saved.Headers, s.saver.Headers().Height, s.saver.DetachedHeight())
-		status.Saved.Bodies = s.saver.Bodies().Height
-		status.Saved.Diffs = s.saver.Diffs().Height
+		// A start finds the whole blocks by replaying them, but a part that is saved alone only near the head.
+		found := max(s.saver.WholeHeight(), s.window.Assured())
+		status.Saved.Bodies = min(s.saver.Bodies().Height, found)
+		status.Saved.Diffs = min(s.saver.Diffs().Height, found)
 	}
 	status.HeadersMissing = s.headers.CountMissing(status.Target.Height)
 	if !hasState && s.finality.Lost() != nil {

@@ -54,7 +54,7 @@ func (t *Tracker) Evict() {
 func (t *Tracker) Load() {
 	run, best := t.saver.FinalRun(), t.tree.Best()
 	first := best.Height + 1
-	last := min(run.Last, best.Height+t.window.BaseHeaders()/4)
+	last := min(run.Last, best.Height+t.window.PageHeaders())
 	if first > last || last > t.window.Horizon() || t.loading || !t.head.Rooted() || t.Unreadable() {
 		return
 	}

@@ -3,6 +3,7 @@
 package reader
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -94,11 +95,15 @@ func (r *Reader) Held() (headers wire.Span, blocks []wire.Span) {
 func (r *Reader) read(cost machine.Cost, run func() error, done func()) {
 	var err error
 	r.env.Do(machine.Job{Queue: machine.Read, Cost: cost, Run: func() { err = run() }}, func() {
-		if storage.IsDamage(err) {
-			r.loop.Handle(func() { r.loop.Succeeded(err) })
-		}
+		r.takeDamage(err)
 		done()
 	})
+}
+
+func (r *Reader) takeDamage(err error) {
+	if storage.IsDamage(err) {
+		r.loop.Handle(func() { r.loop.Succeeded(err) })
+	}
 }
 
 // tipOr is the node that a peer has named, or else the best.
@@ -153,6 +158,7 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 // held or that would take them past maxBytes. The first want is exempt from that bound.
 func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff)) {
 	var cached []*chain.Block
+	var saved []*blocktree.Node
 	cost := 0
 	for i, w := range wants {
 		n := r.tree.Get(w.Block)
@@ -161,6 +167,7 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 		} else if b := r.payloads.Cached(n); b != nil {
 			cached = append(cached, b)
 		} else if n.Notes.Saved().Has(partsOf(w)) {
+			saved = append(saved, n)
 			cost += n.PayloadBytes()
 		} else {
 			wants = wants[:i]
@@ -169,7 +176,22 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 	}
 	a := answer{store: r.store, cached: cached, room: maxBytes}
 	cost = min(cost, max(maxBytes, chain.MaxPayloadBytes))
-	r.read(machine.Cost{ReadBytes: cost}, func() error { return a.fill(wants) }, func() { done(a.bodies, a.diffs) })
+	before := r.view.Latest()
+	var err error
+	r.read(machine.Cost{ReadBytes: cost}, func() error { err = a.fill(wants); return nil }, func() {
+		if lost, ok := errors.AsType[*storage.LostPayload](err); !ok || r.isLoss(lost.Header, saved, before, a.final) {
+			r.takeDamage(err)
+		}
+		done(a.bodies, a.diffs)
+	})
+}
+
+// isLoss reports whether a payload that a read has not found was on disk when that began, and should
+// still be. Commits go on beside the read, so what the stages know at its end does not show that.
+func (r *Reader) isLoss(h *chain.Header, saved []*blocktree.Node, before *view.Picture, final bool) bool {
+	inTree := slices.ContainsFunc(saved, func(n *blocktree.Node) bool { return n.Ref() == h.Ref() && !n.Dead() })
+	applied := final && h.Height <= before.Finalized.Height
+	return (inTree || applied) && !before.Gaps.Has(h.Height)
 }
 
 func partsOf(w wire.Want) (parts blockstore.Parts) {
@@ -187,6 +209,7 @@ type answer struct {
 	store   storage.Store
 	cached  []*chain.Block
 	entries []blockstore.Entry // read ahead
+	final   bool               // the last entry that was found is marked so
 	room    int
 	bodies  []*chain.Body
 	diffs   []*chain.Diff
@@ -261,6 +284,7 @@ func (a *answer) find(wants []wire.Want) (_ *chain.Block, err error) {
 	}
 	for _, e := range a.entries {
 		if e.Header.Ref() == block {
+			a.final = e.Parts.Has(blockstore.Final)
 			return &chain.Block{Header: e.Header}, nil
 		}
 	}

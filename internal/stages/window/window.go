@@ -109,6 +109,13 @@ func (w *Window) Horizon() uint64 {
 	return height + uint64(w.Headers())
 }
 
+// Assured is the height up to which a start brings the saved headers back into memory,
+// even if the head moves no further.
+func (w *Window) Assured() uint64 { return w.Floor() + w.BaseHeaders() - w.PageHeaders() }
+
+// PageHeaders is how many final headers are read back into memory at once.
+func (w *Window) PageHeaders() uint64 { return w.BaseHeaders() / 4 }
+
 // ReplayBytes is the diffs that the state takes at once, in memory or spilled.
 func (w *Window) ReplayBytes() int64 { return max(int64(w.state.WindowBytes()), w.plan.SpillBytes) }
 
