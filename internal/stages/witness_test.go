@@ -92,8 +92,9 @@ func TestEveryKindOfLossHasAStaleStartListenToItsPeers(t *testing.T) {
 			n.cutPowerAndLose(tailFile)
 			n.putBack(older, tailFile)
 		},
-		"a file of the store": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
-		"a file of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint") },
+		"a file of the store":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("blocks/FORMAT") },
+		"a file of the state":           func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint") },
+		"both checkpoints of the state": func(n *node, _ *block, _ vfs.FS) { n.cutPowerAndLose("state/checkpoint", "state/checkpoint.spare") },
 		"a header": func(n *node, tip *block, _ vfs.FS) {
 			n.stop()
 			n.spoil("blocks", tip.at(6).Header.Encode())

@@ -81,6 +81,9 @@ func (d *OnDisk) DamageAtOpen() error { return d.damage }
 // MendedAtOpen is the damage that OpenState has mended without any loss, or nil.
 func (d *OnDisk) MendedAtOpen() error { return d.mended }
 
+// DamagedAtOpen implements State.
+func (d *OnDisk) DamagedAtOpen() bool { return d.damage != nil || d.mended != nil }
+
 // Store is the store in use, until the next Reset or snapshot.
 func (d *OnDisk) Store() *state.Store { return d.store.Load() }
 

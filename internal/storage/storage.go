@@ -69,8 +69,8 @@ type State interface {
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
-	// DamageAtOpen is why the state was emptied when it was opened, or nil.
-	DamageAtOpen() error
+	// DamagedAtOpen reports whether the state was found damaged when it was opened, even if that was mended.
+	DamagedAtOpen() bool
 	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error

@@ -48,8 +48,8 @@ func (s *State) Flush() error {
 	return nil
 }
 
-// DamageAtOpen is nil, as this state is never damaged.
-func (s *State) DamageAtOpen() error { return nil }
+// DamagedAtOpen is false, as this state is never damaged.
+func (s *State) DamagedAtOpen() bool { return false }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }

@@ -77,7 +77,7 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
 	found := r.state.Head()
-	if r.state.DamageAtOpen() != nil {
+	if r.state.DamagedAtOpen() {
 		r.liveness.NoteDamage()
 	}
 	for r.due() && r.loop.Err() == nil {
