@@ -3,6 +3,7 @@ package stages_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -154,4 +155,125 @@ func (n *node) cutShort(path string) {
 		n.t.Fatal(err)
 	}
 	n.damaged = true
+}
+
+// archive is a stopped node that has replayed all its blocks, in two files of the state and over
+// a reorg. Its head is block 60, and block 50 is final.
+func archive(t *testing.T, ballast int) (n *node, tip *block) {
+	w := newWorld()
+	w.ballast = ballast
+	tip = w.grow(w.genesis, 40, everyTwoSeconds)
+	n = start(t, w, stages.Config{AllowStaleStart: true})
+	n.push(tip.after(0)...)
+	n.push(w.grow(tip, 2, everyTwoSeconds).after(40)...)
+	n.certify(tip.at(30))
+	n.stop()
+	n.mustBoot()
+	w.ballast = 5
+	tip = w.grow(tip, 20, everyTwoSeconds)
+	n.push(tip.after(40)...)
+	n.certify(tip.at(50))
+	n.wantHead(tip)
+	n.stop()
+	return n, tip
+}
+
+// mendAlone starts a damaged node, and has it read every key. No peer has a chunk for it.
+func (n *node) mendAlone(tip *block, final uint64) {
+	n.t.Helper()
+	n.damaged = true
+	n.mustBoot()
+	for key := range tip.state {
+		_, _ = n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, true) // which may find the damage
+	}
+	n.certify(tip.at(final))
+	n.announce(tip)
+	n.wantState(tip)
+	n.wantBaseZero()
+}
+
+func TestANodeWithAllItsBlocksMendsItsStateWithoutReplayingThem(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(n *node, tip *block){
+		"a value":             func(n *node, tip *block) { n.spoilValues(tip, 1) },
+		"the older tree file": func(n *node, _ *block) { n.remove(repairBugFiles(n, "state", ".tree")[0]) },
+		"the newer tree file": func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".tree"))) },
+		"the undo":            func(n *node, _ *block) { n.remove(slices.Max(repairBugFiles(n, "state", ".undo"))) },
+	} {
+		for _, checkpoint := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", checkpoint), func(t *testing.T) {
+				t.Parallel()
+				n, tip := archive(t, 150)
+				harm(n, tip)
+				if checkpoint {
+					n.config.Checkpoint = tip.at(10).ref()
+				}
+				tip = n.world.grow(tip, 20, everyTwoSeconds) // finality passes its former head
+				n.mendAlone(tip, 75)
+				if applied := n.Status().Counters.BlocksApplied; applied > 30 {
+					t.Errorf("it applied %d blocks", applied)
+				}
+			})
+		}
+	}
+}
+
+func TestAPowerCutAnywhereInTheMendingOfAnArchiveCausesNoReplay(t *testing.T) {
+	t.Parallel()
+	first, tip := archive(t, 10)
+	first.config.Checkpoint = tip.at(10).ref()
+	first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	first.mendAlone(tip, 55)
+	for i, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.promises = c.promises
+		n.mendAlone(tip, 56)
+		if applied := n.Status().Counters.BlocksApplied; applied > 20 {
+			t.Fatalf("after cut %d it applied %d blocks", i, applied)
+		}
+	}
+}
+
+func TestAnArchiveReplaysIfItsDiffsCannotMendItsState(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.config.Checkpoint = tip.at(10).ref()
+	n.spoil("blocks", tip.state[string(n.spoilValues(tip, 1)[0])])
+	n.mendAlone(tip, 55)
+	if c := n.Status().Counters; c.BlocksApplied < 60 || c.BlocksInvalid > 0 {
+		t.Errorf("%+v", c)
+	}
+}
+
+// Nobody has checked the roots below the base of that state, and a copy would not either.
+func TestAnArchiveIsNotMendedFromAStateThatWasFetched(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	other := start(t, n.world, stages.Config{Checkpoint: tip.at(10).ref(), AllowStaleStart: true})
+	other.certify(tip.at(50))
+	other.supply(source(t, n.world, tip), tip, 20*time.Second)
+	other.stop()
+	n.loseState()
+	if _, err := vfs.Clone(other.fs, n.fs, "state", "state/damaged"); err != nil {
+		t.Fatal(err)
+	}
+	n.mendAlone(tip, 55)
+	if applied := n.Status().Counters.BlocksApplied; applied < 60 {
+		t.Errorf("it applied only %d blocks", applied)
+	}
+}
+
+// Its peers have neither its old blocks, nor a state that it had checked.
+func TestAPrunedNodeWithoutACheckpointMendsALostFileFromTheDiffsThatItHas(t *testing.T) {
+	t.Parallel()
+	n, _, tip := prunedFromGenesis(t, goesOn)
+	n.mustBoot() // which begins new files
+	n.push(tip.at(88).after(80)...)
+	n.certify(tip.at(84))
+	n.stop()
+	n.remove(slices.Max(repairBugFiles(n, "state", ".tree")))
+	n.firstBlock = 85
+	n.mendAlone(tip, 95)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -234,6 +235,20 @@ func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
 // state of many buckets, and with flipped bits among the harms.
 func TestHarmedStatesAreSalvaged(t *testing.T) {
 	t.Parallel()
+	harmStates(t, func(r *rand.Rand, final chain.Ref) stages.Config {
+		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: final}
+	})
+}
+
+// TestHarmedStatesAreMended is the same for a node that has replayed from block 0, and may have all its blocks.
+func TestHarmedStatesAreMended(t *testing.T) {
+	t.Parallel()
+	harmStates(t, func(r *rand.Rand, _ chain.Ref) stages.Config {
+		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
+	})
+}
+
+func harmStates(t *testing.T, configure func(r *rand.Rand, final chain.Ref) stages.Config) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -242,10 +257,9 @@ func TestHarmedStatesAreSalvaged(t *testing.T) {
 			p := &play{invalid: map[*block]bool{}, final: w.grow(w.genesis, 6)}
 			w.ballast = 2
 			p.signed, p.source = []*block{p.final}, source(t, w, p.final)
-			p.node = start(t, w, stages.Config{
-				WindowHeaders: 12 << r.IntN(4), MemoryBytes: 8 << 10, History: r.Uint64N(2) * r.Uint64N(12), ScrubBytesPerSecond: 1 << 20,
-				Checkpoint: p.final.ref(), AllowStaleStart: true,
-			})
+			config := configure(r, p.final.ref())
+			config.MemoryBytes, config.ScrubBytesPerSecond, config.AllowStaleStart = 8<<10, 1<<20, true
+			p.node = start(t, w, config)
 			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
 			o.vandal.Dirs, o.sound = [][]string{{"state"}, {"state"}, {"blocks", "state"}}[r.IntN(3)], o.isSound
 			defer func() {

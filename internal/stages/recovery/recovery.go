@@ -140,6 +140,7 @@ func (r *Recovery) Step() {
 // StateDamaged gives up a state that has failed a check. The next Step empties it.
 func (r *Recovery) StateDamaged(err error) {
 	r.repairer.Report(err)
+	r.remains.futile = r.remains.futile && !r.head.HasState() // these will be other remains
 	r.head.LoseState()
 	r.saver.SaveProgress() // with the last block that was checked
 	r.corrupt = true

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -14,6 +16,8 @@ import (
 //
 // If they have lost their undo they can be read only at their head. The node then waits for that
 // to become final, for about as long as a download would take.
+//
+// A node that has all its blocks copies the remains too, and replays only if that leaves a part missing.
 //
 // A node without a checkpoint may have to replay instead. It keeps the remains until replay
 // has passed them, so that a checkpoint which is given meanwhile finishes the repair from them.
@@ -24,6 +28,9 @@ const (
 	salvageHeights = 256
 	// downloadBytesPerSecond is a guess at how fast a state would be fetched again: 100 Mbit/s.
 	downloadBytesPerSecond = 12_500_000
+	// A chain and a state within these are replayed in moments, and so not worth any wait.
+	quickReplayBlocks = 1000
+	quickReplayBytes  = 1 << 20
 )
 
 // patienceFor is how long to wait before giving up a state of so many bytes: between once and twice
@@ -98,6 +105,11 @@ func (r *Recovery) DescribeRemains() string {
 // useRemains has a snapshot copy from the remains of a damaged state, or keeps them for
 // later, and otherwise deletes them.
 func (s *search) useRemains(p *point) error {
+	if p.fromStart && !s.futile {
+		if spared, err := s.spareReplay(p); spared || err != nil {
+			return err
+		}
+	}
 	if p.snapshot == nil {
 		return s.keepRemains(p)
 	}
@@ -125,10 +137,49 @@ func (s *search) useRemains(p *point) error {
 	case !start.Rooted:
 		p.root = at
 		start.Rooted = true
-		start.Imported = state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
+		start.Imported = nothingImported(at)
 	}
 	start.SalvageAt, start.SalvageBytes = at, remains.LiveBytes()
 	return nil
+}
+
+// spareReplay has a node that could replay all its blocks copy the remains instead, or wait until it
+// can. That vouches for the roots below their block, so they must be of a state that had checked them all.
+func (s *search) spareReplay(p *point) (spared bool, _ error) {
+	remains := s.state.Remains()
+	if remains == nil || remains.Base().Height > 0 {
+		return false, nil
+	}
+	start := snapshot.Start{Rooted: true, Replayable: true, SalvageBytes: remains.LiveBytes()}
+	if p.snapshot != nil {
+		start.Imported = p.snapshot.Imported
+	}
+	at := s.salvageBlock(remains, start.Imported.Highest)
+	if at == nil {
+		_, head := remains.Heights()
+		quick := head <= quickReplayBlocks && remains.LiveBytes() <= quickReplayBytes
+		if p.snapshot == nil && !s.waited && !quick && s.onlyHeadIsReadable(remains) {
+			p.remainsHead, p.remainsBytes = head, remains.LiveBytes()
+		}
+		return p.remainsHead > 0, nil
+	}
+	if lacking, err := s.firstWithout(at.Height, isValid); lacking > 0 || err != nil {
+		return false, err
+	}
+	if p.snapshot == nil {
+		p.root, start.Imported = at, nothingImported(at)
+	}
+	start.SalvageAt, p.snapshot = at, &start
+	return true, nil
+}
+
+// isValid reports that a saved block is whole, and that no rule has been found against it.
+func isValid(e blockstore.Entry) bool {
+	return e.Parts.Has(blockstore.Whole) && !e.Parts.Has(blockstore.Invalid)
+}
+
+func nothingImported(at *chain.Header) state.Progress {
+	return state.Progress{Missing: []proof.Prefix{{}}, Lowest: at.Height, Highest: at.Height}
 }
 
 func (s *search) keepRemains(p *point) error {

@@ -40,6 +40,7 @@ type point struct {
 	at        chain.Ref       // the state's block
 	base      chain.Ref       // the state's own record of its base
 	refetches bool            // replay needs blocks that have been pruned
+	fromStart bool            // there is no state, and the node could replay its own blocks from block 1
 	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
 	snapshot  *snapshot.Start // if replay cannot go on from there
 	ahead     bool            // the state cannot go back, and finality has not reached it
@@ -147,6 +148,7 @@ func (s *search) locate() (p point, err error) {
 		return point{at: p.base, ahead: true}, nil
 	default:
 		p.refetches = cannotReplay
+		p.fromStart = !cannotReplay && p.at.Height == 0
 	}
 	imported, importing := s.state.Importing()
 	if importing && imported.Lowest < run.First { // it began before a skip
@@ -179,6 +181,11 @@ func (s *search) locate() (p point, err error) {
 // firstUnsaved is the lowest final block up to a height that the store lacks, or zero. Up to the
 // state's base, a header is enough. Above Applied, the state may have got there with another store.
 func (s *search) firstUnsaved(base, height uint64) (uint64, error) {
+	return s.firstWithout(height, func(e blockstore.Entry) bool { return e.Header.Height <= base || e.Parts.Has(blockstore.Whole) })
+}
+
+// firstWithout is the lowest height above Applied, and up to another, that has no final block which will do, or zero.
+func (s *search) firstWithout(height uint64, willDo func(blockstore.Entry) bool) (uint64, error) {
 	for next := max(s.progress.Applied+1, s.progress.Final[0].First); next <= height; {
 		last := min(next+scanHeights, height)
 		entries, err := s.store.Entries(next, last)
@@ -186,7 +193,7 @@ func (s *search) firstUnsaved(base, height uint64) (uint64, error) {
 			return 0, err
 		}
 		for _, e := range entries {
-			if e.Header.Height == next && e.Parts.Has(blockstore.Final) && (next <= base || e.Parts.Has(blockstore.Whole)) {
+			if e.Header.Height == next && e.Parts.Has(blockstore.Final) && willDo(e) {
 				next++
 			}
 		}

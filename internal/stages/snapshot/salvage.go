@@ -33,9 +33,9 @@ var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 
 // salvage is one pass over the remains of a damaged state.
 //
-// Invariant: every prefix in untried is missing from the snapshot, and no two
-// overlap. A step takes the first few, and imports a part of each, halves it or
-// gives it up.
+// Invariant: every prefix in untried or unread is missing from the snapshot, and no two
+// overlap. A step takes the first few untried, and imports a part of each. One that fails
+// waits among the unread for a mending (mend.go), and if it fails after that is halved or given up.
 type salvage struct {
 	at        *chain.Header // final
 	highest   uint64        // that any part may be of
@@ -43,6 +43,10 @@ type salvage struct {
 	liveBytes int64
 	untried   []proof.Prefix
 	losses    int
+
+	unread   []proof.Prefix
+	mending  *mending // nil unless one is under way
+	mendings int
 }
 
 func newSalvage(from Start, mayMoveBase bool) *salvage {
@@ -96,6 +100,9 @@ func (v *salvage) tried(chunks []*proof.Chunk) {
 		switch {
 		case chunk != nil:
 			v.untried = slices.Replace(v.untried, i, i+1, p.Without(chunk.Prefix)...)
+		case v.proved && v.mendings == 0:
+			v.untried = slices.Delete(v.untried, i, i+1)
+			v.unread = append(v.unread, p)
 		case v.expectedBytes(p) > finestPartBytes && (v.losses < maxFineLosses || p.Len < coarseDepth):
 			v.halve(i)
 		default:
@@ -112,10 +119,18 @@ func (s *Syncer) Salvage() {
 		return
 	}
 	v := d.salvage
-	if len(v.untried) == 0 {
+	switch {
+	case len(v.untried) > 0:
+		s.copyChunks(d)
+	case len(v.unread) > 0:
+		s.mend(v)
+	default:
 		s.endSalvage(d)
-		return
 	}
+}
+
+func (s *Syncer) copyChunks(d *download) {
+	v := d.salvage
 	at, prefixes := v.at, v.next()
 	size := 0
 	for _, p := range prefixes {
@@ -145,7 +160,7 @@ func (s *Syncer) Salvage() {
 		}
 		if chunks == nil {
 			s.loop.Log.Warn("the disk has no room to copy more of the damaged state, so the rest will be fetched")
-			v.untried = nil
+			v.untried, v.unread = nil, nil
 		}
 		v.tried(chunks)
 		for _, chunk := range sound {
@@ -155,11 +170,11 @@ func (s *Syncer) Salvage() {
 	})
 }
 
-// endSalvage deletes the remains, and lets peers be asked for the rest. A node that may not move
+// endSalvage deletes the remains, and lets peers be asked for the rest. A node that does not move
 // its base keeps them, as the snapshot may yet prove futile; see package recovery. Those that
 // nothing has proved always go, or a wrong root at the end would have them copied for ever.
 func (s *Syncer) endSalvage(d *download) {
-	keep := d.salvage.proved && !s.history.MayMoveBase()
+	keep := d.salvage.proved && !s.movesBase()
 	var err error
 	s.loop.DoState(machine.Cost{}, func() {
 		if keep {

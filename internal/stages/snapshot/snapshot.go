@@ -8,6 +8,7 @@
 //
 // A node without a checkpoint must check every root from block 0. It takes a snapshot
 // only to replace a lost state at a block that it had checked, and its base stays.
+// So does that of a node which could replay instead, and which asks no peer for chunks.
 package snapshot
 
 import (
@@ -70,13 +71,14 @@ type Syncer struct {
 
 type download struct {
 	state.Progress
-	floor     uint64         // see Floor
-	above     uint64         // see Start
-	inherited bool           // some chunks were checked before this download began
-	anchored  bool           // a peer has supplied a chunk near the certificate
-	salvage   *salvage       // peers are not asked until this is nil
-	importing []proof.Prefix // verified, and on their way into the state
-	unsaved   unsaved
+	floor      uint64         // see Floor
+	above      uint64         // see Start
+	inherited  bool           // some chunks were checked before this download began
+	anchored   bool           // a peer has supplied a chunk near the certificate
+	replayable bool           // see Start
+	salvage    *salvage       // peers are not asked until this is nil
+	importing  []proof.Prefix // verified, and on their way into the state
+	unsaved    unsaved
 }
 
 // Counters count since the start.
@@ -99,6 +101,9 @@ type Start struct {
 	SalvageBytes int64
 	// SalvageSnapshot is set if that state was an unfinished snapshot. SalvageAt is then its lowest block.
 	SalvageSnapshot *state.Progress
+	// Replayable says that the node had checked every root up to SalvageAt, and could replay its
+	// own blocks. It does so if the remains, with those blocks, do not give the whole state.
+	Replayable bool
 	// Above is a height whose next block nobody has sent. A first chunk up to there is of no use.
 	Above uint64
 }
@@ -107,32 +112,38 @@ type Start struct {
 func (s *Syncer) Begin(from Start) {
 	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above, anchored: from.Rooted && from.SalvageAt == nil}
 	d.inherited = (from.Rooted && d.share() > 0) || from.SalvageSnapshot != nil
+	d.replayable = from.Replayable
+	s.download = d
 	if from.SalvageAt != nil {
-		d.salvage = newSalvage(from, s.history.MayMoveBase())
+		d.salvage = newSalvage(from, s.movesBase())
 	}
 	if from.Rooted {
 		s.head.BeginImport()
 	} else {
 		d.Missing = []proof.Prefix{{}}
 	}
-	s.download = d
-	s.unfinished = true
+	s.unfinished = !d.replayable
 	if frozen := s.view.Frozen(); frozen != nil && !frozen.HasState {
 		s.view.Thaw() // there was no state, so the new run has all that there is to report
 	}
 }
 
+// movesBase reports whether the block at which the active snapshot ends will be the node's base.
+func (s *Syncer) movesBase() bool { return s.history.MayMoveBase() && !s.download.replayable }
+
 // Abandon stops the download. What has been imported stays on disk.
 func (s *Syncer) Abandon() { s.download = nil }
 
-// Futile reports that the node may not move its base, and that the snapshot cannot end at a
+// Futile reports that the node does not move its base, and that the snapshot cannot end at a
 // block that it has checked. Peers have no state below their finalized block.
 func (s *Syncer) Futile() bool {
 	d := s.download
 	switch {
 	// Defence: a node without a checkpoint never passes over a root that it has not checked.
-	case d == nil || d.salvage != nil || len(d.importing) > 0 || s.history.MayMoveBase():
+	case d == nil || d.salvage != nil || len(d.importing) > 0 || s.movesBase():
 		return false
+	case d.replayable:
+		return len(d.Missing) > 0
 	case len(d.Missing) > 0:
 		return s.saver.FinalRun().Last > s.history.CheckedHeight()
 	}
@@ -145,7 +156,7 @@ func (s *Syncer) GiveUp() { s.download, s.unfinished = nil, false }
 // Active reports whether the state is being fetched.
 func (s *Syncer) Active() bool { return s.download != nil }
 
-// Unfinished reports that a snapshot has been begun since the start, and none has ended since.
+// Unfinished reports that a snapshot which replay cannot replace has been begun since the start, and none has ended since.
 func (s *Syncer) Unfinished() bool { return s.unfinished }
 
 // Counters reports what has been imported since the start.
@@ -182,6 +193,8 @@ func (s *Syncer) Describe() string {
 		return ""
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
+	case d.salvage != nil && d.salvage.mending != nil:
+		return "working out the lost parts of the damaged state from its older records and the saved blocks"
 	case d.salvage != nil:
 		return "copying the sound parts of the damaged state"
 	case len(missing) == 0 && !d.anchored:
@@ -194,7 +207,7 @@ func (s *Syncer) Describe() string {
 // imported, and the lowest height at which a chunk will do.
 func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 	d := s.download
-	if d == nil || d.salvage != nil || s.loop.Stopped() || s.finality.Halted() {
+	if d == nil || d.salvage != nil || d.replayable || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
 	}
 	minHeight = d.floor

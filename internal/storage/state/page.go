@@ -157,6 +157,23 @@ type position struct {
 	depth int
 }
 
+const maxPositionDepth = 255
+
+// positionOf is the subtree at a depth that a path leads through.
+func positionOf(path chain.Hash, depth int) position {
+	path[depth>>3] &^= 0xff >> (depth & 7)
+	clear(path[depth>>3+1:])
+	return position{path, depth}
+}
+
+// overlaps reports whether one of two subtrees lies within the other.
+func (p position) overlaps(q position) bool {
+	if p.depth > q.depth {
+		p, q = q, p
+	}
+	return p.holds(&q.path)
+}
+
 func (p position) child(side int) position {
 	p.path[p.depth>>3] |= byte(side) << (7 - p.depth&7)
 	p.depth++

@@ -91,7 +91,7 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{limits: defaultLimits}
+	d := &disk{limits: defaultLimits, mended: map[position][]entry{}}
 	d.tree = openWhatIsLeft(fs, dir, treeSuffix, c.tree)
 	r.lendPages(c, d.tree)
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
@@ -119,6 +119,9 @@ func (r *Remains) Heights() (oldest, head uint64) {
 
 // LiveBytes is the size of the state, were it sound.
 func (r *Remains) LiveBytes() int64 { return r.versions.latest().liveBytes }
+
+// Base is as for Store.
+func (r *Remains) Base() chain.Ref { return r.versions.latest().base }
 
 // Snapshot is how far the state had come, if it was an unfinished snapshot. It has no Heights then.
 func (r *Remains) Snapshot() (Progress, bool) {

@@ -1,6 +1,11 @@
 package state
 
-import "github.com/tessel-network/tessel/chain"
+import (
+	"errors"
+	"io"
+
+	"github.com/tessel-network/tessel/chain"
+)
 
 // The remains of a state may have been saved under a far larger budget, and cannot write. So their
 // saved pages stay in the checkpoint file, which is read as one more segment of the tree's log.
@@ -79,18 +84,30 @@ type sectorReader struct {
 
 // pageAt returns the page at an offset and its end, or else nil and the next offset.
 func (s *sectorReader) pageAt(offset uint64) (p page, end uint64) {
-	const sectorBytes, maxPageBytes = 4 << 10, frameBytes + pageSlots*refBytes
+	const maxPageBytes = frameBytes + pageSlots*refBytes
 	if offset < s.start || offset+maxPageBytes > s.start+uint64(len(s.data)) {
 		s.start, s.data = offset/sectorBytes*sectorBytes, make([]byte, 4*sectorBytes)
-		for at := 0; at < len(s.data); at += sectorBytes {
-			_, _ = s.file.ReadAt(s.data[at:][:sectorBytes], int64(s.start)+int64(at)) // the checksums will tell
-		}
+		readAroundBadSectors(s.file, s.data, s.start)
 	}
 	body, intact := s.salt.contentsOf(s.data[offset-s.start:][:maxPageBytes], offset)
 	if !intact || len(body) == 0 || len(body)%refBytes != 0 {
 		return nil, offset + 1
 	}
 	return decodePage(body), offset + frameBytes + uint64(len(body))
+}
+
+const sectorBytes = 4 << 10
+
+// readAroundBadSectors fills as much of b as can be read. The checksums will tell how much that is.
+func readAroundBadSectors(file io.ReaderAt, b []byte, offset uint64) {
+	if _, err := file.ReadAt(b, int64(offset)); err == nil || errors.Is(err, io.EOF) {
+		return
+	}
+	for len(b) > 0 {
+		n := min(len(b), sectorBytes-int(offset%sectorBytes))
+		_, _ = file.ReadAt(b[:n], int64(offset))
+		b, offset = b[n:], offset+uint64(n)
+	}
 }
 
 // hashOfTiles hashes the subtree at a depth from the refs that tile it.

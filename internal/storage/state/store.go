@@ -68,6 +68,8 @@ type disk struct {
 	workers    int
 	tasks      *pool
 	wakeSaver  chan struct{}
+	// mended is nil except in Remains. It has the entries of subtrees that cannot be read; see Mender.
+	mended map[position][]entry
 	// workedBytes of diffs have been through a window in memory; see Work.
 	workedBytes atomic.Int64
 }

@@ -174,8 +174,12 @@ func (w *walker) unfold(n *node) *node {
 	// block. A scan does not use them: it unfolds everything, which is quicker in larger pieces.
 	useStored := !w.scanning && len(n.now) == 1 && !w.mark.precedes(n.now[0].undo) && n.now[0].isPage == n.then[0].isPage
 	full := &node{}
+	mended, isMended := w.disk.mended[n.at]
 	switch {
 	case w.err != nil || n.keys == none:
+	case isMended:
+		leaves, entries := byPath(&w.batch, mended)
+		full = w.withinBucket(n.at, leaves, entries)
 	case n.quarter:
 		full = w.aboveBuckets(n.at, n.now, n.then)
 	case n.group != nil:
@@ -241,6 +245,7 @@ func (w *walker) bucket(r *ref) *bucket {
 }
 
 // fetchAhead reads together those of a page's buckets that a scan is sure to need.
+// If that fails they are read one by one, so that the error is met at the bucket that has it.
 func (w *walker) fetchAhead(refs []ref) {
 	var newest []address
 	for i := range refs {
@@ -248,10 +253,9 @@ func (w *walker) fetchAhead(refs []ref) {
 			newest = append(newest, r.at)
 		}
 	}
-	var read []bucketRecords
-	read, w.err = readBuckets(w.disk.tree, newest, &w.space)
-	for i, at := range newest {
-		w.fetched[at] = &read[i]
+	read, err := readBuckets(w.disk.tree, newest, &w.space)
+	for i := 0; err == nil && i < len(newest); i++ {
+		w.fetched[newest[i]] = &read[i]
 	}
 }
 

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// mendFrom mends the remains at a block, with the diffs above a height.
+func mendFrom(remains *Remains, at *modelBlock, above uint64) {
+	m := remains.NewMender(at.Ref.Height)
+	for part := range uint64(16) {
+		m.Survey(proof.Prefix{Bits: part << 60, Len: 4})
+	}
+	for m.Scan() > 0 {
+	}
+	for b := at; b.Ref.Height > above; b = b.parent {
+		m.Overlay(b.Diff)
+	}
+	m.Prove()
+}
+
+// The keys are written and deleted again and again, and the blocks above the one that is read write to them too.
+func TestWhatWasWrittenAfterAHeightIsMendedFromOlderRecordsAndTheDiffsSince(t *testing.T) {
+	whole, lostBefore := 0, 0
+	const seeds = 40
+	for seed := range uint64(seeds) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		older := modelGenesis.grow(random, 12, 100, 0)
+		at := older.grow(random, 3, 20, 0)
+		tip, fs := at.grow(random, 3, 20, 0), vfs.NewMem()
+		l := tiny
+		l.spareBytes = 1 << 30 // what cleaning moves to the lost files is in no diff
+		var before []string
+		for _, last := range []*modelBlock{older, tip} {
+			before, _ = fs.List("state")
+			s, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true, MemoryBytes: 4 << 10 << random.IntN(12)}, l)
+			must(t, err)
+			for _, b := range last.after(s.Head().Height) {
+				must(t, s.Apply(t.Context(), Each(b)))
+			}
+			must(t, s.Close())
+		}
+		names, _ := fs.List("state")
+		for _, name := range names {
+			if strings.HasSuffix(name, treeSuffix) && !slices.Contains(before, name) && random.IntN(4) > 0 {
+				data := readFile(t, fs, "state/"+name)
+				for range 20 {
+					data[random.IntN(len(data))] = byte(random.Uint32())
+				}
+				writeFile(t, fs, "state/"+name, data[:random.IntN(len(data))])
+			}
+		}
+		remains, err := OpenRemains(fs, "state")
+		must(t, err)
+		lostBefore += exportAll(t, remains, at)
+		mendFrom(remains, at, at.Ref.Height) // so that most guesses are wrong
+		exportAll(t, remains, at)
+		mendFrom(remains, at, older.Ref.Height)
+		if exportAll(t, remains, at) == 0 {
+			whole++
+		}
+		must(t, remains.Close())
+	}
+	t.Log(whole, "are whole, and", lostBefore, "parts were lost")
+	if whole < seeds || lostBefore < seeds {
+		t.Fail()
+	}
+}
