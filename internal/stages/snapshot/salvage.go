@@ -20,9 +20,9 @@ const (
 	// A part that cannot be read is halved until it is at most finestPartBytes, which
 	// is about a bucket.
 	finestPartBytes = 4 << 10
-	// After maxFineLosses, parts are halved only down to coarseDepth. So scattered
-	// damage leaves at most about a thousand prefixes to be tracked and asked for.
-	maxFineLosses = 256
+	// After maxFineLosses, parts are halved only down to coarseDepth, or to the size of a chunk. Every
+	// loss is a request to a peer, and a prefix that each import copies and each checkpoint saves.
+	maxFineLosses = 1 << 16
 	coarseDepth   = 10
 )
 
@@ -53,23 +53,13 @@ func newSalvage(from Start, mayMoveBase bool) *salvage {
 	v := &salvage{at: from.SalvageAt, highest: from.SalvageAt.Height, liveBytes: from.SalvageBytes, untried: slices.Clone(from.Imported.Missing)}
 	v.proved = from.SalvageSnapshot == nil
 	if mayMoveBase {
-		v.leaveOut(peersPart)
+		v.untried = state.Without(v.untried, peersPart)
 	}
 	if unfinished := from.SalvageSnapshot; unfinished != nil {
 		v.highest = unfinished.Highest
-		for _, p := range unfinished.Missing {
-			v.leaveOut(p)
-		}
+		v.untried = state.Without(v.untried, unfinished.Missing...)
 	}
 	return v
-}
-
-func (v *salvage) leaveOut(part proof.Prefix) {
-	var rest []proof.Prefix
-	for _, p := range v.untried {
-		rest = append(rest, p.Without(part)...)
-	}
-	v.untried = rest
 }
 
 // expectedBytes is the size of a part, if keys are spread evenly.

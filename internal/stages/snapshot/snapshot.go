@@ -217,19 +217,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	prefixes = d.Missing
-	for _, coming := range d.importing {
-		var rest []proof.Prefix
-		for _, p := range prefixes {
-			if p.Covers(coming) {
-				rest = append(rest, p.Without(coming)...)
-			} else if !coming.Covers(p) {
-				rest = append(rest, p)
-			}
-		}
-		prefixes = rest
-	}
-	return minHeight, prefixes
+	return minHeight, state.Without(d.Missing, d.importing...)
 }
 
 // Offer checks a chunk against a final block and imports it. An error that

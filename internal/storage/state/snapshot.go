@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -121,14 +122,31 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 }
 
 func (p Progress) with(chunks []*proof.Chunk) *Progress {
+	var parts []proof.Prefix
 	for _, c := range chunks {
-		missing := make([]proof.Prefix, 0, len(p.Missing)+1)
-		for _, m := range p.Missing {
-			missing = append(missing, m.Without(c.Prefix)...)
-		}
-		p = Progress{missing, min(p.Lowest, c.Height), max(p.Highest, c.Height)}
+		parts = append(parts, c.Prefix)
+		p.Lowest, p.Highest = min(p.Lowest, c.Height), max(p.Highest, c.Height)
 	}
+	p.Missing = Without(p.Missing, parts...)
 	return &p
+}
+
+// Without returns what is left of disjoint prefixes in path order, when some parts are taken
+// away. It changes none of them. After a salvage there may be tens of thousands.
+func Without(prefixes []proof.Prefix, parts ...proof.Prefix) []proof.Prefix {
+	if len(parts) > 0 {
+		prefixes = slices.Clone(prefixes)
+	}
+	for _, part := range parts {
+		first := sort.Search(len(prefixes), func(i int) bool { return prefixes[i].Covers(part) || prefixes[i].Bits >= part.Bits })
+		var rest []proof.Prefix
+		end := first
+		for ; end < len(prefixes) && (prefixes[end].Covers(part) || part.Covers(prefixes[end])); end++ {
+			rest = append(rest, prefixes[end].Without(part)...)
+		}
+		prefixes = slices.Replace(prefixes, first, end, rest...)
+	}
+	return prefixes
 }
 
 // FinishImport rolls every chunk forward with the blocks from Lowest+1 up to
