@@ -179,6 +179,8 @@ func (u *uplink) quota() quota {
 		// It has no parents, and its subscribers are the last resort if its roots fail.
 		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
 		byQueue = max(publishedStripes, publishedRate/rate)
+		// Defence: subscribers do not take all of a thin publisher from those that fetch.
+		byRate *= u.followingShare()
 	}
 	q := quota{prompt: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
 	q.needed = q.prompt
@@ -194,6 +196,17 @@ func (u *uplink) quota() quota {
 		}
 	}
 	return q
+}
+
+// followingShare is the share of peers that want chunks. The others are served by answers, which get only what chunks leave.
+func (u *uplink) followingShare() float64 {
+	away := 0
+	for _, p := range u.peers {
+		if offer := p.parent.offer; offer != nil && !offer.Following {
+			away++
+		}
+	}
+	return 1 - float64(away)/float64(max(len(u.peers), 1))
 }
 
 func (c *child) lastTier() int { return c.tier(c.queued().Len() - 1) }

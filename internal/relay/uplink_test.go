@@ -406,3 +406,26 @@ func TestAPublisherWithFewStripesToSpareDealsThemNearby(t *testing.T) {
 		t.Errorf("far peers were dealt %d chunks", got)
 	}
 }
+
+func TestAThinPublisherLeavesRoomForThePeersThatFetch(t *testing.T) {
+	granted := func(fetching int) int {
+		n := newWorld(t).newNode()
+		n.link.Up = 16e6 / 8
+		peers := n.suppliers(40, 20*ms)
+		for _, p := range peers[:fetching] {
+			p.offer.Following = false
+			p.sendOffer()
+		}
+		for count := range 16 {
+			n.publish(n.w.sign(large, large, large, large))
+			for _, p := range peers[30:] {
+				p.subscribe(segment.Set(2<<count - 1))
+			}
+			n.w.run(interval)
+		}
+		return n.Status().Granted
+	}
+	if alone, shared := granted(0), granted(30); 2*shared > alone {
+		t.Errorf("it grants %d stripes while all peers follow, and %d while three in four fetch", alone, shared)
+	}
+}

@@ -1074,12 +1074,25 @@
 - name: What a feeder withholds is asked of another
   never: 'took > limit || stalled'
   test: TestWhatAFeederWithholdsIsSoonAskedOfAnother
+- name: Claims of wide uplinks count only if those peers also do the work
+  never: 'byWide < byThin'
+  test: TestWideUplinksThatSupplyNothingDoNotKeepALateNodeFromTurningLean
+- name: A claimed uplink counts for little more than those of the peers that supply
+  always: 'supplied == 0'
+  test: TestClaimsOfWideUplinksDoNotWinEveryPlaceAsAFeeder
+- name: A feeder that invites and does not supply is asked ever less
+  never: 'failures > 0'
+  test: TestFeedersThatInviteAndRefuseAreAskedEverLess
+- name: Subscribers do not take all of a thin publisher from those that fetch
+  old: 'u.followingShare()'
+  new: '1'
+  test: TestAThinPublisherLeavesRoomForThePeersThatFetch
 - name: Answers that drip do not keep a lean node from asking others
   always: 'r.inflow.rate(r.now) > trickleCopies*chainRate'
   test: TestFeedersThatDripDoNotFillALeanNodesLink
 - name: A peer that supplies a lean node in its turn becomes a feeder
   never: 'i >= 0'
-  test: TestAPeerThatSuppliesALeanNodeInItsTurnBecomesAFeeder
+  test: TestAPeerThatSuppliesInItsTurnBecomesAFeederAmongLiarsThatNeverInvite
 - name: A false leader keeps a node from far peers only briefly
   never: 't.short > t.patience'
   test: TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly

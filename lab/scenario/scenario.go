@@ -184,6 +184,7 @@ const (
 	Stall            Behaviour = "stall"
 	Backdate         Behaviour = "backdate"
 	Hoard            Behaviour = "hoard"
+	Watch            Behaviour = "watch"
 	Starve           Behaviour = "starve"
 	HoldBack         Behaviour = "hold-back"
 )
@@ -192,7 +193,7 @@ const (
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
-	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Starve, HoldBack,
+	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack,
 }
 
 // Network is the map and what happens to packets on it.

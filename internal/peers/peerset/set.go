@@ -325,6 +325,14 @@ func (s *Set) Served(p *machine.Peer, bytes int) {
 	}
 }
 
+// Supplied is the bytes that were credited by Served, with older ones counting for less.
+func (s *Set) Supplied(p *machine.Peer) float64 {
+	if c := connOf(p); c != nil {
+		return c.record.Recent(s.judge.ticked)
+	}
+	return 0
+}
+
 // Failed implements machine.Judge.
 func (s *Set) Failed(p *machine.Peer, reason string) {
 	if c := connOf(p); c != nil {

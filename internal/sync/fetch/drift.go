@@ -66,6 +66,7 @@ func (r *round) countMissing() (count int) {
 }
 
 // uplinksAreThin goes by the better peers, since a few wide uplinks can carry many thin ones.
+// Their width is a claim or a first guess, so they must also have supplied as much as the others.
 func (r *round) uplinksAreThin() bool {
 	pushed, _ := r.scheduler.forecast.rates()
 	if pushed == 0 {
@@ -73,12 +74,16 @@ func (r *round) uplinksAreThin() bool {
 	}
 	// The forecast is too low while headers are being missed.
 	stream, wide := max(pushed, r.config.Relay.Rate()), 0
+	var byWide, byThin float64
 	for _, s := range r.suppliers {
-		if r.config.Relay.UplinkOf(s.peer) > wideCopies*stream {
-			wide++
+		if supplied := r.peers.Supplied(s.peer); r.config.Relay.UplinkOf(s.peer) > wideCopies*stream {
+			wide, byWide = wide+1, byWide+supplied
+		} else {
+			byThin += supplied
 		}
 	}
-	return wide*widePeerShare < len(r.suppliers)
+	// Defence: claims of wide uplinks count only if those peers also do the work.
+	return wide*widePeerShare < len(r.suppliers) || byWide < byThin
 }
 
 // heldByUplinks reports that answers are slow because of the peers' uplinks. The transport takes

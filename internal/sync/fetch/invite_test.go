@@ -176,3 +176,20 @@ func TestAGroupWinsNoTurnsByWatchingUnderOneNameAtATime(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatcherIsInvitedOnlyToWhatItWants(t *testing.T) {
+	w := newWatched(t, 1)
+	p, _ := w.watch(func(*watcher) {})
+	want := func(wanted wire.Wanted) int {
+		p.invitations = 0
+		p.host.Call(func() { p.say(&wire.Watch{Wanted: wanted}) })
+		w.run(time.Second)
+		return p.invitations
+	}
+	if got := want(wire.Wanted{First: 5}) + want(wire.Wanted{First: 2, Except: 0b111}); got > 0 {
+		t.Errorf("it had %d invitations to blocks that it does not want", got)
+	}
+	if got := want(wire.Wanted{First: 2, Except: 0b101}); got != 1 {
+		t.Errorf("it had %d invitations to a block that it wants", got)
+	}
+}

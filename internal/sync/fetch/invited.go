@@ -16,8 +16,15 @@ const (
 	leanWindow = 64
 	// An invitation is taken up within invitationTime, or not at all.
 	invitationTime = 200 * time.Millisecond
-	// A block that has been missing for stragglerAge goes before rarer ones, if most feeders hold it.
-	stragglerAge = 2500 * time.Millisecond
+	// A block that has been missing for stragglerAge goes before rarer ones, if most feeders hold it. It does
+	// not go before one with up to scarceHolders, or the publisher would spend its uplink on old blocks,
+	// unless a request for it has failed.
+	stragglerAge  = 2500 * time.Millisecond
+	scarceHolders = 2
+	// An answer with a straggler that holds up the head is overdue after stragglerFactor times its expected time.
+	stragglerFactor = 1.5
+	// After a failure, a block is left to the feeders that have been supplying for suppliersTime.
+	suppliersTime = 500 * time.Millisecond
 	// Blocks are asked for singly, so that each soon has many holders, unless they
 	// come to no more than tinyBytes or over manyBlocks are missing.
 	tinyBytes  = 16 << 10
@@ -40,7 +47,8 @@ const (
 // leanRequest is what a request of a lean node has besides.
 type leanRequest struct {
 	expected time.Duration
-	judged   bool // its feeder's wait has been adjusted for it
+	failedAt time.Time // zero unless it has been refused, or is overdue
+	judged   bool      // its feeder's wait has been adjusted for it
 }
 
 // wanted is a missing block that has not been asked for.
@@ -54,9 +62,15 @@ type wanted struct {
 func (r *round) planLean() {
 	r.reviewSharing()
 	r.chooseFeeders()
-	open := r.listWanted()
+	open := r.takeInvitations(r.listWanted())
+	r.noteWanted(open)
+	r.tellWanted()
+}
+
+// takeInvitations returns the blocks that it has not asked for.
+func (r *round) takeInvitations(open []wanted) []wanted {
 	if len(open) == 0 {
-		return
+		return nil
 	}
 	// Waits count from that of the best feeder in use, so a node whose own link is slow does not wait.
 	least := maxWait
@@ -73,7 +87,7 @@ func (r *round) planLean() {
 	})
 	for _, s := range order {
 		if r.leanLinkFull() {
-			return
+			break
 		}
 		f := &s.feeder
 		held := slices.DeleteFunc(slices.Clone(open), func(w wanted) bool {
@@ -91,13 +105,17 @@ func (r *round) planLean() {
 			r.watch(s) // its invitation has lapsed unused
 		}
 	}
+	return open
 }
 
-// leftToOthers reports that one feeder has already failed with a block, and that s has supplied nothing
+// leftToOthers reports that one feeder has just failed with a block, and that s has supplied nothing
 // since it went missing while another that holds it has. Withholders could otherwise pass it round.
 func (r *round) leftToOthers(s *supplier, w wanted, feeders []*supplier) bool {
 	supplies := func(s *supplier) bool { return r.now.Sub(s.suppliedAt) < w.age }
-	if supplies(s) || !slices.ContainsFunc(r.suppliers, func(other *supplier) bool { return other.asked(w.Need) }) {
+	justFailed := func(q *request) bool {
+		return q.lean != nil && r.now.Sub(q.lean.failedAt) < suppliersTime && slices.Contains(q.needs, w.Need)
+	}
+	if supplies(s) || !slices.ContainsFunc(r.requests, justFailed) {
 		return false
 	}
 	return slices.ContainsFunc(feeders, func(other *supplier) bool {
@@ -134,17 +152,26 @@ func (r *round) rarestFirst(blocks []wanted) []wanted {
 	for i := range blocks {
 		w, holders := &blocks[i], 0
 		for _, s := range r.feeders.list {
-			if s.claims(w.Header.Height) {
+			if s.hasOrAwaits(w.Header.Height) {
 				holders++
 			}
 		}
 		w.cost = float64(holders) + r.env.Rand().Float64()
-		if 2*holders > len(r.feeders.list) && w.age > stragglerAge {
-			w.cost = float64(i - len(blocks))
+		switch {
+		case w.age > stragglerAge && r.wasAsked(w.Need):
+			w.cost = float64(i - 3*leanWindow)
+		case holders <= scarceHolders:
+			w.cost -= 2 * leanWindow
+		case 2*holders > len(r.feeders.list) && w.age > stragglerAge:
+			w.cost = float64(i - leanWindow)
 		}
 	}
 	slices.SortFunc(blocks, func(a, b wanted) int { return cmp.Compare(a.cost, b.cost) })
 	return blocks
+}
+
+func (r *round) wasAsked(need stages.Need) bool {
+	return slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.asked(need) })
 }
 
 // askFeeder asks for the first of some blocks, and for as many more as may go with it.
@@ -206,8 +233,7 @@ func (r *round) leanDownlink() float64 {
 	return max(r.scheduler.downlink, least)
 }
 
-// reviewLeanRequest opens an overdue request's blocks to other feeders. Lateness is no ground
-// for a lower score here: it is mostly the links', and a new peer would cost them a handshake.
+// reviewLeanRequest opens an overdue request's blocks to other feeders.
 func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	took, expected := now.Sub(q.sentAt), q.lean.expected
 	if took > 2*expected {
@@ -217,12 +243,16 @@ func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	if q.flows(now) && q.supplier.remaining(q, now) < max(took/2, expected) {
 		limit *= finishingFactor
 	}
+	if h := q.needs[0].Header; h.Height == f.chain.Status().Head.Height+1 && now.Sub(f.missedSince[h.Hash()]) > stragglerAge {
+		limit = seconds(stragglerFactor * expected.Seconds())
+	}
 	// The last pieces of an answer can take seconds to be repaired.
 	stalled := now.Sub(later(q.sentAt, q.supplier.heardAt)) > expected+leanGrace/2
 	// Defence: what a feeder withholds is asked of another.
-	if !q.overdue && (took > limit || stalled) {
+	if q.lean.failedAt.IsZero() && (took > limit || stalled) {
 		f.release(q)
 		f.counters.Timeouts++
+		f.noteFailed(q, now)
 	}
 }
 

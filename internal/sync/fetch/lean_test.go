@@ -224,6 +224,7 @@ func TestFeedersThatDripDoNotFillALeanNodesLink(t *testing.T) {
 		}
 		mean += w.pass(30*time.Second) / paces
 	}
+	t.Log(mean)
 	if mean > 5*time.Second {
 		t.Errorf("at its worst it was %v behind, on average", mean)
 	}

@@ -116,13 +116,14 @@ type node struct {
 
 	checked       int // signatures
 	liars, failed map[wire.PeerID]bool
+	served        map[wire.PeerID]float64
 	saved         map[chain.Hash]bool
 }
 
 // add starts a node. It is an archive if start.History is zero.
 func (w *world) add(start model.Start) *node {
 	n := &node{w: w, host: w.net.Hosts[len(w.nodes)], start: start, liars: map[wire.PeerID]bool{}, saved: map[chain.Hash]bool{}}
-	n.failed = map[wire.PeerID]bool{}
+	n.failed, n.served = map[wire.PeerID]bool{}, map[wire.PeerID]float64{}
 	n.host.SetLink(scenario.Link{Down: 100e6, Up: 100e6})
 	n.store, n.state = w.chain.NewDisk(start)
 	w.nodes = append(w.nodes, n)
@@ -258,11 +259,12 @@ func (n *node) Disconnected(p *machine.Peer) {
 	n.server.Left(p)
 }
 
-func (n *node) Garbled(*machine.Peer, error)     {}
-func (n *node) Served(*machine.Peer, int)        {}
-func (n *node) Failed(p *machine.Peer, _ string) { n.failed[p.ID] = true }
-func (n *node) Lied(p *machine.Peer, _ string)   { n.liars[p.ID] = true }
-func (n *node) Score(*machine.Peer) float64      { return 0 }
+func (n *node) Garbled(*machine.Peer, error)      {}
+func (n *node) Served(p *machine.Peer, bytes int) { n.served[p.ID] += float64(bytes) }
+func (n *node) Supplied(p *machine.Peer) float64  { return n.served[p.ID] }
+func (n *node) Failed(p *machine.Peer, _ string)  { n.failed[p.ID] = true }
+func (n *node) Lied(p *machine.Peer, _ string)    { n.liars[p.ID] = true }
+func (n *node) Score(*machine.Peer) float64       { return 0 }
 
 func (n *node) Seek(a wire.Address) {
 	n.sought = append(n.sought, a)

@@ -1,0 +1,138 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// boast has some peers claim wide uplinks to the node.
+func (w *thinNetwork) boast(peers []*node) {
+	w.n.uplinks = map[wire.PeerID]float64{}
+	for _, p := range peers {
+		w.n.uplinks[p.host.Address().ID] = 1e9 / 8
+	}
+}
+
+func refuseAll(p *node) {
+	p.tamper = func(m wire.Message, send sender) {
+		if answer, ok := m.(*wire.Payloads); ok {
+			m = &wire.Refusal{ID: answer.ID, Why: wire.Busy}
+		}
+		send(m)
+	}
+}
+
+func TestWideUplinksThatSupplyNothingDoNotKeepALateNodeFromTurningLean(t *testing.T) {
+	w := newThinNetwork(t, 12)
+	w.pass(10 * time.Second)
+	w.supplyLate()
+	w.boast(w.peers[:6])
+	for _, p := range w.peers[:6] {
+		withhold(p)
+		delete(w.n.served, p.host.Address().ID)
+	}
+	if !w.until(time.Minute, func() bool { return w.lean }) {
+		t.Error("it has not turned lean")
+	}
+}
+
+func TestClaimsOfWideUplinksDoNotWinEveryPlaceAsAFeeder(t *testing.T) {
+	w := newThinNetwork(t, 24)
+	liars, honest := w.peers[:4], w.peers[4:]
+	w.pass(10 * time.Second)
+	w.n.served = map[wire.PeerID]float64{honest[0].host.Address().ID: 1e9}
+	w.boast(liars)
+	watched := map[*node]bool{}
+	for _, p := range w.peers {
+		refuseAll(p)
+		p.heard = func(_ *machine.Peer, m wire.Message) {
+			if m.Kind() == wire.KindWatch && len(watched) < 8 {
+				watched[p] = true
+			}
+		}
+	}
+	w.until(30*time.Second, func() bool { return len(watched) == 8 })
+	for _, p := range honest {
+		delete(watched, p)
+	}
+	if !w.lean || len(watched) == len(liars) {
+		t.Errorf("it is lean: %v, and began by watching %d of %d liars", w.lean, len(watched), len(liars))
+	}
+}
+
+func TestFeedersThatInviteAndRefuseAreAskedEverLess(t *testing.T) {
+	w := newThinNetwork(t, 8)
+	for _, p := range w.peers {
+		refuseAll(p)
+	}
+	w.until(30*time.Second, func() bool { return w.lean })
+	asked := 0
+	for _, p := range w.peers[:6] {
+		p.heard = func(_ *machine.Peer, m wire.Message) {
+			if m.Kind() == wire.KindGetPayloads {
+				asked++
+			}
+		}
+	}
+	for _, p := range w.peers[6:] {
+		p.tamper = func(m wire.Message, send sender) {
+			if m.Kind() == wire.KindHave {
+				p.After(1200*time.Millisecond, func() { send(m) })
+			} else {
+				send(m)
+			}
+		}
+	}
+	w.pass(2 * time.Minute)
+	asked = 0
+	if lag := w.pass(2 * time.Minute); asked > 12 || lag > 6*time.Second {
+		t.Errorf("six liars were asked %d times for 240 blocks, and the node was %v behind", asked, lag)
+	}
+	if !slices.ContainsFunc(w.peers[:6], func(p *node) bool { return w.n.failed[p.host.Address().ID] }) {
+		t.Error("no liar has lost any of its score")
+	}
+}
+
+func TestALeanNodeTellsItsFeedersWhatItWants(t *testing.T) {
+	w := newThinNetwork(t, 8)
+	w.turnLean()
+	w.pass(20 * time.Second)
+	var wanted wire.Wanted
+	w.peers[0].heard = func(_ *machine.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Watch); ok {
+			wanted = m.Wanted
+		}
+	}
+	w.pass(5 * time.Second)
+	if head := w.n.stages.Head().Height; wanted.Has(head) || !wanted.Has(tip(w.blocks).Height+1) {
+		t.Errorf("at height %d it wants %+v", head, wanted)
+	}
+}
+
+// The liars supply enough to be believed, and never fail, since they never invite.
+func TestAPeerThatSuppliesInItsTurnBecomesAFeederAmongLiarsThatNeverInvite(t *testing.T) {
+	w := newThinNetwork(t, 12)
+	honest, watched := w.peers[11], false
+	w.n.uplinks = map[wire.PeerID]float64{honest.host.Address().ID: 1}
+	w.moveAway([]*node{honest})
+	w.turnLean()
+	w.supplyLate()
+	for _, p := range w.peers[:11] {
+		late := p.tamper
+		p.tamper = func(m wire.Message, send sender) {
+			if m.Kind() != wire.KindHave {
+				late(m, send)
+			}
+		}
+		w.n.served[p.host.Address().ID] = 1e9
+	}
+	honest.tamper = nil
+	honest.heard = func(_ *machine.Peer, m wire.Message) { watched = watched || m.Kind() == wire.KindWatch }
+	if !w.until(5*time.Minute, func() bool { return watched }) {
+		t.Error("it was never watched")
+	}
+}
