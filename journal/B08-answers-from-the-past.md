@@ -49,9 +49,11 @@ A state on a block that is known to be ruled out is now no evidence, and the sta
 
 ## Tests
 
-The `TestBug…` tests of B08, `TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead`, `TestTheHeadLeavesARuledOutBranchOnlyOnceTheCertificateIsSaved`, and those in `floor_test.go`, `older_tail_test.go` and `witness_test.go`.
+The `TestBug…` tests of B08, `TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead`, `TestTheHeadLeavesARuledOutBranchOnlyOnceTheCertificateIsSaved`, and those in `floor_test.go`, `older_tail_test.go` and `witness_test.go`, with `TestAStaleStartThatHasLostAFileWaitsForAPeerOnlyIfItKnowsOfOne` on real nodes.
 Each step was seen to fail a test when it was taken out, but for two that others back up: the height of a certificate, and damage that only the state's reads find. `TestAFormerHeadThatIsRuledOutHoldsNoStartBack` and `TestNoPowerCutHasASoundDiskWaitForItsPeers` guard against refusing too much.
 The audit now holds a node to its former head in every life from a report of damage until it has been live again.
+Five audits with `--damage` passed, seeds 21001 to 21005, the last with `--power-cuts`. So did the outside check's `stale-start`, which showed the bug, `deleted-log`, `conflict`, `lost-blocks` and `restore`,
+and the storm of seed 7006, though a seed does not fix a storm's timing. `offline` failed once, as `saved.headers` fell by one; by its log those were imported headers of a branch that had lost.
 
 Two tests were changed, and someone else should check that:
 

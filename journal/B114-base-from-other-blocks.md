@@ -14,14 +14,14 @@ A node without one took over that checkpoint and its base, and logged that its s
 If no checkpoint is given and the state's own base is block 0, that is the base (`disownBase` in `recovery/progress.go`). The node forgets the store's checkpoint and base, and the roots that the store
 says were checked. It keeps the headers and blocks, and links them down to block 0.
 
-The same rule covers the `blocks/` of a directory that had skipped ahead or was still fetching its state, an older copy of the node's own state from before a skip, and a crash in the last step of a skip.
+The same rule covers the `blocks/` of a directory that had skipped ahead or was still fetching its state, and an older copy of the node's own state from before a skip. By reading, it also covers a crash in the last step of a skip.
 
 A node that has no state cannot tell another directory's `blocks/` from its own, and keeps their checkpoint. The audit's excuse `CopiedCheckpoint` is now given only then:
 if a file of the state was harmed too, or no clean stop has written one out.
 
 ## Tests
 
-`TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed` passes, and the storm's seed was not run again. `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` starts all 49 pairs of the blocks and states of seven directories.
+`TestBugTheBlocksOfACheckpointedDirectoryMoveTheBaseOfAStateThatWasReplayed` passes. So does the storm of that seed, though a seed does not fix a storm's timing. `TestTheBaseIsNeverThatOfAnotherDirectorysBlocks` starts all 49 pairs of the blocks and states of seven directories.
 Both fail without the fix. `TestACopiedCheckpointExcusesABaseOnlyIfTheNodeMayHaveLostItsOwnState` holds the audit.
 
 ## Cost
