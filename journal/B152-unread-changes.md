@@ -1,37 +1,37 @@
-# B152. Subscribers that never read keep other callers from `getBlock`
-
-**Open.** While a few hundred subscribers to `changes` ask for large blocks and never read, a caller at another address can have `tessel_getBlock` refused with -32005, or its connection closed.
-The error says that its address is using more than its share, which is untrue. No answer is wrong. Try again, or ask another node. A larger `--memory`, up to 1 GiB, should shorten it (not tried).
+# B152. Subscribers that never read kept other callers from `getBlock`
 
 ## How it showed
 
 In the outside check's `hostile-callers`, with `--memory 256MiB` and 200 such subscribers at other addresses, an honest `getBlock` was refused for 12.3 s on a loaded machine; the limit is 12 s.
-Three runs on a quieter machine gave 3.1, 6.2 and 5.0 s. The node kept the tip and its memory, and `getState` was served at once.
-[The threat model](../docs/threat-model.md) says that an unread reply is closed when another caller needs the room.
+The error blamed the caller's own address. A crowd of unread requests did the same.
 
 ## Cause
 
-This is from reading `internal/ops/jsonrpc`. The test's errors and metrics agree with it, but no fix has confirmed it.
-
-- **Those who wait for memory have no queue.** `task.grow` tries again every 50 ms, and whoever tries first gets what is free. A request gives up after 2 s, and a subscription after 15.
-- **An unread notification is safe for a second** (`stalledAfter`). When its connection is then closed, the room nearly always goes to another of the waiting subscribers, whose notification is safe for a second too.
-  So the crowd is closed one budget's worth at a time: in the test about 25 connections a second, while 21 to 22 MB of the 25 stay held.
-- **A block needs more room than a notification:** four times its payload, against three times its diff, and as much again must be left free. So the crowd takes the room before there is enough for the block.
-- A caller that does get the room can be closed for a subscriber's sake, since `mustYield` takes it from whoever holds over twice as much, even one that is not stalled.
-
-`grow` counts its wait as waiting for a worker, so `check` returns `errOverShare`. That is why the error blames the caller's address.
+- **Those who waited for memory had no queue.** Each tried again every 50 ms, and whoever tried first got what was free.
+- **An unread message is safe for a second.** When its connection was then closed, the room nearly always went to another of the crowd, the more so as a notification needs less than a block.
+- A caller that did get the room could be closed for anyone who held under half as much.
+- The wait for memory was counted as a wait for a worker, whose error blamed the address.
 
 ## Fix
 
-None has been tried. The one to try is a queue for memory in `callerTable`: freed room is kept for the first in the queue until it has enough, and requests take turns with subscriptions, so that a request waits for about one `stalledAfter` however many subscribers wait.
-A request that is still being answered should not be closed for a notification's sake, and one that waited in vain for memory should be told that.
-A crowd of unread requests would still be ahead in such a queue, and needs a test of its own.
+- There is a queue (`internal/ops/jsonrpc/queue.go` and `waiting.go`), and what comes free is kept for the first in it.
+- A crowd could fill the front of any single order, so three take turns: addresses that have been reading, in rotation; strangers, the latest first; and everyone, in rotation.
+  The same holds between the connections of one address. An address keeps its place and its record when it connects again.
+- One that might never fit holds up nobody. Small requests may pass the first, by an eighth of the budget in all.
+- One that has had its turn may double its memory without another, even from what the shares leave free. Without that the first case still failed: a block got its room, and then waited behind the crowd for the last tenth.
+- Memory that is held while waiting for more counts as parked after half a second, so two callers cannot block each other.
+- Work in progress is closed only for a request, and only if its address holds over a quarter of the budget.
+- The error says whether the address holds or asks for too much, or others hold the memory. That for a wait for workers blames nobody.
+
+One who arrives amid a crowd, and has never read a megabyte, cannot be told from it until each has been given a reply. It is served within one round, if it asks again.
+So is one whose address has been closed for not reading, until it has read another megabyte. Uploads, new subscriptions and the replies of methods that reserve nothing take no turn: as before, they get room at once or are refused.
 
 ## Tests
 
-`TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks`, in `internal/ops/rpc`, is expected to fail. It has 400 subscribers, each at its own address, and asks for a full block for 10 s.
-It failed in 8 of 8 runs, on two or four cores, with 3 to 9 of the 7 to 11 calls refused; one is enough to fail it.
+`TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks`, the first case, passes. Its body is now shared with `TestUnreadBlocksFromOtherAddressesKeepNoCallerFromBlocks`, whose crowd sends requests.
+`internal/ops/jsonrpc/queue_test.go` has a test for each rule. The outside check's `hostile-callers` passed in every run, and also with its 30 s for a caller at the crowd's own address cut to the usual 12: `getBlock` was never refused.
 
 ## Cost
 
-None, as nothing has changed.
+A request may wait 4 s for memory before it is refused, beside the 2 s for workers. Each turn takes time in proportion to the number who wait. Up to 32,768 addresses are remembered, in about 3 MB.
+Callers that hold part of a batch and wait for more can be closed once they hold a quarter of the budget together. The texts of three errors have changed. Speed was not measured.

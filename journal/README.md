@@ -168,7 +168,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | fixed |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
-| [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | **open** |
+| [B152](B152-unread-changes.md) | Subscribers that never read kept other callers from `getBlock` | fixed |
 | [B160](B160-stolen-turns.md) | Liars could keep a turn for good, waste the honest peer's, or keep turns from beginning | fixed |
 | [B161](B161-blocked-dials.md) | Dials to a bootstrap's id at dead addresses kept the node from dialling the real one | fixed |
 | [B162](B162-seconds-late.md) | Liars could keep a node, or the whole network, up to 15 s behind for good | fixed |

@@ -20,7 +20,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | partly open | `changes` |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
-| [B152](B152-unread-changes.md) | Subscribers that never read keep other callers from `getBlock` | open | hostile callers |
 
 ## Not yet settled
 

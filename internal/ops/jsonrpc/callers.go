@@ -12,8 +12,9 @@ import (
 // caller is an IPv4 address or an IPv6 /64, which is what a single host can choose from.
 type caller struct {
 	prefix      netip.Prefix
-	connections int // guarded by the table's lock, as is bytes
+	connections int // guarded by the table's lock, as are bytes and line
 	bytes       int
+	line        line
 
 	light, heavy, notifications account // its part of each of the scheduler's classes
 }
@@ -25,7 +26,7 @@ type caller struct {
 // it leaves free, so it never has over half. Memory that is parked, by subscriptions and
 // by requests that wait, can stay for long: all of it together is safe only up to a
 // quarter, and the rest goes to whoever needs it. So it is with that of stalled connections,
-// however many addresses it is spread over.
+// however many addresses it is spread over. Those who can wait for memory get it in turn.
 //
 // Invariant: bytes is the sum of the callers' bytes, and of the holders' counted bytes.
 type callerTable struct {
@@ -39,17 +40,22 @@ type callerTable struct {
 	holders     map[*conn]struct{} // those that hold over freeBytes
 	bytes       int
 	evicted     uint64
+
+	queue   memoryQueue
+	serving bool          // a goroutine is in serveQueue
+	wake    chan struct{} // for that goroutine
 }
 
 // entry is a connection's place in the table, and is guarded by the table's lock.
 type entry struct {
-	listed  bool
-	index   int
-	counted int // bytes
+	listed   bool
+	index    int
+	counted  int // bytes
+	standing standing
 }
 
 func newCallerTable(s *scheduler, maxConnections, maxBytes int) *callerTable {
-	return &callerTable{scheduler: s, maxConnections: maxConnections, maxBytes: maxBytes, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}}
+	return &callerTable{scheduler: s, maxConnections: maxConnections, maxBytes: maxBytes, callers: map[netip.Prefix]*caller{}, holders: map[*conn]struct{}{}, wake: make(chan struct{}, 1)}
 }
 
 func prefixOf(from net.Addr) netip.Prefix {
@@ -131,6 +137,7 @@ func (t *callerTable) unlist(c *conn) {
 		return
 	}
 	t.count(c, 0)
+	t.wakeQueue()
 	c.entry.listed = false
 	last := len(t.connections) - 1
 	moved := t.connections[last]
@@ -145,24 +152,58 @@ func (t *callerTable) unlist(c *conn) {
 }
 
 // recount updates the table after a connection's memory has changed. If that has grown,
-// it evicts others where it may, and reports whether the caller is then within its share.
-func (t *callerTable) recount(c *conn, grown bool) bool {
-	victims, fits := t.makeRoom(c, grown)
-	for _, victim := range victims {
-		victim.dismiss(errEvictedForMemory)
+// it evicts others where it may, and fails unless the caller is then within its share.
+// It is for what cannot wait, and so takes no turn in the queue.
+func (t *callerTable) recount(c *conn, grown bool) (err error) {
+	var victims []*conn
+	t.mu.Lock()
+	switch {
+	case !c.entry.listed && grown:
+		err = errMemoryTaken
+	case !c.entry.listed:
+	case grown:
+		var fits bool
+		victims, fits = t.makeRoom(need{conn: c})
+		if !fits {
+			err = t.whyNoRoom(c, 0)
+		}
+	default:
+		t.update(c)
+		t.wakeQueue()
 	}
-	return fits
+	t.mu.Unlock()
+	dismissAll(victims)
+	return err
 }
 
-func (t *callerTable) makeRoom(c *conn, grown bool) (victims []*conn, fits bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !c.entry.listed {
-		return nil, !grown
+func dismissAll(evictedForMemory []*conn) {
+	for _, victim := range evictedForMemory {
+		victim.dismiss(errEvictedForMemory)
 	}
-	t.count(c, max(0, int(c.bytes.Load())-freeBytes))
-	for grown && c.caller.bytes > t.maxBytes-t.bytes {
-		victim := t.victimFor(c)
+}
+
+// need is a connection whose memory has grown.
+type need struct {
+	*conn
+	first     bool // in the queue, and modest
+	patient   bool // it is for a notification
+	finishing bool // it is modest, has had its turn, and others wait
+}
+
+// fits is the rule of shares. What that leaves free may go to finish work that has begun,
+// which would otherwise keep its memory while it waits for a second turn.
+func (t *callerTable) fits(n need) bool {
+	if n.finishing {
+		return t.bytes <= t.maxBytes
+	}
+	return n.entry.counted == 0 || n.caller.bytes <= t.maxBytes-t.bytes
+}
+
+func (t *callerTable) makeRoom(needy need) (victims []*conn, fits bool) {
+	c := needy.conn
+	t.update(c)
+	for !t.fits(needy) {
+		victim := t.victimFor(needy)
 		if victim == nil {
 			victim = t.hoarderFor(c, (*conn).stalledBytes)
 		}
@@ -172,11 +213,16 @@ func (t *callerTable) makeRoom(c *conn, grown bool) (victims []*conn, fits bool)
 		if victim == nil {
 			return victims, false
 		}
+		if victim.stalled(time.Now()) {
+			t.queue.note(victim, staller)
+		}
 		t.evict(victim)
 		victims = append(victims, victim)
 	}
 	return victims, true
 }
+
+func (t *callerTable) update(c *conn) { t.count(c, max(0, int(c.bytes.Load())-freeBytes)) }
 
 func (t *callerTable) count(c *conn, bytes int) {
 	change := bytes - c.entry.counted
@@ -191,10 +237,10 @@ func (t *callerTable) count(c *conn, bytes int) {
 }
 
 // victimFor finds a connection to close, so that another can have memory.
-func (t *callerTable) victimFor(needy *conn) (worst *conn) {
+func (t *callerTable) victimFor(needy need) (worst *conn) {
 	now := time.Now()
 	for c := range t.holders {
-		if c == needy || !mustYield(c, needy, now) {
+		if c == needy.conn || !t.mustYield(c, needy, now) {
 			continue
 		}
 		if worst == nil || ranksWorse(c, worst, c.caller.bytes-worst.caller.bytes) {
@@ -236,13 +282,15 @@ func (t *callerTable) hoarderFor(needy *conn, ofKind func(*conn) int) (worst *co
 	return worst
 }
 
-// mustYield reports whether c may be closed for needy's sake: if c's caller holds over
-// twice as much memory, or holds no less and c is stalled.
-func mustYield(c, needy *conn, now time.Time) bool {
-	if c.caller.bytes > 2*needy.caller.bytes {
+// mustYield reports whether c may be closed for needy's sake. A stalled one may, unless its caller
+// holds less and needy is not first in the queue. Any may for a request, if its caller holds
+// over twice as much, and more than any one block needs.
+func (t *callerTable) mustYield(c *conn, needy need, now time.Time) bool {
+	if !needy.patient && c.caller.bytes > max(2*needy.caller.bytes, t.maxBytes/parkedShare) {
 		return true
 	}
-	return c.caller.bytes >= needy.caller.bytes-needy.entry.counted && c.stalled(now)
+	holdsNoLess := c.caller.bytes >= needy.caller.bytes-needy.entry.counted
+	return (needy.first || holdsNoLess) && c.stalled(now)
 }
 
 func (t *callerTable) each(visit func(*conn)) {

@@ -39,7 +39,8 @@ type conn struct {
 	cancel context.CancelFunc
 
 	bytes       atomic.Int64 // held by its tasks and its queue
-	parked      atomic.Int64 // of those, by subscriptions and by tasks in Wait
+	parked      atomic.Int64 // of those, by subscriptions and by tasks that wait
+	taken       atomic.Int64 // bytes that the kernel has taken, in all
 	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
 	uploading   atomic.Bool  // a message has begun, and has not all come
@@ -195,6 +196,7 @@ func (c *conn) Write(b []byte) (int, error) {
 			return 0, err
 		}
 		c.activeAt.Store(now)
+		c.noteTaken(n)
 		rest = b[n:]
 	}
 	if len(rest) == 0 {
@@ -202,7 +204,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	}
 	// The writer has paid for these bytes, so they are only counted, and never refused.
 	c.bytes.Add(int64(len(rest)))
-	c.server.callers.recount(c, false)
+	_ = c.server.callers.recount(c, false)
 	c.queue = append(c.queue, bytes.Clone(rest))
 	if c.sent == nil {
 		c.sent = make(chan struct{})
@@ -235,7 +237,15 @@ func (c *conn) flush() {
 			c.abort()
 			return
 		}
-		c.charge(-int(n))
+		_ = c.charge(-int(n)) // shrinking never fails
+		c.noteTaken(int(n))
+	}
+}
+
+func (c *conn) noteTaken(bytes int) {
+	after := c.taken.Add(int64(bytes))
+	if after/readerBytes > (after-int64(bytes))/readerBytes {
+		c.server.callers.noteReader(c)
 	}
 }
 
@@ -270,18 +280,23 @@ func (c *conn) awaitSent(ctx context.Context) error {
 	}
 }
 
-// charge changes the memory that the connection holds, unless that would take its
-// caller over its share.
-func (c *conn) charge(bytes int) bool {
+// charge changes the memory that the connection holds, unless there is no room for that now.
+func (c *conn) charge(bytes int) error {
 	after := int(c.bytes.Add(int64(bytes)))
 	if bytes == 0 || max(after, after-bytes) <= freeBytes {
-		return true
+		return nil
 	}
-	if c.server.callers.recount(c, bytes > 0) {
-		return true
+	err := c.server.callers.recount(c, bytes > 0)
+	if err != nil {
+		_ = c.charge(-bytes) // shrinking never fails
 	}
-	c.charge(-bytes)
-	return false
+	return err
+}
+
+// chargeFreely is charge for growth that stays within freeBytes, and reports whether it did.
+func (c *conn) chargeFreely(bytes int) bool {
+	before := c.bytes.Load()
+	return before+int64(bytes) <= freeBytes && c.bytes.CompareAndSwap(before, before+int64(bytes))
 }
 
 // stalled reports whether the connection's memory is held up by its caller, who has not

@@ -104,7 +104,7 @@ func (w *response) refuse(err error) bool {
 	return w.send()
 }
 
-var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge, errNoMemory: http.StatusTooManyRequests}
+var refusalStatus = map[error]int{errTooLarge: http.StatusRequestEntityTooLarge, errNoMemory: http.StatusTooManyRequests, errMemoryTaken: http.StatusTooManyRequests}
 
 // awaitHead returns a request's line and headers once they are all in the buffer, so that
 // nothing is parsed, and so multiplied in memory, for a caller that then stalls. They

@@ -91,8 +91,21 @@ const (
 	unsentBytes = 128 << 10
 	// stalledAfter is when an unread reply may be dropped to make room for another.
 	stalledAfter = time.Second
-	// memoryRetry is how often a message that waits for memory tries again.
+	// memoryRetry is how often the queue for memory looks for connections that have stalled since.
 	memoryRetry = 50 * time.Millisecond
+	// parkedAfter is when the memory of one that waits for more counts as parked. Work in
+	// progress gives memory back much sooner than that.
+	parkedAfter = 500 * time.Millisecond
+	// memoryTimeout is how long a request waits for memory, in all. Each of its few turns may take stalledAfter.
+	memoryTimeout = 4 * stalledAfter
+	// A message of up to one in smallShare of the budget may pass the queue, if there is room. All that
+	// pass one waiter may take one in passingShare, so they cannot keep it waiting.
+	smallShare   = 32
+	passingShare = 8
+	// readerBytes is more than the kernels usually take from us for a caller that does not read.
+	readerBytes = 1 << 20
+	// Between keptStandings and twice as many addresses are remembered, in about 100 bytes each.
+	keptStandings = 16_384
 )
 
 // Timeouts.

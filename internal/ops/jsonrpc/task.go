@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,10 +12,11 @@ import (
 )
 
 var (
-	errHungUp     = errors.New("the caller has hung up")
-	errOverworked = api.ErrLimit.With("the request has used its share of the node's time; ask for less at once")
-	errOverShare  = api.ErrLimit.With("the node is busy, and this address is using more than its share; try again later, or ask for less")
-	errNoMemory   = api.ErrLimit.With("too many large messages are in flight for this address; try again later, or ask for less")
+	errHungUp      = errors.New("the caller has hung up")
+	errOverworked  = api.ErrLimit.With("the request has used its share of the node's time; ask for less at once")
+	errBusy        = api.ErrLimit.With("the node is busy, and the request has waited too long for its turn; try again later, or ask for less")
+	errNoMemory    = api.ErrLimit.With("this address holds or asks for too much memory; try again later, or ask for less")
+	errMemoryTaken = api.ErrLimit.With("the node is busy, and other callers hold the memory that this needs; try again later")
 
 	errEvictedForMemory     = api.ErrLimit.With("this connection was closed because others needed the memory that it held")
 	errEvictedForConnection = api.ErrLimit.With("this connection was closed to make room for a new one")
@@ -39,8 +41,11 @@ type task struct {
 	worked time.Duration // for this message, less the turn in progress
 	waited time.Duration // for this message
 	slept  time.Duration // for this message, in Wait
+	queued time.Duration // for this message, in the queue for memory
 	held   int           // bytes, until this message has been sent
 	kept   int           // bytes, until the task ends
+	// credit is how many more bytes it may take without another turn in the queue. Each turn lets it double.
+	credit int
 
 	readBytes int // since the last message ended
 }
@@ -92,7 +97,7 @@ func (t *task) demote() {
 }
 
 // beginMessage starts the count of what a message costs.
-func (t *task) beginMessage() { t.worked, t.waited, t.slept = 0, 0, 0 }
+func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued, t.credit = 0, 0, 0, 0, 0 }
 
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
@@ -114,46 +119,94 @@ func (t *task) check(ctx context.Context) error {
 	switch {
 	case t.patient || ctx.Err() != nil:
 		return ctx.Err()
-	case t.worked+t.waited+t.slept >= hangUpCheckAfter && t.conn.hungUp():
+	case t.worked+t.waited+t.slept+t.queued >= hangUpCheckAfter && t.conn.hungUp():
 		t.conn.abort()
 		return errHungUp
 	case t.worked > t.conn.server.timeout:
 		return errOverworked
 	case t.waited > t.conn.server.timeout:
-		return errOverShare
+		return errBusy
 	}
 	return nil
 }
 
 // resize sets held or kept, unless there is no memory for it now.
 func (t *task) resize(count *int, bytes int) error {
-	if !t.conn.charge(bytes - *count) {
-		return errNoMemory
+	err := t.conn.charge(bytes - *count)
+	if err == nil {
+		*count = bytes
 	}
-	*count = bytes
-	return nil
+	return err
 }
 
-// grow is resize, but waits for others to give memory back until the task's timeout.
+// grow is resize, but takes its turn with others who want memory.
 func (t *task) grow(ctx context.Context, count *int, bytes int) error {
-	timeout := t.conn.server.timeout - t.waited
+	more := bytes - *count
+	if more <= 0 {
+		return t.resize(count, bytes)
+	}
+	if t.conn.chargeFreely(more) {
+		*count = bytes
+		return nil
+	}
+	begun := more <= t.credit
+	w := &waiter{conn: t.conn, bytes: more, held: t.held + t.kept, begun: begun, patient: t.patient, granted: make(chan struct{})}
+	charged, passed := t.conn.server.callers.ask(w)
+	if !charged {
+		err := t.await(ctx, w)
+		if err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+	*count = bytes
+	if passed && (charged || begun) {
+		t.credit = max(0, t.credit-more)
+	} else {
+		t.credit = t.held + t.kept
+	}
+	if charged {
+		return nil
+	}
+	return t.check(ctx)
+}
+
+// await gives up the worker until a waiter has been charged, or has waited for too long. It counts
+// time in steps, so that a pause of the process is one step. After the first, the task's memory
+// is parked, or those who each hold a part and wait for the rest would block each other.
+func (t *task) await(ctx context.Context, w *waiter) error {
+	t.leave()
+	defer t.enter()
+	limit := max(memoryTimeout, t.conn.server.timeout)
 	if t.patient {
-		timeout = transferTimeout
+		t.queued, limit = 0, transferTimeout
+	} else {
+		defer t.conn.watchForHangUp()()
 	}
-	for t.resize(count, bytes) != nil {
-		if timeout <= 0 {
-			return errNoMemory
-		}
-		t.leave()
-		time.Sleep(memoryRetry)
-		timeout -= memoryRetry
-		t.waited += memoryRetry
-		t.enter()
-		if err := t.check(ctx); err != nil {
-			return err
+	steps := time.NewTicker(parkedAfter)
+	defer steps.Stop()
+	for parked := false; t.queued < limit && ctx.Err() == nil; {
+		began := time.Now()
+		select {
+		case <-w.granted:
+			t.queued += min(time.Since(began), parkedAfter)
+			return nil
+		case <-ctx.Done():
+		case <-steps.C:
+			t.queued += parkedAfter
+			if !parked {
+				parked = true
+				defer t.park()()
+			}
 		}
 	}
-	return nil
+	return t.conn.server.callers.giveUp(w)
+}
+
+// park counts the task's memory as parked, until unpark is called.
+func (t *task) park() (unpark func()) {
+	bytes := int64(t.held + t.kept)
+	t.conn.parked.Add(bytes)
+	return func() { t.conn.parked.Add(-bytes) }
 }
 
 // The functions below are how a Method pays for what it does. Given a context that
@@ -217,9 +270,7 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 		}
 	}
 	t.leave()
-	parked := int64(t.held + t.kept)
-	t.conn.parked.Add(parked)
-	defer t.conn.parked.Add(-parked)
+	defer t.park()()
 	t.account = t.light
 	if !t.patient { // a subscription's connection has a reader, which notices a hang-up
 		t.account = t.heavy

@@ -161,8 +161,9 @@ func Subscribe(ctx context.Context, method string, bytes int, source Source) (ui
 		return 0, api.ErrLimit.With("a connection has at most %d subscriptions", MaxSubscriptions)
 	}
 	bytes += subscriptionBytes
-	if !sock.conn.charge(bytes) {
-		return 0, api.ErrLimit.With("this address's subscriptions hold too much memory")
+	err := sock.conn.charge(bytes)
+	if err != nil {
+		return 0, err
 	}
 	sock.conn.parked.Add(int64(bytes))
 	sock.lastID++
@@ -199,7 +200,7 @@ func (sock *socket) unsubscribe(id uint64) {
 		sub.running.Wait()
 	}
 	sock.conn.parked.Add(-int64(sub.bytes))
-	sock.conn.charge(-sub.bytes)
+	_ = sock.conn.charge(-sub.bytes) // shrinking never fails
 }
 
 func (sock *socket) startSubscriptions() {
@@ -241,6 +242,7 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 	if err != nil {
 		return err
 	}
+	t.beginMessage()
 	event, err := sub.source(ctx)
 	if err != nil {
 		return err

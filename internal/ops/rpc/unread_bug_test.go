@@ -1,9 +1,11 @@
 package rpc_test
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +31,25 @@ func subscribeAndNeverRead(r *rig, from string, after chain.Hash) {
 
 // docs/threat-model.md: an unread reply is "closed when another caller needs the room".
 func TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks(t *testing.T) {
-	testmark.KnownBug(t, "B152")
+	testmark.Long(t)
+	getBlocksBesideACrowd(t, subscribeAndNeverRead)
+}
+
+// Each of this crowd asks again as soon as it is refused.
+func TestUnreadBlocksFromOtherAddressesKeepNoCallerFromBlocks(t *testing.T) {
+	testmark.Long(t)
+	getBlocksBesideACrowd(t, func(r *rig, from string, _ chain.Hash) {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
+		conn, err := dialer.Dial("tcp", strings.TrimPrefix(r.node.RPCURL(), "http://"))
+		r.check(err)
+		r.Cleanup(func() { conn.Close() })
+		const call = `{"jsonrpc":"2.0","id":1,"method":"tessel_getBlock"}`
+		_, err = conn.Write(bytes.Repeat(fmt.Appendf(nil, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(call), call), 20))
+		r.check(err)
+	})
+}
+
+func getBlocksBesideACrowd(t *testing.T, join func(r *rig, from string, after chain.Hash)) {
 	r := start(t, func(c *node.Config) { c.MemoryBytes = jsonrpc.LeastMemoryBytes })
 	r.step(1)
 	after := r.sequencer.Head().Ref().Hash
@@ -39,7 +59,7 @@ func TestBugUnreadChangesFromOtherAddressesKeepACallerFromBlocks(t *testing.T) {
 	r.check(err)
 
 	for i := range 400 {
-		subscribeAndNeverRead(r, fmt.Sprintf("127.7.%d.%d", i/200, 1+i%200), after)
+		join(r, fmt.Sprintf("127.7.%d.%d", i/200, 1+i%200), after)
 	}
 	asked, refused := 0, 0
 	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {

@@ -1,0 +1,240 @@
+package jsonrpc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// cramped has room for a few blocks, which its method "block" pays for as the real one does.
+func cramped(t *testing.T) fixture {
+	f := serve(t)
+	f.server.callers.mu.Lock()
+	f.server.callers.maxBytes = 12 << 20
+	f.server.callers.mu.Unlock()
+	f.server.methods["block"] = Typed(func(ctx context.Context, _ None) (string, error) {
+		for _, bytes := range []int{2 << 20, 200 << 10} {
+			if err := Hold(ctx, bytes); err != nil {
+				return "", err
+			}
+		}
+		return strings.Repeat("x", readerBytes), nil
+	})
+	f.server.methods["work"] = Typed(func(ctx context.Context, p size) (any, error) {
+		if err := Hold(ctx, p.N); err != nil {
+			return nil, err
+		}
+		return Unmetered(func(ctx context.Context, _ jsontext.Value) (any, error) {
+			select {
+			case <-f.news:
+			case <-ctx.Done():
+			}
+			return true, nil
+		})(ctx, nil)
+	})
+	return f
+}
+
+func (f fixture) waiting() (count int) {
+	f.server.callers.mu.Lock()
+	defer f.server.callers.mu.Unlock()
+	for _, who := range f.server.callers.queue.callers {
+		count += len(who.line.waiters)
+	}
+	return count
+}
+
+// ask sends a call, and reads nothing.
+func (f fixture) ask(host byte, method, params string) net.Conn {
+	c := f.connectFrom(host)
+	_, _ = io.WriteString(c, rawPost("", call(method, params)))
+	return c
+}
+
+// expectBlockAhead fails unless a caller is served while most of a crowd still waits.
+func (f fixture) expectBlockAhead(c net.Conn, crowd int) {
+	f.Helper()
+	if _, reply := f.exchange(c, rawPost("", call("block", "null"))); !strings.Contains(reply, "result") {
+		f.Fatalf("it got %.200s", reply)
+	}
+	if left := f.waiting(); left < crowd/2 {
+		f.Errorf("it was served when only %d of %d were left", left, crowd)
+	}
+}
+
+func TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater(t *testing.T) {
+	for name, spread := range map[string]byte{"at other addresses": 1, "at its own": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const crowd = 200
+			f := cramped(t)
+			for i := range byte(crowd) {
+				f.ask(1+spread*(1+i), "block", "null")
+			}
+			f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > crowd-10 })
+			for range 3 {
+				f.expectBlockAhead(f.connectFrom(1), crowd)
+			}
+		})
+	}
+}
+
+func TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading(t *testing.T) {
+	const half = 100
+	f := cramped(t)
+	known := f.connectFrom(1)
+	f.expectBlockAhead(known, 0)
+	known.Close()
+	for i := range byte(half) {
+		f.ask(2+i, "block", "null")
+	}
+	f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > half-10 })
+	again := f.connectFrom(1)
+	_, _ = io.WriteString(again, rawPost("", call("block", "null")))
+	for i := range byte(half) {
+		f.ask(2+half+i, "block", "null")
+	}
+	if _, reply := f.exchange(again, ""); !strings.Contains(reply, "result") {
+		t.Fatalf("it got %.200s", reply)
+	}
+	f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > 2*half-10 })
+	if evicted := f.server.Usage().Evicted; evicted > half/2 {
+		t.Errorf("%d of the crowd went first", evicted)
+	}
+}
+
+// Readers and strangers come without end, and the one in the middle gives up and asks again.
+func TestEveryAddressIsServedWithinOneRoundThoughItAsksAnew(t *testing.T) {
+	var q memoryQueue
+	hosts := 0
+	join := func(who *caller) *waiter {
+		if who == nil {
+			hosts++
+			who = &caller{prefix: prefixOf(&net.TCPAddr{IP: net.IPv4(127, 0, byte(hosts>>8), byte(hosts))})}
+		}
+		w := &waiter{conn: &conn{caller: &caller{prefix: who.prefix}}, granted: make(chan struct{})}
+		q.add(w)
+		return w
+	}
+	const ahead = 20
+	for range ahead {
+		join(nil)
+	}
+	patient := join(nil)
+	for range int(orders) * (ahead + 1) {
+		join(nil)
+		q.note(join(nil).conn, reader)
+		w := q.next(nil)
+		if w == patient {
+			return
+		}
+		q.grant(w)
+		q.remove(patient)
+		patient = join(patient.conn.caller)
+	}
+	t.Error("it was never served")
+}
+
+// fill has other addresses' work in progress hold so much that a block does not fit.
+func (f fixture) fill() {
+	for i := range 4 {
+		f.ask(byte(2+i), "work", `{"n":2400000}`)
+		f.await("the work to begin", func() bool { return f.server.Usage().Bytes > (i+1)*2_300_000 })
+	}
+}
+
+func TestOneWhoWaitsForMemoryInVainIsToldWhoseDoingThatIs(t *testing.T) {
+	t.Parallel()
+	f := cramped(t)
+	f.server.timeout = time.Second
+	f.fill()
+	greedy := f.ask(9, "work", `{"n":7000000}`)
+	if _, reply := f.exchange(f.connectFrom(1), rawPost("", call("block", "null"))); !strings.Contains(reply, "other callers hold the memory") {
+		t.Errorf("a modest caller got %.200s", reply)
+	}
+	if _, reply := f.exchange(greedy, ""); !strings.Contains(reply, "this address holds or asks for too much") {
+		t.Errorf("a greedy one got %.200s", reply)
+	}
+	if evicted := f.server.Usage().Evicted; evicted > 0 {
+		t.Errorf("%d were closed in the middle of their work", evicted)
+	}
+	close(f.news)
+}
+
+func TestModestWorkIsNotClosedForOneWhoAsksForLess(t *testing.T) {
+	f := cramped(t)
+	f.fill()
+	f.ask(8, "work", `{"n":1400000}`)
+	f.await("the work to begin", func() bool { return f.server.Usage().Bytes > 10_800_000 })
+	f.ask(9, "work", `{"n":1000000}`)
+	f.await("it to wait or evict", func() bool { return f.waiting() == 1 || f.server.Usage().Evicted > 0 })
+	if f.server.Usage().Evicted > 0 {
+		t.Error("one was closed in the middle of its work")
+	}
+	close(f.news)
+}
+
+func TestSmallRequestsPassOneWhoWaitsButCannotKeepItWaiting(t *testing.T) {
+	f := cramped(t)
+	f.fill()
+	first := f.ask(1, "block", "null")
+	f.await("it to be first", func() bool {
+		f.server.callers.mu.Lock()
+		defer f.server.callers.mu.Unlock()
+		return f.server.callers.queue.first != nil
+	})
+	const small, passing = 300_000, 5
+	before := f.server.Usage().Bytes
+	for i := range byte(passing + 2) {
+		f.ask(10+i, "work", fmt.Sprintf(`{"n":%d}`, small))
+	}
+	f.await("some to pass, and the rest to wait", func() bool {
+		return f.waiting() == 3 && f.server.Usage().Bytes > before+passing*(small-freeBytes)
+	})
+	close(f.news)
+	if _, reply := f.exchange(first, ""); !strings.Contains(reply, "result") {
+		t.Errorf("it got %.200s", reply)
+	}
+}
+
+func TestOneWhoCanNeverFitHoldsUpNobody(t *testing.T) {
+	f := cramped(t)
+	f.ask(1, "work", `{"n":7000000}`)
+	f.await("it to wait", func() bool { return f.waiting() == 1 })
+	for _, host := range []byte{1, 2} {
+		f.expectBlockAhead(f.connectFrom(host), 2)
+	}
+}
+
+func TestThoseWhoHoldAPartAndWaitForMoreDoNotBlockEachOther(t *testing.T) {
+	f := cramped(t)
+	f.server.methods["twice"] = func(ctx context.Context, params jsontext.Value) (any, error) {
+		if _, err := f.server.methods["work"](ctx, params); err != nil {
+			return nil, err
+		}
+		return true, Hold(ctx, 2_200_000)
+	}
+	var callers []net.Conn
+	for i := range 5 {
+		callers = append(callers, f.ask(byte(1+i), "twice", `{"n":2000000}`))
+		f.await("the work to begin", func() bool { return f.server.Usage().Bytes > (i+1)*1_900_000 })
+	}
+	close(f.news)
+	served := 0
+	for _, c := range callers {
+		if _, reply := f.exchange(c, ""); strings.Contains(reply, "result") {
+			served++
+		} else if !strings.Contains(reply, "others needed the memory") {
+			t.Errorf("one got %.200s", reply)
+		}
+	}
+	if served < 2 {
+		t.Errorf("%d were served", served)
+	}
+}
