@@ -49,8 +49,8 @@ func subscribe[Event any](ctx context.Context, c *Client, params api.Subscriptio
 	return s, nil
 }
 
-// maxEventBytes is above what a node will hold for one caller. An undo can be far
-// larger than a block, which may delete many large values.
+// maxEventBytes is far above any block. An undo can be larger still, as a block may
+// delete many large values. The subscription then fails, and a Follower rewinds instead.
 const maxEventBytes = 64 << 20
 
 func (s *Subscription[Event]) start(ctx context.Context, params api.Subscription) error {

@@ -1,41 +1,40 @@
 # B57. `changes` sent no `undo` in ordinary reorgs
 
-**Partly open.** When a certificate rules out the node's head, a subscriber is cut off with `-32004` and is sent no `undo`, even if it was waiting. It must resume with `after`, and take back its newer blocks itself,
-as `client.Follower` and `examples/mirror` do. It is never sent a wrong value.
-It is also cut off, with `-32005` after 15 s, if a single removed block overwrote more than about 12 MiB of the values that it follows. The remedy is the same, and a narrower filter avoids it.
-
 ## How it showed
 
 1. Two subscribers to every key blocked each other in a reorg of 20 full blocks, and a lone one got nothing at 40.
 2. A waiting subscriber was cut off when a certificate forced the reorg.
+3. So was any subscriber, after 15 s, if one removed block had overwritten more than about 12 MiB of its values.
 
 ## Cause
 
 1. The undo of a whole branch was planned at once, and a subscriber held what it had so far while it waited for more memory.
-2. An undo is made from the removed blocks' diffs and the state at the fork. The node discards those blocks as soon as headers link them to a rival that is final, and forgets the fork when it applies that.
-   Both come before it is live again, and until then events pause.
+2. An undo is made from the removed blocks' diffs and the state at the fork. The node discarded those blocks as soon as headers linked them to a rival that was final, and forgot the fork when it applied that.
+   Both came before it was live again, and until then events pause.
+3. An event was made whole before it was sent. One block can delete gigabytes, so no larger share of memory would do.
 
 ## Fix
 
-1. A plan now covers only the newest blocks, about 8 MiB of them, and the next is made when it has been sent. It never waits for memory while it holds any: it lets go, waits for what its newest block needs, and plans fewer blocks.
-2. Not fixed, and no code was tried. To plan while events pause would only race the discard. A sound fix has the stages keep the removed diffs and the fork's state for a while after a forced unwind.
+1. A plan covers only the newest blocks, about 8 MiB of them, and the next is made when it has been sent. It never waits for memory: it lets go, and plans fewer blocks.
+2. The blocks are discarded as before, but their records stay in the log until it is pruned, and the block store remembers in memory where they are (`discarded.go`).
+   To put off the discard instead would have left them behind after a crash.
+   The state is not told of finality above the fork (`applier/forks.go`) until the node has been live for five minutes, or 256 MiB or 32,768 blocks above the fork are final. That holds for every reorg, forced or not.
+   To pin the old state instead would have kept its pages in memory, and stopped the freeing of disk.
+3. A block whose undo needs over 6 MiB, or more than there is room for now, has no plan. Its values are read as they are due (`feed/pieces.go`), and sent as frames of one WebSocket message (`jsonrpc/pieces.go`).
+   Each piece looks anew for where its values are, so a second reorg in the middle does no harm. The subscriber holds under 3 MB, which gives way to others like any subscription's, and has 15 s for each piece.
+
+No subscriber can extend what is kept, so some bound must end it. Past those above, and if the state is lost or the removed blocks' file is pruned meanwhile, a subscriber is cut off with `-32004` and resumes, as one that lags does.
+It is never sent a wrong value: diffs and headers are checked against their hashes, and the state is read by the fork's hash.
 
 ## Tests
 
-`TestBugTwoSubscribersBlockEachOtherInAReorgOfTwentyBlocks` and `TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks`, which are the first cases, pass.
-`TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` checks every value across several plans. `TestBugAWaitingSubscriberGetsNoUndoWhenACertificateForcesTheReorg` is expected to fail.
+The first cases pass: the three in `internal/ops/rpc/undo_bug_test.go`, and `TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues`.
+New are `undo_test.go` there, `jsonrpc/pieces_test.go` and `applier/forks_test.go`. `TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` checks every value across several plans.
+
+`TestASubscriberWhoseForkFinalityHasPassedIsToldSoAndCanResume` was altered. It required the cut-off at once, which is this bug. Its node now keeps a fork for a nanosecond, and its checks are as they were.
 
 ## Cost
 
+For five minutes after a reorg the state keeps undo records that it would have dropped, and final blocks within the bound are not spilled. Up to 32,768 discarded blocks are remembered, in about 3 MB.
 Each plan may read the diffs of all the rest of the branch, so for a subscriber to every key the time grows with the square of the depth. Not measured beyond 40 full blocks.
-The fork's state is needed until the last plan, so a slow subscriber to every key is cut off if finality passes the fork first.
-
-## Review
-
-Someone who did not write the fix aimed at the loop that plans again. It must end, since each try that fails with one step reserves half as much again.
-`TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues` is new, has plans that outgrow the memory only at the fork, and passes. So did 32 subscribers short of memory, given a block of 60,000 writes.
-
-With plans not cut into parts, `TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks` still passes, and it is `TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` that does not.
-The undo of one block that overwrote more than about 12 MiB of values never fits an address's share, and by reading one of over 8 MiB may not.
-`TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues` shows it with 15 MB, and is expected to fail. No fix was tried. One block can delete gigabytes,
-so no larger share would do: an `undo` would have to come in parts, which changes the API and every client.
+A large undo holds up the other messages on its connection. Its changes are not in the diff's order. Package `client` reads no event of over 64 MiB, and a `Follower` rewinds instead. An embedder is given each event whole.

@@ -141,7 +141,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B54](B54-near-empty-blocks.md) | On near-empty blocks a node dropped its honest peer every few seconds | fixed |
 | [B55](B55-wedged-links.md) | Links wedged | fixed |
 | [B56](B56-stalled-finality.md) | After a long stall of finality, a missed reorg was never followed | fixed |
-| [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | **partly open** |
+| [B57](B57-no-undo.md) | `changes` sent no `undo` in ordinary reorgs | fixed |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | **partly open** |
 | [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
 | [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |

@@ -31,7 +31,7 @@ func (c *Config) policies() (core.Config, error) {
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
-			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, UnfinalHeaders: c.unfinalHeaders()},
+			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, UnfinalHeaders: c.unfinalHeaders()},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
 		Log:                  c.Log,

@@ -54,6 +54,9 @@ type Config struct {
 	// UnfinalHeaders bounds the blocks from the finalized one to the head, whose headers
 	// stay in memory. A window beyond it the node waits for a certificate. Default 524,288.
 	UnfinalHeaders uint64
+	// ForkTime is for how long, while the node is live, the state at the fork of a reorg stays
+	// readable although finality has passed it. It is given up sooner if the node falls far behind.
+	ForkTime time.Duration
 	// ReaderTimeout starts the timer until which a View's reader may wait for the
 	// end of a short reorg. It must be nil if they read on the policies' goroutine.
 	ReaderTimeout func() <-chan time.Time
@@ -62,6 +65,9 @@ type Config struct {
 // ScrubBytesPerSecond is the usual Config.ScrubBytesPerSecond. It reads a day of
 // full blocks in half a day, for a few thousandths of a core.
 const ScrubBytesPerSecond = 1 << 20
+
+// ForkTime is the usual Config.ForkTime. In that time 100 Mbit/s carry the undo of 900 full blocks twice over.
+const ForkTime = 5 * time.Minute
 
 // SliceFor chooses a node's Config.Slice from its id.
 func SliceFor(id wire.PeerID) blockstore.Slice { return history.SliceFor(id) }

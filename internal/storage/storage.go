@@ -35,6 +35,9 @@ type Store interface {
 	// Body and Diff fail with blockstore.ErrNotFound or ErrDamaged.
 	Body(block chain.Ref) (*chain.Body, error)
 	Diff(block chain.Ref) (*chain.Diff, error)
+	// DiscardedHeader and DiscardedDiff read a block that has lately been discarded, or fail with ErrNotFound.
+	DiscardedHeader(block chain.Ref) (*chain.Header, error)
+	DiscardedDiff(block chain.Ref) (*chain.Diff, error)
 	// TakeLost returns, without waiting, the heights at which reads have found damage since the last call.
 	TakeLost() blockstore.Spans
 	// FoundDamage reports, without waiting, whether there has been any since the store was opened.

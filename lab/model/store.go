@@ -156,6 +156,12 @@ func (s *Store) Diff(block chain.Ref) (*chain.Diff, error) {
 	return b.Diff, err
 }
 
+// DiscardedHeader finds nothing, as nobody subscribes to a model.
+func (s *Store) DiscardedHeader(chain.Ref) (*chain.Header, error) { return nil, blockstore.ErrNotFound }
+
+// DiscardedDiff finds nothing either.
+func (s *Store) DiscardedDiff(chain.Ref) (*chain.Diff, error) { return nil, blockstore.ErrNotFound }
+
 // Commit saves a batch.
 func (s *Store) Commit(batch *blockstore.Batch) error {
 	for _, put := range batch.Puts {

@@ -86,6 +86,7 @@ func (d *realDisk) open(cfg *core.Config) error {
 	d.closers = append(d.closers, tree)
 	cfg.Store, cfg.State, cfg.Peers.Store = store, tree, &d.book
 	cfg.Stages.ScrubBytesPerSecond = stages.ScrubBytesPerSecond
+	cfg.Stages.ForkTime = stages.ForkTime
 	return nil
 }
 

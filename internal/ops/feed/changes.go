@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,9 @@ type Changes struct {
 	final chain.Ref
 	undo  undoPlan
 	// heavy says that the last block matched many writes, so the next probably will.
-	heavy bool
+	heavy    bool
+	inPieces bool    // its reader uses NextInPieces
+	rest     *Pieces // of the event that is being returned
 }
 
 // Changes subscribes from the first of some blocks that is on the head's chain and
@@ -89,6 +92,16 @@ func (c *Changes) Next(ctx context.Context) (api.ChangeEvent, error) {
 			return api.ChangeEvent{}, err
 		}
 	}
+}
+
+// NextInPieces is Next for a reader whose memory is charged for, and which must use only this.
+// If it returns Pieces too, they are the rest of the event's changes, and must be read to their end first.
+func (c *Changes) NextInPieces(ctx context.Context) (api.ChangeEvent, *Pieces, error) {
+	c.inPieces = true
+	event, err := c.Next(ctx)
+	rest := c.rest
+	c.rest = nil
+	return event, rest, err
 }
 
 // errNoEvent means that there is nothing to tell until the feed changes again.
@@ -159,21 +172,62 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (api.Change
 		c.undo, err = c.planUndo(ctx)
 		if err != nil {
 			c.dropPlan(ctx)
+		}
+		if errors.Is(err, errNoRoom) {
+			return c.undoInPieces(ctx, status)
+		}
+		if err != nil {
 			return api.ChangeEvent{}, err
 		}
 	}
-	if c.undo.fork.Height < c.final.Height {
-		c.dropPlan(ctx)
-		return api.ChangeEvent{}, errNoEvent // the head has moved since the check
-	}
 	// A later reorg may have gone deeper than the plan, and finality with it.
-	final, err := c.newestFinal(ctx, status)
+	final, err := c.newestFinal(ctx, status, c.undo.fork)
 	if err != nil {
+		c.dropPlan(ctx)
 		return api.ChangeEvent{}, err
 	}
 	step := c.undo.pop()
 	c.at = step.parent
 	return c.event(api.Undo, step.block, final, step.restored), nil
+}
+
+// undoInPieces takes back one block without a plan. The event has the first piece, which is often all.
+func (c *Changes) undoInPieces(ctx context.Context, status stages.Status) (_ api.ChangeEvent, err error) {
+	block := c.at
+	var source *chain.Header
+	defer func() {
+		if err != nil {
+			c.dropPlan(ctx)
+			err = c.feed.whyNoUndo(err, block, source)
+		}
+	}()
+	parent, err := c.feed.chain.Parent(block)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	pieces, err := c.piecesOf(ctx, block, parent)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	first, err := pieces.read(ctx)
+	source = pieces.source
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	// The wait for memory may have been long enough for a second reorg.
+	canonical, err := c.feed.isCanonical(block)
+	if canonical || err != nil {
+		return api.ChangeEvent{}, cmp.Or(err, errNoEvent)
+	}
+	final, err := c.newestFinal(ctx, status, source)
+	if err != nil {
+		return api.ChangeEvent{}, err
+	}
+	if !pieces.Done() {
+		c.rest = pieces
+	}
+	c.at = parent
+	return c.event(api.Undo, block, final, first), nil
 }
 
 // checkFinal fails unless the head's chain has the subscriber's final block. A node that
@@ -190,9 +244,12 @@ func (c *Changes) checkFinal() error {
 	return fmt.Errorf("%w: block %s is final for the subscriber, but this node's final block, %s, rules it out", stages.ErrPruned, c.final, finalized.Ref())
 }
 
-// newestFinal is the newest final block below the branch that is being undone.
-func (c *Changes) newestFinal(ctx context.Context, status stages.Status) (*chain.Header, error) {
-	for fork := c.undo.fork; ; {
+// newestFinal is the newest final block at or below an ancestor of the block that is being undone.
+func (c *Changes) newestFinal(ctx context.Context, status stages.Status, fork *chain.Header) (*chain.Header, error) {
+	for {
+		if fork.Height < c.final.Height {
+			return nil, errNoEvent // the head has moved since checkFinal
+		}
 		canonical, err := c.feed.isCanonical(fork)
 		if canonical || err != nil {
 			return lower(status.Finalized, fork), err

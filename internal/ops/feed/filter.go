@@ -65,6 +65,11 @@ func (f filter) hasPrefixOf(key []byte) bool {
 	return equal || (i > 0 && bytes.HasPrefix(key, f.prefixes[i-1]))
 }
 
+func (f filter) selects(key []byte) bool {
+	_, named := slices.BinarySearchFunc(f.keys, key, bytes.Compare)
+	return named || f.hasPrefixOf(key) || len(f.keys)+len(f.prefixes) == 0
+}
+
 func (f filter) bytes() (total int) {
 	for _, b := range slices.Concat(f.keys, f.prefixes) {
 		total += len(b) + sliceBytes

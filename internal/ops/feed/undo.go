@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/api"
@@ -21,9 +22,11 @@ const (
 	undoBlockBytes = 512
 	undoWriteBytes = 4 * sliceBytes
 	// A plan takes on no further block once it has planBytes. That is all keys of a few
-	// full blocks, or a few keys of thousands. If memory is short it has a planShrinkage'th.
+	// full blocks, or a few keys of thousands. If memory is short it has a planShrinkage'th of the steps.
 	planBytes     = 8 << 20
 	planShrinkage = 4
+	// A step that needs more than maxStepBytes is not planned, if it can be sent in pieces. An ordinary full block needs less.
+	maxStepBytes = 6 << 20
 )
 
 // undoPlan takes a subscriber back along the newest part of a branch that a reorg has removed.
@@ -42,13 +45,21 @@ type undoStep struct {
 	payloadBytes  int // of the keys and values in restored
 }
 
+func (s *undoStep) keptBytes() int {
+	return undoBlockBytes + undoWriteBytes*len(s.restored) + s.payloadBytes
+}
+
+func (s *undoStep) eventBytes() int {
+	return eventBytesPerByte*s.payloadBytes + eventBytesPerWrite*len(s.restored)
+}
+
 // bytes is the memory for the plan and for any one of its events. A subscriber takes it
 // all at once, as two that each held a part and waited for the rest would block each other.
 func (p *undoPlan) bytes() int {
 	kept, event := 0, 0
 	for _, step := range p.steps {
-		kept += undoBlockBytes + undoWriteBytes*len(step.restored) + step.payloadBytes
-		event = max(event, eventBytesPerByte*step.payloadBytes+eventBytesPerWrite*len(step.restored))
+		kept += step.keptBytes()
+		event = max(event, step.eventBytes())
 	}
 	return kept + event
 }
@@ -62,33 +73,40 @@ func (p *undoPlan) pop() *undoStep {
 }
 
 // planUndo returns a plan of at least one step, for whose memory the subscriber has paid.
+// It never waits for memory, and fails with errNoRoom if not even one step fits.
 func (c *Changes) planUndo(ctx context.Context) (undoPlan, error) {
-	reserved := 0
-	for limit := planBytes; ; limit /= planShrinkage {
-		p := planner{Changes: c, limit: limit, reserved: reserved, open: map[string]openWrite{}}
+	for steps := math.MaxInt; ; {
+		p := planner{Changes: c, maxSteps: steps, open: map[string]openWrite{}}
 		err := p.run(ctx)
-		if !errors.Is(err, errNoRoom) {
-			return p.plan, c.whyNoPlan(err, p.plan.fork)
+		if !errors.Is(err, errNoRoom) || len(p.plan.steps) == 1 {
+			return p.plan, c.feed.whyNoUndo(err, c.at, p.plan.fork)
 		}
-		// It waits with empty hands, for more than its newest step has needed so far.
-		newest := undoPlan{steps: p.plan.steps[:1]}
-		reserved = max(reserved, newest.bytes()*3/2)
-		_ = jsonrpc.Keep(ctx, 0) // shrinking never fails
-		err = jsonrpc.Keep(ctx, reserved)
-		if err != nil {
-			return undoPlan{}, err
-		}
+		steps = max(1, len(p.plan.steps)/planShrinkage)
 	}
 }
 
-func (c *Changes) whyNoPlan(err error, fork *chain.Header) error {
+// whyNoUndo explains a failure to read what a block overwrote. After errNoState, source is the block whose state was wanted.
+func (f *Feed) whyNoUndo(err error, block, source *chain.Header) error {
 	if !errors.Is(err, stages.ErrPruned) {
 		return err
 	}
-	if fork != nil && fork.Height >= c.feed.chain.Status().Finalized.Height {
-		return errNoEvent // the state has left the fork for another reorg
+	if errors.Is(err, errNoState) {
+		canonical, _ := f.isCanonical(source)
+		if !canonical || source.Height >= f.chain.Status().Finalized.Height {
+			return errNoEvent // the state has left the fork for another reorg
+		}
 	}
-	return fmt.Errorf("%w: a reorg removed block %s, and finality has discarded what it overwrote; resume with after", stages.ErrPruned, c.at.Ref())
+	return fmt.Errorf("%w: a reorg removed block %s, and what it overwrote is no longer kept; resume with after", stages.ErrPruned, block.Ref())
+}
+
+var errNoState = errors.New("the state is not at hand")
+
+func (f *Feed) values(at *chain.Header, keys [][]byte) ([][]byte, error) {
+	values, err := f.chain.Values(at.Ref(), keys)
+	if errors.Is(err, stages.ErrPruned) {
+		return nil, errors.Join(errNoState, err)
+	}
+	return values, err
 }
 
 var errNoRoom = errors.New("there is no memory for the plan now")
@@ -96,8 +114,7 @@ var errNoRoom = errors.New("there is no memory for the plan now")
 // planner is one try at a plan. It walks from the subscriber's block down to the fork.
 type planner struct {
 	*Changes
-	limit    int // bytes, from which the plan takes on no further block
-	reserved int // bytes, paid for ahead
+	maxSteps int
 
 	plan undoPlan
 	full bool
@@ -166,7 +183,7 @@ func (p *planner) visit(block, parent *chain.Header) error {
 		p.open[string(w.Key)] = openWrite{step, &step.restored[i]}
 	}
 	p.plan.steps = append(p.plan.steps, step)
-	p.full = p.plan.bytes() >= p.limit
+	p.full = p.plan.bytes() >= planBytes || len(p.plan.steps) == p.maxSteps
 	return nil
 }
 
@@ -179,7 +196,7 @@ func (p *planner) fillFromFork(ctx context.Context) error {
 		for i, w := range some {
 			keys[i] = w.write.Key
 		}
-		values, err := p.feed.chain.Values(p.plan.fork.Ref(), keys)
+		values, err := p.feed.values(p.plan.fork, keys)
 		if err != nil {
 			return err
 		}
@@ -196,7 +213,11 @@ func (p *planner) fillFromFork(ctx context.Context) error {
 
 // pay charges for the plan as it stands, and lets others have their turn. It never waits for memory.
 func (p *planner) pay(ctx context.Context) error {
-	if !jsonrpc.TryKeep(ctx, max(p.reserved, p.plan.bytes())) {
+	tooLarge := func(s *undoStep) bool { return s.keptBytes()+s.eventBytes() > maxStepBytes }
+	if p.inPieces && slices.ContainsFunc(p.plan.steps, tooLarge) {
+		return errNoRoom
+	}
+	if !jsonrpc.TryKeep(ctx, p.plan.bytes()) {
 		return errNoRoom
 	}
 	return jsonrpc.Yield(ctx)

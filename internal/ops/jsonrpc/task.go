@@ -251,9 +251,16 @@ func Keep(ctx context.Context, bytes int) error {
 }
 
 // TryKeep is Keep for one that holds memory already, and so must not wait for more.
+// It takes nothing while others wait.
 func TryKeep(ctx context.Context, bytes int) bool {
 	t := taskOf(ctx)
-	return t == nil || t.resize(&t.kept, bytes) == nil
+	if t == nil {
+		return true
+	}
+	if bytes > max(t.kept, freeBytes) && t.conn.server.callers.isContended() {
+		return false
+	}
+	return t.resize(&t.kept, bytes) == nil
 }
 
 // Wait gives up the worker until a channel is closed or ctx ends, or the caller hangs up.

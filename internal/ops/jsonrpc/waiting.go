@@ -121,6 +121,13 @@ func (t *callerTable) grantAll() (victims []*conn, more bool) {
 	return victims, t.serving
 }
 
+// isContended reports whether memory is being kept for a waiter.
+func (t *callerTable) isContended() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.queue.first != nil
+}
+
 // noteReader hears of a connection that has taken another readerBytes.
 func (t *callerTable) noteReader(c *conn) {
 	t.mu.Lock()

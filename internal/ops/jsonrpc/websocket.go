@@ -24,7 +24,8 @@ type socket struct {
 
 	// mu is held to write a message, and by the owner to change subscriptions.
 	mu            sync.Mutex
-	dismissed     bool // nothing more is written
+	mute          bool          // no more messages are written
+	unfinished    chan struct{} // while a message is sent in pieces; closed at its end
 	subscriptions map[uint64]*subscription
 	unstarted     []*subscription // whose ids have yet to be sent
 	lastID        uint64
@@ -101,7 +102,7 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	if _, refused := refusalStatus[err]; refused {
 		writeReply(out, nil, nil, err)
 		sock.cutOff(err)
-		return errors.Join(err, sock.write(out))
+		return errors.Join(err, sock.write(ctx, out))
 	}
 	if err != nil {
 		return err
@@ -111,33 +112,36 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	if out.Len() == 0 {
 		return nil
 	}
-	return sock.write(out)
+	return sock.write(ctx, out)
 }
 
-func (sock *socket) write(message *bytes.Buffer) error {
-	sock.mu.Lock()
+func (sock *socket) write(ctx context.Context, message *bytes.Buffer) error {
+	err := sock.lockBetweenMessages(ctx)
+	if err != nil {
+		return err
+	}
 	defer sock.mu.Unlock()
-	if sock.dismissed {
+	if sock.mute {
 		return net.ErrClosed
 	}
 	return sock.ws.Write(noTimeout, websocket.MessageText, message.Bytes())
 }
 
-// dismiss ends each subscription with an error, and closes with the same.
+// dismiss ends each subscription with an error, and closes with the same. In the middle of a message it can only close.
 func (sock *socket) dismiss(c *conn, why error) {
 	sock.mu.Lock()
 	defer sock.mu.Unlock()
-	sock.dismissed = true
+	betweenMessages := !sock.mute && sock.unfinished == nil
+	sock.mute = true
 	for _, sub := range sock.subscriptions {
 		var out bytes.Buffer
-		if sub.stop != nil && sub.encode(&out, "error", ErrorOf(why)) == nil {
+		if betweenMessages && sub.stop != nil && sub.encode(&out, "error", ErrorOf(why)) == nil {
 			_ = sock.ws.Write(noTimeout, websocket.MessageText, out.Bytes()) // the connection ends either way
 		}
 	}
 	// The library's Close would wait for the caller's answer.
-	const finalCloseFrame = 0x88
 	payload := append(binary.BigEndian.AppendUint16(nil, uint16(websocket.StatusTryAgainLater)), closeReason(why)...)
-	_, _ = c.Write(append([]byte{finalCloseFrame, byte(len(payload))}, payload...))
+	_, _ = c.Write(frame(closeFrame|finalFrame, payload))
 }
 
 // closeReason is as much of an error as a WebSocket's close can carry.
@@ -183,6 +187,14 @@ func Unsubscribe(ctx context.Context, id uint64) bool {
 	if !ok || sock.subscriptions[id] == nil {
 		return false
 	}
+	// Stopped in the middle of a message, it would end the connection.
+	if sock.lockBetweenMessages(ctx) != nil {
+		return false
+	}
+	if stop := sock.subscriptions[id].stop; stop != nil {
+		stop()
+	}
+	sock.mu.Unlock()
 	sock.unsubscribe(id)
 	sock.conn.task.enter()
 	return true
@@ -231,7 +243,7 @@ func (sock *socket) notifyAll(ctx context.Context, sub *subscription) {
 		err = sock.notifyNext(ctx, t, sub)
 	}
 	if ctx.Err() == nil {
-		_ = sock.notify(sub, "error", ErrorOf(err)) // the close repeats the reason
+		_ = sock.notify(ctx, sub, "error", ErrorOf(err)) // the close repeats the reason
 		sock.cutOff(err)
 		_ = sock.conn.Close()
 	}
@@ -247,10 +259,22 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 	if err != nil {
 		return err
 	}
-	err = sock.notify(sub, "result", event)
+	if pieces, ok := event.(InPieces); ok {
+		err = sock.notifyInPieces(ctx, t, sub, pieces)
+	} else {
+		err = sock.notify(ctx, sub, "result", event)
+	}
 	_ = t.resize(&t.held, 0) // shrinking never fails
-	if err != nil || sock.conn.queuedAt.Load() == 0 {
+	if err != nil {
 		return err
+	}
+	return sock.awaitTaken(ctx, t)
+}
+
+// awaitTaken gives up the worker until the kernel has taken all that was written.
+func (sock *socket) awaitTaken(ctx context.Context, t *task) error {
+	if sock.conn.queuedAt.Load() == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, transferTimeout, errSlow)
 	defer cancel()
@@ -261,14 +285,14 @@ func (sock *socket) notifyNext(ctx context.Context, t *task, sub *subscription) 
 	return nil
 }
 
-func (sock *socket) notify(sub *subscription, member string, value any) error {
+func (sock *socket) notify(ctx context.Context, sub *subscription, member string, value any) error {
 	out := borrow()
 	defer giveBack(out)
 	err := sub.encode(out, member, value)
 	if err != nil {
 		return err
 	}
-	return sock.write(out)
+	return sock.write(ctx, out)
 }
 
 func (sub *subscription) encode(out *bytes.Buffer, member string, value any) error {

@@ -207,7 +207,7 @@ func TestEverySubscriberHasTheSignedStateAfterEachApplyAndUndo(t *testing.T) {
 }
 
 func TestASubscriberWhoseForkFinalityHasPassedIsToldSoAndCanResume(t *testing.T) {
-	r := start(t)
+	r := start(t, forgetsForksAtOnce)
 	tr, genesis := newTree(r)
 	fork := give(r, tr.sign(genesis, 3, 1)...)
 	lost := give(r, tr.sign(fork, 3, 100)...)

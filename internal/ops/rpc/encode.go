@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"context"
 	"encoding/hex"
 	"strconv"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/feed"
 )
 
 // Answers and change events are nearly all that a busy node sends. They hold only
@@ -38,6 +40,31 @@ func (e *changeEvent) AppendJSON(b []byte) []byte {
 	b = appendHex(append(b, `,"hash":`...), e.Finalized.Hash[:])
 	b = appendArray(append(b, `},"changes":`...), e.Changes, appendWrite)
 	return append(b, '}')
+}
+
+// changeInPieces is a change event that is a jsonrpc.InPieces.
+type changeInPieces struct {
+	first *changeEvent // with at least one change; nil once it has been sent
+	rest  *feed.Pieces
+}
+
+func (e *changeInPieces) AppendPiece(ctx context.Context, b []byte) (_ []byte, more bool, _ error) {
+	const ending = "]}"
+	if e.first != nil {
+		b, e.first = e.first.AppendJSON(b), nil
+		return b[:len(b)-len(ending)], true, nil
+	}
+	writes, err := e.rest.Next(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, w := range writes {
+		b = appendWrite(append(b, ','), w)
+	}
+	if e.rest.Done() {
+		return append(b, ending...), false, nil
+	}
+	return b, true, nil
 }
 
 func appendWrite(b []byte, w api.Write) []byte {

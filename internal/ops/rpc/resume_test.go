@@ -20,7 +20,6 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -186,7 +185,10 @@ func (tr *tree) reorgUnder(subscribers int, tip, rival *signed) {
 	for range subscribers {
 		mirrors = append(mirrors, tr.mirror(tr.changes(api.Filter{}), api.Filter{}, tip))
 	}
-	give(tr.rig, rival)
+	tr.followTogether(mirrors, give(tr.rig, rival))
+}
+
+func (tr *tree) followTogether(mirrors []*mirror, rival *signed) {
 	// All must read at once, and a mirror may fail only on the test's goroutine.
 	var reading sync.WaitGroup
 	for _, m := range mirrors {
@@ -252,7 +254,6 @@ func TestSubscribersShortOfMemoryAreTakenBackAlongABranchThatDeletedLargeValues(
 
 // A block of a few kilobytes can delete any number of large values, and its undo is one event.
 func TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues(t *testing.T) {
-	testmark.KnownBug(t, "B57")
 	r := start(t)
 	tr, tip := newTree(r)
 	var trunk []*signed

@@ -24,7 +24,10 @@ func (s *Server) subscribe(ctx context.Context, p api.Subscription) (uint64, err
 			return 0, err
 		}
 		return jsonrpc.Subscribe(ctx, notificationMethod, changes.FilterBytes(), func(ctx context.Context) (any, error) {
-			event, err := changes.Next(ctx)
+			event, rest, err := changes.NextInPieces(ctx)
+			if rest != nil {
+				return &changeInPieces{first: (*changeEvent)(&event), rest: rest}, err
+			}
 			return (*changeEvent)(&event), err
 		})
 	}

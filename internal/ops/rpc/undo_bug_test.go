@@ -65,10 +65,8 @@ func TestBugALoneSubscriberGetsNoUndoInAReorgOfFortyBlocks(t *testing.T) {
 }
 
 // Events pause while the node leaves a branch that finality has ruled out, and by the
-// time that it is live again it has discarded what the undo needs. So even a
-// subscriber that is waiting gets none.
+// time that it is live again it has discarded those blocks, and finality has passed the fork.
 func TestBugAWaitingSubscriberGetsNoUndoWhenACertificateForcesTheReorg(t *testing.T) {
-	testmark.KnownBug(t, "B57")
 	r := start(t)
 	tr, genesis := newTree(r)
 	fork := give(r, tr.sign(genesis, 3, 1)...)

@@ -4,6 +4,7 @@
 //	applier.go    extend the chain above finality, or unwind a branch that it rules out
 //	replay.go     apply final blocks, thousands at once
 //	reorg.go      validate another branch out of the readers' sight, and switch to it
+//	forks.go      keep the state at the fork of a reorg, for those who must undo it
 //	speculate.go  begin on a block that is still being built, or arriving
 //
 // Package recovery resumes the stage, and package snapshot gives it a state to start from.
@@ -72,6 +73,7 @@ type Applier struct {
 	// After a reorg the state's last checkpoint may be on the branch that lost, which left
 	// the chain at forkHeight. That is ruled out once a checkpoint is above forkUntil.
 	forkHeight, forkUntil uint64
+	forks                 forks
 	counters              Counters
 }
 
@@ -97,6 +99,7 @@ func (a *Applier) Counters() Counters { return a.counters }
 
 // Step has the head follow what has been applied, and starts on what comes next.
 func (a *Applier) Step() {
+	a.ageForks()
 	if a.loop.StateBusy() || !a.head.HasState() {
 		return
 	}
@@ -203,9 +206,11 @@ func takeBytes(path []*node, diffBytes int64) (_ []*node, bytes int64) {
 	return path, bytes
 }
 
-// move runs a job that takes the state along a path, having told it what is final.
+// move runs a job that takes the state along a path, having told it what it may forget.
 // Whether or not that succeeds, it then calls done.
 func (a *Applier) move(path []*node, final uint64, cost machine.Cost, job func() error, done func()) {
+	a.forks.giveUpFarBelow(a.tree.Root())
+	final = a.forks.lowest(final)
 	a.counters.Began = a.loop.Now()
 	var reached chain.Ref
 	var err error
@@ -329,6 +334,7 @@ func (a *Applier) unwind() {
 	}
 	a.unwinding = unwinding{}
 	a.NoteUnwind(from.Height, to.Height)
+	a.keepFork(to)
 	if a.head.Node().Dead() {
 		a.liveness.HeadRuledOut()
 	}

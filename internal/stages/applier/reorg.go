@@ -74,6 +74,7 @@ func (a *Applier) switchTo(fork, target *node) {
 		return
 	}
 	a.NoteUnwind(at.Height, fork.Height)
+	a.keepFork(fork)
 	done := a.validated(fork, path[len(path)-1])
 	a.validate(done, path[done.Height-fork.Height:], true)
 }

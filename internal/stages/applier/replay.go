@@ -72,7 +72,9 @@ func (a *Applier) replay(target *node) {
 	r.gather, r.gathered = nil, false
 	path, plan := takeWhile(forkchoice.Path(at, end), isSaved), a.window.Plan()
 	spilled, bytes := takeBytes(path[:min(uint64(len(path)), plan.SpillBlocks)], plan.SpillBytes)
-	if bytes >= plan.SpillFromBytes && len(spilled) > 0 {
+	a.forks.giveUpFarBelow(end)
+	needsUndo := a.forks.lowest(end.Height) < end.Height
+	if bytes >= plan.SpillFromBytes && len(spilled) > 0 && !needsUndo {
 		if a.maySpill() {
 			a.replaySpilled(spilled)
 		}

@@ -74,7 +74,11 @@ func (a Applied) Parent(h *chain.Header) (*chain.Header, error) {
 			return e.Header, nil
 		}
 	}
-	return nil, ErrPruned
+	parent, err := a.store.DiscardedHeader(h.ParentRef())
+	if err != nil || parent.Hash() != h.Parent {
+		return nil, ErrPruned
+	}
+	return parent, nil
 }
 
 // Diff reads a block's diff. It fails with ErrPruned, or with ErrUnknown for one that
@@ -84,6 +88,9 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 	if err == nil {
 		return b.Diff, nil
 	}
+	if diff, gone := a.store.DiscardedDiff(h.Ref()); gone == nil && diff.Hash() == h.DiffHash {
+		return diff, nil
+	}
 	canonical, _ := a.Header(Selector{Height: &h.Height})
 	if canonical == nil || canonical.Hash() != h.Hash() || h.Height < a.FirstDiff() {
 		return nil, ErrPruned
@@ -91,8 +98,8 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 	return nil, a.unknown(err)
 }
 
-// Values reads keys at a block, which works for a short while after finality has
-// passed it. It fails with ErrPruned, also if the state has left the block's branch.
+// Values reads keys at a block, which works for a short while after finality has passed it, and
+// at the fork of a reorg for longer. It fails with ErrPruned, also if the state has left the block's branch.
 func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
 	values, _, err := a.state.Read(at, keys, false)
 	if errors.Is(err, state.ErrNotRetained) {

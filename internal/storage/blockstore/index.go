@@ -126,7 +126,8 @@ type index struct {
 	clock       uint64
 	// prints are fingerprints, of four bytes of each slot's id, for the pages that have been
 	// searched by hash. A map by hash would cost a random write for each block.
-	prints map[uint64][]uint32
+	prints   map[uint64][]uint32
+	discards discards
 }
 
 // page returns a page, or nil if there is none. For one that is lost, it unlocks the index for a while.
@@ -222,6 +223,11 @@ func (x *index) note(records []record) error {
 				continue
 			} else if err != nil {
 				return err
+			}
+		}
+		if r.kind == kindDiscard {
+			if i, found := p.find(r.height, r.id); found {
+				x.discards.add(p.slots[i])
 			}
 		}
 		p.note(r)

@@ -1,0 +1,173 @@
+package rpc_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/node"
+)
+
+func forgetsForksAtOnce(c *node.Config) {
+	seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { cfg.Stages.ForkTime = time.Nanosecond }
+}
+
+func leastMemory(c *node.Config) { c.MemoryBytes = jsonrpc.LeastMemoryBytes }
+
+// finalizeRival has a certificate force the node onto a branch, and goes on until the state would have forgotten the fork.
+func (tr *tree) finalizeRival(rival []*signed) (tip *signed) {
+	last := rival[len(rival)-1]
+	tr.check(tr.node.SubmitCertificate(tr.Context(), chain.SignCertificate(last.Header.Network, last.Header.Ref(), network.FinalityKey)))
+	tip = give(tr.rig, rival...)
+	for range 2 {
+		tip = give(tr.rig, tr.sign(tip, 1, 1)...)
+	}
+	return tip
+}
+
+func TestSubscribersAreTakenBackExactlyAfterFinalityHasPassedTheFork(t *testing.T) {
+	for name, forced := range map[string]bool{"and forced the reorg": true, "just after the reorg": false} {
+		t.Run(name, func(t *testing.T) {
+			tr, genesis := newTree(start(t))
+			fork := give(tr.rig, tr.sign(genesis, 6, 1)...)
+			lost := give(tr.rig, tr.sign(fork, 8, 100)...)
+			var mirrors []*mirror
+			for _, filter := range []api.Filter{{}, {Keys: keys("ba", "c"), Prefixes: keys("a")}} {
+				late, err := tr.node.Changes(filter) // it reads nothing until all is over
+				tr.check(err)
+				mirrors = append(mirrors, tr.mirror(late, filter, lost), tr.mirror(tr.changes(filter), filter, lost))
+			}
+			rival := fork
+			if !forced {
+				rival = give(tr.rig, tr.sign(fork, 1, 1000)...)
+			}
+			tip := tr.finalizeRival(tr.sign(rival, 20, 1))
+			for _, m := range mirrors {
+				m.followTo(tip)
+			}
+			tr.expect(api.ErrPruned, "tessel_getState", params{"keys": keys("a"), "block": fork.Header.Height})
+			if _, err := tr.Block(t.Context(), api.BlockID{Hash: new(lost.hash())}); err == nil {
+				t.Error("a block that finality has ruled out is still served")
+			}
+		})
+	}
+}
+
+// largeValues signs blocks that each write 15 new keys of 64 KB, or write them again, and lists the deletion of all.
+func (tr *tree) largeValues(parent *signed, blocks int) (branch []*signed, deletions []chain.Write) {
+	for i := range blocks {
+		var writes []chain.Write
+		for k := range 15 {
+			key := []byte{byte(i), byte(k)}
+			writes = append(writes, chain.Write{Key: key, Value: bytes.Repeat([]byte{byte(i), byte(k), byte(len(tr.blocks)), 0}, 16_000)})
+			deletions = append(deletions, chain.Write{Key: key})
+		}
+		parent = tr.signWrites(parent, writes)
+		branch = append(branch, parent)
+	}
+	return branch, deletions
+}
+
+// Some of the values are from the removed branch, and some from the fork.
+func TestAnUndoLargerThanAnAddressesMemoryIsExactWhenACertificateForcesIt(t *testing.T) {
+	tr, genesis := newTree(start(t, leastMemory))
+	trunk, deletions := tr.largeValues(genesis, 8)
+	again, _ := tr.largeValues(trunk[7], 2)
+	lost := give(tr.rig, slices.Concat(trunk, again, []*signed{tr.signWrites(again[1], append(deletions, chain.Write{Key: []byte("new"), Value: []byte{1}}))})...)
+	var mirrors []*mirror
+	for _, filter := range []api.Filter{{}, {Keys: keys("new", "\x07\x03"), Prefixes: keys("\x01", "\x02", "\x05")}} {
+		mirrors = append(mirrors, tr.mirror(tr.changes(filter), filter, lost))
+	}
+	tip := tr.finalizeRival(tr.sign(trunk[7], 1, 1))
+	tr.followTogether(mirrors, tip)
+}
+
+func TestAnUndoOfMoreKeysThanAPlanCanHoldIsExact(t *testing.T) {
+	testmark.Long(t)
+	tr, genesis := newTree(start(t, leastMemory))
+	var writes []chain.Write
+	for i := range 90_000 {
+		writes = append(writes, chain.Write{Key: []byte{byte(i), byte(i >> 8), byte(i >> 16)}, Value: []byte{1}})
+	}
+	tr.reorgUnder(1, give(tr.rig, tr.signWrites(genesis, writes)), tr.sign(genesis, 1, 100)[0])
+}
+
+// beginLargeUndo has a subscriber read the first byte of the undo of a block that deleted 12 MB.
+func beginLargeUndo(tr *tree, genesis *signed) (trunk []*signed, message io.Reader) {
+	trunk, deletions := tr.largeValues(genesis, 12)
+	give(tr.rig, append(trunk, tr.signWrites(trunk[11], deletions))...)
+	ws, _, err := websocket.Dial(tr.Context(), tr.node.RPCURL(), nil)
+	tr.check(err)
+	tr.Cleanup(func() { ws.CloseNow() })
+	ws.SetReadLimit(-1)
+	tr.check(ws.Write(tr.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes"}}`)))
+	_, _, err = ws.Read(tr.Context())
+	tr.check(err)
+	give(tr.rig, tr.sign(trunk[11], 1, 100)...)
+	_, message, err = ws.Reader(tr.Context())
+	tr.check(err)
+	return trunk, message
+}
+
+func TestAnUndoThatHasBegunIsFinishedExactlyAfterADeeperReorg(t *testing.T) {
+	tr, genesis := newTree(start(t))
+	trunk, message := beginLargeUndo(tr, genesis)
+	overwritten, _ := tr.largeValues(trunk[8], 1)
+	tr.finalizeRival(overwritten)
+	var notification struct {
+		Params struct {
+			Result api.ChangeEvent `json:"result"`
+		} `json:"params"`
+	}
+	tr.check(json.UnmarshalRead(message, &notification))
+	changes := notification.Params.Result.Changes
+	if len(changes) != len(trunk[11].state) {
+		t.Errorf("it has %d changes", len(changes))
+	}
+	for _, w := range changes {
+		if w.Value == nil || !bytes.Equal(*w.Value, trunk[11].state[string(w.Key)]) {
+			t.Fatalf("key %x has a wrong value", w.Key)
+		}
+	}
+}
+
+func TestASlowReaderOfAnUndoKeepsNothingFromBeingForgottenAndIsToldSo(t *testing.T) {
+	tr, genesis := newTree(start(t, forgetsForksAtOnce))
+	trunk, message := beginLargeUndo(tr, genesis)
+	tr.finalizeRival(tr.sign(trunk[11], 2, 1))
+	_, err := io.Copy(io.Discard, message)
+	if closed, ok := errors.AsType[websocket.CloseError](err); !ok || closed.Code != websocket.StatusTryAgainLater {
+		t.Errorf("the message ended with %v", err)
+	}
+}
+
+// Package client reads no message of over 64 MiB.
+func TestAFollowerRewindsOverAnUndoThatIsTooLargeForIt(t *testing.T) {
+	testmark.Long(t)
+	tr, genesis := newTree(start(t))
+	trunk, deletions := tr.largeValues(genesis, 36)
+	fork := give(tr.rig, trunk...)
+	lost := give(tr.rig, tr.signWrites(fork, deletions))
+	follower := &client.Follower{Nodes: []*client.Client{tr.Client}, Applied: []chain.Ref{fork.Header.Ref()}}
+	defer follower.Close()
+	m := tr.mirror(follower, api.Filter{}, fork)
+	m.followTo(lost)
+	m.followTo(give(tr.rig, tr.sign(fork, 1, 100)...))
+	if m.seen[client.Rewind] != 1 {
+		t.Errorf("it saw %v", m.seen)
+	}
+}
