@@ -1,26 +1,45 @@
-# B110. In a very long stall of finality the head stops
-
-**Open.** If no certificate comes for about twelve days at the default `--memory`, or three at 256 MiB, the head stops until one does. That breaks promise 5.
-The node warns, and goes on answering from its old head, with `stale: true`. To avoid it, raise `--memory`: each 2 KiB allows one more block.
-Do not lower it during such a stall: a start reads every saved header above finality, about 500 bytes each, and so can pass its budget.
+# B110. In a very long stall of finality the head stopped
 
 ## How it showed
 
-It is the price of [B20](B20-headers-in-memory.md). Before that the head went on, and memory grew without bound.
+If no certificate came for about twelve days at the default `--memory`, or three at 256 MiB, the head stopped until one did. That broke promise 5, and was the price of [B20](B20-headers-in-memory.md).
+A start in such a stall read every saved header above finality, and so could pass a budget that had been lowered.
 
 ## Cause
 
-Every header from the finalized block to the head is in memory, for fork choice and because every such height can be queried.
+Every header from the finalized block to the head was in memory, for fork choice and because every such height can be queried.
 
 ## Fix
 
-None has been tried. The head's chain would have to be read from disk below some depth, as final headers are, while a reorg may still fork there.
+The tree's root no longer has to be final. It stays within 65,536 blocks of the head, and what lies between it and the finalized block, [the trunk](../docs/storage.md#a-long-stall-of-finality), is on disk only.
+No new index was needed, as the state's undo log already names the block at every height above finality.
+
+- Queries, peers' requests, the scrub and repair read the trunk's headers from disk.
+- Package `trunk` does a page at a time what the tree cannot see: it links certificates, compares them with the trunk, and gathers and validates a heavier chain that forks there.
+- A start reads only as many headers as there is room for, and the rest as the head nears them. Recovery checks the state's chain page by page. So do the checks of retired keys and of a changed rule.
+- An import without a certificate no longer stops.
+
+What else could grow with the stall was read through. The state's versions and undo index, the block index's cache and the feed's plans were already bounded.
+What is left in memory is a few dozen bytes for each page of the block index, each file of undo, and each 16,384 blocks of a rival.
+
+Folding long stretches inside the tree was considered. Every user of the tree would then have had to cope with a missing ancestor, also while finality keeps up.
 
 ## Tests
 
-`TestBugTheHeadStopsInALongStallOfFinality` and `TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt` show it, with lowered bounds.
-`TestANodeSaysThatItsHeadWaitsForFinalityInEachStall` holds the warning.
+The first cases, `TestBugTheHeadStopsInALongStallOfFinality` and `TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt`, pass.
+`internal/stages/trunk_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnATrunk` mixes them, with 3.
+
+Three tests held the old limit, and were replaced. `TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain` now counts the headers in memory, where it had the head stop.
+`TestANodeWarnsOfEachLongStallOfFinality` looks for the new warning. `offline.TestAnImportWithoutACertificateGoesOnBeyondTheHeadersThatMemoryHolds` has the import finish.
+The stages' test node accepts a move of the head that lists no removed blocks, but only in tests that lower the bound.
 
 ## Cost
 
-None.
+None while finality is within 65,536 blocks. Beyond that:
+
+- The disk grows by each block and its undo for as long as the stall lasts. Before, that ended with the head.
+- Each certificate for a height in the trunk has queries refused for one read of the state.
+- A reorg that forks in the trunk cannot be listed, and so ends every subscription to `heads` with an error. Queries are refused while it is validated, and while the new trunk's headers are read.
+- A block that a signer submits at such a height is saved even if the node had it, and is not published. Peers fetch its chain once that wins.
+
+No format has changed.

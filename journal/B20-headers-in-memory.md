@@ -37,13 +37,13 @@ The first chunk was not older for want of disk. The import was run only with low
 
 ## Cost
 
-If finality stalls for long enough, the head stops. That is the open bug [B110](B110-head-stops-without-finality.md).
+If finality stalled for long enough, the head stopped. That was [B110](B110-head-stops-without-finality.md), whose fix replaced that limit and the one on an import.
 An export has format 3, and one of old blocks grows by 310 bytes for each later final block. A search by hash reads the index's pages that are over 10 million blocks below the tip. Its time was not measured.
 
 ## Review
 
 Someone who did not write the fix read it, above all the error paths of rolling forward, and found no fault there. The real cases were not run again.
-The limit on a stall of finality breaks promise 5, and is now [B110](B110-head-stops-without-finality.md). Its warning came only once in a process's life, and now comes in each stall.
+The limit on a stall of finality broke promise 5, and became [B110](B110-head-stops-without-finality.md). Its warning came only once in a process's life, and now comes in each stall.
 
 Two tests had been altered, and are as strict as before. `e2e/empty_blocks_bug_test.go` writes the export's new version.
 The peer of `internal/stages/node_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.

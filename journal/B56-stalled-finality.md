@@ -18,8 +18,8 @@ The first case, `TestBugANodeNeverFollowsAReorgAfterALongStallOfFinality`, passe
 
 ## Cost
 
-None of its own. B20 bounds how long a stall a node follows: twelve days with the default `--memory`.
+None of its own.
 
 ## Review
 
-Someone who did not write the fix read it, and found no fault. No new test was aimed at it. A longer stall stops the head: [B110](B110-head-stops-without-finality.md).
+Someone who did not write the fix read it, and found no fault. No new test was aimed at it. A longer stall stopped the head: [B110](B110-head-stops-without-finality.md).

@@ -19,7 +19,7 @@ A page states the promise. Where the node falls short, the page names the open b
 | A loss at the end of a log may pass for a crash; a repair may fetch or replay everything | The loss is reported (B60). The repairs are the open bug B58 |
 | A subscriber whose undo finality has passed is cut off | One that keeps up gets every undo (B57) |
 | Promise 5 "can break" on thin networks, as a known limit | It is promised in full, and each case that breaks it is an open bug |
-| The process "aims to" stay within its memory | It stays within it. One corner of the open bug B110 breaks that |
+| The process "aims to" stay within its memory | It stays within it |
 
 ## Tests
 

@@ -157,7 +157,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B100](B100-race-in-assembly.md) | A job that assembled a block read what the relay was writing | fixed |
 | [B101](B101-retired-key-fools-clients.md) | A stolen key still proved any value to clients after it had been retired | fixed |
 | [B102](B102-changed-rule.md) | A node took one embedder's rule for another | fixed |
-| [B110](B110-head-stops-without-finality.md) | In a very long stall of finality the head stops | **open** |
+| [B110](B110-head-stops-without-finality.md) | In a very long stall of finality the head stopped | fixed |
 | [B111](B111-needless-skips.md) | A sound node gave up its state after 30 s without a block | fixed |
 | [B112](B112-unlisted-gaps.md) | A state that had outlived its blocks hid what the store lacked | fixed |
 | [B113](B113-livez-before-the-lock.md) | The ports stayed closed while the disk stood still at a start | fixed |

@@ -21,17 +21,13 @@ func (c *Config) stateBytes() int   { return c.MemoryBytes / 8 * 5 }
 func (c *Config) payloadBytes() int { return c.MemoryBytes / 8 }
 func (c *Config) peerBytes() int    { return c.MemoryBytes / 8 }
 
-// unfinalHeaders is how many blocks above finality a quarter of the budget has room for, at 512
-// bytes each. They take that from the garbage, and only if finality stalls for days or is withheld.
-func (c *Config) unfinalHeaders() uint64 { return uint64(c.MemoryBytes / 4 / 512) }
-
 // policies fills in those of the policies' settings that need no open disk or port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
 		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
-			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, UnfinalHeaders: c.unfinalHeaders()},
+			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime},
 		UploadBytesPerSecond: c.UploadBytesPerSecond,
 		Cores:                c.Cores,
 		Log:                  c.Log,

@@ -100,13 +100,16 @@ func (p *play) act() {
 
 // FuzzEvents gives a node forks, invalid blocks, certificates and power cuts in
 // any order. It must give no wrong answer on the way, and end on the best chain.
-func FuzzEvents(f *testing.F) { fuzzEvents(f, 60, state.Plan{}) }
+func FuzzEvents(f *testing.F) { fuzzEvents(f, 60, state.Plan{}, 0) }
 
 func FuzzEventsAmidSpilledWindows(f *testing.F) {
-	fuzzEvents(f, 20, state.Plan{SpillBytes: 1 << 30, SpillBlocks: 6, SpillFromBytes: 1})
+	fuzzEvents(f, 20, state.Plan{SpillBytes: 1 << 30, SpillBlocks: 6, SpillFromBytes: 1}, 0)
 }
 
-func fuzzEvents(f *testing.F, seeds byte, plan state.Plan) {
+// Most forks and certificates are then below the headers that are in memory.
+func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 60, state.Plan{}, 3) }
+
+func fuzzEvents(f *testing.F, seeds byte, plan state.Plan, unfinal uint64) {
 	for seed := range seeds {
 		script := make([]byte, 500)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)
@@ -116,7 +119,7 @@ func fuzzEvents(f *testing.F, seeds byte, plan state.Plan) {
 		w := newWorld()
 		p := &play{script: slices.Clone(script[:min(len(script), 1000)]), invalid: map[*block]bool{}, final: w.grow(w.genesis, 3)}
 		p.signed, p.source = []*block{p.final}, source(t, w, p.final)
-		config := stages.Config{WindowHeaders: 12 << p.next(4), WindowBytes: 4 << 10 << p.next(4), History: uint64(p.next(4)), MemoryBytes: 8 << 10}
+		config := stages.Config{WindowHeaders: 12 << p.next(4), WindowBytes: 4 << 10 << p.next(4), History: uint64(p.next(4)), MemoryBytes: 8 << 10, UnfinalHeaders: unfinal}
 		if p.next(4) == 0 {
 			config.Checkpoint = p.final.ref()
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // inMemory counts the blocks whose headers the node has in memory.
@@ -22,6 +21,25 @@ func (n *node) inMemory(blocks []*block) (count int) {
 		}
 	}
 	return count
+}
+
+// watchMemory fails the test if the node, until it is next started, ever has more than so many headers in memory.
+func (n *node) watchMemory(most int) {
+	events := 0
+	n.Listen(stages.Listener{Changed: func() {
+		if events++; events%32 != 0 { // counting takes time
+			return
+		}
+		held := 0
+		for ref := range n.world.blocks {
+			if n.Header(ref) != nil {
+				held++
+			}
+		}
+		if held > most {
+			n.t.Fatalf("%d headers are in memory", held)
+		}
+	}})
 }
 
 func headersOf(blocks []*block) (headers []*chain.Header) {
@@ -36,12 +54,9 @@ func TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 600)
 	n := start(t, w, stages.Config{WindowHeaders: window, UnfinalHeaders: unfinal})
-	for range 50 {
-		n.announce(tip)
-	}
-	if head := n.Head().Height; head < unfinal || head > unfinal+5*window {
-		t.Fatalf("with nothing final the head is at %d", head)
-	}
+	n.watchMemory(unfinal + 5*window)
+	n.announce(tip)
+	n.wantHead(tip)
 	n.certify(tip.at(550))
 	n.announce(tip)
 	n.wantHead(tip)
@@ -163,27 +178,25 @@ func stalled(t *testing.T) (n *node, tip *block) {
 	return n, tip
 }
 
-func TestANodeSaysThatItsHeadWaitsForFinalityInEachStall(t *testing.T) {
+func TestANodeWarnsOfEachLongStallOfFinality(t *testing.T) {
 	n, tip := stalled(t)
 	n.certify(tip.at(290))
 	tip = n.world.grow(tip, 300)
 	for range 50 {
 		n.announce(tip)
 	}
-	if count := strings.Count(n.log.String(), "raise --memory"); count != 2 {
+	if count := strings.Count(n.log.String(), "finality is far below the head"); count != 2 {
 		t.Fatalf("it warned %d times of two stalls", count)
 	}
 }
 
-// Promise 5 does not depend on finality. The bound on the headers in memory does.
+// Promise 5 does not depend on finality.
 func TestBugTheHeadStopsInALongStallOfFinality(t *testing.T) {
-	testmark.KnownBug(t, "B110")
 	n, tip := stalled(t)
 	n.wantHead(tip)
 }
 
 func TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt(t *testing.T) {
-	testmark.KnownBug(t, "B110")
 	const window, unfinal = 16, 20
 	_, n, tip := following(t, 300)
 	n.config.WindowHeaders, n.config.UnfinalHeaders = window, unfinal

@@ -24,6 +24,7 @@
 //	view       what other goroutines see
 //	applier    the last stage
 //	snapshot   fetching the state
+//	trunk      the head's chain below the tree, in a long stall of finality
 //	recovery   finding the state after a crash or damage
 //	reader     reading for peers
 //
@@ -53,6 +54,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/trunk"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -81,6 +83,7 @@ type Stages struct {
 	view     *view.Writer
 	applier  *applier.Applier
 	snapshot *snapshot.Syncer
+	trunk    *trunk.Keeper
 	recovery *recovery.Recovery
 }
 
@@ -117,9 +120,9 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders,
 			SnapshotHeight: func() uint64 { return s.snapshot.Height() }})
 	s.finality = finality.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.genesis.Hash())
-	s.history, s.repairer, s.scrubber = history.New(s.loop, store, s.tree, s.head, s.saver, s.finality,
+	s.history, s.repairer, s.scrubber = history.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality,
 		history.Config{Blocks: config.History, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
-	s.headers = headers.New(s.loop, s.tree, s.saver, s.window, s.finality, s.repairer)
+	s.headers = headers.New(s.loop, store, s.tree, s.head, s.saver, s.window, s.finality, s.repairer)
 	s.payloads = payloads.New(s.loop, s.tree, s.head, s.saver, s.window, s.finality, s.repairer, s.headers, config.Rule)
 	s.liveness = liveness.New(s.loop, s.tree, s.head, s.saver, s.finality, s.headers,
 		liveness.Config{MaxHeadAge: config.MaxHeadAge, AllowStaleStart: config.AllowStaleStart, KnowsPeers: config.KnowsPeers})
@@ -128,13 +131,14 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.applier.KeepForksFor(config.ForkTime)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
 		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0})
-	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.liveness, s.view, s.applier, s.snapshot, s.genesis)
+	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
+	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.liveness, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)
 
 	if unsaved {
 		s.saver.SaveProgress()
 	}
-	if err := s.resume(store); err != nil {
+	if err := s.resume(); err != nil {
 		s.loop.Stop()
 		return nil, err
 	}
@@ -145,8 +149,8 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 
 // resume takes up each stage where the disk has it. The state is placed before
 // finality is, so that a certificate that rules out the head is seen to do so.
-func (s *Stages) resume(store storage.Store) error {
-	if err := s.headers.Resume(store); err != nil {
+func (s *Stages) resume() error {
+	if err := s.headers.Resume(); err != nil {
 		return err
 	}
 	s.recovery.Resume()
@@ -167,6 +171,7 @@ func (s *Stages) work() {
 	if err := s.view.TakeDamage(); err != nil && s.head.HasState() {
 		s.handleError(err)
 	}
+	s.trunk.Leave()
 	s.recovery.Step()
 	s.snapshot.Advance(s.window.BaseHeaders() / 2)
 	s.snapshot.Finish()
@@ -174,8 +179,10 @@ func (s *Stages) work() {
 
 	// These follow from where the head now is.
 	s.head.EndRebuild(s.finality.Top().Height)
+	s.trunk.Step()
 	s.finality.Load()
 	s.finality.Check()
+	s.headers.Load()
 	s.recovery.WatchNextBlock()
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
@@ -191,7 +198,8 @@ func (s *Stages) work() {
 	s.scrubber.Step()
 	s.saver.Compact(s.replayFloor)
 	s.payloads.WatchStall()
-	if !s.loop.StateBusy() && !s.finality.Reading() && !s.saver.Awaited() {
+	reading := s.finality.Reading() || s.headers.Loading() || s.trunk.Reading()
+	if !s.loop.StateBusy() && !reading && !s.saver.Awaited() {
 		s.markRecovered()
 	}
 	if !s.recovery.Corrupt() {

@@ -24,6 +24,8 @@ func (s *Stages) publish() {
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
 		BelowApplied:       s.head.Height() < s.history.Applied(),
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
+		TrunkRuledOut:      s.trunk.RuledOut(),
+		Trunk:              s.trunk.Refusal(),
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
 	})
@@ -32,13 +34,14 @@ func (s *Stages) publish() {
 	p.Counters = s.counters()
 	p.Gaps = s.repairer.Gaps()
 	p.Base = s.history.Base()
+	p.Finalized = s.head.Final()
 	if !p.HasState {
-		p.Recent = []*chain.Header{s.genesis}
+		p.Finalized, p.Recent = s.genesis, []*chain.Header{s.genesis}
 	}
 	if !p.HasState || p.Base.Height == 0 {
 		p.Base = s.genesis.Ref()
 	}
-	p.Finalized, p.Head = p.Recent[0], p.Recent[len(p.Recent)-1]
+	p.Head = p.Recent[len(p.Recent)-1]
 	heaviest := s.headers.Heaviest()
 	p.Heaviest, p.TopFinal = s.liveness.BestKnown(heaviest), s.finality.Top()
 	p.Target = heaviest.Ref()

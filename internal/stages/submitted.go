@@ -40,6 +40,11 @@ func (s *Stages) FateOf(h *chain.Header) Fate {
 	switch {
 	case s.RulesOut(h):
 		return RuledOut
+	case s.trunk.Spans(h.Height): // SubmitBelowTree has had it
+		if s.saver.SavingOutsideTree() {
+			return Saving
+		}
+		return Saved
 	case n == nil && s.finality.Settled(h.Height):
 		if s.saver.SavingOutsideTree() {
 			return Saving // it may be among the repairs
@@ -55,6 +60,21 @@ func (s *Stages) FateOf(h *chain.Header) Fate {
 		return Dead
 	}
 	return Dropped
+}
+
+// SubmitBelowTree is OfferBlock for a block from this node's signer, if its height is not final but
+// has left memory. It reports whether that is so. The node cannot tell at once whether it has such a block.
+func (s *Stages) SubmitBelowTree(b *chain.Block) (bool, error) {
+	if !s.trunk.Spans(b.Header.Height) {
+		return false, nil
+	}
+	if _, err := s.OfferBlock(b); err != nil {
+		return true, err
+	}
+	s.trunk.Save(b)
+	s.OfferHeaders(b.Header)
+	s.loop.React()
+	return true, nil
 }
 
 // Rejects reports whether a block is known to be invalid, or to follow one that is or that has lost.
@@ -92,7 +112,7 @@ func (s *Stages) RulesOutChildren(parent chain.Ref) bool {
 	if h := s.Header(parent); h != nil && s.RulesOut(h) {
 		return true
 	}
-	return parent.Height < s.tree.Root().Height || s.hasFinalRival(parent)
+	return parent.Height < s.head.Final().Height || s.hasFinalRival(parent)
 }
 
 func (s *Stages) hasFinalRival(block chain.Ref) bool {

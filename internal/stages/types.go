@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -51,8 +50,8 @@ type Config struct {
 	// during catch-up. Default enough for WindowBytes of ordinary blocks, and at
 	// least 65,536. Those of windows that the state spills to disk come on top.
 	WindowHeaders int
-	// UnfinalHeaders bounds the blocks from the finalized one to the head, whose headers
-	// stay in memory. A window beyond it the node waits for a certificate. Default 524,288.
+	// UnfinalHeaders bounds the blocks from the finalized one to the head whose headers
+	// stay in memory. The older ones are read from disk. Default 65,536.
 	UnfinalHeaders uint64
 	// ForkTime is for how long, while the node is live, the state at the fork of a reorg stays
 	// readable although finality has passed it. It is given up sooner if the node falls far behind.
@@ -94,8 +93,7 @@ const (
 	Live      = liveness.Live
 	Halted    = liveness.Halted
 
-	GatherTime     = applier.GatherTime
-	UnfinalHeaders = window.DefaultUnfinal
+	GatherTime = applier.GatherTime
 )
 
 var (

@@ -114,6 +114,26 @@ func ReadFinalHeader(store Store, genesis *chain.Header, run blockstore.Run, hei
 	return line[0].Header, nil
 }
 
+// ReadApplied reads the headers from first to last on the chain of a block at which the
+// state can be read, final or not. It fails as ReadFinal and State.Ancestor do.
+func ReadApplied(store Store, st State, of chain.Ref, first, last uint64) ([]blockstore.Entry, error) {
+	tip, err := st.Ancestor(of, last)
+	if err != nil {
+		return nil, err
+	}
+	return ReadLine(store, tip, first)
+}
+
+// ReadLine reads a block's header and those of its ancestors from a height up. If any is
+// lost it fails with a *LostHeaders.
+func ReadLine(store Store, tip chain.Ref, first uint64) ([]blockstore.Entry, error) {
+	entries, err := store.Entries(first, tip.Height)
+	if err != nil {
+		return nil, err
+	}
+	return lineTo(tip, first, entries)
+}
+
 // RunAt finds the run that holds a height.
 func RunAt(runs []blockstore.Run, height uint64) (blockstore.Run, bool) {
 	for _, r := range runs {

@@ -226,6 +226,22 @@ func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (chunk 
 	return chunk, err
 }
 
+// Ancestor implements State.
+func (d *OnDisk) Ancestor(of chain.Ref, height uint64) (block chain.Ref, err error) {
+	err = d.view(of, func(*state.View) error {
+		v, err := d.View(height)
+		if err == nil {
+			block = v.Block
+			v.Close()
+		}
+		return err
+	})
+	if err != nil {
+		return block, err
+	}
+	return block, d.view(of, func(*state.View) error { return nil }) // a reorg may have come between
+}
+
 func (d *OnDisk) view(at chain.Ref, read func(*state.View) error) error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()

@@ -56,7 +56,7 @@ func checkFinalKeys(store Store, genesis *chain.Genesis, runs []blockstore.Run, 
 
 // retiredUpTo checks every header up to a height that is not in a run.
 func retiredUpTo(store Store, genesis *chain.Genesis, runs []blockstore.Run, height uint64) (retired []chain.Ref, _ error) {
-	for _, span := range Unsettled(runs) {
+	for _, span := range Unsettled(store, runs) {
 		if span.First > height {
 			break
 		}
@@ -89,8 +89,10 @@ func keyBoundaries(runs []blockstore.Run, keys []chain.Sequencer) (heights []uin
 	})
 }
 
-// Unsettled lists the heights between the runs, and above the last.
-func Unsettled(runs []blockstore.Run) (spans []blockstore.Span) {
+// Unsettled lists the heights between the runs, and above the last, at which anything may be
+// saved. Each span is short enough to be read at once.
+func Unsettled(store Store, runs []blockstore.Run) (spans []blockstore.Span) {
+	saved := store.Stretches()
 	if len(runs) == 0 {
 		runs = []blockstore.Run{{}}
 	}
@@ -99,8 +101,10 @@ func Unsettled(runs []blockstore.Run) (spans []blockstore.Span) {
 		if i+1 < len(runs) {
 			last = runs[i+1].First - 1
 		}
-		if run.Last < last {
-			spans = append(spans, blockstore.Span{First: run.Last + 1, Last: last})
+		for _, span := range saved {
+			if run.Last < min(span.Last, last) && span.First <= last {
+				spans = append(spans, blockstore.Span{First: max(span.First, run.Last+1), Last: min(span.Last, last)})
+			}
 		}
 	}
 	return spans

@@ -25,6 +25,8 @@ type Store interface {
 	// Entries lists the saved headers from one height to another, both
 	// included, lowest first. It leaves out any that are damaged.
 	Entries(first, last uint64) ([]blockstore.Entry, error)
+	// Stretches lists, lowest first, stretches of a few thousand heights outside of which nothing is saved.
+	Stretches() []blockstore.Span
 	// Headless lists the payloads between two heights whose headers Entries has left out.
 	Headless(first, last uint64) (blockstore.Headless, error)
 	// Find looks up the height of a block of which anything is saved, or fails with ErrNotFound.
@@ -54,7 +56,7 @@ type Store interface {
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of state.Store.
 //
-// Read, Export, Head, Durable, WindowBytes and Work are called by any goroutine at any
+// Read, Export, Ancestor, Head, Durable, WindowBytes and Work are called by any goroutine at any
 // time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -90,6 +92,9 @@ type State interface {
 	// asked, or fails with state.ErrNotRetained. So does Export.
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
+	// Ancestor names the block at a height on the chain of another. It fails with
+	// state.ErrNotRetained unless the state could be read at both.
+	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)
 
 	// KeepAside leaves the state on disk as it is, and goes over to an incoming one,
 	// which is empty or a part of a snapshot. FinishImport replaces the old one with

@@ -169,6 +169,18 @@ func (s *State) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs []
 	return make([][]byte, len(keys)), proofs, nil
 }
 
+// Ancestor names the block at a height on the chain of another.
+func (s *State) Ancestor(of chain.Ref, height uint64) (chain.Ref, error) {
+	if _, _, err := s.Read(of, nil, false); err != nil {
+		return chain.Ref{}, err
+	}
+	b, err := s.retained(height)
+	if err != nil {
+		return chain.Ref{}, err
+	}
+	return b.Header.Ref(), nil
+}
+
 // Export always fails.
 func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 	return nil, state.ErrNotRetained

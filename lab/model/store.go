@@ -104,6 +104,9 @@ func (s *Store) Entries(first, last uint64) ([]blockstore.Entry, error) {
 	return entries, nil
 }
 
+// Stretches is one span, as all of a modelled chain is in memory anyway.
+func (s *Store) Stretches() []blockstore.Span { return []blockstore.Span{{First: 1, Last: s.top}} }
+
 func (s *Store) find(hash chain.Hash, parts blockstore.Parts) (chain.Block, error) {
 	s.chain.mu.RLock()
 	defer s.chain.mu.RUnlock()

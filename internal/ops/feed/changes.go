@@ -68,10 +68,13 @@ func (f *Feed) isCanonical(h *chain.Header) (bool, error) {
 	if err == nil {
 		return there.Hash() == h.Hash(), nil
 	}
-	if errors.Is(err, stages.ErrUnknown) && h.Height > f.chain.Status().Finalized.Height {
-		return false, nil // the head is lower
+	switch status := f.chain.Status(); {
+	case !errors.Is(err, stages.ErrUnknown) || h.Height <= status.Finalized.Height:
+		return false, err
+	case h.Height > status.Head.Height:
+		return false, nil
 	}
-	return false, err
+	return false, errNoEvent // the head has just moved, or the header there is being fetched again
 }
 
 // FilterBytes is the memory that the subscription holds from its start.

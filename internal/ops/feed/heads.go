@@ -19,7 +19,11 @@ const (
 	refBytes = 128
 )
 
+// eventsOf has a nil event for a reorg that is too deep to be told.
 func eventsOf(change stages.HeadChange) (events []*api.HeadEvent) {
+	if change.Unlisted {
+		return []*api.HeadEvent{nil}
+	}
 	if len(change.Removed) > 0 {
 		return []*api.HeadEvent{{Type: "reorg", Header: api.HeaderOf(change.Head), Removed: refs(change.Removed), Added: refs(change.Added)}}
 	}
@@ -63,6 +67,9 @@ func (h *Heads) Next(ctx context.Context) (api.HeadEvent, error) {
 		f.mu.RUnlock()
 		if behind > keptHeads {
 			return api.HeadEvent{}, api.ErrLimit.With("the subscriber is too slow: it is over %d heads behind", keptHeads)
+		}
+		if behind > 0 && event == nil {
+			return api.HeadEvent{}, api.ErrLimit.With("a reorg has removed more blocks than can be listed; subscribe again")
 		}
 		if behind > 0 {
 			h.next++

@@ -51,8 +51,8 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	}
 	lastHeader := p.Last
 	if c := r.Certificate(); c != nil && p.First <= c.Block.Height {
-		// A node takes only so many blocks without a certificate, so a file that goes
-		// further needs one, even at the price of many more headers.
+		// Without a certificate every block is imported with the means to undo it, which takes time
+		// and disk. So a file that goes far has one, even at the price of many more headers.
 		if p.Last > d.unfinalBlocks && c.Block.Height <= r.Head().Height {
 			lastHeader = max(p.Last, c.Block.Height)
 		}
@@ -122,7 +122,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 		fed = fed && err == nil
 	}
 	if err = errors.Join(err, r.settle(ctx)); err == nil {
-		err = d.shortfall(r.Status(), a.First, tip)
+		err = shortfall(r.Status(), a.First, tip)
 	}
 	if err == nil && r.Status().Counters.PayloadBytesSaved == 0 {
 		if _, pruned := r.View().Block(stages.Selector{Height: &a.Last}); errors.Is(pruned, stages.ErrPruned) {
@@ -133,7 +133,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (chain.Ref, error) 
 }
 
 // shortfall says why an import has not reached the file's last block.
-func (d *Data) shortfall(status stages.Status, first uint64, tip *chain.Header) error {
+func shortfall(status stages.Status, first uint64, tip *chain.Header) error {
 	switch {
 	case status.Mode == stages.Halted:
 		return errors.New(status.Reason)
@@ -141,8 +141,6 @@ func (d *Data) shortfall(status stages.Status, first uint64, tip *chain.Header) 
 		return nil
 	case first > status.Head.Height+1:
 		return fmt.Errorf("the file starts at block %d, and the head is only block %d: import the blocks between first", first, status.Head.Height)
-	case status.Head.Height > status.Finalized.Height+d.unfinalBlocks:
-		return fmt.Errorf("the head is block %d, and cannot go further above the finalized block %d: export the file from a node that has a later certificate", status.Head.Height, status.Finalized.Height)
 	}
 	return fmt.Errorf("the head is block %s, and the file's chain does not go on from there: it is invalid, or forks from this node's", status.Head.Ref())
 }

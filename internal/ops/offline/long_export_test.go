@@ -1,8 +1,6 @@
 package offline
 
 import (
-	"bytes"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,13 +12,9 @@ func cramped(d *Data) *Data {
 	return d
 }
 
-func TestAnImportWithoutACertificateStopsBeforeItsHeadersFillMemory(t *testing.T) {
+func TestAnImportWithoutACertificateGoesOnBeyondTheHeadersThatMemoryHolds(t *testing.T) {
 	from, _, _ := syncedTo(t, 300)
-	file := export(t, from, 1, 250)
-	head, err := cramped(open(t, vfs.NewMem())).Import(t.Context(), bytes.NewReader(file))
-	if head.Height > 120 || err == nil || !strings.Contains(err.Error(), "later certificate") {
-		t.Fatalf("with nothing final it reached %s: %v", head, err)
-	}
+	wantImport(t, cramped(open(t, vfs.NewMem())), export(t, from, 1, 250), 250, "")
 }
 
 func TestALongExportThatEndsBelowFinalityCanBeImportedInBoundedMemory(t *testing.T) {

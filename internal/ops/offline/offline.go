@@ -21,6 +21,9 @@ import (
 // stride is how many heights are held in memory at once.
 const stride = 4096
 
+// unfinalBlocks is the height above which an export always carries a certificate.
+const unfinalBlocks = 1 << 19
+
 // Options say where a node's data is.
 type Options struct {
 	FS                  vfs.FS
@@ -39,7 +42,7 @@ type Data struct {
 	store    *blockstore.Store
 	state    *storage.OnDisk
 	repaired uint64 // the store's count of damage at the last Repair
-	// These are the stages' bounds on the headers in memory. Tests lower them.
+	// Tests lower these. The second bounds the stages' headers in memory, and zero leaves that to them.
 	unfinalBlocks uint64
 	windowHeaders int
 }
@@ -64,7 +67,7 @@ func Open(o Options) (*Data, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	return &Data{Options: o, store: store, state: tree, unfinalBlocks: stages.UnfinalHeaders}, nil
+	return &Data{Options: o, store: store, state: tree, unfinalBlocks: unfinalBlocks}, nil
 }
 
 // checkKeys fails if the genesis disowns saved blocks. Only the node drops them, so that
@@ -224,7 +227,7 @@ func (d *Data) run(ctx context.Context) (*runner, error) {
 	r := &runner{}
 	var err error
 	r.Stages, err = stages.New(&r.env, d.store, d.state, slog.New(slog.DiscardHandler), stages.Config{
-		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: d.unfinalBlocks, WindowHeaders: d.windowHeaders,
+		Genesis: d.Genesis, Checkpoint: p.Checkpoint, Slice: p.Kept.Slice, UnfinalHeaders: uint64(d.windowHeaders), WindowHeaders: d.windowHeaders,
 	})
 	if err != nil {
 		return nil, err

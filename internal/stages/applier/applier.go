@@ -119,8 +119,9 @@ func (a *Applier) Step() {
 	}
 	final := a.saver.FinalRun().Last
 	if a.head.Finalize(final) {
-		a.history.NoteApplied(a.tree.Root().Height)
+		a.history.NoteApplied(a.head.Final().Height)
 	}
+	a.head.Slide(a.window.Unfinal())
 	a.history.NoteHead()
 	a.history.Prune()
 
@@ -133,7 +134,7 @@ func (a *Applier) Step() {
 		}
 	case fork != at:
 		a.switchTo(fork, target)
-	case final > at.Height+blocktree.TipBlocks && !a.oneBatchReaches(target):
+	case final > at.Height+blocktree.TipBlocks && !a.head.HasTrunk() && !a.oneBatchReaches(target):
 		a.replay(target)
 	default:
 		a.extend(target)
@@ -174,9 +175,9 @@ func (a *Applier) extend(target *node) {
 // start before this turn's finality is published, and readers still go by the last.
 func (a *Applier) forgettable() uint64 {
 	if p := a.view.Latest(); p != nil {
-		return min(p.Finalized.Height, a.tree.Root().Height)
+		return min(p.Finalized.Height, a.head.Final().Height)
 	}
-	return a.tree.Root().Height
+	return a.head.Final().Height
 }
 
 // isSaved reports whether a block can be applied now, and is durable.
@@ -248,18 +249,23 @@ type invalidBlock struct {
 // Blame handles an error from applying Blocks, if there is one: it rejects an invalid
 // block, and passes anything else to the loop as a fault of the disk.
 func (a *Applier) Blame(err error) {
-	var wrong *state.WrongRootError
-	var invalid *invalidBlock
-	switch {
-	case errors.As(err, &wrong):
-		invalid = &invalidBlock{wrong.Block, wrong}
-	case !errors.As(err, &invalid):
+	block, why := Verdict(err)
+	if why == nil {
 		a.loop.Succeeded(err)
-		return
+	} else if n := a.tree.Get(block); n != nil {
+		a.headers.Reject(n, why)
 	}
-	if n := a.tree.Get(invalid.block); n != nil {
-		a.headers.Reject(n, invalid.error)
+}
+
+// Verdict names the block that an error from applying Blocks shows to be invalid, and says why. If it shows none, why is nil.
+func Verdict(err error) (_ chain.Ref, why error) {
+	if wrong, ok := errors.AsType[*state.WrongRootError](err); ok {
+		return wrong.Block, wrong
 	}
+	if invalid, ok := errors.AsType[*invalidBlock](err); ok {
+		return invalid.block, invalid.error
+	}
+	return chain.Ref{}, nil
 }
 
 // Blocks prepares a path for the state. The blocks that it yields are checked,

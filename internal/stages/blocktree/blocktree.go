@@ -1,5 +1,5 @@
-// Package blocktree is what the stages know, in memory, about the blocks from the
-// finalized one up: the tree of their headers, how far each has come (Notes), and
+// Package blocktree is what the stages know, in memory, about the newest
+// blocks: the tree of their headers, how far each has come (Notes), and
 // which of them is the head (Head).
 package blocktree
 
@@ -17,7 +17,7 @@ const (
 )
 
 type (
-	// Tree is the headers in memory, on every branch. Its root is final.
+	// Tree is the headers in memory, on every branch. Its root is final, unless Head.HasTrunk.
 	Tree = forkchoice.Tree[Notes]
 	// Node is one of them.
 	Node = forkchoice.Node[Notes]

@@ -11,8 +11,10 @@ import (
 // state is built or fetched again. They hear nothing until the node is back, and
 // then of one move from there, so that for them the head never goes backwards.
 type formerChain struct {
-	headers []*chain.Header // from the finalized block to the head
+	headers []*chain.Header // from the root to the head
 	alive   int             // how many of them are not known to be ruled out; at least one
+	onTrunk bool            // the first was not final
+	left    bool            // the state has gone to a chain that forks below the first
 }
 
 // LoseState gives up the state, if there is one, and begins a rebuild.
@@ -22,8 +24,16 @@ func (h *Head) LoseState() {
 	}
 	h.phase = noState
 	if h.former == nil {
-		h.former = &formerChain{h.recent, len(h.recent)}
+		h.former = &formerChain{headers: h.recent, alive: len(h.recent), onTrunk: h.HasTrunk()}
 	}
+}
+
+// LeaveTrunk is LoseState for a sound state that is going to a chain which the tree
+// cannot reach. Recovery places the head there.
+func (h *Head) LeaveTrunk() {
+	h.LoseState()
+	h.former.left = true
+	h.reorgs++
 }
 
 // Rebuilding reports whether the head has yet to get back to where LoseState left it.
@@ -36,6 +46,13 @@ func (h *Head) EndRebuild(final uint64) {
 	if former == nil {
 		return
 	}
+	if former.left {
+		if h.phase == hasState {
+			h.former = nil
+			h.notify(unlisted(h.head.Header))
+		}
+		return
+	}
 	var n *Node
 	for {
 		n = h.tree.Get(former.headers[former.alive-1].Ref())
@@ -45,7 +62,8 @@ func (h *Head) EndRebuild(final uint64) {
 		former.alive--
 	}
 	forgotten := n == nil && final <= h.head.Height
-	stillWorse := former.headers[former.alive-1].Beats(h.head.Header) && !forgotten
+	allDead := n != nil && n.Dead() && former.onTrunk
+	stillWorse := former.headers[former.alive-1].Beats(h.head.Header) && !forgotten && !allDead
 	if h.phase != hasState || stillWorse {
 		return
 	}
@@ -56,7 +74,11 @@ func (h *Head) EndRebuild(final uint64) {
 	}
 }
 
-// changeTo is the move to a chain, which is given from its finalized block up.
+func unlisted(head *chain.Header) loop.HeadChange {
+	return loop.HeadChange{Head: head, Added: []*chain.Header{head}, Unlisted: true}
+}
+
+// changeTo is the move to a chain, which is given from its root up.
 func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 	root, kept := recent[0].Height, f.alive
 	for ; kept > 1 && f.headers[kept-1].Height >= root; kept-- {
@@ -64,6 +86,9 @@ func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 		if i := h.Height - root; i < uint64(len(recent)) && recent[i].Hash() == h.Hash() {
 			break
 		}
+	}
+	if f.onTrunk && kept == 1 && !slices.ContainsFunc(recent, func(h *chain.Header) bool { return h.Hash() == f.headers[0].Hash() }) {
+		return unlisted(recent[len(recent)-1])
 	}
 	above := max(f.headers[kept-1].Height+1, root) - root
 	return loop.HeadChange{

@@ -27,13 +27,15 @@ const (
 //   - Applied differs from the head only while it waits for its fsync, or after
 //     finality has ruled out one of the two;
 //   - recent runs from the root to the head. Readers share it, so it is never
-//     overwritten in place.
+//     overwritten in place;
+//   - final is the root, or an ancestor of it. The blocks between the two are the trunk.
 type Head struct {
 	loop *loop.Loop
 	tree *Tree
 
 	applied   *Node
 	head      *Node
+	final     *chain.Header
 	recent    []*chain.Header
 	phase     phase
 	recovered bool
@@ -57,6 +59,13 @@ func (h *Head) Height() uint64 { return h.head.Height }
 
 // Applied is the block that the state is at.
 func (h *Head) Applied() *Node { return h.applied }
+
+// Final is the finalized block: the highest on the head's chain that is known to be final.
+func (h *Head) Final() *chain.Header { return h.final }
+
+// HasTrunk reports that the root is above the finalized block, so that the
+// headers between are on disk only. See package trunk.
+func (h *Head) HasTrunk() bool { return h.final.Height < h.tree.Root().Height }
 
 // Recent lists the headers from the root to the head. It must not be changed.
 func (h *Head) Recent() []*chain.Header { return h.recent }
@@ -128,11 +137,11 @@ func (h *Head) notify(change loop.HeadChange) {
 }
 
 // Finalize moves the root up to the highest applied block at or below a final
-// height, and reports whether it moved.
+// height, and reports whether it moved. It does nothing while there is a trunk.
 func (h *Head) Finalize(final uint64) bool {
 	from := h.tree.Root().Height
 	to := min(final, h.head.Height, h.applied.Height)
-	if to <= from {
+	if to <= from || h.HasTrunk() {
 		return false
 	}
 	root := h.tree.Ancestor(h.head, to)
@@ -140,8 +149,32 @@ func (h *Head) Finalize(final uint64) bool {
 		return false
 	}
 	h.tree.Advance(root)
-	h.recent = h.recent[to-from:]
+	h.final, h.recent = root.Header, h.recent[to-from:]
 	return true
+}
+
+// FinalizeTrunk takes as final a block of the trunk, or the root.
+func (h *Head) FinalizeTrunk(final *chain.Header) {
+	h.final = final
+	if root := h.tree.Root(); !h.HasTrunk() {
+		root.Notes.MarkFinal()
+		h.tree.Advance(root)
+	}
+}
+
+// Slide moves the root up, whatever is final, until at most so many blocks
+// lead from there to the head. No job may have the state.
+func (h *Head) Slide(depth uint64) {
+	from := h.tree.Root().Height
+	if h.head.Height <= from+depth || h.applied != h.head || !h.head.Ready() {
+		return
+	}
+	// A whole branch that is about to win stays attached.
+	to := min(h.head.Height-depth, h.tree.Fork(h.head, h.tree.BestReady()).Height)
+	if to > from {
+		h.tree.Slide(h.tree.Ancestor(h.head, to))
+		h.recent = h.recent[to-from:]
+	}
 }
 
 // Reroot makes a final block the root and, for now, the head.
@@ -149,10 +182,22 @@ func (h *Head) Reroot(final *chain.Header) {
 	if h.tree.Root().Ref() != final.Ref() {
 		h.tree.Reroot(final)
 	}
+	h.startAtRoot()
+	h.FinalizeTrunk(final)
+}
+
+// RerootAbove is Reroot for an applied block that is above the finalized one.
+func (h *Head) RerootAbove(final, root *chain.Header) {
+	h.tree.RerootProvisionally(root)
+	h.startAtRoot()
+	h.final = final
+}
+
+func (h *Head) startAtRoot() {
 	root := h.tree.Root()
-	root.Notes = Notes{held: blockstore.Whole, saved: blockstore.Whole, final: true}
+	root.Notes = Notes{held: blockstore.Whole, saved: blockstore.Whole}
 	h.applied, h.head = root, root
-	h.recent = []*chain.Header{final}
+	h.recent = []*chain.Header{root.Header}
 }
 
 // ResumeAt takes up a state that recovery has found at a ready block.

@@ -101,7 +101,7 @@ func (t *Tracker) Check() {
 // that height is in no saved run, it reports true and calls done, now or later.
 func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 	height := c.block.Height
-	if final, ok := t.knownAt(height); ok {
+	if final, ok := t.KnownAt(height); ok {
 		t.compare(c, final)
 		done(true)
 		return true
@@ -132,8 +132,8 @@ func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
 	return true
 }
 
-// knownAt is the hash of the final block at a height, if that is known without the disk.
-func (t *Tracker) knownAt(height uint64) (_ chain.Hash, ok bool) {
+// KnownAt is the hash of the final block at a height, if that is known without the disk.
+func (t *Tracker) KnownAt(height uint64) (_ chain.Hash, ok bool) {
 	if height == 0 {
 		return t.genesis, true
 	}

@@ -135,7 +135,7 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 // can be compared only by reading the disk.
 func (t *Tracker) finalize(c claim) (inside bool) {
 	block, runs := c.block, t.runs
-	if final, ok := t.knownAt(block.Height); ok {
+	if final, ok := t.KnownAt(block.Height); ok {
 		t.compare(c, final)
 		return false
 	}

@@ -50,12 +50,15 @@ func (t *Tracker) Evict() {
 	}
 }
 
-// Load brings final headers back into memory as the head nears them.
+// Load brings final headers back into memory as the head nears them. They follow the root only once that is final.
 func (t *Tracker) Load() {
 	run, best := t.saver.FinalRun(), t.tree.Best()
+	if !t.head.Recovered() && t.runs[0].Last > run.Last {
+		t.saver.Barrier() // the former head may be in a run that has only now been joined
+	}
 	first := best.Height + 1
 	last := min(run.Last, best.Height+t.window.PageHeaders())
-	if first > last || last > t.window.Horizon() || t.loading || !t.head.Rooted() || t.Unreadable() {
+	if first > last || last > t.window.Horizon() || t.loading || !t.head.Rooted() || t.head.HasTrunk() || t.Unreadable() {
 		return
 	}
 	for n := range t.tree.At(first) {
@@ -102,14 +105,18 @@ func (t *Tracker) Restore(headers []*chain.Header) (count int) {
 	return count
 }
 
-// Resave saves the headers that belong at the top of a lost stretch of the final chain,
+// Resave saves the headers that belong at the top of a lost stretch of the head's chain,
 // which may be nil. It returns what is left of the stretch, or nil.
 func (t *Tracker) Resave(lost *storage.LostHeaders, headers []*chain.Header) (_ *storage.LostHeaders, count int) {
 	for _, h := range slices.Backward(headers) {
 		if lost == nil || h.Ref() != lost.Tip {
 			continue
 		}
-		t.saver.Put(nil, blockstore.Put{Header: h, Parts: blockstore.Header | blockstore.Final})
+		parts := blockstore.Header
+		if h.Height <= t.runs[0].Last { // any other is of the trunk
+			parts |= blockstore.Final
+		}
+		t.saver.Put(nil, blockstore.Put{Header: h, Parts: parts})
 		count++
 		lost.Tip, lost.Last = h.ParentRef(), h.Height-1
 		if lost.Last < lost.First {

@@ -37,7 +37,7 @@ func (t *Tracker) Top() chain.Ref {
 	return chain.Ref{Height: run.Last, Hash: run.Hash}
 }
 
-// Settled reports whether no new header can be of use at a height.
+// Settled reports whether the tree has no use for a new header at a height.
 func (t *Tracker) Settled(height uint64) bool {
 	_, final := storage.RunAt(t.runs, height)
 	return final || height <= max(t.runs[0].Last, t.tree.Root().Height)
@@ -112,7 +112,7 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 	want := chain.Ref{Height: run.First - 1, Hash: run.Parent}
 	t.tree.Exclude(want)
 	n := t.tree.Get(want)
-	if n == nil {
+	if n == nil || n == t.tree.Root() { // see DescendOver
 		return false
 	}
 	for rival := range t.tree.At(want.Height) {
@@ -134,6 +134,25 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 	run.First, run.Parent = n.Height, n.Parent
 	t.saver.SaveProgress()
 	return true
+}
+
+// DescendOver is Link for headers that are not above the root, and so cannot be in the tree. They
+// are a chain, lowest first, with the parts that are saved. Their rivals are discarded.
+func (t *Tracker) DescendOver(line []blockstore.Entry, rivals []chain.Ref) {
+	top := line[len(line)-1].Header
+	i := slices.IndexFunc(t.runs, func(r blockstore.Run) bool { return r.First-1 == top.Height && r.Parent == top.Hash() })
+	if i <= 0 || line[0].Header.Height <= t.runs[i-1].Last || top.Height > t.tree.Root().Height {
+		return // the runs or the root have moved since the headers were read
+	}
+	for _, e := range line {
+		if lacking := (blockstore.Header | blockstore.Final) &^ e.Parts; lacking != 0 {
+			t.saver.Put(nil, blockstore.Put{Header: e.Header, Parts: lacking})
+		}
+	}
+	t.saver.Discard(rivals...)
+	t.runs[i].First, t.runs[i].Parent = line[0].Header.Height, line[0].Header.Parent
+	t.saver.SaveProgress()
+	t.Link()
 }
 
 // SkipTo makes the run at an index the first. Those below it become earlier runs, and

@@ -13,6 +13,9 @@
 // Of the blocks that are not dead, the heavier wins, then the lower hash. Only a
 // ready chain can take the head, so withholding the payload of a heavier one
 // costs a node nothing but the asking.
+//
+// The root may also be provisional: a block that is not final, and is the root only to keep
+// the tree small. A branch that leaves its chain further down is then a fragment, and not dead.
 package forkchoice
 
 import (
@@ -55,12 +58,13 @@ func (n *Node[T]) BytesSince(other *Node[T]) int64 { return int64(n.bytes - othe
 
 // Tree holds the headers above a final block.
 type Tree[T any] struct {
-	root    *Node[T]
-	heights map[uint64]*Node[T]
-	size    int
-	version uint64
-	tips    []*Node[T] // alive, with no living child
-	bottoms []*Node[T] // alive, with no parent; not the root
+	root        *Node[T]
+	provisional bool // the root is not final
+	heights     map[uint64]*Node[T]
+	size        int
+	version     uint64
+	tips        []*Node[T] // alive, with no living child
+	bottoms     []*Node[T] // alive, with no parent; not the root
 
 	line  []*Node[T] // from the root to Best, as of the last call to choose
 	ready *Node[T]   // BestReady, or nil if it must be found again
@@ -74,7 +78,7 @@ func New[T any](root *chain.Header) *Tree[T] {
 	return t
 }
 
-// Root is the final block that every candidate descends from.
+// Root is the block that every attached one descends from.
 func (t *Tree[T]) Root() *Node[T] { return t.root }
 
 // Len counts the nodes.
@@ -122,8 +126,8 @@ func (t *Tree[T]) Add(h *chain.Header) *Node[T] {
 	if n.parent != nil {
 		n.dead = h.CheckParent(n.parent.Header) != nil
 	} else {
-		// Just above the root, a block whose parent is not in the tree is on a branch that has lost.
-		n.dead = h.Height == t.root.Height+1 || h.CheckLimits() != nil
+		// Just above a final root, a block whose parent is not in the tree is on a branch that has lost.
+		n.dead = (h.Height == t.root.Height+1 && !t.provisional) || h.CheckLimits() != nil
 		if !n.dead {
 			t.bottoms = append(t.bottoms, n)
 		}
@@ -175,15 +179,15 @@ func (t *Tree[T]) Kill(n *Node[T]) {
 }
 
 // Exclude rules out every chain that passes a final block's height through
-// another block. The final block is above the root, and need not be in the tree.
+// another block. The final block need not be in the tree. The root is never ruled out.
 func (t *Tree[T]) Exclude(final chain.Ref) {
 	for n := range t.At(final.Height) {
-		if n.Hash() != final.Hash {
+		if n.Hash() != final.Hash && n != t.root {
 			t.Kill(n)
 		}
 	}
 	for n := range t.At(final.Height + 1) {
-		if n.Parent != final.Hash {
+		if n.Parent != final.Hash && n != t.root {
 			t.Kill(n)
 		}
 	}
@@ -231,6 +235,25 @@ func (t *Tree[T]) Advance(root *Node[T]) {
 			}
 		}
 	}
+	t.cutBelow(root)
+	t.provisional = false
+}
+
+// Slide is Advance for a block that is not final. What is left of its rivals' branches becomes fragments.
+func (t *Tree[T]) Slide(root *Node[T]) {
+	for _, n := range Path(t.root, root) {
+		for rival := range t.At(n.Height) {
+			if rival != n {
+				t.Remove(rival)
+			}
+		}
+	}
+	t.cutBelow(root)
+	t.provisional = true
+}
+
+// cutBelow moves the root up the best chain.
+func (t *Tree[T]) cutBelow(root *Node[T]) {
 	t.choose()
 	t.line = t.line[root.Height-t.root.Height:]
 	for height := t.root.Height; height <= root.Height; height++ {
@@ -251,6 +274,12 @@ func (t *Tree[T]) Advance(root *Node[T]) {
 // Reroot starts again from any final block, higher or lower. Blocks above both
 // it and the old root stay. It takes time in proportion to the tree.
 func (t *Tree[T]) Reroot(root *chain.Header) {
+	t.RerootProvisionally(root)
+	t.Advance(t.root)
+}
+
+// RerootProvisionally is Reroot for a block that is not final.
+func (t *Tree[T]) RerootProvisionally(root *chain.Header) {
 	limit := root.Height
 	if t.root != nil {
 		limit = max(limit, t.root.Height)
@@ -267,8 +296,8 @@ func (t *Tree[T]) Reroot(root *chain.Header) {
 	t.root = t.insert(root)
 	t.root.whole = true
 	t.line, t.ready, t.top = []*Node[T]{t.root}, nil, nil
+	t.provisional = true
 	t.adopt(t.root)
-	t.Exclude(root.Ref())
 }
 
 // flow brings n up to date with its parent, and then its descendants with it.

@@ -6,9 +6,6 @@
 package headers
 
 import (
-	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -41,7 +38,9 @@ const (
 // Invariant: a header that it adds to the tree is queued to be saved in the same turn.
 type Stage struct {
 	loop     *loop.Loop
+	store    storage.Store
 	tree     *blocktree.Tree
+	head     *blocktree.Head
 	saver    *saver.Saver
 	window   *window.Window
 	finality *finality.Tracker
@@ -50,39 +49,15 @@ type Stage struct {
 	headless blockstore.Headless // as found at the start; they need only their headers again
 	overflow *chain.Header       // the best header for which there was no room
 	seeking  bool                // see SeekNext
-	warned   bool                // that finality is too far below the head
+	unread   blockstore.Spans    // see paging.go
+	loading  bool
 	invalid  uint64
 	memo     memo
 }
 
 // New makes the stage. Call Resume before anything is offered.
-func New(l *loop.Loop, tree *blocktree.Tree, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
-	return &Stage{loop: l, tree: tree, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
-}
-
-// Resume reads the saved headers that are not in a final run. Each comes with the parts
-// of its block that are saved, so this resumes the bodies and diffs too.
-func (s *Stage) Resume(store storage.Store) error {
-	runs := s.finality.Runs()
-	for i, run := range runs {
-		last := uint64(math.MaxUint64)
-		if i+1 < len(runs) {
-			last = runs[i+1].First - 1
-		}
-		entries, err := store.Entries(run.Last+1, last)
-		if err != nil {
-			return fmt.Errorf("reading saved headers: %w", err)
-		}
-		for _, e := range entries {
-			s.finality.Add(e)
-		}
-		headless, err := store.Headless(run.Last+1, last)
-		if err != nil {
-			return fmt.Errorf("reading saved headers: %w", err)
-		}
-		maps.Copy(s.headless, headless)
-	}
-	return nil
+func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window, f *finality.Tracker, r *history.Repairer) *Stage {
+	return &Stage{loop: l, store: store, tree: tree, head: head, saver: sv, window: w, finality: f, repairer: r, headless: blockstore.Headless{}}
 }
 
 // Offer takes headers whose signatures the caller has checked, in any order,
@@ -106,7 +81,6 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 			s.overflow = h
 		}
 	}
-	s.warnOfStall()
 	if kept == 0 && overflow == s.overflow {
 		return 0
 	}
@@ -116,15 +90,6 @@ func (s *Stage) Offer(headers ...*chain.Header) int {
 	s.finality.Link()
 	s.loop.React()
 	return kept
-}
-
-// warnOfStall says, once in each stall of finality, that the head has run too far above it.
-func (s *Stage) warnOfStall() {
-	if s.window.AwaitsFinality() && !s.warned {
-		s.loop.Log.Warn("the head is so far above finality that the node may have to wait for a certificate; if finality has stalled, raise --memory",
-			"final", s.tree.Root().Height)
-	}
-	s.warned = s.window.AwaitsFinality()
 }
 
 // IsNew reports whether a header is neither held nor settled by finality.
@@ -181,14 +146,27 @@ func (s *Stage) Reject(n *blocktree.Node, why error) {
 	if n.Notes.Held().Has(blockstore.Invalid) {
 		return
 	}
-	s.loop.Log.Warn("the sequencer signed an invalid block", "block", n.Ref(), "reason", why)
-	s.invalid++
-	s.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
-	s.saver.Hurry()
+	s.markInvalid(n, n.Header, why)
 	s.tree.Kill(n)
 	if n.Notes.Final() {
 		s.finality.HaltOnInvalid(n)
 	}
+}
+
+// RejectSaved is Reject for a saved block that need not be in the tree.
+func (s *Stage) RejectSaved(h *chain.Header, why error) {
+	if n := s.tree.Get(h.Ref()); n != nil {
+		s.Reject(n, why)
+		return
+	}
+	s.markInvalid(nil, h, why)
+}
+
+func (s *Stage) markInvalid(n *blocktree.Node, h *chain.Header, why error) {
+	s.loop.Log.Warn("the sequencer signed an invalid block", "block", h.Ref(), "reason", why)
+	s.invalid++
+	s.saver.Put(n, blockstore.Put{Header: h, Parts: blockstore.Invalid})
+	s.saver.Hurry()
 }
 
 // Rejected counts the blocks found invalid since the start.

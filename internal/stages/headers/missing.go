@@ -34,7 +34,7 @@ func (s *Stage) SeekNext(seeking bool) { s.seeking = seeking }
 // Missing lists the gaps that there is room to fill, most urgent first.
 // The slice must not be changed.
 func (s *Stage) Missing() []Gap {
-	if s.loop.Stopped() {
+	if s.loop.Stopped() || s.MustLoad() {
 		return nil
 	}
 	q := search{tree: s.tree, version: s.tree.Version(), horizon: s.window.Horizon(), reach: s.window.BaseHeaders()}
@@ -50,7 +50,7 @@ func (s *Stage) Missing() []Gap {
 	if s.overflow != nil && s.IsNew(s.overflow) {
 		q.overflow = s.overflow
 	}
-	gaps := s.memo.find(q, s.finality.Growing())
+	gaps := s.withoutUnread(s.memo.find(q, s.finality.Growing()))
 	if lost := s.finality.Lost(); lost != nil {
 		gaps = slices.Concat(gapOf(lost), gaps)
 	}

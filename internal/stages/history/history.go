@@ -44,6 +44,7 @@ type Config struct {
 type deps struct {
 	loop     *loop.Loop
 	store    storage.Store
+	state    storage.State
 	tree     *blocktree.Tree
 	head     *blocktree.Head
 	saver    *saver.Saver
@@ -68,8 +69,8 @@ type History struct {
 }
 
 // New starts from the saver's durable progress.
-func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
-	d, p := deps{l, store, tree, head, sv, f}, sv.Durable()
+func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, config Config) (*History, *Repairer, *Scrubber) {
+	d, p := deps{l, store, st, tree, head, sv, f}, sv.Durable()
 	h := &History{deps: d, blocks: config.Blocks, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps}
 	return h, h.repairer, &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
@@ -158,7 +159,7 @@ func (h *History) Prune() {
 	if h.blocks == 0 || head <= h.blocks {
 		return
 	}
-	h.kept.From = max(h.kept.From, min(head-h.blocks, h.tree.Root().Height)+1)
+	h.kept.From = max(h.kept.From, min(head-h.blocks, h.head.Final().Height)+1)
 	first := h.finality.Runs()[0].First
 	if h.finality.HasEarlier() && h.kept.From >= first {
 		// No skipped block would be kept, so the node starts where it skipped to.

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
 // inspection reads a stretch of the head's chain from disk, from the top down,
@@ -16,8 +17,9 @@ import (
 // goroutine, run in a job, and then read.
 type inspection struct {
 	first, last uint64          // run raises first to where it stopped
-	final       blockstore.Run  // that holds the stretch, unless recent does
-	recent      []*chain.Header // the stretch, if it is above the finalized block
+	final       blockstore.Run  // that holds the stretch, unless it is above the finalized block
+	recent      []*chain.Header // the stretch, if it is above the root
+	below       chain.Ref       // the root, if the stretch is of the trunk
 	linking     bool            // final is not a saved run, but the stretch just below the first one
 	maxBytes    int             // of payloads, after which it stops
 	start       uint64          // with kept, which payloads there should be
@@ -40,6 +42,10 @@ func (h *History) newInspection(last, count uint64, maxBytes int) *inspection {
 		in.recent = h.head.Recent()[in.first-root : last-root+1]
 		return in
 	}
+	if final := h.head.Final().Height; last > final {
+		in.first, in.below = max(in.first, final+1), h.tree.Root().Ref()
+		return in
+	}
 	run, ok := storage.RunAt(storage.LinkedRuns(h.saver.Durable()), last)
 	if !ok {
 		return nil
@@ -54,20 +60,20 @@ func (d *deps) inspect(in *inspection, done func(valid bool)) {
 	var err error
 	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*blocktree.UsualBlockBytes)}
 	reorgs := d.head.Reorgs()
-	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store) }, func() {
-		if err != nil {
+	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store, d.state) }, func() {
+		if err != nil && !errors.Is(err, state.ErrNotRetained) { // finality or a reorg has overtaken it
 			d.loop.Log.Error("saved blocks could not be checked", "err", err)
 		}
 		done(err == nil && reorgs == d.head.Reorgs() && d.head.HasState())
 	})
 }
 
-func (in *inspection) run(store storage.Store) error {
-	line, err := in.readHeaders(store)
+func (in *inspection) run(store storage.Store, st storage.State) error {
+	line, err := in.readHeaders(store, st)
 	var lost *storage.LostHeaders
 	if errors.As(err, &lost) && lost.Last < in.last {
 		in.first = lost.Last + 1 // what is above the loss can still be checked
-		line, err = in.readHeaders(store)
+		line, err = in.readHeaders(store, st)
 	}
 	if errors.As(err, &lost) {
 		in.lostHeaders = lost
@@ -98,7 +104,10 @@ func (in *inspection) run(store storage.Store) error {
 }
 
 // readHeaders returns the stretch, with what the disk has of each block.
-func (in *inspection) readHeaders(store storage.Store) ([]blockstore.Entry, error) {
+func (in *inspection) readHeaders(store storage.Store, st storage.State) ([]blockstore.Entry, error) {
+	if in.below.Height > 0 {
+		return storage.ReadApplied(store, st, in.below, in.first, in.last)
+	}
 	if in.recent == nil {
 		return storage.ReadFinal(store, in.final, in.first, in.last)
 	}
@@ -117,7 +126,7 @@ func (in *inspection) readHeaders(store storage.Store) ([]blockstore.Entry, erro
 
 func (in *inspection) check(store storage.Store, e blockstore.Entry) error {
 	h, due := e.Header, blockstore.Header
-	if in.recent == nil {
+	if in.recent == nil && in.below.Height == 0 {
 		due |= blockstore.Final
 	}
 	if !e.Parts.Has(due) {

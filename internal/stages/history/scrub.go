@@ -76,7 +76,7 @@ func (s *Scrubber) next() uint64 {
 	if s.position > 0 {
 		last = min(last, s.position-1)
 	}
-	if last > s.tree.Root().Height {
+	if last > s.head.Final().Height {
 		return last
 	}
 	next := uint64(0)

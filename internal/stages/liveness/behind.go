@@ -17,14 +17,14 @@ import (
 const (
 	distantBlocks = 64
 	distantTime   = 6 * time.Second
-	// dataTimeout is how long a node refuses queries for a distant chain that
+	// DataTimeout is how long a node refuses queries for a distant chain that
 	// sends no block data. It is the most that a withheld chain can cost.
-	dataTimeout = 10 * time.Second
+	DataTimeout = 10 * time.Second
 )
 
-// isFar reports whether a header is distant from the last block that its chain
+// IsFar reports whether a header is distant from the last block that its chain
 // shares with the head's.
-func isFar(tip, fork *chain.Header) bool {
+func IsFar(tip, fork *chain.Header) bool {
 	blocks := tip.Height - min(tip.Height, fork.Height)
 	span := tip.TimeMs - min(tip.TimeMs, fork.TimeMs)
 	return blocks > distantBlocks || (blocks > blocktree.TipBlocks && span > uint64(distantTime.Milliseconds()))
@@ -51,7 +51,7 @@ func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
 // distant reports whether a tip beats the head, and is far enough from it for
 // the node to refuse queries.
 func (m *Monitor) distant(tip *blocktree.Node) bool {
-	return tip.Beats(m.head.Node().Header) && isFar(tip.Header, m.latestFork(tip))
+	return tip.Beats(m.head.Node().Header) && IsFar(tip.Header, m.latestFork(tip))
 }
 
 // bestIsDistant also counts the final headers that continue the best chain beyond the
@@ -87,7 +87,7 @@ func (m *Monitor) isBehind() bool {
 		return true
 	}
 	top := m.headers.Heaviest()
-	if top != m.tree.Heaviest().Header && isFar(top, m.head.Node().Header) {
+	if top != m.tree.Heaviest().Header && IsFar(top, m.head.Node().Header) {
 		return true
 	}
 	// Every tip counts: the heaviest may be near and withheld, while a lighter one is being fetched.
@@ -99,7 +99,7 @@ func (m *Monitor) awaited(n *blocktree.Node) bool {
 	if m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt()) {
 		return true
 	}
-	return isFar(n.Header, m.head.Node().Header) || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
+	return IsFar(n.Header, m.head.Node().Header) || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
 		return m.distant(tip) && m.tree.Ancestor(tip, n.Height) == n
 	})
 }
@@ -137,7 +137,7 @@ func (m *Monitor) DataArrived(n *blocktree.Node) {
 	}
 	b, now := &m.budget, m.loop.Now()
 	b.begin(now)
-	b.lastBlock, b.endedAt, b.endsAt = n, b.endsAt, now.Add(dataTimeout)
+	b.lastBlock, b.endedAt, b.endsAt = n, b.endsAt, now.Add(DataTimeout)
 }
 
 // awaitsHeavierChain reports whether queries are refused for a distant chain.
@@ -153,7 +153,7 @@ func (m *Monitor) awaitsHeavierChain() bool {
 	b.begin(now)
 	b.spentOn = max(b.spentOn, m.headers.Heaviest().Height)
 	if m.distant(m.tree.BestReady()) {
-		b.endsAt = now.Add(dataTimeout) // the data is here, and being applied
+		b.endsAt = now.Add(DataTimeout) // the data is here, and being applied
 	} else if m.onlyWithheldIsLeft() {
 		b.endsAt = now
 	}
@@ -174,7 +174,7 @@ func (m *Monitor) keepBudget(now time.Time) {
 	}
 	caughtUp := b.lastBlock != nil && m.isApplied(b.lastBlock)
 	if caughtUp || b.spentOn <= m.tree.Root().Height {
-		b.left, b.spentOn = dataTimeout, 0
+		b.left, b.spentOn = DataTimeout, 0
 	}
 	b.behind, b.lastBlock = false, nil
 }

@@ -27,6 +27,7 @@ const hearingTime = 20 * time.Second
 type floor struct {
 	atStart *chain.Header // the Tip then; may be nil
 	tip     *chain.Header // see blockstore.Progress
+	refuted chain.Ref     // see Refute
 	damaged bool          // the node has found a loss, and has not answered since
 	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
 	state   chain.Ref     // see blockstore.Progress.LostState
@@ -97,7 +98,7 @@ func (m *Monitor) WeighState() {
 		return
 	}
 	n := m.tree.Get(f.state)
-	if n == nil && f.state.Height > m.tree.Root().Height {
+	if n == nil && f.state.Height > m.head.Final().Height {
 		return
 	}
 	f.state = chain.Ref{}
@@ -174,5 +175,15 @@ func (m *Monitor) isRuledOut(former *chain.Header) bool {
 	if n := m.tree.Get(former.Ref()); n != nil {
 		return n.Dead()
 	}
-	return former.Height <= m.tree.Root().Height
+	return former.Height <= m.head.Final().Height || former.Ref() == m.floor.refuted
+}
+
+// Refute notes that a block which is not in the tree is ruled out.
+func (m *Monitor) Refute(block chain.Ref) {
+	for _, former := range []*chain.Header{m.floor.atStart, m.floor.tip} {
+		if former != nil && former.Ref() == block {
+			m.floor.refuted = block
+			m.saver.SaveProgress()
+		}
+	}
 }

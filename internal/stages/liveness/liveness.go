@@ -45,8 +45,11 @@ type Activity struct {
 	// BelowApplied says that the head is below a final block that it had reached before,
 	// and Refetching that its next block is one that the node had pruned.
 	BelowApplied, Refetching bool
-	Spilling                 bool   // a long replay is under way
-	DiskAdvice               string // to add to the reason, if the disk is too small
+	// TrunkRuledOut says that finality excludes a block below the root. Trunk is any other reason that package trunk has to refuse.
+	TrunkRuledOut bool
+	Trunk         string
+	Spilling      bool   // a long replay is under way
+	DiskAdvice    string // to add to the reason, if the disk is too small
 }
 
 // Monitor owns the node's mode.
@@ -72,7 +75,7 @@ type Monitor struct {
 
 // New takes the present time as the node's start.
 func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, f *finality.Tracker, h *headers.Stage, config Config) *Monitor {
-	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable()), budget: budget{left: dataTimeout}}
+	return &Monitor{loop: l, tree: tree, head: head, saver: sv, finality: f, headers: h, config: config, start: l.Now(), floor: newFloor(sv.Durable()), budget: budget{left: DataTimeout}}
 }
 
 // Decide says whether queries may be answered now, and if not, why.
@@ -109,8 +112,10 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "building its state again from old blocks, which it must fetch; with a --checkpoint it would fetch the state instead"
 	case !hasState || !m.head.Recovered() || m.head.Rebuilding() || a.BelowApplied:
 		return Syncing, "replaying saved blocks"
-	case head.Dead() || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
+	case head.Dead() || a.TrunkRuledOut || m.tree.Ancestor(m.head.Applied(), head.Height) != head:
 		return Unwinding, "leaving a branch that finality has ruled out"
+	case a.Trunk != "":
+		return Syncing, a.Trunk
 	case m.awaitsHeavierChain():
 		return Syncing, m.behindReason(a) + a.DiskAdvice
 	// Defence: withholding headers never makes a node answer from a branch that may be ruled out.
@@ -127,7 +132,7 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "replaying saved blocks"
 	case m.belowFloor() != "":
 		return Syncing, m.belowFloor()
-	case m.tree.Root().Height < m.finality.Checkpoint().Height:
+	case m.head.Final().Height < m.finality.Checkpoint().Height:
 		return Syncing, "reaching the checkpoint"
 	}
 	return Live, ""

@@ -25,6 +25,8 @@ type HeadChange struct {
 	Head    *chain.Header
 	Removed []*chain.Header // by a reorg, lowest first
 	Added   []*chain.Header // lowest first, ending in Head; empty if the node only unwound
+	// Unlisted says that a reorg has removed more blocks than memory holds. None is in Removed.
+	Unlisted bool
 }
 
 // Listen adds a listener.

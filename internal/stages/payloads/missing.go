@@ -45,7 +45,7 @@ func (s *Stage) MissingOf(tip chain.Ref) iter.Seq[Need] { return s.missing(s.tre
 
 func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
 	return func(yield func(Need) bool) {
-		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() {
+		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() || s.headers.MustLoad() {
 			return
 		}
 		reach := s.window.Bytes()

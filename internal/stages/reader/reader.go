@@ -130,17 +130,25 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 	run, saved := storage.RunAt(r.saver.Durable().Final, first)
 	inMemory := len(above) > 0 && above[0].Height == first
 	memoryHasAll := inMemory && (len(above) == count || top.Height >= run.Last)
-	if memoryHasAll || !saved {
+	root := r.tree.Root().Ref()
+	inTrunk := !saved && r.head.HasState() && r.head.Final().Height < first && first < root.Height
+	if memoryHasAll || (!saved && !inTrunk) {
 		if !inMemory {
 			above = nil
 		}
 		r.env.After(0, func() { done(above) })
 		return
 	}
-	last = min(last, run.Last)
+	readLine := func() ([]blockstore.Entry, error) { return storage.ReadFinal(r.store, run, first, last) }
+	if inTrunk {
+		last = min(last, root.Height)
+		readLine = func() ([]blockstore.Entry, error) { return storage.ReadApplied(r.store, r.state, root, first, last) }
+	} else {
+		last = min(last, run.Last)
+	}
 	var headers []*chain.Header
 	r.read(machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() error {
-		line, err := storage.ReadFinal(r.store, run, first, last)
+		line, err := readLine()
 		for _, e := range line {
 			headers = append(headers, e.Header)
 		}
@@ -179,7 +187,7 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 	before := r.view.Latest()
 	var err error
 	r.read(machine.Cost{ReadBytes: cost}, func() error { err = a.fill(wants); return nil }, func() {
-		if lost, ok := errors.AsType[*storage.LostPayload](err); !ok || r.isLoss(lost.Header, saved, before, a.final) {
+		if lost, ok := errors.AsType[*storage.LostPayload](err); !ok || r.isLoss(lost.Header, saved, before, a.parts) {
 			r.takeDamage(err)
 		}
 		done(a.bodies, a.diffs)
@@ -188,10 +196,11 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 
 // isLoss reports whether a payload that a read has not found was on disk when that began, and should
 // still be. Commits go on beside the read, so what the stages know at its end does not show that.
-func (r *Reader) isLoss(h *chain.Header, saved []*blocktree.Node, before *view.Picture, final bool) bool {
+func (r *Reader) isLoss(h *chain.Header, saved []*blocktree.Node, before *view.Picture, parts blockstore.Parts) bool {
 	inTree := slices.ContainsFunc(saved, func(n *blocktree.Node) bool { return n.Ref() == h.Ref() && !n.Dead() })
-	applied := final && h.Height <= before.Finalized.Height
-	return (inTree || applied) && !before.Gaps.Has(h.Height)
+	applied := parts.Has(blockstore.Final) && h.Height <= before.Finalized.Height
+	inTrunk := parts.Has(blockstore.Whole) && r.view.Latest().TopFinal.Height < h.Height && h.Height <= before.Recent[0].Height
+	return (inTree || applied || inTrunk) && !before.Gaps.Has(h.Height)
 }
 
 func partsOf(w wire.Want) (parts blockstore.Parts) {
@@ -209,7 +218,7 @@ type answer struct {
 	store   storage.Store
 	cached  []*chain.Block
 	entries []blockstore.Entry // read ahead
-	final   bool               // the last entry that was found is marked so
+	parts   blockstore.Parts   // of the last entry that was found
 	room    int
 	bodies  []*chain.Body
 	diffs   []*chain.Diff
@@ -284,7 +293,7 @@ func (a *answer) find(wants []wire.Want) (_ *chain.Block, err error) {
 	}
 	for _, e := range a.entries {
 		if e.Header.Ref() == block {
-			a.final = e.Parts.Has(blockstore.Final)
+			a.parts = e.Parts
 			return &chain.Block{Header: e.Header}, nil
 		}
 	}
@@ -300,8 +309,9 @@ func (r *Reader) ReadChunk(minHeight uint64, prefix proof.Prefix, maxBytes int, 
 		// Finality may move on while the job waits, so the block is chosen here.
 		p := r.view.Latest()
 		if height := max(minHeight, p.Finalized.Height); p.HasState && height <= p.Head.Height {
-			at = p.Recent[height-p.Finalized.Height].Ref()
-			chunk, err = r.state.Export(at, prefix, maxBytes)
+			if at, err = p.BlockAt(r.state, height); err == nil {
+				chunk, err = r.state.Export(at, prefix, maxBytes)
+			}
 		}
 		return err
 	}, func() { done(at, chunk) })

@@ -120,7 +120,7 @@ func (t *Terms) formerVerdicts(store storage.Store) (blocks []chain.Ref, _ error
 	if t.Rule == nil || p.Rule == "" || p.Rule == t.RuleName {
 		return nil, nil
 	}
-	for _, span := range spansToJudge(p, p.Base.Height+1) {
+	for _, span := range spansToJudge(store, p, p.Base.Height+1) {
 		entries, err := store.Entries(span.First, span.Last)
 		if err != nil {
 			return nil, err
@@ -153,7 +153,7 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 	if applied >= first {
 		log.Info("checking the blocks that were applied without this node's rule", "from", first, "to", applied)
 	}
-	for _, span := range spansToJudge(p, first) {
+	for _, span := range spansToJudge(store, p, first) {
 		entries, err := store.Entries(span.First, span.Last)
 		if err != nil {
 			return nil, err
@@ -187,9 +187,9 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 }
 
 // spansToJudge covers the heights that are not final, and the final ones from first on.
-func spansToJudge(p blockstore.Progress, first uint64) []blockstore.Span {
+func spansToJudge(store storage.Store, p blockstore.Progress, first uint64) []blockstore.Span {
 	runs := slices.Concat(p.Earlier, p.Final)
-	spans := storage.Unsettled(runs)
+	spans := storage.Unsettled(store, runs)
 	for _, run := range runs {
 		for height := max(run.First, first); height <= run.Last; height += recheckHeights {
 			spans = append(spans, blockstore.Span{First: height, Last: min(height+recheckHeights-1, run.Last)})

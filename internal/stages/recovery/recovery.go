@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
+	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
@@ -45,6 +46,7 @@ type Recovery struct {
 	finality *finality.Tracker
 	history  *history.History
 	repairer *history.Repairer
+	headers  *headers.Stage
 	liveness *liveness.Monitor
 	view     *view.Writer
 	applier  *applier.Applier
@@ -67,10 +69,10 @@ type Recovery struct {
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
 func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, w *window.Window,
-	f *finality.Tracker, h *history.History, r *history.Repairer, live *liveness.Monitor, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
+	f *finality.Tracker, h *history.History, r *history.Repairer, hs *headers.Stage, live *liveness.Monitor, v *view.Writer, a *applier.Applier, snap *snapshot.Syncer, genesis *chain.Header) *Recovery {
 	return &Recovery{
 		loop: l, store: store, state: st, tree: tree, head: head, saver: sv, window: w,
-		finality: f, history: h, repairer: r, liveness: live, view: v, applier: a, snapshot: snap, genesis: genesis,
+		finality: f, history: h, repairer: r, headers: hs, liveness: live, view: v, applier: a, snapshot: snap, genesis: genesis,
 	}
 }
 
@@ -166,6 +168,7 @@ func (r *Recovery) attempt() (run, done func()) {
 		store: r.store, state: r.state, genesis: r.genesis, progress: r.saver.Durable(),
 		reset: r.corrupt, stepBack: r.unvouched, skippedFrom: r.skippedFrom, needsSnapshot: r.snapshot.Unfinished(),
 		mayMoveBase: r.history.MayMoveBase(), checkedHeight: r.history.CheckedHeight(), futile: r.remains.futile, waited: r.remains.waited,
+		unread: r.headers.HasUnread(), depth: r.window.Unfinal(),
 	}
 	r.remains.stopWaiting()
 	r.remains.kept = nil
@@ -196,8 +199,13 @@ func (r *Recovery) resumeFrom(p point) {
 	}
 	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
 	r.window.Resume(p.plan, p.amidSpills)
+	if p.unwoundFrom > 0 {
+		r.applier.NoteUnwind(p.unwoundFrom, p.at.Height)
+	}
 	if p.root != nil {
-		r.head.Reroot(p.root)
+		r.reroot(p.root, p.recent)
+	} else if r.head.HasTrunk() { // there is none without the state
+		r.head.Reroot(r.head.Final())
 	}
 	if p.snapshot != nil {
 		r.awaited = 0

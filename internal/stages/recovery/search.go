@@ -33,6 +33,9 @@ type search struct {
 
 	mayMoveBase   bool // see history.History for both
 	checkedHeight uint64
+
+	unread bool   // the tree may lack saved headers; see trunk.go
+	depth  uint64 // how far below the head the root may be
 }
 
 // point is what a search finds.
@@ -53,6 +56,9 @@ type point struct {
 	// remainsHead, if set, is the only height at which the remains can be read, and is not final yet.
 	remainsHead  uint64
 	remainsBytes int64
+	// recent is the headers up to the state's block, if the tree may lack them; see trunk.go.
+	recent      []blockstore.Entry
+	unwoundFrom uint64 // where the state was, if that was on a trunk that could not stand
 }
 
 func (s *search) run() (p point, err error) {
@@ -73,8 +79,19 @@ func (s *search) run() (p point, err error) {
 	if err := s.undoUnsaved(); err != nil {
 		return p, err
 	}
+	from := s.state.Head().Height
+	recent, err := s.checkTrunk()
+	if err != nil {
+		return p, err
+	}
 	if p, err = s.locate(); err != nil || p.ahead {
 		return p, err
+	}
+	if p.snapshot == nil {
+		p.recent = recent
+	}
+	if p.snapshot == nil && p.at.Height < from {
+		p.unwoundFrom = from
 	}
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom

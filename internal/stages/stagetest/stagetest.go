@@ -143,8 +143,8 @@ func New(t testing.TB, c Config) *Parts {
 	p.Saver = saver.New(p.Loop, p.Store, p.Tree, blockstore.Progress{Final: []blockstore.Run{{Hash: genesis.Hash()}}}, 1<<20)
 	p.Window = window.New(p.Loop, p.State, p.Tree, p.Head, p.Saver, c.Window)
 	p.Finality = finality.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, genesis.Hash())
-	p.History, p.Repairer, p.Scrubber = history.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Finality, c.History)
-	p.Headers = headers.New(p.Loop, p.Tree, p.Saver, p.Window, p.Finality, p.Repairer)
+	p.History, p.Repairer, p.Scrubber = history.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Finality, c.History)
+	p.Headers = headers.New(p.Loop, p.Store, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer)
 	p.Payloads = payloads.New(p.Loop, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.Repairer, p.Headers, c.Rule)
 	p.Liveness = liveness.New(p.Loop, p.Tree, p.Head, p.Saver, p.Finality, p.Headers, c.Liveness)
 	p.View = view.NewWriter(view.Config{Store: p.Store, State: p.State, Genesis: Genesis, Now: p.Now, MaxHeadAge: c.Liveness.MaxHeadAge})
@@ -194,7 +194,7 @@ func (p *Parts) Apply(blocks ...*chain.Block) {
 
 // Publish shows readers the head's chain, and returns their side.
 func (p *Parts) Publish(mode liveness.Mode) *view.View {
-	status := view.Status{Mode: mode, Head: p.Head.Node().Header, Finalized: p.Tree.Root().Header}
+	status := view.Status{Mode: mode, Head: p.Head.Node().Header, Finalized: p.Head.Final()}
 	if c := p.Saver.Durable().Certificate; c != nil {
 		status.Certified = c.Block
 	}

@@ -66,14 +66,17 @@ func (v *View) Status() Status {
 // then it may be lower than one that was reported before a crash.
 func (v *View) Recovered() <-chan struct{} { return v.recovered }
 
-// recentAt finds a block from the finalized one to the head, or returns nil.
+// recentAt finds the finalized block, or one from the root to the head, or returns nil.
 func (p *Picture) recentAt(at Selector) *chain.Header {
+	root := p.Recent[0].Height
 	switch {
+	case at.Height != nil && *at.Height == p.Finalized.Height, at.Hash != nil && *at.Hash == p.Finalized.Hash():
+		return p.Finalized
 	case at.Height != nil:
-		if *at.Height < p.Finalized.Height || *at.Height > p.Head.Height {
+		if *at.Height < root || *at.Height > p.Head.Height {
 			return nil
 		}
-		return p.Recent[*at.Height-p.Finalized.Height]
+		return p.Recent[*at.Height-root]
 	case at.Hash != nil:
 		for _, h := range slices.Backward(p.Recent) {
 			if h.Hash() == *at.Hash {
@@ -85,6 +88,19 @@ func (p *Picture) recentAt(at Selector) *chain.Header {
 		return p.Finalized
 	}
 	return p.Head
+}
+
+// inTrunk reports whether a height is between the finalized block and the root.
+func (p *Picture) inTrunk(height uint64) bool {
+	return p.Finalized.Height < height && height < p.Recent[0].Height
+}
+
+// BlockAt names the block at a height from the finalized one to the head, or fails as storage.State.Ancestor does.
+func (p *Picture) BlockAt(st storage.State, height uint64) (chain.Ref, error) {
+	if h := p.recentAt(Selector{Height: &height}); h != nil {
+		return h.Ref(), nil
+	}
+	return st.Ancestor(p.Recent[0].Ref(), height)
 }
 
 // Header finds a header, or fails with ErrUnknown or ErrPruned.
@@ -113,14 +129,23 @@ func (v *View) header(p *Picture, at Selector) (*chain.Header, error) {
 	if height == 0 {
 		return v.genesis.Header, nil
 	}
-	if height >= p.Finalized.Height {
+	var line []blockstore.Entry
+	switch run, linked := storage.RunAt(p.Final, height); {
+	case p.inTrunk(height):
+		line, err = storage.ReadApplied(v.store, v.state, p.Recent[0].Ref(), height, height)
+	case height >= p.Finalized.Height:
+		return nil, ErrUnknown
+	case !linked:
+		return nil, ErrPruned
+	default:
+		line, err = storage.ReadFinal(v.store, run, height, height)
+	}
+	if errors.Is(err, state.ErrNotRetained) { // finality or a reorg has overtaken the reader
+		if latest := v.latest.Load(); latest != p {
+			return v.header(latest, at)
+		}
 		return nil, ErrUnknown
 	}
-	run, linked := storage.RunAt(p.Final, height)
-	if !linked {
-		return nil, ErrPruned
-	}
-	line, err := storage.ReadFinal(v.store, run, height, height)
 	if err != nil {
 		return nil, v.unknown(err)
 	}
@@ -194,9 +219,9 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		if p.Mode != liveness.Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		h := p.recentAt(at)
-		if h == nil {
-			return Answer{}, v.whyNoState(p, at)
+		h, err := v.withState(p, at)
+		if err != nil {
+			return Answer{}, err
 		}
 		values, proofs, err := v.state.Read(h.Ref(), keys, prove)
 		switch {
@@ -217,18 +242,29 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	}
 }
 
-// whyNoState tells a block that finality has passed from one that may yet come.
-func (v *View) whyNoState(p *Picture, at Selector) error {
+// withState finds a block from the finalized one to the head. If there is none, it
+// tells a block that finality has passed from one that may yet come.
+func (v *View) withState(p *Picture, at Selector) (*chain.Header, error) {
+	if h := p.recentAt(at); h != nil {
+		return h, nil
+	}
 	height := at.Height
 	if height == nil {
 		h, err := v.header(p, at)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		height = &h.Height
 	}
 	if *height < p.Finalized.Height {
-		return fmt.Errorf("%w: state is kept from the finalized block, %d", ErrPruned, p.Finalized.Height)
+		return nil, fmt.Errorf("%w: state is kept from the finalized block, %d", ErrPruned, p.Finalized.Height)
 	}
-	return ErrUnknown
+	if !p.inTrunk(*height) {
+		return nil, ErrUnknown
+	}
+	h, err := v.header(p, Selector{Height: height})
+	if err == nil && at.Hash != nil && h.Hash() != *at.Hash {
+		return nil, ErrUnknown
+	}
+	return h, err
 }

@@ -13,7 +13,7 @@ import (
 type Picture struct {
 	Status
 	HasState bool            // at Head
-	Recent   []*chain.Header // from Finalized to Head
+	Recent   []*chain.Header // from the tree's root to Head; see blocktree.Head.HasTrunk
 	Final    []blockstore.Run
 	Start    uint64
 	Kept     blockstore.Retention
@@ -107,7 +107,7 @@ func (p *Picture) leftSince(before *Picture) []*chain.Header {
 	left := slices.Clip(before.left) // readers share it
 	for _, h := range slices.Backward(before.Recent) {
 		now := p.recentAt(Selector{Height: &h.Height})
-		if h.Height <= p.Finalized.Height || (now != nil && now.Hash() == h.Hash()) {
+		if h.Height <= p.Finalized.Height || p.inTrunk(h.Height) || (now != nil && now.Hash() == h.Hash()) {
 			break
 		}
 		left = append(left, h)

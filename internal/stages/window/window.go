@@ -2,10 +2,10 @@
 // which wait in memory, and in bytes of payload, which wait on disk. Both follow the
 // state's plan for replay, so that its next batch of blocks is there when it is wanted.
 //
-// One rule bounds the headers in memory, for any length of chain. The tree's root is final,
-// and follows the head, or during a snapshot the saved blocks. Above it are at most
-// Config.Unfinal headers of the head's chain, and a few windows of others. A final header
-// that is higher still is on disk only, and any other is not kept.
+// One rule bounds the headers in memory, for any length of chain. The tree's root follows
+// the head, or during a snapshot the saved blocks. Above it are about Config.Unfinal headers
+// of the head's chain at most, and a few windows of others. A header that is lower, or is
+// saved and higher still, is on disk only, and any other is not kept.
 package window
 
 import (
@@ -26,14 +26,15 @@ const (
 	replaysAhead = 3
 	minBytes     = 256 << 20
 	minHeaders   = 1 << 16
-	// DefaultUnfinal headers take about 250 MiB, and are twelve days of blocks.
-	DefaultUnfinal = 1 << 19
+	// defaultUnfinal headers take about 32 MiB, and are a day and a half of blocks. They are no more
+	// than a window, so that there is room for a rival of them all.
+	defaultUnfinal = minHeaders
 )
 
 // Config may fix the window's size. Zero chooses it from the state's.
 type Config struct {
 	Bytes, Headers int
-	// Unfinal is how far the head may be above finality before the window stops moving with it.
+	// Unfinal is how many of the head's ancestors above finality stay in memory.
 	Unfinal uint64
 	// SnapshotHeight is the highest block that a snapshot has a chunk of, or zero. The
 	// snapshot cannot end without the blocks up to there.
@@ -58,7 +59,7 @@ type Window struct {
 func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
 	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
 	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
-	config.Unfinal = cmp.Or(config.Unfinal, DefaultUnfinal)
+	config.Unfinal = cmp.Or(config.Unfinal, defaultUnfinal)
 	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config}
 }
 
@@ -91,13 +92,13 @@ func (w *Window) BaseHeaders() uint64 { return uint64(w.config.Headers) }
 // of a spilled replay and the next. The plan bounds them by the memory budget.
 func (w *Window) Headers() int { return w.config.Headers + 2*int(w.planBlocks) }
 
-// Floor is the height at which the window begins: the head's, unless that is too far above finality.
-func (w *Window) Floor() uint64 { return min(w.head.Height(), w.tree.Root().Height+w.config.Unfinal) }
+// Floor is the height at which the window begins: the head's.
+func (w *Window) Floor() uint64 { return w.head.Height() }
 
-// AwaitsFinality reports that the window will move no further until a certificate comes.
-func (w *Window) AwaitsFinality() bool { return w.Floor() < w.head.Height() }
+// Unfinal is how far below the head the root may be.
+func (w *Window) Unfinal() uint64 { return w.config.Unfinal }
 
-// Crowd counts the headers in memory, besides those of the head's chain up to the floor.
+// Crowd counts the headers in memory, besides those of the head's chain.
 func (w *Window) Crowd() int { return w.tree.Len() - int(w.Floor()-w.tree.Root().Height) }
 
 // Horizon is the height up to which attached headers are wanted in memory.
@@ -113,7 +114,7 @@ func (w *Window) Horizon() uint64 {
 // even if the head moves no further.
 func (w *Window) Assured() uint64 { return w.Floor() + w.BaseHeaders() - w.PageHeaders() }
 
-// PageHeaders is how many final headers are read back into memory at once.
+// PageHeaders is how many saved headers are read back into memory at once.
 func (w *Window) PageHeaders() uint64 { return w.BaseHeaders() / 4 }
 
 // ReplayBytes is the diffs that the state takes at once, in memory or spilled.

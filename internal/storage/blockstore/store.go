@@ -372,6 +372,14 @@ func (s *Store) Entries(first, last uint64) ([]Entry, error) {
 	return entries, nil
 }
 
+// Stretches lists the heights of each page of the index, lowest first.
+func (s *Store) Stretches() (spans []Span) {
+	for _, number := range s.index.between(0, math.MaxUint64) {
+		spans = append(spans, Span{number * pageHeights, number*pageHeights + pageHeights - 1})
+	}
+	return spans
+}
+
 // Headless is the payloads that have outlived their headers. It may be nil.
 type Headless map[id]Parts
 
