@@ -135,7 +135,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B48](B48-dripper.md) | One dripper kept a node off the tip | fixed |
 | [B49](B49-rationing.md) | Empty requests kept recent blocks from another peer, block after block | fixed |
 | [B50](B50-lighter-tip.md) | After a heavier branch had lost, a node did not learn of its honest peer's lighter tip | fixed |
-| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | **partly open** |
+| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | fixed |
 | [B52](B52-long-slices.md) | From 12.1 million blocks, pruned nodes stopped offering their slices | fixed |
 | [B53](B53-wrong-clocks.md) | A wrong clock cost a node its peers, and its effects lingered | fixed |
 | [B54](B54-near-empty-blocks.md) | On near-empty blocks a node dropped its honest peer every few seconds | fixed |

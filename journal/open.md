@@ -13,7 +13,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
 | [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | partly open | 5 |
 | [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | open | 5 |
-| [B51](B51-stuck-past-the-checkpoint.md) | A node with a checkpoint was stuck beside a peer from which an empty disk would sync | partly open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestAStalledDiskDoesNotCostANodeItsState(t *testing.T) {
@@ -62,7 +61,6 @@ func TestEachStateThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
 // A liar is first, and serves the state at an old certificate. It alone has the blocks that follow, and
 // sends one every 25 s, while the chain signs twelve. An empty disk would sync from the honest peer.
 func TestBugAPeerThatDripsOldBlocksKeepsANodeAtAnOldState(t *testing.T) {
-	testmark.KnownBug(t, "B51")
 	n, from, tip := away(t, 1000)
 	for _, b := range tip.at(456).after(56) { // for nearly three hours
 		n.sync(from, tip, 20*time.Second)

@@ -63,6 +63,7 @@ type Recovery struct {
 	// needs that block is of no use. It is nil unless the node has just skipped.
 	skippedFrom *uint64
 	skipTimer   skipTimer
+	pace        pace
 	remains     remainsPlan
 	cleanedUp   bool // any import that a skip has left behind is gone
 }

@@ -12,6 +12,7 @@ import (
 // If it has a checkpoint, whether above its head or below, it then skips ahead to a snapshot.
 // It keeps its blocks, and its old state until the new one has been checked, so until then a
 // restart takes it back to where it was. The blocks that it skips become a gap in its history.
+// pace.go has it do the same if its blocks do come, but far too slowly.
 
 const (
 	// skipTimeout is how long the next block is waited for. What peers claim to
@@ -73,6 +74,7 @@ func (r *Recovery) Heard() {
 	k, now := &r.skipTimer, r.loop.Now()
 	outage := now.Sub(k.heardAt) > outageTime
 	k.heardAt = now
+	r.pace.hadOutage = r.pace.hadOutage || outage
 	if outage && k.timer != nil && r.needsPeers() {
 		k.stop()
 		r.loop.React()
@@ -106,8 +108,14 @@ func (r *Recovery) skipTarget() int {
 func (r *Recovery) WatchNextBlock() {
 	k := &r.skipTimer
 	target := r.skipTarget()
+	r.watchPace(target)
 	ownDelay := r.loop.StateBusy() || r.applier.Gathering() || r.saver.StalledFor(outageTime)
-	if target < 0 || ownDelay {
+	if r.pace.outrun && !r.loop.StateBusy() {
+		k.stop()
+		r.skipTo(target, r.saver.WholeHeight(), "the next blocks come too slowly to catch up with, and peers deliver the state much sooner, so the node will fetch that")
+		return
+	}
+	if target < 0 || ownDelay || r.pace.crowdsOutBlocks() {
 		k.stop()
 		r.dropUnusedImport()
 		return
@@ -130,7 +138,7 @@ func (r *Recovery) WatchNextBlock() {
 		r.finality.SkipTo(target)
 	case k.expired:
 		k.stop()
-		r.skipTo(target, whole)
+		r.skipTo(target, whole, "no peer has sent the next block, so the node will fetch the state at a later one")
 	}
 }
 
@@ -175,8 +183,9 @@ func (r *Recovery) lacksFewBlocks(whole uint64) bool {
 }
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.
-func (r *Recovery) skipTo(target int, whole uint64) {
-	r.loop.Log.Warn("no peer has sent the next block, so the node will fetch the state at a later one", "height", whole+1)
+func (r *Recovery) skipTo(target int, whole uint64, why string) {
+	r.loop.Log.Warn(why, "height", whole+1)
+	r.stopPacing()
 	if r.head.Importing() {
 		r.skipTimer.restarts++
 	} else if r.pastCheckpoint() {

@@ -14,7 +14,6 @@ package snapshot
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -65,6 +64,7 @@ type Syncer struct {
 	config   Config
 
 	download   *download // nil unless the state is being fetched
+	sample     *sample   // nil unless one is being taken
 	unfinished bool
 	counters   Counters
 }
@@ -162,6 +162,9 @@ func (s *Syncer) Unfinished() bool { return s.unfinished }
 // Counters reports what has been imported since the start.
 func (s *Syncer) Counters() Counters { return s.counters }
 
+// Fetched reports whether every chunk of an active snapshot has come.
+func (s *Syncer) Fetched() bool { return s.download != nil && len(s.download.Missing) == 0 }
+
 // Height is the highest block that an imported chunk is of, or zero.
 func (s *Syncer) Height() uint64 {
 	if s.download == nil {
@@ -176,13 +179,7 @@ func (s *Syncer) Floor() uint64 { return s.download.floor }
 // Share is how much of an active snapshot has been imported, from 0 to 1.
 func (s *Syncer) Share() float64 { return s.download.share() }
 
-func (d *download) share() float64 {
-	share := 1.0
-	for _, p := range d.Missing {
-		share -= 1 / float64(uint64(1)<<min(p.Len, 63))
-	}
-	return max(share, 0)
-}
+func (d *download) share() float64 { return shareWithout(d.Missing) }
 
 // Describe says, for an operator, what the snapshot is doing. It is empty if there is none.
 func (s *Syncer) Describe() string {
@@ -206,6 +203,9 @@ func (s *Syncer) Describe() string {
 // Missing lists the parts of a snapshot that are neither imported nor being
 // imported, and the lowest height at which a chunk will do.
 func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
+	if s.sample != nil && !s.loop.Stopped() {
+		return s.sample.minHeight, s.sample.missing
+	}
 	d := s.download
 	if d == nil || d.salvage != nil || d.replayable || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
@@ -223,7 +223,10 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 // Offer checks a chunk against a final block and imports it. An error that
 // wraps chain.ErrMismatch blames the supplier; any other blames nobody.
 func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
-	run := s.saver.FinalRun()
+	run, sample := s.saver.FinalRun(), s.sample
+	if sample != nil { // the node may be about to skip to another run
+		run, _ = storage.RunAt(s.saver.Durable().Final, at.Height)
+	}
 	var h *chain.Header
 	if n := s.tree.Get(at); n != nil && n.Notes.Final() && at.Height <= run.Last {
 		h = n.Header
@@ -245,7 +248,11 @@ func (s *Syncer) Offer(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 		}
 	}, func() {
 		s.loop.Succeeded(diskErr)
-		if err == nil && !s.wants(chunk) {
+		if err == nil && s.sample != nil {
+			finish(s.sample.take(chunk, s.loop.Now()))
+			return
+		}
+		if err == nil && (sample != nil || !s.wants(chunk)) {
 			err = errChunkUnwanted
 		}
 		if err != nil {
@@ -264,8 +271,7 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 		minHeight = max(minHeight-min(minHeight, slackBlocks), min(minHeight, d.above+1), lowest)
 	}
 	// A chunk may cover what others have brought, too. Rolling forward makes them agree.
-	overlaps := func(p proof.Prefix) bool { return p.Covers(chunk.Prefix) || chunk.Prefix.Covers(p) }
-	return chunk.Height >= minHeight && slices.ContainsFunc(missing, overlaps)
+	return chunk.Height >= minHeight && overlaps(missing, chunk.Prefix)
 }
 
 func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(error)) {

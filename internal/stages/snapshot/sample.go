@@ -1,0 +1,69 @@
+package snapshot
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// Sample is what peers have delivered of a recent final state, for a node that asked only to
+// see how fast that would come. Every chunk was proved, and none was kept.
+type Sample struct {
+	Bytes int
+	Share float64       // of the whole state, from 0 to 1
+	Took  time.Duration // until all of it had come, or the sample was ended
+}
+
+// sample is one that is being taken.
+type sample struct {
+	Sample
+	began     time.Time
+	minHeight uint64
+	missing   []proof.Prefix
+}
+
+// BeginSample has the state asked for at a final height or later, though none is imported. No
+// chunk of a snapshot may be missing.
+func (s *Syncer) BeginSample(minHeight uint64) {
+	s.sample = &sample{began: s.loop.Now(), minHeight: minHeight, missing: []proof.Prefix{{}}}
+}
+
+// EndSample stops the asking, and says what has come.
+func (s *Syncer) EndSample() Sample {
+	p := s.sample
+	if p == nil {
+		return Sample{}
+	}
+	s.sample = nil
+	if len(p.missing) > 0 {
+		p.Took = s.loop.Now().Sub(p.began)
+	}
+	p.Share = shareWithout(p.missing)
+	return p.Sample
+}
+
+// take counts a chunk that has been proved, unless it is old or brings nothing new.
+func (p *sample) take(chunk *proof.Chunk, now time.Time) error {
+	if chunk.Height+slackBlocks < p.minHeight || !overlaps(p.missing, chunk.Prefix) {
+		return errChunkUnwanted
+	}
+	p.missing, p.Took = state.Without(p.missing, chunk.Prefix), now.Sub(p.began)
+	p.Bytes += len(chunk.Entries)
+	return nil
+}
+
+// shareWithout is how much of a state lies outside some prefixes.
+func shareWithout(missing []proof.Prefix) float64 {
+	share := 1.0
+	for _, p := range missing {
+		share -= math.Ldexp(1, -int(min(p.Len, 63)))
+	}
+	return max(share, 0)
+}
+
+func overlaps(prefixes []proof.Prefix, part proof.Prefix) bool {
+	return slices.ContainsFunc(prefixes, func(p proof.Prefix) bool { return p.Covers(part) || part.Covers(p) })
+}
