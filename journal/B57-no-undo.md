@@ -30,6 +30,7 @@ It is never sent a wrong value: diffs and headers are checked against their hash
 
 The first cases pass: the three in `internal/ops/rpc/undo_bug_test.go`, and `TestASubscriberIsTakenBackOverOneBlockThatDeletedManyLargeValues`.
 New are `undo_test.go` there, `jsonrpc/pieces_test.go` and `applier/forks_test.go`. `TestSubscribersShortOfMemoryAreTakenBackExactlyAlongALargeBranch` checks every value across several plans.
+A storm of the outside check, with 543 undos, broke no promise, and cut off one follower, whose next block had been pruned.
 
 `TestASubscriberWhoseForkFinalityHasPassedIsToldSoAndCanResume` was altered. It required the cut-off at once, which is this bug. Its node now keeps a fork for a nanosecond, and its checks are as they were.
 
