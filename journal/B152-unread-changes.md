@@ -17,14 +17,14 @@ The error blamed the caller's own address. A crowd of unread requests did the sa
 - There is a queue (`internal/ops/jsonrpc/queue.go` and `waiting.go`), and what comes free is kept for the first in it.
 - A crowd could fill the front of any single order, so three take turns: addresses that have been reading, in rotation; strangers, the latest first; and everyone, in rotation.
   The same holds between the connections of one address. An address keeps its place and its record when it connects again.
-- One that might never fit holds up nobody. Small requests may pass the first, by an eighth of the budget in all.
+- One that might never fit holds up nobody. Small requests may pass the first, by an eighth of the budget in all. So may replies that reserved nothing, such as reports, and then they are refused.
 - One that has had its turn may double its memory without another, even from what the shares leave free. Without that the first case still failed: a block got its room, and then waited behind the crowd for the last tenth.
 - Memory that is held while waiting for more counts as parked after half a second, so two callers cannot block each other.
 - Work in progress is closed only for a request, and only if its address holds over a quarter of the budget.
 - The error says whether the address holds or asks for too much, or others hold the memory. That for a wait for workers blames nobody.
 
 One who arrives amid a crowd, and has never read a megabyte, cannot be told from it until each has been given a reply. It is served within one round, if it asks again.
-So is one whose address has been closed for not reading, until it has read another megabyte. Uploads, new subscriptions and the replies of methods that reserve nothing take no turn: as before, they get room at once or are refused.
+So is one whose address has been closed for not reading, until it has read another megabyte. Uploads and new subscriptions take no turn. As before, they get room at once or are refused, and give way to the first in the queue.
 
 ## Tests
 

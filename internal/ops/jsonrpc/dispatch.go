@@ -101,7 +101,7 @@ func (s *Server) answerAll(ctx context.Context, out *bytes.Buffer, message jsont
 			out.WriteByte(',')
 		}
 		// What the method held has been encoded, and now the reply is held in its place.
-		err = t.resize(&t.held, requestBytes+out.Len())
+		err = t.holdReply(requestBytes + out.Len())
 		if err != nil {
 			return err
 		}

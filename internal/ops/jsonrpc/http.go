@@ -174,7 +174,7 @@ func (s *Server) route(w *response, r *http.Request, body []byte) {
 	default:
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		s.routes.ServeHTTP(w, r.WithContext(c.ctx))
-		err := c.task.resize(&c.task.held, w.body.Len())
+		err := c.task.holdReply(w.body.Len())
 		if err != nil {
 			w.body.Reset()
 			clear(w.header)

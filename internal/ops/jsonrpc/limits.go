@@ -99,7 +99,8 @@ const (
 	// memoryTimeout is how long a request waits for memory, in all. Each of its few turns may take stalledAfter.
 	memoryTimeout = 4 * stalledAfter
 	// A message of up to one in smallShare of the budget may pass the queue, if there is room. All that
-	// pass one waiter may take one in passingShare, so they cannot keep it waiting.
+	// pass one waiter may take one in passingShare, so they cannot keep it waiting. So may replies that
+	// reserved nothing.
 	smallShare   = 32
 	passingShare = 8
 	// readerBytes is more than the kernels usually take from us for a caller that does not read.

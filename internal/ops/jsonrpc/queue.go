@@ -24,8 +24,8 @@ type memoryQueue struct {
 	first   *caller // for whose next waiter all memory that comes free is kept, or nil
 	turn    order
 	clock   uint64 // counts arrivals and grants
-	// passedBytes have gone to small requests since the queue last moved.
-	passedBytes int
+	// Since the queue last moved, passedBytes have gone to small requests, and unreservedBytes to replies that could not wait.
+	passedBytes, unreservedBytes int
 
 	// The standings of addresses outlast their connections. When recent is full it replaces older.
 	recent, older map[netip.Prefix]*standing
@@ -152,7 +152,7 @@ func (q *memoryQueue) remove(w *waiter) bool {
 	}
 	who.line.waiters = slices.Delete(who.line.waiters, i, i+1)
 	if who.line.next == w {
-		who.line.next, q.passedBytes = nil, 0
+		who.line.next, q.passedBytes, q.unreservedBytes = nil, 0, 0
 		if q.first == who {
 			q.first = nil
 		}

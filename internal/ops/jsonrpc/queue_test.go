@@ -184,11 +184,7 @@ func TestSmallRequestsPassOneWhoWaitsButCannotKeepItWaiting(t *testing.T) {
 	f := cramped(t)
 	f.fill()
 	first := f.ask(1, "block", "null")
-	f.await("it to be first", func() bool {
-		f.server.callers.mu.Lock()
-		defer f.server.callers.mu.Unlock()
-		return f.server.callers.queue.first != nil
-	})
+	f.await("it to be first", f.server.callers.isContended)
 	const small, passing = 300_000, 5
 	before := f.server.Usage().Bytes
 	for i := range byte(passing + 2) {
@@ -201,6 +197,19 @@ func TestSmallRequestsPassOneWhoWaitsButCannotKeepItWaiting(t *testing.T) {
 	if _, reply := f.exchange(first, ""); !strings.Contains(reply, "result") {
 		t.Errorf("it got %.200s", reply)
 	}
+}
+
+func TestRepliesThatReserveNothingCannotKeepTheFirstWaiting(t *testing.T) {
+	f := cramped(t)
+	f.fill()
+	f.ask(1, "block", "null")
+	f.await("it to be first", f.server.callers.isContended)
+	for i, want := range []string{"result", "result", "result", "other callers hold the memory"} {
+		if _, reply := f.exchange(f.connectFrom(byte(10+i)), rawPost("", repeat(500_000))); !strings.Contains(reply, want) {
+			t.Errorf("caller %d got %.200s", i, reply)
+		}
+	}
+	close(f.news)
 }
 
 func TestOneWhoCanNeverFitHoldsUpNobody(t *testing.T) {

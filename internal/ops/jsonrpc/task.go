@@ -139,6 +139,14 @@ func (t *task) resize(count *int, bytes int) error {
 	return err
 }
 
+// holdReply sets held to what a reply takes, which may be more than its method has reserved. It cannot wait, as those bytes exist.
+func (t *task) holdReply(bytes int) error {
+	if bytes > max(t.held, freeBytes) && !t.conn.server.callers.mayPass(bytes-t.held) {
+		return errMemoryTaken
+	}
+	return t.resize(&t.held, bytes)
+}
+
 // grow is resize, but takes its turn with others who want memory.
 func (t *task) grow(ctx context.Context, count *int, bytes int) error {
 	more := bytes - *count

@@ -121,6 +121,21 @@ func (t *callerTable) grantAll() (victims []*conn, more bool) {
 	return victims, t.serving
 }
 
+// mayPass reports whether a reply that has been made already may have more memory ahead of the queue.
+func (t *callerTable) mayPass(bytes int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := &t.queue
+	if q.first == nil {
+		return true
+	}
+	if q.unreservedBytes+bytes > t.maxBytes/passingShare {
+		return false
+	}
+	q.unreservedBytes += bytes
+	return true
+}
+
 // isContended reports whether memory is being kept for a waiter.
 func (t *callerTable) isContended() bool {
 	t.mu.Lock()
