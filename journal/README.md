@@ -182,3 +182,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |
 | [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
 | [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
+| [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |

@@ -15,6 +15,9 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/core"
+	"github.com/tessel-network/tessel/internal/net/p2p"
+	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -226,7 +229,11 @@ func TestASubscriberWhoseForkFinalityHasPassedIsToldSoAndCanResume(t *testing.T)
 }
 
 func TestASubscriptionResumesAfterTheFirstBlockThatIsCanonicalAndRetained(t *testing.T) {
-	r := start(t, func(c *node.Config) { c.History = 10 })
+	r := start(t, func(c *node.Config) {
+		c.History = 10
+		// One node in 256 would keep the first blocks, as its slice of old history.
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { cfg.Stages.Slice.Index = 1 }
+	})
 	tr, genesis := newTree(r)
 	trunk := tr.sign(genesis, 30, 1)
 	lost := give(r, slices.Concat(trunk[:28], tr.sign(trunk[27], 1, 1))...)
