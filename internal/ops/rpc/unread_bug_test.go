@@ -3,9 +3,11 @@ package rpc_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +21,9 @@ import (
 )
 
 // subscribeAndNeverRead asks for every change after a block.
-func subscribeAndNeverRead(r *rig, from string, after chain.Hash) {
+func subscribeAndNeverRead(r *rig, from string, after chain.Hash) { subscribeFrom(r, from, after) }
+
+func subscribeFrom(r *rig, from string, after chain.Hash) *websocket.Conn {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
 	transport := &http.Transport{DialContext: dialer.DialContext}
 	ws, _, err := websocket.Dial(r.Context(), r.node.RPCURL(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
@@ -27,6 +31,7 @@ func subscribeAndNeverRead(r *rig, from string, after chain.Hash) {
 	r.Cleanup(func() { ws.CloseNow() })
 	const subscribe = `{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes","after":["0x%x"]}}`
 	r.check(ws.Write(r.Context(), websocket.MessageText, fmt.Appendf(nil, subscribe, after[:])))
+	return ws
 }
 
 // docs/threat-model.md: an unread reply is "closed when another caller needs the room".
@@ -71,5 +76,36 @@ func getBlocksBesideACrowd(t *testing.T, join func(r *rig, from string, after ch
 	}
 	if refused > 0 {
 		t.Errorf("%d of %d calls of tessel_getBlock were refused", refused, asked)
+	}
+}
+
+// Together they need many times the budget, so each block goes through the queue.
+func TestSubscribersThatReadAreNotClosedHoweverManyWaitForMemory(t *testing.T) {
+	testmark.Long(t)
+	r := start(t, leastMemory)
+	r.step(1)
+	after := r.sequencer.Head().Ref().Hash
+	r.openSequencer(chain.MaxPayloadBytes)
+	r.step(3)
+	var all sync.WaitGroup
+	for i := range 100 {
+		ws := subscribeFrom(r, fmt.Sprintf("127.7.0.%d", 1+i%50), after)
+		ws.SetReadLimit(-1)
+		all.Go(func() {
+			for range 1 + 3 {
+				_, message, err := ws.Reader(t.Context())
+				if err == nil {
+					_, err = io.Copy(io.Discard, message)
+				}
+				if err != nil {
+					t.Errorf("subscriber %d: %v", i, err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	if _, err := r.Block(t.Context(), api.Latest); err != nil {
+		t.Error(err)
 	}
 }
