@@ -19,7 +19,8 @@ No new index was needed, as the state's undo log already names the block at ever
 - A start reads only as many headers as there is room for, and the rest as the head nears them. Recovery checks the state's chain page by page. So do the checks of retired keys and of a changed rule.
 - An import without a certificate no longer stops.
 
-What else could grow with the stall was read through. The state's versions and undo index, the block index's cache and the feed's plans were already bounded.
+What else could grow with the stall was read through. The state's versions and undo index, and the feed's plans, were already bounded.
+The block index was not, as a real run showed: marking a long trunk final kept every page that it changed in memory. A log now ends early once it has changed 64 pages.
 What is left in memory is a few dozen bytes for each page of the block index, each file of undo, and each 16,384 blocks of a rival.
 
 Folding long stretches inside the tree was considered. Every user of the tree would then have had to cope with a missing ancestor, also while finality keeps up.
@@ -28,6 +29,15 @@ Folding long stretches inside the tree was considered. Every user of the tree wo
 
 The first cases, `TestBugTheHeadStopsInALongStallOfFinality` and `TestBugAStartWithLessMemoryInAStallOfFinalityLoadsEveryHeaderAboveIt`, pass.
 `internal/stages/trunk_test.go` has queries at every height, certificates, reorgs, invalid and withheld rivals, power cuts and damage, with 20 headers in memory. `FuzzEventsOnATrunk` mixes them, with 3.
+
+The first case was run again with three real nodes, the default `--memory`, and tiny blocks from `lab/longchain`, once each and before the block index was put right:
+
+| Case | Result | Most resident |
+|---|---|---|
+| A new node, and 700,000 blocks of which ten are final. The head used to stop at 589,834 | live at the tip; queries at heights 10 and 300,000 took under 2 ms | 237 MiB |
+| A start on that chain with no state | the same head | 316 MiB |
+| A heavier chain that forks at block 1,000 | two nodes removed 699,000 blocks and followed it, in 90 s | 627 MiB |
+| A certificate for block 500,000 of the lighter chain | all three refused at once, and were back at its tip in 30 to 80 s | 805 MiB, of the 1,280 allowed |
 
 Three tests held the old limit, and were replaced. `TestWithheldCertificatesDoNotFillMemoryWithTheHeadsChain` now counts the headers in memory, where it had the head stop.
 `TestANodeWarnsOfEachLongStallOfFinality` looks for the new warning. `offline.TestAnImportWithoutACertificateGoesOnBeyondTheHeadersThatMemoryHolds` has the import finish.

@@ -43,7 +43,7 @@ func (s *Stages) publish() {
 	}
 	p.Head = p.Recent[len(p.Recent)-1]
 	heaviest := s.headers.Heaviest()
-	p.Heaviest, p.TopFinal = s.liveness.BestKnown(heaviest), s.finality.Top()
+	p.Heaviest, p.TopFinal = s.liveness.BestKnown(s.trunk.Heaviest(heaviest)), s.finality.Top()
 	p.Target = heaviest.Ref()
 	if p.TopFinal.Height > p.Target.Height {
 		p.Target = p.TopFinal

@@ -136,6 +136,10 @@ func TestAReorgThatForksInTheTrunkIsFollowedAndCanFlipBack(t *testing.T) {
 func TestAShortHeavyRivalOfTheTrunkWins(t *testing.T) {
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(50), 2, heavier(200))
+	n.OfferHeaders(rival.Header)
+	if heaviest := n.Status().Heaviest; heaviest.Ref() != rival.ref() { // a signer must not build on the head now
+		t.Fatalf("the heaviest header is said to be %s", heaviest.Ref())
+	}
 	n.announce(rival)
 	n.wantChain(rival, 10)
 	n.cutPower() // headers near the head have more room than trunkMemory

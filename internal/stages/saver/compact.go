@@ -10,6 +10,9 @@ import (
 // part of a store's segment, so that segments end near their intended size.
 const compactionBytes = 4 << 20
 
+// markBytes is about what a mark takes. Those on blocks outside the tree are counted, as millions may come with nothing else.
+const markBytes = 40
+
 type compaction struct {
 	running    bool
 	savedBytes int // since the last one

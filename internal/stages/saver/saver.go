@@ -237,6 +237,7 @@ func (s *Saver) saved(n *blocktree.Node, p blockstore.Put) {
 	}
 	if n == nil {
 		s.unsavedOutside--
+		s.compaction.savedBytes += markBytes
 		return
 	}
 	n.Notes.MarkSaved(p.Parts)

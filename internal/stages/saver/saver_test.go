@@ -108,3 +108,28 @@ func TestTheCursorsUnwindToTheForkAndComeBackWithTheirBranch(t *testing.T) {
 	p.Headers.Offer(blocks[4:].Headers()...)
 	want(4)
 }
+
+type compacting struct {
+	storage.Store
+	calls *int
+}
+
+func (c compacting) Compact(keep blockstore.Retention) error {
+	*c.calls++
+	return c.Store.Compact(keep)
+}
+
+func TestMarksAloneGiveTheStoreItsUpkeep(t *testing.T) {
+	calls := 0
+	p := stagetest.New(t, stagetest.Config{Store: func(s storage.Store) storage.Store { return compacting{s, &calls} }})
+	h := stagetest.Grow(stagetest.Genesis, 1).Tip()
+	for range 10_000 {
+		p.Saver.Put(nil, blockstore.Put{Header: h, Parts: blockstore.Final})
+	}
+	p.Offer()
+	p.Saver.Compact(func() uint64 { return 0 })
+	p.Pass(0)
+	if calls == 0 {
+		t.Fatal("the store was not compacted")
+	}
+}

@@ -126,6 +126,14 @@ func (k *Keeper) Refusal() string {
 	return ""
 }
 
+// Heaviest is a header, or the tip of the rival that is being pursued if that beats it.
+func (k *Keeper) Heaviest(h *chain.Header) *chain.Header {
+	if k.pursuit != nil && k.pursuit.tip.Beats(h) {
+		return k.pursuit.tip
+	}
+	return h
+}
+
 // read runs a job while busy is set. If it succeeds, then follows.
 func (k *Keeper) read(busy *bool, heights uint64, run func() error, then func()) {
 	*busy = true

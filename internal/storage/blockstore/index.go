@@ -202,6 +202,17 @@ func (x *index) evict() {
 	}
 }
 
+func (x *index) dirtyPages() (count int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, p := range x.pages {
+		if p.dirty {
+			count++
+		}
+	}
+	return count
+}
+
 // note updates the index for records that are durable.
 func (x *index) note(records []record) error {
 	x.mu.Lock()

@@ -10,6 +10,11 @@ const (
 	// maxRetired bounds the segments pruned in one call, which holds up commits.
 	// The log grows by at most one between calls, so a backlog drains.
 	maxRetired = 4
+	// Changed pages of the index stay in memory until their segment ends. Marks are so small that a
+	// full segment of them would change hundreds. So one that has changed maxDirtyPages ends
+	// early, though not below one part in earlyEndShare of its size, lest there be many tiny files.
+	maxDirtyPages = 64
+	earlyEndShare = 16
 	// A block more than strayHeights above the bulk of its segment is moved when the rest
 	// is pruned, so that the segment need not wait for it. In catch-up, blocks from the tip land
 	// among those of history, and would otherwise pin every segment.
@@ -78,7 +83,8 @@ func (s *Store) Compact(keep Retention) error {
 			return err
 		}
 		due := s.due(keep)
-		if s.active.size < s.segmentBytes && len(due) < maxRetired {
+		endsEarly := s.active.size >= s.segmentBytes/earlyEndShare && s.index.dirtyPages() >= maxDirtyPages
+		if s.active.size < s.segmentBytes && !endsEarly && len(due) < maxRetired {
 			return nil
 		}
 		for _, seg := range due {
