@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func (n *node) flip(path string, at func(size int) int) {
@@ -276,4 +277,80 @@ func TestAPrunedNodeWithoutACheckpointMendsALostFileFromTheDiffsThatItHas(t *tes
 	n.remove(slices.Max(repairBugFiles(n, "state", ".tree")))
 	n.firstBlock = 85
 	n.mendAlone(tip, 95)
+}
+
+// stateDiskBytes counts each file of the state once, however many names it has.
+func stateDiskBytes(fs *vfs.MemFS) (total int64) {
+	files := map[*byte]bool{}
+	for _, dir := range []string{"state", "state/damaged"} {
+		names, _ := fs.List(dir)
+		for _, name := range names {
+			if data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + name); len(data) > 0 && !files[&data[0]] {
+				files[&data[0]] = true
+				total += int64(len(data))
+			}
+		}
+	}
+	return total
+}
+
+// salvageOnAFullDisk damages one value of a state, on a disk with little more free than a salvage keeps in reserve.
+func salvageOnAFullDisk(t *testing.T, wrap func(vfs.FS) vfs.FS) {
+	n, from, tip := pruned(t, 1000)
+	keys, fs := n.spoilValues(tip, 1), n.fs.(*vfs.MemFS)
+	capacity := stateDiskBytes(fs) + n.state.Stats().LiveBytes*5/4
+	n.stop()
+	n.fs, n.free = wrap(fs), func() int64 { return capacity - stateDiskBytes(fs) }
+	n.mustBoot()
+	n.wantRefused(keys)
+	n.certify(tip.at(35))
+	if fetched := n.supply(from, tip, time.Minute); fetched > 64<<10 {
+		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+}
+
+func TestAStateIsSalvagedWithoutRoomForACopy(t *testing.T) {
+	t.Parallel()
+	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return fs })
+}
+
+func TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks(t *testing.T) {
+	testmark.KnownBug(t, "B58")
+	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return withoutLinks{fs} })
+}
+
+func TestAPowerCutAnywhereInASalvageThatSharesFilesLosesNothing(t *testing.T) {
+	t.Parallel()
+	first, from, tip := pruned(t, 30)
+	first.stop()
+	keys := first.spoilValues(tip, 1)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	finish := func(n *node) {
+		n.damaged, n.free = true, littleRoom
+		n.mustBoot()
+		_, _ = n.View().State(stages.Selector{}, keys, false) // which may find the damage
+		n.certify(tip.at(35))
+		if fetched := n.supply(from, tip, 20*time.Second); fetched > stateBytes(tip)/4 {
+			t.Fatalf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+	}
+	finish(first)
+	for _, c := range cuts {
+		finish(newNode(t, first.world, c.fs, first.config))
+	}
+}
+
+func TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets(t *testing.T) {
+	testmark.KnownBug(t, "B58")
+	n, from, tip := pruned(t, 30)
+	n.stop()
+	n.remove("state/checkpoint")
+	n.remove("state/checkpoint.spare")
+	n.mustBoot()
+	if fetched := n.supply(from, tip, time.Minute); fetched > stateBytes(tip)/2 {
+		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
+	}
 }

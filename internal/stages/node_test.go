@@ -45,9 +45,10 @@ type node struct {
 	config   stages.Config
 	store    *blockstore.Store
 	state    *storage.OnDisk
-	plan     state.Plan // in place of the state's own, which is far too small to spill
-	spills   []uint64   // the size of each spilled window
-	size     int64      // if set, in place of the state's own
+	plan     state.Plan   // in place of the state's own, which is far too small to spill
+	spills   []uint64     // the size of each spilled window
+	size     int64        // if set, in place of the state's own
+	free     func() int64 // if set, the bytes of disk that the state finds free
 	log      bytes.Buffer
 	changes  []stages.HeadChange
 	fatal    error
@@ -57,6 +58,18 @@ type node struct {
 	// The peer has no payload below firstBlock, and no header below firstHeader.
 	firstBlock, firstHeader uint64
 	announced               *chain.Header // the head, as a listener knows it
+}
+
+type sizedDisk struct {
+	vfs.FS
+	n *node
+}
+
+func (d sizedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.n.free == nil {
+		return d.FS.GetDiskUsage(path)
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(d.n.free(), 0))}, nil
 }
 
 func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {
@@ -84,7 +97,7 @@ func (n *node) boot() (err error) {
 	if n.store, err = blockstore.Open(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}); err != nil {
 		return err
 	}
-	if n.state, err = storage.OpenState(state.Options{FS: n.fs, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
+	if n.state, err = storage.OpenState(state.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {
 		return err
 	}
 	if n.Stages, err = stages.New(n.env, n.store, planned{n.state, n}, slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelWarn})), n.config); err != nil {

@@ -235,7 +235,7 @@ func TestADiskWithNoRoomForTwoStatesGivesUpTheDamagedOne(t *testing.T) {
 // state of many buckets, and with flipped bits among the harms.
 func TestHarmedStatesAreSalvaged(t *testing.T) {
 	t.Parallel()
-	harmStates(t, func(r *rand.Rand, final chain.Ref) stages.Config {
+	harmStates(t, nil, func(r *rand.Rand, final chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: final}
 	})
 }
@@ -243,12 +243,22 @@ func TestHarmedStatesAreSalvaged(t *testing.T) {
 // TestHarmedStatesAreMended is the same for a node that has replayed from block 0, and may have all its blocks.
 func TestHarmedStatesAreMended(t *testing.T) {
 	t.Parallel()
-	harmStates(t, func(r *rand.Rand, _ chain.Ref) stages.Config {
+	harmStates(t, nil, func(r *rand.Rand, _ chain.Ref) stages.Config {
 		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(3) / 2 * r.Uint64N(12)}
 	})
 }
 
-func harmStates(t *testing.T, configure func(r *rand.Rand, final chain.Ref) stages.Config) {
+// TestHarmedStatesShareTheirFilesOnASmallDisk is either of those, with no room for a copy.
+func TestHarmedStatesShareTheirFilesOnASmallDisk(t *testing.T) {
+	t.Parallel()
+	harmStates(t, littleRoom, func(r *rand.Rand, final chain.Ref) stages.Config {
+		return stages.Config{WindowHeaders: 12 << r.IntN(4), History: r.Uint64N(2) * r.Uint64N(12), Checkpoint: []chain.Ref{{}, final}[r.IntN(2)]}
+	})
+}
+
+func littleRoom() int64 { return 50 << 20 }
+
+func harmStates(t *testing.T, free func() int64, configure func(r *rand.Rand, final chain.Ref) stages.Config) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -260,6 +270,7 @@ func harmStates(t *testing.T, configure func(r *rand.Rand, final chain.Ref) stag
 			config := configure(r, p.final.ref())
 			config.MemoryBytes, config.ScrubBytesPerSecond, config.AllowStaleStart = 8<<10, 1<<20, true
 			p.node = start(t, w, config)
+			p.node.free = free
 			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
 			o.vandal.Dirs, o.sound = [][]string{{"state"}, {"state"}, {"blocks", "state"}}[r.IntN(3)], o.isSound
 			defer func() {

@@ -66,7 +66,12 @@ func (d *OnDisk) DropIncoming() error {
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
-	if err := d.Store().Import(chunks...); err != nil {
+	return d.imported(d.Store().Import(chunks...))
+}
+
+// imported follows an import, with its error.
+func (d *OnDisk) imported(err error) error {
+	if err != nil {
 		return d.noteDamage(err)
 	}
 	if p, _ := d.Importing(); len(p.Missing) > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/proof"
 )
 
 const (
@@ -14,11 +15,15 @@ const (
 	// crash may leave any part of it.
 	remainsDir = "damaged"
 	// salvageReserveBytes of disk, or the state's size if that is less, must be free
-	// for the copy to go on. That is far more than is written between two checks, so
+	// for a salvage to go on. That is several times what is written between two checks, so
 	// the remains are deleted before they can fill a disk that has room for one state.
-	salvageReserveBytes = 1 << 30
-	// Remains are kept through a replay only while one part in keepReserveShare of their size
-	// is free as well. Replay sizes its windows to what is free, but grows in larger steps.
+	salvageReserveBytes = 64 << 20
+	// The remains are copied, which takes their contents out of files that have failed, if copyRoom
+	// times their size is free. Otherwise the new state shares their files.
+	copyRoom = 2
+	// Remains are kept through a replay only while keepReserveBytes, or their size if that is less, and
+	// one part in keepReserveShare of it are free. Replay sizes its windows to what is free, but grows in larger steps.
+	keepReserveBytes = 1 << 30
 	keepReserveShare = 4
 )
 
@@ -70,6 +75,14 @@ func (d *OnDisk) Remains() *state.Remains {
 	return d.remains
 }
 
+// ImportRemains implements State.
+func (d *OnDisk) ImportRemains(chunks ...*proof.Chunk) error {
+	if d.remains == nil || d.hasRoom(copyRoom*d.remainsBytes+salvageReserveBytes) {
+		return d.Import(chunks...)
+	}
+	return d.imported(d.Store().Graft(d.remains, chunks...))
+}
+
 func (d *OnDisk) hasRoom(bytes int64) bool {
 	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
 	return err != nil || usage.AvailBytes >= uint64(bytes)
@@ -78,7 +91,7 @@ func (d *OnDisk) hasRoom(bytes int64) bool {
 // KeepRemains implements State.
 func (d *OnDisk) KeepRemains() (bool, error) {
 	d.closeRemains()
-	if d.hasRoom(max(min(salvageReserveBytes, d.remainsBytes), d.remainsBytes/keepReserveShare)) {
+	if d.hasRoom(max(min(keepReserveBytes, d.remainsBytes), d.remainsBytes/keepReserveShare)) {
 		return true, nil
 	}
 	return false, d.DropRemains()

@@ -82,6 +82,8 @@ type State interface {
 	// Remains is the state that was last set aside, until the next Reset or DropRemains.
 	// It is nil if there is none, or if the disk has no room to copy more of it.
 	Remains() *state.Remains
+	// ImportRemains is Import for chunks that have come from them. It needs no room for a copy.
+	ImportRemains(chunks ...*proof.Chunk) error
 	// DropRemains deletes them, once whatever has been imported is durable.
 	DropRemains() error
 	// KeepRemains frees their memory, and reports whether they are still on disk. It

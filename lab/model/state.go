@@ -189,6 +189,9 @@ func (s *State) Export(chain.Ref, proof.Prefix, int) (*proof.Chunk, error) {
 // Remains is nil, as this state is never damaged.
 func (s *State) Remains() *state.Remains { return nil }
 
+// ImportRemains always fails.
+func (s *State) ImportRemains(...*proof.Chunk) error { return errNoSnapshots }
+
 // KeepRemains has nothing to keep.
 func (s *State) KeepRemains() (bool, error) { return false, nil }
 

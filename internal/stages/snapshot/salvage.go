@@ -141,7 +141,7 @@ func (s *Syncer) copyChunks(d *download) {
 		if len(sound) > 0 {
 			// An empty chunk has the snapshot rolled forward at least as far as any part may be.
 			highest := &proof.Chunk{Height: v.highest, Prefix: sound[0].Prefix}
-			err = s.state.Import(append(sound, highest)...)
+			err = s.state.ImportRemains(append(sound, highest)...)
 			progress, _ = s.state.Importing()
 		}
 	}, func() {

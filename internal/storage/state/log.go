@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -138,12 +139,74 @@ func (l *log) reopen(r segmentRef) error {
 }
 
 func (l *log) add(start uint64, salt salt, file vfs.File) *segment {
-	// The kernel's own read-ahead takes neighbouring buckets for a scan.
-	vfs.RandomReadsOption.Apply(file)
-	s := &segment{start: start, salt: salt, file: file}
+	s := newSegment(start, salt, file)
 	all := append(slices.Clone(*l.segments.Load()), s)
 	l.segments.Store(&all)
 	return s
+}
+
+func newSegment(start uint64, salt salt, file vfs.File) *segment {
+	// The kernel's own read-ahead takes neighbouring buckets for a scan.
+	vfs.RandomReadsOption.Apply(file)
+	return &segment{start: start, salt: salt, file: file}
+}
+
+var errNotShared = errors.New("the log has records of its own where the other's are")
+
+// adopt gives the segments of another log, which end at an offset, names in this one.
+func (l *log) adopt(other *log, end uint64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := slices.Clone(*l.segments.Load())
+	for _, s := range all {
+		if o := other.segmentAt(s.start); s.start < end && (o == nil || o.salt != s.salt) {
+			return errNotShared
+		}
+	}
+	l.end.Store(max(l.end.Load(), end))
+	for _, r := range other.between(0, end) {
+		i, known := slices.BinarySearchFunc(all, r.start, func(s *segment, start uint64) int { return cmp.Compare(s.start, start) })
+		if known {
+			continue
+		}
+		s, err := l.link(other, r)
+		if err != nil {
+			return err
+		}
+		all = slices.Insert(slices.Clip(all), i, s)
+		published := all
+		l.segments.Store(&published)
+	}
+	return nil
+}
+
+// link opens another log's segment under a name in this one. A file that was cut short counts as that long.
+func (l *log) link(other *log, r segmentRef) (*segment, error) {
+	if err := l.fs.Link(other.path(r.start), l.path(r.start)); err != nil {
+		return nil, err
+	}
+	file, err := l.fs.Open(l.path(r.start))
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s := newSegment(r.start, r.salt, file)
+	s.synced = min(r.size, uint64(info.Size()))
+	s.size.Store(s.synced)
+	return s, nil
+}
+
+// skipTo has the next segment begin beyond an offset.
+func (l *log) skipTo(offset uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.end.Load() < offset {
+		l.open = nil
+		l.end.Store(offset)
+	}
 }
 
 // append writes records, without syncing, and returns the offset of the first.

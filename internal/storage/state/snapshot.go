@@ -97,6 +97,28 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 	if len(chunks) == 0 {
 		return nil
 	}
+	return s.writer.advance(func(v *version, _ int64) (*version, error) {
+		v = s.importingVersion(v, chunks[0].Height)
+		next, err := s.withEntries(v, chunks)
+		if err == nil {
+			next.importing = v.importing.with(chunks)
+		}
+		return next, err
+	}, 0)
+}
+
+// importingVersion is the head if an import is under way, and otherwise an empty one that begins at a height.
+func (s *Store) importingVersion(head *version, height uint64) *version {
+	if head.importing != nil {
+		return head
+	}
+	v := emptyVersion(s.genesis)
+	v.importing = &Progress{[]proof.Prefix{{}}, height, height}
+	return v
+}
+
+// withEntries returns a version with the entries of some chunks added.
+func (s *Store) withEntries(v *version, chunks []*proof.Chunk) (*version, error) {
 	entries, counts := make([][]byte, len(chunks)), make([]int, len(chunks))
 	for i, c := range chunks {
 		entries[i] = c.Entries
@@ -104,21 +126,12 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 			counts[i]++
 		}
 	}
-	return s.writer.advance(func(v *version, _ int64) (*version, error) {
-		if v.importing == nil {
-			v = emptyVersion(s.genesis)
-			v.importing = &Progress{[]proof.Prefix{{}}, chunks[0].Height, chunks[0].Height}
-		}
-		u := s.writer.builder.newUpdate(v, 0)
-		u.importing = true
-		var handles []handle
-		u.window, handles = newWindow(entries, counts, s.workers)
-		next, _, err := s.writer.builder.derive(v, u, handles)
-		if err == nil {
-			next.importing = v.importing.with(chunks)
-		}
-		return next, err
-	}, 0)
+	u := s.writer.builder.newUpdate(v, 0)
+	u.importing = true
+	var handles []handle
+	u.window, handles = newWindow(entries, counts, s.workers)
+	next, _, err := s.writer.builder.derive(v, u, handles)
+	return next, err
 }
 
 func (p Progress) with(chunks []*proof.Chunk) *Progress {

@@ -130,6 +130,14 @@ func (vs *versions) retain(height uint64) (*version, pin, error) {
 	return v, p, nil
 }
 
+// pinAll keeps the logs from being trimmed at all, until the function that it returns is called.
+func (vs *versions) pinAll() (release func()) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.pins[pin{}]++
+	return func() { vs.release(pin{}) }
+}
+
 func (vs *versions) release(p pin) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()

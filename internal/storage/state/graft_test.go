@@ -1,0 +1,105 @@
+package state
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// graftAll takes what is sound of the remains at a block, in parts of any size and order, with power cuts between.
+func graftAll(t *testing.T, fs *vfs.MemFS, at *modelBlock, random *rand.Rand) (s *Store, grafted int) {
+	header := new(chain.Header)
+	header.Height, header.StateRoot = at.Ref.Height, at.Root
+	for cuts := 0; ; cuts++ {
+		s = openTiny(t, fs)
+		remains, err := OpenRemains(fs, "aside")
+		must(t, err)
+		if random.IntN(2) == 0 {
+			mendFrom(remains, at, 0)
+		}
+		p, importing := s.Importing()
+		if !importing {
+			p.Missing = []proof.Prefix{{}}
+		}
+		for untried := p.Missing; cuts > 1 || random.IntN(10) > 0; {
+			if len(untried) == 0 {
+				return s, grafted
+			}
+			i := random.IntN(len(untried))
+			prefix, before := untried[i], s.Stats().LiveBytes-int64(s.tree.end.Load())
+			untried = slices.Delete(untried, i, i+1)
+			if c := remains.soundChunk(header, prefix); c != nil && int(prefix.Len) > random.IntN(5) {
+				must(t, s.Graft(remains, c))
+				if s.Stats().LiveBytes-int64(s.tree.end.Load()) > before {
+					grafted++
+				}
+			} else if prefix.Len < 9 {
+				untried = append(untried, prefix.Child(0), prefix.Child(1))
+			}
+		}
+		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+	}
+}
+
+func TestAStateThatSharesTheFilesOfADamagedOneIsLikeAnyOther(t *testing.T) {
+	total := 0
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		at := modelGenesis.grow(random, 10, 1+random.IntN(300), random.Float64())
+		lost, fs := at.grow(random, random.IntN(4), 1+random.IntN(30), random.Float64()), vfs.NewCrashableMem()
+		old, err := open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true, MemoryBytes: 4 << 10 << random.IntN(12)}, tiny)
+		must(t, err)
+		old.Finalize(random.Uint64N(11))
+		for _, b := range lost.after(0) {
+			must(t, old.Apply(t.Context(), Each(b)))
+		}
+		must(t, old.Close())
+		must(t, SetAside(fs, "state", "aside"))
+		must(t, Reset(fs, "state"))
+		names, _ := fs.List("aside")
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if data, _ := fs.UnsafeGetFileDataBuffer("aside/" + name); strings.HasSuffix(name, treeSuffix) && random.IntN(8) == 0 {
+				data[random.IntN(len(data))] ^= 1
+			}
+		}
+
+		s, grafted := graftAll(t, fs, at, random)
+		total += grafted
+		tip, server := at.grow(random, 20, 60, random.Float64()), openTiny(t, vfs.NewMem())
+		must(t, server.Apply(t.Context(), Each(at.after(0)...)))
+		importParts(t, s, server, random, at.Ref.Height, 1<<20)
+		must(t, s.fs.RemoveAll("aside"))
+		must(t, s.FinishImport(t.Context(), Each(), at.Ref, at.Root, at.Ref))
+		checkTotals(t, s)
+		for _, b := range tip.after(at.Ref.Height) {
+			must(t, s.Apply(t.Context(), Each(b)))
+		}
+		must(t, s.Close())
+		s = openTiny(t, s.fs)
+		for b := tip; b != at.parent; b = b.parent {
+			checkHeight(t, s, b, random, 20)
+		}
+		must(t, s.Unwind(at.Ref.Height))
+		checkHeight(t, s, at, random, modelKeys)
+		must(t, s.Scrub(t.Context()))
+	}
+	if total < 100 {
+		t.Errorf("only %d chunks added more to the state than they wrote", total)
+	}
+}
+
+// checkTotals holds the counts that pace cleaning and size the memory to the tree.
+func checkTotals(t *testing.T, s *Store) {
+	v := s.versions.latest()
+	rest := growth{v.buckets, v.liveBytes}
+	must(t, (&update{disk: s.disk}).drop([]ref{v.root}, &rest, new(scratch)))
+	if rest != (growth{}) {
+		t.Fatalf("the totals are off by %+v", rest)
+	}
+}
