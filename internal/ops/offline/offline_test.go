@@ -232,6 +232,21 @@ func TestARepairKeepsAStateThatHasLostOnlyItsCheckpoint(t *testing.T) {
 	}
 }
 
+// A node would wait for its head to become final, so as to copy the state. A tool has nobody to wait for.
+func TestAnExportIsWholeAfterTheStateHasLostItsUndo(t *testing.T) {
+	d, head, _ := syncedTo(t, 1010)
+	must(t, d.Close())
+	names, _ := d.FS.List("state")
+	for _, name := range names {
+		if strings.HasSuffix(name, ".undo") {
+			must(t, d.FS.Remove("state/"+name))
+		}
+	}
+	if _, last, err := open(t, d.FS).Export(t.Context(), new(bytes.Buffer), 0, 0); err != nil || last != head.Height {
+		t.Fatal(last, err)
+	}
+}
+
 // FuzzImport checks that no file leads anywhere but along the signed chain.
 func FuzzImport(f *testing.F) {
 	from, _, file := synced(f)

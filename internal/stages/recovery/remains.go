@@ -69,6 +69,9 @@ func (r *Recovery) awaitRemains(p point) {
 	r.loop.Log.Warn("the damaged state can be read only at its head, and will be copied once that is final", "height", p.remainsHead, "wait_at_most", wait)
 }
 
+// AwaitsRemains reports that the wait of awaitRemains is under way.
+func (r *Recovery) AwaitsRemains() bool { return r.remains.awaited > 0 && !r.loop.Stopped() }
+
 // tendRemains deletes the remains that were kept, once replay has passed them or needs their room.
 func (r *Recovery) tendRemains() {
 	k := &r.remains
