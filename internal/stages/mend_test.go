@@ -183,7 +183,9 @@ func archive(t *testing.T, ballast int) (n *node, tip *block) {
 func (n *node) mendAlone(tip *block, final uint64) {
 	n.t.Helper()
 	n.damaged = true
+	former := n.world.blocks[n.head.Ref()]
 	n.mustBoot()
+	n.mustNotAnswerBelow(former)
 	for key := range tip.state {
 		_, _ = n.View().State(stages.Selector{}, [][]byte{[]byte(key)}, true) // which may find the damage
 	}

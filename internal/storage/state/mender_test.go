@@ -28,14 +28,16 @@ func mendFrom(remains *Remains, at *modelBlock, above uint64) {
 // The keys are written and deleted again and again, and the blocks above the one that is read write to them too.
 func TestWhatWasWrittenAfterAHeightIsMendedFromOlderRecordsAndTheDiffsSince(t *testing.T) {
 	whole, lostBefore := 0, 0
-	const seeds = 40
+	const seeds, deletes = 40, 0.3
 	for seed := range uint64(seeds) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		older := modelGenesis.grow(random, 12, 100, 0)
-		at := older.grow(random, 3, 20, 0)
-		tip, fs := at.grow(random, 3, 20, 0), vfs.NewMem()
+		older := modelGenesis.grow(random, 12, 100, deletes)
+		at := older.grow(random, 3, 20, deletes)
+		tip, fs := at.grow(random, 3, 20, deletes), vfs.NewMem()
 		l := tiny
-		l.spareBytes = 1 << 30 // what cleaning moves to the lost files is in no diff
+		l.bucketEntries, l.bucketBytes = 3<<random.IntN(4), 300<<random.IntN(6)
+		l.spareBytes = 1 << 30   // what cleaning moves to the lost files is in no diff
+		l.segmentBytes = 1 << 20 // and a file that has been trimmed has no older records to give
 		var before []string
 		for _, last := range []*modelBlock{older, tip} {
 			before, _ = fs.List("state")

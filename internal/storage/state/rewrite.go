@@ -282,6 +282,9 @@ func (t *task) addBucket(d draft, at position, r *revision) {
 	switch {
 	case stays && patchBytes == 0:
 	case r.count == 0:
+		if patchBytes > 0 { // nothing will point to this record, but it tells a Mender that the keys are gone
+			t.encodeBucket(h, furtherPatch, r, &revised)
+		}
 		d.at, d.epoch = 0, noEpoch
 	case patchable && t.keepUndo && t.limits.patches > 0 && t.solePatchShare(d.at)*(patchBytes+r.old.patchBytes()) < r.size:
 		h.older, h.deletions = cmp.Or(r.old.base, d.at), deletions
