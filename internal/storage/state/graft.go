@@ -9,9 +9,10 @@ import (
 )
 
 // A disk may have no room to copy what is sound of a damaged state. The new state then shares the
-// old one's segments, by hard links, and takes over its buckets and pages where they lie. Only those
-// that were mended, or written to since the block that is being imported, are written again. The
-// damaged records are then garbage like any other, and go when the cleaner reaches their file.
+// old one's segments, by hard links, and takes over its buckets and pages where they lie. One that
+// has been written to since the block that is being imported gets a patch that takes it back, and only
+// those that were mended or have split are written again. The damaged records are then garbage like any other,
+// and go when the cleaner reaches their file.
 
 // Graft is Import for chunks that have come from some remains, and writes as little as it
 // can. The result is checked against the chunks, which are imported as usual if that fails.
@@ -102,7 +103,7 @@ type grafter struct {
 	*disk
 	old   *walker
 	at    position
-	loose proof.Chunk // the entries that it leaves to an import
+	loose proof.Chunk // the writes that it leaves to an import
 	grown growth
 	space scratch
 	err   error
@@ -150,7 +151,8 @@ func (g *grafter) isAboveBuckets(n *node) bool {
 func (g *grafter) take(n *node) []ref {
 	at, now := n.at, n.now
 	_, mended := g.old.disk.mended[at]
-	unchanged := !mended && len(n.then) == 1 && len(now) == 1 && !g.old.mark.precedes(now[0].undo) && now[0].isPage == n.then[0].isPage
+	sameShape := !mended && len(n.then) == 1 && len(now) == 1 && now[0].isPage == n.then[0].isPage
+	unchanged := sameShape && !g.old.mark.precedes(now[0].undo)
 	if g.isAboveBuckets(n) {
 		if g.old.unfold(n).children[0] == nil {
 			return nil // the walker has failed
@@ -164,11 +166,17 @@ func (g *grafter) take(n *node) []ref {
 		return g.paged(refs, at)
 	}
 	g.grown.buckets++
-	if !unchanged || now[0].isPage {
+	if !sameShape || now[0].isPage || n.keys == none {
 		g.old.export(&g.loose, n, math.MaxInt)
 		return []ref{{depth: uint8(at.depth), epoch: noEpoch}}
 	}
-	g.grown.liveBytes += liveBytes(g.old.bucket(&now[0]).size)
+	b := g.old.bucket(&now[0])
+	g.grown.liveBytes += liveBytes(b.size)
+	if !unchanged {
+		for _, e := range changesBetween(b.entries(nil), g.old.unfold(n).entries) {
+			g.loose.Entries = proof.AppendEntry(g.loose.Entries, e.key, e.value)
+		}
+	}
 	return now
 }
 

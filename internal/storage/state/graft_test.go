@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -91,6 +93,34 @@ func TestAStateThatSharesTheFilesOfADamagedOneIsLikeAnyOther(t *testing.T) {
 	}
 	if total < 100 {
 		t.Errorf("only %d chunks added more to the state than they wrote", total)
+	}
+}
+
+func TestABucketThatLaterBlocksWroteToIsTakenOverWithASmallPatch(t *testing.T) {
+	fs := vfs.NewMem()
+	o := Options{FS: fs, Dir: "state", Workers: 1, Inline: true}
+	old, err := Open(o)
+	must(t, err)
+	produce(t, old, puts(0, 5000, func(int) []byte { return make([]byte, 300) }))
+	header := new(chain.Header)
+	header.Height, header.StateRoot = 1, old.versions.latest().root.hash
+	produce(t, old, puts(0, 300, func(int) []byte { return []byte{1} }))
+	must(t, errors.Join(old.Close(), SetAside(fs, "state", "aside"), Reset(fs, "state")))
+
+	s, err := Open(o)
+	must(t, err)
+	remains, err := OpenRemains(fs, "aside")
+	must(t, err)
+	for part := range uint64(4) {
+		must(t, s.Graft(remains, remains.soundChunk(header, proof.Prefix{Bits: part << 62, Len: 2})))
+	}
+	must(t, s.FinishImport(t.Context(), Each(), chain.Ref{Height: 1}, header.StateRoot, chain.Ref{}))
+	written := int64(0)
+	for _, r := range s.tree.between(old.tree.end.Load(), math.MaxUint64) {
+		written += int64(r.size)
+	}
+	if written > remains.LiveBytes()/4 {
+		t.Errorf("it wrote %d bytes, for a state of %d", written, remains.LiveBytes())
 	}
 }
 

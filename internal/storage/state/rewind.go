@@ -114,16 +114,24 @@ func (t *task) reversal(newest link) ([]write, link, error) {
 		return nil, 0, err
 	}
 	t.reverse = t.reverse[:0]
-	for _, e := range now {
-		if !hasKey(then, e.key) {
-			t.reverse = append(t.reverse, write{proof.PathOf(e.key), 0, entry{key: e.key}})
-		}
-	}
-	for _, e := range then {
-		if i := indexOfKey(now, e.key); i < 0 || !bytes.Equal(now[i].value, e.value) {
-			t.reverse = append(t.reverse, write{proof.PathOf(e.key), 0, e})
-		}
+	for _, e := range changesBetween(now, then) {
+		t.reverse = append(t.reverse, write{proof.PathOf(e.key), 0, e})
 	}
 	sortWrites(t.reverse)
 	return t.reverse, older, nil
+}
+
+// changesBetween lists the deletions and puts that make one bucket's entries into another's.
+func changesBetween(from, to []entry) (changes []entry) {
+	for _, e := range from {
+		if !hasKey(to, e.key) {
+			changes = append(changes, entry{key: e.key})
+		}
+	}
+	for _, e := range to {
+		if i := indexOfKey(from, e.key); i < 0 || !bytes.Equal(from[i].value, e.value) {
+			changes = append(changes, e)
+		}
+	}
+	return changes
 }
