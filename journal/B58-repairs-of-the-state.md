@@ -1,56 +1,56 @@
 # B58. Repairs of the state discarded what was sound
 
-**Partly open.** No answer is wrong and nothing is lost, but these repairs cost more than they should:
+**Partly open.** No answer is wrong and nothing is lost, but in three cases a repair still fetches or replays most of the state:
 
-- A lost `.tree` file costs many times its size in downloads: 10.4 MB of a state of 24.8, for a file of 0.4. The file holds the newest patch of buckets all over the tree, and only that patch says where the rest of its bucket is.
-  Giving up nothing but those buckets was tried, and still cost 5.6 MB, with thousands of prefixes to track. A cure has to find the older records without their patches, and replay the saved diffs over them.
-  `stages.TestBugALostTreeFileCostsAboutWhatWasInIt` shows it.
-- Not tried: an archive replays everything for one bad bit. Nothing is salvaged if `checkpoint` is lost, with under 1 GiB free, or on a file system without hard links.
-  A snapshot in `incoming/` that is found damaged at a start is reported, but fetched again whole.
+- **A whole `.tree` file of a state above about 16 GiB is lost.** Each lost bucket that cannot be mended is a request to a peer, and a prefix that every import copies and every checkpoint saves. After 65,536 of them each costs a megabyte.
+  In a model of 256 GiB with one bucket in 64 lost, 92% is given up (`snapshot.TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves`). Mending likewise stops after 512 MiB, and a node with all its blocks then replays them; no test is that large.
+  A cure needs the list of missing parts on disk, and a request that names many.
+- **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
+- **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. With under 64 MiB free nothing is.
 
 To avoid a long repair, restore the data directory from a backup.
 
 ## How it showed
 
-A lost undo file cost the whole tree. One damaged value, or one block that came 35 s late, cost a whole unfinished snapshot. A damaged `incoming/` was deleted unreported.
+A lost `checkpoint` or undo file cost the whole tree, and a lost `.tree` file 25 times its size. An archive replayed everything for one bad bit. Nothing was salvaged with under 1 GiB free, or without hard links.
+One damaged value, or one block that came 35 s late, cost a whole unfinished snapshot, and a damaged `incoming/` was deleted unreported.
 A pruned node without a checkpoint dropped a state that was 99.95% sound, so that a checkpoint given later had to fetch all of it.
 
 ## Cause
 
-Salvage read only whole states, and only at a block that was already final. It deleted the damaged state before it knew that the copy would be of use.
+Salvage kept only what it could reach from the one checkpoint, at a block that was already final, and only for a node that would otherwise fetch it. It copied everything, and deleted the damaged state before it knew that the copy would be of use.
 A snapshot waited 30 s for a block, however much it had to lose.
 
 ## Fix
 
+[state-salvage.md](state-salvage.md) has the designs.
+
+- The checkpoint is kept twice, and either is written again from the other.
+- What cannot be read is mended from older records and saved diffs. Its hash, and then the signed root, must prove it. Giving up only the lost buckets was tried first, and still cost 5.6 MB for a file of 0.4.
+- A node with all its blocks copies and mends too, if the damaged state had itself been replayed from block 0. Its base stays, with or without a checkpoint. If a part is left, it replays.
+- Without room for a copy, the new state shares the old files. Without hard links, the old files are renamed.
+- 65,536 lost parts are asked for one by one, where 256 were.
 - A state that can be read only at its head waits for that to become final, for about as long as fetching it would take and at least 30 s.
-- A damaged unfinished snapshot is set aside and copied, as far as its own hashes hold. The signed root proves it at the end. If that fails, no block is blamed and it is not copied again.
+- A damaged unfinished snapshot, also in `incoming/`, is reported, set aside and copied, as far as its own hashes hold. The signed root proves it at the end. If that fails, no block is blamed and it is not copied again.
+  An earlier version kept such remains on a node without a checkpoint, and copied them for ever.
 - A snapshot waits for a block at least as long as it would take to fetch again, and twice as long if it lacks at most four blocks between others.
   Ten minutes was tried first, and was too long where the peer had pruned just those blocks (seed 810003 of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`).
-- A damaged `incoming/` is reported with the file's name.
-- A node without a checkpoint keeps the damaged state until replay has passed it or needs its room. Its status and its log name the `--checkpoint` that would finish the repair from it.
+- A node without a checkpoint that must replay keeps the damaged state until replay has passed it or needs its room. Its status and its log name the `--checkpoint` that would finish the repair from it.
 
 ## Tests
 
-Four of the five first cases in `internal/stages/staterepair_bug_test.go` now pass. `remains_test.go` adds the bound on the wait, the kept state with and without a checkpoint, and a power cut at every step of a snapshot's repair.
+All five first cases in `internal/stages/staterepair_bug_test.go` pass. `mend_test.go` and `remains_test.go` there hold each part of the fix, most with a power cut at every durable write, and `mender_test.go` and `graft_test.go` hold the state to a model.
+`TestHarmedStatesAreMended` and `TestHarmedStatesShareTheirFilesOnASmallDisk` are the seeded ordeal for a node that has replayed from block 0, and for a small disk.
 
-The outside check's `damaged-pruned` expects the node to reach the tip without a checkpoint or an archive. It still does not, and must not: it would have to pass over roots that it never checked.
-A copy of that scenario which restarts the node with the checkpoint that it names passes, and keeps 99.95% of the state.
+Three older tests were altered for the spare. `TestAStateThatIsEmptiedAtTheStartSaysWhichFileWasAtFault` and `TestADamagedCheckpointFileCostsOnlyThePagesThatItHasLost` now remove it too, or they would meet no loss.
+`TestWindowsGrowWithTheStateAndShrinkToFitTheDisk` halves the checkpoint's size that stands for all its files.
+
+The outside check's `damaged-pruned` first expected a node to reach the tip without a checkpoint or an archive, by passing over roots that it never checked. That was wrong, and it now demands block 0 as the base.
 
 ## Cost
 
-After a lost undo file the node may refuse queries for the length of that wait before it asks any peer. A snapshot whose blocks really are pruned may be begun again later: by about the time that it took, and at most two hours.
-`damaged/` takes disk during a replay. A node that has replayed no block yet copies it again at each start. The formats are unchanged.
+The format of `state/` is 6. Each checkpoint is written twice, with one more fsync. By arithmetic that is up to a fifth more writing of the state, and the checkpoint's size again on disk; its effect on tip lag was not measured. A start reads both files once more. A bucket's record has 6 more bytes.
 
-## Review
-
-Someone who did not write the fix tried to break it. One new bug was found and fixed. A node without a checkpoint kept the remains of an unfinished snapshot. If they led to a wrong root it copied them again and again, and did not get its state back.
-Remains that no root has proved are now deleted once they have been copied (`stages.TestAnUnfinishedSnapshotThatLeadsToAWrongRootIsCopiedOnlyOnce`).
-
-No wrong answer or verdict was found: not in snapshots that were cut off at random writes, damaged and copied ([B23](B23-rolling-forward.md)), nor in 4,000 fresh seeds of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`.
-No test had held that a copy ends at its newest part, or leaves out what it lacked. `TestACopiedSnapshotEndsAtItsNewestPartAndStillLacksWhatItLacked` now does.
-
-The old `damaged-pruned` was wrong: without a checkpoint the base stays at block 0. But the copy above is not as strict, as it would pass a node that fetched everything, and it drops the repair from an archive.
-It was run again with both: 5,584 bytes came for a state of 4.9 MB, and with an archive and no checkpoint the node reached the tip from block 0 and deleted `damaged/`.
-
-Another person then tried to break the deleting of unproved remains, and found nothing. Its test fails without it, and also passes with wrong remains that hold the whole key space.
-By reading, no snapshot is rolled forward before they are deleted. Power cuts were not tried again.
+Mending reads the damaged state again, and may read every saved diff. It holds up to 128 MiB. A state that shares its files goes on using those that have failed, until cleaning reaches them.
+After a lost undo file the node may refuse queries for the length of its wait before it asks any peer or replays. A snapshot whose blocks really are pruned may be begun again later: by about the time that it took, and at most two hours.
+`damaged/` takes disk during a replay. A node that has replayed no block yet copies it again at each start.

@@ -29,7 +29,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 
 ## The block store and the stages
 
-- A pruned node without `--checkpoint` whose state is damaged replays the whole chain unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
+- A pruned node without `--checkpoint` whose state is damaged beyond what its own diffs can mend replays the whole chain, unless it is repaired before finality passes its former head, which a large state cannot be ([state-salvage.md](state-salvage.md#the-base)).
 - Swapped logs get their names back only at a start. Swapped files of the state are treated as lost.
 - A gap that nobody can fill keeps the node searching for holders for ever, at the search's slowest pace.
 - A node without `--checkpoint` whose next block nobody has stays stuck, since it may start only from genesis. One that restarts in mid-skip waits its 30 s again.
@@ -95,11 +95,11 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - A full block takes 211 to 252 ms of CPU on 3 GB of state, against a limit of 150, and about three quarters of that is the state ([figures](../results/one-node.md)).
 - A cold state writes 40 to 45 MB for a full block, four times what it did, to save reads ([cold-state.md](cold-state.md)). It counts as cold from ten times `--memory`, whatever the page cache holds.
 - After an import or a long window, pages come back into memory only as writes touch them. Replay of a large state also keeps fewer pages than it did, and its estimate for the full size was not run again.
-- A damaged state is [salvaged](state-salvage.md) only by a node that would otherwise fetch it. One that holds all its blocks still replays them all: that takes no download, but as long as its first replay.
+- A node with all its blocks [mends](state-salvage.md#mending) a damaged bucket from its diffs, back to the last write of its oldest key. That is often all of them, though a peer could have supplied it at once.
 - Salvage holds an index of the damaged state's saved pages, a tenth of their size or less, whatever `--memory` is.
-- Salvage copies the state, so its time is that of the whole state, and it needs room for two. It has been run on 117 MB at most.
-- Nothing is salvaged if `checkpoint` is lost, or its header or top page is damaged. Little or nothing is if the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree.
-- A lost `.tree` file takes buckets from all over the tree. After 256 such parts each costs a 1,024th of the state, so on a large state most of it would be fetched ([B58](B58-repairs-of-the-state.md)).
+- Salvage reads the whole state, and copies it if there is room. It has been run on 150 MB at most. A mending holds up to 128 MiB, whatever `--memory` is.
+- If the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree, the state is salvaged only if its head becomes final in time.
+- A lost `.tree` file of a state above about 16 GiB, the loss of both checkpoint files, and a disk with neither room nor hard links still cost most of the state ([B58](B58-repairs-of-the-state.md)).
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - A task of the state is reckoned from its writes, and [nothing but the seeded test](B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.

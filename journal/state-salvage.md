@@ -24,13 +24,32 @@ Nothing depends on the old files, so any part of them may be lost at any time. S
   for its next block for ever, where an emptied one went to the tip. A peer's chunk puts the base near the tip, and the rule that gives up a hopeless snapshot does the rest.
   `TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip` fails without it.
 - **The old files go before the disk fills**, and the rest is fetched.
-- **A node with all its blocks replays them, as before.** It needs no peer for that, and keeps block 0 as its base.
+- **A node with all its blocks asks no peer**, and keeps block 0 as its base. It mends what is missing, and replays if that fails.
 
 ## A damaged checkpoint
 
-The file `checkpoint` holds the top pages of the tree, so one flipped bit in it used to cost the whole state. A second copy would double a fifth of the state's writing. The previous checkpoint is free, but cleaning has
+The file `checkpoint` holds the top pages of the tree, so one flipped bit in it used to cost the whole state. A second copy doubles a fifth of the state's writing, and was at first thought too dear. The previous checkpoint is free, but cleaning has
 by then deleted files that it needs, and those hold buckets from all over the tree. So the remains are read page by page, and each sound page finds its parent by its hash. In a state of 1,992,639 bytes with a checkpoint
-of 14 kB, a flipped bit then cost 124,363 bytes of chunks, and zeroing a sixteenth of the file 249,250. A lost file, header or top page still costs everything.
+of 14 kB, a flipped bit then cost 124,363 bytes of chunks, and zeroing a sixteenth of the file 249,250. A lost file, header or top page still cost everything, so the second copy
+is now written after all. Reading page by page is for when both are damaged.
+
+## Mending
+
+A bucket is a whole record and some patches, and only the newest says where the others are. So a lost file of patches took buckets from all over the tree, though nearly all their bytes were still on disk.
+
+The page above a lost bucket still has its hash, so any guess at its contents can be tested. `state.Mender` scans the log for records of that part of the tree, and then lays the saved diffs over them, newest first.
+For that a record now says how deep its bucket lies and which block wrote it, and a bucket that is emptied leaves a record. A wrong guess, as from a block that lost, costs only that part.
+
+| Option | |
+|---|---|
+| Parity across the files | Would mend in place at any size. But the newest file is always growing, and cleaning removes the oldest, so parity would be rewritten all the time |
+| Import the guesses, and roll them forward like a snapshot | Needs no memory, but one wrong guess shows only in the last root, and costs everything |
+| **Guess in memory, and test each part by its hash** | Reads the log and the diffs once for each 32 MiB of holes, so it stops after 16 rounds |
+
+## Without room
+
+Chunks go in the order of the tree and files in the order of time, so no old file can be deleted until the copy is done. On a disk with less free than twice the state, `Store.Graft` therefore links the old files into the new state,
+and points to their sound buckets and pages. Each chunk is still proved first, and is read back from the new tree afterwards; if that differs, it is copied. Progress, restarts and the last root are those of any snapshot.
 
 ## The base
 

@@ -194,8 +194,8 @@ func (d *Data) checkState(ctx context.Context) (keys int, err error) {
 }
 
 // Repair has the node fix what a check has found, when it next runs. It will
-// fetch damaged blocks again, and build a damaged state from its own blocks or,
-// if it has pruned them, from its sound parts and its peers. It will also judge again the
+// fetch damaged blocks again, and build a damaged state from its sound parts,
+// its own blocks and, if it has pruned them, its peers. It will also judge again the
 // blocks that it has found invalid, in case damage was the cause.
 func (d *Data) Repair(r Report) error {
 	if r.DamagedState && !r.mended {

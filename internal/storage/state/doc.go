@@ -57,7 +57,9 @@
 // (record.go), so a record passes its checksum only where it was written. A block
 // is blamed for its root only once all that it touched hashes up to its parent's,
 // and a slow scrub hashes everything else (scrub.go). Whatever fails is an
-// ErrCorrupt, and never an answer or a verdict.
+// ErrCorrupt, and never an answer or a verdict. The checkpoint is kept twice (spare.go).
+// After other damage the files are set aside (remains.go), their holes are worked out
+// (mender.go), and a new state imports them or takes them over (graft.go).
 //
 // Users choose the keys and values, so nothing relies on their being spread
 // evenly. No bucket is overfull at any retained height, no undo record is larger
