@@ -25,7 +25,7 @@
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing
 - name: A node without a checkpoint never passes over a root that it has not checked
-  old: '|| s.history.MayMoveBase():'
+  old: '|| s.movesBase():'
   new: '|| true:'
   test: TestANodeWithoutACheckpointReplaysRatherThanPassOverRootsThatItHasNotChecked
 - name: Headers that attach to nothing are bounded
