@@ -25,6 +25,10 @@ func (r *round) planHeaders() {
 	for _, gap := range gaps {
 		r.missing = true
 		r.shareOut(gap)
+		// Defence: strangers cannot pass the most urgent headers among themselves.
+		if r.strangersFailed >= strangersDoubted {
+			r.backUp(gap)
+		}
 		if gap == gaps[0] && !slices.ContainsFunc(r.suppliers, func(s *supplier) bool { return s.best != nil && s.best.Height >= gap.Last }) {
 			r.unreached = gap.Last
 		}
@@ -33,6 +37,18 @@ func (r *round) planHeaders() {
 			r.unheld = lack{"headers", urgent}
 		}
 	}
+}
+
+// backUp asks an idle peer that has answered before for what only strangers have been asked for. Otherwise
+// it would wait for its turn behind all of them, since headers alone never prove a peer.
+func (r *round) backUp(gap stages.Gap) {
+	known := round{Fetcher: r.Fetcher, now: r.now, status: r.status, listed: true, inTurn: true, backsUp: true}
+	for _, s := range r.suppliers {
+		if s.hasAnswered() && s.strikes == 0 && !s.worksOn(headerWork) && s.ready(r.now) {
+			known.ready = append(known.ready, s)
+		}
+	}
+	known.shareOut(gap)
 }
 
 func (r *round) shareOut(gap stages.Gap) {
@@ -95,6 +111,9 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 func (r *round) unasked(gap stages.Gap) (wire.Span, bool) {
 	var open []wire.Span
 	for _, q := range r.requests {
+		if r.backsUp && !q.supplier.hasAnswered() {
+			continue
+		}
 		if !q.overdue && (!gap.Forked || q.tip == gap.Tip) && q.headers.Last >= gap.First && q.headers.First <= gap.Last {
 			open = append(open, q.headers)
 		}

@@ -243,3 +243,29 @@ func TestALeanNodeWhosePeersRefuseSlowlyFindsTheHonestOneAndStaysAtTheTip(t *tes
 		}
 	}
 }
+
+// Each liar's turn would last until its request was overdue, and the honest peer is the last in the queue.
+func TestAPeerThatHasAnsweredIsAskedForHeadersThatStrangersWithhold(t *testing.T) {
+	const liars = 60
+	w := newWorld(t, 2+liars)
+	blocks := w.grow(nil, 80, kb)
+	n := w.holder(blocks[9].Header)
+	for range liars {
+		liar := w.holder(blocks[69].Header)
+		liar.tamper = func(m wire.Message, send sender) {
+			if m.Kind().Stream() != wire.Bulk {
+				send(m)
+			}
+		}
+		liar.dial(n)
+	}
+	w.run(15 * time.Second)
+	honest := w.add(model.Start{Head: tip(blocks)})
+	honest.dial(n)
+	for waited := time.Duration(0); n.stages.Status().Saved.Headers < 80; waited += time.Second {
+		if waited > 15*time.Second {
+			t.Fatalf("it has headers up to %d", n.stages.Status().Saved.Headers)
+		}
+		w.run(time.Second)
+	}
+}
