@@ -168,6 +168,8 @@ const (
 	earnedPerSupplied = 3
 	earnedByOutbound  = 2
 	stripesPerTier    = 2
+	// Senior children divide seniorShare of all stripes among them, also in the first tier.
+	seniorShare = 1.0 / 3
 	// An honest child asks only for what it was offered. One that is refused more than
 	// maxRefused stripes at once gets nothing, until it asks for fewer.
 	maxRefused = slotCount / 2

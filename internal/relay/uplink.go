@@ -33,6 +33,7 @@ type child struct {
 	stripes segment.Set // granted
 	dealt   segment.Set // of which it is a root; these are outside the tiers
 	earned  int         // how many of those are in the first tier; negative if it has failed this node
+	senior  int         // how many chunks of each segment it may have, pushed or pulled, for being a senior peer
 	greedy  bool        // its last Subscribe asked for far more than was offered
 
 	subscribeSerial uint32
@@ -82,7 +83,8 @@ func (c *child) through(tier int) int {
 func (u *uplink) segmentPassed() {
 	for _, p := range u.peers {
 		if c := &p.child; !c.greedy {
-			c.pullCredit = min(c.pullCredit+pullCreditPerSegment*float64(1+max(c.earned, 0)), maxPullCredit)
+			saved := max(pullCreditPerSegment*float64(1+max(c.earned, 0)), float64(c.senior))
+			c.pullCredit = min(c.pullCredit+saved, maxPullCredit)
 		}
 	}
 }
@@ -104,6 +106,7 @@ func (u *uplink) tick() {
 	if u.publishing() {
 		u.publisher.deal()
 	}
+	forSeniors := u.earnedBySeniors()
 	for _, p := range u.peers {
 		supplied := u.mesh.supplied(p)
 		if u.env.Now().Sub(p.parent.usefulAt) < keepFor {
@@ -116,6 +119,11 @@ func (u *uplink) tick() {
 			p.child.earned = -lastNeededTier * stripesPerTier
 		case p.Outbound && !u.publishing(): // a publisher's have their roots
 			p.child.earned += earnedByOutbound
+		}
+		p.child.senior = 0
+		// Defence: new identities do not take a senior child's stripes.
+		if p.Senior {
+			p.child.senior, p.child.earned = forSeniors, max(p.child.earned, forSeniors)
 		}
 	}
 	for q := u.quota(); q.greediest != nil; q = u.quota() {
@@ -132,6 +140,17 @@ func (u *uplink) tick() {
 	for id := range u.pulls {
 		u.forgetPulls(id, func(q *pull) bool { return now.After(q.until) })
 	}
+}
+
+// earnedBySeniors is what a senior child has in the first tier. It may have no other honest peer.
+func (u *uplink) earnedBySeniors() int {
+	seniors := 0
+	for _, p := range u.peers {
+		if p.Senior && (p.child.queued() != 0 || p.child.pullCredit < maxPullCredit) {
+			seniors++
+		}
+	}
+	return min(int(seniorShare*float64(u.quota().needed))/max(seniors, 1), slotCount)
 }
 
 func (u *uplink) joined(p *peer) {

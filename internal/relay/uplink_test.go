@@ -429,3 +429,32 @@ func TestAThinPublisherLeavesRoomForThePeersThatFetch(t *testing.T) {
 		t.Errorf("it grants %d stripes while all peers follow, and %d while three in four fetch", alone, shared)
 	}
 }
+
+func TestSeniorPeersMayPullEverySegmentWithinAShareOfTheUplink(t *testing.T) {
+	const segments = 20
+	pulled := func(seniors int) (chunks int) {
+		n := newWorld(t).newNode()
+		parent := n.stranger()
+		var children []*puppet
+		for range seniors {
+			children = append(children, n.stranger())
+			children[len(children)-1].peer.Senior = true
+		}
+		for range segments {
+			b := n.w.sign(large)
+			parent.hand(b)
+			for _, p := range children {
+				p.pull(b.segments[0].ID, segment.Needed)
+			}
+			n.w.run(time.Second)
+		}
+		for _, p := range children {
+			chunks += len(heardOf[*wire.Chunk](p))
+		}
+		return chunks
+	}
+	const whole = segments * segment.Needed
+	if one, many := pulled(1), pulled(100); one < whole*8/10 || many > 30*whole {
+		t.Errorf("one got %d chunks of %d, and a hundred got %d", one, whole, many)
+	}
+}

@@ -164,14 +164,14 @@ func (h *historySender) finish(m *message) {
 	}
 }
 
-func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt time.Duration) {
+func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt time.Duration, yield bool) {
 	if r.HasFragments && int16(r.Fragments-h.limit) > 0 {
 		h.limit = r.Fragments
 	}
 	if t.delivered+t.lost == 0 {
 		return
 	}
-	f := congestion.Feedback{Delivered: t.delivered, Lost: t.lost, Sent: now - rtt, Queue: r.Queue, RTT: rtt, Yield: r.Yield}
+	f := congestion.Feedback{Delivered: t.delivered, Lost: t.lost, Sent: now - rtt, Queue: r.Queue, RTT: rtt, Yield: yield}
 	if t.newest.message != nil {
 		f.Sent, f.Stream = t.newest.at, t.newest.tunnelled
 	}

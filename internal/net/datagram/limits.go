@@ -154,6 +154,8 @@ const (
 	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.
 	longestBurst = time.Second
 	historyShare = 0.2
+	// History for senior peers may take seniorShare of it at any time.
+	seniorShare = 0.5
 	// The uplink is jammed once peers report delays of leastJam, and none has reported less
 	// than clearQueue for as long. Pacing keeps its queue far below either.
 	leastJam   = 400 * time.Millisecond

@@ -62,6 +62,7 @@ func (l *Link) Close() {
 	n.backlog -= l.out.tipBytes
 	n.tip.remove(l)
 	n.history.remove(l)
+	n.seniors.remove(l)
 	n.timers.remove(l)
 	l.in, l.out = receiver{}, sender{}
 }
@@ -125,6 +126,10 @@ func (l *Link) schedule(now time.Duration) {
 	n.tip.offer(l, tip)
 	history, historyAt := l.next(now, History)
 	n.history.offer(l, history)
+	if !l.peer.Senior {
+		history = nil
+	}
+	n.seniors.offer(l, history)
 	if at := min(tipAt, historyAt, l.in.dueAt(), l.out.bundleAt, l.out.pollAt, l.out.refreshAt, l.out.expireBy()); at != never {
 		n.timers.set(l, rankAt(at))
 	} else {

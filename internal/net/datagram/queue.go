@@ -22,10 +22,11 @@ func (r rank) time() time.Duration { return time.Duration(r.priority ^ 1<<63) }
 
 func (r rank) due(now time.Duration) bool { return r.time() <= now }
 
-// A link has a place in each of the node's three queues.
+// A link has a place in each of the node's four queues.
 const (
 	tipSlot = iota
 	historySlot
+	seniorSlot
 	timerSlot
 	slots
 )

@@ -344,7 +344,7 @@ func runBytes(m *message, limit tokenbucket.Limit) float64 {
 
 // sendPieces sends one run of about room bytes at most. It reports false if the
 // host could not take it.
-func (l *Link) sendPieces(now time.Duration, class Class, room float64) bool {
+func (l *Link) sendPieces(now time.Duration, class Class, room float64, asSenior bool) bool {
 	n, s := l.node, &l.out
 	m, _ := l.next(now, class)
 	if m == nil {
@@ -361,11 +361,14 @@ func (l *Link) sendPieces(now time.Duration, class Class, room float64) bool {
 	}
 	bytes := float64(pieces.Len() * m.datagramBytes())
 	credit.Spend(bytes)
-	if class == History {
+	switch {
+	case asSenior:
+		n.seniorCredit.Spend(bytes)
+	case class == History:
 		n.historyTurn = max(n.historyTurn, m.rank.priority)
-	}
-	if class == History && n.tip.len() > 0 {
-		n.historyCredit.Spend(bytes)
+		if n.tip.len() > 0 {
+			n.historyCredit.Spend(bytes)
+		}
 	}
 	switch {
 	case m.unsent != 0:

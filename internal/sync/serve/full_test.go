@@ -81,3 +81,16 @@ func TestARequestForNoPartsKeepsABlockFromNobody(t *testing.T) {
 		t.Errorf("the first true request was admitted: %v, and the second: %v", first, second)
 	}
 }
+
+func TestASeniorPeerIsNotRationedUntilItHasHadItsShare(t *testing.T) {
+	b, _ := askFullUplink(10)
+	senior := &machine.Peer{Group: 10, Senior: true}
+	b.ask(senior, topHeight, false)
+	b.run(100 * time.Millisecond)
+	b.seniority.charge(1e10)
+	b.ask(senior, topHeight, false)
+	b.run(100 * time.Millisecond)
+	if got := b.answers(senior); got != 1 {
+		t.Errorf("it got %d answers", got)
+	}
+}

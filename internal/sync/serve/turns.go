@@ -82,7 +82,7 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 	full, room := s.uplinkFull(), s.room()
 	for _, c := range s.clients {
 		j := c.head()
-		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.isRecent(j)))) {
+		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.yields(c, j)))) {
 			continue
 		}
 		class := s.classOf(j)
@@ -157,11 +157,12 @@ func (s *Server) start(c *client, j *job, whole bool) {
 		s.waste.charge(s.env.Now(), c.peer, jobBytes) // each may search all peers for a holder
 		return
 	}
-	if m, ok := j.request.(*wire.GetPayloads); ok && s.isRecent(j) && s.rations(c, m) {
+	if m, ok := j.request.(*wire.GetPayloads); ok && s.yields(c, j) && s.rations(c, m) {
 		c.group.bytes += jobBytes
 		s.refuse(c, j.id, wire.Busy)
 		return
 	}
+	j.senior = s.isRecent(j) && !s.yields(c, j)
 	s.beginReading(c, j, whole)
 }
 
@@ -266,6 +267,9 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	}
 	s.counters.BytesSent += uint64(sent)
 	c.unsent += sent
+	if j.senior {
+		s.seniority.charge(sent)
+	}
 	now, work := s.env.Now(), max(size, plainBytes(answer))
 	// Defence: a chunk of state is charged for its time.
 	if j.class == ofState {
