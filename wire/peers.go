@@ -65,6 +65,8 @@ type Hello struct {
 	Keys       chain.Hash     // of the sequencer keys in the sender's genesis, or zero
 	// ListenIP goes with ListenPort if the sender's operator has named its public address.
 	ListenIP netip.Addr
+	// Starved says that the dialler lacks suppliers, and asks for a guest's seat if there is no slot.
+	Starved bool
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -80,6 +82,7 @@ func (m *Hello) Fields(c *Codec) {
 	Uint(c, 8, &m.Weight)
 	c.Fixed(10, m.Keys[:])
 	Optional(c, 11, &m.ListenIP, ipFormat)
+	c.Bool(12, &m.Starved)
 }
 
 // Ping asks for a Pong.
@@ -145,10 +148,18 @@ func (m *Introduction) Fields(c *Codec) {
 }
 
 // Goodbye says why the sender is closing the connection.
-type Goodbye struct{ Reason Farewell }
+type Goodbye struct {
+	Reason Farewell
+	// RetryMs, unless zero, is how soon a full listener will have a seat for a starved dialler.
+	RetryMs uint32
+}
 
-func (*Goodbye) Kind() Kind        { return KindGoodbye }
-func (m *Goodbye) Fields(c *Codec) { Uint(c, 1, &m.Reason) }
+func (*Goodbye) Kind() Kind { return KindGoodbye }
+
+func (m *Goodbye) Fields(c *Codec) {
+	Uint(c, 1, &m.Reason)
+	Uint(c, 2, &m.RetryMs)
+}
 
 // Farewell is a reason for Goodbye.
 type Farewell uint8

@@ -26,9 +26,9 @@ func verdictOfSeed(t *testing.T, text []byte, seed uint64) error {
 	return report.New(recorded, s).Err()
 }
 
-// Each victim gets a stay now and then, and advances in it, but does not reach the tip and stay there.
+// The liars say that they are starved too, and so queue for the same seats as the victims.
 func TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip(t *testing.T) {
-	testmark.KnownBug(t, "B44")
+	testmark.Long(t)
 	text, err := os.ReadFile("../../scenarios/attacks/besieged-friend.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -74,9 +74,9 @@ func TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip(t *testing.T) {
 	}
 }
 
-// A victim is lucky in about one seed of four, so no single seed can show a cure.
+// Without a cure a victim is lucky in about one seed of four, so no single seed can show a cure.
 func TestBugSybilsDrainTheOnlyHonestPeersUplink(t *testing.T) {
-	testmark.KnownBug(t, "B45")
+	testmark.Long(t)
 	for seed := uint64(1); seed <= 8; seed++ {
 		if err := verdictOfSeed(t, drainedFriend(60), seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -129,6 +129,8 @@ func (a *Adversary) hello(c *contact, purpose wire.Purpose, echo uint64) {
 		Network: a.network, Nonce: 1, Echo: echo, Purpose: purpose, ListenPort: a.port(),
 		Observed: c.Remote, TimeMs: uint64(c.greeted.UnixMilli()), Weight: a.core.Stages.Head().Weight,
 	}
+	// Those that want a victim's slots want its guests' seats too.
+	m.Starved = c.victim && c.Outbound && (a.does(scenario.FillSlots) || a.does(scenario.ChurnSlots))
 	if c.victim && a.does(scenario.FalseTip) {
 		m.Weight = math.MaxUint64
 	}

@@ -167,11 +167,11 @@ func (f *feelers) send(now time.Time) bool {
 }
 
 // claim reports whether a node that has answered with m gets a trial.
-func (f *feelers) claim(now time.Time, m *wire.Hello) bool {
-	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead || f.patrol.farAhead(m.Weight)
+func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
+	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead || f.patrol.farAhead(m.Weight) || c.dial.leads
 	// Defence: a feeler stays only if it claims more.
 	ahead := behind && m.Weight > f.tip.weight
-	anotherSupplier := f.fewSuppliersLeft(now) && m.Weight >= f.tip.weight
+	anotherSupplier := (f.fewSuppliersLeft(now) || c.dial.appointed) && m.Weight >= f.tip.weight
 	if !ahead && !anotherSupplier {
 		return false
 	}
@@ -185,7 +185,7 @@ func (f *feelers) claim(now time.Time, m *wire.Hello) bool {
 // slot of the kind that it was dialled for. If it were closed, its next turn would
 // come only after every other address has had one.
 func (f *feelers) adopt(now time.Time, c *conn, m *wire.Hello) bool {
-	if c.Punched || !f.unsupplied(now) || !f.claim(now, m) {
+	if c.Punched || !f.unsupplied(now) || !f.claim(now, c, m) {
 		return false
 	}
 	f.table.reassign(c, wire.ForFeeler)

@@ -1,47 +1,199 @@
 package peerset
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/peers/reputation"
+	"github.com/tessel-network/tessel/wire"
 )
 
 const (
-	// One inbound slot in slotsPerGuest may hold a guest, which stays for guestStay. A group has
-	// one such stay in guestMemory. With InboundSlots, that leaves room for 960 groups.
-	slotsPerGuest = 3
-	guestStay     = 10 * time.Second
-	guestMemory   = 5 * time.Minute
-	// maxVisits bounds that memory against guests that leave at once.
-	maxVisits = 4096
+	// A node has a seat for each uplinkPerGuest bytes a second, which is twenty times a peer's upkeep.
+	// It has at least one for each slotsPerGuest of its inbound slots.
+	uplinkPerGuest = 30_000
+	slotsPerGuest  = 3
+	// No newcomer cuts a stay shorter than guestStay. After longestStay a guest must ask again, so
+	// that nodes which were starved once do not keep their seats.
+	guestStay   = 10 * time.Second
+	longestStay = 2 * time.Minute
+	// A booking holds for bookingGrace after its time: a tick, and a handshake over a long path.
+	bookingGrace = 4 * time.Second
+	// maxBookings bounds the queue to about 3 MB. It is over a quarter of all IPv4 groups.
+	maxBookings = 16384
 )
 
-// guests is the backstop under the lottery for inbound slots. A node that loses the lottery,
-// and that cannot dial as often as attackers do, would never stay long enough to fetch anything.
-// So each network group now and then gets a stay that no newcomer can cut short.
-type guests struct {
-	visits []visit // oldest first
+// guestSeatsFor is how many guests a node seats if it has so many inbound slots, and may have so many inbound peers.
+func guestSeatsFor(uplink, slots, most int) int {
+	return max(min(uplink/uplinkPerGuest, most-slots), min(slots, InboundSlots)/slotsPerGuest)
 }
 
-type visit struct {
+// guestQueue is the backstop under the lottery for inbound slots. A node that loses the lottery, and
+// that dials less often than attackers do, would never stay long enough to fetch anything. So those
+// that say that they are starved get seats beside the slots, in the order in which their network
+// groups asked. Each is told when to come back, and so gains nothing by dialling more often.
+//
+// A group has at most one booking and one seat. Bookings are so far apart that the oldest guest has had
+// guestStay when its seat is needed. Among n groups and s seats, a wait is so at most n/s times
+// guestStay+bookingGrace. The hosts of one group draw lots for its booking.
+type guestQueue struct {
+	byGroup map[uint64]*booking // the latest of each
+	order   []*booking          // as they were made
+	next    time.Time           // the earliest time that is free
+}
+
+type booking struct {
 	group uint64
-	at    time.Time
+	at    time.Time // when the seat is free, or once it is used, when it was taken
+	used  bool
+
+	holder    wire.PeerID
+	lot, salt uint64 // the holder's, and what makes this draw unlike the others
 }
 
-func (c *conn) isGuest(now time.Time) bool { return c.guest && now.Sub(c.since) < guestStay }
+func (b *booking) over(now time.Time) bool {
+	if b.used {
+		return now.Sub(b.at) >= guestStay
+	}
+	return now.Sub(b.at) > bookingGrace
+}
 
-// welcomes reports whether a newcomer would be a guest among the holders of some slots.
-func (g *guests) welcomes(now time.Time, newcomer *conn, holders []*conn) bool {
-	staying := 0
-	for _, c := range holders {
-		if c.isGuest(now) {
-			staying++
+// lotOf depends on the host alone, so neither more dials nor more identities improve it.
+func (b *booking) lotOf(c *conn) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(reputation.Host(c.Remote.Addr()).AsSlice(), b.salt))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// book returns the booking of c's group, which c may or may not hold. It is nil if the queue is full.
+func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) *booking {
+	q.expire(now)
+	last := q.byGroup[c.Group]
+	// Defence: a group has one place in the queue for a guest's seat.
+	if last != nil && !last.used && !last.over(now) {
+		// Defence: the hosts of a group draw lots for its place in the queue.
+		if lot := last.lotOf(c); lot > last.lot {
+			last.holder, last.lot = c.ID, lot
+		}
+		return last
+	}
+	// Defence: the queue for a guest's seat is bounded.
+	if seats == 0 || len(q.order) >= maxBookings {
+		return nil
+	}
+	b := &booking{group: c.Group, at: later(now, q.next), holder: c.ID, salt: random.Uint64()}
+	b.lot = b.lotOf(c)
+	// Defence: a guest's stay is not cut short.
+	q.next = b.at.Add((guestStay + bookingGrace) / time.Duration(seats))
+	if last != nil && last.used {
+		b.at = later(b.at, last.at.Add(guestStay)) // it takes the seat of the last
+	}
+	if q.byGroup == nil {
+		q.byGroup = make(map[uint64]*booking)
+	}
+	q.byGroup[c.Group], q.order = b, append(q.order, b)
+	return b
+}
+
+func (q *guestQueue) expire(now time.Time) {
+	for len(q.order) > 0 && q.order[0].over(now) {
+		if b := q.order[0]; q.byGroup[b.group] == b {
+			delete(q.byGroup, b.group)
+		}
+		q.order[0], q.order = nil, q.order[1:]
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// guests lists the peers in the seats, oldest first.
+func (in *inboundSlots) guests() []*conn {
+	return in.table.that(func(c *conn) bool { return c.guest && !in.pins.has(c.ID) })
+}
+
+func (in *inboundSlots) seats() int {
+	uplink := 0
+	if in.cfg.Uplink != nil {
+		uplink = in.cfg.Uplink()
+	}
+	return guestSeatsFor(uplink, in.slotsWithoutGuests(), in.mostPeers())
+}
+
+// bookingOf is nil unless c is starved, and its group has a place in the queue.
+func (in *inboundSlots) bookingOf(now time.Time, c *conn) *booking {
+	if !c.starved || in.pins.has(c.ID) {
+		return nil
+	}
+	return in.queue.book(now, c, in.seats(), in.env.Rand())
+}
+
+// expects reports whether the time has come for c to have a seat.
+func (in *inboundSlots) expects(now time.Time, c *conn) bool {
+	b := in.bookingOf(now, c)
+	return b != nil && b.holder == c.ID && !now.Before(b.at)
+}
+
+// seatGuest gives a seat to a newcomer that is expected.
+func (in *inboundSlots) seatGuest(now time.Time, newcomer *conn) {
+	b := in.bookingOf(now, newcomer)
+	b.at, b.used = now, true
+	guests, seats := in.guests(), in.seats()
+	// Defence: a group has one guest's seat.
+	if i := slices.IndexFunc(guests, func(c *conn) bool { return c.Group == newcomer.Group }); i >= 0 {
+		in.endStay(now, guests[i])
+	} else if len(guests) >= seats && len(guests) > 0 {
+		in.endStay(now, guests[0])
+	}
+	if in.table.count(in.isInbound) >= in.mostPeers() {
+		in.evict(now)
+	}
+	newcomer.guest = true
+}
+
+// reviewGuests moves the guests that have had their stay to any slots that are free, and ends
+// the stays that are over, or that the uplink no longer carries.
+func (in *inboundSlots) reviewGuests(now time.Time) {
+	guests := in.guests()
+	surplus := len(guests) - in.seats()
+	for i, c := range guests {
+		stayed := now.Sub(c.since)
+		if stayed < guestStay {
+			return
+		}
+		if i < surplus || stayed > longestStay || !in.full(c) {
+			in.endStay(now, c)
 		}
 	}
-	return staying < min(len(holders), InboundSlots)/slotsPerGuest && !slices.ContainsFunc(g.visits, func(v visit) bool {
-		return v.group == newcomer.Group && now.Sub(v.at) < guestMemory
-	})
 }
 
-func (g *guests) begin(now time.Time, c *conn) {
-	c.guest, g.visits = true, appendRecent(g.visits, visit{c.Group, now}, maxVisits)
+func (in *inboundSlots) endStay(now time.Time, c *conn) {
+	if in.full(c) {
+		in.counters.Evictions++
+		in.dismiss(now, c)
+	} else {
+		c.guest = false
+	}
+}
+
+// dismiss closes a connection for lack of room, and tells a starved node when to come back. When the chain
+// halts every node is starved, so one that is refused is told only if this node has something for it.
+func (in *inboundSlots) dismiss(now time.Time, c *conn) {
+	goodbye := &wire.Goodbye{Reason: wire.ByeFull}
+	c.guest = false
+	// Defence: a starved node is told when to come back.
+	if b := in.bookingOf(now, c); b != nil && (c.phase == joined || c.behind) {
+		wait := b.at.Sub(now)
+		if b.holder != c.ID {
+			wait += bookingGrace // for the next draw
+		}
+		goodbye.RetryMs = uint32(min(max(wait, 0), maxAppointmentWait).Milliseconds()) + 1
+	}
+	in.table.dropWith(c, goodbye)
 }

@@ -1,40 +1,88 @@
 package peerset
 
 import (
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
-// The attackers call ten times a second, each from its own subnet, and leave after two
-// seconds. The honest node has the worst claim of all, and calls after them.
-func TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege(t *testing.T) {
-	r, _ := settled(t)
-	crowd := byAffinity(r.crowd(400, 400, time.Millisecond))
-	honest, idlers, churners := crowd[0], crowd[1:200], crowd[200:]
-	r.besiege(idlers)
-	var stay, longest time.Duration
-	const step = 100 * time.Millisecond
-	for i := range int(guestMemory / step) {
-		r.besiege(idlers[i%len(idlers):][:1])
-		r.besiege(churners[i%len(churners):][:1])
-		if x := churners[(i+len(churners)-20)%len(churners)]; r.has(x) {
-			r.Close(x.peer)
+// knock has x say that it is starved. It does not wait for the answer.
+func (r *rig) knock(x *remote) {
+	x.heard = nil
+	r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForFeeler, Starved: true})
+}
+
+// toldToWait is what x's latest goodbye said, or zero.
+func toldToWait(x *remote) time.Duration {
+	if list := sent[*wire.Goodbye](x); len(list) > 0 {
+		return time.Duration(list[len(list)-1].RetryMs) * time.Millisecond
+	}
+	return 0
+}
+
+// full makes a node whose inbound slots are taken. It returns more callers, the loser of the lottery first.
+func full(t *testing.T, cfg Config, callers int) (*rig, []*remote) {
+	r := newRig(t)
+	r.boot(cfg, r.crowd(300, 300, far)[0])
+	r.run(20 * time.Second)
+	crowd := byAffinity(r.crowd(callers+InboundSlots, callers+InboundSlots, time.Millisecond))
+	r.besiege(crowd[callers:])
+	return r, crowd[:callers]
+}
+
+// siege has attackers say that they are starved, each once a second. The honest node calls after
+// them, and only when it is told to, or else every 20 s. The result is its stays, and the gaps before them.
+func (r *rig) siege(d time.Duration, honest *remote, attackers []*remote, leave bool) (stays, gaps []time.Duration) {
+	const step = time.Second
+	callAt, changedAt, staying, called := r.now, r.now, false, false
+	for range d / step {
+		for i, x := range attackers {
+			if x.peer == nil {
+				r.knock(x)
+			} else if leave && i%2 == 0 {
+				r.Close(x.peer)
+			}
 		}
-		if i%50 == 49 && honest.peer == nil {
-			stay = 0
-			r.call(honest, wire.ForRandom)
+		if honest.peer == nil && called {
+			callAt, called = r.now.Add(20*time.Second), false
+			if wait := toldToWait(honest); wait > 0 {
+				callAt = r.now.Add(wait)
+			}
 		}
-		before := r.now
+		if honest.peer == nil && !r.now.Before(callAt) {
+			r.knock(honest)
+			called = true
+		}
 		r.run(step)
-		if r.has(honest) {
-			stay += r.now.Sub(before)
-			longest = max(longest, stay)
+		if seated := r.has(honest) && connOf(honest.peer).guest; seated != staying {
+			if staying {
+				stays = append(stays, r.now.Sub(changedAt))
+			} else {
+				gaps = append(gaps, r.now.Sub(changedAt))
+			}
+			staying, changedAt = seated, r.now
 		}
 	}
-	if longest < guestStay*9/10 {
-		t.Errorf("its longest stay was %v", longest)
+	return stays, gaps
+}
+
+func TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege(t *testing.T) {
+	const groups, seats = 100, InboundSlots / slotsPerGuest
+	const longestWait = groups*(guestStay+bookingGrace)/seats + 3*time.Second
+	for _, leave := range []bool{false, true} {
+		r, callers := full(t, Config{}, groups)
+		r.besiege(callers[1:]) // which uses up the displacements
+		stays, gaps := r.siege(3*longestWait, callers[0], callers[1:], leave)
+		if len(stays) < 2 || slices.Min(stays) < guestStay || slices.Max(gaps) > longestWait {
+			t.Errorf("attackers leave: %v; it had stays of %v, after gaps of %v", leave, stays, gaps)
+		}
+		if guests := len(r.inbound.guests()); guests > seats {
+			t.Errorf("there are %d guests", guests)
+		}
 	}
 }
 
@@ -49,7 +97,161 @@ func TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn(t *testing.T) {
 	for range 3 {
 		r.besiege(attackers[:InboundSlots])
 	}
-	if !r.call(honest, wire.ForRandom) {
+	r.knock(honest)
+	r.run(honest.rtt)
+	if !r.has(honest) {
 		t.Error("it was refused")
+	}
+}
+
+func TestAGuestKeepsItsSeatWhileThereAreEnoughAndEvictsNobody(t *testing.T) {
+	r, callers := full(t, Config{Uplink: func() int { return 100e6 / 8 }}, 150)
+	slots := r.inbound.holders()
+	r.siege(time.Minute, callers[0], nil, false)
+	r.knock(callers[1])
+	r.run(time.Second)
+	if !slices.Equal(slots, r.inbound.holders()) || len(r.inbound.guests()) != 2 {
+		t.Errorf("%d guests, beside %d peers", len(r.inbound.guests()), len(r.inbound.holders()))
+	}
+	r.siege(50*time.Second, callers[2], callers[3:], false)
+	if !r.has(callers[0]) {
+		t.Error("it lost its seat")
+	}
+	r.run(longestStay)
+	if guests := len(r.inbound.guests()); guests > 0 || toldToWait(callers[0]) == 0 {
+		t.Errorf("%d guests stayed for good; the first was told to wait for %v", guests, toldToWait(callers[0]))
+	}
+}
+
+func TestOneSubnetHasOneSeatAndOnePlaceInTheQueue(t *testing.T) {
+	r, callers := full(t, Config{}, 1)
+	r.siege(time.Minute, callers[0], r.crowd(100, 1, time.Millisecond), false)
+	if guests, booked := len(r.inbound.guests()), len(r.inbound.queue.order); guests > 2 || booked > 4 || !r.has(callers[0]) {
+		t.Errorf("%d guests, and %d bookings", guests, booked)
+	}
+}
+
+func TestAttackersInANodesOwnSubnetDoNotTakeAllItsStays(t *testing.T) {
+	r, _ := full(t, Config{}, 0)
+	subnet := r.crowd(10, 1, time.Millisecond)
+	r.siege(time.Minute, subnet[1], subnet[2:], false) // which uses up the displacements
+	if stays, _ := r.siege(15*time.Minute, subnet[0], subnet[2:], false); len(stays) == 0 {
+		t.Error("it had none")
+	}
+}
+
+func TestGuestsStayWithinTheLimitsOnPeers(t *testing.T) {
+	for most, cfg := range map[int]Config{40: {MaxPeers: 40}, maxInboundSlots: {Uplink: func() int { return 1e9 }}} {
+		r, callers := full(t, cfg, 300)
+		r.siege(10*time.Second, callers[0], callers[1:], false)
+		peers := r.Counters().Inbound
+		if cfg.MaxPeers > 0 {
+			peers += r.Counters().Outbound
+		}
+		if peers > most || len(r.inbound.guests()) == 0 {
+			t.Errorf("%d peers, %d of them guests, against a limit of %d", peers, len(r.inbound.guests()), most)
+		}
+	}
+}
+
+func TestTheQueueForSeatsIsBounded(t *testing.T) {
+	r, _ := settled(t)
+	for _, x := range r.crowd(maxBookings+100, maxBookings+100, near) {
+		c := &conn{Peer: r.connect(x, false)}
+		r.inbound.queue.book(r.now, c, 1, r.rand)
+	}
+	if booked := len(r.inbound.queue.order); booked > maxBookings {
+		t.Errorf("%d bookings", booked)
+	}
+}
+
+// Each says hello when its turn has come, and stays only when the turn has passed.
+func TestGuestsThatStayTooLateDisplaceNobody(t *testing.T) {
+	r, callers := full(t, Config{}, 2*displacementBurst)
+	for i, x := range callers {
+		x.silent, x.At = true, netip.AddrPortFrom(netip.AddrFrom4([4]byte{70, byte(i), 0, 1}), 7400)
+	}
+	callers = byAffinity(callers)[:16]
+	for _, x := range callers {
+		r.knock(x)
+		r.run(time.Second / 2)
+	}
+	before := r.Counters().Evictions
+	r.inbound.displacing.Allow(r.now, displacementLimit)
+	r.inbound.displacing.Spend(displacementBurst)
+	for _, x := range callers[:4] {
+		if x.peer != nil {
+			r.Received(x.peer, &wire.Pong{Echo: sent[*wire.Hello](x)[0].Nonce})
+		}
+	}
+	if evicted := r.Counters().Evictions - before; evicted > 0 {
+		t.Errorf("%d peers were evicted", evicted)
+	}
+}
+
+// visitsBetween runs until the end of a span of time, and counts the hellos that x gets within it.
+func (r *rig) visitsBetween(x *remote, from, to time.Time) int {
+	r.run(from.Sub(r.now))
+	x.heard = nil
+	r.run(to.Sub(r.now))
+	return len(slices.DeleteFunc(sent[*wire.Hello](x), func(m *wire.Hello) bool { return !m.Starved }))
+}
+
+// Its bootstrap names a time, and then thousands of liars do.
+func TestAStarvedNodeComesBackWhenItIsTold(t *testing.T) {
+	r := newRig(t)
+	crowd, friend := r.crowd(300, 300, near), r.crowd(1, 1, far)[0]
+	r.halted, friend.full, friend.retryAt = true, true, r.now.Add(14*time.Minute)
+	r.boot(Config{}, crowd[0], friend)
+	r.run(13 * time.Minute)
+	for _, x := range r.crowd(16*maxAppointments, 100, near) {
+		c := &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}
+		r.dialer.crowdedOut(r.now, c, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 1e6})
+	}
+	if r.visitsBetween(friend, friend.retryAt, friend.retryAt.Add(2*time.Second)) == 0 {
+		t.Error("it did not come")
+	}
+	if kept := len(r.dialer.appointments.list); kept > maxAppointments {
+		t.Errorf("it keeps %d appointments", kept)
+	}
+}
+
+func TestAListenerThatAlwaysSaysToComeBackIsNotDialledWithoutEnd(t *testing.T) {
+	r, crowd := settled(t)
+	liar := r.inSlot(wire.ForRandom)[0]
+	r.halted, liar.full = true, true
+	for _, x := range crowd {
+		x.knows = nil
+	}
+	r.run(time.Minute)
+	r.Received(liar.peer, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 1})
+	liar.heard, liar.retryAt = nil, r.now
+	r.run(time.Minute)
+	if hellos := len(sent[*wire.Hello](liar)); hellos == 0 || hellos > 10 {
+		t.Errorf("it was dialled %d times", hellos)
+	}
+}
+
+func TestANodeThatIsEvictedByItsMainSupplierGoesBackAtOnce(t *testing.T) {
+	r, _ := settled(t)
+	friend := r.inSlot(wire.ForRandom)[0]
+	r.Served(friend.peer, 1<<20)
+	r.Received(friend.peer, &wire.Goodbye{Reason: wire.ByeFull})
+	friend.weight = r.height + 1
+	if r.visitsBetween(friend, r.now, r.now.Add(time.Second)) == 0 || !r.has(friend) {
+		t.Error("it did not")
+	}
+}
+
+func TestAnExpectingListenerIsNotDialledAtOtherAddresses(t *testing.T) {
+	r, _ := settled(t)
+	friend := r.inSlot(wire.ForRandom)[0]
+	friend.full = true
+	r.Received(friend.peer, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 60_000})
+	r.run(time.Second)
+	wrong := wire.Address{ID: friend.ID, At: netip.MustParseAddrPort("60.0.0.1:7400")}
+	r.Seek(wrong)
+	if slices.Contains(r.dialled, wrong) {
+		t.Error("it was")
 	}
 }

@@ -97,6 +97,7 @@ func (h *handshake) sendHello(now time.Time, c *conn, purpose wire.Purpose, echo
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),
 		Weight:     h.tip.weight,
+		Starved:    c.dialled() && (h.tip.stale(now) || c.dial.appointed || c.dial.patrols || c.dial.leads),
 	})
 }
 
@@ -133,6 +134,7 @@ func (h *handshake) stay(now time.Time, c *conn, m *wire.Hello) {
 // answer replies to a dialler, which takes no slot until it stays.
 func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port = m.Purpose, m.ListenPort
+	c.starved, c.behind = m.Starved, m.Weight < h.tip.weight
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
 	h.reach.onInbound(c, m)
 	if c.purpose != wire.ForVisit && !h.admit(now, c) {
@@ -146,10 +148,11 @@ func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 func (h *handshake) admit(now time.Time, c *conn) bool {
 	if h.inbound.refuses(now, c) {
 		h.counters.Refusals++
-		h.table.drop(c, wire.ByeFull)
+		h.inbound.dismiss(now, c)
 		return false
 	}
-	c.mayDisplace = h.inbound.full(c)
+	// Defence: a guest whose booking has lapsed displaces nobody.
+	c.mayDisplace = h.inbound.full(c) && !h.inbound.expects(now, c)
 	return true
 }
 

@@ -33,7 +33,7 @@ func InboundSlotsFor(uplink int) int {
 }
 
 // inboundSlots decides which of the nodes that dial this one may stay. Pinned peers
-// take no slot, and are never refused or evicted.
+// take no slot, and are never refused or evicted. Guests have seats beside the slots; see guestQueue.
 type inboundSlots struct {
 	*base
 	table *table
@@ -41,13 +41,15 @@ type inboundSlots struct {
 	own   *ownAddress
 
 	displacing tokenbucket.Bucket
-	guests     guests
+	queue      guestQueue
 }
 
-func (in *inboundSlots) takesSlot(c *conn) bool {
+func (in *inboundSlots) isInbound(c *conn) bool {
 	// Defence: a pin is never evicted.
 	return !c.dialled() && !in.pins.has(c.ID)
 }
+
+func (in *inboundSlots) takesSlot(c *conn) bool { return in.isInbound(c) && !c.guest }
 
 // holders lists the peers in the slots, oldest first, but for those in the slots for TCP.
 func (in *inboundSlots) holders() []*conn {
@@ -59,7 +61,7 @@ func (in *inboundSlots) holders() []*conn {
 // other peers, and how many of those slots are left.
 func (in *inboundSlots) seat() (others []*conn, leftForTCP int) {
 	if slots := in.capacity(); in.cfg.MaxPeers == 0 {
-		leftForTCP = min(min(slots, InboundSlots)/slotsPerTCPSlot, maxInboundSlots-slots)
+		leftForTCP = min(min(slots, InboundSlots)/slotsPerTCPSlot, in.leftByGuests()-slots)
 	}
 	all := in.table.that(in.takesSlot)
 	others = all[:0]
@@ -73,17 +75,24 @@ func (in *inboundSlots) seat() (others []*conn, leftForTCP int) {
 	return others, leftForTCP
 }
 
-func (in *inboundSlots) capacity() int {
+func (in *inboundSlots) capacity() int { return min(in.slotsWithoutGuests(), in.leftByGuests()) }
+
+func (in *inboundSlots) leftByGuests() int {
+	return max(in.mostPeers()-in.table.count(func(c *conn) bool { return c.guest }), 1)
+}
+
+func (in *inboundSlots) slotsWithoutGuests() int {
 	slots := InboundSlots
 	if in.cfg.Uplink != nil {
 		slots = InboundSlotsFor(in.cfg.Uplink())
 	}
-	return min(slots, in.leftOfMaxPeers())
+	return min(slots, in.mostPeers())
 }
 
 // review sheds the peers that the uplink no longer carries. Its estimate wavers, so a
 // quarter too many may stay, and only a quarter of the rest go at a time.
 func (in *inboundSlots) review(now time.Time) {
+	in.reviewGuests(now)
 	slots := in.capacity()
 	surplus := len(in.holders()) - slots - slots/4
 	for range (surplus + 3) / 4 {
@@ -91,8 +100,8 @@ func (in *inboundSlots) review(now time.Time) {
 	}
 }
 
-// leftOfMaxPeers is what the outbound peers leave of Config.MaxPeers. It is at least 1.
-func (in *inboundSlots) leftOfMaxPeers() int {
+// mostPeers bounds inbound peers of all kinds, by what the outbound ones leave of Config.MaxPeers. It is at least 1.
+func (in *inboundSlots) mostPeers() int {
 	if in.cfg.MaxPeers == 0 {
 		return maxInboundSlots
 	}
@@ -115,6 +124,9 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 	switch {
 	case in.pins.has(c.ID):
 		return false
+	// Defence: a starved node is admitted when its turn has come.
+	case in.expects(now, c):
+		return false
 	case c.purpose == wire.ForNear && in.enoughNear(now):
 		return true
 	case !in.full(c):
@@ -122,9 +134,6 @@ func (in *inboundSlots) refuses(now time.Time, c *conn) bool {
 	// Defence: a host that has just failed displaces nobody.
 	case in.judge.doubtful(c):
 		return true
-	// Defence: each group is now and then admitted as a guest.
-	case in.guests.welcomes(now, c, in.holders()):
-		return false
 	}
 	victim := in.victim(now)
 	better := in.judge.failing(victim) || in.crowded(victim.Group) || in.own.affinity(c) > in.own.affinity(victim)
@@ -161,14 +170,15 @@ func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
 		return
 	}
 	if newcomer.dialled() {
-		if in.cfg.MaxPeers > 0 && len(in.holders()) >= in.leftOfMaxPeers() {
+		if in.cfg.MaxPeers > 0 && in.table.count(in.isInbound) >= in.mostPeers() {
 			in.evict(now)
 		}
 		return
 	}
 	// Even a free slot may be fought over a moment later.
-	if in.guests.welcomes(now, newcomer, in.holders()) {
-		in.guests.begin(now, newcomer)
+	if in.expects(now, newcomer) {
+		in.seatGuest(now, newcomer)
+		return
 	}
 	// A second eviction gives back slots that the uplink no longer carries.
 	for range 2 {
@@ -180,7 +190,11 @@ func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
 
 func (in *inboundSlots) evict(now time.Time) {
 	in.counters.Evictions++
-	in.table.drop(in.victim(now), wire.ByeFull)
+	if len(in.holders()) > 0 {
+		in.dismiss(now, in.victim(now))
+	} else {
+		in.dismiss(now, in.table.that(in.isInbound)[0])
+	}
 }
 
 // victim picks the peer to evict. To take every slot an attacker must be the oldest
@@ -203,10 +217,6 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 	// Defence: the oldest inbound peers are protected.
 	// Defence: the newest inbound peers are protected.
 	candidates = candidates[oldest : len(candidates)-newest]
-	// Defence: a guest's stay is not cut short.
-	if others := slices.DeleteFunc(slices.Clone(candidates), func(c *conn) bool { return c.isGuest(now) }); len(others) > useful {
-		candidates = others
-	}
 	// Defence: the lottery decides who is evicted.
 	byAffinity := func(a, b *conn) int { return cmp.Compare(in.own.affinity(a), in.own.affinity(b)) }
 	// Defence: after a betrayal, whoever delivers is kept.

@@ -128,11 +128,25 @@ func (j *judge) suppliers(now time.Time) int {
 	return j.table.count(func(c *conn) bool { return j.servedLately(now, c) })
 }
 
+// failing reports whether a peer should lose its slot. Among peers that come and go, one that has
+// brought more than all the others is kept: it may be the only honest one, and late because they drain it.
+func (j *judge) failing(c *conn) bool {
+	// Defence: a churning crowd does not cost a node the peer that has supplied it.
+	return j.board.Failing(j.ticked, &c.record) && !(j.table.churning(j.ticked) && j.hasSuppliedMost(c))
+}
+
+func (j *judge) hasSuppliedMost(c *conn) bool {
+	var all uint64
+	for _, other := range j.table.peers {
+		all += other.record.Total()
+	}
+	return c.record.Total() > all/2
+}
+
 // The rest are explained by the methods that they call.
 
 func (j *judge) score(c *conn) float64     { return c.record.Score(j.ticked) }
 func (j *judge) doubtful(c *conn) bool     { return c.record.Doubtful(j.ticked) }
-func (j *judge) failing(c *conn) bool      { return j.board.Failing(j.ticked, &c.record) }
 func (j *judge) supplying(c *conn) bool    { return j.board.Supplying(j.ticked, &c.record) }
 func (j *judge) mainSupplier(c *conn) bool { return j.board.MainSupplier(j.ticked, &c.record) }
 func (j *judge) servedLately(now time.Time, c *conn) bool {

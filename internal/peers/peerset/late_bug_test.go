@@ -3,13 +3,10 @@ package peerset
 import (
 	"testing"
 	"time"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The node's peers play it the chain 4 s late, and its bootstrap is on time at every visit.
 func TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap(t *testing.T) {
-	testmark.KnownBug(t, "B166")
 	r := newRig(t)
 	crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
 	r.height, bootstrap.silent = 1000, true

@@ -17,17 +17,21 @@ const (
 	publisherPatrolEvery = 20 * time.Second
 	// A lead counts if it is one part in leadShare of the recent gain, which is 5 to 10 s of the chain.
 	leadShare = 3
+	// A smaller one counts if it lasts for lastingLead. An honest bootstrap is seldom so far from an honest node.
+	lastingLead = 2 * time.Second
 )
 
 // patrol is the backstop under every rule that decides whether a node needs other peers.
 // Those go by the tip, which the node's present peers can keep looking fresh, and which is
 // always fresh at the publisher. So a node visits its bootstraps in turn whatever its tip
-// is like, and stays with one that is far ahead of it or far behind.
+// is like, and stays with one that is far ahead of it or far behind. A small lead is timed: if the
+// head has not made it up in lastingLead, the node goes back, and stays.
 //
 // A bootstrap that lies about its weight wins one random slot.
 type patrol struct {
 	*base
 	table      *table
+	dialer     *dialer
 	bootstraps *bootstraps
 
 	next   int
@@ -35,6 +39,7 @@ type patrol struct {
 
 	weights [2]uint64 // of the head, at the last two marks
 	markAt  time.Time
+	recent  []uint64 // of the head, at each tick of the last lastingLead
 }
 
 func (p *patrol) start() {
@@ -45,6 +50,7 @@ func (p *patrol) tick(now time.Time) {
 	if !now.Before(p.markAt) {
 		p.weights, p.markAt = [2]uint64{p.weights[1], p.tip.weight}, now.Add(oldHead)
 	}
+	p.recent = appendRecent(p.recent, p.tip.weight, int(lastingLead/tickEvery)+1)
 	p.waited += tickEvery
 	list := p.bootstraps.list
 	// Each node has a pace of its own, so that those which started together do not stay in step.
@@ -84,7 +90,8 @@ func (p *patrol) farAhead(weight uint64) bool {
 func (p *patrol) farBehind(now time.Time, weight uint64) bool {
 	lag := p.tip.weight - min(weight, p.tip.weight)
 	if p.publishing() {
-		return lag > p.gained()/leadShare
+		// Defence: peers cannot keep a publisher's bootstrap two blocks behind.
+		return lag > p.gained()/leadShare || (len(p.recent) > 0 && weight < p.recent[0])
 	}
 	// A halted chain moves no slot.
 	return lag > p.gained() && !p.tip.stale(now)
@@ -92,7 +99,7 @@ func (p *patrol) farBehind(now time.Time, weight uint64) bool {
 
 // adopt gives a random slot to a bootstrap that has answered with m, if one of the two has blocks for the other.
 func (p *patrol) adopt(now time.Time, c *conn, m *wire.Hello) bool {
-	farApart := p.farAhead(m.Weight) || p.farBehind(now, m.Weight)
+	farApart := p.farAhead(m.Weight) || p.farBehind(now, m.Weight) || (c.dial.leads && m.Weight > p.tip.weight)
 	// Defence: a node stays with a bootstrap that is far ahead or far behind.
 	if !c.dial.patrols || !farApart {
 		return false
@@ -102,6 +109,22 @@ func (p *patrol) adopt(now time.Time, c *conn, m *wire.Hello) bool {
 	}
 	p.table.reassign(c, wire.ForRandom)
 	return true
+}
+
+// timeLead follows up a bootstrap or a feeler that was too little ahead to be kept. Each is
+// dialled once more at most, so a liar gains a trial, or as a bootstrap one slot.
+func (p *patrol) timeLead(c *conn, m *wire.Hello) {
+	again := *c.dial
+	if again.leads || m.Weight <= p.tip.weight || (!again.patrols && again.purpose != wire.ForFeeler) {
+		return
+	}
+	again.leads, again.askForAddresses, again.appointed = true, false, false
+	p.env.After(lastingLead, func() {
+		// Defence: peers cannot keep a node two blocks behind one that it dials.
+		if p.tip.weight < m.Weight {
+			p.dialer.start(p.env.Now(), &again)
+		}
+	})
 }
 
 // displaced is the newest peer that was not adopted, so that one bootstrap cannot push out

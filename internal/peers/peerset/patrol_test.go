@@ -75,7 +75,7 @@ func TestAFeelerThatIsSecondsAheadOfAContentNodeGetsATrial(t *testing.T) {
 
 // Sybils that surround it can pass its blocks on, but late.
 func TestAPublisherStaysWithABootstrapThatIsSecondsBehind(t *testing.T) {
-	for lag, want := range map[uint64]bool{1: false, 6: true} {
+	for lag, want := range map[uint64]bool{1: false, 2: true, 6: true} {
 		r := newRig(t)
 		crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
 		r.height, bootstrap.silent = 1000, true
@@ -90,5 +90,20 @@ func TestAPublisherStaysWithABootstrapThatIsSecondsBehind(t *testing.T) {
 		if stayed != want {
 			t.Errorf("%d blocks behind: stayed is %v", lag, stayed)
 		}
+	}
+}
+
+// The honest node is no bootstrap, and is met only by the feelers that test the book.
+func TestAFeelerThatIsTwoBlocksAheadGetsATrial(t *testing.T) {
+	r, crowd := settled(t)
+	tried := false
+	r.each(10*time.Minute, func() {
+		for _, x := range crowd[1:] {
+			x.weight = r.height + 2
+		}
+		tried = tried || len(r.inSlot(wire.ForFeeler)) > 0
+	})
+	if !tried {
+		t.Error("none did")
 	}
 }

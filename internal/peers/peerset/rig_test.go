@@ -55,6 +55,7 @@ type remote struct {
 	rtt       time.Duration
 	silent    bool
 	full      bool
+	retryAt   time.Time // that it names when it is full
 	tcp       bool
 	dialsBack bool  // otherwise it says that it has failed to
 	arrived   int64 // bytes of its answers
@@ -288,7 +289,11 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 			return &wire.Pong{Echo: m.Nonce, ListenPort: x.At.Port()}
 		}
 		if x.full && m.Purpose != wire.ForVisit {
-			return &wire.Goodbye{Reason: wire.ByeFull}
+			goodbye := &wire.Goodbye{Reason: wire.ByeFull}
+			if m.Starved && !x.retryAt.IsZero() {
+				goodbye.RetryMs = uint32(max(x.retryAt.Sub(r.now).Milliseconds(), 1))
+			}
+			return goodbye
 		}
 		return &wire.Hello{Network: testNetwork, Nonce: 1, Echo: m.Nonce, ListenPort: x.At.Port(),
 			Observed: x.sees, Weight: x.weight, TimeMs: uint64(r.now.Add(x.rtt / 2).UnixMilli())}

@@ -14,7 +14,7 @@
 //   - [patrol] goes round the bootstraps however well the node seems to be doing, and gives
 //     a random slot to one whose chain is far from the node's.
 //   - [inboundSlots] always admit a newcomer. Whom it displaces is decided by a
-//     lottery that dialling more often does not improve, and [guests] lets the losers stay now and then.
+//     lottery that dialling more often does not improve, and starved losers take turns by a [guestQueue].
 //   - [puncher] joins nodes behind NAT to each other, through an [introducer]. Its slots
 //     come on top of the rest, so an attacker that wins them all takes no other peer away.
 //   - [historySlots] and [pins] are chosen by the download and by the operator.
@@ -80,7 +80,7 @@ func New(env machine.Env, cfg Config) *Set {
 	s.dialer = &dialer{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.reach = &reachability{base: b, table: s.table, own: s.own}
 	s.bootstraps = newBootstraps(b, s.table, s.dialer)
-	s.patrol = &patrol{base: b, table: s.table, bootstraps: s.bootstraps}
+	s.patrol = &patrol{base: b, table: s.table, dialer: s.dialer, bootstraps: s.bootstraps}
 	s.discovery = &discovery{base: b, table: s.table, judge: s.judge}
 	s.random = &randomSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
 	s.near = &nearSlots{base: b, table: s.table, judge: s.judge, dialer: s.dialer, own: s.own}
@@ -139,6 +139,8 @@ func (s *Set) tick() {
 	}
 	s.pins.connect(now, s.table, s.dialer)
 	if !s.cfg.Hidden {
+		// Defence: a starved node comes back when it is told to.
+		s.dialer.keepAppointments(now)
 		s.bootstraps.tick(now)
 		s.patrol.tick(now)
 		s.discovery.tick(now)
@@ -159,6 +161,7 @@ func (s *Set) review(now time.Time) {
 	s.reviewAt = now.Add(time.Second)
 	s.judge.review(now)
 	s.own.countVotes(s.bootstraps.reports())
+	s.table.markSeniors(now)
 	s.history.review(now)
 	s.inbound.review(now)
 	s.near.review(now)
@@ -244,6 +247,9 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		if m.Reason == wire.ByeFull && c.holds(wire.ForRandom) {
 			s.random.crowdedOut(now)
 		}
+		if m.Reason == wire.ByeFull && c.dialled() {
+			s.dialer.crowdedOut(now, c, m)
+		}
 		s.handshake.onGoodbye(c, m)
 	}
 }
@@ -255,8 +261,11 @@ func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	// Defence: a starved node tries whoever claims to be ahead.
 	if s.claimSlot(now, c, m) || s.feelers.adopt(now, c, m) || s.patrol.adopt(now, c, m) {
 		s.handshake.stay(now, c, m)
-	} else if !c.exchange.asked {
-		s.table.drop(c, wire.ByeDone)
+	} else {
+		s.patrol.timeLead(c, m)
+		if !c.exchange.asked {
+			s.table.drop(c, wire.ByeDone)
+		}
 	}
 	s.fill(now)
 }
@@ -276,7 +285,7 @@ func (s *Set) claimSlot(now time.Time, c *conn, m *wire.Hello) bool {
 	case wire.ForPunch:
 		return s.puncher.claim()
 	case wire.ForFeeler:
-		return s.feelers.claim(now, m)
+		return s.feelers.claim(now, c, m)
 	}
 	return c.purpose == wire.ForPin && s.pins.has(c.ID)
 }

@@ -39,6 +39,8 @@ type conn struct {
 	dial        *dial        // nil if inbound
 	purpose     wire.Purpose // the dialler's, and so the kind of slot if this node dialled
 	mayDisplace bool         // it was admitted while the inbound slots were full
+	starved     bool         // it says that it lacks suppliers
+	behind      bool         // it claimed a lighter head than this node's
 	port        uint16       // where it says that it listens
 	elsewhere   bool         // it listens at another IP address than it dialled from
 
@@ -52,7 +54,7 @@ type conn struct {
 	hints           hintState         // nearSlots
 	punch           punchState        // puncher
 	applicant       applicantState    // introducer
-	guest           bool              // guests
+	guest           bool              // inboundSlots
 	askedLeads      bool              // feelers
 	askedToDialBack time.Time         // reachability
 }
@@ -135,10 +137,12 @@ func (t *table) deliver(c *conn, m wire.Message) {
 func (t *table) reassign(c *conn, purpose wire.Purpose) { c.purpose, c.Random = purpose, false }
 
 // drop says goodbye and closes a connection.
-func (t *table) drop(c *conn, why wire.Farewell) {
+func (t *table) drop(c *conn, why wire.Farewell) { t.dropWith(c, &wire.Goodbye{Reason: why}) }
+
+func (t *table) dropWith(c *conn, goodbye *wire.Goodbye) {
 	if c.phase != closing {
-		t.trace("closing", c, why)
-		t.env.Send(c.Peer, &wire.Goodbye{Reason: why})
+		t.trace("closing", c, goodbye.Reason)
+		t.env.Send(c.Peer, goodbye)
 		t.hangUp(c)
 	}
 }
