@@ -24,4 +24,4 @@ Nodes that are 5 to 15 s late take slots at the bootstraps too. A liar that clai
 ## Review
 
 Someone who did not write the fix read it, and put the old threshold back; all three tests then failed. The one existing test that changed only gained a case.
-The limit that remains is shown by a test, and is open as [B166](B166-two-blocks-behind.md).
+The limit that remained was lowered to 2 s in [B166](B166-two-blocks-behind.md).

@@ -1,33 +1,44 @@
 # B44. Liars that churn the only honest peer's inbound slots shut a node out
 
-**Partly open.** A node that cannot be dialled, and whose only honest peer is besieged from hundreds of subnets, now advances in bursts that may be five minutes apart, but need not reach the tip or stay there.
-To avoid it, have that peer pin the node, or give the node a second honest bootstrap.
-
 ## How it showed
 
 In `scenarios/attacks/besieged-friend.yaml`, 400 liars churn the 96 slots of the victims' only honest peer. A victim could stay at its first block for the whole run.
 
 ## Cause
 
-The newest inbound peers were protected by count, so churn cut their stay to a moment. And a newcomer that loses the lottery must race the attackers for one displacement a second.
+The newest inbound peers were protected by count, so churn cut their stay to a moment. And a newcomer that loses the lottery had to race the attackers for one displacement a second.
 
 ## Fix
 
-[Guests](../internal/peers/peerset/guests.go). Once in five minutes, a network group is admitted whatever its claim, and no newcomer can evict it for 10 s. Guests hold at most a third of the slots, which is room for 960 groups.
-An attacker with more groups than that, or with addresses in the victim's own, makes it a race again.
+[A queue](../internal/peers/peerset/guests.go). A dialler that says that it is starved books a guest's seat, in the order in which network groups ask. If it has to wait, the goodbye says how long, and [it comes back then](../internal/peers/peerset/appointments.go).
+Dialling more often gains nothing. A node that its main supplier evicts goes back at once.
 
-What was tried besides: refusing newcomers whenever half of the slots held peers younger than 8 s. Four victims of nine then became live, but one still hardly moved, and honest nodes that arrived together were turned away.
-The honest peer cannot tell three victims from 400 liars that ask just as they do, so it cannot give them a lasting slot. Shorter gaps between stays are left to try.
+Seats are beside the slots, so guests evict nobody unless the node has 288 inbound peers or `--max-peers`. There are up to 192, by the uplink. A guest stays for at least 10 s, and then until its seat is needed, or for two minutes.
+The hosts of one group draw lots for its booking. Once seated, some victims still waited 40 s for headers, which is [B235](B235-headers-among-strangers.md).
+
+**What is guaranteed.** With *n* groups asking for *s* seats, a node waits at most 14*n*/*s* seconds for each stay: 29 s in the first case. While *n* is at most *s*, it loses its seat only for a moment every two minutes.
+With *k* hostile hosts in its own group it wins one draw in *k*+1. The queue holds 16,384 groups; beyond that, and for an attacker at the node's own IP address, it is a race again.
+
+**Why no more is possible.** The listener sees only addresses and messages, and liars can send just what a starved node sends. Whatever its rule, some of *n* such askers are then connected for at most *s*/*n* of the time, and the honest one may be among them.
+It reaches the tip in each stay if that share of its link is above the chain's rate. Otherwise it keeps advancing, as promise 5 says of a node whose honest peers cannot deliver that rate. A pin is the way to tell the listener who is honest.
+
+What was tried before:
+
+- Refusing newcomers whenever half of the slots held peers younger than 8 s. Four victims of nine became live, and honest nodes that arrived together were turned away.
+- One stay of 10 s in five minutes for each group, in the slots. Victims advanced in bursts, and two of three never became live. By reading, a guest that stayed late also evicted a peer without using up its stay.
+
+Stays that last while a guest is catching up were not built: a liar can download as well as anyone.
 
 ## Tests
 
-`TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege` and `TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn` hold the fix.
-`TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip` runs the first case, and is expected to fail: on each of seeds 1 to 3, two of the three victims never become live, and on seed 3 one also stands still for longer than the checker allows.
+`TestBugLiarsThatChurnTheOnlyHonestPeersSlotsKeepANodeFromTheTip` runs the first case. The lab's attackers now say that they are starved too, which makes it stricter.
+Seeds 1 to 3 pass (simulated).
+
+`peerset/guests_test.go` holds each rule, and `lab/defences` takes each out. `TestGuestsThatStayTooLateDisplaceNobody` is the case of the late guest.
+The two tests of the earlier rule were rewritten for this one. The honest node now says that it is starved; one test asks for repeated stays within the bound, where it asked for one in five minutes.
 
 ## Cost
 
-A full node evicts up to three more peers a second while groups that it has not seen keep coming. Not measured on honest networks.
-
-## Review
-
-Someone who did not write the fix read it, and ran no new attack. By reading, a group that says hello while there is room for a guest, and stays only once there is none, evicts a peer without using up its stay or the rate of displacements. That was not tested.
+`Hello` has the new field `starved`, and `Goodbye` has `retry_ms`. A node that ignores them has only the lottery.
+Under siege, or where listeners are scarce, a node has up to three times as many inbound peers, and a thin one a third more.
+On 200 simulated nodes, with one seed, p99 went from 343 to 339 ms in `sybil-30`, from 381 to 342 in `sybil-90`, and from 371 to 368 in `sybil-nat`, with the fixes of B45 and B166 too. Real processes were not measured.

@@ -1,33 +1,43 @@
 # B45. Sybils drain the only honest peer's uplink
 
-**Open.** A node whose only honest peer is also asked for blocks from many subnets gets only an equal share of that peer's uplink. If the share is below the chain's rate, the node keeps advancing but falls behind, and refuses queries.
-To avoid it, give the node several honest peers, or one with a wide uplink or `--hidden`. No fix has been tried.
-
 ## How it showed
 
-`scenarios/attacks/drained-friend.yaml`: Sybils in 60 subnets fetch from the victim's one honest peer, which has 100 Mbit/s. The victim answered 12% of queries in the second half of the run (simulated, seed 1).
-After the other fixes of the time, seeds 1 to 3 answered 33%, 100% and 54%, and were up to 110, 5.9 and 60 s behind in that half.
+`scenarios/attacks/drained-friend.yaml`: Sybils in 60 subnets keep changing identity, and fetch from the victim's one honest peer, which has 100 Mbit/s. On seeds 1 to 3 the victim answered 33%, 100% and 54% of queries in the second half of the run, and was up to 110, 5.9 and 60 s behind (simulated).
 
 ## Cause
 
-A server shares its uplink equally among network groups. With enough groups, nobody gets the chain's rate.
+Traced message by message. A Sybil that comes back under a new name is behind, and has fresh allowances. The victim lost in four ways.
+
+1. A full uplink sends each block once in 5 s, and tells other askers that it is busy. New identities kept fetching the same old blocks, so the victim was refused its next one for 30 s, while a third of the uplink was idle.
+2. Chunks go before answers, and new children were granted and backfilled up to nine tenths of the uplink. The victim was one child of thirty: it got at most 16 stripes, and its pulls were declined. So it fetched each block, after 4 s.
+3. History yields to any delay while its receiver is getting chunks. The delay was at the sender, and drippers kept chunks coming. One answer of 100 KB took 40 s.
+4. The friend was then late, and the victim sometimes dropped it.
 
 ## Fix
 
-None. The server cannot tell a Sybil that asks for each block from an honest node that does, so with *n* of them no rule can promise the honest one more than an *n*th.
-Favouring old connections would defeat these Sybils, which keep changing identity, but not ones that stay, and it would starve an honest node that has just come. A share that the operator reserves for pinned peers is left to try.
+The one thing that a new identity cannot have is age. While half of a node's peers have joined within a minute, one that has stayed twice as long as any of that half is [senior](../internal/peers/peerset/seniors.go).
+
+- Seniors divide a third of the stripes, as if they had earned them, and may pull as many chunks.
+- Their requests pass the rules for a full uplink, for a third of it.
+- Their answers go before others' chunks, for half of it, and do not yield to a delay that is not at the receiver.
+- Among such peers, a node does not drop the one that has supplied over half of all that it needed.
+
+Newcomers share the rest, so an honest one keeps advancing, and is senior itself in about half a minute.
+
+What failed: fetching after 1.5 s in place of 4, since the Sybils then fetch more too; granting only half of the uplink; and the rule for requests alone. None passed more than one seed in ten.
+Remembering each group's bytes across identities was not built. Each Sybil's group took about a seventh of what the victim needs, so that would serve the victim last.
+
+**What cannot be cured.** Askers that stay, and ask for each block as an honest node does, cannot be told from one. Among *n* of them some get at most an *n*th of the uplink, whatever the rule, and the honest one may be among those.
+If that is under 1.5 times the chain's rate, promise 5 asks only that the node keeps advancing, which turns by network group and the bound on rationing ([B49](B49-rationing.md)) give it.
 
 ## Tests
 
-`TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, and is expected to fail. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
+`TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, on seeds 1 to 8, since an unfixed victim is lucky in one seed of four. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
+All eight pass, as do twelve seeds that were not looked at before, with a worst lag of 2.5 s against a limit of 6 (simulated).
 
-The first of these ran only seed 1, and began to pass by luck when other policies changed: its lag was 5.8 s, against a limit of 6. Seed 2 passed as narrowly. Seeds 3 to 8 failed, with lags of 8 to 54 s.
-It now asks that all of seeds 1 to 8 meet the same limit. With Sybils that keep their identities, seeds 1 to 4 of the small form all passed, so it is the changing of identity that hurts there; why was not traced.
+Each rule is a defence that `lab/defences` takes out, and its own test then fails.
 
 ## Cost
 
-None.
-
-## Review
-
-Someone who did not make the change to eight seeds checked it. It is stricter: seed 1, the scenario and the limit are as before, and seven more seeds must pass. In one run it failed as marked, at seed 3.
+No format changes. While most of a node's peers are new, as after a herd has come, its old peers' answers can delay chunks by up to half of the uplink.
+An attacker that stays, and brings a churning crowd, takes the seniors' share with fewer connections than before. For the attack scenarios see [B44](B44-besieged-friend.md#cost).

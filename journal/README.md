@@ -128,8 +128,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | **partly open** |
 | [B42](B42-slow-refusals.md) | Ten peers that refused slowly froze a node beside twenty honest ones | fixed |
 | [B43](B43-orphan-probes.md) | Replayed headers of a lost branch stopped the download | fixed |
-| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | **partly open** |
-| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | **open** |
+| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | fixed |
+| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | fixed |
 | [B46](B46-false-mates.md) | False site mates kept a node from asking any honest peer | fixed |
 | [B47](B47-late-chain.md) | Liars that played the chain late kept a node from its honest bootstrap | fixed |
 | [B48](B48-dripper.md) | One dripper kept a node off the tip | fixed |
@@ -175,7 +175,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B163](B163-wasted-answers.md) | Pauses for a slow disk threw away a third of a thin link | fixed |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | **open** |
 | [B165](B165-stale-votes.md) | One liar that keeps connecting could hide a thin uplink long after it had stopped | fixed |
-| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | **open** |
+| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | fixed |
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **open** |
 | [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
 | [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
@@ -183,3 +183,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
 | [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
 | [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |
+| [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |

@@ -11,19 +11,16 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
 | [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5 |
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
-| [B44](B44-besieged-friend.md) | Liars that churn the only honest peer's inbound slots shut a node out | partly open | 5 |
-| [B45](B45-drained-friend.md) | Sybils drain the only honest peer's uplink | open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
-| [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | open | 5 |
 
 ## Not yet settled
 
 - Never explained: stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured;
   and nodes left stuck when 90% Sybils attack a restarting publisher.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, [B31](B31-page-rebuild.md) on a real archive, and the siege on a state that fills its share of memory.
-- The pages of B44 and B160 to B162 name ways, found by reading and not tried, in which liars may still keep a node some seconds behind.
+- The pages of B160 to B162 name ways, found by reading and not tried, in which liars may still keep a node some seconds behind.
 
 The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
 

@@ -327,13 +327,75 @@
   old: 'candidates[oldest :'
   new: 'candidates[0*oldest :'
   test: TestChurnDoesNotEvictTheOldTheUsefulOrTheLucky
-- name: Each group is now and then admitted as a guest
-  never: 'in.guests.welcomes(now, c, in.holders())'
+- name: A starved node is admitted when its turn has come
+  never: 'in.expects(now, c)'
   test: TestAGuestIsAdmittedWhenAttackersHaveUsedEveryTurn
 - name: A guest's stay is not cut short
-  old: 'return c.isGuest(now)'
-  new: 'return false'
+  old: '(guestStay + bookingGrace)'
+  new: '(guestStay / 4)'
   test: TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege
+- name: A starved node is told when to come back
+  never: 'b != nil'
+  test: TestTheLoserOfTheLotteryGetsAWholeStayUnderSiege
+- name: A group has one place in the queue for a guest's seat
+  never: 'last != nil'
+  test: TestOneSubnetHasOneSeatAndOnePlaceInTheQueue
+- name: The hosts of a group draw lots for its place in the queue
+  never: 'lot > last.lot'
+  test: TestAttackersInANodesOwnSubnetDoNotTakeAllItsStays
+- name: A group has one guest's seat
+  never: 'i >= 0'
+  test: TestOneSubnetHasOneSeatAndOnePlaceInTheQueue
+- name: The queue for a guest's seat is bounded
+  never: 'len(q.order) >= maxBookings'
+  test: TestTheQueueForSeatsIsBounded
+- name: A guest whose booking has lapsed displaces nobody
+  always: '!h.inbound.expects(now, c)'
+  test: TestGuestsThatStayTooLateDisplaceNobody
+- name: A starved node comes back when it is told to
+  old: 's.dialer.keepAppointments(now)'
+  new: '_ = now'
+  test: TestAStarvedNodeComesBackWhenItIsTold
+- name: Liars' appointments do not push out a bootstrap's
+  always: '!as.list[i].configured'
+  test: TestAStarvedNodeComesBackWhenItIsTold
+- name: A listener that breaks an appointment is not given another
+  never: 'c.dial.appointed'
+  test: TestAListenerThatAlwaysSaysToComeBackIsNotDialledWithoutEnd
+- name: Naming a listener at wrong addresses does not make a node miss its appointment
+  never: 'dl.appointments.elsewhere(a)'
+  test: TestAnExpectingListenerIsNotDialledAtOtherAddresses
+- name: Peers cannot keep a node two blocks behind one that it dials
+  never: 'p.tip.weight < m.Weight'
+  test: TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap
+- name: Peers cannot keep a publisher's bootstrap two blocks behind
+  never: 'weight < p.recent[0]'
+  test: TestAPublisherStaysWithABootstrapThatIsSecondsBehind
+- name: Peers that outstay a churning crowd are senior
+  never: 'now.Sub(c.since) > least'
+  test: TestOnlyAPeerThatOutstaysAChurningCrowdIsSenior
+- name: A churning crowd does not cost a node the peer that has supplied it
+  never: 'j.hasSuppliedMost(c)'
+  test: TestThePeerThatHasSuppliedMostIsNotDroppedAmongAChurningCrowd
+- name: New identities do not take a senior child's stripes
+  never: 'p.Senior'
+  test: TestSeniorPeersMayPullEverySegmentWithinAShareOfTheUplink
+- name: New identities do not keep blocks from a senior peer
+  never: 'c.peer.Senior'
+  test: TestASeniorPeerIsNotRationedUntilItHasHadItsShare
+- name: Senior peers do not take a whole uplink
+  old: '>= 0'
+  new: '>= -1e18'
+  test: TestASeniorPeerIsNotRationedUntilItHasHadItsShare
+- name: What new identities are sent does not hold up a senior peer's answers
+  never: 'n.seniorGoesFirst(now)'
+  test: TestASeniorPeersHistoryGoesBeforeOthersChunks
+- name: A senior peer's history does not yield to what new identities are sent
+  never: 'l.peer.Senior'
+  test: TestASeniorPeersHistoryDoesNotYieldToTheSendersQueue
+- name: Strangers cannot pass the most urgent headers among themselves
+  never: 'r.strangersFailed >= strangersDoubted'
+  test: TestAPeerThatHasAnsweredIsAskedForHeadersThatStrangersWithhold
 - name: The newest inbound peers are protected
   old: 'len(candidates)-newest]'
   new: 'len(candidates)-0*newest]'
