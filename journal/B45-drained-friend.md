@@ -35,6 +35,7 @@ If that is under 1.5 times the chain's rate, promise 5 asks only that the node k
 `TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, on seeds 1 to 8, since an unfixed victim is lucky in one seed of four. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
 All eight pass, as do twelve seeds that were not looked at before, with a worst lag of 2.5 s against a limit of 6 (simulated).
 
+`TestANodeKeepsAdvancingWhileLeechesThatStayFillItsOnlyPeersUplink` holds the case that cannot be cured. There the node got about 70% of the chain, on three seeds.
 Each rule is a defence that `lab/defences` takes out, and its own test then fails.
 
 ## Cost

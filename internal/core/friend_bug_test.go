@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -80,6 +82,51 @@ func TestBugSybilsDrainTheOnlyHonestPeersUplink(t *testing.T) {
 	for seed := uint64(1); seed <= 8; seed++ {
 		if err := verdictOfSeed(t, drainedFriend(60), seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The leeches keep their identities, and together want twice what the friend's uplink carries.
+// An equal share of that is about a third of the chain's rate.
+func TestANodeKeepsAdvancingWhileLeechesThatStayFillItsOnlyPeersUplink(t *testing.T) {
+	testmark.Long(t)
+	s, err := scenario.Parse([]byte(`
+warmup: 10s
+blocks: 60
+chain: {eras: [{bytes: 100KB, writes: 10}]}
+nodes:
+  - {name: sequencer, role: sequencer, links: [{down: 1Gbit}]}
+  - {name: honest, count: 2, bootstraps: 1, links: [{down: 100Mbit}]}
+  - {name: friend, links: [{down: 4Mbit}]}
+  - {name: victim, offline: true, links: [{down: 100Mbit}], bootstrap_from: {friend: 1}}
+  - name: leeches
+    role: hostile
+    count: 40
+    subnets: own
+    links: [{down: 1Gbit}]
+    attack: {behaviours: [fill-slots, leech, starve], stripes: 16, victims: {group: friend}}
+events:
+  - {do: partition, at: -10s, group: victim, others: {group: honest}}
+  - {do: partition, at: -10s, group: victim, others: {group: sequencer}}
+  - {do: partition, at: -10s, group: victim, others: {group: leeches}}
+  - {name: start, do: start, at: 0s, group: victim}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const victim, blocksInSpan = 4, 15
+	var heights []uint64
+	watch := func(at time.Duration, cores []*core.Core) {
+		if at > 0 && cores[victim] != nil {
+			heights = append(heights, cores[victim].Stages.Head().Height)
+		}
+	}
+	if _, err := sim.Run(t.Context(), s.Plan(1), sim.Options{Watch: watch}); err != nil || len(heights) < 3*blocksInSpan {
+		t.Fatal(err, heights)
+	}
+	for i, height := range heights[blocksInSpan:] {
+		if height < heights[i]+blocksInSpan/5 {
+			t.Fatalf("its head went %v", heights)
 		}
 	}
 }
