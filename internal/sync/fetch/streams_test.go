@@ -1,0 +1,61 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+)
+
+// withoutUDP is a node with only TCP among wide peers. It is sure of an uplink of so many copies of the chain.
+func withoutUDP(t *testing.T, interval time.Duration, bytes int, copies float64) *thinNetwork {
+	w := newThinNetwork(t, 3)
+	w.interval, w.bytes, w.relays = interval, bytes, true
+	w.n.peerUplink = 1e9 / 8
+	w.n.estimate = &machine.Link{Up: copies * float64(bytes) / interval.Seconds(), Down: 100e6 / 8}
+	for _, p := range w.n.peers {
+		p.TCP = true
+	}
+	return w
+}
+
+func TestANodeWithoutUDPLeavesTheRelayBeforeItIsLateOnlyIfItsUplinkMayOverflow(t *testing.T) {
+	for copies, leaves := range map[float64]bool{0.5: true, 2: false} {
+		w := withoutUDP(t, time.Second, 32*kb, copies)
+		if lag := w.pass(time.Minute); w.lean != leaves || lag > time.Second {
+			t.Errorf("with an uplink of %v copies it is lean: %v, and was %v behind", copies, w.lean, lag)
+		}
+	}
+}
+
+func TestALeanNodeWhoseUplinkMayOverflowDoesNotTryTheRelayWhileItIsOnTime(t *testing.T) {
+	w := withoutUDP(t, 2*time.Second, 4*kb, 0.5)
+	w.pass(time.Minute)
+	if w.until(35*time.Minute, func() bool { return !w.n.pruned }) {
+		t.Error("it is in the relay")
+	}
+}
+
+func TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytes  int
+		copies float64
+		turns  bool
+	}{
+		"small blocks":                {32 * kb, 2, true},
+		"large blocks, a thin uplink": {800 * kb, 0.5, true},
+		"large blocks, a wide uplink": {800 * kb, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withoutUDP(t, time.Second, c.bytes, c.copies)
+			w.pass(10 * time.Second)
+			w.relays = false
+			for _, p := range w.peers {
+				refuseAll(p)
+			}
+			if w.pass(6 * time.Second); w.lean != c.turns {
+				t.Errorf("it is lean: %v", w.lean)
+			}
+		})
+	}
+}
