@@ -1146,9 +1146,15 @@
   never: 'failures > 0'
   test: TestFeedersThatInviteAndRefuseAreAskedEverLess
 - name: Subscribers do not take all of a thin publisher from those that fetch
-  old: 'u.followingShare()'
-  new: '1'
+  old: 'u.keptForAnswers()'
+  new: '0'
   test: TestAThinPublisherLeavesRoomForThePeersThatFetch
+- name: Watchers that supply the node have more turns than those that only take
+  never: 'f.onlyTakes(s)'
+  test: TestAWatcherThatSuppliesHasMoreTurnsAndNewcomersStillHaveSome
+- name: Watchers that only take cannot keep a thin uplink busy
+  never: 'partners >= leastPartners'
+  test: TestWatchersThatOnlyTakeGetALittleOfALeanNodesThinUplink
 - name: Answers that drip do not keep a lean node from asking others
   always: 'r.inflow.rate(r.now) > trickleCopies*chainRate'
   test: TestFeedersThatDripDoNotFillALeanNodesLink

@@ -29,7 +29,7 @@ const (
 	// A feeder's wait starts at firstWait, and grows with each slow answer up to maxWait.
 	firstWait = 250 * time.Millisecond
 	maxWait   = time.Second
-	// A peer that fails is no feeder for firstFeederBar, and four times as long after each further failure, up to maxHoldOff.
+	// A peer that fails is no feeder for firstFeederBar, and eight times as long after each further failure, up to maxHoldOff.
 	firstFeederBar = 15 * time.Second
 	// A Watch takes about watchBytes on the wire.
 	watchBytes = 100
@@ -75,7 +75,7 @@ func (s *supplier) barred(now time.Time) bool {
 		failures--
 	}
 	// Defence: a feeder that invites and does not supply is asked ever less.
-	return failures > 0 && now.Sub(f.failedAt) < min(firstFeederBar<<min(2*(failures-1), 16), maxHoldOff)
+	return failures > 0 && now.Sub(f.failedAt) < min(firstFeederBar<<min(3*(failures-1), 16), maxHoldOff)
 }
 
 // judge adjusts the wait after an answer, or when one is slow. Chance is from 1 to 2.

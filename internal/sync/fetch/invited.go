@@ -22,14 +22,15 @@ const (
 	stragglerAge  = 2500 * time.Millisecond
 	scarceHolders = 2
 	// An answer with a straggler that holds up the head is overdue after stragglerFactor times its expected time.
-	stragglerFactor = 1.5
+	stragglerFactor = 1.2
 	// After a failure, a block is left to the feeders that have been supplying for suppliersTime.
 	suppliersTime = 500 * time.Millisecond
 	// Blocks are asked for singly, so that each soon has many holders, unless they
 	// come to no more than tinyBytes or over manyBlocks are missing.
 	tinyBytes  = 16 << 10
 	manyBlocks = 24
-	// A feeder has up to feederRequests open. All together have a second of the downlink, or leastOpen requests.
+	// A feeder has up to feederRequests open, or one until it has supplied a block.
+	// All together have a second of the downlink, or leastOpen requests.
 	feederRequests = 3
 	leastOpen      = 2
 	// A feeder is in use for inUseTime after it has supplied a block.
@@ -80,7 +81,8 @@ func (r *round) takeInvitations(open []wanted) []wanted {
 		}
 	}
 	order := slices.DeleteFunc(slices.Clone(r.feeders.list), func(s *supplier) bool {
-		return len(s.requests) >= feederRequests || s.silent(r.now) || r.now.Before(s.restUntil)
+		untried := s.suppliedAt.IsZero() && len(s.requests) > 0
+		return untried || len(s.requests) >= feederRequests || s.silent(r.now) || r.now.Before(s.restUntil)
 	})
 	slices.SortStableFunc(order, func(a, b *supplier) int {
 		return cmp.Compare(a.feeder.wait+a.peer.RTT, b.feeder.wait+b.peer.RTT)
@@ -149,9 +151,11 @@ func (r *round) listWanted() (open []wanted) {
 // rarestFirst orders blocks by how few feeders hold them. Neighbours that all took the oldest
 // would have nothing to give each other, and any general preference for age ends the same way.
 func (r *round) rarestFirst(blocks []wanted) []wanted {
+	// Liars that claim every block would make all seem common.
+	witnesses := slices.DeleteFunc(slices.Clone(r.feeders.list), func(s *supplier) bool { return s.suppliedAt.IsZero() })
 	for i := range blocks {
 		w, holders := &blocks[i], 0
-		for _, s := range r.feeders.list {
+		for _, s := range witnesses {
 			if s.hasOrAwaits(w.Header.Height) {
 				holders++
 			}
@@ -162,7 +166,7 @@ func (r *round) rarestFirst(blocks []wanted) []wanted {
 			w.cost = float64(i - 3*leanWindow)
 		case holders <= scarceHolders:
 			w.cost -= 2 * leanWindow
-		case 2*holders > len(r.feeders.list) && w.age > stragglerAge:
+		case 2*holders > len(witnesses) && w.age > stragglerAge:
 			w.cost = float64(i - leanWindow)
 		}
 	}

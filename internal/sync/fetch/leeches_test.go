@@ -136,3 +136,48 @@ func TestAPeerThatSuppliesInItsTurnBecomesAFeederAmongLiarsThatNeverInvite(t *te
 		t.Error("it was never watched")
 	}
 }
+
+func TestAWatcherThatSuppliesHasMoreTurnsAndNewcomersStillHaveSome(t *testing.T) {
+	w := newWatched(t, 11)
+	var newcomers []*watcher
+	for range 10 {
+		p, _ := w.watch(w.take)
+		newcomers = append(newcomers, p)
+	}
+	partner, seen := w.watch(w.take)
+	w.supplier.served[seen.ID] = 1e6
+	for _, p := range append(newcomers, partner) {
+		p.begin()
+	}
+	w.run(40 * time.Second)
+	least := slices.MinFunc(newcomers, func(a, b *watcher) int { return a.invitations - b.invitations }).invitations
+	if partner.invitations < 30 || least < 5 {
+		t.Errorf("of room for 160, the supplier had %d invitations, and a newcomer %d", partner.invitations, least)
+	}
+}
+
+func TestWatchersThatOnlyTakeGetALittleOfALeanNodesThinUplink(t *testing.T) {
+	w := newThinNetwork(t, 8)
+	w.n.estimate = &machine.Link{Up: 5 * 32 * kb, Down: 1e6}
+	w.turnLean()
+	w.pass(20 * time.Second)
+	taken := 0
+	for i, p := range w.peers {
+		watch := &wire.Watch{Wanted: wire.Wanted{First: 1 << 40}}
+		w.n.served[p.host.Address().ID] = 1e6
+		if i >= 4 {
+			withhold(p)
+			watch, w.n.served[p.host.Address().ID] = &wire.Watch{}, 0
+			p.heard = func(from *machine.Peer, m wire.Message) {
+				if have, ok := m.(*wire.Have); ok && have.Bytes > 0 {
+					taken++
+					p.Env.Send(from, &wire.GetPayloads{ID: 1 << 40, Wants: []wire.Want{{Block: w.blocks[0].Header.Ref(), Body: true, Diff: true}}})
+				}
+			}
+		}
+		p.host.Call(func() { p.Env.Send(p.peers[0], watch) })
+	}
+	if w.pass(time.Minute); taken < 15 || taken > 60 {
+		t.Errorf("they took %d blocks of an uplink with room for 300", taken)
+	}
+}
