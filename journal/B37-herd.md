@@ -49,7 +49,7 @@ The outside check's `herd` was run with 36 real nodes in place of 80, on four co
 
 So it has become slower, mostly by `lowerToDrained`, which finds thin uplinks for B38. Askers with thin downlinks report queues too, and the wide source then lowers its own estimate. With that switched off
 it sent 63 and 56 Mbit/s in two shorter runs. Lowering only to rates under 12.5 Mbit/s gave 42, and lowering only while most reports show a queue gave 52, in one run each. Neither was kept.
-That has since been fixed as [B175](B175-thin-askers.md), after which half were at the tip by 92 s, and the last by 219 s.
+That has since been fixed as [B175](B175-thin-askers.md), after which half were at the tip by 92 s, and the last by 219 s. The rest is [B230](B230-backlog-on-a-thin-downlink.md).
 
 A second reviewer read those three repairs, for a newcomer that never gets a turn, a way round the rule for new groups, and a slow peer that passes for quick. Nothing was found beyond B140. Each test fails with its repair undone.
 That a slow peer can become quick again had no test, and now has (`serve.TestAPeerThatHasBeenSlowCanBeQuickAgain`).

@@ -183,4 +183,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
 | [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
 | [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |
+| [B230](B230-backlog-on-a-thin-downlink.md) | A node on a thin downlink fetched a backlog of full blocks several times over | fixed |
 | [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |

@@ -1,0 +1,35 @@
+# B230. A node on a thin downlink fetched a backlog of full blocks several times over
+
+## How it showed
+
+The outside check's `herd` broke P42 with 36 real nodes, though none was dropped ([B37](B37-herd.md)). Those on 1 Mbit/s return to a quiet chain and lack 12 full blocks. With the rest of the chain that takes
+their link about 145 s, and they must be at the tip by 200. The last came at 215 s. Its link was full throughout, but it had no block whole for 110 s.
+
+## Cause
+
+A log of each request on the real nodes showed four ways in which answers that were half here were thrown away. All mistake a block that takes the link nine seconds for something else.
+
+- Among peers with thin uplinks, the node put 12 to work at once, whatever they were asked for. Twelve full blocks take its link 100 s, so after a minute all were overdue and were asked of others.
+- No block was whole for a long time and near peers were behind too, so it took itself for part of a jammed site, or turned lean. Both cancel what far peers are sending. One node did that four times.
+- It asked a second peer for a block that was on its way, though the copy could only take the place of other work.
+- An answer with a small share of the full link was overdue after a minute.
+
+## Fix
+
+- More peers are put to work for their thin uplinks only while the link would carry all that is open well within that minute.
+- A node that takes in over three times the chain's rate, with seconds of answers under way, is *working off a backlog* (`fetch/backlog.go`). It is gaining, so it does not look for a jam or turn lean.
+  While its link is full and other work waits, it asks for no copy of an answer that flows. Such an answer may take two minutes.
+
+The rota is unchanged, so every peer still gets its turn.
+
+## Tests
+
+`fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` is simulated, and fails with each of the five changes undone. Among thin uplinks the node needed about 180 s, and now needs 136. Its link needs 113.
+
+The outside check's `herd` was run again with 36 nodes. P42 held, with no margin: the last node came at 200 s. The machine's processors were saturated by other work, which the check says makes a run inconclusive.
+Up to 3 MB a node are still fetched twice, by turns of the rota and for the last blocks.
+
+## Cost
+
+Peers that send junk at three times the chain's rate can keep a late node from turning lean, or from sharing with its site, for as long as they do. They can also hold a block other than the next for two minutes, where it was one.
+A node with a wide downlink among thin uplinks adds peers for large blocks more slowly. Neither was measured.
