@@ -28,7 +28,7 @@ and writing answers to a file, which lets a peer make the node write to its disk
 - `e2e.TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.
 - `serve.TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip`, the first case, passes. Its stand-in has learnt to take excerpts, at the pace at which it takes whole answers.
 - `p2p/excerpt_test.go` sends and recalls excerpts in the stream, the tunnel and datagrams. `serve/excerpt_test.go` holds each kind of answer, a chain that grows or is pruned meanwhile, and cancelling.
-- The herds of B37 pass. Both of 90 peers now get all 270 blocks that their links carry, where the first got 173.
+- The herds of B37 pass. Both of 90 peers got all 270 blocks that their links carry. The first had got 173, and on a saturated machine now got 228.
 
 **Existing tests have changed.**
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 The author of the fix for [B17](B17-phantom-frame.md) named it as a limit, and its review wrote a test on the budget alone. If hostile peers filled the budget for peers, and over 32 of them
-(24 at the least budget) held unfinished answers, a slow honest peer that had dialled this node was dropped in the middle of its own. On real connections it was the first to go.
+(24 at the least budget) held unfinished answers, a slow honest peer that had dialled this node was dropped in the middle of its own.
 
 ## Cause
 
@@ -24,7 +24,7 @@ drawing lots for each loss, which gives a slow peer a chance that shrinks with t
 ## Tests
 
 - `p2p.TestBugACrowdThatWasAskedDoesNotEndASlowInboundPeer`, the first case, passes unchanged.
-- `p2p.TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer` is the same with 112 real connections, and the honest one over QUIC or TCP.
+- `p2p.TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer` is the same with 112 real connections, and the honest one over QUIC or TCP. With the fix undone, 19 peers are ended.
 - `p2p.TestAnAnswerThatIsGivenUpIsRefusedAndItsPeerStays` loses an answer in the stream, the tunnel and datagrams, and gets the next.
 - `p2p.TestEveryPeerThatWasAskedGetsATurnInWhichItsAnswerIsKept` has the honest peer come last, on the budget alone with a simulated clock.
 

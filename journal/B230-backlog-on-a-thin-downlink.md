@@ -3,7 +3,7 @@
 ## How it showed
 
 The outside check's `herd` broke P42 with 36 real nodes, though none was dropped ([B37](B37-herd.md)). Those on 1 Mbit/s return to a quiet chain and lack 12 full blocks. With the rest of the chain that takes
-their link about 145 s, and they must be at the tip by 200. The last came at 215 s. Its link was full throughout, but it had no block whole for 110 s.
+their link about 145 s, and they must be at the tip by 200. The last came at 215 s. Its link was full throughout, but the first of them took 110 s.
 
 ## Cause
 
@@ -26,7 +26,8 @@ The rota is unchanged, so every peer still gets its turn.
 
 `fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` is simulated, and fails with each of the five changes undone. Among thin uplinks the node needed about 180 s, and now needs 136. Its link needs 113.
 
-The outside check's `herd` was run again with 36 nodes. P42 held, with no margin: the last node came at 200 s. The machine's processors were saturated by other work, which the check says makes a run inconclusive.
+The outside check's `herd` was run twice with the whole fix and 36 nodes, on seeds 1 and 2. P42 held in both, with little margin: the last node came at 200 and at 188 s. Runs with only parts of the fix had failed.
+The machine's processors were saturated by other work, which the check says makes a run inconclusive. It was not run with 80 nodes.
 Up to 3 MB a node are still fetched twice, by turns of the rota and for the last blocks.
 
 ## Cost
