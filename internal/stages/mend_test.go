@@ -12,8 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/state"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
@@ -265,6 +267,25 @@ func TestAnArchiveIsNotMendedFromAStateThatWasFetched(t *testing.T) {
 	n.mendAlone(tip, 55)
 	if applied := n.Status().Counters.BlocksApplied; applied < 60 {
 		t.Errorf("it applied only %d blocks", applied)
+	}
+}
+
+// The state had applied that block without the rule, and the store never noted that it had.
+func TestAnArchiveIsNotMendedPastABlockThatHasSinceBeenFoundInvalid(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 10)
+	n.mustBoot()
+	p := n.store.Progress()
+	p.Applied, p.Checked, p.Tip = 40, chain.Ref{}, nil
+	if err := n.store.Commit(&blockstore.Batch{Progress: &p, Puts: []blockstore.Put{{Header: tip.at(45).Header, Parts: blockstore.Invalid}}}); err != nil {
+		t.Fatal(err)
+	}
+	n.fs = n.snapshotOfDisk()
+	n.remove(repairBugFiles(n, "state", ".tree")[0])
+	n.mustBoot()
+	n.announce(tip)
+	if status := n.Status(); status.Head.Height >= 45 {
+		t.Fatalf("it is %s at %s", status.Mode, status.Head.Ref())
 	}
 }
 
