@@ -6,7 +6,7 @@
   In a model of 256 GiB with one bucket in 64 lost, 92% is given up (`snapshot.TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves`). Mending likewise stops after 512 MiB, and a node with all its blocks then replays them; no test is that large.
   A cure needs the list of missing parts on disk, and a request that names many.
 - **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
-- **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. With under 64 MiB free nothing is.
+- **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. Even with links, the buckets that are mended need room, and the salvage ends once under 64 MiB is free.
 
 To avoid a long repair, restore the data directory from a backup.
 
@@ -46,6 +46,18 @@ Three older tests were altered for the spare. `TestAStateThatIsEmptiedAtTheStart
 `TestWindowsGrowWithTheStateAndShrinkToFitTheDisk` halves the checkpoint's size that stands for all its files.
 
 The outside check's `damaged-pruned` first expected a node to reach the tip without a checkpoint or an archive, by passing over roots that it never checked. That was wrong, and it now demands block 0 as the base.
+It passes, as do `repair`, `scrub-stop`, and a storm with and without power cuts. The node now mends itself in `damaged-pruned`, so that scenario no longer reaches the advice of a checkpoint; `remains_test.go` does.
+The four ordeals are clean on seeds 2,260,001 to 2,261,000 and, after the last change, 2,270,001 to 2,270,500.
+
+With real processes on a busy machine, one run each, on 126 to 173 MB of files. The figures are all the bytes that a node with a checkpoint received until it was at the tip, which took it at most 6.1 s.
+An archive without one received under 0.2 MB in every case, and kept block 0 as its base.
+
+| Harm | With room | With 90 MiB free |
+|---|---|---|
+| 40 flipped bits | 0.3 MB | 0.5 MB |
+| `checkpoint` deleted | 0.04 MB | 0.04 MB |
+| An old `.tree` file deleted | 8.5 MB, for a file of 8.2 | 0.8 MB, for a file of 1.1 |
+| The newest deleted | 0.1 MB, for a file of 2.4 | 47 MB, for a file of 4.9: the mended buckets did not fit |
 
 ## Cost
 
