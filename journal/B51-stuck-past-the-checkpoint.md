@@ -18,6 +18,8 @@ A node skipped only while its head was below the checkpoint, and any block began
 - A node that is not gaining on the chain [takes a sample](../docs/storage.md#skipping-ahead) of the recent state, while it goes on with its blocks. It skips if the sample shows that its link is not the limit,
   and that the state would come in under half the time. The same rule holds below the checkpoint, above it, and for a snapshot that lacks only blocks. The old state is kept until the new root is checked.
 
+A wait that grew with a snapshot's size used to begin again from nothing, which failed the outside check's `returning` once on a busy machine. It is now only prolonged: `TestAWaitThatGrowsWithTheStateIsNotBegunAgain`.
+
 Demanding more blocks in each wait was the first fix's way. It is not enough: any figure that a slow honest link can meet, a liar can too.
 A liar that wants to keep a node now has to send it blocks at 1.25 times the chain's pace, at which the node catches up.
 
@@ -27,6 +29,9 @@ The first cases pass: `TestBugAPeerThatServesAnOldSnapshotFirstStrandsANewNode`,
 `node.TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs`, which is a long test, and the outside check's `no-holder`.
 `internal/stages/checkpoint_test.go` has tests of the outage, the longer wait and the restart.
 `internal/stages/pace_test.go` has those of the sample: three nodes and a snapshot that must skip, and four nodes that must not. Their links are simulated.
+
+On real processes, an archive that served old blocks at half the chain's rate stood in for the liar, beside a peer that had pruned them. The node did not ask it for the very next block within 30 s, and so skipped by the first rule.
+With that rule taken out, it skipped after its sample and was live a second later.
 
 ## Cost
 

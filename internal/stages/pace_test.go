@@ -128,6 +128,18 @@ func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
 	}
 }
 
+func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
+	k := newTrickle(t, 100)
+	k.run(10*time.Second, 2000, time.Minute)
+	k.pass(20 * time.Second)
+	if k.run(10*time.Second, 2000, 110*time.Second) || k.sampled {
+		t.Fatal("it blamed its peers for the outage")
+	}
+	if !k.run(10*time.Second, 2000, 50*time.Second) {
+		t.Fatal("it has not skipped")
+	}
+}
+
 func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
 	k := newTrickle(t, 100)
 	k.restartWith(chain.Ref{})

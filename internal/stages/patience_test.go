@@ -81,3 +81,16 @@ func TestBelowItsCheckpointEvenALargeStateWaitsOnlyThirtySeconds(t *testing.T) {
 	n.sync(from, tip, time.Minute)
 	n.wantHead(tip)
 }
+
+func TestAWaitThatGrowsWithTheStateIsNotBegunAgain(t *testing.T) {
+	n, _, _ := away(t, 100)
+	began := n.env.Now()
+	for n.env.Now().Sub(began) < 20*time.Second {
+		n.serve()
+	}
+	n.size = 500 << 20
+	n.serveUntilSkip()
+	if waited := n.env.Now().Sub(began); waited < 50*time.Second || waited > 65*time.Second {
+		t.Fatalf("it waited %v, not a minute", waited)
+	}
+}

@@ -50,10 +50,9 @@ type pace struct {
 	timer   machine.Timer
 	expired bool
 
-	began     time.Time
-	from      *blocktree.Node // the last whole block when the period or the sample began
-	hadOutage bool            // in the period
-	blocks    rate            // of the last period
+	began  time.Time
+	from   *blocktree.Node // the last whole block when the period or the sample began
+	blocks rate            // of the last period
 
 	samples int  // that have changed nothing
 	outrun  bool // the last has shown that the node should skip
@@ -125,7 +124,7 @@ func (r *Recovery) watchPace(target int) {
 		return
 	}
 	wait, _ := r.patience(r.saver.WholeHeight())
-	p.began, p.from, p.hadOutage = r.loop.Now(), r.lastWhole(), false
+	p.began, p.from = r.loop.Now(), r.lastWhole()
 	r.enter(measuring, min(max(wait, leastPeriod<<min(p.samples, maxDoublings)), longestPeriod))
 }
 
@@ -134,7 +133,7 @@ func (r *Recovery) lastWhole() *blocktree.Node { return r.tree.BestAt(r.saver.Wh
 // isLosing ends a period, and reports whether blocks came in it, but hardly faster than they were signed.
 func (r *Recovery) isLosing() bool {
 	p, to := &r.pace, r.lastWhole()
-	if p.hadOutage || to.Height <= p.from.Height {
+	if to.Height <= p.from.Height {
 		return false
 	}
 	seconds := r.loop.Now().Sub(p.began).Seconds()

@@ -43,6 +43,7 @@ const (
 type skipTimer struct {
 	timer    machine.Timer // nil unless the node is waiting, and could skip
 	whole    uint64        // the height up to which blocks were saved when it was set
+	began    time.Time
 	wait     time.Duration
 	overdue  bool // seekTime has passed
 	expired  bool
@@ -74,11 +75,17 @@ func (r *Recovery) Heard() {
 	k, now := &r.skipTimer, r.loop.Now()
 	outage := now.Sub(k.heardAt) > outageTime
 	k.heardAt = now
-	r.pace.hadOutage = r.pace.hadOutage || outage
-	if outage && k.timer != nil && r.needsPeers() {
-		k.stop()
-		r.loop.React()
+	waiting, pacing := k.timer != nil && r.needsPeers(), r.pace.phase == measuring
+	if !outage || (!waiting && !pacing) {
+		return
 	}
+	if waiting {
+		k.stop()
+	}
+	if pacing {
+		r.stopPacing()
+	}
+	r.loop.React()
 }
 
 // skipTarget is the index of the run in which a snapshot could be taken, or -1
@@ -123,13 +130,11 @@ func (r *Recovery) WatchNextBlock() {
 	whole := r.saver.WholeHeight()
 	wait, least := r.patience(whole)
 	switch {
-	case k.timer == nil || whole < k.whole || whole >= k.whole+least || wait != k.wait:
-		k.stop()
-		k.whole, k.wait = whole, wait
-		k.timer = r.loop.After(seekTime, func() {
-			k.overdue = true
-			k.timer = r.loop.After(wait-seekTime, func() { k.expired = true })
-		})
+	case k.timer == nil || whole < k.whole || whole >= k.whole+least || wait < k.wait:
+		k.whole, k.began = whole, r.loop.Now()
+		r.awaitNextBlock(wait)
+	case wait > k.wait: // as a snapshot grows. The time that has passed still counts
+		r.awaitNextBlock(wait)
 	case k.expired && r.needsPeers() && r.loop.Now().Sub(k.heardAt) > outageTime:
 		// The node is cut off, so no other snapshot would do better.
 	case k.expired && target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
@@ -140,6 +145,18 @@ func (r *Recovery) WatchNextBlock() {
 		k.stop()
 		r.skipTo(target, whole, "no peer has sent the next block, so the node will fetch the state at a later one")
 	}
+}
+
+// awaitNextBlock sets the timer for a wait that has begun.
+func (r *Recovery) awaitNextBlock(wait time.Duration) {
+	k := &r.skipTimer
+	k.stop()
+	k.wait = wait
+	until := func(d time.Duration) time.Duration { return max(k.began.Add(d).Sub(r.loop.Now()), 0) }
+	k.timer = r.loop.After(until(seekTime), func() {
+		k.overdue = true
+		k.timer = r.loop.After(until(wait), func() { k.expired = true })
+	})
 }
 
 // patience is how long to wait, and for how many blocks above a height.
