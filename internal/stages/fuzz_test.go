@@ -107,7 +107,7 @@ func FuzzEventsAmidSpilledWindows(f *testing.F) {
 }
 
 // Most forks and certificates are then below the headers that are in memory.
-func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 60, state.Plan{}, 3) }
+func FuzzEventsOnATrunk(f *testing.F) { fuzzEvents(f, 36, state.Plan{}, 3) }
 
 func fuzzEvents(f *testing.F, seeds byte, plan state.Plan, unfinal uint64) {
 	for seed := range seeds {

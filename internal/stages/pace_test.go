@@ -70,6 +70,7 @@ func (k *trickle) offerPart(minHeight uint64, prefix proof.Prefix) (bytes int) {
 }
 
 func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		checkpoint uint64
 		interval   time.Duration
@@ -102,6 +103,7 @@ func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
 }
 
 func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		interval   time.Duration
 		stateBytes int
@@ -129,6 +131,7 @@ func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
 }
 
 func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
+	t.Parallel()
 	k := newTrickle(t, 100)
 	k.run(10*time.Second, 2000, time.Minute)
 	k.pass(20 * time.Second)
@@ -141,6 +144,7 @@ func TestAnOutageBeginsTheMeasuringAgainAtOnce(t *testing.T) {
 }
 
 func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
+	t.Parallel()
 	k := newTrickle(t, 100)
 	k.restartWith(chain.Ref{})
 	if k.run(10*time.Second, 1<<20, 10*time.Minute) || k.sampled {
@@ -150,6 +154,7 @@ func TestANodeWithoutACheckpointNeverAsksForASample(t *testing.T) {
 
 // A liar is first with one chunk, of an old state. It then sends 16 blocks in each wait, which its size makes long.
 func TestAPeerThatDripsOldBlocksCannotProlongALargeSnapshot(t *testing.T) {
+	t.Parallel()
 	k := newTrickle(t, 100)
 	k.node = start(t, k.world, stages.Config{Checkpoint: k.tip.at(200).ref()})
 	k.size, k.firstBlock = 2<<30, 1090 // which gives a wait of 4 minutes

@@ -87,6 +87,7 @@ func (n *node) wantChain(tip *block, final uint64) {
 }
 
 func TestEveryHeightOfATrunkIsAnsweredAndServed(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	n.wantChain(tip, 10)
 	if at, chunk := n.chunk(100, proof.Prefix{}); at != tip.at(100).ref() || chunk == nil {
@@ -103,6 +104,7 @@ func TestEveryHeightOfATrunkIsAnsweredAndServed(t *testing.T) {
 }
 
 func TestFinalityMovesUpThroughATrunkWithoutAnyPeer(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	for _, height := range []uint64{11, 100, 379, 380, 395} {
 		n.OfferCertificate(tip.at(height).certificate())
@@ -117,6 +119,7 @@ func TestFinalityMovesUpThroughATrunkWithoutAnyPeer(t *testing.T) {
 }
 
 func TestAReorgThatForksInTheTrunkIsFollowedAndCanFlipBack(t *testing.T) {
+	t.Parallel()
 	for _, fork := range []uint64{10, 11, 200, 379} {
 		n, tip := onTrunk(t)
 		rival := n.world.grow(tip.at(fork), int(405-fork), everyTwoSeconds)
@@ -134,6 +137,7 @@ func TestAReorgThatForksInTheTrunkIsFollowedAndCanFlipBack(t *testing.T) {
 }
 
 func TestAShortHeavyRivalOfTheTrunkWins(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(50), 2, heavier(200))
 	n.OfferHeaders(rival.Header)
@@ -150,6 +154,7 @@ func TestAShortHeavyRivalOfTheTrunkWins(t *testing.T) {
 }
 
 func TestARivalThatWinsOnlyFarAboveTheHeadIsFollowed(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	tip = n.world.grow(tip, 1, heavier(300))
 	n.push(tip)
@@ -160,6 +165,7 @@ func TestARivalThatWinsOnlyFarAboveTheHeadIsFollowed(t *testing.T) {
 }
 
 func TestARivalOfTheTrunkThatCannotStandNeverTakesTheHead(t *testing.T) {
+	t.Parallel()
 	for name, rivalOf := range map[string]func(*node, *block) *block{
 		"a wrong root":   func(n *node, tip *block) *block { return n.world.grow(n.world.grow(tip.at(99), 1, wrongRoot), 310) },
 		"below finality": func(n *node, tip *block) *block { return n.world.grow(tip.at(9), 400) },
@@ -192,6 +198,7 @@ func TestARivalOfTheTrunkThatCannotStandNeverTakesTheHead(t *testing.T) {
 }
 
 func TestQueriesAreRefusedWhileARivalOfTheTrunkKeepsComing(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(100), 305, everyTwoSeconds)
 	n.firstBlock = 1000
@@ -206,6 +213,7 @@ func TestQueriesAreRefusedWhileARivalOfTheTrunkKeepsComing(t *testing.T) {
 }
 
 func TestACertificateThatRulesOutTheTrunkEndsItsAnswersAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, height := range []uint64{51, 200, 380, 381, 450} {
 		for _, restart := range []bool{false, true} {
 			n, tip := onTrunk(t)
@@ -234,6 +242,7 @@ func TestACertificateThatRulesOutTheTrunkEndsItsAnswersAtOnce(t *testing.T) {
 }
 
 func TestALostStateIsBuiltAgainAlongTheHeavierOfTwoTrunks(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunkKeeping(t, 0)
 	rival := n.world.grow(n.world.grow(tip.at(50), 340), 1, heavier(100))
 	n.announce(rival)
@@ -247,6 +256,7 @@ func TestALostStateIsBuiltAgainAlongTheHeavierOfTwoTrunks(t *testing.T) {
 }
 
 func TestDamageInATrunkIsRepairedAndMakesNothingFinal(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	n.spoil("blocks", tip.at(60).Header.Encode())
 	n.spoil("blocks", tip.at(100).Diff.Bytes())
@@ -273,6 +283,7 @@ func TestDamageInATrunkIsRepairedAndMakesNothingFinal(t *testing.T) {
 }
 
 func TestASignerCanSubmitARivalOfTheTrunk(t *testing.T) {
+	t.Parallel()
 	n, tip := onTrunk(t)
 	rival := n.world.grow(tip.at(100), 301)
 	for _, b := range rival.after(100) {
@@ -289,6 +300,7 @@ func TestASignerCanSubmitARivalOfTheTrunk(t *testing.T) {
 }
 
 func TestAStateThatIsDamagedOnATrunkIsBuiltAgainOnTheChainThatFinalityAllows(t *testing.T) {
+	t.Parallel()
 	for _, ruledOut := range []bool{false, true} {
 		n, tip := onTrunkKeeping(t, 0)
 		n.spoilState(tip)
@@ -305,6 +317,7 @@ func TestAStateThatIsDamagedOnATrunkIsBuiltAgainOnTheChainThatFinalityAllows(t *
 }
 
 func TestAStateThatIsDamagedOnATrunkCanBeFetchedAtTheFinalizedBlock(t *testing.T) {
+	t.Parallel()
 	n, from, tip := pruned(t, 10)
 	n.stop()
 	keys := n.spoilValues(tip, 1)
