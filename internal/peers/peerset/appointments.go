@@ -22,7 +22,7 @@ type appointment struct {
 	wire.Address
 	at         time.Time
 	configured bool // see dial
-	needed     bool // it was a main supplier, so the node goes back before its tip is stale
+	needed     bool // it was a main supplier, or far from the head, so the node goes back though its tip is not stale
 }
 
 func (as *appointments) find(id wire.PeerID) int {
@@ -37,9 +37,10 @@ func (as *appointments) elsewhere(to wire.Address) bool {
 
 // crowdedOut takes the goodbye of a listener that has no room.
 func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
-	needed := c.phase == joined && dl.judge.mainSupplier(c)
+	supplier := c.phase == joined && dl.judge.mainSupplier(c)
+	needed := supplier || c.dial.patrols || c.dial.leads
 	switch {
-	case c.Punched || dl.pins.has(c.ID) || (m.RetryMs == 0 && !needed):
+	case c.Punched || dl.pins.has(c.ID) || (m.RetryMs == 0 && !supplier):
 		return
 	// Defence: a listener that breaks an appointment is not given another.
 	case c.dial.appointed && !c.dial.configured && !c.hasServed():
@@ -71,7 +72,7 @@ func (dl *dialer) keepAppointments(now time.Time) {
 		if now.Sub(a.at) > bookingGrace || dl.table.connected(a.ID) {
 			return true
 		}
-		wanted := a.needed || a.configured || dl.tip.stale(now)
+		wanted := a.needed || dl.tip.stale(now)
 		return wanted && dl.start(now, &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured})
 	})
 }

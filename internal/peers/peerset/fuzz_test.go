@@ -98,7 +98,7 @@ func play(r *rig, x *remote, op, arg byte) {
 	case p == nil && op < 8:
 		r.call(x, wire.Purpose(arg%8))
 	case p == nil && op < 16: // it stays once time passes
-		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Purpose: wire.Purpose(arg % 8), ListenPort: x.At.Port(), Keys: chain.Hash{arg >> 7}})
+		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Purpose: wire.Purpose(arg % 8), ListenPort: x.At.Port(), Keys: chain.Hash{arg >> 7}, Starved: op >= 12})
 	case p == nil:
 		r.connect(x, false)
 	case op == 4:
@@ -118,7 +118,7 @@ func play(r *rig, x *remote, op, arg byte) {
 			&wire.Hello{}, &wire.Ping{}, &wire.Pong{}, &wire.Cancel{},
 			&wire.GetAddresses{Near: arg%2 == 0},
 			&wire.Addresses{Near: arg%2 == 0, List: []wire.Address{r.remotes[arg].Address, {}}},
-			&wire.Goodbye{Reason: wire.Farewell(arg)},
+			&wire.Goodbye{Reason: wire.Farewell(arg % 16), RetryMs: uint32(arg) * 16},
 			&wire.Status{},
 			&wire.GetIntroduction{Listen: arg%2 == 0},
 			&wire.Introduction{Listen: arg%2 == 0, Peer: r.remotes[arg].Address},

@@ -255,3 +255,13 @@ func TestAnExpectingListenerIsNotDialledAtOtherAddresses(t *testing.T) {
 		t.Error("it was")
 	}
 }
+
+func TestANodeThatNoLongerNeedsItsBootstrapDoesNotGoBackForASeat(t *testing.T) {
+	r, _ := settled(t)
+	bootstrap := r.crowd(1, 1, far)[0]
+	c := &conn{Peer: new(machine.Peer), dial: &dial{to: bootstrap.Address, configured: true}}
+	r.dialer.crowdedOut(r.now, c, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 1000})
+	if r.visitsBetween(bootstrap, r.now, r.now.Add(10*time.Second)) > 0 {
+		t.Error("it went")
+	}
+}
