@@ -185,3 +185,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |
 | [B230](B230-backlog-on-a-thin-downlink.md) | A node on a thin downlink fetched a backlog of full blocks several times over | fixed |
 | [B235](B235-headers-among-strangers.md) | Strangers that withheld headers passed them among themselves while an honest peer was idle | fixed |
+| [B236](B236-foreseen-visits.md) | Liars could tell when a node would visit its bootstraps, and be on time only then | fixed |

@@ -365,6 +365,10 @@
 - name: Naming a listener at wrong addresses does not make a node miss its appointment
   never: 'dl.appointments.elsewhere(a)'
   test: TestAnExpectingListenerIsNotDialledAtOtherAddresses
+- name: Peers cannot tell when a node will visit its bootstraps
+  old: 'p.env.Rand().Float64()'
+  new: '0'
+  test: TestPeersThatAreOnTimeOnlyWhenAVisitIsDueDoNotKeepANodeFromItsBootstrap
 - name: Peers cannot keep a node two blocks behind one that it dials
   never: 'p.tip.weight < m.Weight'
   test: TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap

@@ -36,6 +36,7 @@ type patrol struct {
 
 	next   int
 	waited time.Duration // since the last visit, while the node was running
+	pace   float64       // stretches the present gap
 
 	weights [2]uint64 // of the head, at the last two marks
 	markAt  time.Time
@@ -44,6 +45,13 @@ type patrol struct {
 
 func (p *patrol) start() {
 	p.next, p.weights = p.bootstraps.next, [2]uint64{p.tip.weight, p.tip.weight}
+	p.rest()
+}
+
+// rest begins the wait for the next visit. Peers that knew when it ends could be on time only then.
+func (p *patrol) rest() {
+	// Defence: peers cannot tell when a node will visit its bootstraps.
+	p.waited, p.pace = 0, 0.5+p.env.Rand().Float64()
 }
 
 func (p *patrol) tick(now time.Time) {
@@ -53,13 +61,11 @@ func (p *patrol) tick(now time.Time) {
 	p.recent = appendRecent(p.recent, p.tip.weight, int(lastingLead/tickEvery)+1)
 	p.waited += tickEvery
 	list := p.bootstraps.list
-	// Each node has a pace of its own, so that those which started together do not stay in step.
-	pace := 0.5 + float64(fingerprint(p.cfg.Self))/(1<<32)
 	// Defence: a node visits its bootstraps however fresh its tip looks.
-	if len(list) == 0 || p.waited.Seconds() < pace*p.gap(now).Seconds() {
+	if len(list) == 0 || p.waited.Seconds() < p.pace*p.gap(now).Seconds() {
 		return
 	}
-	p.waited = 0
+	p.rest()
 	p.bootstraps.visit(now, list[p.next%len(list)], dial{purpose: wire.ForVisit, patrols: true})
 	p.next++
 }

@@ -107,3 +107,32 @@ func TestAFeelerThatIsTwoBlocksAheadGetsATrial(t *testing.T) {
 		t.Error("none did")
 	}
 }
+
+// The liars have seen two visits. They then play the chain 12 s late, except around each multiple of that gap.
+func TestPeersThatAreOnTimeOnlyWhenAVisitIsDueDoNotKeepANodeFromItsBootstrap(t *testing.T) {
+	r := newRig(t)
+	crowd, bootstrap := r.crowd(300, 300, far), r.crowd(1, 1, far)[0]
+	r.height, bootstrap.silent = 1000, true
+	r.boot(Config{}, crowd[0], bootstrap)
+	r.run(time.Minute)
+	bootstrap.silent = false
+	var visits []time.Time
+	stayed, waited := false, r.patrol.waited
+	r.each(12*patrolEvery, func() {
+		if r.patrol.waited < waited {
+			visits = append(visits, r.now)
+		}
+		waited = r.patrol.waited
+		bootstrap.weight, crowd[0].weight = r.height, r.height
+		if len(visits) >= 2 {
+			const margin = 20 * time.Second
+			if (r.now.Sub(visits[1])+margin)%visits[1].Sub(visits[0]) > 2*margin {
+				bootstrap.weight += 6
+			}
+		}
+		stayed = stayed || (r.has(bootstrap) && connOf(bootstrap.peer).dial.patrols)
+	})
+	if !stayed {
+		t.Errorf("it noticed nothing in %d visits", len(visits))
+	}
+}
