@@ -15,7 +15,7 @@ Traced message by message. A Sybil that comes back under a new name is behind, a
 
 ## Fix
 
-The one thing that a new identity cannot have is age. While half of a node's peers have joined within a minute, one that has stayed twice as long as any of that half is [senior](../internal/peers/peerset/seniors.go).
+The one thing that a new identity cannot have is age. While half as many peers as a node has have joined within a minute, one that has stayed for a minute, or twice as long as the median peer, is [senior](../internal/peers/peerset/seniors.go).
 
 - Seniors divide a third of the stripes, as if they had earned them, and may pull as many chunks.
 - Their requests pass the rules for a full uplink, for a third of it.
@@ -25,6 +25,7 @@ The one thing that a new identity cannot have is age. While half of a node's pee
 Newcomers share the rest, so an honest one keeps advancing, and is senior itself in about half a minute.
 
 What failed: fetching after 1.5 s in place of 4, since the Sybils then fetch more too; granting only half of the uplink; and the rule for requests alone. None passed more than one seed in ten.
+Asking that half of the *present* peers be new missed the first case's limit by 18 ms on seed 3, since at times the Sybils were a minority.
 Remembering each group's bytes across identities was not built. Each Sybil's group took about a seventh of what the victim needs, so that would serve the victim last.
 
 **What cannot be cured.** Askers that stay, and ask for each block as an honest node does, cannot be told from one. Among *n* of them some get at most an *n*th of the uplink, whatever the rule, and the honest one may be among those.
@@ -34,11 +35,12 @@ If that is under 1.5 times the chain's rate, promise 5 asks only that the node k
 
 `TestBugSybilsDrainTheOnlyHonestPeersUplink` is a small form of the scenario, on seeds 1 to 8, since an unfixed victim is lucky in one seed of four. `TestAFriendThatFewSybilsDrainKeepsANodeAtTheTip` shows that the same peer is enough otherwise.
 All eight pass, as do twelve seeds that were not looked at before, with a worst lag of 2.5 s against a limit of 6 (simulated).
+The first case passes on seeds 1 to 3: every query was answered in the second half, and the worst lags there were 1.2, 2.5 and 1.8 s.
 
 `TestANodeKeepsAdvancingWhileLeechesThatStayFillItsOnlyPeersUplink` holds the case that cannot be cured. There the node got about 70% of the chain, on three seeds.
 Each rule is a defence that `lab/defences` takes out, and its own test then fails.
 
 ## Cost
 
-No format changes. While most of a node's peers are new, as after a herd has come, its old peers' answers can delay chunks by up to half of the uplink.
+No format changes. While many of a node's peers are new, as after a herd has come, its old peers' answers can delay chunks by up to half of the uplink.
 An attacker that stays, and brings a churning crowd, takes the seniors' share with fewer connections than before. For the attack scenarios see [B44](B44-besieged-friend.md#cost).

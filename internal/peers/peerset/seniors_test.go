@@ -38,6 +38,17 @@ func TestOnlyAPeerThatOutstaysAChurningCrowdIsSenior(t *testing.T) {
 	}
 }
 
+func TestAFewHostsThatChurnAmongManyPeersMakeThoseSenior(t *testing.T) {
+	r, _ := settled(t)
+	honest := r.crowd(40, 40, time.Millisecond)
+	r.besiege(honest)
+	r.run(2 * churnTime)
+	r.churn(churnTime, r.crowd(10, 10, time.Millisecond))
+	if !honest[0].peer.Senior {
+		t.Error("it is not")
+	}
+}
+
 func TestThePeerThatHasSuppliedMostIsNotDroppedAmongAChurningCrowd(t *testing.T) {
 	r, _ := settled(t)
 	friend, sybils := r.inSlot(wire.ForRandom)[RandomSlots-1], r.crowd(60, 60, time.Millisecond)

@@ -84,8 +84,9 @@ type table struct {
 	unanswered func(*dial)
 
 	byID    map[wire.PeerID]*conn
-	opening []*conn // not joined yet, oldest first
-	peers   []*conn // joined, oldest first
+	opening []*conn     // not joined yet, oldest first
+	peers   []*conn     // joined, oldest first
+	joins   []time.Time // the latest, oldest first
 }
 
 func (t *table) add(now time.Time, p *machine.Peer, record reputation.Record) *conn {
@@ -103,6 +104,7 @@ func (t *table) join(now time.Time, c *conn) {
 	c.phase, c.since, c.announced = joined, now, true
 	c.Random, c.Stranger = c.holds(wire.ForRandom), false
 	t.counters.Joins++
+	t.joins = appendRecent(t.joins, now, rememberedJoins)
 	early := c.early
 	c.early = nil
 	t.part.Joined(c.Peer)
