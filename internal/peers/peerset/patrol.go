@@ -36,7 +36,7 @@ type patrol struct {
 
 	next   int
 	waited time.Duration // since the last visit, while the node was running
-	pace   float64       // stretches the present gap
+	pace   float64       // stretches the present gap; zero until it is drawn
 
 	weights [2]uint64 // of the head, at the last two marks
 	markAt  time.Time
@@ -45,13 +45,17 @@ type patrol struct {
 
 func (p *patrol) start() {
 	p.next, p.weights = p.bootstraps.next, [2]uint64{p.tip.weight, p.tip.weight}
-	p.rest()
 }
 
-// rest begins the wait for the next visit. Peers that knew when it ends could be on time only then.
-func (p *patrol) rest() {
-	// Defence: peers cannot tell when a node will visit its bootstraps.
-	p.waited, p.pace = 0, 0.5+p.env.Rand().Float64()
+// due reports that the wait for the next visit is over. Its length is drawn once half of the mean has passed.
+// Peers that knew it could be on time only then.
+func (p *patrol) due(now time.Time) bool {
+	passed := p.waited.Seconds() / p.gap(now).Seconds()
+	if p.pace == 0 && passed >= 0.5 {
+		// Defence: peers cannot tell when a node will visit its bootstraps.
+		p.pace = 0.5 + p.env.Rand().Float64()
+	}
+	return p.pace > 0 && passed >= p.pace
 }
 
 func (p *patrol) tick(now time.Time) {
@@ -62,10 +66,10 @@ func (p *patrol) tick(now time.Time) {
 	p.waited += tickEvery
 	list := p.bootstraps.list
 	// Defence: a node visits its bootstraps however fresh its tip looks.
-	if len(list) == 0 || p.waited.Seconds() < p.pace*p.gap(now).Seconds() {
+	if len(list) == 0 || !p.due(now) {
 		return
 	}
-	p.rest()
+	p.waited, p.pace = 0, 0
 	p.bootstraps.visit(now, list[p.next%len(list)], dial{purpose: wire.ForVisit, patrols: true})
 	p.next++
 }
