@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -327,4 +328,23 @@ func TestAStateThatIsDamagedOnATrunkCanBeFetchedAtTheFinalizedBlock(t *testing.T
 	n.certify(tip.at(35))
 	n.supply(from, tip, 20*time.Second)
 	n.wantState(tip)
+}
+
+// Only a few thousand headers below the head are kept in a crowd, which anyone can make of old ones.
+func TestARivalOfTheTrunkIsFollowedThoughTheTreeHasNoRoomForIt(t *testing.T) {
+	testmark.Long(t)
+	w := newWorld()
+	w.transactionBytes = 32
+	tip := w.grow(w.genesis, 4400)
+	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: 4300})
+	n.pour(tip.after(0))
+	rival := w.grow(tip.at(50), 4351)
+	for range 8 {
+		n.OfferHeaders(rival.Header)
+		for i := 0; i < 20_000 && n.serveSome(); i++ {
+			n.pass(0)
+		}
+		n.pass(time.Second)
+	}
+	n.wantHead(rival)
 }

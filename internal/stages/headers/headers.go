@@ -101,7 +101,7 @@ func (s *Stage) IsNew(h *chain.Header) bool {
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
 	crowd, room := s.window.Crowd(), s.window.Headers()
-	if len(headers) > 1 && crowd < crowdFactor*room {
+	if len(headers) > 1 && !s.Crowded() {
 		return true
 	}
 	if crowd < room && len(s.tree.Bottoms()) < maxFragments {
@@ -117,6 +117,9 @@ func (s *Stage) roomFor(headers []*chain.Header) bool {
 		return extends || nearTip || s.finality.Awaits(h.Ref())
 	})
 }
+
+// Crowded reports that headers are kept only if they extend a chain, link a certificate or are near the tip.
+func (s *Stage) Crowded() bool { return s.window.Crowd() >= crowdFactor*s.window.Headers() }
 
 // keep adds a new header to the tree and has it saved.
 func (s *Stage) keep(h *chain.Header, alone bool) {

@@ -101,7 +101,9 @@ func (k *Keeper) candidates() []*chain.Header {
 	}
 	if k.tree.Best() == at && !k.headers.MustLoad() {
 		// The window moves only with the head, and so never reaches a chain that wins beyond it.
-		if top, horizon := k.headers.Heaviest(), k.window.Horizon(); top.Height > horizon && k.tree.Has(horizon) {
+		// Nor can a crowded tree follow one far down.
+		top, horizon := k.headers.Heaviest(), k.window.Horizon()
+		if (top.Height > horizon && k.tree.Has(horizon)) || k.headers.Crowded() {
 			list = append(list, top)
 		}
 		list = append(list, k.saver.Durable().Tip)
