@@ -12,7 +12,7 @@ Since the fix of B61, a pause withdraws old requests, in case they were sized fo
 
 The answer that is arriving is left alone if it is one block, or of the least size that is ever asked for. The node of that seed now keeps about 80 KB/s.
 
-The seed still fails, with no broken promise: its node must fetch over 15 MB after a reorg at block 0, and is paused for two fifths of the time because its commits take over a second. See [B164](B164-slow-disk-thin-link.md).
+The seed still failed, since its node was paused for two fifths of the time. See [B164](B164-slow-disk-thin-link.md).
 
 ## Tests
 
@@ -24,4 +24,4 @@ One more block from each peer at work may arrive during a pause.
 
 ## Review
 
-Someone who did not write the fix read it, and took it out; its test then failed. No new attack was run, and no break was found. The seed was run again and still fails, which is open as [B164](B164-slow-disk-thin-link.md).
+Someone who did not write the fix read it, and took it out; its test then failed. No new attack was run, and no break was found. The seed was run again and still failed, which became [B164](B164-slow-disk-thin-link.md).

@@ -1,34 +1,57 @@
 # B61. On a slow disk 6 s of chunks were unsaved
 
-**Partly open.** If a peer slows down severalfold in the middle of a catch-up, and the disk is slow as well, a power cut can cost a little more than 2 s of its blocks, which are then fetched again. Nothing that was reported as saved is lost.
-A disk whose fsync takes well under half a second avoids it. Withdrawing requests was tried, and leaves the answers that have already come, each sized for the old rate.
+**Partly open.** An answer of one block that has begun to arrive is never withdrawn. So where a block is a large part of a second's download and the disk is slow, a power cut can cost 2 s of downloads and one more block from each peer at work.
+On 1 Mbit/s with blocks of 90 KB that was 2.2 s in all with fsyncs of 200 ms, and 4.4 s with 700 ms (simulated). They are fetched again, and nothing that was reported as saved is lost. A disk that syncs in a few milliseconds, or a wider link, avoids it.
 
 ## How it showed
 
 With fsyncs of 700 ms, a power cut would have cost a node that fetched the state 6.2 s of its download. The promise is 2 s.
+For blocks it was 3.8 s, and 2.4 s after a first fix, when a peer had just fallen from 100 to 20 Mbit/s.
 
 ## Cause
 
-A chunk counted as saved once the state had imported it, though the state made it durable later, in the background. And a pause stopped only new requests, while a peer that had once been faster had been asked for over ten seconds of chunks.
+A chunk counted as saved once the state had imported it, though the state made it durable later, in the background. And a pause stopped only new requests, while a peer that had once been faster had been asked for over ten seconds of work.
+The first fix withdrew requests for blocks by their age, which says nothing of how many bytes they bring.
 
 ## Fix
 
 The snapshot has its chunks saved 200 ms after the first has come (`snapshot/save.go`). If one is still unsaved after 500 ms, downloads pause, and the open requests for chunks are cancelled.
-For blocks, the second after which downloads pause now includes the wait for an earlier commit.
 
-A pause also withdraws requests for blocks that are older than a peer should need. An answer with blocks can be withdrawn halfway, so that is done only once another has come: otherwise short pauses would keep a slow peer from ever finishing one.
+Once blocks have waited 500 ms for the disk, the fetcher adds up the bytes that are unsaved and those that are asked for (`fetch/unsaved.go`). It withdraws the latest requests beyond 1.8 s' worth,
+at the pace of the last quarter second in which answers were awaited, and asks for no more until a commit has made room. Their peers are not blamed. After a second, which includes the wait for an earlier commit, downloads pause in any case.
+
+## What no rule can do
+
+- A commit cannot be hurried. If one takes over 2 s, what it holds is unsaved for that long. So the bound is on bytes, and such a disk only lowers the rate.
+- A block can be checked, and so saved, only whole. One that takes a link or a peer 4 s is 4 s of unsaved download, on any disk.
+- What a peer has already handed to the network arrives. When a peer fell from 100 to 8 Mbit/s, up to three answers of 1 MB were unsaved, which is 3.1 s at the new rate and a quarter second at the old.
+
+## What was tried for the rest
+
+The rest is not impossible: on a thin link, one peer at a time would keep nearer to the bound. Each way to it cost so much of the link that a node with 1.5 times the chain's rate would not have kept up, which is promise 5. Three seeds each, simulated:
+
+| Rule | Unsaved on 1 Mbit/s, fsyncs of 700 ms | Share of that link used | Share used of eight slow peers, fsyncs of 200 ms |
+|---|---|---|---|
+| The one in use | 3.7 to 4.4 s | 0.55 to 0.64 | 0.85 |
+| Also withdraw single blocks that are under half here | 3.0 to 3.7 s | 0.41 to 0.48 | 0.75 to 0.9 |
+| Also start no further peer while a second's worth is arriving on a full link | 1.5 to 3.0 s | 0.32 to 0.46 | 0.2 to 0.5 |
+
+The last takes slow peers for a thin link, as the transport does. Telling them apart is left to try. Withdrawing answers that had grown too long for their peer, on any disk, lost bytes and bounded nothing more.
 
 ## Tests
 
-`TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs.
-`TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved`.
+`TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
+`TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown` now measures 1.8 s. `TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk` measures 1.2 to 1.6 s, with fsyncs of up to 4 s.
+`TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend`, `TestPeersAreNotBlamedForWhatASlowDiskWithdraws`, `TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer`, `TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved`.
+
+`TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt` shows what is open, and is expected to fail.
 
 ## Cost
 
-On a disk that slow a snapshot takes several times as long. On any disk the state is saved up to five times a second during one, where it was twice. Neither was measured. `storage.State` has `SaveImport`.
+On a slow disk a snapshot takes several times as long. On any disk the state is saved up to five times a second during one, where it was twice. Neither was measured. `storage.State` has `SaveImport`.
+
+Counting bytes costs nothing while commits take under 500 ms. On 20 Mbit/s a node used 0.58 of its link where it had used 0.64 with fsyncs of 400 ms, and 0.35 for 0.40 with 700 ms (simulated, means of three seeds). What a withdrawn answer had sent is wasted.
 
 ## Review
 
-Someone who did not write the fix tried it on blocks, in the simulator, with a peer that fell from 100 Mbit/s. At 8 Mbit/s and fsyncs of 4 s, 9.6 s of downloads were unsaved, and now 3.4 s (`TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend`).
-At 20 Mbit/s and 700 ms it was 3.8 s, and is 2.4 s (`TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown`, which is marked to fail). `TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer` fails if every old request is withdrawn.
-What a withdrawn answer had sent is wasted. The changes to the first case's test follow an API, and its limit is the same.
+Someone who did not write the first fix tried it on blocks, and found the case of the peer that slows down.

@@ -173,7 +173,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B161](B161-blocked-dials.md) | Dials to a bootstrap's id at dead addresses kept the node from dialling the real one | fixed |
 | [B162](B162-seconds-late.md) | Liars could keep a node, or the whole network, up to 15 s behind for good | fixed |
 | [B163](B163-wasted-answers.md) | Pauses for a slow disk threw away a third of a thin link | fixed |
-| [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | **open** |
+| [B164](B164-slow-disk-thin-link.md) | A slow disk kept a node on a thin link from catching up in time | fixed |
 | [B165](B165-stale-votes.md) | One liar that keeps connecting could hide a thin uplink long after it had stopped | fixed |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | fixed |
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **open** |

@@ -13,7 +13,6 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
-| [B164](B164-slow-disk-thin-link.md) | A slow disk keeps a node on a thin link from catching up in time | open | 5 |
 
 ## Not yet settled
 
@@ -177,8 +176,6 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, in one placement. The other attacks have been run on 1,000 at most.
 
 ## The download
-
-Streamed swarm seed 33000488 ends with a node on 1 Mbit/s that is still catching up, at two thirds of its link, since its slow disk keeps pausing the download ([B164](B164-slow-disk-thin-link.md)).
 
 See [congestion-collapse.md](congestion-collapse.md).
 

@@ -2,6 +2,7 @@ package stages
 
 import (
 	"iter"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -108,6 +109,9 @@ func (s *Stages) Needs(h *chain.Header) (body, diff bool) {
 // Busy reports that saving has fallen behind, so that no more should be asked
 // for. What is offered is still taken.
 func (s *Stages) Busy() bool { return s.saver.Busy() || s.snapshot.Busy() }
+
+// Unsaved is the bytes of blocks that a power cut would lose, and how long they wait for the disk.
+func (s *Stages) Unsaved() (bytes int, wait time.Duration) { return s.saver.Unsaved() }
 
 // What it is given. The caller has checked every signature.
 

@@ -9,7 +9,7 @@ import (
 
 // The newcomer has 1 Mbit/s and an fsync of 200 ms, and must follow a reorg at block 0.
 func TestBugASlowDiskKeepsANodeOnAThinLinkFromCatchingUpInTime(t *testing.T) {
-	testmark.KnownBug(t, "B164")
+	testmark.Long(t)
 	if _, err := RunStreamed(t.Context(), 33000488, sim.Options{}); err != nil {
 		t.Errorf("tessel-lab swarm --stream --seed 33000488 --seeds 1: %v", err)
 	}

@@ -25,8 +25,8 @@ const (
 	// lingerTime is how long a lone header or certificate waits to share the
 	// fsync of a payload. Saved at once, it would often make that payload wait.
 	lingerTime = 750 * time.Millisecond
-	// maxUnsavedAge is when a slow disk pauses downloads. With the answers that are
-	// then on their way, it keeps unsaved work within two seconds' worth.
+	// maxUnsavedAge is when a slow disk pauses downloads, however little is unsaved.
+	// The fetcher bounds the answers that are then on their way; see Unsaved.
 	maxUnsavedAge = time.Second
 	// inFlightBytes is more than can have been asked for when downloads pause.
 	// Only what arrives beyond that is dropped.
@@ -275,9 +275,23 @@ func (s *Saver) bytesInMemory() int {
 	return bytes
 }
 
+// Unsaved is the bytes that a power cut would lose, and how long the oldest have waited for the disk.
+func (s *Saver) Unsaved() (bytes int, wait time.Duration) {
+	if !s.Committing() {
+		return s.next.bytes, 0
+	}
+	return s.next.bytes + s.committing.bytes, s.loop.Now().Sub(s.committing.hurriedAt)
+}
+
 // Busy reports that saving has fallen behind, so that no more should be asked for.
 func (s *Saver) Busy() bool {
-	return s.StalledFor(maxUnsavedAge) || s.bytesInMemory() >= s.memoryBytes
+	// A block's worth of the commit is not counted. Otherwise a budget of about a
+	// block would have the download and the disk take turns.
+	spared := 0
+	if s.Committing() {
+		spared = min(s.committing.bytes, chain.MaxPayloadBytes)
+	}
+	return s.StalledFor(maxUnsavedAge) || s.bytesInMemory()-spared >= s.memoryBytes
 }
 
 // StalledFor reports whether the commit that is under way has been awaited for longer than d.

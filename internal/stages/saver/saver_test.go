@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -76,6 +77,19 @@ func TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved(t *testing.T) 
 	p.Pass(0)
 	if saved := p.Saver.Diffs().Height; saved != 1 || !p.Saver.Busy() {
 		t.Fatalf("block %d is saved, and busy is %v", saved, p.Saver.Busy())
+	}
+}
+
+func TestOneBlockInACommitDoesNotPauseDownloadsHoweverLittleTheMemory(t *testing.T) {
+	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2)
+	p.Stuck[machine.Save] = true
+	s := saver.New(p.Loop, p.Store, p.Tree, blockstore.Progress{}, 1)
+	s.Put(nil, blockstore.Put{Header: blocks[0].Header, Parts: blockstore.Header})
+	s.Commit(blockstore.Progress{}, func() {})
+	before := s.Busy()
+	s.Put(nil, blockstore.Put{Header: blocks[1].Header, Parts: blockstore.Header})
+	if before || !s.Busy() {
+		t.Fatalf("busy with a commit: %v; with more that waits for it: %v", before, s.Busy())
 	}
 }
 

@@ -38,11 +38,78 @@ func TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend(t *testing.T) {
 
 // Answers that were sized for a peer's old rate are each a second or more at its new one.
 func TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *testing.T) {
-	testmark.KnownBug(t, "B61")
 	const bytesPerSecond = 2.5e6
 	if mostUnsaved(t, bytesPerSecond, 350) > 2*bytesPerSecond {
 		t.Fail()
 	}
+}
+
+// catchUp has a node with a slow disk download from four fast peers, through its own link. It returns the share of that link
+// that brought blocks, and the most that was unsaved, in seconds of the link. The disk's fsync takes 2 ms times slowDisk.
+func catchUp(t *testing.T, seed uint64, bytesPerSecond float64, blockBytes, slowDisk, memory int) (used, unsaved float64) {
+	const start, step = 5 * time.Second, 50 * time.Millisecond
+	measured := min(100*time.Second, time.Duration(50e6/bytesPerSecond)*time.Second)
+	w := newSeededWorld(t, 5, seed)
+	head := tip(w.grow(nil, int(bytesPerSecond*(start+measured).Seconds())/blockBytes, blockBytes))
+	n := w.holder(nil)
+	n.slowDisk, n.memory = slowDisk, memory
+	n.boot()
+	n.host.SetLink(scenario.Link{Down: scenario.Rate(8 * bytesPerSecond), Up: scenario.Rate(8 * bytesPerSecond)})
+	for range 4 {
+		n.dial(w.holder(head))
+	}
+	w.run(start)
+	before := n.fetcher.Status().Counters.BytesKept
+	for range measured / step {
+		w.run(step)
+		bytes, _ := n.stages.Unsaved()
+		unsaved = max(unsaved, float64(bytes)/bytesPerSecond)
+	}
+	used = float64(n.fetcher.Status().Counters.BytesKept-before) / bytesPerSecond / measured.Seconds()
+	t.Logf("seed %d, fsyncs of %d ms: it used %.2f of its link, and %.1f s were unsaved", seed, 2*slowDisk, used, unsaved)
+	return used, unsaved
+}
+
+func TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk(t *testing.T) {
+	for _, slowDisk := range []int{100, 350, 2000} {
+		for seed := range uint64(3) {
+			if _, unsaved := catchUp(t, seed+11, 2.5e6, 100*kb, slowDisk, 0); unsaved > 2 {
+				t.Fail()
+			}
+		}
+	}
+}
+
+// Each of four peers is sending one block, which is over a third of what may be unsaved.
+func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *testing.T) {
+	testmark.KnownBug(t, "B61")
+	if _, unsaved := catchUp(t, 1, 125e3, 90*kb, 350, 0); unsaved > 2 {
+		t.Fail()
+	}
+}
+
+func TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock(t *testing.T) {
+	for _, memory := range []int{0, 64 * kb} {
+		for seed := range uint64(4) {
+			if used, _ := catchUp(t, seed+11, 125e3, 90*kb, 100, memory); used < 0.87 {
+				t.Fail()
+			}
+		}
+	}
+}
+
+// Withdrawn requests would otherwise send their peers to rest, and slow peers would no longer add up.
+func TestPeersAreNotBlamedForWhatASlowDiskWithdraws(t *testing.T) {
+	w := newWorld(t, 9)
+	head := tip(w.grow(nil, 400, 150*kb))
+	n := w.holder(nil)
+	n.slowDisk = 100
+	for range 8 {
+		peer := w.holder(head)
+		peer.host.SetLink(scenario.Link{Down: 100e6, Up: 1e6})
+		n.dial(peer)
+	}
+	t.Log(w.reach(head, 78*time.Second, n)) // their uplinks alone need 60 s
 }
 
 // savingHeaders is a local chain whose slow disk falls behind with the header of each new block.

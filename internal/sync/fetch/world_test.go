@@ -31,12 +31,14 @@ type world struct {
 	salt  byte
 }
 
-func newWorld(t testing.TB, nodes int) *world {
+func newWorld(t testing.TB, nodes int) *world { return newSeededWorld(t, nodes, 1) }
+
+func newSeededWorld(t testing.TB, nodes int, seed uint64) *world {
 	s, err := scenario.Parse(fmt.Appendf(nil, "warmup: 2s\nnodes: [{count: %d, region: eu, links: [{down: 100Mbit}]}]", nodes))
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &world{t: t, net: simnet.New(s.Plan(1), simnet.Options{Workers: 1}), keys: refchain.NewNetwork(1)}
+	w := &world{t: t, net: simnet.New(s.Plan(seed), simnet.Options{Workers: 1}), keys: refchain.NewNetwork(1)}
 	w.chain = model.NewChain(w.keys.Genesis)
 	return w
 }
@@ -110,6 +112,7 @@ type node struct {
 	copies     float64                               // of a block that following takes
 	peerUplink float64                               // that every peer claims
 	slowDisk   int                                   // each fsync takes so many times as long
+	memory     int                                   // for unsaved blocks, from the next boot; zero is the default
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
@@ -141,11 +144,11 @@ func (n *node) boot() {
 		var err error
 		log, genesis, archive := slog.New(slog.DiscardHandler), n.w.keys.Genesis, n.start.History == 0
 		n.Env = env
-		n.stages, err = stages.New(diskEnv{env, n}, n.store, n.state, log, stages.Config{Genesis: genesis, History: n.start.History, AllowStaleStart: true})
+		n.stages, err = stages.New(diskEnv{env, n}, n.store, n.state, log, stages.Config{Genesis: genesis, History: n.start.History, AllowStaleStart: true, MemoryBytes: n.memory})
 		if err != nil {
 			panic(err)
 		}
-		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n})
+		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n, MemoryBytes: n.memory})
 		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, Invited: n.fetcher.Invited})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n

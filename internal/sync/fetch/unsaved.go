@@ -1,0 +1,85 @@
+package fetch
+
+import (
+	"math"
+	"time"
+)
+
+// A power cut may cost two seconds' worth of downloads, and a commit may take any time. So once
+// blocks have waited for the disk, the fetcher counts bytes: those that are unsaved and those that
+// are asked for, at the pace at which answers are really arriving. It withdraws what is beyond that.
+const (
+	// slowSave is the wait from which it counts. A disk that is quicker never holds up a download.
+	slowSave = 500 * time.Millisecond
+	// unsavedWorth is short of two seconds by what the pace may be out by.
+	unsavedWorth = 1800 * time.Millisecond
+	// dueWithin is how soon an answer that cannot be withdrawn must be expected, to count.
+	dueWithin = 4 * time.Second
+	// paceMemory is short, so that a fall is known before two seconds' worth has come.
+	paceMemory = 250 * time.Millisecond
+)
+
+// pace is the rate at which answers arrive while any are awaited. Unlike a meter, it does not sink in a pause.
+type pace struct {
+	bytes, seconds float64   // both decay
+	arrived        int       // since the last sample
+	since          time.Time // when that was, or when the first byte could come after a pause
+}
+
+// sample takes in what has arrived.
+func (p *pace) sample(now time.Time) {
+	took := now.Sub(p.since).Seconds()
+	if p.arrived == 0 || took <= 0 {
+		return
+	}
+	keep := math.Exp(-took / paceMemory.Seconds())
+	p.bytes, p.seconds = p.bytes*keep+float64(p.arrived), p.seconds*keep+took
+	p.arrived, p.since = 0, now
+}
+
+// worth is the bytes that arrive in some time.
+func (p *pace) worth(d time.Duration) int {
+	rate := float64(thinnestLink)
+	if p.seconds > 0 {
+		rate = max(rate, p.bytes/p.seconds)
+	}
+	return int(rate * d.Seconds())
+}
+
+// boundUnsaved withdraws the latest requests for blocks, if their answers would leave too much
+// unsaved. Downloads then pause until a commit has made room.
+func (f *Fetcher) boundUnsaved(now time.Time) {
+	unsaved, wait := f.chain.Unsaved()
+	if wait < slowSave || unsaved < f.pausedAt {
+		f.pausedAt = 0
+	}
+	if wait < slowSave {
+		return
+	}
+	room := f.pace.worth(unsavedWorth) - unsaved
+	for _, r := range f.requests {
+		if r.bringsBlocks() && r.mustFinish() && r.supplier.remaining(r, now) < dueWithin {
+			room -= r.bytes
+		}
+	}
+	for _, r := range f.requests {
+		switch {
+		case !r.bringsBlocks() || r.mustFinish():
+		case r.bytes <= room:
+			room -= r.bytes
+		default:
+			r.excused = r != r.supplier.requests[0] || r.flows(now)
+			f.cancel(r)
+			f.pausedAt = unsaved
+		}
+	}
+}
+
+func (r *request) bringsBlocks() bool { return len(r.needs) > 0 && !r.cancelled }
+
+// mustFinish reports that r is not to be withdrawn. What has come of an answer is lost with it, so
+// the least that a peer can be asked for might otherwise never end. A lean node asks for no more than it needs now.
+func (r *request) mustFinish() bool {
+	least := len(r.needs) == 1 || r.bytes <= minRequestBytes
+	return r.lean != nil || (least && r == r.supplier.requests[0])
+}
