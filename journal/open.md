@@ -11,15 +11,16 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B40](B40-runs-of-large-blocks.md) | After a run of large blocks, a thin network never reached the tip again | partly open | 5 |
 | [B41](B41-no-udp.md) | A node without UDP on a thin uplink fell behind for good | partly open | 5 |
 | [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | open | 5 |
+| [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 
 ## Not yet settled
 
-- Never explained: stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured;
-  and nodes left stuck when 90% Sybils attack a restarting publisher.
+- Never explained: stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, [B31](B31-page-rebuild.md) on a real archive, and the siege on a state that fills its share of memory.
-- The pages of B160 to B162 name ways, found by reading and not tried, in which liars may still keep a node some seconds behind.
+- [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
+- History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
 
 The rest of this page lists limits and missed goals. Its figures are from before the fixes of B01 and the rest, unless it names a bug.
 
