@@ -27,3 +27,8 @@ Both fail without the fix. `TestACopiedCheckpointExcusesABaseOnlyIfTheNodeMayHav
 ## Cost
 
 Such a node refuses queries until a peer has sent it the headers down to block 0. If its state is older than any peer's blocks, it needs `--checkpoint` again.
+
+## Review
+
+Someone who did not write the fix read it, and cut the power at every fsync of a skip, then started without the checkpoint (`TestASkipThatIsCutShortAnywhereEndsWellWithoutItsCheckpoint`).
+No disk was taken for damaged, and each node reached the tip and reported the base that its state has. The audit's excuse is strictly narrower than it was.

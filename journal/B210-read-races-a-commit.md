@@ -20,3 +20,7 @@ The three tests of `read_race_test.go` fail without the fix. It was not seen on 
 ## Cost
 
 None that is known.
+
+## Review
+
+Someone who did not write the fix read it for real losses that it would now pass over, among final, pruned and unfinal blocks, and found none. They wrote no new test.

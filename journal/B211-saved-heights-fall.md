@@ -24,3 +24,7 @@ Reading on until the part ends would put no bound on memory.
 ## Cost
 
 If bodies are over 49,152 blocks ahead of both the diffs and the head, or the other way round, the status understates them.
+
+## Review
+
+Someone who did not write the fix read it beside the paging of headers that are not final (B110), and added 40 seeds to its test in which only 12 of those stay in memory. No height fell in those, nor in 60 more.

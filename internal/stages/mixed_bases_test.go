@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // directory is a stopped node's disk.
@@ -108,5 +109,41 @@ func TestTheBaseIsNeverThatOfAnotherDirectorysBlocks(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestASkipThatIsCutShortAnywhereEndsWellWithoutItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	tip := w.grow(w.genesis, 60, everyTwoSeconds)
+	from := source(t, w, tip)
+	n := start(t, w, stages.Config{})
+	n.announce(tip.at(15))
+	n.certify(tip.at(10))
+	n.stop()
+	n.config.Checkpoint, n.firstBlock = tip.at(40).ref(), 40
+	cuts := n.cutsAtEverySync()
+	n.mustBoot()
+	n.certify(tip.at(45))
+	n.sync(from, tip.at(50), 80*time.Second)
+	n.wantHead(tip.at(50))
+	bases := map[bool]bool{}
+	for _, disk := range *cuts {
+		n := newNode(t, w, disk, stages.Config{})
+		n.mustBoot()
+		if doubt := n.store.Progress().Doubt; doubt.Has(^blockstore.TailLost) || n.Status().Counters.Damaged > 0 {
+			t.Fatalf("a sound disk is taken for a damaged one:\n%s", &n.log)
+		}
+		n.certify(tip.at(55))
+		n.sync(from, tip, 80*time.Second)
+		n.wantState(tip)
+		n.wantMode(stages.Live)
+		if base := n.Status().Base.Height; base != n.state.Base().Height {
+			t.Fatalf("it reports the base %d, and the state's is %s", base, n.state.Base())
+		}
+		bases[n.state.Base().Height > 0] = true
+	}
+	if len(bases) != 2 {
+		t.Fatal("the cuts were all on one side of the skip")
 	}
 }

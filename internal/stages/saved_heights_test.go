@@ -15,10 +15,14 @@ func TestNoSavedHeightFallsInARestartOnAChainWithoutForks(t *testing.T) {
 	t.Parallel()
 	w := newWorld()
 	tip := w.grow(w.genesis, 200)
-	for seed := range uint64(100) {
+	for seed := range uint64(140) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := seeded(seed)
-			n := start(t, w, stages.Config{WindowHeaders: 12 + rng.IntN(40)})
+			config := stages.Config{WindowHeaders: 12 + rng.IntN(40)}
+			if seed >= 100 { // so that headers which are not final leave memory too
+				config.UnfinalHeaders = 12
+			}
+			n := start(t, w, config)
 			for range 30 {
 				switch rng.IntN(6) {
 				case 0:
