@@ -20,15 +20,15 @@ The applier leaves a ruled-out branch only once the finality that rules it out i
 ### An older tail
 
 The tip is itself on disk, and can be put back from an older copy. So after *any* loss that it has found, in the blocks, the tail or the state, a node asks every other witness.
-That it has found one is saved until it next answers. A head signed since its start ends each of these waits, and so does `tessel db unwind`.
+That it has found one is saved until it next answers. A head signed since its start ends each of these waits, if it beats every older header that is known. So does `tessel db unwind`.
 
 - **The disk.** The former head is unknown, and only a new block will do, if the tail is missing, or is older than the log by more than the one commit that a crash explains, and something else is damaged too.
-  So it is if the state is even one block beyond the tip, on whatever branch. A state at a lower block whose header is lost may be on a heavier branch, so the node waits for that header.
+  So it is if the index lists a later commit, or if either checkpoint of the state, sound or not, is even one block beyond the tip, on whatever branch. A state at a lower block whose header is lost may be on a heavier branch, so the node waits for that header.
 - **Signed data.** The head must be as good as every header that the node knows of and that is not ruled out, and as high as every certificate.
 - **Peers.** A node that has any address to dial waits until a peer has spoken, and for 20 s more.
 
 A liar who comes first and serves just up to the old tip gains nothing, unless no honest peer is heard for those 20 s. One who shows a header and withholds the block needs a header that the sequencer
-signed and no honest peer can supply or rule out. It then keeps a damaged node refusing while the chain stands still, and never gets a wrong answer.
+signed and no honest peer can supply or rule out. It then keeps a damaged node refusing until the chain outweighs that header or finality rules it out, and never gets a wrong answer.
 
 One node stops at block 8 and loses its newest log. Another goes on to 10, loses that log, and is given its tail from block 8. If no peer mentions block 9, the two have the same bytes on disk and get the same messages.
 The first must answer at 8, so the second does: it is simply an old disk. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` shows that, and that one header more tells them apart.
@@ -55,7 +55,7 @@ The audit now holds a node to its former head in every life from a report of dam
 Five audits with `--damage` passed, seeds 21001 to 21005, the last with `--power-cuts`. So did the outside check's `stale-start`, which showed the bug, `deleted-log`, `conflict`, `lost-blocks` and `restore`,
 and the storm of seed 7006, though a seed does not fix a storm's timing. `offline` failed once, as `saved.headers` fell by one; by its log those were imported headers of a branch that had lost.
 
-Two tests were changed, and someone else should check that:
+Two tests were changed, and the review below has checked that:
 
 - `TestBugAnOlderTailThatNothingContradictsGivesTooLowAFloor` wanted a refusal for ever from a node that has the disk and the messages of an old disk at the tip.
   `TestAfterALossAHeaderThatAPeerHasShownRaisesTheFloor` and `TestAfterALossALiarWhoComesFirstDoesNotDecideTheFloor` replace it, on the same disk.
@@ -68,3 +68,36 @@ The format of `blocks/` is 5. Every commit that completes a block carries the pr
 A node that has lost blocks refuses until it has them again, which for one that was catching up means all that it had downloaded without a gap.
 On a stopped chain, a stale start after any loss refuses for 20 s more, and for as long as it reaches none of the peers that it knows. A crash that leaves the state ahead of the blocks,
 together with any damage, now makes it wait for a new block.
+
+## Review
+
+Someone who did not write the fix tested the claim that what is left cannot be told from an old disk. It was not true. They started 4,500 directories in the stages' harness, each mixed file by file
+from two moments of one node's life, with some files deleted, and listed the files that were newer than the block at which the node then answered. They also read the rule. In each of these cases
+a node answered below its former head although something showed the way. All are fixed, and their tests, in `overlooked_witness_test.go`, failed before:
+
+- **A fetched state** had no floor at all until the next block. That needed only one fault, and is [B245](B245-no-floor-after-a-snapshot.md).
+- **A clock that is behind**, as after a power cut, made every old block seem to be signed since the start, which ended all the waits, with the flag or without. The start is now also dated by the headers (`liveness/clock.go`).
+- **A damaged state** was emptied, or its checkpoint written over a newer spare, with no look at the block that it named. And once it was mended, by a tool or a start that was cut short, nobody knew of the damage (`storage/finding.go`).
+- **A page of the index** listed commits that the log and the tail both lacked (`compareIndex`).
+- **A state at block 8 or below**, with no store beside it, passed for a crash.
+- **A new head** ended the wait even if it was lighter than a known header from before the start.
+- **A rival of a chain that had left memory** did not count as a known header.
+
+A node also waited needlessly for the header of its state's block, when that was the tip itself. Damage that only a replay finds now has a test. The height of a certificate still has none.
+
+In the same 4,500 directories, the only newer files beside a loss that are now passed over are the state's `.tree` and `.undo` files, beyond its checkpoint. Those records name no block, and any crash leaves such,
+also for blocks that were never saved. So they give no floor. By reading, these are left too:
+
+- A clock that is behind by more than the node was down, and by less than `--max-head-age`, can pass a lost block off as a new one. A node with a right clock gets the same from a sequencer whose clock is that much ahead.
+  This matters only if the tail is lost or older too.
+- A power cut in the start that mends `blocks/FORMAT`, or replaces a newer spare, can leave what is then exactly an old disk.
+
+**The replaced tests.** The old test of the older tail was wrong: it wanted a refusal from a node with the bytes and messages of an old disk that has regained its head, and the contract has that one answer.
+Its replacements use the same disk, and fail on any answer below the tip once a header or an honest peer can tell the two apart. The new expectation of `Doubt` is right, as the manifest was lost, and the comparison is still exact.
+Both changes to the audit only narrow an excuse.
+
+One test was changed in turn, and someone else should check that. In `TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled` any new block used to settle a heavier header from before the start.
+That header may have been the former head, so the block must now outweigh it.
+
+**Cost.** The 10 s limit on a withheld chain is for promise 3's own refusal, and does not hold for a node that has lost data. A signed header from before its start whose block nobody supplies keeps it refusing
+until that is outweighed or ruled out. If it has lost the record of its head as well, it refuses for as long as its clock is behind by more than `--max-head-age`, and says so. Each start reads one page of the index more.

@@ -218,6 +218,9 @@ func (n *node) checkAnswers() {
 			n.diffs = min(status.Saved.Diffs, final[0].Last)
 		}
 	}
+	if tip := n.store.Progress().Tip; status.Mode == stages.Live && status.Head.Height > 0 && (tip == nil || status.Head.Beats(tip)) {
+		n.t.Fatalf("it is live at %s, and the saved tip is lower", status.Head.Ref())
+	}
 	head := n.world.blocks[status.Head.Ref()]
 	if head.at(status.Finalized.Height).ref() != status.Finalized.Ref() {
 		n.t.Fatalf("head %s does not follow finalized %s", head.ref(), status.Finalized.Ref())

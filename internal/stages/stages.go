@@ -95,6 +95,9 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	genesis := config.Genesis.Block()
 	terms := recovery.Terms{Genesis: config.Genesis, Rule: config.Rule, Checkpoint: config.Checkpoint,
 		RuleName: cmp.Or(config.RuleName, fmt.Sprintf("%T", config.Rule))}
+	if err := recovery.SaveFinding(store, st); err != nil {
+		return nil, err
+	}
 	if err := terms.Recheck(store, st, log); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,9 @@ func (s *Stages) publish() {
 		Start:    s.history.Start(),
 		Kept:     s.history.Kept(),
 	}
-	p.Mode, p.Reason = s.liveness.Decide(liveness.Activity{
+	heaviest := s.headers.Heaviest()
+	activity := liveness.Activity{
+		Heaviest:           s.trunk.Heaviest(heaviest),
 		Snapshot:           s.snapshot.Describe(),
 		Remains:            s.recovery.DescribeRemains(),
 		AwaitedCertificate: s.recovery.AwaitedCertificate(),
@@ -26,10 +28,12 @@ func (s *Stages) publish() {
 		Refetching:         s.head.Height()+1 < s.history.Kept().From,
 		TrunkRuledOut:      s.trunk.RuledOut(),
 		Trunk:              s.trunk.Refusal(),
+		TipUnsaved:         s.liveness.HeadOutrunsTip(),
 		Spilling:           s.applier.Spilling(),
 		DiskAdvice:         s.window.DiskAdvice(),
-	})
-	p.HeldByLoss = s.liveness.HeldByLoss()
+	}
+	p.Mode, p.Reason = s.liveness.Decide(activity)
+	p.HeldByLoss = s.liveness.HeldByLoss(activity)
 	p.Failed = s.loop.Err() != nil
 	p.Counters = s.counters()
 	p.Gaps = s.repairer.Gaps()
@@ -42,8 +46,7 @@ func (s *Stages) publish() {
 		p.Base = s.genesis.Ref()
 	}
 	p.Head = p.Recent[len(p.Recent)-1]
-	heaviest := s.headers.Heaviest()
-	p.Heaviest, p.TopFinal = s.liveness.BestKnown(s.trunk.Heaviest(heaviest)), s.finality.Top()
+	p.Heaviest, p.TopFinal = s.liveness.BestKnown(activity.Heaviest), s.finality.Top()
 	p.Target = heaviest.Ref()
 	if p.TopFinal.Height > p.Target.Height {
 		p.Target = p.TopFinal

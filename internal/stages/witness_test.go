@@ -140,7 +140,9 @@ func TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled(t *
 			n.announce(bait)
 		},
 		"finality excludes it": func(n *node, tip, _ *block) { n.certify(tip) },
-		"the chain goes on":    func(n *node, tip, _ *block) { n.announce(n.world.grow(tip, 1, signedAt(time.Hour))) },
+		"the chain outweighs it": func(n *node, tip, _ *block) {
+			n.announce(n.world.grow(tip, 1, signedAt(time.Minute), heavier(100)))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, tip := withOlderTail(t)

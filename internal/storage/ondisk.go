@@ -17,7 +17,8 @@ type OnDisk struct {
 	store   atomic.Pointer[state.Store] // replaced by Reset
 	damage  error                       // for which OpenState emptied the state
 	mended  error                       // see MendedAtOpen
-	remains *state.Remains              // nil unless those in a remainsDir are open
+	finding Finding
+	remains *state.Remains // nil unless those in a remainsDir are open
 	// remainsBytes is the size of the state that they were, once they have been opened.
 	remainsBytes int64
 	// snapshotDamaged says that the next reset is for damage, and not because a snapshot is unwanted.
@@ -36,8 +37,11 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	if err := d.resumePromotion(); err != nil {
 		return d, err
 	}
-	var err error
-	if d.mended, err = d.mendCheckpoint(o.Dir); err != nil {
+	err := d.readFinding()
+	if err != nil {
+		return d, err
+	}
+	if d.mended, err = d.mendAfter(d.saveFinding, o.Dir); err != nil {
 		return d, err
 	}
 	err = d.open()
@@ -46,6 +50,9 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
 	d.damage, d.snapshotDamaged = err, true
+	if err := d.saveFinding(); err != nil {
+		return d, err
+	}
 	return d, d.reset()
 }
 
@@ -57,7 +64,11 @@ func (d *OnDisk) report(damage string, err error) {
 
 // mendCheckpoint is state.MendCheckpoint, and reports the damage.
 func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {
-	damage, err = state.MendCheckpoint(d.options.FS, dir)
+	return d.mendAfter(func() error { return nil }, dir)
+}
+
+func (d *OnDisk) mendAfter(found func() error, dir string) (damage, err error) {
+	damage, err = state.MendCheckpoint(d.options.FS, dir, found)
 	if damage != nil {
 		d.report("a file of the state on disk was damaged, and has been written again from its copy; check the disk", damage)
 	}
@@ -80,9 +91,6 @@ func (d *OnDisk) DamageAtOpen() error { return d.damage }
 
 // MendedAtOpen is the damage that OpenState has mended without any loss, or nil.
 func (d *OnDisk) MendedAtOpen() error { return d.mended }
-
-// DamagedAtOpen implements State.
-func (d *OnDisk) DamagedAtOpen() bool { return d.damage != nil || d.mended != nil }
 
 // Store is the store in use, until the next Reset or snapshot.
 func (d *OnDisk) Store() *state.Store { return d.store.Load() }

@@ -44,6 +44,8 @@ type Store interface {
 	TakeLost() blockstore.Spans
 	// FoundDamage reports, without waiting, whether there has been any since the store was opened.
 	FoundDamage() bool
+	// IsNew reports whether there was no store before this one was opened.
+	IsNew() bool
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
 	// Compact does upkeep, and may drop the payloads that keep does not name.
@@ -74,8 +76,10 @@ type State interface {
 	Plan(goal uint64) state.Plan
 	ApplySpilled(ctx context.Context, blocks state.Blocks, last uint64, progress func(share float64)) error
 	Resuming() bool
-	// DamagedAtOpen reports whether the state was found damaged when it was opened, even if that was mended.
-	DamagedAtOpen() bool
+	// Finding says whether the state was found damaged, even if that was mended. Every later
+	// start finds the same, until ForgetFinding is called.
+	Finding() Finding
+	ForgetFinding() error
 	// Reset empties a state that has failed with state.ErrCorrupt, and sets its
 	// files aside.
 	Reset() error

@@ -48,8 +48,11 @@ func (s *State) Flush() error {
 	return nil
 }
 
-// DamagedAtOpen is false, as this state is never damaged.
-func (s *State) DamagedAtOpen() bool { return false }
+// Finding is empty, as this state is never damaged.
+func (s *State) Finding() storage.Finding { return storage.Finding{} }
+
+// ForgetFinding has nothing to do.
+func (s *State) ForgetFinding() error { return nil }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }

@@ -144,6 +144,9 @@ func (s *Store) Headless(_, _ uint64) (blockstore.Headless, error) { return nil,
 // TakeLost returns none, as this store is never damaged.
 func (s *Store) TakeLost() blockstore.Spans { return nil }
 
+// IsNew is false, as this store is never lost.
+func (s *Store) IsNew() bool { return false }
+
 // FoundDamage is false, likewise.
 func (s *Store) FoundDamage() bool { return false }
 

@@ -201,6 +201,9 @@ func (d *Data) lowerFloor(p *blockstore.Progress, height, final uint64) error {
 	if p.Tip != nil && p.Tip.Height > height {
 		p.Tip, _ = d.finalHeader(final) // if that is lost, the node will fetch it
 	}
+	if err := d.state.ForgetFinding(); err != nil {
+		return err
+	}
 	saved := *p
 	return d.store.Commit(&blockstore.Batch{Progress: &saved})
 }

@@ -22,8 +22,9 @@ const hearingTime = 20 * time.Second
 // Where one file is damaged, that record may be an older copy, so after any loss it is only the
 // least that the node must regain. Unless its head was signed since the start, it also waits for
 // every other witness: the block at which its state was found, and whatever signed header or
-// certificate its peers show. A liar can prolong that wait only with a signed block that nobody
-// supplies, and only while the chain stands still.
+// certificate its peers show. Even a head that is so new must beat every known header that is not.
+// A liar can prolong these waits only with a signed block that nobody supplies, and only until
+// the chain outweighs that or finality rules it out.
 type floor struct {
 	atStart *chain.Header // the Tip then; may be nil
 	tip     *chain.Header // see blockstore.Progress
@@ -36,7 +37,7 @@ type floor struct {
 }
 
 func newFloor(p blockstore.Progress) floor {
-	return floor{atStart: p.Tip, tip: p.Tip, state: p.LostState,
+	return floor{atStart: p.Tip, tip: p.Tip,
 		damaged: p.Doubt.Has(blockstore.Damaged | blockstore.TipLost), unknown: p.Doubt.Has(blockstore.TipLost)}
 }
 
@@ -54,6 +55,21 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	}
 	if f.unknown {
 		p.Doubt |= blockstore.TipLost
+	}
+}
+
+// HeadOutrunsTip reports whether the head is better than the Tip on disk. Blocks that were saved before
+// there was a state, or before their headers were in memory, become the head with no commit of their own.
+func (m *Monitor) HeadOutrunsTip() bool {
+	head, tip := m.head.Node().Header, m.saver.Durable().Tip
+	recordable := m.head.HasState() && head.Height > 0 && !head.Beats(m.tree.BestReady().Header)
+	return recordable && (tip == nil || head.Beats(tip))
+}
+
+// KeepTip has the Tip saved if no other commit will.
+func (m *Monitor) KeepTip() {
+	if m.HeadOutrunsTip() && !m.saver.Committing() {
+		m.saveFloor()
 	}
 }
 
@@ -76,12 +92,13 @@ func (m *Monitor) saveFloor() {
 	m.saver.Barrier()
 }
 
-// FoundState takes the block at which the state was at the start. After a loss, one that is better
+// FoundState takes a block that the state had reached before the start. After a loss, one that is better
 // than the Tip is not put down to a crash: it may as well show that the Tip is from an older copy.
 func (m *Monitor) FoundState(at chain.Ref) {
 	f, n := &m.floor, m.tree.Get(at)
 	switch {
 	case !f.damaged || f.unknown || at.Height == 0:
+	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
 		m.LoseFloor()
@@ -115,7 +132,10 @@ func (m *Monitor) Heard() {
 	}
 }
 
-func (m *Monitor) mayAskPeers() bool { return m.config.AllowStaleStart && m.config.KnowsPeers != nil }
+// mayAskPeers reports whether the node may come to wait for its peers. Without a stale start, that takes a wrong clock.
+func (m *Monitor) mayAskPeers() bool {
+	return m.config.KnowsPeers != nil && (m.config.AllowStaleStart || m.floor.damaged)
+}
 
 // awaitsPeers reports whether there may be a peer that has not had its chance to show a better chain.
 func (m *Monitor) awaitsPeers() bool {
@@ -131,28 +151,57 @@ func (m *Monitor) dropFloor() {
 }
 
 // belowFloor says why the head may be worse than one from before the start. It is empty if it is not.
-func (m *Monitor) belowFloor() string {
+func (m *Monitor) belowFloor(a Activity) string {
 	const wayOut = "see `tessel db unwind`"
-	f, head, best := &m.floor, m.head.Node().Header, m.headers.Heaviest()
+	fetching := func(height uint64) string {
+		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data; if no peer has it, %s", height, wayOut)
+	}
+	f, head, best := &m.floor, m.head.Node().Header, m.heaviest(a)
+	isNew := m.headIsFresh() && !m.mayPredateStart(head)
 	switch {
 	case m.outranks(f.atStart, head):
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
-	case !f.damaged || m.headIsFresh():
+	case !f.damaged:
 		return ""
+	case isNew:
+		if old := m.olderBetter(best); old != nil {
+			return fetching(old.Height)
+		}
+		return ""
+	case f.unknown && m.clockIsBehind():
+		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that"
 	case f.unknown:
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
 	case f.state != chain.Ref{}:
 		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.state, wayOut)
 	case best.Beats(head) || m.finality.Top().Height > head.Height:
-		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data; if no peer has it, %s", max(best.Height, m.finality.Top().Height), wayOut)
+		return fetching(max(best.Height, m.finality.Top().Height))
 	case m.awaitsPeers():
 		return fmt.Sprintf("listening to its peers for %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
 	}
 	return ""
 }
 
+// olderBetter is a known header that beats the head and may have been signed before the start, or nil.
+func (m *Monitor) olderBetter(best *chain.Header) *chain.Header {
+	head := m.head.Node().Header
+	if best.Beats(head) && m.mayPredateStart(best) {
+		return best
+	}
+	for _, n := range m.tree.Tips() {
+		for ; n != nil && n.Beats(head); n = n.Previous() {
+			if m.mayPredateStart(n.Header) {
+				return n.Header
+			}
+		}
+	}
+	return nil
+}
+
 // HeldByLoss reports whether a loss on disk would keep the node from answering even with a stale start.
-func (m *Monitor) HeldByLoss() bool { return !m.wasLive && m.floor.damaged && m.belowFloor() != "" }
+func (m *Monitor) HeldByLoss(a Activity) bool {
+	return !m.wasLive && m.floor.damaged && m.belowFloor(a) != ""
+}
 
 // BestKnown is a header, or the former head if that has been lost and could still beat it.
 func (m *Monitor) BestKnown(h *chain.Header) *chain.Header {

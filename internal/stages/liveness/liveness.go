@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -36,6 +37,8 @@ type Config struct {
 
 // Activity is what the state stage is doing.
 type Activity struct {
+	// Heaviest is the best header that any stage knows of, if that is not the headers stage's.
+	Heaviest *chain.Header
 	Snapshot string // the step that a snapshot is at, or empty if there is none
 	// AwaitedCertificate is the height that finality must reach before the state that is
 	// on disk can be used, or zero.
@@ -48,6 +51,7 @@ type Activity struct {
 	// TrunkRuledOut says that finality excludes a block below the root. Trunk is any other reason that package trunk has to refuse.
 	TrunkRuledOut bool
 	Trunk         string
+	TipUnsaved    bool   // see HeadOutrunsTip
 	Spilling      bool   // a long replay is under way
 	DiskAdvice    string // to add to the reason, if the disk is too small
 }
@@ -71,6 +75,8 @@ type Monitor struct {
 	ruledOut uint64 // the height of a certificate that ruled out the head
 	floor    floor
 	budget   budget
+
+	chainStart chainStart
 }
 
 // New takes the present time as the node's start.
@@ -80,6 +86,9 @@ func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Sav
 
 // Decide says whether queries may be answered now, and if not, why.
 func (m *Monitor) Decide(a Activity) (Mode, string) {
+	if !m.wasLive {
+		m.chainStart.saw(m.heaviest(a), m.loop.Now().Sub(m.start))
+	}
 	mode, reason := m.decide(a)
 	if mode == Syncing && m.stuck != "" {
 		reason += "; " + m.stuck
@@ -123,6 +132,8 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 		return Syncing, "linking the head to the latest certificate"
 	case m.finality.Unchecked() != "":
 		return Syncing, m.finality.Unchecked()
+	case a.TipUnsaved:
+		return Syncing, "saving how far it has come"
 	case m.wasLive:
 		return Live, ""
 	case !m.config.AllowStaleStart && !m.headIsFresh() && !m.floor.unknown:
@@ -130,13 +141,15 @@ func (m *Monitor) decide(a Activity) (Mode, string) {
 	case !m.headIsFresh() && m.tree.BestReady().Beats(head.Header):
 		// A state that has been fetched again may be below the head from before the start.
 		return Syncing, "replaying saved blocks"
-	case m.belowFloor() != "":
-		return Syncing, m.belowFloor()
+	case m.belowFloor(a) != "":
+		return Syncing, m.belowFloor(a)
 	case m.head.Final().Height < m.finality.Checkpoint().Height:
 		return Syncing, "reaching the checkpoint"
 	}
 	return Live, ""
 }
+
+func (m *Monitor) heaviest(a Activity) *chain.Header { return cmp.Or(a.Heaviest, m.headers.Heaviest()) }
 
 // SetStuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
@@ -177,7 +190,7 @@ func (m *Monitor) behindReason(a Activity) string {
 
 // IsStale reports whether a head is older than maxAge.
 func IsStale(h *chain.Header, now time.Time, maxAge time.Duration) bool {
-	return now.Sub(time.UnixMilli(int64(min(h.TimeMs, 1<<53)))) > maxAge
+	return now.Sub(signedAt(h)) > maxAge
 }
 
 // WatchAge wakes the loop when the head grows stale, and at least once in MaxHeadAge.

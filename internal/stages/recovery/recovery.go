@@ -9,6 +9,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
@@ -77,12 +78,26 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	}
 }
 
+// SaveFinding moves the note that the state was found damaged into the store, at the start.
+// A state that has no store beside it shows a loss too, however few blocks it has.
+func SaveFinding(store storage.Store, st storage.State) error {
+	found, p := st.Finding(), store.Progress()
+	storeIsLost := store.IsNew() && found.Reached.Height > 0
+	if !found.Damaged && !storeIsLost {
+		return nil
+	}
+	p.Doubt |= blockstore.Damaged
+	p.LostState = cmp.Or(p.LostState, found.Reached)
+	if err := store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
+		return err
+	}
+	return st.ForgetFinding()
+}
+
 // Resume looks for the recovery point at the start, and blocks while it does.
 func (r *Recovery) Resume() {
 	found := r.state.Head()
-	if r.state.DamagedAtOpen() {
-		r.liveness.NoteDamage()
-	}
+	r.liveness.DateStart()
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
@@ -92,7 +107,10 @@ func (r *Recovery) Resume() {
 		r.liveness.LoseFloor()
 	}
 	r.WatchFloor()
-	r.liveness.FoundState(found)
+	for _, at := range []chain.Ref{r.saver.Durable().LostState, r.state.Finding().Reached, found} {
+		r.liveness.FoundState(at)
+		r.liveness.WeighState()
+	}
 }
 
 // WatchFloor passes on what bears on the head from before the start.
@@ -101,6 +119,7 @@ func (r *Recovery) WatchFloor() {
 		r.liveness.NoteDamage()
 	}
 	r.liveness.WeighState()
+	r.liveness.KeepTip()
 }
 
 // outranTip reports whether the state, as it was found at the start, has passed blocks that are

@@ -83,6 +83,7 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 	}
 	chosen := commonest(votes)
 	if len(votes) == 0 {
+		s.isNew = true
 		var random [4]byte
 		_, _ = rand.Read(random[:]) // never fails
 		chosen = identity{Format, genesis.String(), binary.BigEndian.Uint32(random[:])}

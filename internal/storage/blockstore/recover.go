@@ -126,6 +126,10 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	indexed, err := s.lastIndexed(names)
+	if err != nil {
+		return err
+	}
 	s.adopt(m)
 	s.last = max(s.last, s.ownEnd(tail).segment)
 	if m.Active && m.Next != s.ownEnd(tail).segment && !slices.Contains(segments, m.Next) {
@@ -162,6 +166,7 @@ func (s *Store) recover(genesis chain.Hash) error {
 		return err
 	}
 	s.compareTail(tail, m, segments, sound)
+	s.compareIndex(indexed, tail, m, sound)
 	progress := s.Progress()
 	for _, span := range lost {
 		progress.Gaps = progress.Gaps.With(span.First, span.Last)

@@ -77,6 +77,7 @@ type Store struct {
 	sealed       atomic.Pointer[[]summary] // in order
 	keptPages    sync.Map                  // the pageSet of each file of kept records that no longer grows
 	stopping     <-chan struct{}
+	isNew        bool
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
@@ -203,6 +204,9 @@ func (s *Store) Commit(b *Batch) error {
 		return inOrder(func() error { return s.append(records, b.Progress.after(s.Progress())) }, s.writeTail)
 	})
 }
+
+// IsNew reports whether there was no store here before it was opened.
+func (s *Store) IsNew() bool { return s.isNew }
 
 // FoundDamage reports whether the store has met any damage since it was opened.
 func (s *Store) FoundDamage() bool { return s.damaged.Load() > 0 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -194,6 +195,40 @@ func (s *Store) compareTail(t *tail, m manifest, segments []segment, sound place
 	if missing || older || s.damaged.Load() > 0 {
 		p.Doubt |= Damaged
 	}
+	s.progress.Store(&p)
+}
+
+// lastIndexed is where the last record ends that the highest page on disk lists, or zero.
+func (s *Store) lastIndexed(names []string) (last place, _ error) {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, ".page") })
+	if len(names) == 0 {
+		return last, nil
+	}
+	data, err := s.index.readChecked(slices.Max(names))
+	if errors.Is(err, ErrDamaged) { // which is reported when the page is needed
+		return last, nil
+	} else if err != nil {
+		return last, err
+	}
+	for _, slot := range decodePage(data[generationBytes:]).slots {
+		for _, at := range slot.places {
+			if end := (place{segment: at.segment, offset: at.end()}); at.segment&keptBit == 0 && last.before(end, manifest{}) {
+				last = end
+			}
+		}
+	}
+	return last, nil
+}
+
+// compareIndex looks for a commit that only the index knows of. A page is written after the
+// commits that it lists, so both the log and the tail are then older copies, or are lost.
+func (s *Store) compareIndex(indexed place, t *tail, m manifest, sound place) {
+	if indexed.segment < m.Next || !sound.before(indexed, manifest{}) || !s.ownEnd(t).before(indexed, manifest{}) {
+		return
+	}
+	s.report(fmt.Errorf("%s is missing, cut short or %w: the index lists %d bytes of it", s.logs.join(indexed.segment.name()), ErrDamaged, indexed.offset))
+	p := s.Progress()
+	p.Doubt |= Damaged | TipLost
 	s.progress.Store(&p)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
@@ -19,8 +20,8 @@ const (
 
 // MendCheckpoint writes the checkpoint again from its spare, or the spare from the checkpoint,
 // in a directory that is not open. It returns the damage that it has mended, if there was any.
-// If neither file is sound it changes nothing, and Open will say so.
-func MendCheckpoint(fs vfs.FS, dir string) (damage, err error) {
+// If neither file is sound it changes nothing, and Open will say so. Before it mends damage, it calls found.
+func MendCheckpoint(fs vfs.FS, dir string, found func() error) (damage, err error) {
 	from, to := checkCheckpoint(fs, dir, checkpointName), checkCheckpoint(fs, dir, spareName)
 	if errors.Is(from.err, ErrCorrupt) {
 		from, to = to, from
@@ -31,7 +32,28 @@ func MendCheckpoint(fs vfs.FS, dir string) (damage, err error) {
 	if !from.empty { // a crash may leave a new directory with one of the two
 		damage = to.err
 	}
+	if damage != nil {
+		if err := found(); err != nil {
+			return nil, writeFailed(err)
+		}
+	}
 	return damage, copyDurably(fs, from.path, to.path)
+}
+
+// Reached is the higher of the blocks that the checkpoint and its spare name, whatever else is
+// damaged. It is zero if neither names one.
+func Reached(fs vfs.FS, dir string) (block chain.Ref) {
+	for _, name := range []string{checkpointName, spareName} {
+		r, c, err := openCheckpointFile(fs, fs.PathJoin(dir, name))
+		if err != nil {
+			continue
+		}
+		_ = r.file.Close() // it was only read
+		if c.importing == nil && c.block.Height > block.Height {
+			block = c.block
+		}
+	}
+	return block
 }
 
 // checkedFile is a checkpoint file that has been read to its end.

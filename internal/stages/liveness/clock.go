@@ -1,0 +1,52 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// By a clock that is behind, as after a power cut, old blocks seem to be signed since the start.
+// That must not pass for proof that a node has made up for a loss. So the start is also dated by
+// the headers: none can have been signed later than it was seen.
+
+// chainStart is the earliest that the node can have started, by the sequencer's clock.
+type chainStart struct {
+	at   time.Time
+	last *chain.Header // the best header that has been seen
+}
+
+func signedAt(h *chain.Header) time.Time { return time.UnixMilli(int64(min(h.TimeMs, 1<<53))) }
+
+// saw takes the best header, which has been known since some time after the start.
+func (c *chainStart) saw(best *chain.Header, after time.Duration) {
+	if best.Height == 0 || (c.last != nil && !best.Beats(c.last)) {
+		return
+	}
+	at := signedAt(best).Add(-after)
+	misdated := c.last != nil && best.TimeMs < c.last.TimeMs // the sequencer's own clock was ahead
+	if misdated || at.After(c.at) {
+		c.at = at
+	}
+	c.last = best
+}
+
+// DateStart is called once the saved headers are in the tree. They were all signed before the start.
+func (m *Monitor) DateStart() {
+	best := m.headers.Heaviest()
+	if former := m.floor.atStart; former != nil && former.Beats(best) {
+		best = former
+	}
+	m.chainStart.saw(best, -time.Millisecond)
+}
+
+// clockIsBehind reports whether a header has come from further in the future than a head may be old.
+func (m *Monitor) clockIsBehind() bool {
+	return m.chainStart.at.After(m.startByClock().Add(m.config.MaxHeadAge))
+}
+
+// mayPredateStart reports whether a header may have been signed before the start, by either clock.
+func (m *Monitor) mayPredateStart(h *chain.Header) bool {
+	signed := signedAt(h)
+	return m.clockIsBehind() || signed.Before(m.chainStart.at) || signed.Before(m.startByClock().Truncate(time.Millisecond))
+}
