@@ -32,3 +32,6 @@ A peer that crashes twice in a row, each time within two minutes of being dialle
 
 Someone who did not write the fix had each way of a simulated link change at random between clear, lossy, dead, held up and too narrow, with history going both ways.
 None of 3,000 runs wedged, though some do without the fix. `datagram.TestHistoryArrivesHoweverThePathHasChanged` keeps 100 of them. The turn to TCP was only read, and its tests run.
+
+Such runs had once shown stalls of 20 to 100 s that nobody explained. On fresh seeds, from 900000, the code before the fix let 11 of 1,500 runs go 20 s without an answer after the path had settled, 7 of them for good.
+Now none of 3,000 does: 20 had a gap of 10 s or more, and one of 15 s or more. That test now fails on a gap of 20 s.

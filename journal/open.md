@@ -14,10 +14,10 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | open | 5 |
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
+| [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 
 ## Not yet settled
 
-- Never explained: stalls of 20 to 100 s in random fault runs of the datagram link, which [B55](B55-wedged-links.md) may have cured.
 - Not run since the fixes: `herd-history` and `herd-outage` at full size, the herd of 80 real nodes on shaped links, worlds 9018 and 610018, 100 fresh worlds, [B31](B31-page-rebuild.md) on a real archive, and the siege on a state that fills its share of memory.
 - [B160](B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - History yields to a queue at its sender while its receiver is getting chunks, and can sink to a few KB a second. That was cured only for senior peers ([B45](B45-drained-friend.md)).
@@ -189,7 +189,6 @@ See [congestion-collapse.md](congestion-collapse.md).
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Thirty nodes of 100 behind one link of 8 Mbit/s, with a block of 150 KB a second, need about two minutes to settle at the tip, and are up to 27 s behind until then (one seed).
 - Since `8a7a438`, slow nodes in a small `overload` (60 nodes, 40 s) use 0.3 to 0.6 of their link, where they used 0.73. The cause is the trial of more peers in `breadth.go`.
-- The case "tiny segments among drippers" of `TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` missed its limit of 6 s on 4 of 44 seeds at `3f16709`, by up to 10 s. The test's own seed passes, but a harmless change once took it to 52 s. The cause is not known.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 - On one and a half times the chain's rate a node can be 5 to 15 s behind in its first minute, and once more when it first has to leave the relay ([thin-links.md](thin-links.md)).
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.

@@ -8,7 +8,7 @@ import (
 
 // Each way in turn is clear, lossy, dead, held up, or too narrow for full datagrams. It then stays clear or dead.
 func TestHistoryArrivesHoweverThePathHasChanged(t *testing.T) {
-	const runs, answers, patience = 100, 12, 5 * time.Minute
+	const runs, answers, patience, stall = 100, 12, 5 * time.Minute, 20 * time.Second
 	const firstSeed = 2220 // two of these wedged before B55 was fixed
 	for seed := uint64(firstSeed); seed < firstSeed+runs; seed++ {
 		w, a, b := pair(t, true)
@@ -45,8 +45,17 @@ func TestHistoryArrivesHoweverThePathHasChanged(t *testing.T) {
 			}
 			w.run(within(6 * time.Second))
 		}
-		for end := w.now + patience; w.now < end && len(a.got[History])+len(b.got[History]) < 2*answers; {
+		var came [2]int
+		cameAt := [2]time.Duration{w.now, w.now}
+		for until := w.now + patience; w.now < until && len(a.got[History])+len(b.got[History]) < 2*answers; {
 			w.run(time.Second)
+			for i, e := range []*end{a, b} {
+				if len(e.got[History]) > came[i] {
+					came[i], cameAt[i] = len(e.got[History]), w.now
+				} else if came[i] < answers && w.now-cameAt[i] >= stall {
+					t.Fatalf("seed %d: no answer has come for %v, though the path has settled", seed, stall)
+				}
+			}
 		}
 		if len(a.got[History])+len(b.got[History]) < 2*answers {
 			t.Errorf("seed %d: %d and %d of %d answers came", seed, len(a.got[History]), len(b.got[History]), answers)

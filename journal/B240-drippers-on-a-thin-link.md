@@ -1,0 +1,32 @@
+# B240. Drippers can keep a thin node behind for two minutes after its start
+
+**Open.** A node whose link has only 1.5 times the chain's rate, and half of whose peers hold each answer back for seconds, can still be 6 to 18 s behind 100 s after its start, and refuses queries while it is.
+In the runs that were traced it was gaining, and reached the tip within 150 s. It gives no wrong answer. A wider link, which leaves more room for waste, shortens it.
+
+## How it showed
+
+The case "tiny segments among drippers" of `fetch.TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` passes on its own seed. It missed its limit of 6 s on 3 of the seeds 201 to 244, by up to 6 s, and on 6 of the seeds 1 to 130 in a slightly older build, by up to 12 s (simulated).
+
+## Cause
+
+The node loses about its first 20 s to drippers, and has a third of its link to make that up. It then keeps asking them. A dripper says nothing for 3 s and then sends the whole block, cancelled or not.
+By then the block has been asked of another peer, so one of the two copies is waste. That happened every four or five seconds, and took most of the spare third.
+
+A dripper is not avoided, since its rate of 50 KB/s is that of an honest peer which shares the full link, and each late answer that is used clears its failures. In a lean node the same shows as timeouts of its feeders.
+
+## Fix
+
+None. Two rules were tried, for a node whose thin link is full and brings more than the chain's rate:
+
+- No second copy while other work waits. Of 14 seeds, mostly hard ones, two failed, one by a minute. Without the rule one did.
+- None while more than one block is awaited, either. Nodes reached the tip about a fifth sooner, and 1 of the 44 seeds failed instead of 3. But two of the 14 failed, one by 18 s.
+
+Left to try: judge a peer by the silence before the first byte of its answers, which does tell a dripper from a peer that shares the link.
+
+## Tests
+
+`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs ten seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail.
+
+## Cost
+
+None.
