@@ -22,7 +22,7 @@ const (
 	stragglerAge  = 2500 * time.Millisecond
 	scarceHolders = 2
 	// An answer with a straggler that holds up the head is overdue after stragglerFactor times its expected time.
-	stragglerFactor = 1.2
+	stragglerFactor = 1.5
 	// After a failure, a block is left to the feeders that have been supplying for suppliersTime.
 	suppliersTime = 500 * time.Millisecond
 	// Blocks are asked for singly, so that each soon has many holders, unless they
