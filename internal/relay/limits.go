@@ -196,9 +196,6 @@ const (
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0
 	publishedRate    = 2.0e6
-	// For each peer that does not follow it keeps keptPerFetcher of its uplink free, up to publishedStripes.
-	// So such claims take nothing from the subscribers of an uplink that has room for both.
-	keptPerFetcher = 16
 	// It takes as many inbound peers as a node with publisherSpareShare of its uplink.
 	publisherSpareShare = 1.0 / 8
 	// It announces a header to as many peers as its uplink serves in announceTime.

@@ -199,7 +199,7 @@ func (u *uplink) quota() quota {
 		rate := max(u.traffic.rate(), u.traffic.burstBytes/meanOver.Seconds(), 1)
 		byQueue = max(publishedStripes, publishedRate/rate)
 		// Defence: subscribers do not take all of a thin publisher from those that fetch.
-		byRate = max(byRate-u.keptForAnswers(), 0)
+		byRate *= u.shareForChunks()
 	}
 	q := quota{prompt: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
 	q.needed = q.prompt
@@ -217,16 +217,17 @@ func (u *uplink) quota() quota {
 	return q
 }
 
-// keptForAnswers is the stripes' worth of a publisher's uplink that is kept for the peers that do
-// not follow, since their answers get only what chunks leave.
-func (u *uplink) keptForAnswers() float64 {
+// shareForChunks is how much of a publisher's uplink may be granted. Peers that do not follow are served
+// by answers, which wait behind every chunk. So chunks get the square of the followers' share of the peers.
+func (u *uplink) shareForChunks() float64 {
 	away := 0
 	for _, p := range u.peers {
 		if offer := p.parent.offer; offer != nil && !offer.Following {
 			away++
 		}
 	}
-	return min(float64(away*keptPerFetcher), publishedStripes)
+	following := 1 - float64(away)/float64(max(len(u.peers), 1))
+	return following * following
 }
 
 func (c *child) lastTier() int { return c.tier(c.queued().Len() - 1) }

@@ -1150,8 +1150,8 @@
   never: 'failures > 0'
   test: TestFeedersThatInviteAndRefuseAreAskedEverLess
 - name: Subscribers do not take all of a thin publisher from those that fetch
-  old: 'u.keptForAnswers()'
-  new: '0'
+  old: 'u.shareForChunks()'
+  new: '1'
   test: TestAThinPublisherLeavesRoomForThePeersThatFetch
 - name: Watchers that supply the node have more turns than those that only take
   never: 'f.onlyTakes(s)'
