@@ -1,24 +1,47 @@
 # B170. Liars that leech keep a whole thin network behind
 
-**Open.** Where honest uplinks have under three times the chain's rate, a quarter of the nodes can keep all others over a minute behind, and refusing queries. Wider uplinks should avoid it. No fix has been tried.
+**Partly open.** Where honest uplinks have under three times the chain's rate and a quarter of the nodes leech, the others now keep up, but are 5 to 6 s behind at worst, and a few refuse queries now and then.
+If the liars also take up every invitation, that is 8 to 12 s, and in a third of the runs 25 to 45. Wider uplinks, above all the publisher's, should avoid it.
 
 ## How it showed
 
-`scenarios/thin/leeches.yaml` adds 15 liars to `uplinks-40`. They claim wide uplinks, take all that they can, and pass nothing on. Of the 39 honest nodes 36 were never live in the last minute, and they were up to 83 s behind.
-Before [lean fetching](B38-thin-uplinks.md) it was 94 s. Both are one simulated run.
+`scenarios/thin/leeches.yaml` adds 15 liars to `uplinks-40`. They claim wide uplinks, take all that they can, and pass nothing on. Hardly any of the 39 honest nodes was ever live in the last minute, and they were 66 to 83 s behind (simulated).
 
 ## Cause
 
-Not traced in full. Most nodes never turn lean, probably because that needs three in four of their peers to claim thin uplinks. The liars also take a share of uplinks that have little to spare, as in B45.
+- Only 5 to 11 nodes turned [lean](B38-thin-uplinks.md), since that needed three in four of their peers to claim thin uplinks.
+- Four fifths of the publisher's uplink went on chunks, to roots and subscribers that were mostly liars. The honest nodes got one copy between them.
+- Feeders were drawn by their claims, 70 to 1 for a liar, and one that never answered was drawn again.
+- After a failure, a block was left to the one feeder that had last supplied, however busy that was.
+
+Liars that also watch (`watching-leeches.yaml`, written for this) showed two more. They took every second turn and kept each uplink busy, and since they claim every block, none seemed rare.
 
 ## Fix
 
-None yet. Uplinks could be judged by what peers have delivered, and invitations could go first to those that supply in turn.
+- Claims of wide uplinks count only while those peers supply as much as the others. In the draw, a claim counts up to twice the mean of those that supply.
+- A feeder that fails is barred for 15 s, and eight times as long each time. One that has never supplied has one request at a time, says nothing about what is rare, and loses some of its score when it fails.
+- A block is left to proven feeders for only half a second.
+- A publisher grants subscribers only the square of the followers' share of its uplink.
+- A watcher that supplies the node has 4 times the turns of one that does not, and 32 times those of one that has failed it. On a thin uplink all that only take get an eighth together, so a newcomer is still served, and can become a supplier.
+
+Tried, and dropped, since they gained nothing: asking a proven feeder beside each stranger; drawing strangers, or peers with a low score, more seldom; giving newcomers six blocks on credit; and keeping places for feeders that supply.
+
+**What is left** is at the publisher. Nobody supplies it, so it cannot tell a liar from an honest peer. About half of its peers are liars here, their roots get each block first, and their watchers get half of the rest.
 
 ## Tests
 
-`leeches` in `TestBugNodesReachTheTipAndStayThere` is expected to fail.
+`leeches_test.go` in `fetch`, and `relay.TestAThinPublisherLeavesRoomForThePeersThatFetch`. Six of these are listed in `lab/defences`, and fail without their rules.
+The two smaller rules for feeders that have never supplied, the factor of 32 and the half second have no test of their own.
+In `TestBugNodesReachTheTipAndStayThere`, `leeches` may fail and `watching-leeches` is expected to. Simulated, with the worst lag in the last minute:
+
+| Scenario | Before | Now, on seeds that were not tuned on |
+|---|---|---|
+| `leeches` | 66 s | 4.9 to 7.6 s; 5 of 16 seeds failed |
+| `watching-leeches` | 56 to 77 s, with only the first half of the fix | 7.8 to 37 s on 6 seeds, before the last change to the rule for publishers; 26 s on seed 1 |
+
+*A peer that supplies a lean node in its turn becomes a feeder* now names a new test in `lab/defences`. Its old test is unchanged, but the bar alone makes that pass.
 
 ## Cost
 
-None.
+An honest peer whose first answer comes too late is no feeder for 15 s. A lean node that supplies nobody gets an eighth of each thin feeder's uplink.
+The lab has a new behaviour, `watch`. See B38 for what the rule for publishers costs.

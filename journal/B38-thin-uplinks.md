@@ -1,7 +1,7 @@
 # B38. With small blocks on thin uplinks, a network that had fallen behind stayed there
 
-**Partly open.** Such a network now reaches the tip, but takes up to a minute after a cold start, and a node or two can be over 6 s behind later on.
-They refuse queries meanwhile. Uplinks of over three times what the relay takes avoid it. With liars among them it does not recover: see [B170](B170-leeches-on-thin-uplinks.md).
+**Partly open.** Such a network now reaches the tip and stays within a few seconds of it. But with some hundreds of nodes, clumps of blocks and uplinks of under three times the chain's rate, the slowest are about 6 s behind,
+and refuse queries for a moment now and then. Uplinks of over three times what the relay takes avoid it. See also [B170](B170-leeches-on-thin-uplinks.md) for liars, and [B200](B200-thin-bootstraps.md) for a cold start.
 
 ## How it showed
 
@@ -12,57 +12,58 @@ In `scenarios/thin/uplinks-40.yaml` every uplink has 2.7 times the chain's rate,
 The relay and fetching ran together, and each wasted the other's room. A chain of 532 kbit/s took 1,168 of each uplink's 1,390, in chunks, answers, statuses and handshakes, and lateness added to all four.
 A node that sent only answers never measured its uplink.
 
+The first form of the fix left four more causes, which traces of each block showed:
+
+- Nodes turned lean only after 15 to 25 s, since peers that had sent nothing still claimed their first guess of 25 Mbit/s.
+- Most invitations went to watchers that needed nothing, and the uplink was kept for each. What a node knew of its feeders' blocks was up to 1.5 s old.
+- Late nodes asked the publisher for old blocks that many held, so a new block's first copies waited.
+- The last few nodes in the relay took a fifth of the publisher's uplink in chunks, which go before answers.
+
 ## Fix
 
 A node that stays late among thin uplinks turns *lean* ([the rules](../docs/relay.md), [the messages](../docs/protocol/sync.md#lean-nodes)). It leaves the relay, and asks for each block once, rarest first, when a supplier's uplink has room.
 The transport measures an uplink by its answers. [The threat model](../docs/threat-model.md) says what liars gain by that.
 
-Tried, and dropped: asking uninvited for the oldest block, which took the mean lag from 1.7 s to 6; and turns by the bytes that were asked for alone, which starved the node that needed most.
+- Wide uplinks count only if those peers supply as much as the others, and a node's first seconds of lateness count too.
+- A `Watch` says which heights are wanted. Only those who want something are invited, and a block that neighbours have asked for is no longer rare.
+- A block with two holders or fewer goes before an old one. An old one that holds up the head is asked of a second feeder sooner.
+- A publisher grants subscribers less of its uplink, the fewer of its peers follow.
+
+Tried, and dropped: asking uninvited for the oldest block, which took the mean lag from 1.7 s to 6; turns by the bytes that were asked for alone, which starved the node that needed most;
+and more feeders, nearer feeders, other horizons for invitations, and turning lean at once when 6 s late, none of which gained anything. World 9171 is no better with the rules for sites switched off.
 
 ## Tests
 
-`TestBugNodesReachTheTipAndStayThere` has the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. `lean_test.go` and `invite_test.go` in `fetch` have the rules and the attacks on them.
-The outside check's `clumps` passes on 39 real processes, in one run: the worst lag in its last third was 2.9 s, where no node had kept up.
+`TestBugNodesReachTheTipAndStayThere` has the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. `lean_test.go`, `invite_test.go` and `leeches_test.go` in `fetch` have the rules and the attacks on them.
+The order of scarce and old blocks, and the earlier second request, have no test of their own; only the scenarios measure them.
+The outside check's `clumps` passed on 39 real processes with the first form of the fix, in one run, with a worst lag of 2.9 s.
 
-Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4.
+Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4. No rule was tuned on the seeds from 101.
 
-| Scenario | Before | Seed 1 | Seeds 201 and 202, not tuned on |
+| Scenario | Before | First form of the fix | Now |
 |---|---|---|---|
-| `uplinks-40` | 51 s | 4.8 | 4.6, 5.9 |
-| `uplinks` | 22 s | 4.2 | 4.7, 4.0 |
-| `quick` | 14 s | 2.5 | 2.4, 2.3 |
-| `few-listeners` | 88 s | 1.8 | 1.6, 1.9 |
+| `uplinks-40` | 51 s | 4.2 to 7.0 s; 3 of 42 seeds failed | 3.7 to 4.7 s on 24 seeds from 101 |
+| `uplinks` | 22 s | 3.9 to 5.9 s | 3.7 to 5.0 s on 6 |
+| `few-listeners` | 88 s | 1.5 to 10.3 s; 2 of 9 runs failed | 1.2 to 3.1 s on 12, and 4.4 on seed 1 |
+| `quick` | 14 s | 2.1 to 3.1 s | 2.4 s on seed 1 |
+| World 20031 | 217 nodes failed | 3 to 34 | none, at 2.8 and 3.0 s in two runs |
+| World 9171 | 266 nodes failed | 122 to 199 | none at 5.7 s, and one at 6.0 s in a second run |
 
-Before the last change to the turns, 2 of 12 runs on three other seeds failed, each by one node that waited for a false leader. That cause remains.
+The seeds from 101, and world 20031, were run before the last change to the rule for publishers.
 
-Still open, and expected to fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`: world 9171, whose last minute begins 41 s after a cold start. Of its 267 nodes 122 fail, where 266 did, and they are live for 99.6% of the time.
-A little earlier in this work, 34 of 218 nodes failed in world 20031 and 36 of 262 in 9186. What is known of the causes:
-
-- Nodes turn lean only after 15 to 25 s, since they must first learn that their peers' uplinks are thin.
-- A few take their region for a [site](B39-sites.md), and wait for a leader, for up to a minute.
-- In 9186 a node behind NAT can go 48 s without any peer.
+World 9171 is in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, where it may fail. A whole block takes 0.25 s of an uplink and about 0.45 s a hop, and a clump has four, so little is left to gain but by passing on parts of blocks.
 
 ## Cost
 
 Three messages and a field are new; older nodes ignore them. A lean node is a second or two behind, where the relay takes a fraction. Among thin uplinks it tries the relay again only after 16 to 32 minutes.
-No simulation of a whole network has run for that long. Where nobody is late nothing changes: `tip-4000 --nodes 300 --blocks 30` has a p50 and p99 of 185 and 335 ms, against 187 and 342 at `f1f1ff0`.
-Nine attacks on small networks ended as before, with a p99 within 4%, but for `drip` (439 ms against 532) and `sybil-90` (491 against 400). Each is one simulated run, and includes other fixes.
+No simulation of a whole network has run for that long. Telling feeders what is wanted takes up to a twentieth of an uplink.
+Peers that falsely claim not to follow can take a publisher's subscribers from it, and leave them its roots and fetching. No adversary in the lab does that.
+`sybil-90`, `swallow`, `roots` and `starve` on 100 simulated nodes had a p99 within 6% of that before the last four rules, in one run each, with the rule for publishers in an earlier form.
 
 ## Review
 
-Someone who did not write the fix read it, and aimed tests at it. Three faults were found and fixed: [B175](B175-thin-askers.md), [B176](B176-fresh-names.md) and [B177](B177-lean-and-held.md).
+Someone who did not write the first form of the fix read it, and aimed tests at it. Three faults were found and fixed: [B175](B175-thin-askers.md), [B176](B176-fresh-names.md) and [B177](B177-lean-and-held.md).
 A lean node followed reorgs of up to 70 blocks, and finality to a lighter branch, to exactly the tip, and blamed nobody (`lean_chain_test.go`). Restarts, and the memory and work that the three messages cause, were checked only by reading.
 
-**The table above is too kind: two of its scenarios still fail now and then,** by one or two nodes. Simulated, after those fixes but for the last condition of B175. A *take* keeps seed 1's world and draws all other chances anew.
-
-| Scenario | Runs that failed | Worst lag | In the test |
-|---|---|---|---|
-| `uplinks-40` | 3 of 42 seeds; seed 1 has gone both ways | 4.2 to 7.0 s | may fail |
-| `few-listeners` | 1 of 3 seeds, 1 of 6 takes | 1.5 to 10.3 s | may fail |
-| `uplinks` | none of 3 seeds and 20 takes | 3.9 to 5.9 s | must pass, with little to spare |
-| `quick` | none of 3 seeds and 3 takes | 2.1 to 3.1 s | must pass |
-
-World 9171 is the test that always fails, by over a hundred nodes.
-
-No supplied test was weakened. `lab/steady` has the same scenarios, seed and limits, and more cases. The test of other seeds only changed its mark, and the tests of the older rule for sites are untouched.
+No supplied test was weakened. `lab/steady` has the same scenarios, seed and limits, and more cases.
 `TestFeedersThatDripDoNotFillALeanNodesLink` came with the fix, and was later changed from one run to the mean of 24. It no longer bounds a single run, but it fails without its defence.

@@ -1,7 +1,7 @@
 # B41. A node without UDP on a thin uplink fell behind for good
 
-**Partly open.** It now recovers. But when its uplink narrows, it is first up to 17 s behind, and refuses queries for up to half a minute. The same may happen briefly when it tries the relay again.
-With blocks of over 512 KB it does not turn lean, and is not helped. Allowing UDP, or 1 Mbit/s up, avoids it.
+**Partly open.** It now stays at the tip, also when a thin uplink narrows. But one whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
+With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. Allowing UDP, or a steady 1 Mbit/s up, avoids both.
 
 ## How it showed
 
@@ -9,28 +9,36 @@ In `scenarios/thin/no-udp.yaml` four nodes have 3.7 times the chain's rate down,
 
 ## Cause
 
-Acknowledgements, reports and control messages for dozens of connections came to 543 kbit/s.
+Acknowledgements, reports and control messages for dozens of connections came to 543 kbit/s. Once they overflow the uplink, every stream backs off, and the node cannot even unsubscribe. Its peers then drop it as silent.
 
 ## Fix
 
-A late node with only TCP turns [lean](B38-thin-uplinks.md), and asks for no more than 1.5 s of the chain at once. Its blocks then come over one or two connections.
+A node with only TCP turns [lean](B38-thin-uplinks.md), and asks for no more than 1.5 s of the chain at once. Its blocks then come over one or two connections.
 
-Tried, and dropped: the same for large blocks, which one lossy stream brings later than the relay does; and trying the relay again after 15 s, which put the node 9 s behind.
+- It does so as soon as it is late, and also after 20 s if its uplink has not shown that it carries the chain's rate.
+- With blocks of over 512 KB it does so only if both hold, since one lossy stream brings those later than the relay does.
+- While its uplink is in doubt and it is on time, it does not try the relay again.
+
+Tried, and dropped: waiting for 5 s of lateness, or even for a lag of 1.5 s, which left it 16 to 28 s behind when its uplink narrowed; trying the relay again after 15 s, which put it 9 s behind; and nearer feeders for large blocks.
 
 ## Tests
 
-`no-udp` in `TestBugNodesReachTheTipAndStayThere` passes. Simulated, with the worst lag in the last minute:
+`streams_test.go` in `fetch` has the rules. `no-udp` and `narrowing` in `TestBugNodesReachTheTipAndStayThere` pass, and `no-udp-large` may fail. It runs for 240 s; after 150 s, five seeds of eight were still catching up.
+Simulated, with the worst lag in the last minute:
 
-| Scenario | Before | Seed 1 | Seeds 201 and 202, not tuned on |
-|---|---|---|---|
-| `no-udp` | 37 s | 1.0 | 1.7, 1.7 |
+| Scenario | Before | Now |
+|---|---|---|
+| `no-udp` | 37 s | 1.7 to 2.3 s on 4 seeds |
+| `narrowing` | 23 to 28 s | 2.0 to 3.5 s on 6 seeds that were not tuned on |
+| `no-udp-large` | 123 and 140 s, after 150 s | 4.0 to 8.4 s on 6 such seeds, of which 2 failed; 4.3 s on seed 1 |
 
-World 9041, in which uplinks narrow during the judged minute, is expected to fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. Six nodes fail, against four before, but they now come back.
+World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
 
 ## Cost
 
-Such a node stays out of the relay for at least 16 minutes, and pushes chunks to nobody meanwhile.
+Such a node is a second or two behind, and pushes chunks to nobody. That now includes some with wide uplinks that had no children to show it by: in world 9041 about 17 of 213 nodes are lean, where 6 were.
+They stay so for as long as it works. Nothing changes for a chain of under 1.5 Mbit/s while the node is on time.
 
 ## Review
 
-Someone who did not write the fix read it, and found no fault of its own. Simulated, `no-udp` passed on 4 seeds and 6 takes of seed 1, at 0.6 to 2.8 s.
+Someone who did not write the first form of the fix read it, and found no fault of its own.

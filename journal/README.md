@@ -176,10 +176,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B164](B164-slow-disk-thin-link.md) | A slow disk kept a node on a thin link from catching up in time | fixed |
 | [B165](B165-stale-votes.md) | One liar that keeps connecting could hide a thin uplink long after it had stopped | fixed |
 | [B166](B166-two-blocks-behind.md) | Liars that hold all of a node's slots can keep it two blocks behind for good | fixed |
-| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **open** |
+| [B170](B170-leeches-on-thin-uplinks.md) | Liars that leech keep a whole thin network behind | **partly open** |
 | [B175](B175-thin-askers.md) | Askers with thin downlinks made a wide server take its own uplink for thin | fixed |
 | [B176](B176-fresh-names.md) | One network group could take all of a supplier's invitations | fixed |
 | [B177](B177-lean-and-held.md) | Feeders could hold a lean node where none of its rules saw it | fixed |
+| [B200](B200-thin-bootstraps.md) | When a whole network starts at once, thin bootstraps leave some nodes without a peer | **partly open** |
 | [B210](B210-read-races-a-commit.md) | A peer's read that raced a commit had a sound disk reported as damaged | fixed |
 | [B211](B211-saved-heights-fall.md) | `saved.diffs` or `saved.bodies` fell in a restart, on a chain without forks | fixed |
 | [B220](B220-slice-in-a-test.md) | A test of resuming failed in one run of 256 | fixed |

@@ -1,0 +1,28 @@
+# B200. When a whole network starts at once, thin bootstraps leave some nodes without a peer
+
+**Partly open.** If some hundreds of nodes start together, and all their bootstraps have about 1 Mbit/s up, some have no peer for up to a minute, and refuse queries meanwhile. They then reach the tip and stay there.
+One bootstrap with a wide uplink should avoid it, and so should starting the nodes over a minute.
+
+## How it showed
+
+In world 9186, 38 to 48 of 262 nodes were not yet at the tip 40 s after the start. In world 9171 a few had no peer for 36 s. Both are simulated, and were first put down to [B38](B38-thin-uplinks.md).
+
+## Cause
+
+A bootstrap is the first address that anybody knows, so it got dozens of peers, and served them as if it had the 25 Mbit/s that it first guesses. One in world 9186 offered 3.5 Mbit/s to a link of 1.3 for 20 s.
+Its handshakes and addresses were lost among the rest. A node that is alone waits up to 30 s for a hello, and up to 15 s between visits, so that thousands do not knock the bootstraps over.
+
+## Fix
+
+A node that has 16 visitors within 30 s of its start keeps only four inbound slots for that long, if it has found other listeners and has not measured 30 Mbit/s.
+
+Not tried: sending less until the uplink has been measured, which would slow every start; and sharing only addresses that have answered, of which there are few at a launch. Four in five of those that a late node learns are behind NAT.
+
+## Tests
+
+`peerset.TestABootstrapThatMayBeThinKeepsFewInboundPeersWhileANetworkStarts` has the rule. In world 9171 no node was then late for this reason, in three runs.
+World 9186 still fails, by 12 and 36 nodes in two runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
+
+## Cost
+
+Sixteen visits make any node that has just started, and has not measured a wide uplink, shed inbound peers until it is 30 s old. Its outbound peers and its guests stay.
