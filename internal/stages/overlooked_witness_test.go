@@ -231,3 +231,17 @@ func TestDamageThatOnlyAReplayFindsInTheStateHasAStaleStartListenToItsPeers(t *t
 	n.pass(hearingTime)
 	n.wantMode(stages.Live)
 }
+
+func TestTheHearingEndsEarlyOnlyOnceEveryoneHasBeenHeard(t *testing.T) {
+	n, _, _ := stopped(t, 3, 8)
+	everyone := false
+	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
+	n.cutPowerAndLose("state/checkpoint")
+	n.mustBoot()
+	n.Heard()
+	n.pass(10 * time.Second)
+	n.wantMode(stages.Syncing)
+	everyone = true
+	n.pass(4 * time.Second)
+	n.wantMode(stages.Live)
+}

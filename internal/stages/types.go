@@ -31,7 +31,9 @@ type Config struct {
 	// KnowsPeers reports whether the node has anyone to dial, whom a stale start waits for
 	// after a loss on disk. It is nil if there is no network.
 	KnowsPeers func() bool
-	Rule       chain.Rule
+	// HeardEveryone reports whether all of those have shown their best chains, which shortens that wait. It may be nil.
+	HeardEveryone func() bool
+	Rule          chain.Rule
 	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
 	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default

@@ -34,6 +34,7 @@
 package peerset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -376,6 +377,20 @@ func (s *Set) Seek(a wire.Address) { s.history.seek(s.env.Now(), a) }
 func (s *Set) KnowsAnyone() bool {
 	untried, tried := s.book.Len()
 	return untried+tried+len(s.cfg.Bootstraps)+len(s.cfg.BootstrapNames)+len(s.cfg.Pins) > 0
+}
+
+// JoinedEveryone reports whether every node that it has an address of is now its peer.
+func (s *Set) JoinedEveryone() bool {
+	absent := func(a wire.Address) bool {
+		c := s.table.byID[a.ID]
+		return a.ID != s.cfg.Self && (c == nil || c.phase != joined)
+	}
+	for _, b := range s.bootstraps.list {
+		if len(b.addresses.list) == 0 || slices.ContainsFunc(b.addresses.list, absent) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.cfg.Pins, absent) && !s.book.Any(absent)
 }
 
 // Starved reports that the node is looking for peers and has next to no suppliers.

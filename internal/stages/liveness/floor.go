@@ -13,6 +13,10 @@ import (
 // visits to its bootstraps, so they have had a turn too.
 const hearingTime = 20 * time.Second
 
+// hearingStep is how often it looks whether there is anyone left to hear. The first step
+// gives the peers time to name others.
+const hearingStep = 4 * time.Second
+
 // floor is how far the node had come before this start. It goes live only once it has
 // come as far again, so that a loss on disk never takes answers back.
 //
@@ -33,7 +37,7 @@ type floor struct {
 	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
 	state   chain.Ref     // see blockstore.Progress.LostState
 
-	heard, heardEnough bool // a peer has spoken, and hearingTime has passed since
+	heard, heardEnough bool // a peer has spoken, and the hearing has ended
 }
 
 func newFloor(p blockstore.Progress) floor {
@@ -128,8 +132,19 @@ func (m *Monitor) WeighState() {
 func (m *Monitor) Heard() {
 	if f := &m.floor; !f.heard && !m.wasLive && m.mayAskPeers() {
 		f.heard = true
-		m.loop.After(hearingTime, func() { f.heardEnough = true })
+		m.listenFor(hearingTime)
 	}
+}
+
+// listenFor ends the hearing after some time, or once every node that is known has been heard.
+func (m *Monitor) listenFor(left time.Duration) {
+	m.loop.After(min(left, hearingStep), func() {
+		everyone := m.config.HeardEveryone != nil && m.config.HeardEveryone()
+		m.floor.heardEnough = left <= hearingStep || everyone
+		if !m.floor.heardEnough && !m.wasLive {
+			m.listenFor(left - hearingStep)
+		}
+	})
 }
 
 // mayAskPeers reports whether the node may come to wait for its peers. Without a stale start, that takes a wrong clock.
@@ -177,7 +192,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 	case best.Beats(head) || m.finality.Top().Height > head.Height:
 		return fetching(max(best.Height, m.finality.Top().Height))
 	case m.awaitsPeers():
-		return fmt.Sprintf("listening to its peers for %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
+		return fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
 	}
 	return ""
 }

@@ -33,6 +33,8 @@ type Config struct {
 	AllowStaleStart bool
 	// KnowsPeers reports whether there is anyone to dial. It is nil if there is no network.
 	KnowsPeers func() bool
+	// HeardEveryone reports whether all of those have shown their best chains. It may be nil.
+	HeardEveryone func() bool
 }
 
 // Activity is what the state stage is doing.

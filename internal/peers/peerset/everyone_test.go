@@ -1,0 +1,21 @@
+package peerset
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANodeHasNotJoinedEveryoneWhileOneThatItKnowsOfIsAway(t *testing.T) {
+	for name, away := range map[string]int{"a bootstrap": 1, "one that a peer has named": 2, "nobody": -1} {
+		r := newRig(t)
+		crowd := r.crowd(3, 3, 20*time.Millisecond)
+		if away >= 0 {
+			crowd[away].silent = true
+		}
+		r.boot(Config{}, crowd[0], crowd[1])
+		r.run(4 * time.Second)
+		if got := r.JoinedEveryone(); got != (away < 0) {
+			t.Errorf("with %s away, it says %t", name, got)
+		}
+	}
+}
