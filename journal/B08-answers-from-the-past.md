@@ -85,6 +85,8 @@ a node answered below its former head although something showed the way. All are
 
 A node also waited needlessly for the header of its state's block, when that was the tip itself. And the fix had broken `audit --bad-signer --damage`, which gives a node on a stopped chain 20 s to be live again (seed 24502).
 The hearing now ends once every node whose address is known has shown its best chain, and after no less than 4 s. An honest node that is not known, and would have dialled in later, is then not heard.
+That audit then showed a node refusing for good (seeds 24502 and 24504), as it waited for a heavier branch that its peers would not supply. A header now stops counting once every known node has shown
+a chain that is no better than the head. In a network too large to hear everyone, such a node still refuses on a stopped chain, until `tessel db unwind`.
 Damage that only a replay finds now has a test. The height of a certificate still has none.
 
 In the same 4,500 directories, the only newer files beside a loss that are now passed over are the state's `.tree` and `.undo` files, beyond its checkpoint. Those records name no block, and any crash leaves such,
@@ -102,4 +104,4 @@ One test was changed in turn, and someone else should check that. In `TestAfterA
 That header may have been the former head, so the block must now outweigh it.
 
 **Cost.** The 10 s limit on a withheld chain is for promise 3's own refusal, and does not hold for a node that has lost data. A signed header from before its start whose block nobody supplies keeps it refusing
-until that is outweighed or ruled out. If it has lost the record of its head as well, it refuses for as long as its clock is behind by more than `--max-head-age`, and says so. Each start reads one page of the index more.
+until that is outweighed or ruled out, or every known node has disowned it. If it has lost the record of its head as well, it refuses for as long as its clock is behind by more than `--max-head-age`, and says so. Each start reads one page of the index more.

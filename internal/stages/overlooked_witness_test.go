@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/state"
@@ -236,12 +237,34 @@ func TestTheHearingEndsEarlyOnlyOnceEveryoneHasBeenHeard(t *testing.T) {
 	n, _, _ := stopped(t, 3, 8)
 	everyone := false
 	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
+	n.config.SomePeerIsAhead = func(*chain.Header) bool { return false }
 	n.cutPowerAndLose("state/checkpoint")
 	n.mustBoot()
 	n.Heard()
 	n.pass(10 * time.Second)
 	n.wantMode(stages.Syncing)
 	everyone = true
+	n.pass(4 * time.Second)
+	n.wantMode(stages.Live)
+}
+
+func TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack(t *testing.T) {
+	n, tip, _ := stopped(t, 3, 8)
+	invalid := n.world.grow(tip, 1, wrongRoot, signedAt(-time.Second))
+	n.withheld[invalid.ref()] = true
+	n.announce(invalid)
+	everyone, ahead := false, false
+	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return everyone }
+	n.config.SomePeerIsAhead = func(*chain.Header) bool { return ahead }
+	n.cutPowerAndLose("state/checkpoint")
+	n.mustBoot()
+	n.Heard()
+	n.pass(time.Minute)
+	n.wantMode(stages.Syncing)
+	everyone, ahead = true, true
+	n.pass(time.Minute)
+	n.wantMode(stages.Syncing)
+	ahead = false
 	n.pass(4 * time.Second)
 	n.wantMode(stages.Live)
 }

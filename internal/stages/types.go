@@ -33,7 +33,9 @@ type Config struct {
 	KnowsPeers func() bool
 	// HeardEveryone reports whether all of those have shown their best chains, which shortens that wait. It may be nil.
 	HeardEveryone func() bool
-	Rule          chain.Rule
+	// SomePeerIsAhead reports whether one of those chains beats a header. It is set if HeardEveryone is.
+	SomePeerIsAhead func(*chain.Header) bool
+	Rule            chain.Rule
 	// RuleName tells the Rule from those of earlier starts. Default the name of its type.
 	RuleName string
 	// MemoryBytes bounds the payloads that wait in memory to be saved. Default

@@ -137,14 +137,26 @@ func (m *Monitor) Heard() {
 }
 
 // listenFor ends the hearing after some time, or once every node that is known has been heard.
+// It goes on waking the loop while the node refuses, as what peers show is no event of its own.
 func (m *Monitor) listenFor(left time.Duration) {
 	m.loop.After(min(left, hearingStep), func() {
-		everyone := m.config.HeardEveryone != nil && m.config.HeardEveryone()
-		m.floor.heardEnough = left <= hearingStep || everyone
-		if !m.floor.heardEnough && !m.wasLive {
-			m.listenFor(left - hearingStep)
+		f := &m.floor
+		f.heardEnough = f.heardEnough || left <= hearingStep || m.heardEveryone()
+		if !m.wasLive && (!f.heardEnough || f.damaged) {
+			m.listenFor(max(left-hearingStep, hearingStep))
 		}
 	})
+}
+
+func (m *Monitor) heardEveryone() bool {
+	return m.config.HeardEveryone != nil && m.config.HeardEveryone()
+}
+
+// nobodyIsAhead reports that every node that is known has been heard, and stands by no better block.
+// A better header is then no witness: it may be of an invalid branch, whose mark the node has lost
+// and which nobody will supply.
+func (m *Monitor) nobodyIsAhead() bool {
+	return m.floor.heardEnough && m.heardEveryone() && !m.config.SomePeerIsAhead(m.head.Node().Header)
 }
 
 // mayAskPeers reports whether the node may come to wait for its peers. Without a stale start, that takes a wrong clock.
@@ -179,7 +191,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 	case !f.damaged:
 		return ""
 	case isNew:
-		if old := m.olderBetter(best); old != nil {
+		if old := m.olderBetter(best); old != nil && !m.nobodyIsAhead() {
 			return fetching(old.Height)
 		}
 		return ""
@@ -189,7 +201,7 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
 	case f.state != chain.Ref{}:
 		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.state, wayOut)
-	case best.Beats(head) || m.finality.Top().Height > head.Height:
+	case (best.Beats(head) && !m.nobodyIsAhead()) || m.finality.Top().Height > head.Height:
 		return fetching(max(best.Height, m.finality.Top().Height))
 	case m.awaitsPeers():
 		return fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)

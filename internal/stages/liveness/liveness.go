@@ -35,6 +35,8 @@ type Config struct {
 	KnowsPeers func() bool
 	// HeardEveryone reports whether all of those have shown their best chains. It may be nil.
 	HeardEveryone func() bool
+	// SomePeerIsAhead reports whether one of those chains beats a header. It is set if HeardEveryone is.
+	SomePeerIsAhead func(*chain.Header) bool
 }
 
 // Activity is what the state stage is doing.
