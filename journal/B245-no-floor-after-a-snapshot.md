@@ -13,6 +13,7 @@ So the tip was missing, or was that from before a skip, until the next block or 
 ## Fix
 
 A node is never live at a head that is better than the tip on disk. If no other commit will record it, it makes one (`KeepTip` in `liveness/floor.go`).
+A start that finds saved blocks beyond the tip records them before it does anything else (`RaiseTip`).
 
 ## Tests
 

@@ -160,7 +160,10 @@ func (s *Stages) resume() error {
 	s.recovery.Resume()
 	s.finality.Resume()
 	s.saver.FindDetachedHeaders()
-	return s.loop.Err()
+	if err := s.loop.Err(); err != nil || !s.head.HasState() {
+		return err
+	}
+	return s.saver.RaiseTip(s.tree.BestReady().Header)
 }
 
 // work starts whatever can be started, and publishes the outcome.
@@ -191,6 +194,7 @@ func (s *Stages) work() {
 	s.headers.SeekNext(s.recovery.NextBlockOverdue())
 	s.repairer.Step()
 	s.recovery.WatchFloor()
+	s.liveness.KeepTip()
 
 	// One commit saves what this event, and all of the above, have changed.
 	if s.saver.Due() {

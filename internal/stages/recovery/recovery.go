@@ -119,7 +119,6 @@ func (r *Recovery) WatchFloor() {
 		r.liveness.NoteDamage()
 	}
 	r.liveness.WeighState()
-	r.liveness.KeepTip()
 }
 
 // outranTip reports whether the state, as it was found at the start, has passed blocks that are

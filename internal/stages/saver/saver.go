@@ -200,6 +200,21 @@ func (s *Saver) write(b *batch) error {
 	return s.store.Commit(&b.Batch)
 }
 
+// RaiseTip saves a better Tip, and blocks while it does. It is for the start, and leaves the
+// Tip to the first commit if anything is queued for that.
+func (s *Saver) RaiseTip(tip *chain.Header) error {
+	p := s.durable
+	if !s.next.empty() || s.Committing() || tip.Height == 0 || (p.Tip != nil && !tip.Beats(p.Tip)) {
+		return nil
+	}
+	p.Tip = tip
+	if err := s.store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
+		return fmt.Errorf("saving blocks: %w", err)
+	}
+	s.durable = p
+	return nil
+}
+
 // Drain writes what is still queued, and blocks while it does. It is for a clean stop,
 // once the loop has stopped and its jobs have ended or been dropped.
 func (s *Saver) Drain(progress blockstore.Progress) error {
