@@ -25,9 +25,9 @@ That it has found one is saved until it next answers. A head signed since its st
 - **The disk.** The former head is unknown, and only a new block will do, if the tail is missing, or is older than the log by more than the one commit that a crash explains, and something else is damaged too.
   So it is if the index lists a later commit, or if either checkpoint of the state, sound or not, is even one block beyond the tip, on whatever branch. A state at a lower block whose header is lost may be on a heavier branch, so the node waits for that header.
 - **Signed data.** The head must be as good as every header that the node knows of and that is not ruled out, and as high as every certificate.
-- **Peers.** A node that has any address to dial waits until a peer has spoken, and for 20 s more, or until it has heard every node that it knows of.
+- **Peers.** A node that has any address to dial waits until a peer has spoken, and for 16 s more, or until it has heard every node that it knows of.
 
-A liar who comes first and serves just up to the old tip gains nothing, unless no honest peer is heard for those 20 s. One who shows a header and withholds the block needs a header that the sequencer
+A liar who comes first and serves just up to the old tip gains nothing, unless no honest peer is heard for those 16 s. One who shows a header and withholds the block needs a header that the sequencer
 signed and no honest peer can supply or rule out. It then keeps a damaged node refusing until the chain outweighs that header or finality rules it out, and never gets a wrong answer.
 
 One node stops at block 8 and loses its newest log. Another goes on to 10, loses that log, and is given its tail from block 8. If no peer mentions block 9, the two have the same bytes on disk and get the same messages.
@@ -66,7 +66,7 @@ Two tests were changed, and the review below has checked that:
 The format of `blocks/` is 5. Every commit that completes a block carries the progress, which is about 1.5 KB, and reads `blocks.tail` back; that was not measured. An unwind for finality waits for one commit.
 
 A node that has lost blocks refuses until it has them again, which for one that was catching up means all that it had downloaded without a gap.
-On a stopped chain, a stale start after any loss refuses for 4 to 20 s more, and for as long as it reaches none of the peers that it knows. A crash that leaves the state ahead of the blocks,
+On a stopped chain, a stale start after any loss refuses for 4 to 16 s more, and for as long as it reaches none of the peers that it knows. A crash that leaves the state ahead of the blocks,
 together with any damage, now makes it wait for a new block.
 
 ## Review
@@ -84,7 +84,7 @@ a node answered below its former head although something showed the way. All are
 - **A rival of a chain that had left memory** did not count as a known header.
 
 A node also waited needlessly for the header of its state's block, when that was the tip itself. And the fix had broken `audit --bad-signer --damage`, which gives a node on a stopped chain 20 s to be live again (seed 24502).
-The hearing now ends once every node whose address is known has shown its best chain, and after no less than 4 s. An honest node that is not known, and would have dialled in later, is then not heard.
+The hearing now lasts 16 s, which the tests follow, and ends sooner once every node whose address is known has shown its best chain, and after no less than 4 s. An honest node that is not known, and would have dialled in later, is then not heard.
 That audit then showed a node refusing for good (seeds 24502 and 24504), as it waited for a heavier branch that its peers would not supply. A header now stops counting once every known node has shown
 a chain that is no better than the head. In a network too large to hear everyone, such a node still refuses on a stopped chain, until `tessel db unwind`.
 Damage that only a replay finds now has a test. The height of a certificate still has none.

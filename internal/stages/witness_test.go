@@ -18,7 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-const hearingTime = 20 * time.Second
+const hearingTime = 16 * time.Second
 
 func hasBootstraps() bool { return true }
 

@@ -11,7 +11,7 @@ import (
 // hearingTime is how long a stale start that has lost data goes on listening after the first
 // word from a peer, who may be a liar. That is longer than a node with no peers waits between
 // visits to its bootstraps, so they have had a turn too.
-const hearingTime = 20 * time.Second
+const hearingTime = 16 * time.Second
 
 // hearingStep is how often it looks whether there is anyone left to hear. The first step
 // gives the peers time to name others.
