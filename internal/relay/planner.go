@@ -147,6 +147,9 @@ func (p *planner) survey(stripes segment.Set) {
 		if parent.offer == nil || parent.spare <= 0 || held >= p.limit(peer) || (!parent.proven() && p.trials <= 0) {
 			continue
 		}
+		if !p.maySupply(peer) {
+			continue
+		}
 		earliest := p.earliest(peer)
 		base := earliest + p.correction(peer) + p.penalty(peer, held+1, 1)
 		least, spread := p.leastCost, hopTime

@@ -345,6 +345,9 @@ func (r *repair) suppliers(pt *part) (list []supplier, probing int) {
 		}
 	}
 	for _, p := range r.peers {
+		if !r.mesh.maySupply(p) {
+			continue
+		}
 		q := pt.repair.requestOf(p)
 		if q != nil && q.open > 0 && !q.overdue && q.answered == 0 {
 			probing++

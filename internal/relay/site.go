@@ -22,7 +22,12 @@ type site struct {
 	// It is remembered for long, since the penalty takes away the queue that shows it.
 	delay     time.Duration
 	watchedAt time.Time
+
+	keptWithin time.Duration // see Relay.KeepToSite
+	imports    bool
 }
+
+func (s *site) excludes(p *peer) bool { return s.keptWithin > 0 && p.RTT > s.keptWithin }
 
 // farness is 0 for a peer that is about as near as any, and rises to 1 for one that is clearly not.
 func (s *site) farness(p *peer) float64 {

@@ -126,6 +126,13 @@ func (u *uplink) tick() {
 			p.child.senior, p.child.earned = forSeniors, max(p.child.earned, forSeniors)
 		}
 	}
+	link := u.env.Link()
+	for _, p := range u.peers {
+		if barred := p.child.queued() &^ u.exportable(p, link); barred != 0 {
+			u.setStripes(p, p.child.stripes&^barred)
+			u.sendGrant(p)
+		}
+	}
 	for q := u.quota(); q.greediest != nil; q = u.quota() {
 		if c := q.capacity(q.greediest.child.lastTier()); q.granted <= c+c/8+1 {
 			break
@@ -170,6 +177,7 @@ func (u *uplink) granted() (count int) {
 
 // quota is how much of the uplink is in use, in stripes.
 type quota struct {
+	link    machine.Link
 	granted int
 	// The uplink carries prompt stripes without a long queue, and needed ones at all.
 	prompt, needed int
@@ -202,10 +210,13 @@ func (u *uplink) quota() quota {
 		byRate *= u.shareForChunks()
 	}
 	q := quota{prompt: max(int(min(byQueue, byRate, byBytes))-len(u.publisher.roots), 0)}
-	q.needed = q.prompt
+	q.link, q.needed = u.env.Link(), q.prompt
 	if !u.publishing() {
 		// Defence: grants are kept within the uplink.
 		q.needed = int(min(byRate, maxNeededBytes/max(u.traffic.burstBytes, 1)))
+	}
+	if u.mesh.site.keptWithin > 0 {
+		q.prompt = q.needed // a child at the site may have no other parent
 	}
 	for _, p := range u.peers {
 		held := p.child.queued().Len()
@@ -259,7 +270,30 @@ func (u *uplink) spare(p *peer, q *quota) int {
 		}
 		spare++
 	}
-	return max(min(spare, slotCount-held), 0)
+	return max(min(spare, slotCount-held, (u.exportable(p, q.link)&^p.child.stripes).Len()), 0)
+}
+
+// exportable is the stripes that a peer may be granted. Through a full link that the node shares, those
+// are only the ones that it is the root of, each once: anything else is, or soon will be, on the other side.
+func (u *uplink) exportable(p *peer, link machine.Link) segment.Set {
+	if !u.crosses(p, link) {
+		return segment.All
+	}
+	if u.publishing() {
+		return 0
+	}
+	stripes := u.mesh.dealt.stripes
+	for _, other := range u.peers {
+		if other != p && u.crosses(other, link) {
+			stripes &^= other.child.stripes
+		}
+	}
+	return stripes
+}
+
+// crosses reports that a peer is beyond a shared link that the node spares.
+func (u *uplink) crosses(p *peer, link machine.Link) bool {
+	return link.CrossesFullLink(p.Peer) || u.mesh.site.excludes(p)
 }
 
 func (u *uplink) evict(p *peer) {
@@ -273,6 +307,10 @@ func (u *uplink) fillOffer(offer *wire.Offer, p *peer, q *quota) {
 	offer.Spare = uint8(u.spare(p, q))
 	if u.publishing() {
 		u.publisher.fillOffer(offer, p)
+		return
+	}
+	for stripe := range (segment.All &^ u.exportable(p, q.link)).Stripes() {
+		offer.Ready[stripe] = wire.Never
 	}
 }
 
@@ -329,7 +367,7 @@ func (u *uplink) backfill(p *peer, pt *part, stripes segment.Set) {
 func (u *uplink) admit(p *peer, asked segment.Set) (granted segment.Set) {
 	q := u.quota()
 	spare := u.spare(p, &q)
-	for stripe := range (asked &^ p.child.dealt).Stripes() {
+	for stripe := range (asked & u.exportable(p, q.link) &^ p.child.dealt).Stripes() {
 		if granted.Len() < spare {
 			granted |= segment.Only(stripe)
 		}
@@ -382,7 +420,7 @@ func (h *host) push(p *peer, m *wire.Chunk, priority uint64) {
 // the request for when more comes.
 func (u *uplink) takePull(p *peer, m *wire.Pull, pt *part) {
 	// Defence: few pulls wait for one neighbour.
-	if p.child.pulls >= maxWaitingPulls {
+	if p.child.pulls >= maxWaitingPulls || (!u.publishing() && u.crosses(p, u.env.Link())) {
 		u.env.Send(p.Peer, &wire.Decline{Segment: m.Segment})
 		return
 	}

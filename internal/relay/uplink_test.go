@@ -458,3 +458,29 @@ func TestSeniorPeersMayPullEverySegmentWithinAShareOfTheUplink(t *testing.T) {
 		t.Errorf("one got %d chunks of %d, and a hundred got %d", one, whole, many)
 	}
 }
+
+func TestANodeGrantsNoStripesThroughAFullLinkThatItShares(t *testing.T) {
+	n, _ := relayOn(t, 100e6/8)
+	near, far := n.stranger(), n.stranger()
+	near.end.peer.RTT, far.end.peer.RTT = 4*ms, 100*ms
+	if near.insist(8) != 8 || far.insist(8) != 8 {
+		t.Fatal("it grants too little in any case")
+	}
+	n.link.FullBeyond = 10 * ms
+	n.w.run(time.Second)
+	if kept, across := near.grantedByNode().Len(), far.insist(8); kept != 8 || across != 0 {
+		t.Errorf("the near child has %d stripes, and the far one %d", kept, across)
+	}
+}
+
+func TestANodeThatKeepsToItsSiteTakesNoStripesFromAfar(t *testing.T) {
+	n, parents := relayOn(t, 100e6/8)
+	for i, p := range parents {
+		p.end.peer.RTT = time.Duration(4+100*(i%2)) * ms
+	}
+	n.KeepToSite(10*ms, false)
+	n.settle(parents...)
+	if near, far := stripesOf(parents[0], parents[2]), stripesOf(parents[1], parents[3]); near < segment.Needed || far > 0 {
+		t.Errorf("it takes %d stripes from near peers, and %d from far ones", near, far)
+	}
+}

@@ -148,7 +148,10 @@ const (
 	baseInterval = 3 * time.Second
 	refreshTicks = 128
 	// What a peer loses is told to the policies as a mean over peerLossMemory datagrams.
+	// That of a quiet peer fades in about peerLossTime, by up to quietLossFade with each datagram that follows no gap.
 	peerLossMemory = 32
+	peerLossTime   = 16 * time.Second
+	quietLossFade  = 0.2
 	// A peer that is silent for outage has not just been slow to repeat what was lost.
 	outage = 500 * time.Millisecond
 	// Once the tip has filled the uplink for longestBurst, history may take historyShare of it.

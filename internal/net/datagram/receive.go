@@ -115,6 +115,9 @@ func (l *Link) hear(now, arrival time.Duration, r *Run) {
 	if direct {
 		missing := float64(min(r.Seq-in.largest-1, peerLossMemory))
 		sent := missing + float64(r.Datagrams())
+		if missing == 0 {
+			l.peer.Loss *= 1 - min((arrival-in.heardAt).Seconds()/peerLossTime.Seconds(), quietLossFade)
+		}
 		l.peer.Loss += (missing/sent - l.peer.Loss) * min(sent/float64(min(r.Seq+uint64(r.Datagrams()), peerLossMemory)), 1)
 	}
 	lost := in.gaps.expire(now) && direct

@@ -40,6 +40,7 @@ type sender struct {
 	reported    uint64 // the largest that it named
 	reads       tokenbucket.Bucket
 	queue       time.Duration // on the path, as last reported, up to a second
+	loss        float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
 	claimed     time.Duration // the same without that bound
 	pollAt      time.Duration
 	polls       int // since the last report

@@ -1,0 +1,150 @@
+package datagram
+
+import (
+	"time"
+
+	"github.com/tessel-network/tessel/internal/net/congestion"
+)
+
+const (
+	// A shared link is full if, for sharedPeriods in a row, sharedShare of the far peers that the node dialled
+	// have seen no less than sharedQueue, while two in three reports of near peers showed less than half of that.
+	sharedPeriod  = time.Second
+	sharedPeriods = 2
+	sharedShare   = 0.6
+	sharedQueue   = 50 * time.Millisecond
+	// A period lasts up to longestPeriod while few have reported.
+	longestPeriod = 5 * time.Second
+	// A peer that loses sharedLoss of the last sentLossMemory datagrams counts as delayed too.
+	sharedLoss     = 0.15
+	sentLossMemory = 16
+	// A round trip of over longestPath has a queue in it.
+	longestPath = 400 * time.Millisecond
+	// A near peer's word is good for nearMemory, and the least round trip for nearestMemory.
+	nearMemory    = 3 * time.Second
+	nearestMemory = 30 * time.Second
+	// Sparing the link takes away the queue that shows it. So the verdict stands for firstMemory,
+	// and memoryGrowth times as long whenever it has to be reached anew, up to longestMemory.
+	firstMemory   = 10 * time.Minute
+	memoryGrowth  = 6
+	longestMemory = 24 * time.Hour
+	// An answer of under leastExport bytes, such as a few headers, holds up no other.
+	leastExport = 8 << 10
+	// The link's queue is a mean over about sharedReports.
+	sharedReports = 8
+)
+
+// sharedUplink finds a full link on the way out that the node shares with its nearest peers.
+//
+// The uplink's estimate cannot stand for such a link. While near peers vote it is too high, and while
+// they do not, it sinks to whatever little the node sends, since the others keep the queue full.
+type sharedUplink struct {
+	nearest   time.Duration // the least round trip of a peer that has lately reported
+	nearestAt time.Duration
+	nearQueue time.Duration // the least that a near peer has lately reported
+	nearAt    time.Duration
+	farQueue  time.Duration
+	stands    bool          // no dialled peer saw it empty in the last period
+	answerAt  time.Duration // when history last left for a far peer
+
+	since      time.Duration // the present period
+	far, clear congestion.PeerSet
+	nearClear  int // reports of near peers without a queue, less twice the others
+	periods    int // in a row that have shown a full link
+
+	memory     time.Duration
+	fullUntil  time.Duration
+	fullBeyond time.Duration // the round trip of near peers, at that time
+}
+
+func newSharedUplink(now time.Duration) sharedUplink {
+	long := now - time.Hour
+	return sharedUplink{nearestAt: long, nearAt: long, answerAt: long, since: now, fullUntil: now}
+}
+
+func (s *sharedUplink) radius() time.Duration { return 2*s.nearest + 3*time.Millisecond }
+
+// add takes in the delay that a peer reports, without its own downlink's.
+func (s *sharedUplink) add(now time.Duration, l *Link, queue time.Duration) {
+	if l.out.loss > sharedLoss {
+		queue = max(queue, l.peer.RTT-longestPath, 2*sharedQueue)
+	}
+	queue = min(max(queue, 0), time.Second)
+	heard := s.far.Len() >= congestion.Quorum && s.nearAt > s.since
+	if took := now - s.since; took >= longestPeriod || (took >= sharedPeriod && heard) {
+		s.judge(now)
+	}
+	if l.peer.RTT <= s.nearest || now-s.nearestAt > nearestMemory {
+		s.nearest, s.nearestAt = l.peer.RTT, now
+	}
+	switch {
+	case l.peer.RTT <= s.radius():
+		s.addNear(now, queue)
+	// The delays of a tunnel are mostly its own, so they count only where there is nothing else.
+	case l.node.hasUDP && !l.route.direct():
+	// A connection that began in a standing queue takes that for part of its path.
+	case queue < sharedQueue && l.peer.RTT > longestPath:
+	// Defence: peers that dialled a node cannot make it spare a shared link.
+	case l.peer.Outbound:
+		s.farQueue += (queue - s.farQueue) / sharedReports
+		s.far.Add(l.id)
+		if queue < sharedQueue {
+			s.clear.Add(l.id)
+		}
+	}
+}
+
+func (s *sharedUplink) addNear(now, queue time.Duration) {
+	if queue < sharedQueue/2 {
+		s.nearClear++
+	} else {
+		s.nearClear -= 2
+	}
+	if queue <= s.nearQueue || now-s.nearAt > sharedPeriod {
+		s.nearQueue, s.nearAt = queue, now
+	}
+}
+
+func (s *sharedUplink) judge(now time.Duration) {
+	delayed := s.far.Len() - s.clear.Len()
+	// Defence: one peer that sees no queue keeps liars from holding up a node's answers.
+	s.stands = s.clear.Len() == 0 && delayed > 0
+	s.periods++
+	if s.nearClear <= 0 || delayed < congestion.Quorum || float64(delayed) < sharedShare*float64(s.far.Len()) {
+		s.periods = 0
+	}
+	// A link that has overflowed for all needs no second look.
+	if s.periods >= sharedPeriods || (s.periods > 0 && s.stands && s.farQueue > 4*sharedQueue) {
+		if now >= s.fullUntil {
+			s.memory = min(max(memoryGrowth*s.memory, firstMemory), longestMemory)
+		}
+		s.fullUntil, s.fullBeyond = now+s.memory, s.radius()
+	}
+	s.since, s.far, s.clear, s.nearClear = now, 0, 0, 0
+}
+
+// beyond is the round trip beyond which the link has lately been full, or zero.
+func (s *sharedUplink) beyond(now time.Duration) time.Duration {
+	if now < s.fullUntil {
+		return s.fullBeyond
+	}
+	return 0
+}
+
+// queue is the delay at the link, or zero if it has lately been empty.
+func (s *sharedUplink) queue(now time.Duration) time.Duration {
+	if s.stands && now < s.fullUntil {
+		return s.farQueue
+	}
+	return 0
+}
+
+func (s *sharedUplink) crosses(now time.Duration, l *Link) bool {
+	return now < s.fullUntil && l.peer.RTT > s.fullBeyond
+}
+
+// explains reports that a peer's delays and losses are the shared link's, and say nothing of the node's own.
+func (s *sharedUplink) explains(now time.Duration, l *Link) bool {
+	delayed := l.out.queue >= sharedQueue || l.peer.RTT > longestPath
+	return s.crosses(now, l) && delayed && now-s.nearAt < nearMemory && s.nearQueue < sharedQueue/2
+}
