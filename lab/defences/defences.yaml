@@ -1175,3 +1175,19 @@
 - name: Claims of thin uplinks do not keep a late node in the relay for long
   always: 'r.now.Sub(r.lean.onTimeAt) < largePatience'
   test: TestANodeStaysInARelayOfLargeBlocksAmongThinUplinksButNotForEver
+- name: A leader's word that the link is full is not enough
+  always: 'r.now.Sub(r.sharing.lossAt) < lossMemory'
+  test: TestANearLiarThatSaysTheLinkIsFullDoesNotKeepAFollowerBehind
+- name: Peers that feign loss make a node back off for an ever smaller share of the time
+  old: 'retryGrowth*b.barredFor'
+  new: '0*b.barredFor'
+  test: TestPeersThatFeignLossMakeANodeBackOffEverLess
+- name: A node does not back off from a peer that supplies it without loss
+  never: 's.peer.Loss < fullLinkLoss'
+  test: TestANodeThatBacksOffKeepsAFarPeerThatSuppliesItWithoutLoss
+- name: Peers that dialled a node cannot make it spare a shared link
+  always: 'l.peer.Outbound'
+  test: TestPeersThatDialledANodeCannotInventASharedLink
+- name: One peer that sees no queue keeps liars from holding up a node's answers
+  always: 's.clear.Len() == 0'
+  test: TestOneDialledPeerThatSeesNoQueueOutweighsLiarsThatWouldHoldUpAnswers

@@ -12,13 +12,13 @@ import (
 )
 
 // Each scenario is a feasible world that runs for 100 to 240 s. In its last minute every node must be
-// live all the time, and no block may take over 6 s. Each takes 10 to 80 s of one core.
+// live all the time, and no block may take over 6 s. Each takes 10 to 150 s of one core.
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)
 	open := map[string]string{"bursts": "B40", "watching-leeches": "B170"}
 	// In these a node or two fail in one run of three to fifteen, and any change of policy draws that anew.
 	sometimes := map[string]string{"leeches": "B170", "no-udp-large": "B41", "small-site": "B39"}
-	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "bursts", "few-listeners", "no-udp", "narrowing", "no-udp-large", "leeches", "watching-leeches"} {
+	for _, name := range []string{"uplinks-40", "uplinks", "quick", "large-site", "small-site", "crowded-site", "sequencer-site", "bursts", "few-listeners", "no-udp", "narrowing", "no-udp-large", "leeches", "watching-leeches"} {
 		t.Run(name, func(t *testing.T) {
 			if bug := open[name]; bug != "" {
 				testmark.KnownBug(t, bug)
@@ -45,7 +45,7 @@ func TestBugNodesOfRandomWorldsReachTheTipAndStayThere(t *testing.T) {
 		bug  string
 		// sometimes says that it fails only by a few nodes, and not in every run.
 		sometimes bool
-	}{{9171, "B38", true}, {20159, "B39", false}, {9041, "B41", true}, {9186, "B200", false}} {
+	}{{9171, "B38", true}, {20159, "B39", true}, {9041, "B41", true}, {9186, "B200", false}} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			if c.sometimes {
 				testmark.KnownRace(t, c.bug)

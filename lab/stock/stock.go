@@ -175,6 +175,9 @@ func (m *Mesh) Follow(bool) {}
 // TakeHeadersFrom does nothing: headers come with their blocks.
 func (m *Mesh) TakeHeadersFrom([]*machine.Peer) {}
 
+// KeepToSite does nothing either.
+func (m *Mesh) KeepToSite(time.Duration, bool) {}
+
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (m *Mesh) Deliver(*chain.Header) bool { return false }
 

@@ -70,7 +70,7 @@ func (r *round) planLean() {
 
 // takeInvitations returns the blocks that it has not asked for.
 func (r *round) takeInvitations(open []wanted) []wanted {
-	if len(open) == 0 {
+	if len(open) == 0 || r.catchesUpWithSite() {
 		return nil
 	}
 	// Waits count from that of the best feeder in use, so a node whose own link is slow does not wait.

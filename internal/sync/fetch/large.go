@@ -18,7 +18,8 @@ func (r *round) chunksAreCheap() bool {
 // hasLargeBlocks reports that blocks have lately been large and uplinks thin, so that a whole block takes long at
 // each hop. Any region is then late now and then, so only a link that overflows is taken for a site's.
 func (r *round) hasLargeBlocks() bool {
-	atSite := r.sharing.overflowed || (r.sharedLinkOverflows() && r.behindWithSite())
+	told := r.hasOnlyTCP() && r.toldOfLeader() && r.mostNearPeersAreLean() // it sees no losses
+	atSite := r.sharing.overflowed || told || (r.sharedLinkOverflows() && r.behindWithSite())
 	return r.now.Sub(r.lean.largeAt) < forecastSpan && !atSite
 }
 

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/wire"
@@ -25,6 +26,9 @@ const (
 	slowHop          = 200 * time.Millisecond
 	firstDeputyPause = 20 * time.Second
 
+	// Blocks of over slowHopBytes go through a site by the relay, since a whole one would take long at each hop.
+	slowHopBytes = 256 << 10
+
 	// A follower is short while it is shortAge late, and fetches less than ampleCopies of the chain.
 	shortAge = 4500 * time.Millisecond
 	// It bears that for leastPatience, and on average patiencePerPeer more for each near peer
@@ -32,6 +36,9 @@ const (
 	leastPatience   = 2 * time.Second
 	patiencePerPeer = 3 * time.Second
 	patientPeers    = 16
+	// While the leader says that it is late too, that time passes fullLinkPatience times as slowly. While the
+	// node sees for itself that the link is full, it stands still, and its probation passes as slowly.
+	fullLinkPatience = 4
 	// It then fetches from afar for firstImporting, and for twice as long each time, up to maxHoldOff.
 	firstImporting = 30 * time.Second
 	// A node that has been sent a Lead needs only one far peer in toldFarPart to be at the tip.
@@ -42,6 +49,8 @@ const (
 	fullLinkLoss = 0.06
 	// That is remembered for up to overflowTime, and believed after half of it.
 	overflowTime = 6 * time.Second
+	// Such a loss bears out a leader's word for lossMemory.
+	lossMemory = 15 * time.Second
 )
 
 // sharing lets the lean nodes behind one full link fetch one copy between them.
@@ -59,6 +68,8 @@ type sharing struct {
 
 	overflow   time.Duration // for which the link has lately seemed to, less that for which it has not
 	overflowed bool          // the link has been seen to
+	lossAt     time.Time     // when far peers were last seen to lose
+	fullAt     time.Time     // when the link was last taken to have no room for another copy
 	toldAt     time.Time     // when any near peer last sent a Lead
 
 	own       wire.Lead
@@ -118,7 +129,7 @@ func (f *Fetcher) siteEvidence() evidence {
 	}
 	switch {
 	case 2*nearBehind <= near:
-	case nearBehind > leastMates && (f.sharedLinkOverflows() || (2*farAtTip > far && !f.thinUplinksExplain())):
+	case nearBehind > leastMates && (f.sharedLinkOverflows() || f.backoff.on || (2*farAtTip > far && !f.thinUplinksExplain())):
 		return ownEvidence
 	case f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge):
 		return hearsay
@@ -178,6 +189,9 @@ func (f *Fetcher) watchSite(passed time.Duration) {
 	if !f.farPeersLose() || f.peersLose(f.isNear) {
 		passed = -passed
 	}
+	if passed > 0 || f.backoff.on {
+		f.sharing.lossAt = f.env.Now()
+	}
 	f.sharing.overflow = min(max(f.sharing.overflow+passed, 0), overflowTime)
 }
 
@@ -197,7 +211,9 @@ func (f *Fetcher) peersLose(counts func(*supplier) bool) bool {
 }
 
 // mayFeed reports that a lean node may take blocks from a peer.
-func (r *round) mayFeed(s *supplier) bool { return !r.followsLeader(r.now) || r.isNear(s) }
+func (r *round) mayFeed(s *supplier) bool {
+	return (!r.followsLeader(r.now) || r.isNear(s)) && !r.backsOffFrom(s)
+}
 
 // followsLeader reports that the node leaves it to another to fetch from afar.
 func (f *Fetcher) followsLeader(now time.Time) bool {
@@ -209,6 +225,20 @@ func (f *Fetcher) leads(now time.Time) bool {
 	return !since.IsZero() && now.Sub(since) >= leadSettle
 }
 
+// leadsOthers reports that the node leads, and that some near peers take blocks from it.
+func (f *Fetcher) leadsOthers(now time.Time) bool {
+	return f.leads(now) && slices.ContainsFunc(f.inviting.watchers, func(s *supplier) bool { return f.isNear(s) && s.peer.Loss < fullLinkLoss })
+}
+
+// catchesUpWithSite reports that the node fetches its backlog as any node would, from all that may feed it. A few
+// feeders get a leader too small a share of a crowded link, and a follower that the others have left behind too little.
+func (r *round) catchesUpWithSite() bool {
+	if r.followsLeader(r.now) {
+		return r.lean.lateness > 2*refusedAge && !r.sharing.best.Late
+	}
+	return r.leadsOthers(r.now) && r.now.Sub(r.sharing.leadSince) > leadTimeout && r.lean.lateness > refusedAge
+}
+
 // importsByRelay reports that a leader or its deputy should subscribe, since their site gets a large
 // block a second or more sooner if that need not first be whole at a far peer.
 func (r *round) importsByRelay(p projection) bool {
@@ -217,7 +247,14 @@ func (r *round) importsByRelay(p projection) bool {
 		limit = shortAge
 	}
 	imports := r.leads(r.now) || r.deputises(r.now)
-	return imports && r.lean.lateness < limit && (p.fits || following) && !r.hasOnlyTCP() && !r.uplinksAreThin()
+	return imports && r.lean.lateness < limit && (p.fits || following) && !r.hasOnlyTCP() && (r.hopsAreSlow() || !r.uplinksAreThin())
+}
+
+func (f *Fetcher) hopsAreSlow() bool { return f.scheduler.forecast.largest > slowHopBytes }
+
+// relaysWithinSite reports that a follower should subscribe to its near peers.
+func (r *round) relaysWithinSite(p projection) bool {
+	return r.followsLeader(r.now) && r.hopsAreSlow() && r.lean.lateness < refusedAge && (p.fits || r.scheduler.following)
 }
 
 func (f *Fetcher) deputises(now time.Time) bool {
@@ -281,6 +318,11 @@ func (r *round) reviewSharing() {
 		if r.leads(r.now) {
 			t.importingUntil = later(t.importingUntil, r.now.Add(2*leadSettle)) // until the other has begun
 			t.fitAt = time.Time{}
+			// With a backlog, that would take the room that the other needs.
+			if r.lean.lateness > refusedAge {
+				t.importingUntil = time.Time{}
+				r.cancelBlocks(func(s *supplier) bool { return !r.isNear(s) })
+			}
 		}
 		t.leadSince = time.Time{}
 	} else {
@@ -295,12 +337,7 @@ func (r *round) startSharing() {
 	r.log.Info("this node and its nearest peers are late, perhaps behind one link; one of them will fetch for all")
 	t.on, t.own.Leader, t.notedAt = true, r.env.Rand().Uint32(), r.now
 	t.patience = r.drawPatience()
-	for _, q := range r.requests {
-		if len(q.needs) > 0 && !r.isNear(q.supplier) {
-			r.release(q)
-			r.cancel(q)
-		}
-	}
+	r.cancelBlocks(func(s *supplier) bool { return !r.isNear(s) })
 }
 
 func (f *Fetcher) stopSharing() {
@@ -312,10 +349,12 @@ func (r *round) fitness() uint8 {
 	_, chainRate := r.scheduler.forecast.rates()
 	// A leader that falls behind although the link does not overflow gives way to any other.
 	failing := r.leads(r.now) && r.now.Sub(r.sharing.leadSince) > fitnessGap && r.lean.lateness > refusedAge && !r.suppliedWith(1) && !r.farPeersLose()
-	if r.hasOnlyTCP() || failing {
+	// A node that has just begun does not know the chain's rate, nor its own.
+	if r.hasOnlyTCP() || failing || chainRate == 0 {
 		return 0
 	}
-	copies := r.env.Link().SureUp() / max(chainRate, 1)
+	// It can send no more copies than it has near peers, and one behind NAT may have few.
+	copies := min(r.env.Link().DeliveredUp()/chainRate, float64(r.nearPeers()))
 	fitness := uint8(min(max(1+math.Log2(copies), 1), maxFitness))
 	if r.leads(r.now) {
 		fitness++ // each change of leader delays some blocks
@@ -348,7 +387,8 @@ func (f *Fetcher) sendLead(m wire.Lead) {
 
 func (f *Fetcher) takeLead(s *supplier, m *wire.Lead) {
 	t, now := &f.sharing, f.env.Now()
-	if !f.isNear(s) {
+	// A peer whose datagrams are lost is beyond the link, however near it seems.
+	if !f.isNear(s) || s.peer.Loss > swampedLoss {
 		return
 	}
 	t.toldAt = now
@@ -379,15 +419,26 @@ func (f *Fetcher) forwardLead() {
 	}
 }
 
+// linkIsFull reports that another copy from outside would not help. A node without UDP sees
+// no losses, and has to take its leader's word.
+func (r *round) linkIsFull() bool {
+	// Defence: a leader's word that the link is full is not enough.
+	seen := r.now.Sub(r.sharing.lossAt) < lossMemory || r.hasOnlyTCP()
+	return r.sharing.on && (r.backoff.on || (r.sharing.best.Late && seen))
+}
+
 // reviewPatience has a follower fetch from afar once its site has failed to supply it for long.
-// While the leader is late too, that would only fill the shared link further. Probation bounds that wait.
+// While the leader is late too, that may only fill the shared link further. Probation bounds that wait.
 func (r *round) reviewPatience() {
 	t := &r.sharing
 	passed := min(r.now.Sub(t.notedAt), time.Second)
 	t.notedAt = r.now
 	late := r.lean.lateness > shortAge
+	if r.linkIsFull() {
+		t.fullAt = r.now
+	}
 	switch {
-	case late && t.best.Late && t.leadSince.IsZero():
+	case late && r.linkIsFull() && t.leadSince.IsZero():
 		if t.importingFor > 0 {
 			t.importingUntil, t.importingFor, t.patience = time.Time{}, 0, r.drawPatience()
 		}
@@ -395,6 +446,9 @@ func (r *round) reviewPatience() {
 	case !late:
 		t.short = max(t.short-passed/2, 0)
 	case !r.suppliedWith(ampleCopies):
+		if t.best.Late && t.importingFor == 0 {
+			passed /= fullLinkPatience
+		}
 		t.short += passed
 	}
 	// Defence: a false leader keeps a node from far peers only briefly.
@@ -406,11 +460,14 @@ func (r *round) reviewPatience() {
 }
 
 func (r *round) drawPatience() time.Duration {
-	near := 0
-	for _, s := range r.suppliers {
-		if r.isNear(s) {
-			near++
+	return leastPatience + time.Duration(2*r.env.Rand().Float64()*float64(min(r.nearPeers(), patientPeers))*float64(patiencePerPeer))
+}
+
+func (f *Fetcher) nearPeers() (count int) {
+	for _, s := range f.suppliers {
+		if f.isNear(s) {
+			count++
 		}
 	}
-	return leastPatience + time.Duration(2*r.env.Rand().Float64()*float64(min(near, patientPeers))*float64(patiencePerPeer))
+	return count
 }

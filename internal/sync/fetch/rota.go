@@ -232,7 +232,7 @@ func (r *round) turn(w work, d demand) *round {
 	passed := min(r.now.Sub(t.seenAt), planTick) // a longer gap was the node's own doing
 	t.seenAt = r.now
 	t.spendSlack(r.now, passed, d.late)
-	waitsForSite := w == blockWork && (r.site.deferring || r.followsLeader(r.now))
+	waitsForSite := w == blockWork && (r.site.deferring || r.backoff.on || r.followsLeader(r.now))
 	due := d.late && (!waitsForSite || r.now.Sub(t.lateSince) > sitePause)
 	needed := due && !t.gaining()
 	t.chargeHolder(w, r.now, passed, needed)

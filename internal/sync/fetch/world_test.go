@@ -171,6 +171,8 @@ func (n *node) Follow(on bool) { n.pruned = !on }
 
 func (n *node) TakeHeadersFrom([]*machine.Peer) {}
 
+func (n *node) KeepToSite(time.Duration, bool) {}
+
 func (n *node) Deliver(h *chain.Header) bool { return n.relaying || h.Hash() == n.replayed }
 
 func (n *node) dial(others ...*node) {

@@ -106,6 +106,9 @@ func (r *Router) Follow(bool) {}
 // TakeHeadersFrom does nothing: headers come with their blocks.
 func (r *Router) TakeHeadersFrom([]*machine.Peer) {}
 
+// KeepToSite does nothing either.
+func (r *Router) KeepToSite(time.Duration, bool) {}
+
 // Deliver is always false: nothing is known of a block until all of it is here.
 func (r *Router) Deliver(*chain.Header) bool { return false }
 
