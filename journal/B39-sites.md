@@ -1,49 +1,65 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A site can still stay a minute behind for good, refusing queries, if it has about a hundred nodes with many peers outside (world 20081).
-With large blocks, a node of a small site is now and then over 6 s behind (world 20159). Fewer nodes behind the link, or a wider link, avoids both.
+**Partly open.** A hundred nodes that start together behind one link need about a minute and a half to reach the tip, and a few of them longer. With large blocks, a node of a small site is now and then over 6 s behind.
+If the sequencer shares a narrow link with other nodes and the whole network falls far behind, it can take minutes to recover, and recovery is not assured. Fewer nodes behind the link, or a wider link, avoids all three.
 
 ## How it showed
 
-In `scenarios/thin/large-site.yaml` 50 nodes share a link with room for 5.9 copies of the chain, and all were up to 36 s behind. In `small-site.yaml` 6 of 7 were. With the sequencer inside a site, in world 610008, nearly the whole network was.
+In `scenarios/thin/large-site.yaml` 50 nodes share a link with room for 5.9 copies of the chain, and all were up to 36 s behind. In `small-site.yaml` 6 of 7 were. World 20081, with 103 such nodes, stayed a minute behind for good.
+With the sequencer inside a site, in world 610008 and `sequencer-site.yaml`, the whole network did.
 
 ## Cause
 
-Every node took a copy through the link. The older rule for sites (`fetch/site.go`) chose leaders only among a node's own peers, left the statuses and dials that filled the link, and sent its nodes back to the relay.
+**On the way in,** every node took a copy through the link. The transport leaves each flow a few packets in a round trip, so one node that had not yet joined the sharing took 3 Mbit/s of 8.8, and at 60% loss new ones kept arriving for a minute.
+A node that did not yet know the chain's rate claimed the greatest fitness, so each of those ousted the leader. The leader fetched its backlog from three far peers, in random order, and gained nothing before its followers gave up.
+
+**On the way out,** no node saw the link. Near peers vouched for the uplink, so the sequencer granted six copies where five fitted, and its neighbours served far peers too. Without such peers its estimate sank to 0.3 Mbit/s.
+Once the network was behind, all of them sent copies of the same blocks. The queue made the site seem so far away that the rest of the network took itself for one site, and waited for a leader.
 
 ## Fix
 
-The nodes of a site turn [lean](B38-thin-uplinks.md), and elect one leader by passing on the best `Lead` (`fetch/leader.go`). It alone has far feeders, and takes blocks by the relay if it can.
-Where a block takes long at each hop it names a deputy, which does the same. A follower that is not supplied while its leader is on time fetches from outside as well.
-The older rule still serves before a node turns lean, and in a long catch-up.
+- The nodes of a site turn [lean](B38-thin-uplinks.md), and elect a leader by passing on the best `Lead` (`fetch/leader.go`). Its fitness is what it has delivered, and no more than its near peers can use. It fetches a backlog as any node would, oldest first.
+- A node that is behind, and loses much from far peers but not from a near one, leaves the relay and asks only its own side (`fetch/backoff.go`). One that has just started joins a site that already shares.
+- A follower believes that the link is full only while it sees losses itself. It then waits four times as long before it gives up. Otherwise it loses its patience and fetches for the site, whatever a leader says.
+- Large blocks go through a site by the relay. The leader and a deputy import, the others subscribe only to near peers, and none grants stripes to far ones. A node with few near peers goes on looking for more.
+- A queue that far peers report and near ones do not is a shared link (`datagram/shared.go`). It is kept out of the uplink's estimate. Through it a node grants only the stripes that it is a root of, and answers in turn, the publisher first (`core/export.go`).
+- The older rule (`fetch/site.go`) still serves in a long catch-up, and takes only near peers for mates.
 
-Tried, and dropped: letting followers import whenever they were short, which filled the link again; and a relay within the site, whose trees never became good.
+Tried, and dropped: letting followers import whenever they were short, or saw no loss just then; the relay within a site without a deputy; a limit on answers in flight in place of the link's queue;
+taking a long round trip for a queue, which misled a quarter of a thin network; fewer roots, no pulls from the publisher, and history that does not yield, none of which helped a network that was far behind.
+Followers keep their far connections: in 20081 they have only about eight each, and most of the upkeep is handshakes that others begin.
 
 ## Tests
 
-The first cases are in `TestBugNodesReachTheTipAndStayThere`. `lean_test.go` in `fetch` has false leaders. Simulated, with the worst lag in the last minute:
+`TestBugNodesReachTheTipAndStayThere` has the first cases, and the new `crowded-site` and `sequencer-site`. `backoff_test.go` and `lean_test.go` in `fetch` have the waiting and the false leaders,
+`shared_test.go` in `datagram` the verdict, and the relay's `uplink_test.go` the grants. The changes to fitness, to the leader's catching up and to mates are held only by those scenarios.
 
-| Scenario | Before | Seed 1 | Seeds 201 and 202, not tuned on |
+Simulated, with the worst lag in the last minute. The limit is 6 s.
+
+| Scenario | Before the last five fixes | Seed 1 | Other seeds |
 |---|---|---|---|
-| `large-site` | 36 s | 2.1 | 2.2, 2.2 |
-| `small-site` | 12.5 s | 5.6, and one node refused briefly | 5.4, 5.2 |
+| `large-site` | 2.1 s | 2.1 | |
+| `crowded-site` | 11.3 s, and 101 nodes failed | 3.5 | 3.5 and 4.3, a little earlier in the work |
+| `sequencer-site` | 112 s, and growing | 3.1 | seven passed at some stage of the work; seed 3 is below |
+| `small-site` | 5.1 s | 2.3 | 2.5, 3.1, 6.3, 6.5, 7.5 |
+| World 20081, run for 190 s | 75 s behind after 100 s, and growing | 3.9 | |
+| World 610008 on 180 nodes | 56 s behind after 70 s, and growing | 0.6 at the median node | |
 
-`small-site` is at its limit. It fails in about one run of four, by one node, and any change of policy or timing decides anew whether seed 1 is such a run. So it is marked as a test that may fail.
+World 20081 still fails as it is drawn, since its judged minute begins 40 s after a cold start and the site is at the tip after 90 to 100. In 610008 two nodes outside the site still fail, by 11 and 25 s.
+Neither has UDP, and blocks are large: see [B40](B40-runs-of-large-blocks.md) and [B41](B41-no-udp.md).
 
-The outside check's `site` **still fails**, in one run of 24 real nodes at `f5456c1`. All were back 23 s after a cut-off, but the link filled again and again, and nodes were up to 8 s behind, where they had been 26.
-By their logs the site's nodes stayed lean, but most stopped sharing and began again after two minutes. Why is not known. That rig adds no delay, so near and far peers differ little.
+In `small-site` a large block now mostly reaches the whole site in 3 s, where it took 4.5. But half of the seeds still fail, each by one node with one or two near peers, so it is marked as a test that may fail. So is world 20159, which passed in one of its last two runs.
 
-Still open: world 20159, which is expected to fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. Six nodes fail, and are up to 15 s behind, where they were 50.
-In world 20081 all 103 nodes of the site elect a leader, but it does not gain, and after a minute their probation ends and they fill the link again. Followers probably need to drop most of their far connections.
-World 610008 on 180 nodes was run once, before the deputy: all nodes were at the tip after 75 s, but 22 were late within the judged minute. It takes six minutes, so no test has it.
+On seed 3 of `sequencer-site` the neighbours see the link only after 10 s, when the network is already behind. It was back within 50 s in all three takes of the final rules. With small variations of them it was often still 30 to 60 s behind after 90 s, so that is not assured.
+
+The outside check's `site` passes on 24 real nodes, in one run before the last five fixes and one after, though the second was short of processor time. The link stays nine tenths full. It had failed at `f5456c1`, when nodes stopped sharing after two minutes; that did not recur, and its cause is not known.
 
 ## Cost
 
-A follower is up to 5 s behind with blocks of 800 KB. One near liar can keep a real site from its leader ([the threat model](../docs/threat-model.md#what-is-not-defended)).
+A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen.
+At a cold start more regions take themselves for sites for a while. [The threat model](../docs/threat-model.md#what-is-not-defended) says what liars gain by these rules. No message or format has changed.
 
 ## Review
 
-Someone who did not write the fix read it, and aimed tests at false leaders. One could keep the last blocks of a stopped chain from a node ([B177](B177-lean-and-held.md), fixed).
-By reading, and not fixed: a near liar can name every node a deputy, or silence a leader for a while by a `Lead` with its number and a high serial. Like a false leader, both only fill the shared link again.
-
-Simulated, `large-site` passed on 3 seeds and 6 takes of seed 1, at 1.8 to 3.1 s. `small-site` failed on seed 1, by one node at 6.1 s, and passed on seeds 2 to 5, at 4.7 to 5.1 s. Seed 1 has passed at other commits, so its mark is right.
+Someone who did not write the first fix read it, and aimed tests at false leaders. One could keep the last blocks of a stopped chain from a node ([B177](B177-lean-and-held.md), fixed).
+By reading, and not fixed: a near liar can name every node a deputy, which fills the link until they back off. The later fixes have not been reviewed.

@@ -1,7 +1,7 @@
 # B40. After a run of large blocks, a thin network never reached the tip again
 
-**Partly open.** The network now comes back after each run. But while a run exceeds the links, nodes are 6 to 9 s behind, and now and then 16, and refuse queries for 5 to 10% of the time.
-Links that carry the runs, and not only the mean, avoid it.
+**Partly open.** While a run exceeds the links, nodes are 6 to 9 s behind, and now and then 16, and refuse queries for 5 to 10% of the time. Where the runs are longer or the links also carry other traffic,
+some nodes lose blocks from the relay and are 30 to 50 s behind for minutes, above all those without UDP. Links that carry the runs, and not only the mean, avoid it.
 
 ## How it showed
 
@@ -15,12 +15,31 @@ Late nodes left the relay. A whole block then took seconds at each hop, and each
 
 With large blocks among thin uplinks, a node stays in the relay until it has been late for a minute without a break, unless its own downlink is too thin (`fetch/large.go`).
 
-Tried, and dropped: making these nodes [lean](B38-thin-uplinks.md), which left them live for 22% of the time.
+Tried, and dropped, in single simulated runs:
+
+- Making these nodes [lean](B38-thin-uplinks.md), which left them live for 22% of the time.
+- Leaving the relay once a block is 12 s late. In 610018 the worst lag fell from 52 s to 35, but 9018 was live for 4% of the time in place of 60%.
+- Two spare stripes in place of three, to save bytes. `bursts` was live for 84% of the time in place of 94%.
+
+## What the links allow
+
+The last block of a run cannot come before the whole run has crossed the thinnest downlink, less its mean cross traffic, nor before all uplinks together have sent a copy to each node.
+
+| World | A run | Signed in | Narrowest | Least lag |
+|---|---|---|---|---|
+| `bursts` | 138 Mbit | 6.6 s | 17 Mbit/s | 1.6 s |
+| 9018 | 138 Mbit | 6.6 s | 14.2 Mbit/s | 3.2 s |
+| 610018 | 470 Mbit | 9.7 s | 42.7 Mbit/s | 1.4 s |
+
+So the links do not rule out 6 s, and the test stands as it is. The relay's spare stripes, proofs and packets add about a fifth, which makes 3.1, 5.1 and 3.6 s before any hop or any unevenness among parents.
+In `bursts` even the first node has a run's last block after 4.6 to 5 s. A cure needs a way of sending runs with almost no surplus, over evenly loaded uplinks; none has been built.
+
+In 610018, one traced node without UDP took 5 to 13 s for each block that it fetched over its lossy streams, while chunks shared them. Whether such paths can carry one and a half times the chain has not been worked out.
 
 ## Tests
 
 `bursts` in `TestBugNodesReachTheTipAndStayThere` is still expected to fail. On four seeds, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
-By calculation a run queues for about 3 s on one link with the relay's overhead, so 6 s has not been shown to be out of reach. Worlds 9018 and 610018 were not run again.
+World 9018 on 60 nodes was live for 60% of the time and up to 38 s behind, and 610018 on 40 nodes for 69% and up to 52 s, in one run each.
 
 The rule also cures a thin network whose publisher was cut off, which `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds. `lean_test.go` in `fetch` has its two limits.
 
