@@ -1,6 +1,6 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind one link need about a minute and a half to reach the tip, and a few of them longer. With large blocks, a node of a small site is now and then over 6 s behind.
+**Partly open.** A hundred nodes that start together behind one link need about a minute and a half to reach the tip, and a few of them slip now and then later. With large blocks, a node of a small site is now and then over 6 s behind.
 If the sequencer shares a narrow link with other nodes and the whole network falls far behind, it can take minutes to recover, and recovery is not assured. Fewer nodes behind the link, or a wider link, avoids all three.
 
 ## How it showed
@@ -39,7 +39,7 @@ Simulated, with the worst lag in the last minute. The limit is 6 s.
 | Scenario | Before the last five fixes | Seed 1 | Other seeds |
 |---|---|---|---|
 | `large-site` | 2.1 s | 2.1 | |
-| `crowded-site` | 11.3 s, and 101 nodes failed | 3.5 | 3.5 and 4.3, a little earlier in the work |
+| `crowded-site` | 11.3 s, and 101 nodes failed | 3.5 to 3.6 in three builds, 9.6 in the last | 3.5 and 4.3, a little earlier in the work |
 | `sequencer-site` | 112 s, and growing | 3.1 | seven passed at some stage of the work; seed 3 is below |
 | `small-site` | 5.1 s | 2.3 | 2.5, 3.1, 6.3, 6.5, 7.5 |
 | World 20081, run for 190 s | 75 s behind after 100 s, and growing | 3.9 | |
@@ -48,6 +48,7 @@ Simulated, with the worst lag in the last minute. The limit is 6 s.
 World 20081 still fails as it is drawn, since its judged minute begins 40 s after a cold start and the site is at the tip after 90 to 100. In 610008 two nodes outside the site still fail, by 11 and 25 s.
 Neither has UDP, and blocks are large: see [B40](B40-runs-of-large-blocks.md) and [B41](B41-no-udp.md).
 
+In that last run of `crowded-site` the leader was late for a moment, and three nodes failed, so it is marked as a test that may fail.
 In `small-site` a large block now mostly reaches the whole site in 3 s, where it took 4.5. But half of the seeds still fail, each by one node with one or two near peers, so it is marked as a test that may fail. So is world 20159, which passed in one of its last two runs.
 
 On seed 3 of `sequencer-site` the neighbours see the link only after 10 s, when the network is already behind. It was back within 50 s in all three takes of the final rules. With small variations of them it was often still 30 to 60 s behind after 90 s, so that is not assured.
