@@ -85,8 +85,7 @@ a node answered below its former head although something showed the way. All are
 
 A node also waited needlessly for the header of its state's block, when that was the tip itself. And the fix had broken `audit --bad-signer --damage`, which gives a node on a stopped chain 20 s to be live again (seed 24502).
 The hearing now lasts 16 s, which the tests follow, and ends sooner once every node whose address is known has shown its best chain, and after no less than 4 s. An honest node that is not known, and would have dialled in later, is then not heard.
-That audit then showed a node refusing for good (seeds 24502 and 24504), as it waited for a heavier branch that its peers would not supply. A header now stops counting once every known node has shown
-a chain that is no better than the head. In a network too large to hear everyone, such a node still refuses on a stopped chain, until `tessel db unwind`.
+That audit then showed a node refusing for good, as it waited for a heavier branch that nobody supplies. That is [B246](B246-header-that-nobody-supplies.md), which is partly open.
 Damage that only a replay finds now has a test. The height of a certificate still has none.
 
 In the same 4,500 directories, the only newer files beside a loss that are now passed over are the state's `.tree` and `.undo` files, beyond its checkpoint. Those records name no block, and any crash leaves such,

@@ -190,3 +190,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **open** |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
+| [B246](B246-header-that-nobody-supplies.md) | On a stopped chain, a header that nobody supplies keeps a damaged node refusing | partly open |
