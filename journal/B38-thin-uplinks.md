@@ -36,7 +36,7 @@ and more feeders, nearer feeders, other horizons for invitations, and turning le
 
 `TestBugNodesReachTheTipAndStayThere` has the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. `lean_test.go`, `invite_test.go` and `leeches_test.go` in `fetch` have the rules and the attacks on them.
 The order of scarce and old blocks, and the earlier second request, have no test of their own; only the scenarios measure them.
-The outside check's `clumps` passed on 39 real processes with the first form of the fix, in one run, with a worst lag of 2.9 s.
+The outside check's `clumps` passes on 39 real processes, in one run at `7e532639`: all were at the tip by 51 s, and the worst lag in the last third was 2.8 s.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4. No rule was tuned on the seeds from 101.
 
@@ -58,7 +58,7 @@ World 9171 is in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, where it m
 Three messages and a field are new; older nodes ignore them. A lean node is a second or two behind, where the relay takes a fraction. Among thin uplinks it tries the relay again only after 16 to 32 minutes.
 No simulation of a whole network has run for that long. Telling feeders what is wanted takes up to a twentieth of an uplink.
 Peers that falsely claim not to follow can take a publisher's subscribers from it, and leave them its roots and fetching. No adversary in the lab does that.
-`sybil-90`, `swallow`, `roots` and `starve` on 100 simulated nodes had a p99 within 6% of that before the last four rules, in one run each, with the rule for publishers in an earlier form.
+On 100 simulated nodes, `sybil-90`, `swallow` and `starve` have a p99 within 3% of that before the last four rules, and `roots` has 1,124 ms against 936. Each is one run, and includes other fixes.
 
 ## Review
 
