@@ -13,7 +13,7 @@ import (
 
 // Export returns the chunk for a prefix or, if that would have more than
 // maxBytes of entries, for its largest leftmost part that does not. A chunk of
-// one entry is never too large.
+// one entry, or of the longest prefix, cannot be cut, and so may have more.
 func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	if !prefix.Valid() {
 		return nil, fmt.Errorf("malformed prefix %s", prefix)
@@ -30,7 +30,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
-	if c.Prefix.Len > proof.MaxPrefixBits || len(c.Entries) > proof.MaxChunkBytes {
+	if len(c.Entries) > proof.MaxChunkBytes {
 		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)
 	}
 	return c, nil
@@ -39,9 +39,8 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 // exportLeftmost adds a subtree to an empty chunk, or narrows the chunk to the
 // part that fits. It says whether all of it did.
 func (w *walker) exportLeftmost(c *proof.Chunk, n *node, maxBytes int) bool {
-	if w.unfold(n).keys != many {
-		w.export(c, n, proof.MaxChunkBytes)
-		return true
+	if w.unfold(n).keys != many || c.Prefix.Len == proof.MaxPrefixBits {
+		return w.export(c, n, proof.MaxChunkBytes)
 	}
 	prefix, siblings := c.Prefix, len(c.Siblings)
 	c.Prefix, c.Siblings = proof.Prefix{Bits: prefix.Bits, Len: prefix.Len + 1}, append(c.Siblings, n.children[1].hash)

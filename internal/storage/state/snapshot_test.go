@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -124,4 +125,25 @@ func TestEachWindowOfRollingForwardIsDurableBeforeTheNext(t *testing.T) {
 	if p, _ := openTiny(t, disk.CrashClone(vfs.CrashCloneCfg{})).Importing(); p.Lowest != 4 {
 		t.Fatalf("the snapshot is at %+v", p)
 	}
+}
+
+// A server in a crowd cuts chunks to fit a reserve. These two keys took a few minutes to find.
+func TestBugKeysWhosePathsShareEveryPrefixAreExportedHoweverSmallAChunkIsWanted(t *testing.T) {
+	const sharedBits = 0xd7f64bf67ac7fcf7
+	state := map[string][]byte{"other": {1}}
+	writes := []chain.Write{{Key: []byte("other"), Value: []byte{1}}}
+	for _, key := range []string{"\x1b\x9a\x38\xbc\x8d\x70\x5c\x3b", "\xd8\x2f\xbb\xc5\x1c\xd4\x16\xd9"} {
+		state[key] = make([]byte, chain.MaxValueBytes)
+		writes = append(writes, chain.Write{Key: []byte(key), Value: state[key]})
+	}
+	block := Block{Ref: chain.Ref{Height: 1, Hash: chain.Hash{2}}, Diff: chain.NewDiff(writes), Root: proof.Root(state)}
+	server, client := openTiny(t, vfs.NewMem()), openTiny(t, vfs.NewMem())
+	must(t, server.Apply(t.Context(), Each(block)))
+	if c := export(t, server, 1, proof.Prefix{Bits: sharedBits, Len: proof.MaxPrefixBits}, 100_000); len(c.Entries) < 2*chain.MaxValueBytes {
+		t.Errorf("their chunk has %d bytes", len(c.Entries))
+	}
+	for progress := (Progress{Missing: []proof.Prefix{{}}}); len(progress.Missing) > 0; progress, _ = client.Importing() {
+		must(t, client.Import(export(t, server, 1, progress.Missing[0], 100_000)))
+	}
+	must(t, client.FinishImport(t.Context(), Each(), block.Ref, block.Root, block.Ref))
 }

@@ -180,7 +180,8 @@ const bytesPerPart = proof.MaxChunkBytes / proof.MaxPrefixBits
 //
 // Invariant: they add at most one whole path, and one part for each bytesPerPart
 // that was imported. So liars can only add requests in proportion to the state. An
-// honest peer cuts a sliver only beside more than a full chunk, which earns a path.
+// honest peer cuts a sliver only beside more than a full chunk, which earns a path. One in a crowd
+// cuts smaller chunks, which earn less, but still more than they add where the state is spread evenly.
 type sliverBudget struct{ addedParts, importedBytes int }
 
 func (a *sliverBudget) allow(parts int) bool {

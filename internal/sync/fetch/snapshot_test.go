@@ -142,3 +142,15 @@ func TestATrueSliverArrivesEvenAfterTheBudgetIsSpent(t *testing.T) {
 	}))
 	state.finish(w, 40*time.Second)
 }
+
+// A server in a crowd cuts every chunk to fit a reserve, which may be little more than the largest entry.
+func TestChunksThatAreCutToFitAReserveAreNotTakenForAnAttackOfSlivers(t *testing.T) {
+	const depth, chunkBytes = 9, 36 << 10
+	w := newWorld(t, 2)
+	n, state := w.importer()
+	n.dial(w.exporter(func(p proof.Prefix) *proof.Chunk {
+		p.Len = max(p.Len, depth)
+		return &proof.Chunk{Prefix: p, Entries: make([]byte, chunkBytes>>(p.Len-depth))}
+	}))
+	state.finish(w, 20*time.Second)
+}
