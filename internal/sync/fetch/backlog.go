@@ -12,24 +12,50 @@ const (
 	outrunCopies = 3
 	// outrunMemory bridges the gaps between answers, and the dips after a loss.
 	outrunMemory = 4 * time.Second
+	// maxUnproved is as long as an answer may take meanwhile, so a true backlog has yielded blocks by then.
+	maxUnproved = 2 * maxExcuse
+	// provingCopies of the chain's rate, in bytes that are kept, show that the node gains.
+	provingCopies = 1.5
 )
+
+// outrun is the node's belief that it gains on the chain. Until an answer is whole, junk looks the same.
+//
+// Invariant: without blocks that bear it out, the belief lasts for maxUnproved, and then
+// for one part in forgivenPart+1 of the time.
+type outrun struct {
+	at       time.Time     // when the intake last looked so
+	unproved time.Duration // for how long it has been believed, less what the bytes that were kept account for
+	notedAt  time.Time
+	kept     uint64 // Counters.BytesKept at that time
+}
+
+func (o *outrun) believed(now time.Time) bool { return now.Sub(o.at) < outrunMemory }
+
+// note takes the bytes that have been kept in all.
+func (o *outrun) note(now time.Time, kept uint64, chainRate float64) {
+	believed := min(max(o.at.Add(outrunMemory).Sub(o.notedAt), 0), now.Sub(o.notedAt))
+	o.unproved += believed - (now.Sub(o.notedAt)-believed)/forgivenPart
+	if believed > 0 && chainRate > 0 {
+		proved := float64(kept-o.kept) / (provingCopies * chainRate)
+		o.unproved -= time.Duration(min(proved, maxUnproved.Seconds()) * float64(time.Second))
+	}
+	o.unproved, o.notedAt, o.kept = max(o.unproved, 0), now, kept
+}
 
 // worksOffBacklog reports that the node is late only because its backlog has blocks that take its link long.
 // No block may then be whole for half a minute, though the node gains on the chain with every byte.
 // Looking for another cause would throw those bytes away.
-//
-// Peers can bring this about by sending junk. That takes several times the chain's rate for as long
-// as they keep it up, and does not stop the rota.
 func (r *round) worksOffBacklog() bool {
 	_, chainRate := r.scheduler.forecast.rates()
 	rate := r.inflow.rate(r.now)
-	if chainRate > 0 && rate > outrunCopies*chainRate && float64(r.flowing(r.now)) > rate*lateAge.Seconds() {
-		r.outranAt = r.now
+	r.outrun.note(r.now, r.counters.BytesKept, chainRate)
+	seemsSo := chainRate > 0 && rate > outrunCopies*chainRate && float64(r.flowing(r.now)) > rate*lateAge.Seconds()
+	// Defence: junk does not pass for a backlog for long.
+	if seemsSo && r.outrun.unproved < maxUnproved {
+		r.outrun.at = r.now
 	}
-	return r.outranLately(r.now)
+	return r.outrun.believed(r.now)
 }
-
-func (f *Fetcher) outranLately(now time.Time) bool { return now.Sub(f.outranAt) < outrunMemory }
 
 // worthACopy leaves out the blocks that are on their way over a full link which has other work waiting.
 // A second copy could only take the place of that. Once all is asked for, they are judged like any other.

@@ -81,3 +81,44 @@ func TestBugAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
 		})
 	}
 }
+
+// sendJunk has a peer send twice the bytes that it is asked for, over some seconds, and then say that it is busy.
+func sendJunk(p *node) {
+	const pieces, took = 40, 8 * time.Second
+	p.tamper = func(m wire.Message, send sender) {
+		answer, ok := m.(*wire.Payloads)
+		if !ok {
+			send(m)
+			return
+		}
+		junk := &wire.Snapshot{Chunk: make([]byte, 2*wire.Size(answer)/pieces)}
+		for i := range time.Duration(pieces) {
+			p.After(i*took/pieces, func() { send(junk) })
+		}
+		p.After(took, func() { send(&wire.Refusal{ID: answer.ID, Why: wire.Busy}) })
+	}
+}
+
+// The node is late among thin uplinks, and so should turn lean. Its intake looks like that of a backlog, but none is kept.
+func TestBugJunkDoesNotPassForABacklogForLong(t *testing.T) {
+	const backlog = 24
+	w := newThinNetwork(t, 30)
+	w.interval, w.bytes, w.relays = 4*time.Second, 32*kb, true
+	w.n.peerUplink = 20_000
+	w.pass(time.Minute)
+	w.relays, w.withheld = false, backlog
+	w.pass(backlog * w.interval)
+	for _, p := range w.peers {
+		sendJunk(p)
+		p.host.Call(func() {
+			for _, b := range w.blocks {
+				p.stages.OfferBlock(b)
+			}
+		})
+	}
+	w.withheld = 0
+	w.n.hears(w.blocks[len(w.blocks)-backlog:])
+	if !w.until(3*time.Minute, func() bool { return w.lean }) {
+		t.Errorf("it is not lean, and has taken in %d bytes of junk", w.n.received(wire.KindSnapshot))
+	}
+}
