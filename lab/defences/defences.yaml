@@ -730,6 +730,9 @@
   old: '!s.reserveIsFree(c, room)'
   new: 'true'
   test: TestBugACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip
+- name: Answers that are read again get half of the cores
+  never: '!mayResume'
+  test: TestBugAnswersThatAreReadAgainGetHalfOfTheCores
 - name: An answer is held whole only if there is room for it
   always: 'r.pool >= wholeBytes'
   test: TestAnswersStayWithinTheRoomThatTheEnvHas
@@ -881,6 +884,9 @@
   old: 'max(bytes, -bytes)'
   new: 'max(bytes, 0)'
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
+- name: Junk does not pass for a backlog for long
+  always: 'r.outrun.unproved < maxUnproved'
+  test: TestBugJunkDoesNotPassForABacklogForLong
 - name: Junk is not taken for the node's own intake
   old: ', int64(s.awaited))'
   new: ')'

@@ -196,3 +196,37 @@ func TestACancelledAnswerThatHasBeenBegunGetsOneReply(t *testing.T) {
 		}
 	}
 }
+
+// slowReads counts the reads that are under way at once.
+type slowReads struct {
+	*distantEnv
+	reading, most int
+}
+
+func (e *slowReads) ReadPayloads(_ []wire.Want, _ int, done func([]*chain.Body, []*chain.Diff)) {
+	e.reading++
+	e.most = max(e.most, e.reading)
+	e.After(5*time.Millisecond, func() {
+		e.reading--
+		done([]*chain.Body{fullBody}, nil)
+	})
+}
+
+// Each excerpt has a whole answer read and compressed, so a peer's link pays for only a ninth of that work.
+func TestBugAnswersThatAreReadAgainGetHalfOfTheCores(t *testing.T) {
+	const cores, crowd = 4, 20
+	e := &slowReads{distantEnv: &distantEnv{bench: newBench(Config{}), held: map[*machine.Peer]int{}, total: 64 << 20}}
+	e.Server = New(e, e, e.bench, Config{Cores: cores})
+	for host := range crowd {
+		e.ask(peerAt(host), topHeight, true)
+	}
+	e.run(time.Second)
+	e.most = 0
+	for range 20 {
+		clear(e.held)
+		e.run(100 * time.Millisecond)
+	}
+	if sent := e.Counters().BytesSent; e.most > cores/2 || sent < crowd*1_000_000 {
+		t.Errorf("%d were read at once, and %d bytes were sent", e.most, sent)
+	}
+}

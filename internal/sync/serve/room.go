@@ -144,6 +144,20 @@ func repeatable(request, answer wire.Message) wire.Message {
 	return &m
 }
 
+// mayResume reports that a core is free to read an answer again. That takes all the work of the first
+// time, and its peer's link pays only for an excerpt.
+func (s *Server) mayResume() bool {
+	resumed := 0
+	for _, c := range s.clients {
+		for _, j := range c.reading {
+			if j.partial.size > 0 {
+				resumed++
+			}
+		}
+	}
+	return s.config.Cores == 0 || resumed < max(s.config.Cores/2, 1)
+}
+
 // resume reads an answer again, of which the peer has room for more.
 func (s *Server) resume(c *client, whole bool) {
 	s.takeTurn(c)

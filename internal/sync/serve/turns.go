@@ -79,10 +79,14 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 			fresh += c.unsent
 		}
 	}
-	full, room := s.uplinkFull(), s.room()
+	full, room, mayResume := s.uplinkFull(), s.room(), s.mayResume()
 	for _, c := range s.clients {
 		j := c.head()
 		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.yields(c, j)))) {
+			continue
+		}
+		// Defence: answers that are read again get half of the cores.
+		if j == c.begun && !mayResume {
 			continue
 		}
 		class := s.classOf(j)
