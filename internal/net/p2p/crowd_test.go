@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quic-go/quic-go/qlog"
+
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -70,4 +72,43 @@ func TestBugAVerySlowPeerIsNotEndedWhileOthersFillTheRoomForAnswers(t *testing.T
 		t.Errorf("it was ended: %v", endedFor(owed.account))
 	case <-time.After(16 * time.Second):
 	}
+}
+
+// squeeze fills a budget, and has a crowd that was not asked pass its share with bytes that are new.
+func squeeze(b *memoryBudget) {
+	b.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+	for range leastMemoryBytes / 8 * askedEighths / answerReserveBytes {
+		b.holder(asked, answerReserveBytes)
+	}
+	for range 2 * leastMemoryBytes / 8 * unaskedEighths / peerReserveBytes {
+		b.holder(unasked, peerReserveBytes)
+	}
+}
+
+// The peer has a wide window, but its path is too slow to empty the socket's buffer.
+func TestBugACrowdDoesNotEndASlowClientForItsCopiesInYamux(t *testing.T) {
+	node, a := stallInYamux(t)
+	time.Sleep(time.Second)
+	a.setStanding(unasked)
+	squeeze(node.memory)
+	if err := endedFor(a); err != nil {
+		t.Errorf("it was ended: %v", err)
+	}
+}
+
+// The peer takes its answer in a stream, at 64 kbit/s through a queue of ten seconds.
+func TestBugACrowdDoesNotEndASlowClientForItsCopiesInQUIC(t *testing.T) {
+	testmark.KnownBug(t, "B251")
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestMeter()
+		m.account.setStanding(unasked)
+		for number := range qlog.PacketNumber(80) {
+			m.RecordEvent(qlog.PacketSent{Header: qlog.PacketHeader{PacketNumber: number}, Frames: streamFrame(int64(number)*1000, 1000)})
+			time.Sleep(time.Second / 8)
+		}
+		squeeze(m.account.budget)
+		if err := endedFor(m.account); err != nil {
+			t.Errorf("it was ended: %v", err)
+		}
+	})
 }

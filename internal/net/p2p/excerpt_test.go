@@ -3,7 +3,9 @@ package p2p
 import (
 	"bytes"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -112,4 +114,56 @@ func TestAnAnswerInExcerptsIsRecalledWhollyOrNotAtAll(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Excerpts of any size are recalled at any moment, while the receiver gives answers up at others.
+func TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix(t *testing.T) {
+	const answers = 60
+	overEachRoute(t, func(t *testing.T, a, b *host, toB *machine.Peer) {
+		random := mathrand.New(mathrand.NewPCG(1, 1))
+		var want []wire.Message
+		for id := range uint64(answers) {
+			data := make([]byte, 40_000+random.IntN(200_000))
+			rand.Read(data)
+			answer, recalled := &wire.Payloads{ID: id + 1, Bodies: []*chain.Body{chain.BodyOf(data)}}, false
+			for from, size := 0, wire.Size(answer); from < size && !recalled; {
+				to := from + 2 + random.IntN([]int{3, 30_000, 100_000}[random.IntN(3)])
+				if to >= size-1 {
+					to = size
+				}
+				a.Call(func() { a.SendExcerpt(toB, excerptOf(answer, from, to)) })
+				from = to
+				time.Sleep(time.Duration(random.IntN(2000)) * time.Microsecond)
+				switch random.IntN(16) {
+				case 0:
+					a.Call(func() {
+						a.Recall(toB, wire.Bulk, func(m wire.Message) bool {
+							recalled = recalled || wire.AnswerID(m) == answer.ID
+							return wire.AnswerID(m) == answer.ID
+						})
+					})
+				case 1:
+					b.Call(func() {
+						b.memory.mu.Lock()
+						defer b.memory.mu.Unlock()
+						b.conns[b.peers[a.Self().ID]].account.giveUpAnswers()
+					})
+				}
+			}
+			if !recalled {
+				want = append(want, answer)
+			}
+		}
+		b.await("the replies", func() bool { return len(b.replies) >= len(want) || len(b.garbled) > 0 })
+		b.Call(func() {
+			for i, m := range b.replies[:min(len(b.replies), len(want))] {
+				if m.Kind() == wire.KindRefusal {
+					want[i] = inPlaceOf(wire.AnswerID(want[i]))
+				}
+			}
+		})
+		b.awaitReplies(want...)
+		a.await("nothing to be held", func() bool { return a.BulkHeld(toB) == 0 })
+		b.await("nothing to be charged", func() bool { return b.memory.used() < strangerReserveBytes })
+	})
 }

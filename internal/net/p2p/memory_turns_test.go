@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -174,6 +175,38 @@ func TestBugACrowdOfUnfinishedAnswersDoesNotEndASlowInboundPeer(t *testing.T) {
 		})
 		if !t.Failed() {
 			victim.awaitReplies(answer)
+		}
+	})
+}
+
+// The honest peer sends full blocks at 1.5 times the chain's rate. Those of the crowd that have no turn
+// each begin a fifth of an answer every two seconds, which takes 70 Mbit/s in all.
+func TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting(t *testing.T) {
+	testmark.KnownBug(t, "B141")
+	const places, others, tick, blockTicks, parts, blocks = 16, 84, 100 * time.Millisecond, 20, 13, 150
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(0)
+		budget.holder(unasked, 0).chargeAnswer(leastMemoryBytes / 8 * answerEighths)
+		budget.holder(unasked, leastMemoryBytes/8*unaskedEighths)
+		first := newAskedCrowd(budget, places)
+		time.Sleep(time.Second)
+		crowd := newAskedCrowd(budget, others)
+		time.Sleep(time.Second)
+		honest, whole := budget.holder(asked, 1).newUnfinished(nil), 0
+		for i := range blocks * blockTicks {
+			first.press()
+			for next := i % blockTicks; next < others; next += blockTicks {
+				crowd[next].resize(0)
+				crowd[next].resize(wire.MaxAnswerBytes / 5)
+			}
+			honest.keep(make([]byte, wire.MaxAnswerBytes/parts))
+			if i%parts == parts-1 && honest.finish() != nil {
+				whole++
+			}
+			time.Sleep(tick)
+		}
+		if whole < blocks {
+			t.Errorf("%d of its blocks were kept, while the chain grew by %d", whole, blocks)
 		}
 	})
 }

@@ -25,8 +25,10 @@ const (
 	// read the header, so twelve bytes could take megabytes. A peer may fill its window with one frame.
 	maxYamuxPartBytes = 64 << 10
 	// maxYamuxCopyBytes is how much of what the node writes may wait in yamux, which would take 2 MB.
+	// It is within strangerReserveBytes, so no crowd can have a slow peer ended for it.
 	// Each of our streams may be waiting for credit with a frame, and still leave room for another.
-	maxYamuxCopyBytes = 4 * yamuxFrameBytes
+	maxYamuxCopyBytes = 4 * yamuxWriteBytes
+	yamuxWriteBytes   = 10 << 10
 )
 
 var errLongFrame = errors.New("announced a frame of yamux that is longer than any window")

@@ -173,7 +173,8 @@ func TestALongFrameOfYamuxIsReadInPartsThatMeanTheSame(t *testing.T) {
 	}
 }
 
-func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {
+// stallInYamux makes a node that has far more to send to a peer than their sockets hold, and returns that peer's account.
+func stallInYamux(t *testing.T) (*host, *account) {
 	cfg := Config{NoUDP: true}
 	node := start(t, cfg)
 	c := intrude(t, cfg, node)
@@ -188,7 +189,7 @@ func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {
 	node.await("some to leave", func() bool { _, out := bulk.conn.wireBytes(); return out > writePiece })
 	// The peer reads its socket no more, and yet gives each stream plenty of credit.
 	c.account.budget.mu.Lock()
-	defer c.account.budget.mu.Unlock()
+	t.Cleanup(c.account.budget.mu.Unlock)
 	const windowUpdate = 1
 	for _, id := range []uint32{2, 4, 6} {
 		c.yamux.Conn.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{0, windowUpdate, 0, 0}, id), 32<<20))
@@ -198,6 +199,11 @@ func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {
 			node.Send(bulk.conn.peer, &note{stream: wire.Bulk, Data: make([]byte, maxNoteBytes)})
 		}
 	})
+	return node, bulk.conn.account
+}
+
+func TestLittleWaitsInYamuxForAPeerThatDoesNotRead(t *testing.T) {
+	node, _ := stallInYamux(t)
 	for range 50 {
 		time.Sleep(10 * time.Millisecond)
 		node.memory.mu.Lock()

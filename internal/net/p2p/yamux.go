@@ -97,7 +97,7 @@ func (s yamuxStream) Read(b []byte) (int, error) {
 
 // Write charges for the copy that yamux queues, until yamuxMeter sees it leave.
 func (s yamuxStream) Write(b []byte) (written int, err error) {
-	for body := range slices.Chunk(b, yamuxFrameBytes-yamuxHeaderBytes) {
+	for body := range slices.Chunk(b, yamuxWriteBytes) {
 		if err := s.meter.awaitCopy(len(body)); err != nil {
 			return written, err
 		}
