@@ -1,5 +1,8 @@
 # B140. A crowd that takes its answers slowly keeps a server from its other peers
 
+**Partly open.** About 45 peers that never read can hold every other to its reserve, for as long as they stay. A peer that is over about 300 ms away then gets full blocks more slowly than the chain
+makes them, or over 150 ms among 250 askers. So it does not catch up if it has no other supplier. Nearer peers or more of them avoid it, and so does a server with over 4 GiB of `--memory`. See [the review](#review).
+
 ## How it showed
 
 The review of [B37](B37-herd.md) found it, with a stand-in for the transport. On the real one, beside 100 peers that each took 128 kbit/s, two quick peers got no block in 20 s.
@@ -39,9 +42,40 @@ and writing answers to a file, which lets a peer make the node write to its disk
 
 ## Cost
 
-- At the default `--memory`, 30 full answers are held whole, where 60 were. Beyond that each is read and compressed up to 9 times, or 11 at the least budget. Neither cost was measured.
+- At the default `--memory`, 30 full answers are held whole, where 60 were. Beyond that each is read and compressed up to 9 times, or 11 at the least budget, and up to 31 times among 400 askers.
+  Hashing, compressing and encoding one took 5 ms. That work gets half of the cores, which bounds what a crowded server sends to about 200 Mbit/s for each two.
 - Peers that never read over UDP now keep their part of the pool for as long as they stay.
-- **A reserve bounds the rate.** While a crowd fills the pool, a peer gets about 256 KiB in a round trip and 40 ms. By calculation that is 1.5 times the rate of full blocks up to a round trip of about 150 ms, if an excerpt is always under way.
+- **A reserve bounds the rate.** While a crowd fills the pool, a peer gets about 256 KiB in a round trip and 40 ms. [The review](#review) has the figures.
   A `--memory` above 4 GiB gives larger reserves.
 - With over 128 askers the reserves shrink, and can [pass the budget](../docs/threat-model.md#the-budget-for-peers) by a bounded amount.
 - `machine.Env` has `SendExcerpt` and `BulkHeld`, and package `wire` has `Excerpt` and `AnswerID`. The simulator has no budget for peers, so it sends no excerpts.
+
+## Review
+
+Someone who did not write the fix tried to break it.
+
+- **No wrong or mixed bytes were found.** The second reading was followed by hand through a reorg, pruning, damage and a move of finality. Each gives the same bytes, or fails the check of length and CRC-32.
+  Nothing else writes to the bulk stream. `p2p.TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix` cuts, recalls and gives up answers at random on each route, and passes.
+- **A crowded server could not export some states at all.** That is [B250](B250-keys-that-share-a-prefix.md), and fixed.
+- **Reading again could take four cores**, for a ninth of the bytes that it took before, or less. It now gets half of them (`serve.TestBugAnswersThatAreReadAgainGetHalfOfTheCores`).
+- **A slow client of plain streams could be ended** for the copies of its answer. That is [B251](B251-copies-of-an-answer.md).
+- Small chunks of an evenly spread state are not taken for slivers (`fetch.TestChunksThatAreCutToFitAReserveAreNotTakenForAnAttackOfSlivers`).
+- SIEGE
+- **The bound on the rate breaks promise 5, and is open** (`serve.TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate`).
+
+These are the full blocks that a peer got while the chain grew by 30, with a stand-in for the transport. Its link carries 44.
+
+| Round trip (ms) | 100 | 150 | 200 | 300 | 400 | 600 |
+|---|---|---|---|---|---|---|
+| No crowd | 44 | 44 | 44 | 44 | 44 | 44 |
+| 45 or 120 that never read | 44 | 43 | 38 | 28 | 24 | 18 |
+| 250 | 34 | 30 | 23 | 18 | 14 | 10 |
+| 250, with no pool and twice the reserve | 44 | 41 | 38 | 27 | 23 | 18 |
+
+The last row was tried as a cure. It only moves the limit, and puts it on a server without a crowd too. What has been sent is held until it is acknowledged, and a distant peer needs more of that than an equal share.
+Left to try: lend the pool only to peers that are seen to keep up, and take it back by dropping unacknowledged excerpts, which could be read again.
+
+**The changed tests.** The two that were deleted demanded that a peer be ended to make room, which is the fault that the first case shows. What they protected, that others are served, is now demanded of the real transport.
+They did not cover the rate. The rewritten test of a very slow peer is stricter, as that peer takes nothing. The herd's new precondition is right for the new room, and its assertions are the same.
+The test of yamux waits for the same 64 KiB on another counter. The stand-in `smallEnv` holds an excerpt for its share of an answer's time, so its crowd is as slow as before.
+The two defences that left the list have left the code.

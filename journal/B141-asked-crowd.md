@@ -1,5 +1,8 @@
 # B141. A crowd of peers that were asked can have a slow inbound peer dropped
 
+**Partly open.** The peer is no longer dropped. But about 100 hostile peers that have been asked, and send 70 Mbit/s, can have every full block of an honest *inbound* peer thrown away until its turn comes, which may take hours.
+A node with no other supplier falls behind meanwhile, even if that peer is quick. Pin a peer that can be dialled. See [the review](#review).
+
 ## How it showed
 
 The author of the fix for [B17](B17-phantom-frame.md) named it as a limit, and its review wrote a test on the budget alone. If hostile peers filled the budget for peers, and over 32 of them
@@ -36,3 +39,14 @@ No whole node was attacked so.
 Some wait cannot be avoided while a block can be checked only whole and the budget holds fewer blocks than there are peers. Dialled peers never wait.
 
 An answer that is given up has been sent in vain. One that comes in a stream is now read in parts of 16 KiB and joined once, which was not measured. No format or protocol has changed.
+
+## Review
+
+Someone who did not write the fix tried to break it.
+
+- Giving up held. `p2p.TestExcerptsThatAreRecalledOrGivenUpAtRandomNeverMix` does it at random moments on each route, beside recalls. Each answer arrives whole or is refused, and nothing stays charged.
+- **The wait is not only for slow peers, and breaks promise 5.** The last third of the share goes to whoever holds least for least long, and a crowd need never finish an answer.
+  In `p2p.TestBugACrowdThatWasAskedDoesNotKeepAQuickInboundPeerWaiting` a peer sends at 1.5 times the chain's rate, and none of its blocks is kept in five minutes.
+  That is on the budget alone. Whether a real fetcher can be brought to await so many peers for so long was not tried.
+- A first turn of 4 s in place of 5 minutes was tried. It kept 21 blocks where 150 are needed, since the peer must wait again after each turn.
+  Left to try: short turns beside the long ones, and a place that a peer keeps for as long as the fetcher verifies enough of its bytes. The transport is not told of that yet.

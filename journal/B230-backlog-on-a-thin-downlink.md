@@ -32,5 +32,11 @@ Up to 3 MB a node are still fetched twice, by turns of the rota and for the last
 
 ## Cost
 
-Peers that send junk at three times the chain's rate can keep a late node from turning lean, or from sharing with its site, for as long as they do. They can also hold a block other than the next for two minutes, where it was one.
+Peers that send junk at three times the chain's rate can keep a late node from turning lean, or from sharing with its site, for two minutes, and then for a tenth of the time. Meanwhile they can also hold a block other than the next for two minutes, where it was one.
 A node with a wide downlink among thin uplinks adds peers for large blocks more slowly. Neither was measured.
+
+## Review
+
+Someone who did not write the fix tried to break it, and found that junk could keep a late node from turning lean for as long as it came. On a quiet chain that takes a few hundred kbit/s.
+The belief in a backlog now lapses after two minutes, unless verified blocks come at 1.5 times the chain's rate. In `fetch.TestBugJunkDoesNotPassForABacklogForLong`, which is simulated, the node turns lean after 136 s.
+Without the bound it had not after the test's three minutes. The same rule holds for sites, and was not tested there. The outside check's `herd` was not run again.

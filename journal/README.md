@@ -164,8 +164,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B114](B114-base-from-other-blocks.md) | The `blocks/` of a checkpointed directory moves the base of a state that was replayed | fixed |
 | [B120](B120-idle-after-recovery.md) | What waits for the end of recovery began only at the next event | fixed |
 | [B121](B121-lost-certificate.md) | A loss in the newest log took back finality, or a halt | fixed |
-| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | fixed |
-| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | fixed |
+| [B140](B140-room-for-answers.md) | A crowd that takes its answers slowly keeps a server from its other peers | **partly open** |
+| [B141](B141-asked-crowd.md) | A crowd of peers that were asked can have a slow inbound peer dropped | **partly open** |
 | [B150](B150-long-yamux-frames.md) | A peer built on js-libp2p was dropped when it sent a large message over TCP | fixed |
 | [B151](B151-stalled-log.md) | A node hung while nothing read its log | fixed |
 | [B152](B152-unread-changes.md) | Subscribers that never read kept other callers from `getBlock` | fixed |
@@ -191,3 +191,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
 | [B246](B246-header-that-nobody-supplies.md) | On a stopped chain, a header that nobody supplies keeps a damaged node refusing | partly open |
+| [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
+| [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | **partly open** |
