@@ -12,6 +12,8 @@ const (
 	outrunCopies = 3
 	// outrunMemory bridges the gaps between answers, and the dips after a loss.
 	outrunMemory = 4 * time.Second
+	// The transport's estimate of a full link often doubles for a moment, so it is full within overstatement of that.
+	overstatement = 3
 	// maxUnproved is as long as an answer may take meanwhile, so a true backlog has yielded blocks by then.
 	maxUnproved = 2 * maxExcuse
 	// provingCopies of the chain's rate, in bytes that are kept, show that the node gains.
@@ -60,7 +62,7 @@ func (r *round) worksOffBacklog() bool {
 // worthACopy leaves out the blocks that are on their way over a full link which has other work waiting.
 // A second copy could only take the place of that. Once all is asked for, they are judged like any other.
 func (r *round) worthACopy(waiting []stages.Need) []stages.Need {
-	if !r.worksOffBacklog() || r.inflow.rate(r.now) < r.inflow.room()/2 {
+	if !r.worksOffBacklog() || r.inflow.rate(r.now) < r.inflow.room()/overstatement {
 		return waiting
 	}
 	return slices.DeleteFunc(waiting, func(need stages.Need) bool { return r.asked[need.Header.Hash()].latest.flows(r.now) })
