@@ -60,7 +60,8 @@ Someone who did not write the fix tried to break it.
 - **Reading again could take four cores**, for a ninth of the bytes that it took before, or less. It now gets half of them (`serve.TestBugAnswersThatAreReadAgainGetHalfOfTheCores`).
 - **A slow client of plain streams could be ended** for the copies of its answer. That is [B251](B251-copies-of-an-answer.md).
 - Small chunks of an evenly spread state are not taken for slivers (`fetch.TestChunksThatAreCutToFitAReserveAreNotTakenForAnAttackOfSlivers`).
-- SIEGE
+- **`--memory` + 256 MiB held**, in one siege of a real node with `--memory 256MiB` that was altered to open all its inbound slots. 400 peers dialled, asked for full answers and never read.
+  Peers were charged 59 MiB, where answers have 48, and the process took 460 MiB of 512. With 240 of them beside every other attack it took 457, and 487 with callers too. The state was small.
 - **The bound on the rate breaks promise 5, and is open** (`serve.TestBugPeersThatNeverReadDoNotHoldADistantOneBelowTheChainsRate`).
 
 These are the full blocks that a peer got while the chain grew by 30, with a stand-in for the transport. Its link carries 44.
