@@ -55,9 +55,11 @@ On seed 3 of `sequencer-site` the neighbours see the link only after 10 s, when 
 
 The outside check's `site` passes on 24 real nodes, in one run before the last five fixes and one after, though the second was short of processor time. The link stays nine tenths full. It had failed at `f5456c1`, when nodes stopped sharing after two minutes; that did not recur, and its cause is not known.
 
+With these fixes, a node of `few-listeners` that had left the relay among lean peers was 5.9 s behind and refused. Such a node now turns lean at once (`isStranded` in `fetch/lean.go`), and three seeds pass at 1.5 to 3.1 s.
+
 ## Cost
 
-A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen.
+A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen. None does in `tip-4000` or `tip-home`, on 300 and 150 nodes.
 At a cold start more regions take themselves for sites for a while. [The threat model](../docs/threat-model.md#what-is-not-defended) says what liars gain by these rules. No message or format has changed.
 
 ## Review
