@@ -77,6 +77,6 @@ The last row was tried as a cure. It only moves the limit, and puts it on a serv
 Left to try: lend the pool only to peers that are seen to keep up, and take it back by dropping unacknowledged excerpts, which could be read again.
 
 **The changed tests.** The two that were deleted demanded that a peer be ended to make room, which is the fault that the first case shows. What they protected, that others are served, is now demanded of the real transport.
-They did not cover the rate. The rewritten test of a very slow peer is stricter, as that peer takes nothing. The herd's new precondition is right for the new room, and its assertions are the same.
+They did not cover the rate. The rewritten test of a very slow peer is stricter, as that peer takes nothing. That it fails on the old code was checked only by reading. The herd's new precondition is right for the new room, and its assertions are the same.
 The test of yamux waits for the same 64 KiB on another counter. The stand-in `smallEnv` holds an excerpt for its share of an answer's time, so its crowd is as slow as before.
 The two defences that left the list have left the code.

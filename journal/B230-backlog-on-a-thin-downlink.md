@@ -42,8 +42,8 @@ The belief in a backlog now lapses after two minutes, unless verified blocks com
 Without the bound it had not after the test's three minutes. The same rule holds for sites, and was not tested there. 
 **The fix's own test had passed by its seed.** An unrelated change made it fail, as did 21 of 48 runs on 12 seeds. There were two causes, and both are mended.
 
-- An answer was excused only by those that shared the link with it at that moment. So one that was mostly here became overdue when the others ended. In a backlog it now keeps its longest excuse.
-- A link counted as full from half of its estimate, and the estimate of a full link often doubles. It now does from a third.
+- An answer was excused only by those that shared the link with it at that moment. So one that was mostly here became overdue when the others ended. In a backlog it now keeps its longest excuse (`fetch.TestBugAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded`).
+- A link counted as full from half of its estimate, and the estimate of a full link often doubles. It now does from a third (`fetch.TestBugAFullLinkWhoseEstimateHasDoubledCarriesNoCopies`).
 
 On 24 seeds, all 96 runs then reached the tip in time, in 119 to 145 s. In 13 of them one answer was still taken for overdue, which the test forbids: mostly one that the others had starved for 5 s, or a small one at the end.
 So the test can still fail when its draws change. It has not been altered. The outside check's `herd` was not run again.

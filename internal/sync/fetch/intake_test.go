@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -28,5 +30,34 @@ func TestJunkBeyondWhatWasAskedForExcusesNoRequest(t *testing.T) {
 	}
 	if rate, quiet := f.inflow.rate(link.now), link.now.Sub(s.heardAt); rate > 256<<10 || quiet < maxQuiet {
 		t.Errorf("the link seems to carry %.0f bytes a second, and the peer to have answered %v ago", rate, quiet)
+	}
+}
+
+// inBacklog is a fetcher that works off a backlog on a full link, and one of its answers, which has flowed for a minute.
+func inBacklog(estimate float64) (*round, *request) {
+	const linkBytesPerSec = 125_000
+	began := time.Unix(1e9, 0)
+	r := &round{Fetcher: &Fetcher{}, now: began}
+	for ; r.now.Sub(began) < time.Minute; r.now = r.now.Add(planTick) {
+		r.inflow.add(r.now, int(linkBytesPerSec*planTick.Seconds()))
+		r.inflow.observe(r.now, machine.Link{Down: estimate})
+	}
+	r.outrun.at = r.now
+	return r, &request{supplier: &supplier{peer: &machine.Peer{}, heardAt: r.now}, bytes: 1 << 20, sentAt: began}
+}
+
+func TestBugAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded(t *testing.T) {
+	r, q := inBacklog(125_000)
+	if r.late(q, r.now, 5*q.bytes) || r.late(q, r.now, q.bytes) {
+		t.Error("it is overdue")
+	}
+}
+
+func TestBugAFullLinkWhoseEstimateHasDoubledCarriesNoCopies(t *testing.T) {
+	r, q := inBacklog(260_000)
+	need := stages.Need{Header: &chain.Header{}}
+	r.asked = map[chain.Hash]asking{need.Header.Hash(): {1, q}}
+	if len(r.worthACopy([]stages.Need{need})) > 0 {
+		t.Error("a block that is on its way may be asked for again")
 	}
 }
