@@ -170,3 +170,14 @@ func TestAPeerThatDripsOldBlocksCannotProlongALargeSnapshot(t *testing.T) {
 	k.sync(k.from, k.tip, time.Minute)
 	k.wantHead(k.tip)
 }
+
+// A period can end amid an outage, or when a machine wakes, and then says nothing of the peers.
+func TestAPeriodThatEndsInAnOutageLeadsToNoSkip(t *testing.T) {
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.run(time.Second, 0, 30*time.Second)
+	k.pass(100 * time.Second)
+	if k.run(time.Second, 20_000, time.Minute) {
+		t.Fatal("it has skipped, though blocks come twice as fast as the chain")
+	}
+}

@@ -109,7 +109,7 @@ func (r *Recovery) watchPace(target int) {
 	}
 	switch p.phase {
 	case measuring:
-		if r.isLosing() {
+		if !r.cutOff() && r.isLosing() {
 			r.snapshot.BeginSample(r.finality.Runs()[target].Last)
 			p.from = r.lastWhole()
 			r.enter(sampling, sampleTime)

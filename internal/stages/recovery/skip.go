@@ -70,11 +70,13 @@ func (r *Recovery) pastCheckpoint() bool {
 // needsPeers reports that only time in which peers are heard counts towards a skip.
 func (r *Recovery) needsPeers() bool { return r.snapshot.Active() || r.pastCheckpoint() }
 
+// cutOff reports that no peer has been heard for outageTime.
+func (r *Recovery) cutOff() bool { return r.loop.Now().Sub(r.skipTimer.heardAt) > outageTime }
+
 // Heard notes that some peer has sent something, whatever it was.
 func (r *Recovery) Heard() {
-	k, now := &r.skipTimer, r.loop.Now()
-	outage := now.Sub(k.heardAt) > outageTime
-	k.heardAt = now
+	k, outage := &r.skipTimer, r.cutOff()
+	k.heardAt = r.loop.Now()
 	waiting, pacing := k.timer != nil && r.needsPeers(), r.pace.phase == measuring
 	if !outage || (!waiting && !pacing) {
 		return
@@ -135,7 +137,7 @@ func (r *Recovery) WatchNextBlock() {
 		r.awaitNextBlock(wait)
 	case wait > k.wait: // as a snapshot grows. The time that has passed still counts
 		r.awaitNextBlock(wait)
-	case k.expired && r.needsPeers() && r.loop.Now().Sub(k.heardAt) > outageTime:
+	case k.expired && r.needsPeers() && r.cutOff():
 		// The node is cut off, so no other snapshot would do better.
 	case k.expired && target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
 		// The state has outlived the blocks, and needs no header below the checkpoint.
