@@ -53,3 +53,22 @@ None while finality is within 65,536 blocks. Beyond that:
 - A block that a signer submits at such a height is saved even if the node had it, and is not published. Peers fetch its chain once that wins.
 
 No format has changed.
+
+## Review
+
+Someone who did not write the fix read it, and aimed certificates, power cuts and damage at each step of a deep reorg (`internal/stages/trunk_races_test.go`). Power cuts lost nothing.
+A certificate could make a losing block final, which is [B260](B260-certificate-amid-a-deep-reorg.md), and damage could take answers back, which is [B261](B261-deep-reorg-on-a-damaged-trunk.md). Three lesser faults were fixed too, each with a test there:
+
+- Two certificates that conflict in the trunk did not halt the node if nobody had the lower one's headers. Every run is now linked, and not only the lowest.
+- A signer's block was accepted on a trunk that finality had ruled out.
+- A certificate at or above the root, which is how a stall usually ends, had queries refused for a read that was not needed.
+
+With the bound forced to 3, 19 tests of the stages failed, and each was traced from the line that failed. They expect a reorg to be listed, validated early or seen by the tree, push blocks that the trunk takes only when it has asked for them,
+expect one reason for refusing and get another, or expect one answer with headers where two are needed. In one the node fetched its former head unasked, and in one a read of a header was the first to meet a damaged undo file, and was refused. None was a wrong answer.
+Of `swarm`'s seeds, 26 of 30 failed for two refusals: the comparison of a certificate with the trunk, and the recovery that ends a reorg of it. With those two excused, 60 seeds passed.
+The contract allows both: the head is not known to agree with finality, or the node is unwinding. A `heads` subscription that ends with an error has missed nothing without being told.
+
+The other uses of the tree's root were read, and none takes it for final where that matters. One is only too careful: if the state is damaged in a stall, and finality then returns before it has been fetched again, a node without a checkpoint may replay instead. That was not tried.
+
+The three replaced tests held the limit that this bug is about, and their successors are as strict. The test node's exception was narrowed: a move that lists nothing must be a reorg.
+That showed that subscriptions were also ended when a deep reorg was taken back before they had heard of it, which is fixed.

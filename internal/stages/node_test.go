@@ -190,6 +190,9 @@ func (n *node) ruledOut(ref chain.Ref) bool {
 // checkChange holds each move of the head to follow from the last.
 func (n *node) checkChange(c stages.HeadChange) {
 	if c.Unlisted && n.config.UnfinalHeaders > 0 { // no other test has reorgs so deep
+		if from := n.announced; from != nil && n.world.blocks[c.Head.Ref()].at(from.Height).ref() == from.Ref() {
+			n.t.Fatalf("the move from %s to %s removes nothing, and is not listed", from.Ref(), c.Head.Ref())
+		}
 		n.changes, n.announced = append(n.changes, c), c.Head
 		return
 	}

@@ -100,6 +100,9 @@ func (s *Stages) RulesOut(h *chain.Header) bool {
 			return true
 		}
 		parent := s.tree.Get(h.ParentRef())
+		if parent != nil && parent.Attached() && s.trunk.RuledOut() {
+			return true
+		}
 		if parent == nil || !parent.Dead() {
 			return false
 		}

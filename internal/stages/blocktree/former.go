@@ -11,10 +11,11 @@ import (
 // state is built or fetched again. They hear nothing until the node is back, and
 // then of one move from there, so that for them the head never goes backwards.
 type formerChain struct {
-	headers []*chain.Header // from the root to the head
-	alive   int             // how many of them are not known to be ruled out; at least one
-	onTrunk bool            // the first was not final
-	left    bool            // the state has gone to a chain that forks below the first
+	headers  []*chain.Header // from the root to the head
+	alive    int             // how many of them are not known to be ruled out; at least one
+	onTrunk  bool            // the first was not final
+	left     bool            // the state has gone to a chain that forks below the first
+	ruledOut bool            // and finality excludes them all
 }
 
 // LoseState gives up the state, if there is one, and begins a rebuild.
@@ -29,10 +30,11 @@ func (h *Head) LoseState() {
 }
 
 // LeaveTrunk is LoseState for a sound state that is going to a chain which the tree
-// cannot reach. Recovery places the head there.
-func (h *Head) LeaveTrunk() {
+// cannot reach. Recovery places the head there, or lower if it finds blocks lost. So unless
+// finality has ruled the trunk out, the head must be as good as before.
+func (h *Head) LeaveTrunk(ruledOut bool) {
 	h.LoseState()
-	h.former.left = true
+	h.former.left, h.former.ruledOut = true, ruledOut
 	h.reorgs++
 }
 
@@ -46,13 +48,6 @@ func (h *Head) EndRebuild(final uint64) {
 	if former == nil {
 		return
 	}
-	if former.left {
-		if h.phase == hasState {
-			h.former = nil
-			h.notify(unlisted(h.head.Header))
-		}
-		return
-	}
 	var n *Node
 	for {
 		n = h.tree.Get(former.headers[former.alive-1].Ref())
@@ -62,7 +57,7 @@ func (h *Head) EndRebuild(final uint64) {
 		former.alive--
 	}
 	forgotten := n == nil && final <= h.head.Height
-	allDead := n != nil && n.Dead() && former.onTrunk
+	allDead := former.ruledOut || (n != nil && n.Dead() && former.onTrunk)
 	stillWorse := former.headers[former.alive-1].Beats(h.head.Header) && !forgotten && !allDead
 	if h.phase != hasState || stillWorse {
 		return
@@ -80,6 +75,12 @@ func unlisted(head *chain.Header) loop.HeadChange {
 
 // changeTo is the move to a chain, which is given from its root up.
 func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
+	has := func(h *chain.Header) bool {
+		return slices.ContainsFunc(recent, func(r *chain.Header) bool { return r.Hash() == h.Hash() })
+	}
+	if f.left && !has(f.headers[len(f.headers)-1]) {
+		return unlisted(recent[len(recent)-1])
+	}
 	root, kept := recent[0].Height, f.alive
 	for ; kept > 1 && f.headers[kept-1].Height >= root; kept-- {
 		h := f.headers[kept-1]
@@ -87,7 +88,7 @@ func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 			break
 		}
 	}
-	if f.onTrunk && kept == 1 && !slices.ContainsFunc(recent, func(h *chain.Header) bool { return h.Hash() == f.headers[0].Hash() }) {
+	if f.onTrunk && kept == 1 && !has(f.headers[0]) {
 		return unlisted(recent[len(recent)-1])
 	}
 	above := max(f.headers[kept-1].Height+1, root) - root

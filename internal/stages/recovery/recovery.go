@@ -66,7 +66,8 @@ type Recovery struct {
 	skipTimer   skipTimer
 	pace        pace
 	remains     remainsPlan
-	cleanedUp   bool // any import that a skip has left behind is gone
+	newFinality saver.Barrier // what the last search had not seen
+	cleanedUp   bool          // any import that a skip has left behind is gone
 }
 
 // New makes a Recovery. Call Resume once the saved headers are in the tree.
@@ -177,7 +178,7 @@ func (r *Recovery) AwaitedCertificate() uint64 { return r.awaited }
 func (r *Recovery) due() bool {
 	run := r.saver.FinalRun()
 	lost := r.corrupt || (!r.head.HasState() && !r.snapshot.Active())
-	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.remains.awaited)
+	finalityIsSaved := run.First == r.finality.Runs()[0].First && run.Last >= max(r.awaited, r.remains.awaited) && r.saver.Passed(r.newFinality)
 	return lost && finalityIsSaved && !r.loop.StateBusy() && !r.finality.Unreadable()
 }
 
@@ -220,6 +221,10 @@ func (r *Recovery) resumeFrom(p point) {
 	r.window.Resume(p.plan, p.amidSpills)
 	if p.unwoundFrom > 0 {
 		r.applier.NoteUnwind(p.unwoundFrom, p.at.Height)
+	}
+	if r.overtaken(p.recent) {
+		r.newFinality = r.saver.Barrier()
+		return
 	}
 	if p.root != nil {
 		r.reroot(p.root, p.recent)

@@ -88,6 +88,18 @@ func (s *search) lastSavedAncestor(at chain.Ref, height uint64) (uint64, error) 
 	return height, nil
 }
 
+// overtaken reports that a run of final headers has come to hold the height of the last of the recent
+// ones, since the search began. The tree would take that for the final block. A chain that goes on
+// above a run needs no such care, as it is compared with the run's end.
+func (r *Recovery) overtaken(recent []blockstore.Entry) bool {
+	if len(recent) == 0 {
+		return false
+	}
+	last := recent[len(recent)-1]
+	_, inRun := storage.RunAt(r.finality.Runs(), last.Header.Height)
+	return inRun && !last.Parts.Has(blockstore.Final)
+}
+
 // reroot has the tree begin at a final block, or at the first of the recent headers if they do not reach down to that.
 func (r *Recovery) reroot(final *chain.Header, recent []blockstore.Entry) {
 	if len(recent) > 0 && recent[0].Header.Height > final.Height+1 {

@@ -7,29 +7,34 @@ import (
 	"github.com/tessel-network/tessel/internal/storage"
 )
 
-// link grows the lowest run of final headers that has come down to the root, until it meets the run below.
+// link grows each run of final headers that has come down to the root, until it meets the run below. All have
+// their turn: a run whose headers nobody has may be shown to conflict with the one above.
 func (k *Keeper) link() {
-	runs := k.finality.Runs()
-	i := 1
-	for i < len(runs) && runs[i].First-1 <= runs[i-1].Last {
-		i++
+	var walks []*walk
+	runs := k.finality.Growing()
+	for i, run := range runs[1:] {
+		next, lowest := chain.Ref{Height: run.First - 1, Hash: run.Parent}, runs[i].Last+1
+		if next.Height < lowest || next.Height > k.tree.Root().Height {
+			continue
+		}
+		at := slices.IndexFunc(k.linking, func(w *walk) bool { return w.next == next })
+		if at < 0 {
+			at, k.linking = len(k.linking), append(k.linking, &walk{next: next, saved: k.saver.Barrier()})
+		}
+		k.linking[at].lowest = lowest
+		walks = append(walks, k.linking[at])
 	}
-	if i == len(runs) || runs[i].First-1 > k.tree.Root().Height {
-		k.linking = nil
-		return
+	k.linking = walks
+	due := slices.IndexFunc(walks, func(w *walk) bool { return w.due(k.saver) })
+	if due >= 0 && !slices.ContainsFunc(walks, func(w *walk) bool { return w.reading }) {
+		k.linkPage(walks[due])
 	}
-	next := chain.Ref{Height: runs[i].First - 1, Hash: runs[i].Parent}
-	if k.linking == nil || k.linking.next != next {
-		k.linking = &walk{next: next, saved: k.saver.Barrier()}
-	}
-	w := k.linking
-	w.lowest = runs[i-1].Last + 1
-	if !w.due(k.saver) {
-		return
-	}
+}
+
+func (k *Keeper) linkPage(w *walk) {
 	s := w.step(k.window.PageHeaders())
 	k.read(&w.reading, s.tip.Height-s.first+1, func() error { return s.read(k.store) }, func() {
-		if w != k.linking {
+		if !slices.Contains(k.linking, w) {
 			return
 		}
 		w.pass(s)
@@ -72,11 +77,19 @@ func (k *Keeper) agreed() uint64 {
 // agree compares the trunk with finality, and has the finalized block follow as far as that is linked and saved.
 func (k *Keeper) agree() {
 	a, root := k.agreement, k.tree.Root()
-	if !k.head.HasTrunk() || a.reading || k.RuledOut() {
+	if !k.head.HasTrunk() || k.RuledOut() {
 		return
 	}
+	if final, known := k.finality.KnownAt(root.Height); known && final == root.Hash() {
+		a.upTo = root.Height // which takes no read, and so no refusal
+	}
 	run := k.saver.FinalRun()
-	switch linked := min(run.Last, root.Height); {
+	linked := min(run.Last, root.Height)
+	if p := k.pursuit; p != nil && p.validating {
+		linked = min(linked, p.fork.Height) // the state may have left already
+	}
+	switch {
+	case a.reading:
 	case k.claimed() > k.agreed():
 		k.compare(k.claimed())
 	case linked <= k.head.Final().Height || linked > k.agreed():
@@ -122,7 +135,7 @@ func (k *Keeper) compare(height uint64) {
 		return err
 	}, func() {
 		if own.Hash == final {
-			a.upTo = height
+			a.upTo = max(a.upTo, height)
 		} else {
 			a.ruledOutAt = height
 		}

@@ -1,6 +1,8 @@
 package trunk
 
 import (
+	"cmp"
+	"context"
 	"errors"
 
 	"github.com/tessel-network/tessel/chain"
@@ -11,8 +13,8 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/state"
 )
 
-// errStale means that the head's chain no longer has a rival's fork.
-var errStale = errors.New("the fork has been unwound")
+// errStale means that the head's chain no longer has a rival's fork, or that finality has passed it.
+var errStale = errors.New("the fork has been unwound or passed")
 
 // Leave takes the state off the trunk, if finality has ruled that out or a rival is whole and
 // wins. Either way it ends as after a crash: recovery finds the state, and places the head there.
@@ -38,7 +40,7 @@ func (k *Keeper) Leave() {
 func (k *Keeper) leave() {
 	k.applier.NoteUnwind(k.head.Applied().Height, k.head.Final().Height)
 	k.view.Freeze()
-	k.head.LeaveTrunk()
+	k.head.LeaveTrunk(k.RuledOut())
 	k.dropPursuit()
 	k.agreement, k.rivals.patience, k.left = new(agreement), 0, true
 }
@@ -46,12 +48,13 @@ func (k *Keeper) leave() {
 // validate applies a rival out of the readers' sight, and if every block passes, makes it the state.
 func (k *Keeper) validate(p *pursuit) {
 	k.applier.DropBranch()
-	p.validating = true
+	ctx, cancel := context.WithCancel(k.loop.Context())
+	p.validating, p.cancel = true, cancel
 	at := k.head.Applied().Ref()
 	var invalid *chain.Header
 	var err, flushErr error
 	k.loop.DoState(machine.Cost{ReadBytes: int(p.tip.Height-p.fork.Height) * blocktree.UsualBlockBytes}, func() {
-		if err = k.switchTo(p, at); err == nil {
+		if err = k.switchTo(ctx, p, at); err == nil {
 			flushErr = k.state.Flush() // the saved blocks alone would not lead a restart here at once
 		} else if block, why := applier.Verdict(err); why != nil {
 			if line, _ := storage.ReadLine(k.store, block, block.Height); line != nil {
@@ -59,7 +62,11 @@ func (k *Keeper) validate(p *pursuit) {
 			}
 		}
 	}, func() {
+		defer cancel()
 		p.validating = false
+		if _, lost := errors.AsType[*storage.LostPayload](err); lost && ctx.Err() != nil { // finality has discarded it
+			err = errStale
+		}
 		if err != nil {
 			k.blame(p, invalid, err)
 			return
@@ -72,7 +79,7 @@ func (k *Keeper) validate(p *pursuit) {
 }
 
 // switchTo runs in a job.
-func (k *Keeper) switchTo(p *pursuit, from chain.Ref) error {
+func (k *Keeper) switchTo(ctx context.Context, p *pursuit, from chain.Ref) error {
 	if p.fork.Height > from.Height {
 		return errStale
 	}
@@ -86,7 +93,7 @@ func (k *Keeper) switchTo(p *pursuit, from chain.Ref) error {
 		return err
 	}
 	defer branch.Discard()
-	err = branch.Apply(k.loop.Context(), func(yield func(state.Block, error) bool) {
+	err = branch.Apply(ctx, func(yield func(state.Block, error) bool) {
 		for index := range p.tops {
 			top, first := p.page(index)
 			line, err := storage.ReadLine(k.store, top, first)
@@ -101,7 +108,7 @@ func (k *Keeper) switchTo(p *pursuit, from chain.Ref) error {
 			}
 		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	return branch.Commit()
@@ -116,7 +123,7 @@ func (k *Keeper) blame(p *pursuit, invalid *chain.Header, err error) {
 	case invalid != nil:
 		k.headers.RejectSaved(invalid, why)
 		k.refute(p, invalid.Height)
-	case why != nil, lostHeaders, errors.Is(err, errStale):
+	case why != nil, lostHeaders, errors.Is(err, errStale), errors.Is(err, context.Canceled):
 		k.dropPursuit() // the next one will fetch what is lost
 	case lostPayload:
 		k.loop.Succeeded(err)

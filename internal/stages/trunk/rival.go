@@ -2,6 +2,7 @@ package trunk
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sort"
@@ -61,6 +62,7 @@ type pursuit struct {
 	wholeUpTo  *chain.Header         // the last block of those
 	wanted     []storage.LostPayload // lowest first
 	validating bool
+	cancel     context.CancelFunc // ends the validation, unless the state has moved already
 
 	patience machine.Timer // nil unless it is waiting for peers
 	hadData  machine.Timer // nil unless block data has come lately
@@ -121,12 +123,16 @@ func (k *Keeper) mayWin(h *chain.Header) bool {
 
 // settled reports that no final block is known above the finalized one, and below the
 // tree. Until then, finality decides between the chains.
-func (k *Keeper) settled() bool {
-	return max(k.claimed(), k.finality.Runs()[0].Last) == k.head.Final().Height
-}
+func (k *Keeper) settled() bool { return k.decided() == k.head.Final().Height }
+
+// decided is the height up to which finality decides between the trunk and its rivals.
+func (k *Keeper) decided() uint64 { return max(k.claimed(), k.finality.Runs()[0].Last) }
 
 // pursue takes the next step of a pursuit, or begins one.
 func (k *Keeper) pursue() {
+	if p := k.pursuit; p != nil && p.validating && k.decided() > p.fork.Height {
+		p.cancel()
+	}
 	if p := k.pursuit; p != nil && !p.validating {
 		if overtaken := p.fork != nil && p.fork.Height < k.head.Final().Height; overtaken || !k.mayWin(p.tip) {
 			k.dropPursuit()

@@ -60,7 +60,7 @@ type Keeper struct {
 	view     *view.Writer
 	applier  *applier.Applier
 
-	linking   *walk // of a run of final headers; may be nil
+	linking   []*walk // of runs of final headers, lowest first
 	agreement *agreement
 	rivals    rivals
 	pursuit   *pursuit // may be nil
@@ -157,7 +157,9 @@ func (k *Keeper) Offer(offered []*chain.Header) (taken int, news bool) {
 	if k.loop.Stopped() || len(offered) == 0 {
 		return 0, false
 	}
-	taken = k.linking.take(offered)
+	for _, w := range k.linking {
+		taken += w.take(offered)
+	}
 	if k.pursuit != nil {
 		if count := k.pursuit.walk.take(offered); count > 0 {
 			taken += count
@@ -180,8 +182,10 @@ func (k *Keeper) WithGaps(gaps []headers.Gap, best *chain.Ref) []headers.Gap {
 	if k.loop.Stopped() {
 		return gaps
 	}
-	if gap, ok := k.linking.gap(); ok {
-		gaps = slices.Concat([]headers.Gap{gap}, gaps)
+	for _, w := range slices.Backward(k.linking) {
+		if gap, ok := w.gap(); ok {
+			gaps = slices.Concat([]headers.Gap{gap}, gaps)
+		}
 	}
 	if k.leadsTo(best) {
 		if gap, ok := k.pursuit.walk.gap(); ok {

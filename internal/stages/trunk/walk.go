@@ -34,16 +34,16 @@ func (w *walk) wanted() chain.Ref {
 	return w.received[len(w.received)-1].ParentRef()
 }
 
-// gap is what to ask peers for. The walk may be nil.
+// gap is what to ask peers for.
 func (w *walk) gap() (headers.Gap, bool) {
-	if w == nil || !w.asking || len(w.received) >= maxReceived {
+	if !w.asking || len(w.received) >= maxReceived {
 		return headers.Gap{}, false
 	}
 	tip := w.wanted()
 	return headers.Gap{Tip: tip, First: w.lowest, Last: tip.Height, Forked: true}, tip.Height >= w.lowest
 }
 
-// take keeps the headers that the walk is asking for, and counts them. The walk may be nil.
+// take keeps the headers that the walk is asking for, and counts them.
 func (w *walk) take(offered []*chain.Header) (count int) {
 	if _, ok := w.gap(); !ok {
 		return 0
