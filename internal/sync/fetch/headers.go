@@ -94,7 +94,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 	if s == nil {
 		return false
 	}
-	count = min(count, uint64(s.requestBytes()/chain.HeaderBytes))
+	count = min(count, uint64(s.requestBytes()/chain.HeaderBytes), cmp.Or(s.mostHeaders, count))
 	if gap.Rising {
 		span.Last = span.First + count - 1
 	} else {
@@ -154,6 +154,7 @@ func (f *Fetcher) takeHeaders(s *supplier, m *wire.Headers) {
 		return
 	}
 	f.arrived(r, len(m.Headers)*chain.HeaderBytes)
+	s.noteHeaders(uint64(len(m.Headers)), r.headers.Last-r.headers.First+1)
 	f.verifyHeaders(m.Headers, func(signed bool) {
 		f.retire(r)
 		f.wake()

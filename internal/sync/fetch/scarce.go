@@ -61,6 +61,9 @@ func (r *round) isScarce(need stages.Need) bool {
 	}
 	lacking, held := 0.0, false
 	for _, s := range r.suppliers {
+		if h.Height <= r.status.TopFinal.Height && len(s.blocks) > 0 && h.Height < s.blocks[0].First {
+			continue // it has pruned the block, and will ask nobody for it
+		}
 		weight := 1 / (s.peer.RTT + nearEnough).Seconds()
 		if s.nextBlock(h.Height) == h.Height {
 			weight, held = -weight, true

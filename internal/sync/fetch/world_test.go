@@ -113,6 +113,7 @@ type node struct {
 	peerUplink float64                               // that every peer claims
 	slowDisk   int                                   // each fsync takes so many times as long
 	memory     int                                   // for unsaved blocks, from the next boot; zero is the default
+	upload     int                                   // the server's cap, from the next boot
 	relaying   bool
 	pruned     bool       // the fetcher has told the relay not to follow the tip
 	replayed   chain.Hash // a block that the relay is receiving in any case
@@ -149,7 +150,7 @@ func (n *node) boot() {
 			panic(err)
 		}
 		n.fetcher = fetch.New(n, n.stages, n, log, fetch.Config{Genesis: genesis, Archive: archive, Relay: n, MemoryBytes: n.memory})
-		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, Invited: n.fetcher.Invited})
+		n.server = serve.New(n, n.stages, n.fetcher, serve.Config{Archive: archive, UploadBytesPerSec: n.upload, Invited: n.fetcher.Invited})
 		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed, Saved: func(h *chain.Header) { n.saved[h.Hash()] = true }})
 		return n
 	})

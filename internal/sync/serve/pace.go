@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+	"github.com/tessel-network/tessel/wire"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	yieldGap = time.Second
 	// burst is how much of an unused cap can be spent at once.
 	burst = 100 * time.Millisecond
+	// An answer leaves at once, and nothing follows until the cap has paid for it. So one holds at most
+	// answerTime of the cap, but no less than a reserve, which is more than a fetcher asks of a slow peer.
+	answerTime = time.Second
 )
 
 // pace decides when history may be sent.
@@ -36,6 +40,28 @@ func (p *pace) allows(now time.Time, bytesPerSec int) bool {
 	}
 	rate := float64(bytesPerSec)
 	return p.upload.Available(tokenbucket.At(now), tokenbucket.Limit{Rate: rate, Burst: rate * burst.Seconds()}) >= 0
+}
+
+// answerBytes bounds an answer, but for its first block.
+func (s *Server) answerBytes() int {
+	if s.config.UploadBytesPerSec <= 0 {
+		return wire.MaxAnswerBytes
+	}
+	return min(max(int(float64(s.config.UploadBytesPerSec)*answerTime.Seconds()), leastReserveBytes), wire.MaxAnswerBytes)
+}
+
+// makeWayForRest refuses a peer's requests for later blocks, if the cap has cut an answer
+// short. It will ask for the rest again, which must not wait behind all those.
+func (s *Server) makeWayForRest(c *client, j *job, answer wire.Message) {
+	asked, ok := j.request.(*wire.GetPayloads)
+	if !ok || s.answerBytes() == wire.MaxAnswerBytes || wantsMet(asked, answer.(*wire.Payloads)) == len(asked.Wants) {
+		return
+	}
+	for i := len(c.queue) - 1; i >= 0; i-- {
+		if later := c.queue[i]; later.wants > 0 && later.lowest > j.lowest {
+			s.refuse(c, s.dequeue(c, i).id, wire.Busy)
+		}
+	}
 }
 
 // yielding reports that a new block is on its way through this node.

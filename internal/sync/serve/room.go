@@ -91,9 +91,9 @@ func (s *Server) reserveIsFree(c *client, r room) bool {
 // again. One that is not to be held in the pool is cut to fit a reserve.
 func (s *Server) chunkBytes(j *job) int {
 	if j.whole {
-		return proof.MaxChunkBytes
+		return min(s.answerBytes(), proof.MaxChunkBytes)
 	}
-	return min(s.room().reserve-slackBytes, proof.MaxChunkBytes)
+	return min(s.answerBytes(), s.room().reserve-slackBytes, proof.MaxChunkBytes)
 }
 
 // partial is how far an answer has been sent.
@@ -130,9 +130,14 @@ func repeatable(request, answer wire.Message) wire.Message {
 		last := m.Headers[len(m.Headers)-1]
 		return &wire.GetHeaders{ID: m.ID, Tip: last.Ref(), First: m.Headers[0].Height, Count: uint32(len(m.Headers))}
 	}
-	m, payloads := *request.(*wire.GetPayloads), answer.(*wire.Payloads)
-	count := 0
-	for parts := len(payloads.Bodies) + len(payloads.Diffs); parts > 0 && count < len(m.Wants); count++ {
+	m := *request.(*wire.GetPayloads)
+	m.Wants = slices.Clone(m.Wants[:wantsMet(&m, answer.(*wire.Payloads))])
+	return &m
+}
+
+// wantsMet counts the blocks of a request that an answer has.
+func wantsMet(m *wire.GetPayloads, answer *wire.Payloads) (count int) {
+	for parts := len(answer.Bodies) + len(answer.Diffs); parts > 0 && count < len(m.Wants); count++ {
 		if m.Wants[count].Body {
 			parts--
 		}
@@ -140,8 +145,7 @@ func repeatable(request, answer wire.Message) wire.Message {
 			parts--
 		}
 	}
-	m.Wants = slices.Clone(m.Wants[:count])
-	return &m
+	return count
 }
 
 // mayResume reports that a core is free to read an answer again. That takes all the work of the first

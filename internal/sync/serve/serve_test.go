@@ -374,3 +374,18 @@ func TestARequestForABlockOnItsWayWaitsForItButNotForLong(t *testing.T) {
 		t.Errorf("for a block that never came it replied %v", b.replies[late])
 	}
 }
+
+func TestTheRestOfAnAnswerThatACapCutsShortDoesNotWaitBehindLaterBlocks(t *testing.T) {
+	b, p := newBench(Config{UploadBytesPerSec: blockBytes}), &machine.Peer{Group: 1}
+	b.lastID++
+	b.Received(p, &wire.GetPayloads{ID: b.lastID, Wants: []wire.Want{{Block: chain.Ref{Height: 1}, Body: true}, {Block: chain.Ref{Height: 2}, Body: true}}})
+	for height := range uint64(20) {
+		b.ask(p, 3+height, false)
+	}
+	b.run(10 * time.Millisecond)
+	rest := b.ask(p, 2, false)
+	b.run(1500 * time.Millisecond)
+	if !slices.ContainsFunc(b.replies[p], func(m wire.Message) bool { return m.Kind() == wire.KindPayloads && wire.AnswerID(m) == rest }) {
+		t.Fatal("block 2 has not been sent")
+	}
+}

@@ -199,7 +199,11 @@ func seeks(request wire.Message) uint64 {
 func (s *Server) read(j *job, done func(wire.Message)) {
 	switch m := j.request.(type) {
 	case *wire.GetHeaders:
-		s.chain.ReadHeaders(m.Tip, m.First, int(min(m.Count, wire.MaxHeaders)), func(headers []*chain.Header) {
+		count := int(min(m.Count, wire.MaxHeaders))
+		if !m.Probe { // which is of no use without its tip
+			count = min(count, s.answerBytes()/chain.HeaderBytes)
+		}
+		s.chain.ReadHeaders(m.Tip, m.First, count, func(headers []*chain.Header) {
 			if len(headers) == 0 || headers[0].Height == 0 || missesTip(m, headers) {
 				done(nil)
 				return
@@ -207,7 +211,7 @@ func (s *Server) read(j *job, done func(wire.Message)) {
 			done(&wire.Headers{ID: m.ID, Headers: headers})
 		})
 	case *wire.GetPayloads:
-		s.chain.ReadPayloads(m.Wants, wire.MaxAnswerBytes, func(bodies []*chain.Body, diffs []*chain.Diff) {
+		s.chain.ReadPayloads(m.Wants, s.answerBytes(), func(bodies []*chain.Body, diffs []*chain.Diff) {
 			if len(bodies)+len(diffs) == 0 {
 				done(nil)
 				return
@@ -267,6 +271,7 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	default:
 		s.counters.Answers++
 		j.partial.slow, c.answeredAt, c.slow = c.slow, s.env.Now(), false
+		s.makeWayForRest(c, j, answer)
 		sent = s.send(c, j, answer, size)
 	}
 	s.counters.BytesSent += uint64(sent)
