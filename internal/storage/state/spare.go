@@ -21,6 +21,9 @@ const (
 // MendCheckpoint writes the checkpoint again from its spare, or the spare from the checkpoint,
 // in a directory that is not open. It returns the damage that it has mended, if there was any.
 // If neither file is sound it changes nothing, and Open will say so. Before it mends damage, it calls found.
+//
+// If both are sound but differ, one may be stale or another node's. The one that fits
+// the segments better is kept, and of two that fit equally the later.
 func MendCheckpoint(fs vfs.FS, dir string, found func() error) (damage, err error) {
 	from, to := checkCheckpoint(fs, dir, checkpointName), checkCheckpoint(fs, dir, spareName)
 	if errors.Is(from.err, ErrCorrupt) {
@@ -29,7 +32,10 @@ func MendCheckpoint(fs vfs.FS, dir string, found func() error) (damage, err erro
 	if from.err != nil || (to.err == nil && to.pages == from.pages) {
 		return nil, nil
 	}
-	if !from.empty { // a crash may leave a new directory with one of the two
+	if to.err == nil {
+		from, to = bestFirst(fs, dir, from, to)
+	}
+	if from.block.Height > 0 || from.importing != nil { // a crash may leave a new directory with one of the two
 		damage = to.err
 	}
 	if damage != nil {
@@ -58,10 +64,41 @@ func Reached(fs vfs.FS, dir string) (block chain.Ref) {
 
 // checkedFile is a checkpoint file that has been read to its end.
 type checkedFile struct {
+	*checkpoint
 	path  string
 	pages salt // which tells one checkpoint from all others
-	empty bool
 	err   error
+}
+
+// bestFirst orders two sound files. The second gets an error if it fits the segments worse.
+func bestFirst(fs vfs.FS, dir string, a, b checkedFile) (better, worse checkedFile) {
+	lead := b.countMisfits(fs, dir) - a.countMisfits(fs, dir)
+	if lead < 0 || (lead == 0 && b.treeEnd+b.undoEnd > a.treeEnd+a.undoEnd) {
+		a, b = b, a
+	}
+	if lead != 0 {
+		b.err = corrupt("%s is stale or another node's, as it lists files that are not here", b.path)
+	}
+	return a, b
+}
+
+func (c *checkpoint) countMisfits(fs vfs.FS, dir string) int {
+	return countMisfits(fs, dir, treeSuffix, c.tree) + countMisfits(fs, dir, undoSuffix, c.undo)
+}
+
+// countMisfits counts the listed segments that are missing or short, or do not begin with a record of their salt.
+func countMisfits(fs vfs.FS, dir, suffix string, listed []segmentRef) (count int) {
+	for _, r := range listed {
+		l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0)
+		if err == nil {
+			_, err = l.read(addressOf(r.start, frameBytes), new(scratch))
+			_ = l.close() // it was only read
+		}
+		if err != nil {
+			count++
+		}
+	}
+	return count
 }
 
 func checkCheckpoint(fs vfs.FS, dir, name string) checkedFile {
@@ -71,7 +108,7 @@ func checkCheckpoint(fs vfs.FS, dir, name string) checkedFile {
 		return checkedFile{path: path, err: err}
 	}
 	defer r.file.Close()
-	return checkedFile{path, r.salt, c.block.Height == 0 && c.importing == nil, r.skipPages(&c.root)}
+	return checkedFile{c, path, r.salt, r.skipPages(&c.root)}
 }
 
 // skipPages checks the saved pages of a subtree, and keeps none.
