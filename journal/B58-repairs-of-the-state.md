@@ -2,9 +2,8 @@
 
 **Partly open.** No answer is wrong and nothing is lost, but in three cases a repair still fetches or replays most of the state:
 
-- **A whole `.tree` file of a state above about 16 GiB is lost.** Each lost bucket that cannot be mended is a request to a peer, and a prefix that every import copies and every checkpoint saves. After 65,536 of them each costs a megabyte.
-  In a model of 256 GiB with one bucket in 64 lost, 92% is given up (`snapshot.TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves`). Mending likewise stops after 512 MiB, and a node with all its blocks then replays them; no test is that large.
-  A cure needs the list of missing parts on disk, and a request that names many.
+- **A node that takes no chunks loses more than it can mend**, which is about 1.25 times `--memory`. That is a node with all its blocks, or one without a checkpoint, and it then replays. With the default memory, one `.tree` file of a state above about 80 GiB is that much.
+  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. Only a model tests that limit.
 - **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
 - **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. Even with links, the buckets that are mended need room, and the salvage ends once under 64 MiB is free.
 
@@ -29,7 +28,8 @@ A snapshot waited 30 s for a block, however much it had to lose.
 - What cannot be read is mended from older records and saved diffs. Its hash, and then the signed root, must prove it. Giving up only the lost buckets was tried first, and still cost 5.6 MB for a file of 0.4.
 - A node with all its blocks copies and mends too, if the damaged state had itself been replayed from block 0. Its base stays, with or without a checkpoint. If a part is left, it replays.
 - Without room for a copy, the new state shares the old files. Without hard links, the old files are renamed.
-- 65,536 lost parts are asked for one by one, where 256 were.
+- Lost parts are asked for one by one: 65,536 where 256 were, and one more for each 32 KiB that is kept. Once 65,536 are waiting, peers supply them while the salvage goes on, so the list is bounded for a state of any size.
+  A fixed 65,536, fetched at the end, was tried first, and gave up 92% of a model of 256 GiB that had lost one bucket in 64. Asking peers from the 256th on was tried too: on a small disk their chunks took the room of the salvage, and doubled the download.
 - A state that can be read only at its head waits for that to become final, for about as long as fetching it would take and at least 30 s.
 - A damaged unfinished snapshot, also in `incoming/`, is reported, set aside and copied, as far as its own hashes hold. The signed root proves it at the end. If that fails, no block is blamed and it is not copied again.
   An earlier version kept such remains on a node without a checkpoint, and copied them for ever.
@@ -63,6 +63,26 @@ An archive without one received under 0.2 MB in every case, and kept block 0 as 
 
 The format of `state/` is 6. Each checkpoint is written twice, with one more fsync. By arithmetic that is up to a fifth more writing of the state, and the checkpoint's size again on disk; its effect on tip lag was not measured. A start reads both files once more. A bucket's record has 6 more bytes.
 
-Mending reads the damaged state again, and may read every saved diff. It holds up to 128 MiB. A state that shares its files goes on using those that have failed, until cleaning reaches them.
+Mending reads the damaged state again, and may read every saved diff. It holds half of the state's share of `--memory`, and at least 32 MiB. A state that shares its files goes on using those that have failed, until cleaning reaches them.
 After a lost undo file the node may refuse queries for the length of its wait before it asks any peer or replays. A snapshot whose blocks really are pruned may be begun again later: by about the time that it took, and at most two hours.
 `damaged/` takes disk during a replay. A node that has replayed no block yet copies it again at each start.
+
+## Review
+
+Someone who did not write the fix read it and aimed tests at it.
+
+- **Broken, and fixed:** a stale or foreign `checkpoint` was written over the sound spare ([B255](B255-stale-checkpoint-over-its-spare.md)).
+- **By reading, and changed:** mending held up to 128 MiB under any `--memory`. No run was seen to exceed the bound. It now follows the budget (`TestAMenderTakesOnAsMuchAsTheBudgetAllows`).
+- **Read, and nothing found:** sharing files beside trimming, cleaning and checkpoints, and bad sectors in shared files; whether a node with all its blocks vouches for roots that no state had checked.
+  One gap is left, by reading: a block above `Applied` whose payload is damaged is not judged by a new rule, and if the state is damaged at the same start, its remains may vouch for that block.
+- **Altered tests.** The two that now remove the spare would meet no loss otherwise, and assert what they did. `TestWindowsGrowWithTheStateAndShrinkToFitTheDisk` gives the plan the same size as before, since that now counts two files.
+  `TestHarmedStatesAreSalvaged` draws the same settings in the same order. All four are as strict.
+
+The reviewer also wrote the fetching of lost parts during a salvage. While that goes on, a snapshot waits for a block as long as the whole damaged state is worth, shared files are not cleaned, and the remains go if the disk fills.
+`scattered_test.go` holds it through a restart, a power cut, shared files and a full disk. `TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves` has lost its mark; its model now has peers supply the parts, and its limit is unchanged. No real state of that size was tried.
+
+Its seeded ordeal, in which one to three lost parts count as many, is clean on seeds 2,550,001 to 2,550,400.
+
+With real processes, one peer and `--memory 32MiB`, 9,926 bits were flipped in 357 MB of files, which lost a third of the state. Before and after this change the node received 132 to 136 MB, also with 120 MiB free, in at most 80 MB of memory.
+Builds that asked peers from 256 or 4,096 lost parts on did the same where there was room, and reached the tip through two kills. It took 25 s on a quiet machine. On an overloaded one it took up to 97 s, and two runs were cut off at 70 s while they were advancing.
+In one run the peer had pruned the blocks that the salvage needed, and the node rightly fetched the whole state.

@@ -44,7 +44,7 @@ For that a record now says how deep its bucket lies and which block wrote it, an
 |---|---|
 | Parity across the files | Would mend in place at any size. But the newest file is always growing, and cleaning removes the oldest, so parity would be rewritten all the time |
 | Import the guesses, and roll them forward like a snapshot | Needs no memory, but one wrong guess shows only in the last root, and costs everything |
-| **Guess in memory, and test each part by its hash** | Reads the log and the diffs once for each 32 MiB of holes, so it stops after 16 rounds |
+| **Guess in memory, and test each part by its hash** | Reads the log and the diffs once for each memory's worth of holes, so it stops after 16 rounds |
 
 ## Without room
 

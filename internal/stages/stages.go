@@ -134,7 +134,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.applier = applier.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.headers, s.payloads, s.liveness, s.view, config.Readers)
 	s.applier.KeepForksFor(config.ForkTime)
 	s.snapshot = snapshot.New(s.loop, store, st, s.tree, s.head, s.saver, s.finality, s.history, s.view, s.applier,
-		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0})
+		snapshot.Config{Genesis: s.genesis, Parallel: config.Readers > 0, LostParts: config.LostParts})
 	s.trunk = trunk.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.headers, s.liveness, s.view, s.applier)
 	s.recovery = recovery.New(s.loop, store, st, s.tree, s.head, s.saver, s.window, s.finality, s.history, s.repairer, s.headers, s.liveness, s.view, s.applier, s.snapshot, s.genesis)
 	s.Reader = reader.New(env, s.loop, store, st, s.tree, s.head, s.saver, s.window, s.history, s.payloads, s.view, s.snapshot)

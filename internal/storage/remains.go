@@ -62,7 +62,7 @@ func (d *OnDisk) setAside() (err error) {
 func (d *OnDisk) Remains() *state.Remains {
 	for _, path := range d.remainsPaths() {
 		if d.remains == nil {
-			d.remains, _ = state.OpenRemains(d.options.FS, path) // if not, peers have it all
+			d.remains, _ = d.Store().OpenRemains(path) // if not, peers have it all
 		}
 	}
 	if d.remains == nil {

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -16,7 +15,7 @@ import (
 
 const (
 	// maxMendings bounds how often the damaged state and the diffs are read for that.
-	// Each mending takes on about 32 MiB of holes.
+	// Each mending takes on holes of about an eighth of the state's memory budget.
 	maxMendings = 16
 	// A node that may take any peer's chunks fetches up to fewHoles, of a chunk's size together.
 	// That is quicker than reading all its files again.
@@ -53,7 +52,7 @@ type mending struct {
 // mend takes the next step of a mending. At its end, the parts that it surveyed are tried again.
 func (s *Syncer) mend(v *salvage) {
 	if v.mending == nil {
-		slices.SortFunc(v.unread, func(a, b proof.Prefix) int { return cmp.Compare(a.Bits, b.Bits) })
+		slices.SortFunc(v.unread, byPath)
 		v.mending = &mending{store: s.store, run: s.saver.FinalRun(), height: v.at.Height, kept: s.history.Kept().From,
 			mayFetch: s.movesBase(), unsurveyed: v.unread}
 		v.mendings++
@@ -61,14 +60,17 @@ func (s *Syncer) mend(v *salvage) {
 	m := v.mending
 	var err error
 	s.loop.DoState(machine.Cost{ReadBytes: int(min(v.liveBytes, stepDiffBytes))}, func() { err = m.step(s.state.Remains()) }, func() {
-		if !s.loop.Succeeded(err) || m.phase != mended {
-			return
-		}
-		v.untried, v.unread, v.mending = m.surveyed, m.unsurveyed, nil
-		if v.mendings == maxMendings {
-			v.untried, v.unread = append(v.untried, v.unread...), nil
+		if s.loop.Succeeded(err) && m.phase == mended {
+			v.endMending(m.surveyed, m.unsurveyed)
 		}
 	})
+}
+
+func (v *salvage) endMending(surveyed, unsurveyed []proof.Prefix) {
+	v.queue, v.unread, v.mending = surveyed, unsurveyed, nil
+	if v.mendings == maxMendings {
+		v.queue, v.unread = append(v.queue, v.unread...), nil
+	}
 }
 
 func (m *mending) step(remains *state.Remains) (err error) {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -12,7 +13,8 @@ import (
 // A damaged state is set aside, not deleted. If the node then needs a snapshot,
 // those remains are its first supplier of chunks, and are trusted no more than a
 // peer. Peers are asked for what is still missing once the remains have had their
-// turn. All else is as for any snapshot, so a restart resumes it in the same way.
+// turn, or as it goes if that is much. All else is as for any snapshot, so a restart
+// resumes it in the same way.
 
 const (
 	// salvageChunks are read side by side in each step, so a step holds at most 8 MiB.
@@ -20,10 +22,16 @@ const (
 	// A part that cannot be read is halved until it is at most finestPartBytes, which
 	// is about a bucket.
 	finestPartBytes = 4 << 10
-	// After maxFineLosses, parts are halved only down to coarseDepth, or to the size of a chunk. Every
-	// loss is a request to a peer, and a prefix that each import copies and each checkpoint saves.
-	maxFineLosses = 1 << 16
-	coarseDepth   = 10
+	// Every loss is a request to a peer. So after freeLosses, and one more for each bytesPerLoss
+	// that has been kept, parts are halved only down to coarseDepth, or to the size of a chunk.
+	freeLosses   = 1 << 16
+	bytesPerLoss = 8 * finestPartBytes
+	coarseDepth  = 10
+	// A lost part is also a prefix that each import copies and each checkpoint saves. So once there are
+	// maxLostParts, peers are asked, and the salvage waits whenever they have openParts to supply. No
+	// sooner, because what they send takes room on the disk that the remains have yet to give back.
+	maxLostParts = 1 << 16
+	openParts    = 256
 )
 
 // peersPart is a 65,536th of the state that is left to peers if the base may move. Their
@@ -33,31 +41,38 @@ var peersPart = proof.Prefix{Bits: 0xffff << 48, Len: 16}
 
 // salvage is one pass over the remains of a damaged state.
 //
-// Invariant: every prefix in untried or unread is missing from the snapshot, and no two
-// overlap. A step takes the first few untried, and imports a part of each. One that fails
-// waits among the unread for a mending (mend.go), and if it fails after that is halved or given up.
+// Invariant: no two prefixes in untried, queue, unread or lost overlap. A step takes the first few
+// untried, and imports a part of each. One that fails waits among the unread for a mending
+// (mend.go), and if it fails after that is halved or lost.
 type salvage struct {
 	at        *chain.Header // final
 	highest   uint64        // that any part may be of
 	proved    bool          // the remains are of a whole state, so at's root proves each part
 	liveBytes int64
-	untried   []proof.Prefix
+	// A large state may have a million untried parts. All but a few wait in the queue, where nothing moves them.
+	untried, queue []proof.Prefix
+	keptBytes      int64 // as expected
+
+	lost      []proof.Prefix // in path order, until a peer has supplied them
 	losses    int
+	mostLost  int  // see Config.LostParts
+	asksPeers bool // there have been so many
 
 	unread   []proof.Prefix
 	mending  *mending // nil unless one is under way
 	mendings int
 }
 
-func newSalvage(from Start, mayMoveBase bool) *salvage {
-	v := &salvage{at: from.SalvageAt, highest: from.SalvageAt.Height, liveBytes: from.SalvageBytes, untried: slices.Clone(from.Imported.Missing)}
+func newSalvage(from Start, mayMoveBase bool, mostLost int) *salvage {
+	v := &salvage{at: from.SalvageAt, highest: from.SalvageAt.Height, liveBytes: from.SalvageBytes, queue: from.Imported.Missing}
+	v.mostLost = cmp.Or(mostLost, maxLostParts)
 	v.proved = from.SalvageSnapshot == nil
 	if mayMoveBase {
-		v.untried = state.Without(v.untried, peersPart)
+		v.queue = state.Without(v.queue, peersPart)
 	}
 	if unfinished := from.SalvageSnapshot; unfinished != nil {
 		v.highest = unfinished.Highest
-		v.untried = state.Without(v.untried, unfinished.Missing...)
+		v.queue = state.Without(v.queue, unfinished.Missing...)
 	}
 	return v
 }
@@ -67,6 +82,8 @@ func (v *salvage) expectedBytes(p proof.Prefix) int64 { return v.liveBytes >> p.
 
 // next lists the first untried prefixes, having cut them to about a chunk each.
 func (v *salvage) next() []proof.Prefix {
+	more := min(len(v.queue), max(salvageChunks-len(v.untried), 0))
+	v.untried, v.queue = append(v.untried, v.queue[:more]...), v.queue[more:]
 	count := 0
 	for count < min(len(v.untried), salvageChunks) {
 		if v.expectedBytes(v.untried[count]) > proof.MaxChunkBytes {
@@ -90,16 +107,60 @@ func (v *salvage) tried(chunks []*proof.Chunk) {
 		switch {
 		case chunk != nil:
 			v.untried = slices.Replace(v.untried, i, i+1, p.Without(chunk.Prefix)...)
+			v.keptBytes += v.expectedBytes(chunk.Prefix)
 		case v.proved && v.mendings == 0:
 			v.untried = slices.Delete(v.untried, i, i+1)
 			v.unread = append(v.unread, p)
-		case v.expectedBytes(p) > finestPartBytes && (v.losses < maxFineLosses || p.Len < coarseDepth):
+		case v.expectedBytes(p) > finestPartBytes && (v.mayLoseMore() || p.Len < coarseDepth):
 			v.halve(i)
 		default:
 			v.untried = slices.Delete(v.untried, i, i+1)
-			v.losses++
+			v.lose(p)
 		}
 	}
+}
+
+func (v *salvage) mayLoseMore() bool { return int64(v.losses) < freeLosses+v.keptBytes/bytesPerLoss }
+
+// lose leaves a part to peers, joined with its sibling if that is lost too.
+func (v *salvage) lose(p proof.Prefix) {
+	v.losses++
+	i, _ := slices.BinarySearchFunc(v.lost, p, byPath)
+	for p.Len > 0 {
+		parent := p.Truncate(p.Len - 1)
+		if i > 0 && v.lost[i-1] == parent.Child(0) {
+			i--
+		} else if i == len(v.lost) || v.lost[i] != parent.Child(1) {
+			break
+		}
+		v.lost, p = slices.Delete(v.lost, i, i+1), parent
+	}
+	v.lost = slices.Insert(v.lost, i, p)
+	v.asksPeers = v.asksPeers || len(v.lost) >= v.mostLost
+}
+
+func byPath(a, b proof.Prefix) int { return cmp.Compare(a.Bits, b.Bits) }
+
+// waits reports that peers must supply some of the lost parts before any more are looked for.
+func (v *salvage) waits() bool { return v.asksPeers && len(v.lost) >= min(v.mostLost, openParts) }
+
+// leftToPeers lists the missing parts that the remains will not supply, once peers are to be asked.
+func (d *download) leftToPeers() []proof.Prefix {
+	switch {
+	case d.salvage == nil:
+		return d.Missing
+	case d.salvage.asksPeers:
+		return d.salvage.lost
+	}
+	return nil
+}
+
+// SalvageBytes is the size of the damaged state that is being copied, or zero.
+func (s *Syncer) SalvageBytes() int64 {
+	if s.download == nil || s.download.salvage == nil {
+		return 0
+	}
+	return s.download.salvage.liveBytes
 }
 
 // Salvage takes the next step of a salvage, if there is one.
@@ -110,7 +171,8 @@ func (s *Syncer) Salvage() {
 	}
 	v := d.salvage
 	switch {
-	case len(v.untried) > 0:
+	case v.waits():
+	case len(v.untried)+len(v.queue) > 0:
 		s.copyChunks(d)
 	case len(v.unread) > 0:
 		s.mend(v)
@@ -150,7 +212,7 @@ func (s *Syncer) copyChunks(d *download) {
 		}
 		if chunks == nil {
 			s.loop.Log.Warn("the disk has no room to copy more of the damaged state, so the rest will be fetched")
-			v.untried, v.unread = nil, nil
+			v.untried, v.queue, v.unread = nil, nil, nil
 		}
 		v.tried(chunks)
 		for _, chunk := range sound {

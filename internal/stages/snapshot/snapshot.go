@@ -43,6 +43,8 @@ var errChunkUnwanted = errors.New("the chunk is not wanted, or its block is not 
 type Config struct {
 	Genesis  *chain.Header
 	Parallel bool // a damaged state may be read by several goroutines
+	// LostParts of it are gathered before peers are asked for any. Zero is the default.
+	LostParts int
 }
 
 // Syncer owns the snapshot that is being fetched.
@@ -76,7 +78,7 @@ type download struct {
 	inherited  bool           // some chunks were checked before this download began
 	anchored   bool           // a peer has supplied a chunk near the certificate
 	replayable bool           // see Start
-	salvage    *salvage       // peers are not asked until this is nil
+	salvage    *salvage       // nil once the remains have had their turn
 	importing  []proof.Prefix // verified, and on their way into the state
 	unsaved    unsaved
 }
@@ -115,7 +117,7 @@ func (s *Syncer) Begin(from Start) {
 	d.replayable = from.Replayable
 	s.download = d
 	if from.SalvageAt != nil {
-		d.salvage = newSalvage(from, s.movesBase())
+		d.salvage = newSalvage(from, s.movesBase(), s.config.LostParts)
 	}
 	if from.Rooted {
 		s.head.BeginImport()
@@ -140,7 +142,9 @@ func (s *Syncer) Futile() bool {
 	d := s.download
 	switch {
 	// Defence: a node without a checkpoint never passes over a root that it has not checked.
-	case d == nil || d.salvage != nil || len(d.importing) > 0 || s.movesBase():
+	case d == nil || len(d.importing) > 0 || s.movesBase():
+		return false
+	case d.salvage != nil && !d.salvage.waits():
 		return false
 	case d.replayable:
 		return len(d.Missing) > 0
@@ -192,6 +196,8 @@ func (s *Syncer) Describe() string {
 		return "rolling the fetched state forward"
 	case d.salvage != nil && d.salvage.mending != nil:
 		return "working out the lost parts of the damaged state from its older records and the saved blocks"
+	case d.salvage != nil && d.salvage.waits():
+		return "fetching the lost parts of the damaged state"
 	case d.salvage != nil:
 		return "copying the sound parts of the damaged state"
 	case len(missing) == 0 && !d.anchored:
@@ -207,7 +213,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
-	if d == nil || d.salvage != nil || d.replayable || s.loop.Stopped() || s.finality.Halted() {
+	if d == nil || d.replayable || s.loop.Stopped() || s.finality.Halted() {
 		return 0, nil
 	}
 	minHeight = d.floor
@@ -217,7 +223,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	return minHeight, state.Without(d.Missing, d.importing...)
+	return minHeight, state.Without(d.leftToPeers(), d.importing...)
 }
 
 // Offer checks a chunk against a final block and imports it. An error that
@@ -294,6 +300,9 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *proof.Chunk, done func(erro
 		d.importing = d.importing[1:]
 		if s.loop.Succeeded(err) {
 			d.Progress = progress
+			if d.salvage != nil {
+				d.salvage.lost = state.Without(d.salvage.lost, chunk.Prefix)
+			}
 			s.saveSoon(d)
 			s.counters.BytesImported += uint64(len(chunk.Entries))
 		}

@@ -32,8 +32,8 @@ func (s *Store) Graft(from *Remains, chunks ...*proof.Chunk) error {
 	}
 	defer old.Close()
 	return s.writer.advance(func(v *version, _ int64) (*version, error) {
-		// Cleaning would take room, and free none while the remains have their links.
-		defer s.writer.debt.forget()
+		s.sharedLog = from.disk.tree
+		defer s.putOffCleaning()
 		v = s.importingVersion(v, chunks[0].Height)
 		next, err := s.grafted(v, old, chunks)
 		if err != nil {
@@ -44,6 +44,13 @@ func (s *Store) Graft(from *Remains, chunks ...*proof.Chunk) error {
 		}
 		return next, err
 	}, 0)
+}
+
+// putOffCleaning follows an import. Cleaning would take room, and free none while open remains have their links.
+func (s *Store) putOffCleaning() {
+	if s.sharedLog != nil && !s.sharedLog.closed.Load() {
+		s.writer.debt.forget()
+	}
 }
 
 // share adds the segments of some remains to the tree's log, and keeps them until release.

@@ -133,3 +133,34 @@ func checkTotals(t *testing.T, s *Store) {
 		t.Fatalf("the totals are off by %+v", rest)
 	}
 }
+
+func TestChunksFromPeersCauseNoCleaningWhileTheRemainsHoldTheSameFiles(t *testing.T) {
+	fs, l := vfs.NewMem(), defaultLimits
+	l.spareBytes = 0
+	o := Options{FS: fs, Dir: "state", Workers: 1, Inline: true}
+	old, err := open(o, l)
+	must(t, err)
+	header := new(chain.Header)
+	header.Height, header.StateRoot = 1, produce(t, old, puts(0, 20000, func(int) []byte { return make([]byte, 500) }))
+	must(t, errors.Join(old.Close(), SetAside(fs, "state", "aside"), Reset(fs, "state")))
+
+	s, err := open(o, l)
+	must(t, err)
+	remains, err := s.OpenRemains("aside")
+	must(t, err)
+	part := func(i uint64) *proof.Chunk { return remains.soundChunk(header, proof.Prefix{Bits: i << 60, Len: 4}) }
+	for i := range uint64(4) {
+		must(t, s.Graft(remains, part(i)))
+	}
+	floor := s.versions.latest().treeFloor()
+	must(t, s.Import(part(4), part(5)))
+	if s.versions.latest().treeFloor() != floor {
+		t.Error("it has moved records out of a file that it cannot free")
+	}
+	rest := []*proof.Chunk{part(6), part(7)}
+	must(t, remains.Close())
+	must(t, s.Import(rest...))
+	if s.versions.latest().treeFloor() == floor {
+		t.Error("it does not clean once the remains have gone")
+	}
+}

@@ -14,10 +14,13 @@ import (
 )
 
 const (
-	// A Mender takes on holes of about mendBytes, if keys are spread evenly. If they are not,
-	// it gives up those that would take its memory beyond maxMendBytes.
-	mendBytes    = 32 << 20
-	maxMendBytes = 4 * mendBytes
+	// A Mender takes on holes of about one part in holesShare of its memory, if keys are spread
+	// evenly. If they are not, it gives up those that do not fit.
+	holesShare = 4
+	// leastMendingBytes is its memory under the smallest budgets.
+	leastMendingBytes = 32 << 20
+	// maxHoleBytes bounds one hole, which is hashed whole for each chunk that is exported from it.
+	maxHoleBytes = 32 << 20
 	// guessBytes is the memory for a key of a hole, besides the key and its value.
 	guessBytes = 128
 	// scanStepBytes of the log are read at a time. That holds several of the largest records.
@@ -71,7 +74,9 @@ func (r *Remains) NewMender(height uint64) *Mender {
 }
 
 // Full reports that further holes must be left to another Mender.
-func (m *Mender) Full() bool { return m.expectedBytes >= mendBytes }
+func (m *Mender) Full() bool { return m.expectedBytes >= m.mostBytes() }
+
+func (m *Mender) mostBytes() int64 { return int64(m.remains.mendingBytes / holesShare) }
 
 // Holes counts those that are left, and estimates the size of all that were found.
 func (m *Mender) Holes() (count int, bytes int64) { return len(m.holes), m.expectedBytes }
@@ -108,7 +113,7 @@ func (m *Mender) survey(w *walker, n *node, within position) {
 func (m *Mender) addHole(at position, hash chain.Hash) {
 	expected := m.remains.LiveBytes() >> at.depth
 	known := len(m.holes) > 0 && m.holes[len(m.holes)-1].at.overlaps(at)
-	if !known && expected <= mendBytes {
+	if !known && expected <= min(m.mostBytes(), maxHoleBytes) {
 		m.expectedBytes += max(expected, guessBytes)
 		m.holes = append(m.holes, &lostSubtree{at: at, hash: hash, guesses: map[chain.Hash]guess{}, rewritten: map[position]uint64{}})
 	}
@@ -243,7 +248,7 @@ func (m *Mender) note(path *chain.Hash, g guess) {
 		hole.changed = true
 		hole.bytes += grown
 		m.heldBytes += grown
-		if m.heldBytes > maxMendBytes {
+		if m.heldBytes > m.remains.mendingBytes {
 			m.heldBytes -= hole.bytes
 			hole.guesses = nil
 		}

@@ -74,3 +74,32 @@ func TestWhatWasWrittenAfterAHeightIsMendedFromOlderRecordsAndTheDiffsSince(t *t
 		t.Fail()
 	}
 }
+
+// The state claims to be far larger than it is, and all its buckets are lost.
+func TestAMenderTakesOnAsMuchAsTheBudgetAllows(t *testing.T) {
+	fs := vfs.NewMem()
+	old, err := Open(Options{FS: fs, Dir: "aside", Workers: 1, Inline: true})
+	must(t, err)
+	produce(t, old, puts(0, 50000, numbered))
+	must(t, old.Close())
+	names, _ := fs.List("aside")
+	for _, name := range names {
+		if strings.HasSuffix(name, treeSuffix) {
+			must(t, fs.Remove("aside/"+name))
+		}
+	}
+	for budget, want := range map[int]int64{20 << 20: 8 << 20, 640 << 20: 80 << 20, 1600 << 20: 200 << 20} {
+		s, err := Open(Options{FS: fs, Dir: "state", MemoryBytes: budget, Workers: 1, Inline: true})
+		must(t, err)
+		remains, err := s.OpenRemains("aside")
+		must(t, err)
+		remains.versions.head.liveBytes = 512 << 20
+		m := remains.NewMender(1)
+		for part := uint64(0); part < 1024 && !m.Full(); part++ {
+			m.Survey(proof.Prefix{Bits: part << 54, Len: 10})
+		}
+		if _, got := m.Holes(); got < want || got > want+2<<20 {
+			t.Errorf("with a budget of %d it takes on %d bytes, not %d", budget, got, want)
+		}
+	}
+}

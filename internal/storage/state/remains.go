@@ -82,6 +82,8 @@ type Remains struct {
 	disk     *disk
 	versions *versions
 	snapshot *Progress // nil if the state was whole
+	// mendingBytes is the memory of a Mender.
+	mendingBytes int
 }
 
 // OpenRemains opens what SetAside has kept. It needs only the checkpoint's header: a page
@@ -97,7 +99,16 @@ func OpenRemains(fs vfs.FS, dir string) (*Remains, error) {
 	d.undo = openWhatIsLeft(fs, dir, undoSuffix, c.undo)
 	snapshot := c.importing
 	c.importing = nil // so that it can be viewed
-	return &Remains{d, newVersions(c.version), snapshot}, nil
+	return &Remains{d, newVersions(c.version), snapshot, leastMendingBytes}, nil
+}
+
+// OpenRemains gives the remains half of the store's budget, of which an import needs little.
+func (s *Store) OpenRemains(dir string) (*Remains, error) {
+	r, err := OpenRemains(s.fs, dir)
+	if err == nil {
+		r.mendingBytes = max(s.memory.bytes/2, leastMendingBytes)
+	}
+	return r, err
 }
 
 func openWhatIsLeft(fs vfs.FS, dir, suffix string, listed []segmentRef) *log {

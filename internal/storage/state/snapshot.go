@@ -97,6 +97,7 @@ func (s *Store) Import(chunks ...*proof.Chunk) error {
 		return nil
 	}
 	return s.writer.advance(func(v *version, _ int64) (*version, error) {
+		defer s.putOffCleaning()
 		v = s.importingVersion(v, chunks[0].Height)
 		next, err := s.withEntries(v, chunks)
 		if err == nil {

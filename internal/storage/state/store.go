@@ -83,6 +83,7 @@ type Store struct {
 	checkpointer *checkpointer
 	writer       *writer
 	upkeep       *upkeep
+	sharedLog    *log // of the remains that were last grafted from; the writer's lock guards it
 
 	scrubbedBytes atomic.Int64
 	spillBytes    atomic.Int64 // of the window under way

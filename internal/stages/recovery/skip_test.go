@@ -1,0 +1,36 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages/recovery"
+	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stagetest"
+	"github.com/tessel-network/tessel/internal/storage/state"
+	"github.com/tessel-network/tessel/proof"
+)
+
+// A skip deletes the remains, so what is at stake is all of them, and not the little that has been copied.
+func TestASalvageWaitsForABlockAsLongAsItsWholeStateIsWorth(t *testing.T) {
+	for stateBytes, waits := range map[int64]bool{1 << 20: false, 300 << 30: true} {
+		p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 9)
+		r := recovery.New(p.Loop, p.Store, p.State, p.Tree, p.Head, p.Saver, p.Window, p.Finality, p.History, p.Repairer,
+			p.Headers, p.Liveness, p.View, p.Applier, p.Snapshot, stagetest.Genesis.Header)
+		p.Headers.Offer(blocks.Headers()...)
+		p.Finalize(blocks[8])
+		p.History.SetBase(blocks[0].Header.Ref(), false)
+		p.Head.Unroot()
+		p.Head.Reroot(blocks[0].Header)
+		imported := state.Progress{Missing: []proof.Prefix{{}}, Lowest: 1, Highest: 9}
+		p.Snapshot.Begin(snapshot.Start{Rooted: true, Imported: imported, SalvageAt: blocks[0].Header, SalvageBytes: stateBytes})
+		for range 600 {
+			r.Heard()
+			r.WatchNextBlock()
+			p.Pass(time.Second)
+		}
+		if p.Snapshot.Active() != waits {
+			t.Errorf("with a state of %d bytes, whether it still waits after ten minutes is %t", stateBytes, !waits)
+		}
+	}
+}
