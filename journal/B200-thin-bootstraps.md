@@ -21,7 +21,7 @@ Not tried: sending less until the uplink has been measured, which would slow eve
 ## Tests
 
 `peerset.TestABootstrapThatMayBeThinKeepsFewInboundPeersWhileANetworkStarts` has the rule. In world 9171 no node was then late for this reason, in three runs.
-World 9186 still fails, by 12 and 36 nodes in two runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
+World 9186 still fails, by 12 to 36 nodes in three runs, and is expected to in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`. So the gain there is not certain.
 
 ## Cost
 

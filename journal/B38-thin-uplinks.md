@@ -24,7 +24,7 @@ The first form of the fix left four more causes, which traces of each block show
 A node that stays late among thin uplinks turns *lean* ([the rules](../docs/relay.md), [the messages](../docs/protocol/sync.md#lean-nodes)). It leaves the relay, and asks for each block once, rarest first, when a supplier's uplink has room.
 The transport measures an uplink by its answers. [The threat model](../docs/threat-model.md) says what liars gain by that.
 
-- Wide uplinks count only if those peers supply as much as the others, and a node's first seconds of lateness count too.
+- Wide uplinks count only if those peers supply as much as the others, and a node's first seconds of lateness count too. A late node most of whose peers are lean turns lean at once.
 - A `Watch` says which heights are wanted. Only those who want something are invited, and a block that neighbours have asked for is no longer rare.
 - A block with two holders or fewer goes before an old one. An old one that holds up the head is asked of a second feeder sooner.
 - A publisher grants subscribers less of its uplink, the fewer of its peers follow.
@@ -44,12 +44,12 @@ Simulated, with the worst lag in the last minute. The limit is 6 s, and a node m
 |---|---|---|---|
 | `uplinks-40` | 51 s | 4.2 to 7.0 s; 3 of 42 seeds failed | 3.7 to 4.7 s on 24 seeds from 101 |
 | `uplinks` | 22 s | 3.9 to 5.9 s | 3.7 to 5.0 s on 6 |
-| `few-listeners` | 88 s | 1.5 to 10.3 s; 2 of 9 runs failed | 1.2 to 3.1 s on 12, and 4.4 on seed 1 |
+| `few-listeners` | 88 s | 1.5 to 10.3 s; 2 of 9 runs failed | 1.2 to 3.3 s on 16 |
 | `quick` | 14 s | 2.1 to 3.1 s | 2.4 s on seed 1 |
 | World 20031 | 217 nodes failed | 3 to 34 | none, at 2.8 and 3.0 s in two runs |
-| World 9171 | 266 nodes failed | 122 to 199 | none at 5.7 s, and one at 6.0 s in a second run |
+| World 9171 | 266 nodes failed | 122 to 199 | none, one and two in three runs, at 5.7 to 6.1 s |
 
-The seeds from 101, and world 20031, were run before the last change to the rule for publishers.
+Most of these were run before the last two changes. Seed 1 of `few-listeners` once failed, at 5.9 s, by the last node in the relay; that led to the rule for a node among lean peers.
 
 World 9171 is in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, where it may fail. A whole block takes 0.25 s of an uplink and about 0.45 s a hop, and a clump has four, so little is left to gain but by passing on parts of blocks.
 

@@ -1,6 +1,6 @@
 # B41. A node without UDP on a thin uplink fell behind for good
 
-**Partly open.** It now stays at the tip, also when a thin uplink narrows. But one whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
+**Partly open.** It now stays at the tip, and mostly also when a thin uplink narrows; in one run of twelve, one node then stayed 8 to 11 s behind although it was lean, which has not been traced. One whose uplink was wide, and then all but vanishes for a second in every three, can be 6 to 8 s behind for a moment.
 With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip after a start, and is then up to 8 s behind now and then. Allowing UDP, or a steady 1 Mbit/s up, avoids both.
 
 ## How it showed
@@ -23,13 +23,13 @@ Tried, and dropped: waiting for 5 s of lateness, or even for a lag of 1.5 s, whi
 
 ## Tests
 
-`streams_test.go` in `fetch` has the rules. `no-udp` and `narrowing` in `TestBugNodesReachTheTipAndStayThere` pass, and `no-udp-large` may fail. It runs for 240 s; after 150 s, five seeds of eight were still catching up.
+`streams_test.go` in `fetch` has the rules. `no-udp` in `TestBugNodesReachTheTipAndStayThere` passes, and `narrowing` and `no-udp-large` may fail. The last runs for 240 s; after 150 s, five seeds of eight were still catching up.
 Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Now |
 |---|---|---|
 | `no-udp` | 37 s | 1.7 to 2.3 s on 4 seeds |
-| `narrowing` | 23 to 28 s | 2.0 to 3.5 s on 6 seeds that were not tuned on |
+| `narrowing` | 23 to 28 s | 1.7 to 5.2 s on 11 seeds that were not tuned on, and 10.8 on a twelfth |
 | `no-udp-large` | 123 and 140 s, after 150 s | 4.0 to 8.4 s on 6 such seeds, of which 2 failed; 4.3 s on seed 1 |
 
 World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.

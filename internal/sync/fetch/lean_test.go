@@ -387,3 +387,24 @@ func TestClaimsOfThinUplinksDoNotPutANodeBackInARelayThatDoesNotFitItsLink(t *te
 		t.Error("it has subscribed again")
 	}
 }
+
+func TestALateNodeDoesNotWaitForARelayThatMostOfItsPeersHaveLeft(t *testing.T) {
+	w := newThinNetwork(t, 6)
+	w.relays = true
+	w.pass(10 * time.Second)
+	w.relays = false
+	for _, p := range w.peers {
+		p.tamper = func(m wire.Message, send sender) {
+			if status, ok := m.(*wire.Status); ok {
+				status.Lean = true
+			}
+			if m.Kind() != wire.KindPayloads {
+				send(m)
+			}
+		}
+		p.host.Call(func() { p.Env.Send(p.peers[0], &wire.Status{Lean: true}) })
+	}
+	if w.pass(5 * time.Second); !w.lean {
+		t.Error("it is not lean")
+	}
+}
