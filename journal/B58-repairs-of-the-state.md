@@ -74,7 +74,7 @@ Someone who did not write the fix read it and aimed tests at it.
 - **Broken, and fixed:** a stale or foreign `checkpoint` was written over the sound spare ([B255](B255-stale-checkpoint-over-its-spare.md)).
 - **By reading, and changed:** mending held up to 128 MiB under any `--memory`. No run was seen to exceed the bound. It now follows the budget (`TestAMenderTakesOnAsMuchAsTheBudgetAllows`).
 - **Read, and nothing found:** sharing files beside trimming, cleaning and checkpoints, and bad sectors in shared files; whether a node with all its blocks vouches for roots that no state had checked.
-  One gap is left, by reading: a block above `Applied` whose payload is damaged is not judged by a new rule, and if the state is damaged at the same start, its remains may vouch for that block.
+- **Tried, and held:** a new rule, together with a lost undo file and a damaged block that breaks the rule (`TestRemainsDoNotVouchForABlockThatANewRuleCouldNotJudge`).
 - **Altered tests.** The two that now remove the spare would meet no loss otherwise, and assert what they did. `TestWindowsGrowWithTheStateAndShrinkToFitTheDisk` gives the plan the same size as before, since that now counts two files.
   `TestHarmedStatesAreSalvaged` draws the same settings in the same order. All four are as strict.
 

@@ -377,3 +377,18 @@ func TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets(t *testing
 		t.Errorf("it fetched %d bytes of %d", fetched, stateBytes(tip))
 	}
 }
+
+// The block was applied without the rule, and cannot be read when the rule comes.
+func TestRemainsDoNotVouchForABlockThatANewRuleCouldNotJudge(t *testing.T) {
+	t.Parallel()
+	n, tip := archive(t, 150)
+	n.remove(slices.Max(repairBugFiles(n, "state", ".undo")))
+	n.spoil("blocks", tip.at(53).Diff.Bytes()[100:200])
+	n.config.Rule, n.config.RuleName = notAtHeight(53), "new"
+	n.mustBoot()
+	n.OfferCertificate(tip.certificate())
+	n.announce(tip)
+	if status := n.Status(); status.Head.Height >= 53 {
+		t.Fatalf("it is %s at %s", status.Mode, status.Head.Ref())
+	}
+}
