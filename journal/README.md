@@ -197,3 +197,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B260](B260-certificate-amid-a-deep-reorg.md) | A certificate that came amid a reorg of the trunk could make a losing block final | fixed |
 | [B261](B261-deep-reorg-on-a-damaged-trunk.md) | After a reorg of a damaged trunk the node answered far below its former head | fixed |
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
+| [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |

@@ -23,6 +23,7 @@ type keepalive struct {
 // activity is the signs of life of one connection.
 type activity struct {
 	heard     time.Time
+	arrived   int64  // bytes of its answers at the last check
 	nonce     uint64 // awaiting its echo, or 0
 	pinged    time.Time
 	measureAt time.Time
@@ -71,7 +72,7 @@ func (k *keepalive) check(now time.Time, paused bool) {
 	// Backwards, since a drop shortens the list.
 	for _, c := range slices.Backward(k.table.peers) {
 		p := &c.activity
-		if paused {
+		if k.answerAdvanced(c) || paused {
 			p.heard = now
 		}
 		silent, waited := now.Sub(p.heard), now.Sub(p.pinged)
@@ -86,4 +87,15 @@ func (k *keepalive) check(now time.Time, paused bool) {
 			k.table.drop(c, wire.ByeSilent)
 		}
 	}
+}
+
+// answerAdvanced reports whether more of an answer has come over TCP since the last call. A pong cannot
+// overtake what is already in such a connection, and on a slow one that takes longer than any timeout.
+func (k *keepalive) answerAdvanced(c *conn) bool {
+	if !c.TCP {
+		return false
+	}
+	before := c.activity.arrived
+	c.activity.arrived = k.env.Arrived(c.Peer, wire.Bulk)
+	return c.activity.arrived > before
 }
