@@ -19,6 +19,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | partly open | 2 |
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
+| [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | open | 5 |
 | [B246](B246-header-that-nobody-supplies.md) | On a stopped chain, a header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 
 ## Not yet settled
