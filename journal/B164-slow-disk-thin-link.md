@@ -25,3 +25,7 @@ Raising the fetcher's least budget for all peers was tried. More peers then shar
 ## Cost
 
 Up to 2 MiB more may be in memory than the budget says. A much slower disk still costs rate, since only so much may be unsaved ([B61](B61-unsaved-chunks.md)): with fsyncs of 700 ms such a node uses 0.6 of its link.
+
+## Review
+
+Someone who did not write the fix read it, and ran the first case again. That test has its seed and limit as before, and CI runs it. See [B61](B61-unsaved-chunks.md) for what was tried on the rule that came with it.

@@ -18,7 +18,7 @@ The first fix withdrew requests for blocks by their age, which says nothing of h
 The snapshot has its chunks saved 200 ms after the first has come (`snapshot/save.go`). If one is still unsaved after 500 ms, downloads pause, and the open requests for chunks are cancelled.
 
 Once blocks have waited 500 ms for the disk, the fetcher adds up the bytes that are unsaved and those that are asked for (`fetch/unsaved.go`). It withdraws the latest requests beyond 1.8 s' worth,
-at the pace of the last quarter second in which answers were awaited, and asks for no more until a commit has made room. Their peers are not blamed. After a second, which includes the wait for an earlier commit, downloads pause in any case.
+at the pace of the last quarter second in which answers were awaited, and asks for no more until a commit has made room. Their peers are not blamed, if they also supply. After a second, which includes the wait for an earlier commit, downloads pause in any case.
 
 ## What no rule can do
 
@@ -55,3 +55,7 @@ Counting bytes costs nothing while commits take under 500 ms. On 20 Mbit/s a nod
 ## Review
 
 Someone who did not write the first fix tried it on blocks, and found the case of the peer that slows down.
+
+Another who did not write it tried the bound on bytes. A liar could use the excuse for withdrawn requests ([B281](B281-excused-for-ever.md)).
+Withdrawals kept no honest peer from finishing, in 18 simulated falls of its link or the node's from 8 to 100 Mbit/s down to 0.3 to 1.
+The older test of that never reaches the new rule, so `TestWithdrawalsDoNotKeepAPeerThatHasSlowedDownFromEverFinishing` was added.

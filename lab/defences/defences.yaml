@@ -1110,6 +1110,9 @@
 - name: Being busy excuses only a peer that also supplies
   always: 'now.Sub(s.suppliedAt) < busyExcuse'
   test: TestAPeerThatIsAlwaysBusyIsAskedEverLessHoweverThinItsUplink
+- name: A slow disk excuses only a peer that also supplies
+  always: '!s.suppliedAt.Before(s.withdrawnAt)'
+  test: TestASlowDiskDoesNotExcuseAPeerThatWithholdsForEver
 
 # Lean nodes, and their suppliers.
 - name: An invitation is good for one small request

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/sync/fetch"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/wire"
 )
 
 // mostUnsaved has a peer slow down from 100 Mbit/s in mid-download, and the disk with it.
@@ -149,5 +152,83 @@ func TestPausesWasteNoAnswersOnAThinLink(t *testing.T) {
 	took := w.reach(head, 5*time.Minute, n)
 	if cancels := n.fetcher.Status().Counters.Cancels; cancels > 6 {
 		t.Errorf("it withdrew %d requests, and took %v", cancels, took)
+	}
+}
+
+// slowlySavingHeaders is savingHeaders that also says how long each header has waited for the disk.
+type slowlySavingHeaders struct{ savingHeaders }
+
+func (l slowlySavingHeaders) Unsaved() (int, time.Duration) {
+	return chain.HeaderBytes, max(0, l.w.net.Now()%(2*time.Second)-200*time.Millisecond)
+}
+
+// slowSaver starts a node that withdraws requests every two seconds, whether or not any blocks have come.
+func (w *world) slowSaver() *node {
+	n := w.holder(nil)
+	n.host.Call(func() {
+		n.fetcher = fetch.New(n, slowlySavingHeaders{savingHeaders{n.stages, w}}, n, slog.New(slog.DiscardHandler), fetch.Config{Genesis: w.keys.Genesis, Relay: n})
+		n.stages.Listen(stages.Listener{Changed: n.fetcher.Changed})
+	})
+	return n
+}
+
+// Its answers were sized for its old rate, so each takes longer than from one withdrawal to the next.
+func TestWithdrawalsDoNotKeepAPeerThatHasSlowedDownFromEverFinishing(t *testing.T) {
+	w := newWorld(t, 2)
+	head := tip(w.grow(nil, 300, 30*kb))
+	peer, n := w.holder(head), w.slowSaver()
+	peer.host.SetLink(scenario.Link{Down: 100e6, Up: 20e6})
+	n.dial(peer)
+	for n.fetcher.Status().Counters.BytesKept < 4e6 {
+		w.run(50 * time.Millisecond)
+	}
+	peer.host.SetLink(scenario.Link{Down: 100e6, Up: 1e6})
+	w.reach(head, time.Minute, n) // its link alone needs 42 s
+}
+
+// withholdUntilWithdrawn has a peer, once it has turned, send a trickle of junk for blocks, and agree to each withdrawal.
+func (n *node) withholdUntilWithdrawn(turned func() bool, junk *chain.Header) {
+	n.tamper = func(m wire.Message, send sender) {
+		if m.Kind() != wire.KindPayloads || !turned() {
+			send(m)
+		}
+	}
+	n.heard = func(p *machine.Peer, m wire.Message) {
+		if cancel, ok := m.(*wire.Cancel); ok && turned() {
+			n.Env.Send(p, &wire.Refusal{ID: cancel.ID, Why: wire.Cancelled})
+		}
+	}
+	var trickle func()
+	trickle = func() {
+		for _, p := range n.peers {
+			if turned() {
+				n.Env.Send(p, &wire.Headers{ID: 1 << 40, Headers: []*chain.Header{junk}})
+			}
+		}
+		n.After(100*time.Millisecond, trickle)
+	}
+	n.host.Call(trickle)
+}
+
+// Each request is withdrawn before it is overdue, and its peer is on record as the fastest.
+func TestASlowDiskDoesNotExcuseAPeerThatWithholdsForEver(t *testing.T) {
+	for _, liars := range []int{1, 4} {
+		for seed := range uint64(3) {
+			w := newSeededWorld(t, 2+liars, seed+11)
+			head := tip(w.grow(nil, 1000, 30*kb))
+			honest, n := w.holder(head), w.slowSaver()
+			honest.host.SetLink(scenario.Link{Down: 100e6, Up: 8e6})
+			turned := func() bool { return n.fetcher.Status().Counters.BytesKept > 10e6 }
+			for range liars {
+				liar := w.holder(head)
+				liar.withholdUntilWithdrawn(turned, head)
+				n.dial(liar)
+			}
+			for !turned() {
+				w.run(50 * time.Millisecond)
+			}
+			n.dial(honest)
+			t.Log(w.reach(head, 45*time.Second, n)) // the honest peer's link alone needs 21 s
+		}
 	}
 }

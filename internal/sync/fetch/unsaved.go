@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -68,11 +69,29 @@ func (f *Fetcher) boundUnsaved(now time.Time) {
 		case r.bytes <= room:
 			room -= r.bytes
 		default:
-			r.excused = r != r.supplier.requests[0] || r.flows(now)
+			r.excuse(now)
 			f.cancel(r)
 			f.pausedAt = unsaved
 		}
 	}
+}
+
+// excuse spares the peer of a request that is being withdrawn, if an earlier one stays for it to be judged by.
+// Otherwise it must seem to be at work. Junk looks like work too, so that holds only for
+// the requests that were open at the first such withdrawal since it supplied a block.
+func (r *request) excuse(now time.Time) {
+	s := r.supplier
+	earlier := s.requests[:slices.Index(s.requests, r)]
+	if slices.ContainsFunc(earlier, (*request).bringsBlocks) {
+		r.excused = true
+		return
+	}
+	// Defence: a slow disk excuses only a peer that also supplies.
+	if !s.suppliedAt.Before(s.withdrawnAt) {
+		s.withdrawnAt = now
+	}
+	atWork := len(earlier) > 0 || r.flows(now)
+	r.excused = atWork && !r.sentAt.After(s.withdrawnAt)
 }
 
 func (r *request) bringsBlocks() bool { return len(r.needs) > 0 && !r.cancelled }
