@@ -50,6 +50,17 @@ func (f fixture) waiting() (count int) {
 	return count
 }
 
+// awaitCrowd returns once each of so many callers waits, holds memory, or has been closed.
+func (f fixture) awaitCrowd(size int) {
+	f.await("the crowd to arrive", func() bool {
+		table := f.server.callers
+		table.mu.Lock()
+		count := len(table.holders) + int(table.evicted)
+		table.mu.Unlock()
+		return count+f.waiting() >= size
+	})
+}
+
 // ask sends a call, and reads nothing.
 func (f fixture) ask(host byte, method, params string) net.Conn {
 	c := f.connectFrom(host)
@@ -77,7 +88,7 @@ func TestACrowdThatNeverReadsDoesNotDelayOneWhoComesLater(t *testing.T) {
 			for i := range byte(crowd) {
 				f.ask(1+spread*(1+i), "block", "null")
 			}
-			f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > crowd-10 })
+			f.awaitCrowd(crowd)
 			for range 3 {
 				f.expectBlockAhead(f.connectFrom(1), crowd)
 			}
@@ -94,7 +105,7 @@ func TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading(t *testing.T) 
 	for i := range byte(half) {
 		f.ask(2+i, "block", "null")
 	}
-	f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > half-10 })
+	f.awaitCrowd(half)
 	again := f.connectFrom(1)
 	_, _ = io.WriteString(again, rawPost("", call("block", "null")))
 	for i := range byte(half) {
@@ -103,7 +114,7 @@ func TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading(t *testing.T) 
 	if _, reply := f.exchange(again, ""); !strings.Contains(reply, "result") {
 		t.Fatalf("it got %.200s", reply)
 	}
-	f.await("the crowd to wait", func() bool { return f.waiting()+int(f.server.Usage().Evicted) > 2*half-10 })
+	f.awaitCrowd(2 * half)
 	if evicted := f.server.Usage().Evicted; evicted > half/2 {
 		t.Errorf("%d of the crowd went first", evicted)
 	}
