@@ -35,3 +35,15 @@ So is one whose address has been closed for not reading, until it has read anoth
 
 A request may wait 4 s for memory before it is refused, beside the 2 s for workers. Each turn takes time in proportion to the number who wait. Up to 32,768 addresses are remembered, in about 3 MB.
 Callers that hold part of a batch and wait for more can be closed once they hold a quarter of the budget together. The texts of three errors have changed. Speed was not measured.
+
+## Review
+
+Someone who did not write the fix tried to break it, and found no fault in the queue. It did close subscribers for whom [B57](B57-no-undo.md) had parked memory ([B280](B280-closed-in-mid-undo.md)).
+
+Serving 10,000 waiters, without connections, took the queue 0.6 s of one core in all, or 0.4 s at one address.
+With least memory and 400 subscribers that never read, a `getState` of up to 2.6 MB was answered in about a second. One of 3.5 MB, which needs nearly all that an address may hold, was closed, as the cost above says.
+
+The first case's body moved into a helper with its workload and limits unchanged, and CI still runs it, so it is as strict.
+
+`TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading` failed in 2 runs of 9 under `-race` on two cores, and was altered. It waited for all but nine of a crowd to be in the queue or closed, but ten can hold memory.
+So it idled for seconds, and counted those closed meanwhile: 69, where 3 had gone first. It and its neighbour now wait for the whole crowd, holders included. Their limits are as they were.

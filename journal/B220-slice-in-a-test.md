@@ -19,3 +19,7 @@ With every id given the first slice, it failed before the change and passes afte
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the change read it. The old test was wrong for one id in 256, and the new one drops no check.

@@ -199,4 +199,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
 | [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | **open** |
+| [B280](B280-closed-in-mid-undo.md) | Subscribers that read at once were closed in the middle of an undo | fixed |
 | [B281](B281-excused-for-ever.md) | A slow disk excused a peer that withheld blocks for ever | fixed |

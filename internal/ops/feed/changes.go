@@ -90,6 +90,9 @@ func (c *Changes) Next(ctx context.Context) (api.ChangeEvent, error) {
 		if !errors.Is(err, errNoEvent) {
 			return event, Refusal(err)
 		}
+		if c.inPieces {
+			c.dropPlan(ctx) // whoever needs memory that is held in a wait has its subscriber closed
+		}
 		err = jsonrpc.Wait(ctx, changed)
 		if err != nil {
 			return api.ChangeEvent{}, err

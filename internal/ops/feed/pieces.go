@@ -45,6 +45,7 @@ func (c *Changes) piecesOf(ctx context.Context, block, parent *chain.Header) (*P
 		return nil, err
 	}
 	p := &Pieces{feed: c.feed, block: block, source: parent, due: make([]bool, len(diff.writes))}
+	_ = jsonrpc.Keep(ctx, p.bytes()) // shrinking never fails
 	for i, w := range diff.writes {
 		if c.filter.selects(w.Key) {
 			p.due[i] = true
@@ -54,11 +55,18 @@ func (c *Changes) piecesOf(ctx context.Context, block, parent *chain.Header) (*P
 	return p, nil
 }
 
+// bytes is the memory that it needs while it makes a piece.
+func (p *Pieces) bytes() int { return pieceMemoryBytes + len(p.due) }
+
 // Done reports whether every change has been given.
 func (p *Pieces) Done() bool { return p.left == 0 }
 
 // Next gives at least one more change. After an error the event cannot be finished, and the subscription is over.
 func (p *Pieces) Next(ctx context.Context) ([]api.Write, error) {
+	err := jsonrpc.GiveWay(ctx, len(p.due))
+	if err != nil {
+		return nil, err
+	}
 	pausing, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
 	for {
@@ -68,8 +76,13 @@ func (p *Pieces) Next(ctx context.Context) ([]api.Write, error) {
 		if !errors.Is(err, errNoEvent) {
 			return piece, Refusal(err)
 		}
+		_ = jsonrpc.Keep(ctx, len(p.due)) // shrinking never fails
 		if jsonrpc.Wait(pausing, changed) != nil {
 			return nil, api.ErrNotLive.With("the undo of block %s was held up for too long; resume with after", p.block.Ref())
+		}
+		err = jsonrpc.Keep(ctx, p.bytes())
+		if err != nil {
+			return nil, err
 		}
 	}
 }

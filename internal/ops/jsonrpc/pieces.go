@@ -9,7 +9,7 @@ import (
 
 // InPieces is a notification that is too large to hold. It is sent as one WebSocket message of
 // many frames, each made only once the subscriber has taken the last. The Source has paid for
-// a piece with Keep, and that memory counts as parked for as long as the message lasts.
+// a piece with Keep. The message may last long, so it must GiveWay before each further one.
 type InPieces interface {
 	// AppendPiece appends the next part of the JSON. An error closes the connection.
 	AppendPiece(ctx context.Context, b []byte) (_ []byte, more bool, err error)
@@ -59,7 +59,8 @@ func (sock *socket) notifyInPieces(ctx context.Context, t *task, sub *subscripti
 	if err != nil {
 		return err
 	}
-	defer t.park()()
+	t.baton.sending = true
+	defer func() { t.baton.sending = false }()
 	kind, brokenOff := byte(textFrame), true
 	defer func() { sock.endPieces(brokenOff) }()
 	piece := []byte(sub.opening + `result":`)

@@ -46,6 +46,7 @@ type task struct {
 	kept   int           // bytes, until the task ends
 	// credit is how many more bytes it may take without another turn in the queue. Each turn lets it double.
 	credit int
+	baton  baton
 
 	readBytes int // since the last message ended
 }
@@ -136,6 +137,9 @@ func (t *task) resize(count *int, bytes int) error {
 	if err == nil {
 		*count = bytes
 	}
+	if t.held+t.kept <= freeBytes {
+		t.baton.pass()
+	}
 	return err
 }
 
@@ -152,6 +156,10 @@ func (t *task) grow(ctx context.Context, count *int, bytes int) error {
 	more := bytes - *count
 	if more <= 0 {
 		return t.resize(count, bytes)
+	}
+	err := t.awaitBaton(ctx, t.held+t.kept+more)
+	if err != nil {
+		return err
 	}
 	if t.conn.chargeFreely(more) {
 		*count = bytes
@@ -268,7 +276,21 @@ func TryKeep(ctx context.Context, bytes int) bool {
 	if bytes > max(t.kept, freeBytes) && t.conn.server.callers.isContended() {
 		return false
 	}
-	return t.resize(&t.kept, bytes) == nil
+	return t.baton.tryTake(t.held+bytes) && t.resize(&t.kept, bytes) == nil
+}
+
+// GiveWay is for a subscription to call between the pieces of a message. If other connections wait for memory, it lets
+// go of all but some bytes of what it keeps, and takes its turn to have that again. It does not do so for
+// its own connection, whose reply would hold the memory while it waits for the end of this message.
+func GiveWay(ctx context.Context, bytes int) error {
+	t := taskOf(ctx)
+	if t == nil || !t.conn.server.callers.othersWait(t.conn) {
+		return nil
+	}
+	before := t.kept
+	_ = t.resize(&t.kept, min(bytes, before)) // shrinking never fails
+	t.credit = 0
+	return t.grow(ctx, &t.kept, before)
 }
 
 // Wait gives up the worker until a channel is closed or ctx ends, or the caller hangs up.
@@ -285,6 +307,7 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 		}
 	}
 	t.leave()
+	t.baton.pass()
 	defer t.park()()
 	t.account = t.light
 	if !t.patient { // a subscription's connection has a reader, which notices a hang-up

@@ -1,6 +1,9 @@
 package jsonrpc
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file is how a callerTable gives memory to those who can wait for it. Their order is in queue.go.
 
@@ -141,6 +144,15 @@ func (t *callerTable) isContended() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.queue.first != nil
+}
+
+// othersWait reports whether any connection but one is in the queue.
+func (t *callerTable) othersWait(c *conn) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.queue.callers, func(who *caller) bool {
+		return slices.ContainsFunc(who.line.waiters, func(w *waiter) bool { return w.conn != c })
+	})
 }
 
 // noteReader hears of a connection that has taken another readerBytes.

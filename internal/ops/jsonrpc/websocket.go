@@ -30,6 +30,7 @@ type socket struct {
 	unstarted     []*subscription // whose ids have yet to be sent
 	lastID        uint64
 
+	baton  chan struct{}           // see type baton
 	cutOff context.CancelCauseFunc // by a subscription that cannot go on
 }
 
@@ -58,7 +59,7 @@ func (s *Server) serveWebSocket(w *response, r *http.Request) {
 	*r = http.Request{} // free the request, whose memory is no longer charged for
 	ws.SetReadLimit(-1) // readMessage has its own
 	c := w.conn
-	sock := &socket{conn: c, ws: ws, subscriptions: map[uint64]*subscription{}}
+	sock := &socket{conn: c, ws: ws, subscriptions: map[uint64]*subscription{}, baton: make(chan struct{}, 1)}
 	c.onDismissal(sock.dismiss)
 	ended, cutOff := context.WithCancelCause(c.ctx)
 	sock.cutOff = cutOff
@@ -223,7 +224,7 @@ func (sock *socket) startSubscriptions() {
 			continue
 		}
 		light := sock.conn.caller.notifications.newLeaf()
-		t := &task{conn: sock.conn, light: light, heavy: sock.conn.caller.heavy.newLeaf(), account: light, patient: true}
+		t := &task{conn: sock.conn, light: light, heavy: sock.conn.caller.heavy.newLeaf(), account: light, patient: true, baton: baton{slot: sock.baton}}
 		var ctx context.Context
 		ctx, sub.stop = context.WithCancel(sock.conn.ctx)
 		sub.running.Go(func() {

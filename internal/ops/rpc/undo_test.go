@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +24,8 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
+
+const subscribeToChanges = `{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes"}}`
 
 func forgetsForksAtOnce(c *node.Config) {
 	seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { cfg.Stages.ForkTime = time.Nanosecond }
@@ -114,7 +119,7 @@ func beginLargeUndo(tr *tree, genesis *signed) (trunk []*signed, message io.Read
 	tr.check(err)
 	tr.Cleanup(func() { ws.CloseNow() })
 	ws.SetReadLimit(-1)
-	tr.check(ws.Write(tr.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"tessel_subscribe","params":{"topic":"changes"}}`)))
+	tr.check(ws.Write(tr.Context(), websocket.MessageText, []byte(subscribeToChanges)))
 	_, _, err = ws.Read(tr.Context())
 	tr.check(err)
 	give(tr.rig, tr.sign(trunk[11], 1, 100)...)
@@ -169,5 +174,115 @@ func TestAFollowerRewindsOverAnUndoThatIsTooLargeForIt(t *testing.T) {
 	m.followTo(give(tr.rig, tr.sign(fork, 1, 100)...))
 	if m.seen[client.Rewind] != 1 {
 		t.Errorf("it saw %v", m.seen)
+	}
+}
+
+// They are more than the memory has room for, so most must wait while others are in the middle of a message.
+func TestSubscribersWhoReadAreNotClosedInTheMiddleOfAnUndoForThoseWhoWait(t *testing.T) {
+	testmark.Long(t)
+	tr, genesis := newTree(start(t, leastMemory))
+	trunk, _ := tr.largeValues(genesis, 2)
+	again, _ := tr.largeValues(trunk[1], 2)
+	tr.reorgUnder(32, give(tr.rig, slices.Concat(trunk, again)...), tr.sign(trunk[1], 1, 100)[0])
+}
+
+// One undo may take minutes, so those who have begun must not keep their memory to its end.
+func TestSubscribersTakeTurnsAtThePiecesOfALargeUndo(t *testing.T) {
+	testmark.Long(t)
+	const subscribers = 16
+	tr, genesis := newTree(start(t, leastMemory))
+	trunk, deletions := tr.largeValues(genesis, 12)
+	lost := give(tr.rig, append(trunk, tr.signWrites(trunk[11], deletions))...)
+	var all sync.WaitGroup
+	var begun atomic.Int32
+	for range subscribers {
+		ws := subscribeFrom(tr.rig, "127.0.0.1", lost.hash())
+		ws.SetReadLimit(-1)
+		_, _, err := ws.Read(t.Context())
+		tr.check(err)
+		all.Go(func() {
+			_, message, err := ws.Reader(t.Context())
+			if err == nil {
+				begun.Add(1)
+				_, err = io.Copy(io.Discard, message)
+			}
+			if count := begun.Load(); err != nil || count < subscribers {
+				t.Errorf("an undo ended with %v, when %d had begun", err, count)
+			}
+		})
+	}
+	give(tr.rig, tr.sign(trunk[11], 1, 100)...)
+	all.Wait()
+}
+
+// Each must wait for the end of its neighbour's message.
+func TestConnectionsWithSeveralSubscriptionsAreNotClosedInTheMiddleOfAnUndo(t *testing.T) {
+	testmark.Long(t)
+	const connections, subscriptions, events = 12, 3, 3
+	tr, genesis := newTree(start(t, leastMemory))
+	trunk, _ := tr.largeValues(genesis, 2)
+	again, _ := tr.largeValues(trunk[1], 2)
+	lost := give(tr.rig, slices.Concat(trunk, again)...)
+	var all sync.WaitGroup
+	for range connections {
+		ws := subscribeFrom(tr.rig, "127.0.0.1", lost.hash())
+		ws.SetReadLimit(-1)
+		for i := range subscriptions {
+			if i > 0 {
+				tr.check(ws.Write(t.Context(), websocket.MessageText, []byte(subscribeToChanges)))
+			}
+			_, _, err := ws.Read(t.Context())
+			tr.check(err)
+		}
+		all.Go(func() {
+			for range subscriptions * events {
+				if _, message, err := ws.Read(t.Context()); err != nil || !bytes.Contains(message[:100], []byte(`"result"`)) {
+					t.Errorf("it got %.200s, %v", message, err)
+					return
+				}
+			}
+		})
+	}
+	give(tr.rig, tr.sign(trunk[1], 1, 100)...)
+	all.Wait()
+}
+
+// Memory that is held in a wait for news gives way to whoever asks next, and its subscriber is closed.
+func TestASubscriberHoldsNoMemoryWhileItsUndoPauses(t *testing.T) {
+	for name, lose := range map[string]func(*tree, *signed, []chain.Write) []*signed{
+		"between pieces": func(tr *tree, fork *signed, deletions []chain.Write) []*signed {
+			return []*signed{tr.signWrites(fork, deletions)}
+		},
+		"between the steps of a plan": func(tr *tree, fork *signed, _ []chain.Write) []*signed {
+			again, _ := tr.largeValues(fork, 6)
+			return again
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr, genesis := newTree(start(t))
+			trunk, deletions := tr.largeValues(genesis, 8)
+			lost := lose(tr, give(tr.rig, trunk...), deletions)
+			ws := subscribeFrom(tr.rig, "127.0.0.1", give(tr.rig, lost...).hash())
+			ws.SetReadLimit(-1)
+			_, _, err := ws.Read(t.Context())
+			tr.check(err)
+			ahead := tr.sign(give(tr.rig, tr.sign(trunk[7], 1, 100)...), 20, 1)
+			_, message, err := ws.Reader(t.Context())
+			tr.check(err)
+			tr.check(tr.node.SubmitCertificate(t.Context(), chain.SignCertificate(network.Genesis.Network(), ahead[19].Header.Ref(), network.FinalityKey)))
+			tr.await("a pause", func(s api.Status) bool { return s.State != api.Live })
+
+			read := make(chan error, 1)
+			go func() {
+				_, err := io.Copy(io.Discard, message)
+				for i := 1; i < len(lost) && err == nil; i++ {
+					_, _, err = ws.Read(t.Context())
+				}
+				read <- err
+			}()
+			tr.await("its memory", func(api.Status) bool { return strings.Contains(lockoutHeld(tr.rig), "held_bytes 0") })
+			give(tr.rig, ahead...)
+			tr.check(<-read)
+		})
 	}
 }
