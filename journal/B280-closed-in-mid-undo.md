@@ -24,6 +24,7 @@ A subscriber waits with no memory that it can do without.
 
 In `internal/ops/rpc/undo_test.go`, `TestSubscribersWhoReadAreNotClosedInTheMiddleOfAnUndoForThoseWhoWait` is the first case with 32 subscribers, and passes.
 `TestSubscribersTakeTurnsAtThePiecesOfALargeUndo`, `TestConnectionsWithSeveralSubscriptionsAreNotClosedInTheMiddleOfAnUndo` and `TestASubscriberHoldsNoMemoryWhileItsUndoPauses` each fail without their rule.
+The outside check's `hostile-callers` passed afterwards, and so did a storm with 1,056 undos.
 
 ## Cost
 
