@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
@@ -162,5 +163,21 @@ func (a *Adversary) starve(h *chain.Header) {
 func (a *Adversary) holdBack(c *contact) {
 	for _, h := range a.memory.headers {
 		a.env.Send(c.Peer, &wire.Announce{Header: h})
+	}
+}
+
+// feignQueue would have victims believe in a full link on their way out. Between blocks,
+// those who ask for something are the only ones that report.
+func (a *Adversary) feignQueue() {
+	transport, ok := a.env.(interface{ FeignQueue(*machine.Peer, bool) })
+	if !ok {
+		return
+	}
+	for _, c := range a.joined {
+		on := c.victim && a.does(scenario.FeignQueue)
+		transport.FeignQueue(c.Peer, on)
+		if on {
+			a.env.Send(c.Peer, &wire.GetHeaders{ID: a.env.Rand().Uint64(), Tip: a.core.Stages.Head().Ref(), First: 1, Count: 1})
+		}
 	}
 }

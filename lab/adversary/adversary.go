@@ -113,6 +113,7 @@ func (a *Adversary) tick() {
 	if a.does(scenario.Flood) {
 		a.flood()
 	}
+	a.feignQueue()
 	if a.does(scenario.RotateIdentity) && a.cfg.Rotate != nil && a.env.Now().After(a.rotateAt) {
 		a.rotateAt = a.rotateAt.Add(rotateEvery)
 		a.cfg.Rotate()

@@ -187,13 +187,14 @@ const (
 	Watch            Behaviour = "watch"
 	Starve           Behaviour = "starve"
 	HoldBack         Behaviour = "hold-back"
+	FeignQueue       Behaviour = "feign-queue"
 )
 
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
-	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack,
+	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack, FeignQueue,
 }
 
 // Network is the map and what happens to packets on it.

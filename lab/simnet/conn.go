@@ -37,6 +37,7 @@ type conn struct {
 	link    *datagram.Link // nil until it is needed
 	tcp     bool           // as in peer, which is on other cache lines
 	probes  uint8
+	feigns  bool  // see process.FeignQueue
 	lossRun int32 // packets that the current burst of loss will still take
 
 	heard       time.Duration

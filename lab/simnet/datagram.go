@@ -64,6 +64,13 @@ func (p *process) Allot(to *machine.Peer, share float64) {
 	}
 }
 
+// FeignQueue has every report to a peer add a second to its queue. It is for adversaries, and no part of an Env.
+func (p *process) FeignQueue(to *machine.Peer, on bool) {
+	if c := p.known(to); c != nil {
+		c.feigns = on
+	}
+}
+
 func (p *process) Link() machine.Link {
 	return p.transport.Measured(p.host.Now())
 }
@@ -91,6 +98,11 @@ func (k *carrier) Transmit(r *datagram.Run) bool {
 	c := (*conn)(k)
 	if c.state != open {
 		return true
+	}
+	if c.feigns && r.Report != nil {
+		run, report := *r, *r.Report
+		report.Queue += time.Second
+		run.Report, r = &report, &run
 	}
 	if r.Pieces&1 != 0 && r.Offset == 0 {
 		countBody(&c.host.Traffic.SentByKind, r.Body)
