@@ -11,6 +11,11 @@ import (
 // jammedSite has a node fall behind with some near peers that never get a block, and claim an
 // uplink. It returns once the far peers have been willing to answer for 15 s.
 func jammedSite(t *testing.T, mates int, uplink float64) (*world, *node, *chain.Header) {
+	return jammedSiteWith(t, mates, uplink, false, func(*node) {})
+}
+
+// jammedSiteWith has the far peers say whether they are lean, and adjusts the node once it has all its peers.
+func jammedSiteWith(t *testing.T, mates int, uplink float64, farLean bool, adjust func(*node)) (*world, *node, *chain.Header) {
 	w := newWorld(t, 4+mates)
 	blocks := w.grow(nil, 1, 64*kb)
 	for range 10 {
@@ -23,6 +28,9 @@ func jammedSite(t *testing.T, mates int, uplink float64) (*world, *node, *chain.
 	for range 3 {
 		far := w.holder(tip(blocks))
 		far.tamper = func(m wire.Message, send sender) {
+			if status, ok := m.(*wire.Status); ok {
+				status.Lean = farLean
+			}
 			if payloads, ok := m.(*wire.Payloads); ok && jammed {
 				m = &wire.Refusal{ID: payloads.ID, Why: wire.Busy}
 			}
@@ -48,7 +56,9 @@ func jammedSite(t *testing.T, mates int, uplink float64) (*world, *node, *chain.
 		}
 		n.dial(near)
 	}
-	w.run(10 * time.Second)
+	w.run(500 * time.Millisecond)
+	adjust(n)
+	w.run(9500 * time.Millisecond)
 	jammed = false
 	w.run(15 * time.Second)
 	return w, n, tip(blocks)
@@ -100,4 +110,19 @@ func (n *node) peersLose(share float64) {
 	for _, p := range n.peers {
 		p.Loss = share
 	}
+}
+
+// A lean peer says that it follows even while it is late.
+func TestLeanFarPeersDoNotShowThatOnlyTheSiteIsBehind(t *testing.T) {
+	w, n, head := jammedSiteWith(t, 2, 100e6/8, true, func(*node) {})
+	w.reach(head, 0, n)
+}
+
+func TestAQueueBeforeThePeersAtTheTipDoesNotMakeFarOnesMates(t *testing.T) {
+	w, n, head := jammedSiteWith(t, 3, 100e6/8, false, func(n *node) {
+		for i, rtt := range []time.Duration{900, 900, 900, 2, 200, 200} {
+			n.peers[i].RTT = rtt * time.Millisecond
+		}
+	})
+	w.reach(head, 0, n)
 }
