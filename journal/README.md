@@ -201,3 +201,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | **open** |
 | [B280](B280-closed-in-mid-undo.md) | Subscribers that read at once were closed in the middle of an undo | fixed |
 | [B281](B281-excused-for-ever.md) | A slow disk excused a peer that withheld blocks for ever | fixed |
+| [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
+| [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |

@@ -5,11 +5,9 @@ import "github.com/tessel-network/tessel/internal/machine"
 // After an answer, a node that does not publish leaves a full shared link alone for yieldFactor times its queue.
 const yieldFactor = 16
 
-// exporting is the Env of the policies that send answers. Where those cross a full link that the node shares, it
-// counts the wait there as the uplink's own backlog, so that they are rationed as on any full uplink.
+// exporting is the Env of the policies that send answers. It says how long those wait that cross a full link which the node shares.
 //
-// The publisher goes first, or its site would fill the link with copies of what is outside already. The
-// backlog runs out with time, so every node still answers, whoever keeps the link full.
+// The publisher goes first, or its site would fill the link with copies of what is outside already.
 type exporting struct {
 	machine.Env
 	publishing func() bool
@@ -24,6 +22,6 @@ func (e exporting) Link() machine.Link {
 	if !e.publishing() {
 		wait *= yieldFactor
 	}
-	link.BulkBacklog += max(wait-link.SinceExport, 0)
+	link.ExportWait = max(wait-link.SinceExport, 0)
 	return link
 }

@@ -17,7 +17,7 @@ func (e linkEnv) Link() machine.Link { return e.link }
 func TestAtAFullSharedLinkThePublisherAnswersFirstAndEveryNodeInTheEnd(t *testing.T) {
 	backlog := func(publishing bool, since time.Duration) time.Duration {
 		link := machine.Link{FullBeyond: 10 * time.Millisecond, SharedQueue: 500 * time.Millisecond, SinceExport: since}
-		return exporting{linkEnv{link: link}, func() bool { return publishing }}.Link().BulkBacklog
+		return exporting{linkEnv{link: link}, func() bool { return publishing }}.Link().ExportWait
 	}
 	if backlog(true, 0) == 0 || backlog(true, time.Second) > 0 {
 		t.Error("the publisher does not wait for just its own answer")

@@ -130,3 +130,31 @@ events:
 		}
 	}
 }
+
+func TestBugLiarsThatFeignASharedLinkDoNotKeepAFriendFromAnswering(t *testing.T) {
+	testmark.Long(t)
+	text, err := os.ReadFile("../../scenarios/attacks/misled-friend.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := uint64(1); seed <= 3; seed++ {
+		if err := verdictOfSeed(t, text, seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink(t *testing.T) {
+	testmark.Long(t)
+	for seed := uint64(1); seed <= 3; seed++ {
+		err := verdictOfSeed(t, []byte(`
+blocks: 10
+nodes:
+  - {name: honest, count: 6, nat: 0.5}
+  - {name: sybils, role: hostile, count: 23, links: [{down: 1Gbit}], attack: {behaviours: [fill-slots, poison-addresses, feign-queue]}}
+`), seed)
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

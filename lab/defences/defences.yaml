@@ -1200,3 +1200,17 @@
 - name: One peer that sees no queue keeps liars from holding up a node's answers
   always: 's.clear.Len() == 0'
   test: TestOneDialledPeerThatSeesNoQueueOutweighsLiarsThatWouldHoldUpAnswers
+- name: The word of others does not hold up the answers to a peer
+  always: 'p.Delayed'
+  test: TestBugOnlyAFarPeerThatSeesTheQueueItselfWaitsForASharedLink
+- name: A peer on a bad path waits for a shared link for a bounded share of the time
+  old: 'sparedBurst.Seconds()}) <= 0'
+  new: 'sparedBurst.Seconds()}) <= -1e9'
+  test: TestBugAPeerOnABadPathWaitsForASharedLinkOnlyAtFirst
+- name: A few liars cannot invent a shared link between blocks, when only they report
+  old: 's.far | s.wereClear[0] | s.wereClear[1]'
+  new: 's.far'
+  test: TestBugAFewDialledLiarsCannotInventASharedLinkBetweenBlocks
+- name: Delays that one peer does not see leave the uplink's estimate above what it carries
+  never: 'now < u.drained.passing.doubtedUntil'
+  test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink

@@ -148,8 +148,9 @@ type Bottleneck struct {
 	overflows                   uint64
 	correctedAt                 time.Duration // for losses that were learnt of late
 
-	last   point // the latest sample
-	queued point // the latest round's verdict
+	last      point // the latest sample
+	lastBytes int   // of that
+	queued    point // the latest round's verdict
 	// anchor is where the queue began to grow. The link has been busy ever since.
 	anchor    point
 	anchored  bool
@@ -288,14 +289,14 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	now := point{left: max(s.Left, b.last.left), queue: s.Queue, total: b.last.total + int64(s.Bytes)}
 	// One peer alone cannot make the link seem to have stood idle.
 	entered := s.Left - max(s.Queue, b.queued.queue)
-	if entered-b.last.left > maxGap {
+	if entered-b.last.left > b.longestGap(s) {
 		*r = round{start: now, votes: r.votes[:0]}
 		b.anchored, b.roomFor = false, 0
 		b.queued.queue = 0
 	} else if entered-b.last.left > queueNoise {
 		r.idled = true
 	}
-	b.last = now
+	b.last, b.lastBytes = now, s.Bytes
 	r.held = r.held || s.Held
 	r.delayed = s.Delayed
 	r.inferred = r.inferred || s.Inferred
@@ -310,6 +311,15 @@ func (b *Bottleneck) Add(s Sample, voters int) bool {
 	b.endRound(voters)
 	*r = round{start: now, votes: r.votes[:0]}
 	return true
+}
+
+// longestGap is the silence before a sample that ends a round. Under a very low estimate the limit itself
+// makes longer pauses than maxGap, and without rounds nothing would ever raise it.
+func (b *Bottleneck) longestGap(s Sample) time.Duration {
+	if b.Uplink && s.Held {
+		return max(maxGap, 2*Time(float64(b.lastBytes), b.rate))
+	}
+	return maxGap
 }
 
 // AddLate takes in the loss of packets that a sample had counted as delivered.

@@ -49,6 +49,8 @@ type passing struct {
 	voters, passed congestion.PeerSet
 	votedAt        [64]time.Duration // by place in a PeerSet
 	commonUntil    time.Duration
+
+	doubtedUntil time.Duration // a run has lately passed another, and met no queue
 }
 
 // add takes in the runs in the order in which they were sent.
@@ -64,6 +66,9 @@ func (p *passing) add(r *record) {
 		p.voters, p.passed = p.voters|voter, p.passed&^voter
 		if ahead := p.left - r.at; ahead-r.delay >= max(passingMargin, ahead/passingPart) {
 			p.passed |= voter
+			if r.delay < clearQueue/passingPart {
+				p.doubtedUntil = r.at + drainedPeriod
+			}
 		}
 		if p.passed.Len() >= congestion.Quorum && 2*p.passed.Len() >= p.voters.Len() {
 			p.commonUntil = r.at + drainedPeriod
@@ -102,6 +107,17 @@ func (d *drained) rate() float64 {
 	return d.bytes / max(d.seconds, 1e-6)
 }
 
+// floor is the estimate below which long delays count for nothing. The node sends what its estimate allows, so
+// each false fall would be the evidence for the next. One peer can show that the delays are not the uplink's.
+// Should that one lie, the estimate still falls to carriedFactor times the truth.
+func (u *uplink) floor(now time.Duration) float64 {
+	// Defence: delays that one peer does not see leave the uplink's estimate above what it carries.
+	if now < u.drained.passing.doubtedUntil {
+		return carriedFactor * u.carried.rate()
+	}
+	return 0
+}
+
 // lowerToDrained takes in the queue that a peer has reported for history. While the estimate is
 // far too high, answers wait in the router, and the node's own requests behind them.
 func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration) {
@@ -123,7 +139,7 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 	}
 	d.delayed.Add(l.id, l.peer.Outbound)
 	witnessed := d.delayed.Len() >= congestion.Quorum && u.Trusts(d.delayed) && !refuted
-	if rate := d.rate(); witnessed && rate > 0 && u.Rate() > drainedSlack*rate {
+	if rate := max(d.rate(), u.floor(now)); witnessed && d.rate() > 0 && u.Rate() > drainedSlack*rate {
 		d.former, d.delayed = max(d.former, u.Rate()), congestion.Witnesses{}
 		d.firstTo = cmp.Or(d.firstTo, rate)
 		u.Lower(rate)

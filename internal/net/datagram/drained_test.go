@@ -76,3 +76,16 @@ func TestAFewLiarsDoNotHideAThinUplink(t *testing.T) {
 		t.Errorf("the queue was put down to the peers until %v", until)
 	}
 }
+
+// At that rate the pause after each chunk is so long that it passed for the end of a burst.
+func TestBugAnEstimateThatHasFallenVeryLowRisesAgain(t *testing.T) {
+	const rate = 100e6 / 8
+	h := newHub(t, rate, 12, 0)
+	h.node.up.Lower(congestion.MinRate)
+	for began := h.now; h.now-began < 15*time.Second; {
+		h.block(152)
+	}
+	if up := h.node.Measured(h.now).Up; up < rate/2 {
+		t.Errorf("100 Mbit/s is taken for %.2f", up*8/1e6)
+	}
+}

@@ -36,20 +36,21 @@ type sender struct {
 
 	history *historySender // nil until there is some
 
-	heard       uint64 // the datagram that brought the newest report
-	reported    uint64 // the largest that it named
-	reads       tokenbucket.Bucket
-	queue       time.Duration // on the path, as last reported, up to a second
-	loss        float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
-	claimed     time.Duration // the same without that bound
-	pollAt      time.Duration
-	polls       int // since the last report
-	lostInARow  int
-	silentSince time.Duration // the first of those polls
-	activeAt    time.Duration // when the uplink last counted it as active
-	fullSince   time.Duration // since when the tunnel has been full
-	refreshAt   time.Duration
-	baseAt      time.Duration // when the peer was last shown the empty path
+	heard        uint64 // the datagram that brought the newest report
+	reported     uint64 // the largest that it named
+	reads        tokenbucket.Bucket
+	queue        time.Duration // on the path, as last reported, up to a second
+	loss         float64       // the share of datagrams that have lately been lost, but for those that the peer blames on its downlink
+	claimed      time.Duration // the same without that bound
+	delayedSince time.Duration // every report has shown a queue; zero if the last did not
+	pollAt       time.Duration
+	polls        int // since the last report
+	lostInARow   int
+	silentSince  time.Duration // the first of those polls
+	activeAt     time.Duration // when the uplink last counted it as active
+	fullSince    time.Duration // since when the tunnel has been full
+	refreshAt    time.Duration
+	baseAt       time.Duration // when the peer was last shown the empty path
 }
 
 func newSender(now time.Duration) sender {

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
@@ -52,6 +53,10 @@ type sharedUplink struct {
 	nearClear  int // reports of near peers without a queue, less twice the others
 	periods    int // in a row that have shown a full link
 
+	// The far peers that saw no queue when they last reported, since wereClearAt and in the longestPeriod before.
+	wereClear   [2]congestion.PeerSet
+	wereClearAt time.Duration
+
 	memory     time.Duration
 	fullUntil  time.Duration
 	fullBeyond time.Duration // the round trip of near peers, at that time
@@ -59,7 +64,7 @@ type sharedUplink struct {
 
 func newSharedUplink(now time.Duration) sharedUplink {
 	long := now - time.Hour
-	return sharedUplink{nearestAt: long, nearAt: long, answerAt: long, since: now, fullUntil: now}
+	return sharedUplink{nearestAt: long, nearAt: long, answerAt: long, since: now, wereClearAt: now, fullUntil: now}
 }
 
 func (s *sharedUplink) radius() time.Duration { return 2*s.nearest + 3*time.Millisecond }
@@ -70,6 +75,7 @@ func (s *sharedUplink) add(now time.Duration, l *Link, queue time.Duration) {
 		queue = max(queue, l.peer.RTT-longestPath, 2*sharedQueue)
 	}
 	queue = min(max(queue, 0), time.Second)
+	l.noteQueue(now, queue)
 	heard := s.far.Len() >= congestion.Quorum && s.nearAt > s.since
 	if took := now - s.since; took >= longestPeriod || (took >= sharedPeriod && heard) {
 		s.judge(now)
@@ -94,6 +100,17 @@ func (s *sharedUplink) add(now time.Duration, l *Link, queue time.Duration) {
 	}
 }
 
+// noteQueue keeps machine.Peer.Delayed up to date.
+func (l *Link) noteQueue(now, queue time.Duration) {
+	s := &l.out
+	if queue < sharedQueue && l.peer.RTT <= longestPath {
+		s.delayedSince, l.peer.Delayed = 0, false
+		return
+	}
+	s.delayedSince = cmp.Or(s.delayedSince, now)
+	l.peer.Delayed = now-s.delayedSince >= sharedPeriod
+}
+
 func (s *sharedUplink) addNear(now, queue time.Duration) {
 	if queue < sharedQueue/2 {
 		s.nearClear++
@@ -110,7 +127,9 @@ func (s *sharedUplink) judge(now time.Duration) {
 	// Defence: one peer that sees no queue keeps liars from holding up a node's answers.
 	s.stands = s.clear.Len() == 0 && delayed > 0
 	s.periods++
-	if s.nearClear <= 0 || delayed < congestion.Quorum || float64(delayed) < sharedShare*float64(s.far.Len()) {
+	// Defence: a few liars cannot invent a shared link between blocks, when only they report.
+	voters := (s.far | s.wereClear[0] | s.wereClear[1]).Len()
+	if s.nearClear <= 0 || delayed < congestion.Quorum || float64(delayed) < sharedShare*float64(voters) {
 		s.periods = 0
 	}
 	// A link that has overflowed for all needs no second look.
@@ -120,6 +139,11 @@ func (s *sharedUplink) judge(now time.Duration) {
 		}
 		s.fullUntil, s.fullBeyond = now+s.memory, s.radius()
 	}
+	if now-s.wereClearAt >= longestPeriod {
+		s.wereClear, s.wereClearAt = [2]congestion.PeerSet{0, s.wereClear[0]}, now
+	}
+	s.wereClear[0] = s.wereClear[0]&^s.far | s.clear
+	s.wereClear[1] &^= s.far
 	s.since, s.far, s.clear, s.nearClear = now, 0, 0, 0
 }
 

@@ -56,3 +56,45 @@ func TestOneDialledPeerThatSeesNoQueueOutweighsLiarsThatWouldHoldUpAnswers(t *te
 		t.Errorf("%+v", link)
 	}
 }
+
+// feignQueue has some peers add a second to the delays that they report.
+func feignQueue(liars ...*end) {
+	for _, e := range liars {
+		e.far.tamper = func(r *Run) {
+			if r.Report != nil {
+				r.Report.Queue += time.Second
+			}
+		}
+	}
+}
+
+func TestOnlyAPeerThatKeepsReportingAQueueCountsAsDelayed(t *testing.T) {
+	h := sharedHub(t, func(h *hub) []*end { return h.honest[3:] })
+	if h.honest[2].peer.Delayed || !h.honest[3].peer.Delayed {
+		t.Errorf("the clear peer is delayed: %v, and the other: %v", h.honest[2].peer.Delayed, h.honest[3].peer.Delayed)
+	}
+}
+
+func TestBugAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
+	h := newHub(t, 100e6/8, 12, 1)
+	for _, e := range h.honest {
+		e.peer.RTT = 100 * time.Millisecond
+	}
+	near, liars := h.liars[0], h.honest[:3]
+	near.peer.RTT = 4 * time.Millisecond
+	h.block(24)
+	feignQueue(liars...)
+	for range 10 {
+		h.block(24)
+		for range 25 {
+			for _, e := range append(liars[:3:3], near) {
+				h.number++
+				e.send(History, h.number, 500)
+			}
+			h.run(100 * time.Millisecond)
+		}
+	}
+	if link := h.node.Measured(h.now); link.FullBeyond > 0 {
+		t.Errorf("%+v", link)
+	}
+}

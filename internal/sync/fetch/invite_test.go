@@ -193,3 +193,17 @@ func TestAWatcherIsInvitedOnlyToWhatItWants(t *testing.T) {
 		t.Errorf("it had %d invitations to a block that it wants", got)
 	}
 }
+
+func TestOnlyAWatcherThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) {
+	w := newWatched(t, 2)
+	link := w.supplier.estimate
+	link.FullBeyond, link.SharedQueue, link.ExportWait = time.Nanosecond, time.Second, 16*time.Second
+	delayed, seen := w.watch(w.take)
+	clear, _ := w.watch(w.take)
+	seen.Delayed = true
+	delayed.begin()
+	clear.begin()
+	if w.run(time.Second); delayed.invitations > 0 || clear.invitations == 0 {
+		t.Errorf("the delayed one had %d invitations, and the other %d", delayed.invitations, clear.invitations)
+	}
+}

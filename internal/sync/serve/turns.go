@@ -80,9 +80,10 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 		}
 	}
 	full, room, mayResume := s.uplinkFull(), s.room(), s.mayResume()
+	sharedFull := s.sharedLinkFull()
 	for _, c := range s.clients {
 		j := c.head()
-		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.yields(c, j)))) {
+		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.yields(c, j)) || (sharedFull && s.sparesSharedLink(c, j)))) {
 			continue
 		}
 		// Defence: answers that are read again get half of the cores.
@@ -161,7 +162,7 @@ func (s *Server) start(c *client, j *job, whole bool) {
 		s.waste.charge(s.env.Now(), c.peer, jobBytes) // each may search all peers for a holder
 		return
 	}
-	if m, ok := j.request.(*wire.GetPayloads); ok && s.yields(c, j) && s.rations(c, m) {
+	if m, ok := j.request.(*wire.GetPayloads); ok && s.rations(c, j, m) {
 		c.group.bytes += jobBytes
 		s.refuse(c, j.id, wire.Busy)
 		return
