@@ -102,6 +102,8 @@ func TestThePublishedVectorsHold(t *testing.T) {
 		"certificate":   chain.Bytes(v.certificate.Encode()),
 		"frames": map[string]chain.Bytes{
 			"hello":       frame(&Hello{Network: network, Nonce: 300}),
+			"starved":     frame(&Hello{Network: network, Nonce: 300, Starved: true}),
+			"goodbye":     frame(&Goodbye{Reason: ByeFull, RetryMs: 14_000}),
 			"announce":    frame(&Announce{Header: b.Header}),
 			"chunk":       frame(&Chunk{Chunk: v.segments[0].Chunk(1)}),
 			"pull":        frame(&Pull{Segment: v.segments[1].ID, Stripes: segment.Only(1) | segment.Only(45), Count: 1}),

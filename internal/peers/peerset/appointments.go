@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -12,17 +13,48 @@ const (
 	maxAppointments = 1024
 	// maxAppointmentWait is longer than the longest queue of a node with InboundSlots.
 	maxAppointmentWait = 2 * time.Hour
+	// leastSecondWait follows a broken appointment. It still keeps any that is due at once.
+	leastSecondWait = bookingGrace / 2
 )
+
+// appointmentLimit also bounds the dials in progress. If none is answered, there are about 300.
+var appointmentLimit = tokenbucket.Limit{Rate: dialsPerSecond / 3, Burst: dialBurst / 4}
 
 // appointments are the times at which full listeners have told this node to come back; see guestQueue.
 // There is at most one for each id. A liar gains one more dial for each that it has had.
-type appointments struct{ list []appointment }
+type appointments struct {
+	list []appointment
+	rate tokenbucket.Bucket
+}
 
 type appointment struct {
 	wire.Address
 	at         time.Time
 	configured bool // see dial
-	needed     bool // it was a main supplier, or far from the head, so the node goes back though its tip is not stale
+	patrols    bool // likewise
+	history    bool // it holds what the download has asked for
+	needed     bool // the node goes back though its tip is fresh
+}
+
+func (a *appointment) dial() *dial {
+	d := &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured, patrols: a.patrols}
+	if a.history {
+		d.purpose = wire.ForHistory
+	}
+	return d
+}
+
+// starved reports whether a dial asks for a guest's seat.
+func (dl *dialer) starved(now time.Time, d *dial) bool {
+	switch {
+	// Defence: a node queues for the holder of its history.
+	case d.purpose == wire.ForHistory:
+		return true
+	// Defence: a node whose head has grown old gently queues too.
+	case d.purpose == wire.ForFeeler && dl.tip.old(now):
+		return true
+	}
+	return dl.tip.stale(now) || d.appointed || d.patrols || d.leads
 }
 
 func (as *appointments) find(id wire.PeerID) int {
@@ -38,18 +70,28 @@ func (as *appointments) elsewhere(to wire.Address) bool {
 // crowdedOut takes the goodbye of a listener that has no room.
 func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 	supplier := c.phase == joined && dl.judge.mainSupplier(c)
-	needed := supplier || c.dial.patrols || c.dial.leads
+	broken := c.dial.appointed && !c.hasServed()
 	switch {
 	case c.Punched || dl.pins.has(c.ID) || (m.RetryMs == 0 && !supplier):
 		return
 	// Defence: a listener that breaks an appointment is not given another.
-	case c.dial.appointed && !c.dial.configured && !c.hasServed():
+	case broken && !c.dial.configured:
 		return
 	}
 	wait := min(time.Duration(m.RetryMs)*time.Millisecond, maxAppointmentWait)
-	a, as := appointment{c.dial.to, now.Add(wait), c.dial.configured, needed}, &dl.appointments
+	// Defence: a bootstrap cannot have itself dialled at every tick.
+	if broken {
+		wait = max(wait, leastSecondWait)
+	}
+	a, as := appointment{Address: c.dial.to, at: now.Add(wait), configured: c.dial.configured}, &dl.appointments
+	// A patrol goes on until the node has come back, and found that the two heads are no longer far apart.
+	a.patrols = c.dial.patrols && (!c.dial.appointed || c.phase != joined || c.holds(wire.ForRandom))
+	a.history = c.holds(wire.ForHistory) && (c.phase != joined || dl.judge.servedLately(now, c))
+	a.needed = supplier || a.patrols || a.history || c.dial.leads
 	if i := as.find(a.ID); i >= 0 {
-		a.configured, a.needed = a.configured || as.list[i].configured, a.needed || as.list[i].needed
+		old := as.list[i]
+		a.configured, a.patrols = a.configured || old.configured, a.patrols || old.patrols
+		a.history, a.needed = a.history || old.history, a.needed || old.needed
 		as.list[i] = a
 		return
 	}
@@ -65,14 +107,24 @@ func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 
 // keepAppointments dials the listeners whose time has come, if the node still needs them.
 func (dl *dialer) keepAppointments(now time.Time) {
-	dl.appointments.list = slices.DeleteFunc(dl.appointments.list, func(a appointment) bool {
+	as, due := &dl.appointments, 0
+	for _, a := range as.list {
+		if !now.Before(a.at) {
+			due++
+		}
+	}
+	// Defence: liars that name the same time as a friend have no better chance than it.
+	if float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit) {
+		dl.env.Rand().Shuffle(len(as.list), func(i, j int) { as.list[i], as.list[j] = as.list[j], as.list[i] })
+	}
+	as.list = slices.DeleteFunc(as.list, func(a appointment) bool {
 		if now.Before(a.at) {
 			return false
 		}
 		if now.Sub(a.at) > bookingGrace || dl.table.connected(a.ID) {
 			return true
 		}
-		wanted := a.needed || dl.tip.stale(now)
-		return wanted && dl.start(now, &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured})
+		wanted := a.needed || dl.tip.stale(now) || dl.tip.old(now)
+		return wanted && dl.start(now, a.dial())
 	})
 }

@@ -168,7 +168,7 @@ func (f *feelers) send(now time.Time) bool {
 
 // claim reports whether a node that has answered with m gets a trial.
 func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
-	behind := f.tip.stale(now) || now.Sub(f.tip.signed) > oldHead || f.patrol.farAhead(m.Weight) || c.dial.leads
+	behind := f.tip.stale(now) || f.tip.old(now) || f.patrol.farAhead(m.Weight) || c.dial.leads
 	// Defence: a feeler stays only if it claims more.
 	ahead := behind && m.Weight > f.tip.weight
 	anotherSupplier := (f.fewSuppliersLeft(now) || c.dial.appointed) && m.Weight >= f.tip.weight
@@ -176,6 +176,10 @@ func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
 		return false
 	}
 	if holders := f.table.holders(wire.ForFeeler); len(holders) >= f.slots.feelers {
+		// Defence: liars that answer together do not end a bootstrap's trial.
+		if others := slices.DeleteFunc(slices.Clone(holders), func(c *conn) bool { return c.dial.configured }); len(others) > 0 {
+			holders = others
+		}
 		f.table.drop(f.judge.worst(holders), wire.ByeDone)
 	}
 	return true

@@ -38,7 +38,7 @@ func guestSeatsFor(uplink, slots, most int) int {
 //
 // A group has at most one booking and one seat. Bookings are so far apart that the oldest guest has had
 // guestStay when its seat is needed. Among n groups and s seats, a wait is so at most n/s times
-// guestStay+bookingGrace. The hosts of one group draw lots for its booking.
+// guestStay+bookingGrace. The hosts of one group draw lots for its booking, and so do the nodes of one host.
 type guestQueue struct {
 	byGroup map[uint64]*booking // the latest of each
 	order   []*booking          // as they were made
@@ -50,8 +50,9 @@ type booking struct {
 	at    time.Time // when the seat is free, or once it is used, when it was taken
 	used  bool
 
-	holder    wire.PeerID
-	lot, salt uint64 // the holder's, and what makes this draw unlike the others
+	holder wire.PeerID
+	lot    uint64 // the holder's
+	salt   uint64 // makes this draw unlike the others
 }
 
 func (b *booking) over(now time.Time) bool {
@@ -61,13 +62,17 @@ func (b *booking) over(now time.Time) bool {
 	return now.Sub(b.at) > bookingGrace
 }
 
-// lotOf depends on the host alone, so neither more dials nor more identities improve it.
+// lotOf goes by the host first, so neither more dials nor more identities improve it against another host's.
 func (b *booking) lotOf(c *conn) uint64 {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(reputation.Host(c.Remote.Addr()).AsSlice(), b.salt))
-	return binary.BigEndian.Uint64(sum[:])
+	draw := func(name []byte) uint64 {
+		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, b.salt), name...))
+		return uint64(binary.BigEndian.Uint32(sum[:]))
+	}
+	// Defence: the nodes at one address draw lots too.
+	return draw(reputation.Host(c.Remote.Addr()).AsSlice())<<32 | draw(c.ID[:])
 }
 
-// book returns the booking of c's group, which c may or may not hold. It is nil if the queue is full.
+// book returns the booking of c's group, which c may or may not hold. It is nil if the queue has no place for it.
 func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) *booking {
 	q.expire(now)
 	last := q.byGroup[c.Group]
@@ -79,9 +84,12 @@ func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) 
 		}
 		return last
 	}
-	// Defence: the queue for a guest's seat is bounded.
-	if seats == 0 || len(q.order) >= maxBookings {
+	if seats == 0 {
 		return nil
+	}
+	// Defence: the queue for a guest's seat is bounded.
+	if len(q.order) >= maxBookings {
+		return q.drawForLast(c)
 	}
 	b := &booking{group: c.Group, at: later(now, q.next), holder: c.ID, salt: random.Uint64()}
 	b.lot = b.lotOf(c)
@@ -94,6 +102,23 @@ func (q *guestQueue) book(now time.Time, c *conn, seats int, random *rand.Rand) 
 		q.byGroup = make(map[uint64]*booking)
 	}
 	q.byGroup[c.Group], q.order = b, append(q.order, b)
+	return b
+}
+
+// drawForLast lets c draw for the last place in a full queue. If that went to whoever asks first,
+// attackers would ask just as it comes free.
+func (q *guestQueue) drawForLast(c *conn) *booking {
+	b := q.order[len(q.order)-1]
+	lot := b.lotOf(c)
+	// Defence: the last place in a full queue is drawn for.
+	if b.used || lot <= b.lot {
+		return nil
+	}
+	if q.byGroup[b.group] == b {
+		delete(q.byGroup, b.group)
+	}
+	b.group, b.holder, b.lot = c.Group, c.ID, lot
+	q.byGroup[c.Group] = b
 	return b
 }
 
@@ -183,12 +208,12 @@ func (in *inboundSlots) endStay(now time.Time, c *conn) {
 }
 
 // dismiss closes a connection for lack of room, and tells a starved node when to come back. When the chain
-// halts every node is starved, so one that is refused is told only if this node has something for it.
+// halts every node is starved, so one that is refused is told only if one of the two has something for the other.
 func (in *inboundSlots) dismiss(now time.Time, c *conn) {
 	goodbye := &wire.Goodbye{Reason: wire.ByeFull}
 	c.guest = false
 	// Defence: a starved node is told when to come back.
-	if b := in.bookingOf(now, c); b != nil && (c.phase == joined || c.behind) {
+	if b := in.bookingOf(now, c); b != nil && (c.phase == joined || c.apart || c.purpose == wire.ForHistory) {
 		wait := b.at.Sub(now)
 		if b.holder != c.ID {
 			wait += bookingGrace // for the next draw

@@ -97,7 +97,7 @@ func (h *handshake) sendHello(now time.Time, c *conn, purpose wire.Purpose, echo
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),
 		Weight:     h.tip.weight,
-		Starved:    c.dialled() && (h.tip.stale(now) || c.dial.appointed || c.dial.patrols || c.dial.leads),
+		Starved:    c.dialled() && h.dialer.starved(now, c.dial),
 	})
 }
 
@@ -134,7 +134,7 @@ func (h *handshake) stay(now time.Time, c *conn, m *wire.Hello) {
 // answer replies to a dialler, which takes no slot until it stays.
 func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port = m.Purpose, m.ListenPort
-	c.starved, c.behind = m.Starved, m.Weight < h.tip.weight
+	c.starved, c.apart = m.Starved, m.Weight != h.tip.weight
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
 	h.reach.onInbound(c, m)
 	if c.purpose == wire.ForVisit {

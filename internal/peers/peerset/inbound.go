@@ -206,6 +206,11 @@ func (in *inboundSlots) makeRoom(now time.Time, newcomer *conn) {
 			in.evict(now)
 		}
 	}
+	// Guests that came before the outbound peers may have all that those have left.
+	// Defence: guests do not take a node past its limit on peers.
+	if in.table.count(in.isInbound) >= in.mostPeers() {
+		in.evict(now)
+	}
 }
 
 func (in *inboundSlots) evict(now time.Time) {

@@ -40,7 +40,7 @@ type conn struct {
 	purpose     wire.Purpose // the dialler's, and so the kind of slot if this node dialled
 	mayDisplace bool         // it was admitted while the inbound slots were full
 	starved     bool         // it says that it lacks suppliers
-	behind      bool         // it claimed a lighter head than this node's
+	apart       bool         // it claimed a lighter or a heavier head than this node's
 	port        uint16       // where it says that it listens
 	elsewhere   bool         // it listens at another IP address than it dialled from
 
