@@ -94,3 +94,21 @@ func TestASeniorPeerIsNotRationedUntilItHasHadItsShare(t *testing.T) {
 		t.Errorf("it got %d answers", got)
 	}
 }
+
+// Half of the peers ask only for final blocks, which do not wait for a full uplink.
+func TestPeersThatKeepAnUplinkFullWithOldBlocksLeaveOthersAShare(t *testing.T) {
+	const half, seconds = 10, 100
+	b, peers := askFullUplink(2 * half)
+	for range seconds {
+		for i, p := range peers[:half] {
+			b.ask(p, uint64(1+i), true)
+			b.ask(peers[half+i], topHeight, false)
+		}
+		b.run(time.Second)
+	}
+	for _, p := range peers[half:] {
+		if got, other := b.answers(p), b.answers(peers[0]); got < other/3 || got > other || other < seconds/2 {
+			t.Errorf("it got %d answers, and one of the others %d", got, other)
+		}
+	}
+}

@@ -167,7 +167,9 @@ func (s *Server) start(c *client, j *job, whole bool) {
 		s.refuse(c, j.id, wire.Busy)
 		return
 	}
-	j.senior = s.isRecent(j) && !s.yields(c, j)
+	j.recent = s.isRecent(j)
+	j.owed = j.recent && c.arrears.due()
+	j.senior = j.recent && !j.owed && !s.yields(c, j)
 	s.beginReading(c, j, whole)
 }
 
@@ -277,10 +279,15 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	}
 	s.counters.BytesSent += uint64(sent)
 	c.unsent += sent
-	if j.senior {
-		s.seniority.charge(sent)
-	}
 	now, work := s.env.Now(), max(size, plainBytes(answer))
+	switch {
+	case j.senior:
+		s.seniority.charge(sent)
+	case j.owed:
+		c.arrears.bytes -= sent
+	case !j.recent && !j.invited:
+		s.passedOver(now, sent)
+	}
 	// Defence: a chunk of state is charged for its time.
 	if j.class == ofState {
 		work = max(work, int(now.Sub(j.readAt).Seconds()*workBytesPerSec))
