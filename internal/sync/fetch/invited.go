@@ -256,6 +256,7 @@ func (f *Fetcher) reviewLeanRequest(q *request, now time.Time) {
 	if q.lean.failedAt.IsZero() && (took > limit || stalled) {
 		f.release(q)
 		f.counters.Timeouts++
+		f.noteWithheld(q.supplier)
 		f.noteFailed(q, now)
 	}
 }

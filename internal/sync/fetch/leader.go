@@ -72,6 +72,8 @@ type sharing struct {
 	fullAt     time.Time     // when the link was last taken to have no room for another copy
 	toldAt     time.Time     // when any near peer last sent a Lead
 
+	withheld int // requests that near strangers have left unanswered, since any near peer answered one
+
 	own       wire.Lead
 	fitAt     time.Time
 	sentAt    time.Time
@@ -128,13 +130,27 @@ func (f *Fetcher) siteEvidence() evidence {
 		}
 	}
 	switch {
-	case 2*nearBehind <= near:
+	case 2*nearBehind <= near, f.matesWithhold():
 	case nearBehind > leastMates && (f.sharedLinkOverflows() || f.backoff.on || (2*farAtTip > far && !f.thinUplinksExplain())):
 		return ownEvidence
 	case f.toldOfLeader() && (farAtTip*toldFarPart > far || f.lean.lateness > shortAge):
 		return hearsay
 	}
 	return noEvidence
+}
+
+// matesWithhold reports that the near peers answer nothing, and that the node has seen no sign of a full link.
+// A site's own link does not lie between its nodes, so these are no site, and their leader would supply nothing.
+func (f *Fetcher) matesWithhold() bool {
+	// Defence: near peers that withhold are not taken for the node's site.
+	return f.sharing.withheld >= strangersDoubted && f.env.Now().Sub(f.sharing.lossAt) > lossMemory
+}
+
+// noteWithheld takes in that a request is overdue.
+func (f *Fetcher) noteWithheld(s *supplier) {
+	if f.isNear(s) && s.arrived == 0 {
+		f.sharing.withheld++
+	}
 }
 
 // thinUplinksExplain reports that near peers may well be late without any shared link, since the far peers have

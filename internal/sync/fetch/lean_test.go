@@ -408,3 +408,27 @@ func TestALateNodeDoesNotWaitForARelayThatMostOfItsPeersHaveLeft(t *testing.T) {
 		t.Error("it is not lean")
 	}
 }
+
+// They have never sent the node a byte of an answer, and its only honest peer is far away.
+func TestNearPeersThatWithholdAreNotTakenForASite(t *testing.T) {
+	const liars = 24
+	w := newThinNetwork(t, liars+1)
+	w.n.peerUplink, w.bytes = 100e6/8, kb // a backlog of larger blocks would overflow its link
+	w.moveAway(w.peers[liars:])
+	for _, p := range w.peers[:liars] {
+		claimToLead(p, true)
+		claim := p.tamper
+		p.tamper = func(m wire.Message, send sender) {
+			if m.Kind().Stream() != wire.Bulk {
+				claim(m, send)
+			}
+		}
+	}
+	refuseAsBusy(w.peers[liars], 1<<30)
+	w.pass(20 * time.Second)
+	w.peers[liars].tamper = nil
+	w.pass(9 * time.Second) // its longest rest
+	if lag := w.pass(time.Minute); lag > 6*time.Second || w.lean {
+		t.Errorf("it was %v behind; lean: %v", lag, w.lean)
+	}
+}
