@@ -199,6 +199,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B262](B262-capped-archive.md) | Beside an archive with an upload limit, the next block did not come in time | fixed |
 | [B265](B265-slow-tcp-peer.md) | A peer on a slow TCP link was dropped as silent in the middle of every large block | fixed |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | **open** |
+| [B275](B275-left-out-of-the-queue.md) | Some nodes that needed a besieged listener never got their turn in its queue | fixed |
+| [B276](B276-hostile-appointments.md) | Liars could make a node miss every appointment with its honest peer | fixed |
+| [B277](B277-guests-past-max-peers.md) | Guests could take a node one peer past `--max-peers` | fixed |
+| [B278](B278-uplink-kept-full.md) | Peers that kept an uplink full with headers kept all recent blocks from the others | fixed |
+| [B279](B279-hole-in-a-status.md) | A node never asked its only honest peer for a block that it had once lacked | fixed |
 | [B280](B280-closed-in-mid-undo.md) | Subscribers that read at once were closed in the middle of an undo | fixed |
 | [B281](B281-excused-for-ever.md) | A slow disk excused a peer that withheld blocks for ever | fixed |
 | [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |

@@ -360,11 +360,36 @@
   always: '!as.list[i].configured'
   test: TestAStarvedNodeComesBackWhenItIsTold
 - name: A listener that breaks an appointment is not given another
-  never: 'c.dial.appointed'
+  never: 'broken'
   test: TestAListenerThatAlwaysSaysToComeBackIsNotDialledWithoutEnd
 - name: Naming a listener at wrong addresses does not make a node miss its appointment
   never: 'dl.appointments.elsewhere(a)'
   test: TestAnExpectingListenerIsNotDialledAtOtherAddresses
+- name: The nodes at one address draw lots too
+  old: ' | draw(c.ID[:])'
+  new: ''
+  test: TestEachNodeAtOneAddressGetsStays
+- name: The last place in a full queue is drawn for
+  always: 'b.used'
+  test: TestAFullQueueDoesNotGoToWhoeverAsksFirst
+- name: Guests do not take a node past its limit on peers
+  never: 'in.table.count(in.isInbound) >= in.mostPeers()'
+  test: TestGuestsDoNotTakeANodePastMaxPeers
+- name: A node queues for the holder of its history
+  never: 'd.purpose == wire.ForHistory'
+  test: TestANodeQueuesForTheHolderOfItsHistory
+- name: A node whose head has grown old gently queues too
+  never: 'dl.tip.old(now)'
+  test: TestANodeWithAnOldHeadQueuesWhereItsFeelersAreRefused
+- name: A bootstrap cannot have itself dialled at every tick
+  never: 'broken'
+  test: TestABootstrapThatAlwaysSaysToComeBackAtOnceIsDialledSeldom
+- name: Liars that name the same time as a friend have no better chance than it
+  never: 'float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit)'
+  test: TestLiarsAppointmentsDoNotMakeANodeMissItsFriends
+- name: Liars that answer together do not end a bootstrap's trial
+  never: 'len(others) > 0'
+  test: TestLiarsThatAnswerTogetherDoNotEndABootstrapsTrial
 - name: Peers cannot tell when a node will visit its bootstraps
   old: 'p.env.Rand().Float64()'
   new: '0'
@@ -384,6 +409,9 @@
 - name: New identities do not take a senior child's stripes
   never: 'p.Senior'
   test: TestSeniorPeersMayPullEverySegmentWithinAShareOfTheUplink
+- name: Requests for headers and old blocks do not keep recent ones from a peer
+  never: 'c.arrears.due()'
+  test: TestPeersThatKeepAnUplinkFullWithOldBlocksLeaveOthersAShare
 - name: New identities do not keep blocks from a senior peer
   never: 'c.peer.Senior'
   test: TestASeniorPeerIsNotRationedUntilItHasHadItsShare
@@ -1174,6 +1202,12 @@
 - name: A peer that supplies a lean node in its turn becomes a feeder
   never: 'i >= 0'
   test: TestAPeerThatSuppliesInItsTurnBecomesAFeederAmongLiarsThatNeverInvite
+- name: Near peers that withhold are not taken for the node's site
+  never: 'f.sharing.withheld >= strangersDoubted'
+  test: TestNearPeersThatWithholdAreNotTakenForASite
+- name: A block that a peer once lacked is not taken to be lacking for good
+  never: 'stuck || neglected'
+  test: TestAPeerAtTheTipIsAskedForABlockThatItOnceLacked
 - name: A false leader keeps a node from far peers only briefly
   never: 't.short > t.patience'
   test: TestAFalseLeaderKeepsANodeFromFarPeersOnlyBriefly
