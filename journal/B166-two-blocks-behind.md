@@ -21,3 +21,7 @@ The first case, `TestBugANodeThatIsKeptTwoBlocksBehindNeverStaysWithItsBootstrap
 ## Cost
 
 Nodes that are 2 to 5 s late take slots at the bootstraps too. A liar that claims one block more gets a second dial and a trial. Neither was measured.
+
+## Review
+
+Someone who did not write the fix read it, and found no way round it but a full bootstrap, which is [B275](B275-left-out-of-the-queue.md). The new case of the publisher's test only adds to it.

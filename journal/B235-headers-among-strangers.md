@@ -19,3 +19,7 @@ Once strangers have failed, headers that only strangers have been asked for are 
 ## Cost
 
 Headers may come twice while strangers are failing. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and traced two victims of [B44](B44-besieged-friend.md#review). Both had their headers within seconds of their seat. No new attack on it was run.

@@ -19,3 +19,7 @@ Each gap is drawn anew, from half to one and a half times its mean.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing. No new attack on it was run.

@@ -16,7 +16,7 @@ Dialling more often gains nothing. A node that its main supplier evicts goes bac
 Seats are beside the slots, so guests evict nobody unless the node has 288 inbound peers or `--max-peers`. There are up to 192, by the uplink. A guest stays for at least 10 s, and then until its seat is needed, or for two minutes.
 The hosts of one group draw lots for its booking. Once seated, some victims still waited 40 s for headers, which is [B235](B235-headers-among-strangers.md).
 
-**What is guaranteed.** With *n* groups asking for *s* seats, a node waits at most 14*n*/*s* seconds for each stay: 29 s in the first case. While *n* is at most *s*, it loses its place only for a moment: every two minutes, or every 10 s if attackers free a slot for it to move to.
+**What is guaranteed.** With *n* groups asking for *s* seats, a node waits at most 14*n*/*s* seconds for each stay: 29 s in the first case. While *n* is at most *s*, it loses its seat only for a moment every two minutes.
 With *k* hostile hosts in its own group it wins one draw in *k*+1. The queue holds 16,384 groups; beyond that, and against an attacker at the node's own IP address, it is [a draw among all who call](B275-left-out-of-the-queue.md).
 All this holds for a listener that is the node's bootstrap. Liars can make it keep its appointments with any other [only now and then](B276-hostile-appointments.md).
 
@@ -43,4 +43,23 @@ The two tests of the earlier rule were rewritten for this one. The honest node n
 `Hello` has the new field `starved`, and `Goodbye` has `retry_ms`. A node that ignores them has only the lottery.
 Under siege, or where listeners are scarce, a node has up to three times as many inbound peers, and a thin one a third more.
 On 200 simulated nodes, with one seed, p99 went from 343 to 339 ms in `sybil-30`, from 381 to 342 in `sybil-90`, and from 371 to 368 in `sybil-nat`, with the fixes of B45 and B166 too. Real processes were not measured.
-`attacks/drip` on 100 nodes has a p99 of about 340 ms in most runs, and of 590 to 810 in the others. Those were two of six seeds before and three of eight after, which is too few to tell a cost.
+`attacks/drip` on 100 nodes has a p99 of about 340 ms in most runs, and of 590 to 810 in the others. Those were two of six seeds before and three of eight after, which is too few to tell a cost. Later that was five of eight more seeds (691 to 838 ms), so there may be one.
+
+## Review
+
+Someone who did not write the fix attacked it with scripted peers, and found [B275](B275-left-out-of-the-queue.md), [B276](B276-hostile-appointments.md) and [B277](B277-guests-past-max-peers.md).
+
+The first case also failed again, on several seeds, once other fixes had been added. It had four causes.
+
+- A victim took the liars near it for its site, and waited for their leader. Near peers that have left four requests unanswered, and have never sent a byte, are now no site, unless far peers' datagrams are being lost. `TestNearPeersThatWithholdAreNotTakenForASite`.
+- [B279](B279-hole-in-a-status.md).
+- A guest was moved to any slot that the liars had freed, and then evicted. It now keeps its seat while others queue. `TestAGuestKeepsItsSeatThoughAttackersFreeASlot`.
+- Victims waited 45 s for a seat. There is now one for each 128 kbit/s of uplink, where it was 240. What that costs a thin listener was not measured.
+
+Seeds 1, 3, 6 and 9, which had failed, now pass, as do 21 to 24, which had not been looked at. The last victim was at the tip after 41 to 56 s, of the 90 that the run allows (simulated).
+
+The two rewritten tests ask for less in one way: the old ones fail, since their honest caller does not say that it is starved. That hid two cases of B275. A listener that is itself eclipsed no longer seats callers that are content; it has to dial out.
+The lab's attackers are stricter for claiming seats. The random sequences of `FuzzSequences` now send both new fields, and lose nothing by it. The vectors lacked the fields, and now have them.
+The helper of `guests_test.go` now also counts a stay that has lasted 10 s and is not over, since stays have become longer.
+
+On a real node with `--memory` of 256 MiB, 330 hostile callers that said that they were starved made at most 288 inbound peers and 278 descriptors, at the end of each of four attacks. Memory peaked at 209 MiB when they read nothing, and at 465 MiB, against a limit of 512, when they left messages unfinished.

@@ -44,3 +44,10 @@ Each rule is a defence that `lab/defences` takes out, and its own test then fail
 
 No format changes. While many of a node's peers are new, as after a herd has come, its old peers' answers can delay chunks by up to half of the uplink.
 An attacker that stays, and brings a churning crowd, takes the seniors' share with fewer connections than before. For the attack scenarios see [B44](B44-besieged-friend.md#cost).
+
+## Review
+
+Someone who did not write the fix had a victim start 39 blocks behind, at a peer that had had 1 to 60 older peers, leeches in some runs, for a minute, with and without a churning crowd. In eleven such runs it was within three blocks of that peer after about a minute at most, and stayed so (simulated, one seed each).
+So history that yields to its sender's queue was not shown to hold back a peer that is not senior. Nor was that shown to be impossible.
+
+Peers that stay and ask for headers did hold it back, and far below the equal share that is claimed above. That is [B278](B278-uplink-kept-full.md).

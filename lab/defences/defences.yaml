@@ -390,6 +390,9 @@
 - name: Liars that answer together do not end a bootstrap's trial
   never: 'len(others) > 0'
   test: TestLiarsThatAnswerTogetherDoNotEndABootstrapsTrial
+- name: Attackers that free a slot do not move a guest out of its seat
+  always: '!in.queue.next.After(now)'
+  test: TestAGuestKeepsItsSeatThoughAttackersFreeASlot
 - name: Peers cannot tell when a node will visit its bootstraps
   old: 'p.env.Rand().Float64()'
   new: '0'

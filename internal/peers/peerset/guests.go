@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A node has a seat for each uplinkPerGuest bytes a second, which is twenty times a peer's upkeep.
+	// A node has a seat for each uplinkPerGuest bytes a second, which is ten times a peer's upkeep.
 	// It has at least one for each slotsPerGuest of its inbound slots.
-	uplinkPerGuest = 30_000
+	uplinkPerGuest = 16_000
 	slotsPerGuest  = 3
 	// No newcomer cuts a stay shorter than guestStay. After longestStay a guest must ask again, so
 	// that nodes which were starved once do not keep their seats.
@@ -182,17 +182,19 @@ func (in *inboundSlots) seatGuest(now time.Time, newcomer *conn) {
 	newcomer.guest = true
 }
 
-// reviewGuests moves the guests that have had their stay to any slots that are free, and ends
-// the stays that are over, or that the uplink no longer carries.
+// reviewGuests moves the guests that have had their stay to any slots that are free, unless others are
+// queueing, when a slot is no safe place. It ends the stays that are over, or that the uplink no longer carries.
 func (in *inboundSlots) reviewGuests(now time.Time) {
 	guests := in.guests()
 	surplus := len(guests) - in.seats()
+	// Defence: attackers that free a slot do not move a guest out of its seat.
+	calm := !in.queue.next.After(now)
 	for i, c := range guests {
 		stayed := now.Sub(c.since)
 		if stayed < guestStay {
 			return
 		}
-		if i < surplus || stayed > longestStay || !in.full(c) {
+		if i < surplus || stayed > longestStay || (calm && !in.full(c)) {
 			in.endStay(now, c)
 		}
 	}

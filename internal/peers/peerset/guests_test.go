@@ -67,6 +67,9 @@ func (r *rig) siege(d time.Duration, honest *remote, attackers []*remote, leave 
 			staying, changedAt = seated, r.now
 		}
 	}
+	if last := r.now.Sub(changedAt); staying && last >= guestStay {
+		stays = append(stays, last) // it is not over, and is long enough already
+	}
 	return stays, gaps
 }
 

@@ -228,3 +228,24 @@ func TestAFullQueueDoesNotGoToWhoeverAsksFirst(t *testing.T) {
 	}
 	t.Error("it never had a place")
 }
+
+// The attackers leave again soon, so there are always slots and seats to spare.
+func TestAGuestKeepsItsSeatThoughAttackersFreeASlot(t *testing.T) {
+	r, callers := full(t, Config{}, 50)
+	r.knock(callers[0])
+	r.each(time.Minute, func() {
+		if holders := r.inbound.holders(); len(holders) > 0 {
+			r.Close(holders[0].Peer)
+		}
+		for _, x := range callers[1:] {
+			if x.peer == nil {
+				r.knock(x)
+			} else {
+				r.Close(x.peer)
+			}
+		}
+	})
+	if !r.has(callers[0]) || !connOf(callers[0].peer).guest {
+		t.Error("it lost it")
+	}
+}
