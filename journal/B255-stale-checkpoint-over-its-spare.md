@@ -10,7 +10,7 @@ Two readable copies that differed were taken for a crash between their renames, 
 
 ## Fix
 
-The copy that fits the directory better is kept: it lists fewer files that are missing, short, or begin with a record of another salt. The other is reported as damage. Of two that fit equally the later is kept, and nothing is reported, since a crash can leave that.
+The copy that fits the directory better is kept: its files have its salts, and fewer of them are missing or short. The other is reported as damage. Of two that fit equally the later is kept, and nothing is reported, since a crash can leave that.
 
 ## Tests
 
@@ -19,3 +19,13 @@ The copy that fits the directory better is kept: it lists fewer files that are m
 ## Cost
 
 If the copies differ, a start reads one record of each file for each. Not measured.
+
+## Review
+
+Someone who did not write the fix tried to break it, and did so twice. Both are fixed.
+
+- **The checkpoint of a new or small node still won** if the state had lost some files too, because it lists fewer that are missing. Every other file was then deleted (`TestACopyOfTheCheckpointThatFitsNoFileNeverReplacesThatOfADamagedState`).
+- **A power cut between the two renames was reported as a stale copy**, if only one of them listed a shared file that begins with damage (`TestAPowerCutAtAnyWriteOfARepairThatSharesOrRenamesFilesEndsInASoundState`).
+
+Only missing or short files are now counted, and a copy loses in any case if none of its files has its salt or is listed by the other copy.
+A stale copy of the node's own can still win over a sound one that has lost more files than it has. That costs replay from the older block, or a salvage there.

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,35 +71,47 @@ type checkedFile struct {
 	err   error
 }
 
-// bestFirst orders two sound files. The second gets an error if it fits the segments worse.
+// bestFirst orders two sound files. The second gets an error if it fits the segments worse, unless it is empty, as in a Reset.
 func bestFirst(fs vfs.FS, dir string, a, b checkedFile) (better, worse checkedFile) {
-	lead := b.countMisfits(fs, dir) - a.countMisfits(fs, dir)
-	if lead < 0 || (lead == 0 && b.treeEnd+b.undoEnd > a.treeEnd+a.undoEnd) {
+	x, y := a.misfit(fs, dir, b.tree), b.misfit(fs, dir, a.tree)
+	if y < x || (y == x && b.treeEnd+b.undoEnd > a.treeEnd+a.undoEnd) {
 		a, b = b, a
 	}
-	if lead != 0 {
+	if x != y && len(b.tree)+len(b.undo) > 0 {
 		b.err = corrupt("%s is stale or another node's, as it lists files that are not here", b.path)
 	}
 	return a, b
 }
 
-func (c *checkpoint) countMisfits(fs vfs.FS, dir string) int {
-	return countMisfits(fs, dir, treeSuffix, c.tree) + countMisfits(fs, dir, undoSuffix, c.undo)
+// misfit counts the listed segments that are missing or short. It is far higher if none has the listed salt,
+// or the checkpoint of a new node, which lists few, would replace that of a damaged state. One is enough,
+// or one that the other copy lists too, because files that are shared with a damaged state may begin with damage.
+func (c *checkpoint) misfit(fs vfs.FS, dir string, others []segmentRef) int {
+	const noneFits = 1 << 30
+	treeLacks, treeFits := lookFor(fs, dir, treeSuffix, c.tree)
+	undoLacks, undoFits := lookFor(fs, dir, undoSuffix, c.undo)
+	inBoth := func(r segmentRef) bool {
+		return slices.ContainsFunc(others, func(other segmentRef) bool { return other.salt == r.salt })
+	}
+	if treeFits || undoFits || slices.ContainsFunc(c.tree, inBoth) {
+		return treeLacks + undoLacks
+	}
+	return noneFits + treeLacks + undoLacks
 }
 
-// countMisfits counts the listed segments that are missing or short, or do not begin with a record of their salt.
-func countMisfits(fs vfs.FS, dir, suffix string, listed []segmentRef) (count int) {
+// lookFor counts the listed segments that are missing or short, and reports whether any begins with a record of its salt.
+func lookFor(fs vfs.FS, dir, suffix string, listed []segmentRef) (lacking int, anyFits bool) {
 	for _, r := range listed {
 		l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0)
-		if err == nil {
-			_, err = l.read(addressOf(r.start, frameBytes), new(scratch))
-			_ = l.close() // it was only read
-		}
 		if err != nil {
-			count++
+			lacking++
+			continue
 		}
+		_, err = l.read(addressOf(r.start, frameBytes), new(scratch))
+		anyFits = anyFits || err == nil
+		_ = l.close() // it was only read
 	}
-	return count
+	return lacking, anyFits
 }
 
 func checkCheckpoint(fs vfs.FS, dir, name string) checkedFile {

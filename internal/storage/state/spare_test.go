@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -49,6 +50,37 @@ func TestAStaleOrForeignCopyOfTheCheckpointNeverReplacesTheSoundOne(t *testing.T
 					t.Fatalf("the head is %s, not %s", s.Head(), tip.Ref)
 				}
 				checkHeight(t, s, tip, random, 20)
+			})
+		}
+	}
+}
+
+// The wrong copy lists fewer files that are missing, because it lists so few.
+func TestACopyOfTheCheckpointThatFitsNoFileNeverReplacesThatOfADamagedState(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 5))
+	tip := modelGenesis.grow(random, 8, 10, 0)
+	small, _ := savedAt(t, modelGenesis.grow(random, 1, 1, 0), 0)
+	empty := vfs.NewMem()
+	must(t, Reset(empty, "state"))
+	for name, other := range map[string]vfs.FS{"empty": empty, "small": small} {
+		for _, file := range []string{checkpointName, spareName} {
+			t.Run(name+"/"+file, func(t *testing.T) {
+				fs := vfs.NewMem()
+				for _, b := range tip.after(0) { // each start begins a file
+					s, err := Open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true})
+					must(t, err)
+					must(t, errors.Join(s.Apply(t.Context(), Each(b)), s.Close()))
+				}
+				c, _ := headerOf(fs, "state")
+				for _, r := range c.undo[2:6] {
+					must(t, fs.Remove("state/"+segmentName(r.start, undoSuffix)))
+				}
+				writeFile(t, fs, "state/"+file, readFile(t, other, "state/"+checkpointName))
+				_, err := MendCheckpoint(fs, "state", func() error { return nil })
+				must(t, err)
+				if kept, _ := headerOf(fs, "state"); kept.block != tip.Ref {
+					t.Errorf("it has kept the checkpoint of block %s", kept.block)
+				}
 			})
 		}
 	}
