@@ -84,7 +84,7 @@ func TestScatteredLossesInAStateOf16GiBCostOnlyThemselves(t *testing.T) {
 }
 
 func TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves(t *testing.T) {
-	if share := shareGivenUp(26); share > 1.0/8 {
-		t.Errorf("%.3f of the state is given up", share)
+	if c := salvageModel(26, 64); c.share > 1.0/8 || c.mostOpen > maxLostParts+salvageChunks {
+		t.Errorf("%.3f of the state is given up, and %d parts were open at once", c.share, c.mostOpen)
 	}
 }
