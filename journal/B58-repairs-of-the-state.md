@@ -3,7 +3,7 @@
 **Partly open.** No answer is wrong and nothing is lost, but in three cases a repair still fetches or replays most of the state:
 
 - **A node that takes no chunks loses more than it can mend**, which is about 1.25 times `--memory`. That is a node with all its blocks, or one without a checkpoint, and it then replays. With the default memory, one `.tree` file of a state above about 80 GiB is that much.
-  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. Only a model tests that limit.
+  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. `stages.TestBugAnArchiveMendsALossOfMoreThanItsMemory` shows it with 270 MiB under the smallest budget, where the limit is 128 to 256 MiB.
 - **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
 - **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. Even with links, the buckets that are mended need room, and the salvage ends once under 64 MiB is free.
 
@@ -86,3 +86,15 @@ Its seeded ordeal, in which one to three lost parts count as many, is clean on s
 With real processes, one peer and `--memory 32MiB`, 9,926 bits were flipped in 357 MB of files, which lost a third of the state. Before and after this change the node received 132 to 136 MB, also with 120 MiB free, in at most 80 MB of memory.
 Builds that asked peers from 256 or 4,096 lost parts on did the same where there was room, and reached the tip through two kills. It took 25 s on a quiet machine. On an overloaded one it took up to 97 s, and two runs were cut off at 70 s while they were advancing.
 In one run the peer had pruned the blocks that the salvage needed, and the node rightly fetched the whole state.
+
+### The reviewer's own changes
+
+A third person read those, and tested what had only been read.
+
+- **Broken, and fixed:** [B305](B305-base-below-the-checkpoint-after-a-salvage.md), [B306](B306-archive-moves-its-base.md) and [B307](B307-salvage-past-a-new-rule.md), all in a salvage that is resumed, and the fix of [B255](B255-stale-checkpoint-over-its-spare.md).
+- **Tried, and held:** a power cut before every write of a repair that shares or renames the old files, with later chunks from peers in between (`graft_cut_test.go`, once on 120 seeds).
+  And the state of a node that was behind, on another branch or began higher, whole or with a file lost, in `state/` or `state/damaged/`, never takes a node past a wrong root that the next block heals (`TestAStaleOrForeignStateVouchesForNoWrongRoot`).
+- **Read, and nothing found:** the list of lost parts, waiting for peers and giving that up, the patience before a skip, putting off cleaning, and the check for room before an import.
+- **The model of scattered losses is as strict.** It has the same losses, seed and limits, counts all that is not copied, and calls the real `next`, `tried`, `waits` and `endMending`. It mends nothing, which is the worst case.
+  It stands for a node with a checkpoint, since any other gives up where the model has peers supply the parts. The test of 256 GiB now also bounds the list of lost parts, which the old limit on losses had done.
+  In a model of 16 GiB the cost is only the losses up to one bucket in 8. At one in 4 it gives up 90% of the state, by design, as that would otherwise be a request for each 16 KiB.

@@ -127,6 +127,11 @@ func (h *History) HasChecked(final *blocktree.Node) bool {
 	return head != nil && head.Attached() && head.Height >= final.Height && h.tree.Ancestor(head, final.Height) == final
 }
 
+// HasCheckedFromStart is HasChecked for a node whose base is block 0, and that has skipped no header.
+func (h *History) HasCheckedFromStart(final *blocktree.Node) bool {
+	return h.base.Height == 0 && h.finality.Runs()[0].First == 0 && h.HasChecked(final)
+}
+
 // ForgetChecked lowers CheckedHeight to Applied.
 func (h *History) ForgetChecked() {
 	h.checked = chain.Ref{}

@@ -28,6 +28,8 @@ type Terms struct {
 	Checkpoint chain.Ref
 
 	vouched bool // it has done so, which counts only once it is known to be on their chain
+	// unjudged says that the rule could not be applied to a block that only a lost state had passed.
+	unjudged bool
 }
 
 // Record notes in the progress that the saved blocks meet the terms. Recheck has come first.
@@ -79,7 +81,7 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 	// that would vouch for such a block wrongly is replaced now. Any other can wait.
 	outdated := (len(saved.Keys) > 0 && !saved.HasKeysOf(t.Genesis)) || p.UnruledFrom < saved.UnruledFrom ||
 		(saved.Rule != "" && p.Rule != saved.Rule)
-	if len(retired)+len(broken)+len(pardons) == 0 && !outdated {
+	if len(retired)+len(broken)+len(pardons) == 0 && !outdated && !t.unjudged {
 		return nil
 	}
 	if len(retired) > 0 {
@@ -89,7 +91,7 @@ func (t *Terms) Recheck(store storage.Store, st storage.State, log *slog.Logger)
 		return err
 	}
 	isChecked := func(put blockstore.Put) bool { return put.Header.Height <= p.Checked.Height }
-	if slices.Contains(retired, p.Checked) || slices.ContainsFunc(broken, isChecked) {
+	if t.unjudged || slices.Contains(retired, p.Checked) || slices.ContainsFunc(broken, isChecked) {
 		p.Checked = chain.Ref{}
 	}
 	return store.Commit(&blockstore.Batch{Puts: broken, Discards: retired, Pardons: pardons, Progress: &p})
@@ -172,6 +174,7 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 					blockstore.ErrIncompatible, h.Ref(), max(h.Height, p.Applied))
 			case gone:
 				t.vouched = t.vouched || wasApplied(p, e, applied)
+				t.unjudged = t.unjudged || (h.Height > applied && wasApplied(p, e, p.Checked.Height))
 			case err != nil:
 				return nil, err
 			case broken == nil:

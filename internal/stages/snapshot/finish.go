@@ -44,7 +44,7 @@ func (s *Syncer) Finish() {
 	d := s.download
 	top := s.tree.BestAt(d.Highest)
 	end := top.Header
-	if s.movesBase() && s.history.Base() != end.Ref() {
+	if s.movesBase() && s.history.Base() != end.Ref() && !s.history.HasCheckedFromStart(top) {
 		s.history.SetBase(end.Ref(), s.view.Frozen() != nil)
 	}
 	base := s.history.Base()

@@ -112,7 +112,10 @@ type Start struct {
 
 // Begin starts a snapshot, or resumes one.
 func (s *Syncer) Begin(from Start) {
-	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above, anchored: from.Rooted && from.SalvageAt == nil}
+	d := &download{Progress: from.Imported, floor: s.tree.Root().Height, above: from.Above}
+	// If the node has had a state, what is imported below the checkpoint may all have been salvaged from it.
+	maybeSalvaged := s.history.CheckedHeight() > 0 && from.Imported.Highest < s.finality.Checkpoint().Height
+	d.anchored = from.Rooted && from.SalvageAt == nil && !maybeSalvaged
 	d.inherited = (from.Rooted && d.share() > 0) || from.SalvageSnapshot != nil
 	d.replayable = from.Replayable
 	s.download = d
