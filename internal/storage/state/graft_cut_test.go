@@ -20,7 +20,7 @@ func (withoutLinks) Link(string, string) error { return errors.ErrUnsupported }
 
 // repairBySharing goes on from wherever a repair had come to, as the stages would. The
 // server's chunks, which are of later blocks, come between those of the remains.
-func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock, random *rand.Rand) (s *Store, salvaged int) {
+func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock, random *rand.Rand) (salvaged int) {
 	damage, err := MendCheckpoint(fs, "state", func() error { return nil })
 	must(t, err)
 	if damage != nil {
@@ -30,9 +30,9 @@ func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock
 		must(t, SetAside(fs, "state", "aside"))
 		must(t, Reset(fs, "state"))
 	}
-	s = openTiny(t, fs)
+	s := openTiny(t, fs)
 	if s.Head() == tip.Ref {
-		return s, 0
+		return 0
 	}
 	if remains, err := s.OpenRemains("aside"); err == nil {
 		header := new(chain.Header)
@@ -58,7 +58,7 @@ func repairBySharing(t *testing.T, fs vfs.FS, server *Store, at, tip *modelBlock
 	must(t, fs.RemoveAll("aside"))
 	importParts(t, s, server, random, tip.Ref.Height, 1<<20)
 	must(t, s.FinishImport(t.Context(), Each(tip.after(at.Ref.Height)...), tip.Ref, tip.Root, tip.Ref))
-	return s, salvaged
+	return salvaged
 }
 
 func TestAPowerCutAtAnyWriteOfARepairThatSharesOrRenamesFilesEndsInASoundState(t *testing.T) {
@@ -88,12 +88,12 @@ func TestAPowerCutAtAnyWriteOfARepairThatSharesOrRenamesFilesEndsInASoundState(t
 			}
 			return nil
 		}))
-		if _, salvaged := repairBySharing(t, wrap(cutting), server, at, tip, random); salvaged == 0 {
+		if repairBySharing(t, wrap(cutting), server, at, tip, random) == 0 {
 			t.Error("nothing was salvaged with seed", seed)
 		}
 		for _, cut := range cuts {
-			s, _ := repairBySharing(t, wrap(cut), server, at, tip, random)
-			s = openTiny(t, cut.CrashClone(vfs.CrashCloneCfg{}))
+			repairBySharing(t, wrap(cut), server, at, tip, random)
+			s := openTiny(t, cut.CrashClone(vfs.CrashCloneCfg{}))
 			checkHeight(t, s, tip, random, 10)
 			checkTotals(t, s)
 			must(t, s.Scrub(t.Context()))
