@@ -3,7 +3,7 @@
 **Partly open.** No answer is wrong and nothing is lost, but in three cases a repair still fetches or replays most of the state:
 
 - **A node that takes no chunks loses more than it can mend**, which is about 1.25 times `--memory`. That is a node with all its blocks, or one without a checkpoint, and it then replays. With the default memory, one `.tree` file of a state above about 80 GiB is that much.
-  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. `stages.TestBugAnArchiveMendsALossOfMoreThanItsMemory` shows it with 270 MiB under the smallest budget, where the limit is 128 to 256 MiB.
+  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. `stages.TestBugAnArchiveMendsALossOfMoreThanItsMemory` shows it with 270 MiB under the smallest budget, where the limit is 128 to 256 MiB. That test takes 35 s and 2.5 GB.
 - **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
 - **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. Even with links, the buckets that are mended need room, and the salvage ends once under 64 MiB is free.
 
@@ -98,3 +98,5 @@ A third person read those, and tested what had only been read.
 - **The model of scattered losses is as strict.** It has the same losses, seed and limits, counts all that is not copied, and calls the real `next`, `tried`, `waits` and `endMending`. It mends nothing, which is the worst case.
   It stands for a node with a checkpoint, since any other gives up where the model has peers supply the parts. The test of 256 GiB now also bounds the list of lost parts, which the old limit on losses had done.
   In a model of 16 GiB the cost is only the losses up to one bucket in 8. At one in 4 it gives up 90% of the state, by design, as that would otherwise be a request for each 16 KiB.
+
+The ordeals of harmed files and states are clean on seeds 3,050,001 to 3,050,100 after those fixes.
