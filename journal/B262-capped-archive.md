@@ -35,3 +35,9 @@ The first case was run again on real processes, once for each row, with a cap of
 
 A cap of under 1 MiB a second makes for more and smaller answers; that was not measured. No format has changed.
 A cap that leaves an asker less than 72 KiB, or one block, in 30 s still has it skip: no peer then supplies its next block in time.
+
+## Review
+
+Someone who did not write the fix read it, and found one fault. In a crowd an answer is read again for each excerpt, and a probe was then read as a plain request, which the cap cut short.
+So a long probe was never answered, and over a stream its peer was disconnected. It now stays a probe: `TestALongProbeIsAnsweredInACrowdUnderACap`, which failed before.
+The field `upload` in the fetcher's test world is zero, as the cap was, in every older test.

@@ -230,3 +230,19 @@ func TestBugAnswersThatAreReadAgainGetHalfOfTheCores(t *testing.T) {
 		t.Errorf("%d were read at once, and %d bytes were sent", e.most, sent)
 	}
 }
+
+// A cap cuts other headers short, so a probe must still be one when it is read again.
+func TestALongProbeIsAnsweredInACrowdUnderACap(t *testing.T) {
+	e := newCrowdedEnv(t)
+	e.Server = New(e, e, e.bench, Config{UploadBytesPerSec: 100_000})
+	e.inStream = true
+	tip := &chain.Header{Fields: chain.Fields{Height: e.top}}
+	e.Received(e.peer, &wire.GetHeaders{ID: 1, Tip: tip.Ref(), First: 1, Count: uint32(e.top), Probe: true})
+	for range 100 {
+		e.held = 0
+		e.run(100 * time.Millisecond)
+	}
+	if e.closed || !slices.ContainsFunc(e.replies[e.peer], func(m wire.Message) bool { return m.Kind() == wire.KindHeaders }) {
+		t.Fatalf("it replied %v, and closed: %v", e.replies[e.peer], e.closed)
+	}
+}

@@ -128,7 +128,7 @@ func (s *Server) send(c *client, j *job, answer wire.Message, size int) int {
 func repeatable(request, answer wire.Message) wire.Message {
 	if m, ok := answer.(*wire.Headers); ok {
 		last := m.Headers[len(m.Headers)-1]
-		return &wire.GetHeaders{ID: m.ID, Tip: last.Ref(), First: m.Headers[0].Height, Count: uint32(len(m.Headers))}
+		return &wire.GetHeaders{ID: m.ID, Tip: last.Ref(), First: m.Headers[0].Height, Count: uint32(len(m.Headers)), Probe: request.(*wire.GetHeaders).Probe}
 	}
 	m := *request.(*wire.GetPayloads)
 	m.Wants = slices.Clone(m.Wants[:wantsMet(&m, answer.(*wire.Payloads))])
