@@ -80,3 +80,4 @@ Left to try: lend the pool only to peers that are seen to keep up, and take it b
 They did not cover the rate. The rewritten test of a very slow peer is stricter, as that peer takes nothing. That it fails on the old code was checked only by reading. The herd's new precondition is right for the new room, and its assertions are the same.
 The test of yamux waits for the same 64 KiB on another counter. The stand-in `smallEnv` holds an excerpt for its share of an answer's time, so its crowd is as slow as before.
 The two defences that left the list have left the code.
+A second reviewer read the bound on answers that are read again, and found nothing.

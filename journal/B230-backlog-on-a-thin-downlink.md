@@ -47,3 +47,4 @@ Without the bound it had not after the test's three minutes. The same rule holds
 
 On 24 seeds, all 96 runs then reached the tip in time, in 119 to 145 s. In 13 of them one answer was still taken for overdue, which the test forbids: mostly one that the others had starved for 5 s, or a small one at the end.
 So the test can still fail when its draws change. It has not been altered. The outside check's `herd` was not run again.
+A second reviewer read the bound on junk and these two changes, and found nothing.

@@ -21,3 +21,7 @@ A chunk of the longest prefix is not cut, just as one of a single entry is not.
 ## Cost
 
 Such a chunk can pass its peer's reserve, and so the budget. Two values of 64 KiB take about 2^32 hashes to place, four take 2^48, and eight 2^56. No format has changed.
+
+## Review
+
+Someone who did not write the fix read it, with a subtree at the longest prefix that passes the wanted size, or the largest, and found nothing.

@@ -26,3 +26,7 @@ The first shares its beginning with `TestLittleWaitsInYamuxForAPeerThatDoesNotRe
 ## Cost
 
 Over TCP a node writes frames of 10 KiB, where they had 32, so it makes three times the system calls. That was not measured. The protocol has not changed.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing. The older test has the same steps and limit. Its lock is now released by a cleanup, which runs before the hosts are closed, as it did.

@@ -47,3 +47,4 @@ Someone who did not write the first fix tried to break it. It made sound nodes g
 Someone who did not write the sample then tried to make a sound node skip. A period that ended amid an outage was blamed on the peers, and if they came back during the sample the node skipped, however fast its blocks then came.
 Such a period is now void: `TestAPeriodThatEndsInAnOutageLeadsToNoSkip`. By reading, a liar can bring about a skip only by sending proved state quickly while no peer delivers blocks at 1.25 times the chain's pace.
 Blocks that come quickly during the sample do not prevent a skip, since a dripping peer sees the sample and could send a few then. Why the archive's next block did not come in the real run is [B262](B262-capped-archive.md).
+A third reviewer read the rule about outages, and found nothing.
