@@ -72,3 +72,8 @@ The other uses of the tree's root were read, and none takes it for final where t
 
 The three replaced tests held the limit that this bug is about, and their successors are as strict. The test node's exception was narrowed: a move that lists nothing must be a reorg.
 That showed that subscriptions were also ended when a deep reorg was taken back before they had heard of it, which is fixed.
+
+A second reviewer told random stories of a deep reorg (`internal/stages/trunk_stories_test.go`), and found [B300](B300-losing-block-inside-a-run.md), [B301](B301-stuck-after-a-deep-reorg.md),
+[B302](B302-answers-taken-back-on-a-trunk.md) and [B303](B303-start-amid-linking-a-trunk.md). The stories have no checkpoint, and their peer has no state to give.
+That reviewer agrees about the two refusals. Promise 3 demands the first, as the head is not known to agree with finality until the read ends. The second is the end of an unwind, though the status calls it `syncing`.
+The lab's checker was left as it is, since the lab does not lower the bound. The narrowed exception in the test node only adds a check.

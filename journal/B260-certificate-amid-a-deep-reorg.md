@@ -22,3 +22,7 @@ Recovery searches again, once the new finality is saved, if a run has come to ho
 ## Cost
 
 One more search in that case. No format has changed.
+
+## Review
+
+Someone who did not write the fix put certificates between the single steps of a deep reorg, at random. The cancelling of a validation held. The second search missed a case, which is [B300](B300-losing-block-inside-a-run.md).

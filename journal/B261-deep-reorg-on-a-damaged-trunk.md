@@ -19,3 +19,7 @@ It ends by the same rule as any other, unless finality has ruled the old chain o
 ## Cost
 
 The node refuses until it has the lost block again. No format has changed.
+
+## Review
+
+Someone who did not write the fix put damage and power cuts between the single steps of a deep reorg, at random. The rule by which a rebuild ends had holes of its own, which are [B302](B302-answers-taken-back-on-a-trunk.md).

@@ -211,3 +211,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
 | [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |
 | [B307](B307-salvage-past-a-new-rule.md) | A resumed salvage passed a block that a new rule could not judge | fixed |
+| [B300](B300-losing-block-inside-a-run.md) | A certificate below the tip of a rival that was being recovered could make a losing block final | fixed |
+| [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |
+| [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |
+| [B303](B303-start-amid-linking-a-trunk.md) | A start amid the linking of a trunk took a sound disk for one that had lost data, and saved blocks were asked for again | fixed |

@@ -194,3 +194,108 @@ func TestASignersBlockOnATrunkThatIsRuledOutIsRuledOut(t *testing.T) {
 		t.Fatal("the wrong chain is ruled out")
 	}
 }
+
+// The certificate is below the rival's tip, and is linked past the rival's root while the search runs.
+func TestACertificateInsideARivalThatIsBeingRecoveredIsObeyed(t *testing.T) {
+	t.Parallel()
+	for steps := range 5 {
+		for links := range 12 {
+			n, tip := onShortTrunk(t)
+			rival := n.world.grow(tip.at(50), 6, heavier(100))
+			n.watchFinalized(tip.at(53))
+			n.gather(rival)
+			for range steps {
+				n.stepState()
+			}
+			n.OfferCertificate(tip.at(53).certificate())
+			for range 2 * links {
+				n.step()
+			}
+			n.stuck[machine.Apply] = false
+			n.announce(tip)
+			n.pass(stages.GatherTime)
+			n.wantChain(tip, 53)
+		}
+	}
+}
+
+// The branch that has lost reaches beyond the window, and there is no trunk any more.
+func TestAChainThatWinsBeyondALostBranchIsFollowedThoughAHeavierIsWithheld(t *testing.T) {
+	t.Parallel()
+	n, tip := onShortTrunk(t)
+	short := n.world.grow(tip.at(12), 1, heavier(100))
+	n.announce(short)
+	n.cutPower()
+	n.wantChain(short, 10)
+	withheld := n.world.grow(tip.at(60), 2, heavier(1000))
+	delete(n.world.blocks, withheld.parent.ref())
+	n.OfferHeaders(withheld.Header)
+	winner := n.world.grow(n.world.grow(tip.at(70), 1), 1, heavier(200))
+	for end := n.env.Now().Add(10 * time.Minute); n.Head().Ref() != winner.ref() && n.env.Now().Before(end); {
+		n.announce(winner)
+	}
+	n.wantHead(winner)
+}
+
+// The rebuild cannot get past a lost block, and so follows the lighter chain until the root has passed the former head.
+func TestARebuildWaitsForAFormerHeadThatHasLeftTheTree(t *testing.T) {
+	t.Parallel()
+	for _, certified := range []uint64{0, 391, 395} {
+		n, tip := onTrunkKeeping(t, 0)
+		short := n.world.grow(n.world.grow(tip.at(390), 2), 1, heavier(100))
+		n.announce(short)
+		n.wantHead(short)
+		tip = n.world.grow(tip, 40, everyTwoSeconds)
+		n.pour(tip.after(400))
+		n.withheld[short.at(392).ref()] = true
+		n.spoil("blocks", short.at(392).Diff.Bytes())
+		flush(n)
+		n.stuck[machine.Apply] = true
+		next := n.world.grow(short, 1) // is saved as the tip, and never becomes the head
+		n.push(next)
+		for _, value := range short.state {
+			n.spoil("state", value)
+		}
+		n.stuck[machine.Apply] = false
+		for range 8 {
+			n.announce(tip)
+		}
+		n.pass(time.Minute)
+		n.wantHead(tip)
+		n.wantMode(stages.Syncing)
+		want := next
+		if certified > 0 {
+			want = tip
+			n.certify(tip.at(certified))
+		} else {
+			clear(n.withheld)
+		}
+		for range 8 {
+			n.announce(want)
+		}
+		n.wantHead(want)
+		n.wantMode(stages.Live)
+	}
+}
+
+// Replay follows the long chain, past the fork of the former head, and ends below a block that nobody has.
+func TestAStartRegainsItsHeadThoughABetterHeaderIsWithheld(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	w.transactionBytes = 32
+	tip := w.grow(w.grow(w.genesis, 60), 50, heavier(2))
+	n := start(t, w, stages.Config{WindowHeaders: trunkWindow, UnfinalHeaders: 8, AllowStaleStart: true})
+	n.pour(tip.after(0))
+	former := w.grow(w.grow(tip.at(60), 90), 1, heavier(500))
+	n.announce(former)
+	n.wantHead(former)
+	withheld := w.grow(tip, 1, heavier(1000))
+	n.withheld[withheld.ref()] = true
+	n.OfferHeaders(withheld.Header)
+	n.stop()
+	if err := n.fs.RemoveAll("state"); err != nil {
+		t.Fatal(err)
+	}
+	n.mustBoot()
+	n.wantHead(former)
+}

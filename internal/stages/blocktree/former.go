@@ -14,8 +14,8 @@ type formerChain struct {
 	headers  []*chain.Header // from the root to the head
 	alive    int             // how many of them are not known to be ruled out; at least one
 	onTrunk  bool            // the first was not final
-	left     bool            // the state has gone to a chain that forks below the first
-	ruledOut bool            // and finality excludes them all
+	left     bool            // the state has gone to a chain that forks below the root
+	ruledOut bool            // and the head need not be as good again
 }
 
 // LoseState gives up the state, if there is one, and begins a rebuild.
@@ -33,9 +33,34 @@ func (h *Head) LoseState() {
 // cannot reach. Recovery places the head there, or lower if it finds blocks lost. So unless
 // finality has ruled the trunk out, the head must be as good as before.
 func (h *Head) LeaveTrunk(ruledOut bool) {
+	ruledOut = ruledOut && h.former == nil // amid a rebuild, the former chain may be another
 	h.LoseState()
-	h.former.left, h.former.ruledOut = true, ruledOut
+	h.former.left, h.former.ruledOut = true, h.former.ruledOut || ruledOut
 	h.reorgs++
+}
+
+// Former is the block that a rebuild must regain, or nil.
+func (h *Head) Former() *chain.Header {
+	if h.former == nil || h.former.ruledOut {
+		return nil
+	}
+	return h.former.headers[h.former.alive-1]
+}
+
+// Refute notes that a block which is not in the tree is ruled out.
+func (h *Head) Refute(block chain.Ref) {
+	if former := h.Former(); former != nil && former.Ref() == block {
+		h.former.left, h.former.ruledOut = true, true
+	}
+}
+
+// passOver notes that the root is sliding up a chain, after which the two can no longer be compared there.
+func (f *formerChain) passOver(passed []*chain.Header) {
+	first := f.headers[0].Height
+	f.left = f.left || slices.ContainsFunc(passed, func(h *chain.Header) bool {
+		i := h.Height - first
+		return i < uint64(len(f.headers)) && f.headers[i].Hash() != h.Hash()
+	})
 }
 
 // Rebuilding reports whether the head has yet to get back to where LoseState left it.
@@ -56,7 +81,8 @@ func (h *Head) EndRebuild(final uint64) {
 		}
 		former.alive--
 	}
-	forgotten := n == nil && final <= h.head.Height
+	// A block that is not in the tree may only have been left behind by a root that is not final.
+	forgotten := n == nil && final <= h.head.Height && former.headers[former.alive-1].Height <= h.final.Height
 	allDead := former.ruledOut || (n != nil && n.Dead() && former.onTrunk)
 	stillWorse := former.headers[former.alive-1].Beats(h.head.Header) && !forgotten && !allDead
 	if h.phase != hasState || stillWorse {

@@ -172,6 +172,9 @@ func (h *Head) Slide(depth uint64) {
 	// A whole branch that is about to win stays attached.
 	to := min(h.head.Height-depth, h.tree.Fork(h.head, h.tree.BestReady()).Height)
 	if to > from {
+		if h.former != nil {
+			h.former.passOver(h.recent[:to-from+1])
+		}
 		h.tree.Slide(h.tree.Ancestor(h.head, to))
 		h.recent = h.recent[to-from:]
 	}

@@ -66,7 +66,8 @@ func (s *Stage) Loading() bool { return s.loading }
 
 // Load reads the next page of unread heights, if one is needed.
 func (s *Stage) Load() {
-	s.unread = s.unread.Without(0, s.finality.Runs()[0].Last)
+	// Final headers that came again from peers are in the tree without their saved parts.
+	s.unread = s.unread.Without(0, min(s.finality.Runs()[0].Last, s.tree.Root().Height))
 	if s.head.HasTrunk() { // in case the root has to go down again
 		s.NoteUnread(s.finality.Runs()[0].Last+1, s.tree.Root().Height)
 	}
@@ -88,7 +89,8 @@ func (s *Stage) Load() {
 		s.unread = s.unread.Without(max(span.First, root+1, s.tree.Root().Height+1), span.Last)
 		maps.Copy(s.headless, p.headless)
 		for _, e := range p.entries {
-			if !s.finality.Settled(e.Header.Height) {
+			n := s.tree.Get(e.Header.Ref())
+			if !s.finality.Settled(e.Header.Height) || (n != nil && n.Notes.Final() && n != s.tree.Root()) {
 				s.TakeSaved(e)
 			}
 		}

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -32,7 +33,7 @@ const hearingStep = 4 * time.Second
 type floor struct {
 	atStart *chain.Header // the Tip then; may be nil
 	tip     *chain.Header // see blockstore.Progress
-	refuted chain.Ref     // see Refute
+	refuted [2]chain.Ref  // of those two; see Refute
 	damaged bool          // the node has found a loss, and has not answered since
 	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
 	state   chain.Ref     // see blockstore.Progress.LostState
@@ -65,9 +66,11 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 // HeadOutrunsTip reports whether the head is better than the Tip on disk. Blocks that were saved before
 // there was a state, or before their headers were in memory, become the head with no commit of their own.
 func (m *Monitor) HeadOutrunsTip() bool {
-	head, tip := m.head.Node().Header, m.saver.Durable().Tip
+	head := m.head.Node().Header
+	outruns := func(tip *chain.Header) bool { return tip == nil || head.Beats(tip) }
 	recordable := m.head.HasState() && head.Height > 0 && !head.Beats(m.tree.BestReady().Header)
-	return recordable && (tip == nil || head.Beats(tip))
+	// A commit that is under way may be replacing a Tip that is ruled out with a lower one.
+	return recordable && (outruns(m.saver.Durable().Tip) || (m.saver.Committing() && outruns(m.floor.tip)))
 }
 
 // KeepTip has the Tip saved if no other commit will.
@@ -251,14 +254,22 @@ func (m *Monitor) isRuledOut(former *chain.Header) bool {
 	if n := m.tree.Get(former.Ref()); n != nil {
 		return n.Dead()
 	}
-	return former.Height <= m.head.Final().Height || former.Ref() == m.floor.refuted
+	return former.Height <= m.head.Final().Height || slices.Contains(m.floor.refuted[:], former.Ref())
+}
+
+// Former is the Tip from before the start, if the node has yet to go live. It may be nil.
+func (m *Monitor) Former() *chain.Header {
+	if m.wasLive {
+		return nil
+	}
+	return m.floor.atStart
 }
 
 // Refute notes that a block which is not in the tree is ruled out.
 func (m *Monitor) Refute(block chain.Ref) {
-	for _, former := range []*chain.Header{m.floor.atStart, m.floor.tip} {
+	for i, former := range []*chain.Header{m.floor.atStart, m.floor.tip} {
 		if former != nil && former.Ref() == block {
-			m.floor.refuted = block
+			m.floor.refuted[i] = block
 			m.saver.SaveProgress()
 		}
 	}

@@ -226,6 +226,9 @@ func (r *Recovery) resumeFrom(p point) {
 		r.newFinality = r.saver.Barrier()
 		return
 	}
+	if r.head.HasTrunk() { // the root may be about to go down
+		r.headers.NoteUnread(r.head.Final().Height+1, r.tree.Root().Height)
+	}
 	if p.root != nil {
 		r.reroot(p.root, p.recent)
 	} else if r.head.HasTrunk() { // there is none without the state

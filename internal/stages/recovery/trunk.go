@@ -22,8 +22,10 @@ func (s *search) checkTrunk() ([]blockstore.Entry, error) {
 	if at.Height <= run.First || (!s.unread && at.Height <= s.progress.Applied+s.depth) {
 		return nil, nil
 	}
+	// Nor has the tree those of a run that was being linked through the trunk.
+	unread := s.unread || slices.ContainsFunc(s.progress.Final[1:], func(r blockstore.Run) bool { return !r.Empty() && r.First <= at.Height })
 	sound, err := s.lastFinalAncestor(at)
-	if err == nil && sound == run.Last && s.unread {
+	if err == nil && sound == run.Last && unread {
 		sound, err = s.lastSavedAncestor(at, sound)
 	} else if sound == run.Last {
 		sound = at.Height
@@ -36,7 +38,7 @@ func (s *search) checkTrunk() ([]blockstore.Entry, error) {
 	switch {
 	case errors.Is(err, state.ErrNotRetained): // the state is ahead of the saved certificates
 		return nil, nil
-	case err != nil || !s.unread || sound <= run.Last:
+	case err != nil || !unread || sound <= run.Last:
 		return nil, err
 	}
 	return storage.ReadLine(s.store, s.state.Head(), max(sound-min(sound, s.depth), run.Last+1))
@@ -88,16 +90,20 @@ func (s *search) lastSavedAncestor(at chain.Ref, height uint64) (uint64, error) 
 	return height, nil
 }
 
-// overtaken reports that a run of final headers has come to hold the height of the last of the recent
-// ones, since the search began. The tree would take that for the final block. A chain that goes on
-// above a run needs no such care, as it is compared with the run's end.
+// overtaken reports that a run of final headers has come to hold the height of some of the recent
+// ones, since the search began, and may not be of their chain. The tree would take them for final.
 func (r *Recovery) overtaken(recent []blockstore.Entry) bool {
 	if len(recent) == 0 {
 		return false
 	}
-	last := recent[len(recent)-1]
-	_, inRun := storage.RunAt(r.finality.Runs(), last.Header.Height)
-	return inRun && !last.Parts.Has(blockstore.Final)
+	first, last := recent[0].Header.Height, recent[len(recent)-1].Header.Height
+	return slices.ContainsFunc(r.finality.Runs(), func(run blockstore.Run) bool {
+		if run.Empty() || run.Last < first || run.First > last {
+			return false
+		}
+		highest := recent[min(run.Last, last)-first]
+		return !highest.Parts.Has(blockstore.Final) && highest.Header.Hash() != run.Hash
+	})
 }
 
 // reroot has the tree begin at a final block, or at the first of the recent headers if they do not reach down to that.

@@ -108,9 +108,23 @@ func (k *Keeper) candidates() []*chain.Header {
 		if (top.Height > horizon && k.tree.Has(horizon)) || k.headers.Crowded() {
 			list = append(list, top)
 		}
-		list = append(list, k.saver.Durable().Tip)
+		for _, n := range k.tree.Tips() { // as the heaviest may be withheld
+			if n.Header != top && n.Height > horizon && k.tree.Has(horizon) {
+				list = append(list, n.Header)
+			}
+		}
+	}
+	if k.tree.BestReady() == at && !k.headers.MustLoad() {
+		// The node refuses until it has regained these, or knows them to be ruled out.
+		list = append(list, k.saver.Durable().Tip, k.liveness.Former(), k.head.Former())
 	}
 	return slices.DeleteFunc(list, func(h *chain.Header) bool { return h == nil || !k.mayWin(h) })
+}
+
+// outgrown reports that a branch which has lost reaches the end of the window. It hides any chain that wins beyond.
+func (k *Keeper) outgrown() bool {
+	horizon, at := k.window.Horizon(), k.head.Applied().Header
+	return k.tree.Has(horizon) && slices.ContainsFunc(k.tree.Tips(), func(n *blocktree.Node) bool { return n.Height >= horizon && !n.Beats(at) })
 }
 
 // mayWin reports whether a header beats the state's block, is not known to be ruled out, and is not the tree's to deal with.
@@ -138,10 +152,10 @@ func (k *Keeper) pursue() {
 			k.dropPursuit()
 		}
 	}
-	if idle := k.pursuit == nil && !k.headers.HasUnread(); idle || !k.settled() {
+	if idle := k.pursuit == nil && !k.headers.HasUnread() && !k.outgrown(); idle || !k.settled() {
 		return
 	}
-	if k.pursuit == nil {
+	if k.pursuit == nil || (!k.pursuit.validating && k.mustRegain() != nil) {
 		k.choose()
 	}
 	p := k.pursuit
@@ -171,10 +185,7 @@ func (k *Keeper) choose() {
 	if len(list) == 0 {
 		return
 	}
-	tip := list[k.loop.Rand().IntN(len(list))]
-	if former := k.saver.Durable().Tip; !k.head.Recovered() && slices.Contains(list, former) {
-		tip = former // a start must regain it, and needs no peer for that
-	}
+	tip := cmp.Or(k.mustRegain(), list[k.loop.Rand().IntN(len(list))])
 	if k.pursuit != nil {
 		if k.pursuit.tip.Ref() == tip.Ref() {
 			return
@@ -183,6 +194,14 @@ func (k *Keeper) choose() {
 		k.dropPursuit()
 	}
 	k.pursuit = &pursuit{tip: tip, walk: walk{next: tip.Ref(), received: []*chain.Header{tip}, saved: k.saver.Barrier()}}
+}
+
+// mustRegain is the saved Tip, if the node is starting and that is a candidate. It needs no peer.
+func (k *Keeper) mustRegain() *chain.Header {
+	if former := k.saver.Durable().Tip; !k.head.Recovered() && slices.Contains(k.candidates(), former) {
+		return former
+	}
+	return nil
 }
 
 func (k *Keeper) dropPursuit() {
@@ -212,8 +231,13 @@ func (k *Keeper) descend(p *pursuit) {
 		k.ascend(p)
 		return
 	}
-	if w.next.Height <= final.Height {
+	if w.next.Height == final.Height {
 		k.refute(p, w.lowest)
+		return
+	}
+	if w.next.Height < final.Height { // finality has passed the walk, perhaps on this very chain
+		k.dropPursuit()
+		k.loop.After(0, func() {})
 		return
 	}
 	s := w.step(k.window.PageHeaders())
@@ -311,6 +335,7 @@ func (k *Keeper) refute(p *pursuit, height uint64) {
 	}
 	k.rivals.refuted = appendRecent(k.rivals.refuted, p.tip.Ref())
 	k.liveness.Refute(p.tip.Ref())
+	k.head.Refute(p.tip.Ref())
 	k.dropPursuit()
 	k.loop.After(0, func() {}) // for the next candidate
 }

@@ -1,0 +1,26 @@
+# B302. In a very long stall of finality, a rebuild or a start could end below the former head
+
+## How it showed
+
+In the random stories of [B300](B300-losing-block-inside-a-run.md), which looked for siblings of [B261](B261-deep-reorg-on-a-damaged-trunk.md). After damage a node answered at a worse block than before. After a power cut it did not regain its head without a peer.
+
+## Cause
+
+- A rebuild took a former head that was no longer in the tree for one that finality had passed. A root that slides up another branch removes it too. Listeners then heard of no reorg either.
+- A former head was refuted by mistake, which is [B301](B301-stuck-after-a-deep-reorg.md).
+- When finality ruled out a rival that the node had only just switched to, the former chain was given up with it.
+- A start walked its saved tip only if no other rival had been chosen first, and no better header was waiting for its block.
+- The node could go live while a commit was replacing a saved tip that was ruled out with one below its head.
+
+## Fix
+
+A rebuild waits for its former head until finality has passed that height, or a walk has refuted it. If the root has slid past the fork, listeners are told of a reorg that cannot be listed.
+A start puts its saved tip before every other rival. The tip that is being saved counts, besides the one on disk.
+
+## Tests
+
+The first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`. With `TestARebuildWaitsForAFormerHeadThatHasLeftTheTree` and `TestAStartRegainsItsHeadThoughABetterHeaderIsWithheld`, each part has a test that fails without it. Real processes were not tried.
+
+## Cost
+
+The node refuses until it has the lost blocks of its former head again. No format has changed.
