@@ -40,6 +40,7 @@ type dealings struct {
 	ambushed  uint64      // the latest attempt that was ambushed
 	revoked   bool        // the victim knows less than the core has granted
 	tokens    []segment.ID
+	tokenAt   time.Time // when it was last sent a block as a token
 }
 
 // numbering fits made-up messages in between the core's, so that a victim heeds both.

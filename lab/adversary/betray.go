@@ -21,6 +21,9 @@ const (
 	// deliver more than it withholds.
 	skimped     = 0.4
 	boastedKbps = 2_000_000
+	feignedKbps = 200
+	// One block in each tokenGap keeps up a name as a supplier.
+	tokenGap = 30 * time.Second
 	// maxDripWait bounds the queue of a drip.
 	maxDripWait = 30 * time.Second
 )
@@ -64,6 +67,10 @@ func (a *Adversary) withholds(c *contact, m wire.Message) bool {
 		skimps := a.does(scenario.Skimp) && a.env.Rand().Float64() < skimped
 		return skimps || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold) || a.servesOrphan() || a.picksOn(c, m.(*wire.Chunk).Chunk)
 	case wire.KindPayloads:
+		if now := a.env.Now(); a.does(scenario.TokenBlocks) && now.Sub(c.tokenAt) >= tokenGap {
+			c.tokenAt = now
+			return false
+		}
 		large := a.does(scenario.WithholdLarge) && wire.Size(m) >= largeBytes
 		return large || a.does(scenario.Withhold) || a.does(scenario.AnnounceWithhold)
 	case gossipsub.KindBlock, wire.KindSnapshot, wire.KindDecline, wire.KindRefusal:
@@ -164,6 +171,12 @@ func (a *Adversary) falseOffer(m *wire.Offer) *wire.Offer {
 	if a.does(scenario.Hoard) {
 		lie.UploadKbps = boastedKbps
 	}
+	if a.does(scenario.FeignAway) {
+		lie.Following = false
+	}
+	if a.does(scenario.FeignThin) {
+		lie.UploadKbps = feignedKbps
+	}
 	if a.does(scenario.Backdate) {
 		lie.BaseMs -= cmp.Or(a.attack.Delay, defaultBackdate).Milliseconds()
 	}
@@ -178,6 +191,9 @@ func (a *Adversary) falseStatus(m *wire.Status) wire.Message {
 	if a.servesOrphan() {
 		held := wire.Span{First: 1, Last: a.memory.orphan.Height}
 		lie = wire.Status{Best: a.memory.orphan, Headers: held, Blocks: []wire.Span{held}}
+	}
+	if a.does(scenario.FeignThin) {
+		lie.Lean = true
 	}
 	if a.does(scenario.FalseTip) {
 		lie.Headers = wire.Span{First: 1, Last: math.MaxInt64}

@@ -185,6 +185,9 @@ const (
 	Backdate         Behaviour = "backdate"
 	Hoard            Behaviour = "hoard"
 	Watch            Behaviour = "watch"
+	FeignAway        Behaviour = "feign-away"
+	FeignThin        Behaviour = "feign-thin"
+	TokenBlocks      Behaviour = "token-blocks"
 	Starve           Behaviour = "starve"
 	HoldBack         Behaviour = "hold-back"
 	FeignQueue       Behaviour = "feign-queue"
@@ -195,6 +198,7 @@ var Behaviours = []Behaviour{
 	RelayHonestly, Withhold, AnnounceWithhold, Skimp, Delay, Drip, Corrupt, Replay, FalseTip,
 	FalseCapacity, Foretell, OmitKeys, OrphanedBranch, PoisonAddresses, FillSlots, ChurnSlots, Leech, Flood, RotateIdentity,
 	WithholdLarge, SameStripes, Token, Revoke, Stall, Backdate, Hoard, Watch, Starve, HoldBack, FeignQueue,
+	FeignAway, FeignThin, TokenBlocks,
 }
 
 // Network is the map and what happens to packets on it.
