@@ -138,7 +138,7 @@ func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
 	h.reach.onInbound(c, m)
 	if c.purpose == wire.ForVisit {
-		h.inbound.visitors++
+		h.inbound.noteVisitor(c)
 	} else if !h.admit(now, c) {
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	displacementBurst      = 32
 	// crowdedGroup is how many inbound peers a group has before it pays first.
 	crowdedGroup = 4
-	// A node that has launchVisitors within launchTime of its start keeps only launchSlots for that long,
+	// A node that has visitors from launchVisitors groups within launchTime of its start keeps only launchSlots for that long,
 	// unless it has measured launchUplink bytes a second. The transport's first guess is below that.
 	launchVisitors = 16
 	launchTime     = 30 * time.Second
@@ -46,7 +46,7 @@ type inboundSlots struct {
 	judge *judge
 	own   *ownAddress
 
-	visitors   int // since the start
+	visitors   []uint64 // the first launchVisitors groups that have visited since the start
 	displacing tokenbucket.Bucket
 	queue      guestQueue
 }
@@ -99,10 +99,18 @@ func (in *inboundSlots) slotsWithoutGuests() int {
 	return min(slots, in.mostPeers())
 }
 
+func (in *inboundSlots) noteVisitor(c *conn) {
+	// Defence: one subnet does not pass for a network that is starting.
+	counted := slices.Contains(in.visitors, c.Group)
+	if !counted && len(in.visitors) < launchVisitors {
+		in.visitors = append(in.visitors, c.Group)
+	}
+}
+
 // greetsLaunch reports that the node is a bootstrap of a network that is just starting, and may be too thin to
 // serve peers as well. Its answers to visitors would be lost among the rest, and those know no other address.
 func (in *inboundSlots) greetsLaunch() bool {
-	if in.visitors < launchVisitors || in.ticked.Sub(in.started) >= launchTime || in.cfg.Uplink == nil {
+	if len(in.visitors) < launchVisitors || in.ticked.Sub(in.started) >= launchTime || in.cfg.Uplink == nil {
 		return false
 	}
 	otherListeners := in.table.held(wire.ForRandom) >= launchSlots
@@ -235,10 +243,10 @@ func (in *inboundSlots) victim(now time.Time) *conn {
 		slices.Reverse(crowd)
 		return in.judge.worst(crowd)
 	}
-	// With fewer slots than usual, fewer are protected.
+	// With fewer slots than usual, fewer are protected, but the most useful always is.
 	slots := min(len(candidates), InboundSlots)
 	oldest, newest := protectOldest*slots/InboundSlots, protectNewest*slots/InboundSlots
-	useful := protectUseful * slots / InboundSlots
+	useful := max(protectUseful*slots/InboundSlots, min(slots-1, 1))
 	// Defence: the oldest inbound peers are protected.
 	// Defence: the newest inbound peers are protected.
 	candidates = candidates[oldest : len(candidates)-newest]
