@@ -59,3 +59,40 @@ func TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate(t *testing.T) {
 		})
 	}
 }
+
+// The feeders let it catch up for a moment now and then.
+func TestBugFeedersThatAreSeldomOnTimeDoNotKeepANodeWithoutUDPFromTheRelay(t *testing.T) {
+	w := withoutUDP(t, 2*time.Second, 4*kb, 0.5)
+	w.pass(time.Minute)
+	for range 8 {
+		for _, p := range w.peers {
+			w.trail(p, 2)
+		}
+		if w.until(5*time.Minute, func() bool { return !w.n.pruned }) {
+			return
+		}
+		for _, p := range w.peers {
+			p.tamper = nil
+		}
+		if w.until(6*time.Second, func() bool { return !w.n.pruned }) {
+			return
+		}
+	}
+	t.Error("it has been late for 40 minutes, and has not tried the relay")
+}
+
+// It would stay lean for a quarter of an hour, or for good, and so would a whole network without UDP.
+func TestBugAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay(t *testing.T) {
+	w := withoutUDP(t, time.Second, 32*kb, 2)
+	w.pass(30 * time.Second)
+	for range 7 {
+		w.blocks = append(w.blocks, w.grow(tip(w.blocks), 1, w.bytes)...)
+		w.run(w.interval)
+	}
+	for _, p := range w.peers {
+		p.publish(w.blocks[len(w.blocks)-7:], w.n)
+	}
+	if lag := w.pass(20 * time.Second); w.lean || lag > time.Second {
+		t.Errorf("it is lean: %v, and was %v behind", w.lean, lag)
+	}
+}
