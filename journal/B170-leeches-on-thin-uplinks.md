@@ -31,7 +31,7 @@ Tried, and dropped, since they gained nothing: asking a proven feeder beside eac
 ## Tests
 
 `leeches_test.go` in `fetch`, and `relay.TestAThinPublisherLeavesRoomForThePeersThatFetch`. Six of these are listed in `lab/defences`, and fail without their rules.
-The two smaller rules for feeders that have never supplied, the factor of 32 and the half second have no test of their own.
+`feeders_test.go` has the smaller rules.
 In `TestBugNodesReachTheTipAndStayThere`, `leeches` may fail and `watching-leeches` is expected to. Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Now, on seeds that were not tuned on |
@@ -45,3 +45,13 @@ In `TestBugNodesReachTheTipAndStayThere`, `leeches` may fail and `watching-leech
 
 An honest peer whose first answer comes too late is no feeder for 15 s. A lean node that supplies nobody gets an eighth of each thin feeder's uplink.
 The lab has a new behaviour, `watch`. See B38 for what the rule for publishers costs.
+
+## Review
+
+Someone who did not write the fix attacked it in the simulator, and did not break it.
+
+- Liars that supply one block to each victim every 30 s (`token-blocks`) gained nothing that showed: `leeches` had a worst lag of 4.5 and 4.9 s on two seeds, and `watching-leeches` 32 s on one.
+- A node that had twice barred its only honest peer was at most 2.5 s behind when its other peers stopped supplying (`TestALeanNodeGetsBackToAnOnlyHonestPeerThatItHasBarred`).
+- The smaller rules had no tests. Each now has one, which was seen to fail without it.
+
+No supplied test was changed. The defence that names a new test keeps its old one in the suite. `leeches` was not run again without tokens, so its mark rests on the figures above.

@@ -14,7 +14,7 @@ Its handshakes and addresses were lost among the rest. A node that is alone wait
 
 ## Fix
 
-A node that has 16 visitors within 30 s of its start keeps only four inbound slots for that long, if it has found other listeners and has not measured 30 Mbit/s.
+A node that has visitors from 16 subnets within 30 s of its start keeps only four inbound slots for that long, if it has found other listeners and has not measured 30 Mbit/s.
 
 Not tried: sending less until the uplink has been measured, which would slow every start; and sharing only addresses that have answered, of which there are few at a launch. Four in five of those that a late node learns are behind NAT.
 
@@ -25,4 +25,9 @@ World 9186 still fails, by 12 to 36 nodes in three runs, and is expected to in `
 
 ## Cost
 
-Sixteen visits make any node that has just started, and has not measured a wide uplink, shed inbound peers until it is 30 s old. Its outbound peers and its guests stay.
+Visits from sixteen subnets make any node that has just started, and has not measured a wide uplink, shed inbound peers until it is 30 s old. Its outbound peers, its guests and its most useful inbound peer stay.
+That includes a publisher with under 240 Mbit/s up, which counts an eighth of it, and a bootstrap that restarts in a running network.
+
+## Review
+
+Someone who did not write the fix attacked it, and broke it: see [B297](B297-false-launch.md). World 9186 was not run again.

@@ -35,7 +35,7 @@ and more feeders, nearer feeders, other horizons for invitations, and turning le
 ## Tests
 
 `TestBugNodesReachTheTipAndStayThere` has the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. `lean_test.go`, `invite_test.go` and `leeches_test.go` in `fetch` have the rules and the attacks on them.
-The order of scarce and old blocks, and the earlier second request, have no test of their own; only the scenarios measure them.
+`feeders_test.go` has the order of scarce and old blocks, and the earlier second request.
 The outside check's `clumps` passes on 39 real processes, in one run at `7e532639`: all were at the tip by 51 s, and the worst lag in the last third was 2.8 s.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4. No rule was tuned on the seeds from 101.
@@ -57,7 +57,7 @@ World 9171 is in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, where it m
 
 Three messages and a field are new; older nodes ignore them. A lean node is a second or two behind, where the relay takes a fraction. Among thin uplinks it tries the relay again only after 16 to 32 minutes.
 No simulation of a whole network has run for that long. Telling feeders what is wanted takes up to a twentieth of an uplink.
-Peers that falsely claim not to follow can take a publisher's subscribers from it, and leave them its roots and fetching. No adversary in the lab does that.
+Peers that falsely claim not to follow can take a publisher's subscribers from it, and leave them its roots and fetching. See the review for what that gained them.
 On 100 simulated nodes, `sybil-90`, `swallow` and `starve` have a p99 within 3% of that before the last four rules, and `roots` has 1,124 ms against 936. Each is one run, and includes other fixes.
 
 ## Review
@@ -67,3 +67,11 @@ A lean node followed reorgs of up to 70 blocks, and finality to a lighter branch
 
 No supplied test was weakened. `lab/steady` has the same scenarios, seed and limits, and more cases.
 `TestFeedersThatDripDoNotFillALeanNodesLink` came with the fix, and was later changed from one run to the mean of 24. It no longer bounds a single run, but it fails without its defence.
+
+Another attacked the later rules in the simulator, with the new behaviours `feign-away` and `feign-thin`, and did not break them. Each figure is from one run.
+
+- Ninety or a hundred Sybils at a publisher claimed not to follow, while others swallowed what its roots were sent. With 100 Mbit/s and 1 Gbit/s up, in six pairs of runs, the median lag rose by at most 62 ms, and the p99 by 53.
+- Half of an ordinary network claimed to be thin and lean, and served and withheld by turns. With blocks of 60 KB and of 1 MB, that gained nothing over withholding alone.
+- `Watch.Wanted` was checked by reading, for its bounds and across reorgs. It is worked out anew from the missing blocks in each plan.
+
+The scenarios, seed, limits and judge of `lab/steady` that were there before are unchanged. The field `sometimes` changes only marks; world 9171 was not run again.

@@ -15,22 +15,22 @@ Acknowledgements, reports and control messages for dozens of connections came to
 
 A node with only TCP turns [lean](B38-thin-uplinks.md), and asks for no more than 1.5 s of the chain at once. Its blocks then come over one or two connections.
 
-- It does so as soon as it is late, and also after 20 s if its uplink has not shown that it carries the chain's rate.
+- It does so once it has been late for 1.5 s ([B295](B295-lean-after-an-outage.md)), and also after 20 s if its uplink has not shown that it carries the chain's rate.
 - With blocks of over 512 KB it does so only if both hold, since one lossy stream brings those later than the relay does.
-- While its uplink is in doubt and it is on time, it does not try the relay again.
+- While its uplink is in doubt, only the time in which it is behind counts towards trying the relay again ([B296](B296-seldom-on-time.md)).
 
 Tried, and dropped: waiting for 5 s of lateness, or even for a lag of 1.5 s, which left it 16 to 28 s behind when its uplink narrowed; trying the relay again after 15 s, which put it 9 s behind; and nearer feeders for large blocks.
 
 ## Tests
 
-`streams_test.go` in `fetch` has the rules. `no-udp` in `TestBugNodesReachTheTipAndStayThere` passes, and `narrowing` and `no-udp-large` may fail. The last runs for 240 s; after 150 s, five seeds of eight were still catching up.
+`streams_test.go` in `fetch` has the rules. `no-udp` in `TestBugNodesReachTheTipAndStayThere` passes, and `narrowing` and `no-udp-large` may fail. The last runs for 150 s, like `no-udp`, and in five seeds of eight its nodes were then still catching up.
 Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Now |
 |---|---|---|
 | `no-udp` | 37 s | 1.7 to 2.3 s on 4 seeds |
 | `narrowing` | 23 to 28 s | 1.7 to 5.2 s on 11 seeds that were not tuned on, and 10.8 on a twelfth |
-| `no-udp-large` | 123 and 140 s, after 150 s | 4.0 to 8.4 s on 6 such seeds, of which 2 failed; 4.3 s on seed 1 |
+| `no-udp-large` | 123 and 140 s | 5.2, 51 and 29 s on seeds 1 to 3. Run for 240 s, 4.0 to 8.4 s on 6 seeds, of which 2 failed |
 
 World 9041 may fail in `TestBugNodesOfRandomWorldsReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
 
@@ -42,3 +42,8 @@ They stay so for as long as it works. Nothing changes for a chain of under 1.5 M
 ## Review
 
 Someone who did not write the first form of the fix read it, and found no fault of its own.
+
+Another reviewed the later rules, and broke two: see [B295](B295-lean-after-an-outage.md) and [B296](B296-seldom-on-time.md).
+`no-udp-large` had been lengthened from 150 s to 240 s after it failed, which hid the slow start. It is back at 150 s. It then fails on two seeds of three, so its mark is true.
+World 9041 failed in the review by one node, so it may well fail in every run; its weaker mark rests on that small margin.
+The rule of 20 s also takes nodes with wide links that were on time. Among 60 such nodes without UDP and with blocks of 450 KB it took two, and the worst lag was 0.3 to 2.9 s on four seeds, and once 5.3 s. In the relay it is 0.5 s.

@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
-// Each scenario is a feasible world that runs for 100 to 240 s. In its last minute every node must be
+// Each scenario is a feasible world that runs for 100 to 150 s. In its last minute every node must be
 // live all the time, and no block may take over 6 s. Each takes 10 to 150 s of one core.
 func TestBugNodesReachTheTipAndStayThere(t *testing.T) {
 	testmark.Long(t)

@@ -1,6 +1,6 @@
-about: The nodes of no-udp, with full blocks. It runs for four minutes, since their uplinks let them catch up only slowly after the start.
+about: The nodes of no-udp, with full blocks.
 warmup: 30s
-blocks: 100
+blocks: 55
 chain:
   interval: 2s
   eras: [{blocks: 1, bytes: 1000000}]

@@ -181,3 +181,29 @@ func TestWatchersThatOnlyTakeGetALittleOfALeanNodesThinUplink(t *testing.T) {
 		t.Errorf("they took %d blocks of an uplink with room for 300", taken)
 	}
 }
+
+// The liars supply while the honest peer fails, so its bar grows, and then they stop.
+func TestALeanNodeGetsBackToAnOnlyHonestPeerThatItHasBarred(t *testing.T) {
+	w := newThinNetwork(t, 8)
+	honest, liars := w.peers[0], w.peers[1:]
+	w.turnLean()
+	withhold(honest)
+	for _, p := range liars {
+		w.trail(p, 1)
+	}
+	bars := 0
+	honest.heard = func(_ *machine.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Watch); ok && m.Off {
+			bars++
+		}
+	}
+	w.pass(4 * time.Minute)
+	honest.tamper = nil
+	for _, p := range liars {
+		withhold(p)
+	}
+	first := w.pass(30 * time.Second)
+	if lag := w.pass(time.Minute); lag > 2*time.Second || bars < 2 {
+		t.Errorf("after %d bars it was %v behind, and then %v", bars, first, lag)
+	}
+}

@@ -1,0 +1,21 @@
+# B297. One subnet could make a node that had just started drop the peer that supplied it
+
+## How it showed
+
+In a test, visits from one subnet left a node that had just started 5 of its 20 inbound peers. In another, with visits from many, it dropped the only one that supplied it.
+
+## Cause
+
+The fix for [B200](B200-thin-bootstraps.md) counted visits, whoever made them. And it leaves four slots, of which the share that is protected for usefulness rounds down to none.
+
+## Fix
+
+Visitors count by subnet, and the most useful inbound peer is protected however few the slots.
+
+## Tests
+
+`TestBugOneSubnetCannotMakeANodeThatHasJustStartedShedItsPeers` and `TestBugVisitorsDoNotCostANodeThatHasJustStartedAPeerThatSuppliesIt` in `peerset` are the first cases. Both fail without the fix, and pass with it.
+
+## Cost
+
+A network that starts within fewer than 16 subnets does not get B200's rule. Attackers with that many can still set it off, for the first 30 s.
