@@ -22,4 +22,4 @@ With an outage of 18 s, two nodes turned lean in all.
 
 ## Cost
 
-A node whose uplink overflows leaves the relay 1.5 s later. On seed 1, `no-udp` has a worst lag of 2.0 s, and `narrowing` 2.5 s.
+A node whose uplink overflows leaves the relay 1.5 s later. On seed 1, `no-udp` has a worst lag of 2.0 s, and `narrowing` 2.5 s, or 1.8 to 3.5 s on seeds 101 to 103.
