@@ -46,5 +46,5 @@ Someone who did not write the first form of the fix read it, and found no fault 
 Another reviewed the later rules, and broke two: see [B295](B295-lean-after-an-outage.md) and [B296](B296-seldom-on-time.md).
 `no-udp-large` had been lengthened from 150 s to 240 s after it failed, which hid the slow start. It is back at 150 s. It then fails on two seeds of three, so its mark is true.
 World 9041 passed on some draws and failed on others, so its mark is true too. On its first draw, after the change for [B297](B297-false-launch.md), one node was about 40 s behind, with and without B295's fix.
-Before that change, and on two other draws, none was over 7 s behind. That has not been traced.
+Before that change, and on two other draws, none was over 7 s behind. That has not been traced: later fixes drew the run anew, and the worst was then 8.9 s, at the node whose uplink cuts out.
 The rule of 20 s also takes nodes with wide links that were on time. Among 60 such nodes without UDP and with blocks of 450 KB it took two, and the worst lag was 0.3 to 2.9 s on four seeds, and once 5.3 s. In the relay it is 0.5 s.
