@@ -7,6 +7,8 @@ although its head is right. No answer is wrong. `tessel db unwind` at its head e
 
 `audit --bad-signer --damage --nodes 3`, which gives a node 20 s to be live again, failed in the review of [B08](B08-answers-from-the-past.md). The signer had made a heavier branch, and no node could get all of it.
 
+Three storms of [the outside check](../results/promises.md#every-failed-run) met it too. In two the chain was running, and in one of those the node had no `--allow-stale-start`: it followed each new block, and refused while the header was heavier.
+
 ## Cause
 
 The fix of B08 takes every known header for a witness of the former head, since the record of that head may be an older copy. Unlike promise 3's refusal, that wait does not lapse.

@@ -15,9 +15,10 @@ Over TCP, the bytes of an answer count as a sign of life too (`answerAdvanced` i
 
 ## Tests
 
-`TestBugAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent` fails without the fix. The first case was run again, once at each rate. With the fix no peer was dropped at 16 or 24 kbit/s, and at 24 a block of 330 KB came in 123 s. Without it each node dropped its peer four times in the first two minutes.
+`TestBugAPeerWhoseAnswerIsArrivingOverTCPIsNotTakenForSilent` fails without the fix. The first case was run again. With the fix no peer was dropped at 16 or 24 kbit/s, and at 24 a block of 330 KB came in 123 s. Without it each node dropped its peer four times in the first two minutes.
 That was with small blocks that do not travel as chunks: those that do are [B266](B266-relay-starves-history.md).
 
+At 16 kbit/s that block took 190 s in one run. In another, one of two nodes did not have it after 360 s, though it kept its peer; the cause is not known.
 At 12 kbit/s one of two nodes still dropped its peer once in 80 s, as the bytes come in frames that then take longer than a pong has while the tip is fresh.
 A server still drops an asker that sends nothing of its own while its ping is held up. No real node was seen to be so quiet, but the check's own client was, at 128 kbit/s.
 
