@@ -20,9 +20,9 @@ Once the network was behind, all of them sent copies of the same blocks. The que
 
 - The nodes of a site turn [lean](B38-thin-uplinks.md), and elect a leader by passing on the best `Lead` (`fetch/leader.go`). Its fitness is what it has delivered, and no more than its near peers can use. It fetches a backlog as any node would, oldest first.
 - A node that is behind, and loses much from far peers but not from a near one, leaves the relay and asks only its own side (`fetch/backoff.go`). One that has just started joins a site that already shares.
-- A follower believes that the link is full only while it sees losses itself. It then waits four times as long before it gives up. Otherwise it loses its patience and fetches for the site, whatever a leader says.
+- A follower believes that the link is full only while it sees losses itself. It then waits four times as long before it gives up, for [up to 100 s](B292-false-leader-and-feigned-losses.md). Otherwise it loses its patience and fetches for the site, whatever a leader says.
 - Large blocks go through a site by the relay. The leader and a deputy import, the others subscribe only to near peers, and none grants stripes to far ones. A node with few near peers goes on looking for more.
-- A queue that far peers report and near ones do not is a shared link (`datagram/shared.go`). It is kept out of the uplink's estimate. Through it a node grants only the stripes that it is a root of, and answers in turn, the publisher first (`core/export.go`).
+- A queue that far peers report and near ones do not is a shared link (`datagram/shared.go`). It is kept out of the uplink's estimate. Through it a node grants only the stripes that it is a root of, and answers those who see the queue in turn, the publisher first (`core/export.go`).
 - The older rule (`fetch/site.go`) still serves in a long catch-up, and takes only near peers for mates.
 
 Tried, and dropped: letting followers import whenever they were short, or saw no loss just then; the relay within a site without a deputy; a limit on answers in flight in place of the link's queue;
@@ -32,7 +32,7 @@ Followers keep their far connections: in 20081 they have only about eight each, 
 ## Tests
 
 `TestBugNodesReachTheTipAndStayThere` has the first cases, and the new `crowded-site` and `sequencer-site`. `backoff_test.go` and `lean_test.go` in `fetch` have the waiting and the false leaders,
-`shared_test.go` in `datagram` the verdict, and the relay's `uplink_test.go` the grants. The changes to fitness, to the leader's catching up and to mates are held only by those scenarios.
+`shared_test.go` in `datagram` the verdict, and the relay's `uplink_test.go` the grants. `leader_test.go` has fitness and the leader's catching up, and `site_test.go` the mates.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s.
 
@@ -65,4 +65,12 @@ At a cold start more regions take themselves for sites for a while. [The threat 
 ## Review
 
 Someone who did not write the first fix read it, and aimed tests at false leaders. One could keep the last blocks of a stopped chain from a node ([B177](B177-lean-and-held.md), fixed).
-By reading, and not fixed: a near liar can name every node a deputy, which fills the link until they back off. The later fixes have not been reviewed.
+By reading, and not fixed: a near liar can name every node a deputy, which fills the link until they back off.
+
+Someone who did not write the later fixes read them, and simulated liars that report a queue or feign losses. The fixes had given those two ways to break promise 5:
+[B290](B290-feigned-shared-link.md), now fixed, and [B292](B292-false-leader-and-feigned-losses.md), now bounded. The same attack found the older [B291](B291-feigned-queue.md).
+`backoff.go` and `isStranded` were only read. Two rules each for fitness, for the leader's catching up and for mates now have a test that fails without them. That a node which does not know the chain's rate has no fitness still has none.
+
+A shared link was found wrongly by 1 to 4 nodes of `uplinks-40` and 3 to 6 of `uplinks`. In six takes of the first the worst lag was 3.9 to 4.9 s, against 3.8 to 4.1 with the rule taken out, and the mean was the same. Two takes of the second showed no difference.
+
+MARKS

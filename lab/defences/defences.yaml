@@ -1255,3 +1255,6 @@
 - name: Delays that one peer does not see leave the uplink's estimate above what it carries
   never: 'now < u.drained.passing.doubtedUntil'
   test: TestBugLiarsThatFeignAQueueDoNotHaltTheSequencersUplink
+- name: A follower waits for a full link only for so long
+  always: 'r.now.After(r.sharing.doubtsUntil)'
+  test: TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce

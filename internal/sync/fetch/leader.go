@@ -39,7 +39,11 @@ const (
 	// While the leader says that it is late too, that time passes fullLinkPatience times as slowly. While the
 	// node sees for itself that the link is full, it stands still, and its probation passes as slowly.
 	fullLinkPatience = 4
-	// It then fetches from afar for firstImporting, and for twice as long each time, up to maxHoldOff.
+	// Losses can be feigned too. So after longestFullWait of that it believes no leader's word for barMemory.
+	// One part in waitForgivenPart of other time is taken off.
+	longestFullWait  = 100 * time.Second
+	waitForgivenPart = 30
+	// Out of patience, it fetches from afar for firstImporting, and for twice as long each time, up to maxHoldOff.
 	firstImporting = 30 * time.Second
 	// A node that has been sent a Lead needs only one far peer in toldFarPart to be at the tip.
 	toldFarPart = 5
@@ -93,6 +97,8 @@ type sharing struct {
 	patience       time.Duration
 	importingUntil time.Time
 	importingFor   time.Duration
+	waited         time.Duration // for a link that seemed full
+	doubtsUntil    time.Time
 }
 
 func outranks(a, b wire.Lead) bool {
@@ -436,11 +442,13 @@ func (f *Fetcher) forwardLead() {
 }
 
 // linkIsFull reports that another copy from outside would not help. A node without UDP sees
-// no losses, and has to take its leader's word.
+// no losses, and so never believes that.
 func (r *round) linkIsFull() bool {
 	// Defence: a leader's word that the link is full is not enough.
-	seen := r.now.Sub(r.sharing.lossAt) < lossMemory || r.hasOnlyTCP()
-	return r.sharing.on && (r.backoff.on || (r.sharing.best.Late && seen))
+	seen := r.now.Sub(r.sharing.lossAt) < lossMemory
+	// Defence: a follower waits for a full link only for so long.
+	believed := r.sharing.best.Late && seen && r.now.After(r.sharing.doubtsUntil)
+	return r.sharing.on && (r.backoff.on || believed)
 }
 
 // reviewPatience has a follower fetch from afar once its site has failed to supply it for long.
@@ -453,6 +461,7 @@ func (r *round) reviewPatience() {
 	if r.linkIsFull() {
 		t.fullAt = r.now
 	}
+	t.noteWait(r.now, passed, late && r.linkIsFull())
 	switch {
 	case late && r.linkIsFull() && t.leadSince.IsZero():
 		if t.importingFor > 0 {
@@ -472,6 +481,18 @@ func (r *round) reviewPatience() {
 		t.importingFor = min(max(2*t.importingFor, firstImporting), maxHoldOff)
 		// If that helps, the next time need not wait for others to try first.
 		t.importingUntil, t.short, t.patience = r.now.Add(t.importingFor), 0, leastPatience/2
+	}
+}
+
+// noteWait counts the time for which the node has been late behind a link that seemed full.
+func (t *sharing) noteWait(now time.Time, passed time.Duration, waits bool) {
+	if !waits {
+		t.waited = max(t.waited-passed/waitForgivenPart, 0)
+		return
+	}
+	t.waited += passed
+	if t.waited > longestFullWait {
+		t.waited, t.doubtsUntil = 0, now.Add(barMemory)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -84,5 +85,65 @@ func TestALeaderThatIsFarBehindAsksWithoutInvitationsAndOldestFirst(t *testing.T
 	t.Log(lag, skipped, requests)
 	if lag > 8*time.Second || skipped > 0 || !w.lean {
 		t.Errorf("it was %v behind, and %d of %d requests skipped a block; it is lean: %v", lag, skipped, requests, w.lean)
+	}
+}
+
+// leadFalsely has a near peer claim to lead a full link. It gives a block now and then, so that the node does not starve.
+func (w *thinNetwork) leadFalsely(p *node) {
+	claimToLead(p, true)
+	refuse := p.tamper
+	var nextAt time.Duration
+	p.tamper = func(m wire.Message, send sender) {
+		if m.Kind() == wire.KindPayloads && w.net.Now() >= nextAt {
+			nextAt = w.net.Now() + 5*time.Second
+			send(m)
+			return
+		}
+		refuse(m, send)
+	}
+}
+
+func TestBugAFalseLeaderDoesNotKeepAFollowerWithoutUDPBehindForMinutes(t *testing.T) {
+	w := newThinNetwork(t, 6)
+	w.moveAway(w.peers[1:])
+	for _, p := range w.n.peers {
+		p.TCP = true
+	}
+	w.turnLean()
+	w.leadFalsely(w.peers[0])
+	if first, later := w.pass(time.Minute), w.pass(3*time.Minute); later > 7*time.Second {
+		t.Errorf("it was %v behind in the first minute, and %v later", first, later)
+	}
+}
+
+// misledFollower has a false leader, and far peers of which all but one feign losses.
+func misledFollower(t *testing.T) *thinNetwork {
+	w := newThinNetwork(t, 6)
+	w.interval = time.Second
+	w.moveAway(w.peers[1:])
+	w.turnLean()
+	w.leadFalsely(w.peers[0])
+	var feign func()
+	feign = func() {
+		w.lose(w.peers[2:], 0.2)
+		w.n.After(20*time.Millisecond, feign)
+	}
+	w.n.host.Call(feign)
+	return w
+}
+
+func TestBugAFalseLeaderAndFeignedLossesDoNotKeepAFollowerBehindAtAll(t *testing.T) {
+	testmark.KnownBug(t, "B292")
+	w := misledFollower(t)
+	w.pass(30 * time.Second)
+	if lag := w.pass(time.Minute); lag > 10*time.Second {
+		t.Errorf("it was %v behind", lag)
+	}
+}
+
+func TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
+	w := misledFollower(t)
+	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
+		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)
 	}
 }

@@ -1,0 +1,30 @@
+# B292. A false leader and feigned losses keep a lean node behind for minutes
+
+**Partly open.** A near liar that claims to lead a site, with far ones that feign losses, can keep a node up to two minutes behind, about once an hour. It takes a third of the far peers that the node dialled, and most of its nearest.
+The node cannot tell that from a crowded site, whose link only clears if its followers wait about that long.
+
+## How it showed
+
+In a review of the fix of [B39](B39-sites.md), which made it worse. The leader says that it is late too, and gives a block every 5 s. An honest far peer has every block.
+A node without UDP was up to 125 s behind for over five minutes, with no feigned losses at all. With them, a node with UDP was up to 120 s behind, in 14 minutes of 30.
+
+## Cause
+
+While the link seemed full, a follower's patience stood still and its probation ran four times as slowly. A node without UDP took the leader's word for that.
+Nothing bounded how often it was believed.
+
+## Fix
+
+- A node without UDP no longer takes the leader's word. It loses its patience as any other does that sees no losses.
+- After 100 s of being late behind a link that seems full, a node believes no such word for an hour (`noteWait` in `fetch/leader.go`).
+
+Left to try: a short trial of one far peer that loses nothing, by a few followers at a time.
+
+## Tests
+
+`leader_test.go` in `fetch` has one for each rule, which fails without it. The node without UDP is now 22 s behind once. The other is 97 s behind once, and at most 6 s in the other 28 minutes.
+`TestBugAFalseLeaderAndFeignedLossesDoNotKeepAFollowerBehindAtAll` shows what is left. All of this is simulated.
+
+## Cost
+
+A real site that stays behind for over 100 s loses that patience for an hour. CROWDED
