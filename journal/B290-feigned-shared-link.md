@@ -27,4 +27,5 @@ All of this is simulated. The lab's `feign-queue` does nothing on real processes
 ## Cost
 
 Liars that are three fifths of the dialled far peers can still stop a node's grants to far peers, which then fetch by request.
+If they are all of them, a peer on a bad path can still go short for that first minute. A victim 500 ms away was at most 5.5 s behind when simulated.
 At a real site, a peer that denies the queue is served as it was before B39, and after a minute so are all that keep asking. No message or format has changed.
