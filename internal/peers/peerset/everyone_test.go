@@ -19,3 +19,14 @@ func TestANodeHasNotJoinedEveryoneWhileOneThatItKnowsOfIsAway(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasTakenANewIDIsNotAwayUnderItsOldOne(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(3, 3, 20*time.Millisecond)
+	crowd[2].silent, crowd[2].At = true, crowd[1].At
+	r.boot(Config{}, crowd[0], crowd[2])
+	r.run(4 * time.Second)
+	if !r.JoinedEveryone() {
+		t.Error("it still waits for the old id")
+	}
+}
