@@ -1,9 +1,10 @@
 package storage
 
 import (
-	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,15 +15,33 @@ import (
 
 // findingName is a file in the state's directory. Mending or emptying a damaged state also removes
 // what showed the damage, and how far the state had come. So both are first noted there, and stay
-// until the block store has them. It holds a height and a hash.
+// until the block store has them. It holds a note, in JSON. One that cannot be read shows damage.
 const findingName = "damage-found"
 
 // Finding is what the state's files showed when it was opened, before anything was mended.
 type Finding struct {
 	// Damaged is also set if an earlier start or a tool found that, and did not pass it on.
 	Damaged bool
-	// Reached is the highest block that any of them named, or zero.
-	Reached chain.Ref
+	// Reached lists the blocks above block 0 that any of them named.
+	Reached []chain.Ref
+	// Noted says that the files may no longer show this. Damaged implies it.
+	Noted bool
+}
+
+// note is a Finding on disk.
+type note struct {
+	Reached []chain.Ref
+	Sound   bool
+}
+
+// Union is a list of blocks with those of another added, each once. It changes neither.
+func Union(blocks, more []chain.Ref) []chain.Ref {
+	for _, block := range more {
+		if !slices.Contains(blocks, block) {
+			blocks = append(slices.Clip(blocks), block)
+		}
+	}
+	return blocks
 }
 
 // Finding implements State.
@@ -31,26 +50,27 @@ func (d *OnDisk) Finding() Finding { return d.finding }
 func (d *OnDisk) findingPath() string { return d.options.FS.PathJoin(d.options.Dir, findingName) }
 
 func (d *OnDisk) readFinding() error {
-	d.finding.Reached = state.Reached(d.options.FS, d.options.Dir)
+	d.finding.Reached = Union(nil, state.Reached(d.options.FS, d.options.Dir))
 	file, err := d.options.FS.Open(d.findingPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	d.finding.Damaged = true
-	var noted chain.Ref
-	if binary.Read(file, binary.BigEndian, &noted) == nil && noted.Height > d.finding.Reached.Height {
-		d.finding.Reached = noted
+	var noted note
+	if json.NewDecoder(file).Decode(&noted) != nil {
+		noted = note{}
 	}
+	d.finding.Reached = Union(d.finding.Reached, noted.Reached)
+	d.finding.Noted, d.finding.Damaged = true, !noted.Sound
 	return file.Close()
 }
 
-// saveFinding durably notes that the state is damaged.
-func (d *OnDisk) saveFinding() error {
-	d.finding.Damaged = true
+// saveFinding durably notes how far the state had come, and whether it is damaged.
+func (d *OnDisk) saveFinding(damaged bool) error {
+	d.finding.Noted, d.finding.Damaged = true, d.finding.Damaged || damaged
 	err := durable.Replace(d.options.FS, d.findingPath()+".new", d.findingPath(), func(file vfs.File) error {
-		return errors.Join(binary.Write(file, binary.BigEndian, d.finding.Reached), file.Sync())
+		return errors.Join(json.NewEncoder(file).Encode(note{d.finding.Reached, !d.finding.Damaged}), file.Sync())
 	})
 	if err != nil {
 		return err
@@ -60,10 +80,10 @@ func (d *OnDisk) saveFinding() error {
 
 // ForgetFinding implements State.
 func (d *OnDisk) ForgetFinding() error {
-	if !d.finding.Damaged {
+	if !d.finding.Noted {
 		return nil
 	}
-	d.finding.Damaged = false
+	d.finding.Noted, d.finding.Damaged = false, false
 	if err := d.options.FS.RemoveAll(d.findingPath()); err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func OpenState(o state.Options) (*OnDisk, error) {
 	}
 	d.report("the state on disk is damaged and will be built again; check the disk", err)
 	d.damage, d.snapshotDamaged = err, true
-	if err := d.saveFinding(); err != nil {
+	if err := d.saveFinding(true); err != nil {
 		return d, err
 	}
 	return d, d.reset()
@@ -64,10 +64,10 @@ func (d *OnDisk) report(damage string, err error) {
 
 // mendCheckpoint is state.MendCheckpoint, and reports the damage.
 func (d *OnDisk) mendCheckpoint(dir string) (damage, err error) {
-	return d.mendAfter(func() error { return nil }, dir)
+	return d.mendAfter(func(bool) error { return nil }, dir)
 }
 
-func (d *OnDisk) mendAfter(found func() error, dir string) (damage, err error) {
+func (d *OnDisk) mendAfter(found func(damaged bool) error, dir string) (damage, err error) {
 	damage, err = state.MendCheckpoint(d.options.FS, dir, found)
 	if damage != nil {
 		d.report("a file of the state on disk was damaged, and has been written again from its copy; check the disk", damage)

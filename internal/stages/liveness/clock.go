@@ -12,23 +12,26 @@ import (
 
 // chainStart is the earliest that the node can have started, by the sequencer's clock.
 type chainStart struct {
-	at   time.Time
-	last *chain.Header // the best header that has been seen
+	at     time.Time
+	last   *chain.Header // the best header, as it was last seen
+	lastMs uint64        // the time in the latest header that was better than the one before
 }
 
 func signedAt(h *chain.Header) time.Time { return time.UnixMilli(int64(min(h.TimeMs, 1<<53))) }
 
 // saw takes the best header, which has been known since some time after the start.
 func (c *chainStart) saw(best *chain.Header, after time.Duration) {
-	if best.Height == 0 || (c.last != nil && !best.Beats(c.last)) {
+	last := c.last
+	c.last = best // also if it is worse: the last may be ruled out, and never be outweighed
+	if best.Height == 0 || (last != nil && !best.Beats(last)) {
 		return
 	}
 	at := signedAt(best).Add(-after)
-	misdated := c.last != nil && best.TimeMs < c.last.TimeMs // the sequencer's own clock was ahead
+	misdated := best.TimeMs < c.lastMs // the sequencer's own clock was ahead
 	if misdated || at.After(c.at) {
 		c.at = at
 	}
-	c.last = best
+	c.lastMs = best.TimeMs
 }
 
 // DateStart is called once the saved headers are in the tree. They were all signed before the start.

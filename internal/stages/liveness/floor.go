@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// hearingTime is how long a stale start that has lost data goes on listening after the first
+// hearingTime is how long a node that has lost data goes on listening after the first
 // word from a peer, who may be a liar. That is longer than a node with no peers waits between
 // visits to its bootstraps, so they have had a turn too.
 const hearingTime = 16 * time.Second
@@ -27,7 +27,8 @@ const hearingStep = 4 * time.Second
 // Where one file is damaged, that record may be an older copy, so after any loss it is only the
 // least that the node must regain. Unless its head was signed since the start, it also waits for
 // every other witness: the block at which its state was found, and whatever signed header or
-// certificate its peers show. Even a head that is so new must beat every known header that is not.
+// certificate its peers show. A head may seem so new only because the clock is behind. So even then
+// the node hears its peers out, and must match what they have shown, and every older header.
 // A liar can prolong these waits only with a signed block that nobody supplies, and only until
 // the chain outweighs that or finality rules it out.
 type floor struct {
@@ -36,7 +37,9 @@ type floor struct {
 	refuted [2]chain.Ref  // of those two; see Refute
 	damaged bool          // the node has found a loss, and has not answered since
 	unknown bool          // the Tip was lost too, so only a head signed since the start is known to be as good
-	state   chain.Ref     // see blockstore.Progress.LostState
+	states  []chain.Ref   // see blockstore.Progress.LostStates
+	found   []chain.Ref   // given to FoundState while no loss was known
+	shown   *chain.Header // the best header that was known when the hearing ended; may be nil
 
 	heard, heardEnough bool // a peer has spoken, and the hearing has ended
 }
@@ -54,7 +57,7 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 	} else if m.isRuledOut(f.tip) {
 		f.tip = nil
 	}
-	p.Tip, p.LostState = f.tip, f.state
+	p.Tip, p.LostStates = f.tip, slices.Clone(f.states)
 	if f.damaged {
 		p.Doubt |= blockstore.Damaged
 	}
@@ -82,9 +85,15 @@ func (m *Monitor) KeepTip() {
 
 // NoteDamage notes that the node has found a loss on disk. That matters only until it first goes live.
 func (m *Monitor) NoteDamage() {
-	if !m.wasLive && !m.floor.damaged {
-		m.floor.damaged = true
-		m.saveFloor()
+	if m.wasLive || m.floor.damaged {
+		return
+	}
+	m.floor.damaged = true
+	m.saveFloor()
+	for _, at := range m.floor.found {
+		if at.Height > m.head.Final().Height {
+			m.FoundState(at)
+		}
 	}
 }
 
@@ -104,31 +113,30 @@ func (m *Monitor) saveFloor() {
 func (m *Monitor) FoundState(at chain.Ref) {
 	f, n := &m.floor, m.tree.Get(at)
 	switch {
-	case !f.damaged || f.unknown || at.Height == 0:
+	case !f.damaged:
+		f.found = append(f.found, at) // the replay may yet find a loss
+	case f.unknown || at.Height == 0:
 	case f.atStart != nil && f.atStart.Ref() == at:
 	case n != nil && (n.Ready() || n.Dead()):
 	case f.atStart == nil || (n == nil && at.Height > f.atStart.Height):
 		m.LoseFloor()
-	case f.state == chain.Ref{}:
-		f.state = at // it may be on a shorter branch that is heavier, which its header will show
+	case !slices.Contains(f.states, at):
+		f.states = append(f.states, at) // it may be on a shorter branch that is heavier, which its header will show
 		m.saveFloor()
 	}
+	m.WeighState()
 }
 
-// WeighState settles the block that FoundState has left open, once its header has come or finality has passed it.
+// WeighState settles each block that FoundState has left open, once its header has come or finality has passed it.
 func (m *Monitor) WeighState() {
 	f := &m.floor
-	if f.state == (chain.Ref{}) {
-		return
-	}
-	n := m.tree.Get(f.state)
-	if n == nil && f.state.Height > m.head.Final().Height {
-		return
-	}
-	f.state = chain.Ref{}
-	if n != nil && !n.Dead() && (f.atStart == nil || n.Beats(f.atStart)) {
-		m.LoseFloor()
-	}
+	f.states = slices.DeleteFunc(f.states, func(at chain.Ref) bool {
+		n := m.tree.Get(at)
+		if n != nil && !n.Dead() && (f.atStart == nil || n.Beats(f.atStart)) {
+			m.LoseFloor()
+		}
+		return n != nil || at.Height <= m.head.Final().Height
+	})
 }
 
 // Heard notes that some peer has sent something, whatever it was.
@@ -137,6 +145,23 @@ func (m *Monitor) Heard() {
 		f.heard = true
 		m.listenFor(hearingTime)
 	}
+}
+
+// listen takes what is known of the chain, until the node first goes live.
+func (m *Monitor) listen(a Activity) {
+	f, best := &m.floor, m.BestKnown(m.heaviest(a))
+	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
+	if f.damaged && m.headIsNew() {
+		m.Heard() // a node that is handed its blocks may have no peer
+	}
+	if m.awaitsPeers() || (f.shown != nil && f.shown.Beats(best)) {
+		f.shown = best
+	}
+}
+
+// headIsNew reports whether the head was signed since the start, as far as any clock can show that.
+func (m *Monitor) headIsNew() bool {
+	return m.headIsFresh() && !m.mayPredateStart(m.head.Node().Header)
 }
 
 // listenFor ends the hearing after some time, or once every node that is known has been heard.
@@ -162,7 +187,7 @@ func (m *Monitor) nobodyIsAhead() bool {
 	return m.floor.heardEnough && m.heardEveryone() && !m.config.SomePeerIsAhead(m.head.Node().Header)
 }
 
-// mayAskPeers reports whether the node may come to wait for its peers. Without a stale start, that takes a wrong clock.
+// mayAskPeers reports whether the node may come to wait for its peers. A stale start may yet find a loss.
 func (m *Monitor) mayAskPeers() bool {
 	return m.config.KnowsPeers != nil && (m.config.AllowStaleStart || m.floor.damaged)
 }
@@ -175,7 +200,7 @@ func (m *Monitor) awaitsPeers() bool {
 // dropFloor is called when the node goes live. From then on the head only moves to a better one.
 func (m *Monitor) dropFloor() {
 	if f := &m.floor; f.damaged {
-		f.damaged, f.unknown, f.state = false, false, chain.Ref{}
+		f.damaged, f.unknown, f.states = false, false, nil
 		m.loop.After(0, m.saver.SaveProgress) // in a turn of its own, as this one is past its commit
 	}
 }
@@ -187,26 +212,25 @@ func (m *Monitor) belowFloor(a Activity) string {
 		return fmt.Sprintf("fetching block %d, which it may have reached before it lost data; if no peer has it, %s", height, wayOut)
 	}
 	f, head, best := &m.floor, m.head.Node().Header, m.heaviest(a)
-	isNew := m.headIsFresh() && !m.mayPredateStart(head)
 	switch {
 	case m.outranks(f.atStart, head):
 		return fmt.Sprintf("regaining block %d, which it had reached before it lost data; if no peer has it, %s", f.atStart.Height, wayOut)
 	case !f.damaged:
 		return ""
-	case isNew:
+	case m.headIsNew():
 		if old := m.olderBetter(best); old != nil && !m.nobodyIsAhead() {
 			return fetching(old.Height)
 		}
-		return ""
 	case f.unknown && m.clockIsBehind():
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; it cannot tell one while this machine's clock is behind, so set that"
 	case f.unknown:
 		return "waiting for a block signed since this node started, as it has lost data and the record of its former head; if the chain has stopped, " + wayOut
-	case f.state != chain.Ref{}:
-		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.state, wayOut)
+	case len(f.states) > 0:
+		return fmt.Sprintf("waiting for the header of block %s, which its state had reached before it lost data; if no peer has it, %s", f.states[0], wayOut)
 	case (best.Beats(head) && !m.nobodyIsAhead()) || m.finality.Top().Height > head.Height:
 		return fetching(max(best.Height, m.finality.Top().Height))
-	case m.awaitsPeers():
+	}
+	if m.awaitsPeers() {
 		return fmt.Sprintf("listening to its peers for up to %s, as it has lost data and may have been further; if it can reach none, %s", hearingTime, wayOut)
 	}
 	return ""
@@ -214,13 +238,14 @@ func (m *Monitor) belowFloor(a Activity) string {
 
 // olderBetter is a known header that beats the head and may have been signed before the start, or nil.
 func (m *Monitor) olderBetter(best *chain.Header) *chain.Header {
-	head := m.head.Node().Header
-	if best.Beats(head) && m.mayPredateStart(best) {
+	head, shown := m.head.Node().Header, m.floor.shown
+	mayBeOld := func(h *chain.Header) bool { return m.mayPredateStart(h) || (shown != nil && !h.Beats(shown)) }
+	if best.Beats(head) && mayBeOld(best) {
 		return best
 	}
 	for _, n := range m.tree.Tips() {
 		for ; n != nil && n.Beats(head); n = n.Previous() {
-			if m.mayPredateStart(n.Header) {
+			if mayBeOld(n.Header) {
 				return n.Header
 			}
 		}

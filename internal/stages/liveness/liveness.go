@@ -91,7 +91,7 @@ func New(l *loop.Loop, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Sav
 // Decide says whether queries may be answered now, and if not, why.
 func (m *Monitor) Decide(a Activity) (Mode, string) {
 	if !m.wasLive {
-		m.chainStart.saw(m.heaviest(a), m.loop.Now().Sub(m.start))
+		m.listen(a)
 	}
 	mode, reason := m.decide(a)
 	if mode == Syncing && m.stuck != "" {

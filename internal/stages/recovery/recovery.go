@@ -9,8 +9,8 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
@@ -79,16 +79,17 @@ func New(l *loop.Loop, store storage.Store, st storage.State, tree *blocktree.Tr
 	}
 }
 
-// SaveFinding moves the note that the state was found damaged into the store, at the start.
+// SaveFinding moves the note of what the state's files showed into the store, at the start.
 // A state that has no store beside it shows a loss too, however few blocks it has.
 func SaveFinding(store storage.Store, st storage.State) error {
 	found, p := st.Finding(), store.Progress()
-	storeIsLost := store.IsNew() && found.Reached.Height > 0
-	if !found.Damaged && !storeIsLost {
+	storeIsLost := store.IsNew() && len(found.Reached) > 0
+	if found.Damaged || storeIsLost {
+		p.Doubt |= blockstore.Damaged
+	} else if !found.Noted {
 		return nil
 	}
-	p.Doubt |= blockstore.Damaged
-	p.LostState = cmp.Or(p.LostState, found.Reached)
+	p.LostStates = storage.Union(p.LostStates, found.Reached)
 	if err := store.Commit(&blockstore.Batch{Progress: &p}); err != nil {
 		return err
 	}
@@ -108,9 +109,8 @@ func (r *Recovery) Resume() {
 		r.liveness.LoseFloor()
 	}
 	r.WatchFloor()
-	for _, at := range []chain.Ref{r.saver.Durable().LostState, r.state.Finding().Reached, found} {
+	for _, at := range slices.Concat(r.saver.Durable().LostStates, r.state.Finding().Reached, []chain.Ref{found}) {
 		r.liveness.FoundState(at)
-		r.liveness.WeighState()
 	}
 }
 

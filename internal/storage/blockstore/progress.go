@@ -38,8 +38,8 @@ type Progress struct {
 	// PriorTip is the Tip before the last commit that changed it, which the store fills in.
 	// A crash leaves the tail file with one of the two.
 	PriorTip chain.Ref `json:",omitzero"`
-	// LostState is the block at which the state was found after a loss, until that is known to be no better than the Tip.
-	LostState chain.Ref `json:",omitzero"`
+	// LostStates are the blocks that the state's files named after a loss, until each is known to be no better than the Tip.
+	LostStates []chain.Ref `json:",omitempty"`
 	// Regaining says that a start has spilled a window of replay before it had regained
 	// the former head. The state's last window is then not the last that was reported.
 	Regaining bool

@@ -105,6 +105,11 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	found := &findingFile{dir: dir{fs: s.logs.fs, path: s.logs.path}}
+	if err := found.load(names); err != nil {
+		return err
+	}
+	s.onDamage = found.noteDamage
 	segments := segmentsIn(names)
 	identity, err := s.identify(genesis, segments)
 	if err != nil {
@@ -130,8 +135,11 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	if indexed, err = found.noteIndexed(indexed, s.ownEnd(tail), m); err != nil {
+		return err
+	}
 	s.adopt(m)
-	s.last = max(s.last, s.ownEnd(tail).segment)
+	s.last = max(s.last, s.ownEnd(tail).segment, indexed.segment)
 	if m.Active && m.Next != s.ownEnd(tail).segment && !slices.Contains(segments, m.Next) {
 		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
 	}
@@ -165,8 +173,17 @@ func (s *Store) recover(genesis chain.Hash) error {
 	if err != nil {
 		return err
 	}
+	s.onDamage = nil // what is found from here on stays to be found until the progress has it
+	if err := found.earlierDamage(m, sound); err != nil {
+		s.report(err)
+	}
 	s.compareTail(tail, m, segments, sound)
 	s.compareIndex(indexed, tail, m, sound)
+	return found.handOver(s.last+1, func() error { return s.endRecovery(replayed, doubtful, lost, retired) })
+}
+
+// endRecovery saves the progress and the doubtful records in a new segment, and makes a checkpoint.
+func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retired []segment) error {
 	progress := s.Progress()
 	for _, span := range lost {
 		progress.Gaps = progress.Gaps.With(span.First, span.Last)

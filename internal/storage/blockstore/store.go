@@ -78,6 +78,7 @@ type Store struct {
 	keptPages    sync.Map                  // the pageSet of each file of kept records that no longer grows
 	stopping     <-chan struct{}
 	isNew        bool
+	onDamage     func() // set only while a recovery may mend files
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
@@ -349,6 +350,9 @@ func (s *Store) TakeLost() Spans {
 // report counts and logs damage. After the first few cases it logs only when the count has doubled.
 func (s *Store) report(err error) {
 	const alwaysLogged = 16
+	if s.onDamage != nil {
+		s.onDamage()
+	}
 	if n := s.damaged.Add(1); n <= alwaysLogged || n&(n-1) == 0 {
 		s.log.Error("the block store is damaged; check the disk", "err", err, "times", n)
 	}

@@ -21,11 +21,12 @@ const (
 
 // MendCheckpoint writes the checkpoint again from its spare, or the spare from the checkpoint,
 // in a directory that is not open. It returns the damage that it has mended, if there was any.
-// If neither file is sound it changes nothing, and Open will say so. Before it mends damage, it calls found.
+// If neither file is sound it changes nothing, and Open will say so. Before it mends damage, or writes
+// over a sound file that names another block, it calls found and says which of the two.
 //
 // If both are sound but differ, one may be stale or another node's. The one that fits
 // the segments better is kept, and of two that fit equally the later.
-func MendCheckpoint(fs vfs.FS, dir string, found func() error) (damage, err error) {
+func MendCheckpoint(fs vfs.FS, dir string, found func(damaged bool) error) (damage, err error) {
 	from, to := checkCheckpoint(fs, dir, checkpointName), checkCheckpoint(fs, dir, spareName)
 	if errors.Is(from.err, ErrCorrupt) {
 		from, to = to, from
@@ -39,28 +40,28 @@ func MendCheckpoint(fs vfs.FS, dir string, found func() error) (damage, err erro
 	if from.block.Height > 0 || from.importing != nil { // a crash may leave a new directory with one of the two
 		damage = to.err
 	}
-	if damage != nil {
-		if err := found(); err != nil {
+	if damage != nil || (to.err == nil && to.block != from.block) {
+		if err := found(damage != nil); err != nil {
 			return nil, writeFailed(err)
 		}
 	}
 	return damage, copyDurably(fs, from.path, to.path)
 }
 
-// Reached is the higher of the blocks that the checkpoint and its spare name, whatever else is
-// damaged. It is zero if neither names one.
-func Reached(fs vfs.FS, dir string) (block chain.Ref) {
+// Reached lists the blocks that the checkpoint and its spare name, whatever else is damaged.
+// The lower may be on the heavier branch.
+func Reached(fs vfs.FS, dir string) (blocks []chain.Ref) {
 	for _, name := range []string{checkpointName, spareName} {
 		r, c, err := openCheckpointFile(fs, fs.PathJoin(dir, name))
 		if err != nil {
 			continue
 		}
 		_ = r.file.Close() // it was only read
-		if c.importing == nil && c.block.Height > block.Height {
-			block = c.block
+		if c.importing == nil && c.block.Height > 0 {
+			blocks = append(blocks, c.block)
 		}
 	}
-	return block
+	return blocks
 }
 
 // checkedFile is a checkpoint file that has been read to its end.

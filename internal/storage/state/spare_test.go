@@ -40,7 +40,7 @@ func TestAStaleOrForeignCopyOfTheCheckpointNeverReplacesTheSoundOne(t *testing.T
 					wrong = foreign
 				}
 				writeFile(t, fs, "state/"+file, wrong)
-				damage, err := MendCheckpoint(fs, "state", func() error { return nil })
+				damage, err := MendCheckpoint(fs, "state", func(bool) error { return nil })
 				must(t, err)
 				if c.reported && (damage == nil || !strings.Contains(damage.Error(), "state/"+file+" ")) {
 					t.Errorf("the damage is %v", damage)
