@@ -20,7 +20,7 @@ The applier leaves a ruled-out branch only once the finality that rules it out i
 ### An older tail
 
 The tip is itself on disk, and can be put back from an older copy. So after *any* loss that it has found, in the blocks, the tail or the state, a node asks every other witness.
-That it has found one is saved until it next answers. A head signed since its start ends each of these waits, if it beats every older header that is known. So does `tessel db unwind`.
+That it has found one is saved until it next answers. A head signed since its start ends the first two of these waits, if it is as good as every header that is older or was shown during the third. `tessel db unwind` ends all three.
 
 - **The disk.** The former head is unknown, and only a new block will do, if the tail is missing, or is older than the log by more than the one commit that a crash explains, and something else is damaged too.
   So it is if the index lists a later commit, or if either checkpoint of the state, sound or not, is even one block beyond the tip, on whatever branch. A state at a lower block whose header is lost may be on a heavier branch, so the node waits for that header.
@@ -66,7 +66,7 @@ Two tests were changed, and the review below has checked that:
 The format of `blocks/` is 5. Every commit that completes a block carries the progress, which is about 1.5 KB, and reads `blocks.tail` back; that was not measured. An unwind for finality waits for one commit.
 
 A node that has lost blocks refuses until it has them again, which for one that was catching up means all that it had downloaded without a gap.
-On a stopped chain, a stale start after any loss refuses for 4 to 16 s more, and for as long as it reaches none of the peers that it knows. A crash that leaves the state ahead of the blocks,
+After any loss a node refuses for 4 to 16 s more, also on a running chain. On a stopped one it refuses for as long as it reaches none of the peers that it knows. A crash that leaves the state ahead of the blocks,
 together with any damage, now makes it wait for a new block.
 
 ## Review
@@ -89,18 +89,38 @@ That audit then showed a node refusing for good, as it waited for a heavier bran
 Damage that only a replay finds now has a test. The height of a certificate still has none.
 
 In the same 4,500 directories, the only newer files beside a loss that are now passed over are the state's `.tree` and `.undo` files, beyond its checkpoint. Those records name no block, and any crash leaves such,
-also for blocks that were never saved. So they give no floor. By reading, these are left too:
-
-- A clock that is behind by more than the node was down, and by less than `--max-head-age`, can pass a lost block off as a new one. A node with a right clock gets the same from a sequencer whose clock is that much ahead.
-  This matters only if the tail is lost or older too.
-- A power cut in the start that mends `blocks/FORMAT`, or replaces a newer spare, can leave what is then exactly an old disk.
+also for blocks that were never saved. So they give no floor.
 
 **The replaced tests.** The old test of the older tail was wrong: it wanted a refusal from a node with the bytes and messages of an old disk that has regained its head, and the contract has that one answer.
 Its replacements use the same disk, and fail on any answer below the tip once a header or an honest peer can tell the two apart. The new expectation of `Doubt` is right, as the manifest was lost, and the comparison is still exact.
 Both changes to the audit only narrow an excuse.
 
-One test was changed in turn, and someone else should check that. In `TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled` any new block used to settle a heavier header from before the start.
+One test was changed in turn. In `TestAfterALossAHeaderThatLeadsNowhereHoldsANodeBackOnlyUntilItIsSettled` any new block used to settle a heavier header from before the start.
 That header may have been the former head, so the block must now outweigh it.
 
 **Cost.** The 10 s limit on a withheld chain is for promise 3's own refusal, and does not hold for a node that has lost data. A signed header from before its start whose block nobody supplies keeps it refusing
 until that is outweighed or ruled out, or every known node has disowned it. If it has lost the record of its head as well, it refuses for as long as its clock is behind by more than `--max-head-age`, and says so. Each start reads one page of the index more.
+
+## Second review
+
+Someone who wrote neither the fix nor the first review's repairs read those, and aimed tests at them in the stages' harness. Each of these let a node answer below its former head, with the tail lost or older. All are fixed.
+
+- **A clock that is a little behind** passed a lost block off as new, which ended every wait, with the flag or without. No clock is now trusted that far: the node hears its peers out after every loss,
+  and must match whatever they have shown by then (`slow_clock_test.go`).
+- **A start that was cut short** forgot the loss, or how far the state had come, if it had just mended `blocks/FORMAT`, renamed a log, rewritten a page of the index, or made the two checkpoints alike.
+  Each is now noted first (`blockstore/finding.go`). `cut_short_test.go` cuts the power, and kills the node, at every fsync of eight such starts. Six of them failed before.
+- **A loss that only the replay found** came too late for the state to be asked how far it had come.
+- **The higher of the two checkpoints** hid the lower, which may be on the heavier branch. Both now count.
+- **A peer with a better chain** could pass for having none, which is in [B246](B246-header-that-nobody-supplies.md).
+
+Two needless refusals came from the first review's repairs, and are fixed: [B285](B285-index-ahead-for-good.md) and [B286](B286-misdated-header-after-a-loss.md).
+No way was found to have a sound disk, or a whole older copy, taken for a damaged one. That was by reading, and by the tests that cut the power on sound disks.
+
+**What no rule can mend.** With the tail lost or older, a node still answers too low in two cases. In each, another node that has regained its former head, and so must answer, has the same bytes on disk and gets the same messages.
+
+- No honest peer is heard for 16 s, and either nothing shows a later block, or the clock is behind and a liar replays lost blocks as their times come. The other node simply stopped earlier, and has a right clock.
+- It knows of the later header, but has heard every node that it knows of, and none stands by that. The other node never got the block (B246).
+
+**The changed tests.** The new block must rightly outweigh the bait: the node cannot tell the bait from its former head until it has the block, and the old case had it answer below. The test is as strict for safety, and
+`TestAfterALossANewHeadNeedNotBeatNewerHeaders` holds the other side. The hearing went from 20 s to 16 s so that a node is live within the audit's 20 s. That changed the node, and the audit's limit stayed.
+The test's constant only follows it. It does give an honest peer 4 s less, and it leaves a node with no peers one visit to its bootstraps, with a second to spare.

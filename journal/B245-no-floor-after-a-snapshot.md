@@ -22,3 +22,7 @@ A start that finds saved blocks beyond the tip records them before it does anyth
 ## Cost
 
 One more commit before the first answer after a snapshot. It was not measured.
+
+## Review
+
+Someone who did not write the fix read `KeepTip` and `RaiseTip`, and cut the power and killed the node at every fsync of damaged starts, under the harness's check of the rule. They found nothing wrong with it.

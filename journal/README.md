@@ -206,6 +206,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B279](B279-hole-in-a-status.md) | A node never asked its only honest peer for a block that it had once lacked | fixed |
 | [B280](B280-closed-in-mid-undo.md) | Subscribers that read at once were closed in the middle of an undo | fixed |
 | [B281](B281-excused-for-ever.md) | A slow disk excused a peer that withheld blocks for ever | fixed |
+| [B285](B285-index-ahead-for-good.md) | A page of the index that was ahead of the log was a new loss at every start | fixed |
+| [B286](B286-misdated-header-after-a-loss.md) | A misdated header that was ruled out kept a damaged node refusing | fixed |
 | [B290](B290-feigned-shared-link.md) | Liars that feigned a shared link kept an honest node from answering | fixed |
 | [B291](B291-feigned-queue.md) | Liars that feigned a queue could halt the sequencer's uplink | fixed |
 | [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | **partly open** |

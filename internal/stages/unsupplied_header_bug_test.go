@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -22,4 +23,27 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t 
 	n.announce(tip)
 	n.pass(time.Hour)
 	n.wantMode(stages.Live)
+}
+
+// This is why that node refuses. One that did get the block, from a peer that is now away, can have the same bytes on disk.
+func TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt(t *testing.T) {
+	further, tip, _ := stopped(t, 3, 8)
+	next := further.world.grow(tip, 1, signedAt(-time.Second))
+	further.withheld[next.ref()] = true
+	further.announce(next)
+	never := newNode(t, further.world, further.snapshotOfDisk(), further.config)
+	further.push(next)
+	further.wantHead(next)
+	further.cutPowerAndLose(tailFile, "blocks", "state/checkpoint")
+	further.putBack(never.fs, tailFile)
+	further.putBack(never.fs, "blocks")
+	never.cutPowerAndLose("state/checkpoint")
+	if !maps.Equal(filesIn(t, further.fs, ""), filesIn(t, never.fs, "")) {
+		t.Fatal("the disks differ")
+	}
+	further.config.KnowsPeers = hasBootstraps
+	further.mustBoot()
+	further.mustNotAnswerBelow(next)
+	further.announce(tip)
+	further.pass(time.Hour)
 }
