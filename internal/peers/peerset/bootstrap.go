@@ -38,7 +38,8 @@ type bootstraps struct {
 // bootstrap is one entry of the operator's list. A DNS name counts as one, however
 // many nodes it lists, since they may all be one owner's.
 type bootstrap struct {
-	name      string // empty for a plain address
+	joinAt    time.Time // see join
+	name      string    // empty for a plain address
 	addresses rotation
 	sees      netip.Addr // this node's address, at the latest visit
 }
@@ -56,7 +57,24 @@ func newBootstraps(b *base, t *table, d *dialer) *bootstraps {
 
 func (bs *bootstraps) start() { bs.next = bs.env.Rand().IntN(max(len(bs.list), 1)) }
 
+// join asks each bootstrap for a slot, while the node must hear everyone. A visit shows no chain.
+func (bs *bootstraps) join(now time.Time) {
+	if bs.cfg.SeeksWitnesses == nil || !bs.cfg.SeeksWitnesses() {
+		return
+	}
+	for _, b := range bs.list {
+		if len(b.addresses.list) == 0 || now.Before(b.joinAt) {
+			continue
+		}
+		to := b.addresses.current()
+		if bs.table.byID[to.ID] == nil && bs.dialer.start(now, &dial{to: to, purpose: wire.ForRandom, configured: true}) {
+			b.joinAt = now.Add(bs.jitter(bootstrapWhenAlone / 2))
+		}
+	}
+}
+
 func (bs *bootstraps) tick(now time.Time) {
+	defer bs.join(now)
 	fewPeers := bs.table.unpunched() < bs.slots.random/2
 	// A node that has started into an eclipse is alone in that, and need not wait.
 	// Defence: a node that starts into an eclipse tries its bootstraps.

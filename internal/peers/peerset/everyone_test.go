@@ -3,6 +3,8 @@ package peerset
 import (
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/wire"
 )
 
 func TestANodeHasNotJoinedEveryoneWhileOneThatItKnowsOfIsAway(t *testing.T) {
@@ -28,5 +30,19 @@ func TestANodeThatHasTakenANewIDIsNotAwayUnderItsOldOne(t *testing.T) {
 	r.run(4 * time.Second)
 	if !r.JoinedEveryone() {
 		t.Error("it still waits for the old id")
+	}
+}
+
+func TestANodeThatSeeksWitnessesJoinsItsBootstrapsThoughItHasAnotherPeer(t *testing.T) {
+	r := newRig(t)
+	crowd := r.crowd(2, 2, 20*time.Millisecond)
+	for _, x := range crowd {
+		x.knows = crowd[1:] // nobody names the bootstrap
+	}
+	crowd[0].rtt = 300 * time.Millisecond
+	r.boot(Config{Pins: []wire.Address{crowd[1].Address}, SeeksWitnesses: func() bool { return true }}, crowd[0])
+	r.run(4 * time.Second)
+	if !r.JoinedEveryone() {
+		t.Error("the bootstrap is not its peer")
 	}
 }
