@@ -111,10 +111,12 @@ Someone who wrote neither the fix nor the first review's repairs read those, and
   Each is now noted first (`blockstore/finding.go`). `cut_short_test.go` cuts the power, and kills the node, at every fsync of eight such starts. Six of them failed before.
 - **A loss that only the replay found** came too late for the state to be asked how far it had come.
 - **The higher of the two checkpoints** hid the lower, which may be on the heavier branch. Both now count.
-- **A peer with a better chain** could pass for having none, which is in [B246](B246-header-that-nobody-supplies.md).
+- **A peer with a better chain** could pass for having none, and **an honest bootstrap** was only visited, and so not heard, once a liar had come first. Both are in [B246](B246-header-that-nobody-supplies.md).
 
 Two needless refusals came from the first review's repairs, and are fixed: [B285](B285-index-ahead-for-good.md) and [B286](B286-misdated-header-after-a-loss.md).
 No way was found to have a sound disk, or a whole older copy, taken for a damaged one. That was by reading, and by the tests that cut the power on sound disks.
+
+Afterwards two audits with `--damage` passed, seeds 28502 and 28503. So did the outside check's `stale-start`, `deleted-log`, `lost-blocks` and `restore`, just before the change to the bootstraps.
 
 **What no rule can mend.** With the tail lost or older, a node still answers too low in two cases. In each, another node that has regained its former head, and so must answer, has the same bytes on disk and gets the same messages.
 
@@ -123,4 +125,4 @@ No way was found to have a sound disk, or a whole older copy, taken for a damage
 
 **The changed tests.** The new block must rightly outweigh the bait: the node cannot tell the bait from its former head until it has the block, and the old case had it answer below. The test is as strict for safety, and
 `TestAfterALossANewHeadNeedNotBeatNewerHeaders` holds the other side. The hearing went from 20 s to 16 s so that a node is live within the audit's 20 s. That changed the node, and the audit's limit stayed.
-The test's constant only follows it. It does give an honest peer 4 s less, and it leaves a node with no peers one visit to its bootstraps, with a second to spare.
+The test's constant only follows it. It does give an honest peer 4 s less, but the node now dials its bootstraps twice or more in that time.

@@ -20,20 +20,24 @@ A header stops counting once every node that is known has been heard, and none s
 One that has been unable to get that far for 6 s, and has nothing to replay or regain, names its head instead (`Status.stalled`).
 
 The first fix guessed that from the heights in a status, and was wrong both ways. A peer that was still fetching, or had a shorter and heavier head, passed for having nothing better, which let B08's wrong answer back in.
-One that had only passed on a header passed for being ahead. Seed 24504 had another cause: a node had lost its key, and the others waited to hear its old id. An address at which another id has answered now counts as heard.
+One that had only passed on a header passed for being ahead.
+
+Seed 24504 had two other causes. A node had lost its key, and the others waited to hear its old id, so an address at which another id has answered now counts as heard.
+And a node that had any peer only visited its bootstrap, which shows no chain. While a loss holds it back, it now asks each bootstrap for a slot.
 
 **The rest cannot be had together with B08.** One node never gets block 9, and loses a file. Another answers at 9, loses the same file, and has its blocks and tail put back from before. They have the same bytes on disk,
 and get the same messages while the peer that holds block 9 is away. Any timeout, and any rule that heeds only the peers that are there, has the second answer at 8. So both refuse.
 
 ## Tests
 
-`TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, the three in `fetch/standing_test.go` and `TestANodeThatHasTakenANewIDIsNotAwayUnderItsOldOne` hold the part that is fixed. The last four fail with the first fix.
+`TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, the three in `fetch/standing_test.go` and the last two in `peerset/everyone_test.go` hold the part that is fixed. Those five fail with the first fix.
 `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` shows the two nodes. `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` is expected to fail.
-AUDITS
+The audit then passed on seed 24504 four times of four, and on 24502, 24505 and three new seeds once each. No damaged node took over 5 s to be live.
 
 ## Cost
 
 The protocol gains `Status.stalled`, of about 40 bytes, which a node sends only while it is stalled. Older nodes ignore it, and are taken to stand by their best header.
+A node that a loss holds back dials each bootstrap that is not its peer about every 7 s.
 
 ## Review
 
