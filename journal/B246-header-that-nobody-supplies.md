@@ -17,7 +17,7 @@ The fix of B08 takes every known header for a witness of the former head, since 
 ## Fix
 
 A header stops counting once every node that is known has been heard, and none stands by a chain that is better than the head. A peer stands by the best header in its status.
-One that has been unable to get that far for 6 s, and has nothing to replay or regain, names its head instead (`Status.stalled`).
+One that has got no block for 6 s, and has nothing to replay or regain, names its head instead (`Status.stalled`).
 
 The first fix guessed that from the heights in a status, and was wrong both ways. A peer that was still fetching, or had a shorter and heavier head, passed for having nothing better, which let B08's wrong answer back in.
 One that had only passed on a header passed for being ahead.
@@ -30,7 +30,7 @@ and get the same messages while the peer that holds block 9 is away. Any timeout
 
 ## Tests
 
-`TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, the three in `fetch/standing_test.go` and the last two in `peerset/everyone_test.go` hold the part that is fixed. Those five fail with the first fix.
+`TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, those in `fetch/standing_test.go` and the last two in `peerset/everyone_test.go` hold the part that is fixed. All but the first were seen to fail without their part of it.
 `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` shows the two nodes. `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` is expected to fail.
 The audit then passed on seed 24504 four times of four, and on 24502, 24505 and three new seeds once each. No damaged node took over 5 s to be live.
 

@@ -109,19 +109,21 @@ func TestAStartThatIsCutShortDoesNotLoseTheRecordOfTheFormerHead(t *testing.T) {
 }
 
 func TestAStateThatWasFurtherIsAWitnessAlsoOfALossThatOnlyTheReplayFinds(t *testing.T) {
-	n, tip, _ := stopped(t, 3, 6)
+	n, old, _ := stopped(t, 3, 6)
 	older := n.snapshotOfDisk()
-	tip = n.world.grow(tip, 2, signedAt(-time.Second))
-	n.push(tip.after(6)...)
+	tip := n.world.grow(old.at(4), 4, signedAt(-time.Second))
+	n.announce(tip)
 	flush(n)
-	n.cutPowerAndLose(tailFile, "blocks", "state/checkpoint")
-	for _, path := range []string{tailFile, "blocks", "state/checkpoint"} {
-		n.putBack(older, path)
-	}
-	n.spoil("blocks", tip.at(4).Diff.Bytes())
+	n.cutPowerAndLose(tailFile, "blocks")
+	n.putBack(older, tailFile)
+	n.putBack(older, "blocks")
+	n.spoil("blocks", old.at(5).Diff.Bytes())
 	n.mustBoot()
 	n.mustNotAnswerBelow(tip)
-	n.announce(tip.at(6))
+	n.announce(old)
+	if !n.store.FoundDamage() {
+		t.Fatal("the replay has found no damage")
+	}
 	n.announce(n.world.grow(tip, 1, signedAt(time.Second)))
 	n.wantMode(stages.Live)
 }

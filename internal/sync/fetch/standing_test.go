@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -85,4 +86,18 @@ func TestAHeaderThatAPeerHasOnlyPassedOnIsNotItsChain(t *testing.T) {
 	if n.seesATipBeat(tip(held)) {
 		t.Error("the peer is taken to be ahead")
 	}
+}
+
+func TestANodeThatIsStillReceivingBlocksDoesNotSayThatItIsStalled(t *testing.T) {
+	w := newWorld(t, 17)
+	blocks := w.grow(nil, 40, 500*kb)
+	_, crowd := w.laggards(16, blocks)
+	for _, n := range crowd {
+		n.heard = func(_ *machine.Peer, m wire.Message) {
+			if status, ok := m.(*wire.Status); ok && status.Stalled != (wire.Standing{}) {
+				t.Fatalf("a node says that it is stalled at weight %d", status.Stalled.Weight)
+			}
+		}
+	}
+	w.reach(tip(blocks), time.Minute, crowd...)
 }
