@@ -76,7 +76,7 @@ func TestACopyOfTheCheckpointThatFitsNoFileNeverReplacesThatOfADamagedState(t *t
 					must(t, fs.Remove("state/"+segmentName(r.start, undoSuffix)))
 				}
 				writeFile(t, fs, "state/"+file, readFile(t, other, "state/"+checkpointName))
-				_, err := MendCheckpoint(fs, "state", func() error { return nil })
+				_, err := MendCheckpoint(fs, "state", func(bool) error { return nil })
 				must(t, err)
 				if kept, _ := headerOf(fs, "state"); kept.block != tip.Ref {
 					t.Errorf("it has kept the checkpoint of block %s", kept.block)
