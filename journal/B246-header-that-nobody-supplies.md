@@ -32,7 +32,7 @@ and get the same messages while the peer that holds block 9 is away. Any timeout
 
 `TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, those in `fetch/standing_test.go` and the last two in `peerset/everyone_test.go` hold the part that is fixed. All but the first were seen to fail without their part of it.
 `TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` shows the two nodes. `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` is expected to fail.
-The audit then passed on seed 24504 four times of four, and on 24502, 24505 and three new seeds once each. No damaged node took over 5 s to be live.
+The audit then passed on seed 24504 six times of six, on 24505 twice, and on 24502 and three new seeds once each. No damaged node took over 5 s to be live.
 
 ## Cost
 
