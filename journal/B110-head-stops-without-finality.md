@@ -77,3 +77,5 @@ A second reviewer told random stories of a deep reorg (`internal/stages/trunk_st
 [B302](B302-answers-taken-back-on-a-trunk.md) and [B303](B303-start-amid-linking-a-trunk.md). The stories have no checkpoint, and their peer has no state to give.
 That reviewer agrees about the two refusals. Promise 3 demands the first, as the head is not known to agree with finality until the read ends. The second is the end of an unwind, though the status calls it `syncing`.
 The lab's checker was left as it is, since the lab does not lower the bound. The narrowed exception in the test node only adds a check.
+That check is stricter than the node in one case, seen in one of 4,800 longer stories: a rebuild went along another branch, and came back by a deep reorg to far above its former head.
+Subscriptions to `heads` then end with the error of a deep reorg, though none of their blocks was removed. They miss nothing without being told, so it was left.

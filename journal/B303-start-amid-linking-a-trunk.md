@@ -7,16 +7,17 @@ In the random stories of [B300](B300-losing-block-inside-a-run.md). After a powe
 ## Cause
 
 - A start does not put final headers in the tree. If a certificate had been linked part of the way down the trunk, the tree could not vouch for the state, which was taken back block by block to below that run. A state so far ahead looks like a loss.
+- So did a state that was still on a trunk which finality had ruled out and deleted.
 - A saved header that came again from a peer was in the tree without its saved parts. Those were added from disk, but not once it was final.
 - If the root went down during a start, the heights that it had left were not read again.
 
 ## Fix
 
-Such a start checks the state's chain from disk, as one with too many headers does. Saved parts are added to final headers too. Recovery notes the trunk's heights as unread before it moves the root.
+Such a start checks the state's chain from disk, as one with too many headers does. A state that is ruled out shows no loss. Saved parts are added to final headers too. Recovery notes the trunk's heights as unread before it moves the root.
 
 ## Tests
 
-The three first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`, and each fails without its part. Real processes were not tried.
+The three first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`, and each fails without its part. The trunk that is ruled out has `TestAPowerCutBeforeATrunkThatIsRuledOutIsUnwoundShowsNoLoss`. Real processes were not tried.
 
 ## Cost
 

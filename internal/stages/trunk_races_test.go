@@ -299,3 +299,23 @@ func TestAStartRegainsItsHeadThoughABetterHeaderIsWithheld(t *testing.T) {
 	n.mustBoot()
 	n.wantHead(former)
 }
+
+// The state is then far above every block that is left, and there is no saved tip.
+func TestAPowerCutBeforeATrunkThatIsRuledOutIsUnwoundShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, height := range []int{201, 450} {
+		n, tip := onTrunk(t)
+		flush(n)
+		final := n.world.grow(tip.at(50), 150, signedAt(-time.Hour))
+		n.stuck[machine.Apply], n.firstBlock = true, 1000
+		n.certify(final)
+		final = n.world.grow(final, height-200, signedAt(-time.Hour))
+		n.certify(final) // which saves the tip again
+		n.firstBlock = 0
+		n.cutPower()
+		for range 3 {
+			n.announce(final)
+		}
+		n.wantMode(stages.Live)
+	}
+}

@@ -100,12 +100,13 @@ func SaveFinding(store storage.Store, st storage.State) error {
 func (r *Recovery) Resume() {
 	found := r.state.Head()
 	r.liveness.DateStart()
+	ruledOut := r.trunkIsRuledOut(found)
 	for r.due() && r.loop.Err() == nil {
 		run, done := r.attempt()
 		run()
 		done()
 	}
-	if r.outranTip(found) {
+	if !ruledOut && r.outranTip(found) {
 		r.liveness.LoseFloor()
 	}
 	r.WatchFloor()
