@@ -221,3 +221,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |
 | [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |
 | [B303](B303-start-amid-linking-a-trunk.md) | A start amid the linking of a trunk took a sound disk for one that had lost data, and saved blocks were asked for again | fixed |
+| [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json/jsontext"
@@ -201,4 +202,31 @@ func TestAQueryDisplacesHoardersAndNotAModestSubscriberAtItsOwnAddress(t *testin
 		t.Errorf("a large query got %.200s", reply)
 	}
 	f.hear(modest, call("repeat", "null"), `"result"`)
+}
+
+// The connection may hold much for its subscriptions, and is closed for that as soon as it counts as stalled.
+func TestASmallCallOnAWebSocketIsNotStalledAsSoonAsItBegins(t *testing.T) {
+	for bytes, grace := range map[int]time.Duration{100: stalledAfter, 3000: 0} {
+		f := serve(t)
+		ws := f.dial()
+		f.hear(ws, call("sub", `{"n":1000000}`), `"result":1`)
+		var c *conn
+		f.server.callers.each(func(only *conn) { c = only })
+		began := time.Now()
+		message, err := ws.Writer(t.Context(), websocket.MessageText)
+		if err == nil {
+			_, err = io.WriteString(message, strings.Repeat(" ", bytes))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _ = ws.Ping(t.Context()) }() // which sends what is buffered, and is never answered
+		f.await("the unfinished call to stall", func() bool { return c.stalled(time.Now()) })
+		if early := c.stalled(began.Add(stalledAfter - 1)); grace > 0 && early {
+			t.Errorf("a call of %d bytes had no grace", bytes)
+		}
+		if grace == 0 {
+			f.await("a large call to lose its grace", func() bool { return c.stalled(began) })
+		}
+	}
 }

@@ -43,7 +43,7 @@ type conn struct {
 	taken       atomic.Int64 // bytes that the kernel has taken, in all
 	activeAt    atomic.Int64 // Unix nanoseconds of the last read or write
 	queuedAt    atomic.Int64 // Unix nanoseconds since which the queue has not been empty, or zero
-	uploading   atomic.Bool  // a message has begun, and has not all come
+	uploadDueAt atomic.Int64 // Unix nanoseconds from which a message that has begun counts as stalled, or zero
 	interrupted atomic.Bool  // no more is read
 
 	// farewellMu is held while the connection is dismissed.
@@ -306,7 +306,8 @@ func (c *conn) stalled(now time.Time) bool {
 	if queuedAt != 0 && now.Sub(time.Unix(0, queuedAt)) >= stalledAfter {
 		return true
 	}
-	return c.uploading.Load()
+	dueAt := c.uploadDueAt.Load()
+	return dueAt != 0 && now.UnixNano() >= dueAt
 }
 
 func (c *conn) stalledBytes() int {

@@ -52,7 +52,7 @@ func (s *Server) serveRequest(c *conn, in *bufio.Reader, timeout time.Duration) 
 // serveKnown finishes a request whose head has been read, and is one of the connection's knownHeads.
 func (s *Server) serveKnown(w *response, bodyBytes int) bool {
 	body := new(bytes.Buffer)
-	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, body)
+	err := s.readMessage(w.conn, io.LimitReader(w.in, int64(bodyBytes)), bodyBytes, 0, body)
 	if err != nil || body.Len() < bodyBytes {
 		return w.refuse(err)
 	}
@@ -159,7 +159,7 @@ func (s *Server) readBody(c *conn, r *http.Request, headBytes int, into *bytes.B
 	if r.ProtoAtLeast(1, 1) && httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue") {
 		_, _ = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n") // the read will fail too
 	}
-	err = s.readMessage(c, r.Body, int(r.ContentLength), into)
+	err = s.readMessage(c, r.Body, int(r.ContentLength), 0, into)
 	r.Trailer = nil
 	return err
 }

@@ -150,17 +150,21 @@ var errTooLarge = api.ErrLimit.With("the request is too large")
 
 // readMessage reads to the end of a message of some size, which is negative if it is
 // unknown. Memory is charged as the bytes come, not as they are promised.
-func (s *Server) readMessage(c *conn, from io.Reader, size int, into *bytes.Buffer) error {
-	const firstBytes, growth = 2 << 10, 4
+// Until then the connection counts as stalled, except during some grace while the message is small.
+func (s *Server) readMessage(c *conn, from io.Reader, size int, grace time.Duration, into *bytes.Buffer) error {
+	const firstBytes, growth, longAgo = 2 << 10, 4, 1
 	c.expectWithin(transferTimeout)
-	c.uploading.Store(true)
-	defer c.uploading.Store(false)
+	c.uploadDueAt.Store(time.Now().Add(grace).UnixNano())
+	defer c.uploadDueAt.Store(0)
 	if size < 0 {
 		size = s.requestBytes
 	}
 	t, before := &c.task, c.task.held
 	// One byte more than the size shows either the end or that there is too much.
 	for room := min(firstBytes, size+1); ; room = min(growth*room, size+1) {
+		if room > firstBytes { // or uploads, which take no turns, could keep all memory from those who do
+			c.uploadDueAt.Store(longAgo)
+		}
 		err := t.resize(&t.held, before+room)
 		if err != nil {
 			return err

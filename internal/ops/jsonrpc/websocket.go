@@ -99,7 +99,8 @@ func (s *Server) serveMessage(ctx context.Context, sock *socket) error {
 	in, out := borrow(), borrow()
 	defer giveBack(in)
 	defer giveBack(out)
-	err = s.readMessage(c, message, -1, in)
+	// Without a grace, any call could have the connection closed for the memory of its subscriptions.
+	err = s.readMessage(c, message, -1, stalledAfter, in)
 	if _, refused := refusalStatus[err]; refused {
 		writeReply(out, nil, nil, err)
 		sock.cutOff(err)
