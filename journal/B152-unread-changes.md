@@ -47,3 +47,5 @@ The first case's body moved into a helper with its workload and limits unchanged
 
 `TestACrowdOnBothSidesDoesNotDelayAnAddressThatHasBeenReading` failed in 2 runs of 9 under `-race` on two cores, and was altered. It waited for all but nine of a crowd to be in the queue or closed, but ten can hold memory.
 So it idled for seconds, and counted those closed meanwhile: 69, where 3 had gone first. It and its neighbour now wait for the whole crowd, holders included. Their limits are as they were.
+
+A second reader checked that change. The wait may count a caller twice, but by no more than can hold memory, and all who went first are still counted. The tests fail without the readers' and the strangers' order, so they are as strict.

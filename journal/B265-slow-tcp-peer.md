@@ -25,3 +25,8 @@ A server still drops an asker that sends nothing of its own while its ping is he
 ## Cost
 
 None that is known. No format or protocol has changed.
+
+## Review
+
+Someone who did not write the fix read it, and found no fault. A peer that drips an answer can keep its connection, as one that sends any small message always could.
+The time that this renews decides only pings and the drop for silence, and a stranger cannot begin an answer. Its test fails without it. No real slow link was run.

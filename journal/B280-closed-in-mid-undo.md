@@ -30,3 +30,10 @@ The outside check's `hostile-callers` passed afterwards, and so did a storm with
 
 The subscriptions of one connection make large events one after another. A plan is made again after a pause. Speed was not measured.
 A large reply that waits for the end of a message on its own connection is still parked.
+
+## Review
+
+Someone who did not write the fix read every path that takes or passes the baton, ran its tests, and added one in which subscriptions with large events come and go while their connections take turns for memory.
+No deadlock, kept baton or torn message was found. That test did find an older way to be closed in the middle of a message ([B315](B315-closed-for-a-call.md)).
+
+By reading only: a large reply that gets memory while its connection's undo pauses or gives way may leave no room for the next piece. The subscriber is then closed with `-32005` after 15 s, and resumes.

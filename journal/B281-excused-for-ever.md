@@ -23,3 +23,7 @@ With 1 to 12 liars that supply one block after each withdrawal it takes 41 to 85
 ## Cost
 
 An honest peer that is withdrawn from twice without supplying rests briefly.
+
+## Review
+
+Someone who did not write the fix read it, and found no other way to be excused twice without supplying a block or keeping an earlier request open. Its test fails with the old excuse. No new liar was simulated.
