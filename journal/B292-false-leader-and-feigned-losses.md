@@ -27,4 +27,4 @@ Left to try: a short trial of one far peer that loses nothing, by a few follower
 
 ## Cost
 
-A real site that stays behind for over 100 s loses that patience for an hour. With the first rule alone, `crowded-site` passed in three takes of three, at 3.6 to 5.0 s. It was not run with the second.
+A real site that stays behind for over 100 s loses that patience for an hour. With the first rule alone, `crowded-site` passed in three takes of three, at 3.6 to 5.0 s. With both it passed in its one run, at 4.1 s.

@@ -74,5 +74,6 @@ Someone who did not write the later fixes read them, and simulated liars that re
 A shared link was found wrongly by 1 to 4 nodes of `uplinks-40` and 3 to 6 of `uplinks`. In six takes of the first the worst lag was 3.9 to 4.9 s, against 3.8 to 4.1 with the rule taken out, and the mean was the same. Two takes of the second showed no difference.
 
 The marks in `lab/steady` were checked on seed 1, in several takes before and after these fixes. No limit or workload had been changed.
-The cases that must pass did so in every take, with these worst lags against the limit of 6 s: `uplinks-40` 3.9 to 4.9, `uplinks` 3.6 to 4.7, `sequencer-site` 2.2 to 3.7, `few-listeners` 1.2 to 3.2, `no-udp` 1.1 to 2.2, `quick` 1.8 to 2.1 and `large-site` 1.5 to 1.9.
-Those that must fail did: `bursts` by 27 to 38 nodes, `watching-leeches` by 39, and world 9186 by 16 to 28. Of those that may fail, only `crowded-site` and `narrowing` were run, and they passed.
+The cases that must pass did so in every take, with these worst lags against the limit of 6 s: `uplinks-40` 3.8 to 4.9, `uplinks` 3.6 to 4.7, `sequencer-site` 2.2 to 3.7, `few-listeners` 1.2 to 3.2, `no-udp` 1.1 to 2.2, `quick` 1.8 to 2.1 and `large-site` 1.5 to 1.9.
+Those that must fail did: `bursts` by 27 to 38 nodes, `watching-leeches` by 39, and world 9186 by 8 to 28.
+World 20159 passed in one take of three, with worst lags of 5.7 to 10.2 s, so its new mark is true. Of the others that may fail, only `crowded-site`, `small-site` and `narrowing` were run, and they passed.
