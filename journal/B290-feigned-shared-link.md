@@ -16,7 +16,7 @@ Only those who had reported in the last second counted. Between blocks, three li
 - A bad path looks the same. So a peer's requests wait for a minute at most, and for a tenth of the time after that.
 - A dialled peer that last saw no queue counts against the verdict for 5 to 10 s.
 
-Tried, and dropped: also granting stripes to each peer that had never seen the queue. The victim's lag fell to 0.4 s, but `sequencer-site` failed in one of three runs that ended, and a fourth took far too long.
+Tried, and dropped: also granting stripes to each peer that had never seen the queue. The victim's lag fell to 0.4 s, but `sequencer-site` failed in two runs of four, once with the whole network behind.
 
 ## Tests
 
