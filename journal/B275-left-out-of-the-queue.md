@@ -27,3 +27,7 @@ So there is no race left that speed can win. But an attacker at the node's own a
 ## Cost
 
 Full archives seat more guests. Not measured.
+
+## Review
+
+Someone who did not write the fix read the draws, and found no way to improve a lot but those named above. For a listener that is no bootstrap, a lost draw counts as a broken appointment; see [B310](B310-appointments-with-a-stranger.md). No new attack was run.

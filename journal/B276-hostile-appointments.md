@@ -16,7 +16,7 @@ Appointments were kept in the order of their making, until 192 dials were open. 
 
 Appointments have a rate of their own, 8 a second, and do not count against other dials. If more are due, they are drawn by lot. A trial of a configured peer is displaced last. After a broken appointment the next is at least 2 s later.
 
-Only a bootstrap's appointments are certain. Any other peer is, until it delivers, one of up to 1,024 that have named a time, and it is not given a second time if it breaks the first. So under this attack it gets a stay only now and then.
+A bootstrap's appointments are certain. Those with other peers are [B310](B310-appointments-with-a-stranger.md), which is partly open.
 
 ## Tests
 
@@ -25,3 +25,7 @@ The three cases are in `peerset/siege_test.go`, and each failed before. None was
 ## Cost
 
 About 300 dials may be open for appointments, beside 96 others. It was 192 in all.
+
+## Review
+
+Someone who did not write the fix found that it did not help a peer even after it had delivered. That, and what the fix had left, is [B310](B310-appointments-with-a-stranger.md).

@@ -19,3 +19,7 @@ Whoever joins, the inbound peers are counted against the limit, and one is evict
 ## Cost
 
 On a node with so little room, a guest's stay can be cut short.
+
+## Review
+
+Someone who did not write the fix read each way of joining, and found none past the limit. Seats come out of what the outbound peers leave of it. Where they leave fewer than three places there is no seat and no queue, and a starved caller has only the lottery. No new attack was run.

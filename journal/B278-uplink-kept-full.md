@@ -19,3 +19,7 @@ A peer that is turned away [is owed](../internal/sync/serve/arrears.go) an equal
 ## Cost
 
 A full uplink that also serves much history has more answers under way. Not measured. A link that several nodes share is not covered.
+
+## Review
+
+Someone who did not write the fix got round it with reads in place of bytes, which is [B311](B311-reads-that-look-like-a-full-uplink.md). By reading, a peer that is owed 256 KiB can begin a few larger answers before it is charged, and shed that debt by dialling again. That was not tried.

@@ -19,3 +19,7 @@ While its next block does not come, a node polls the peers at the tip that have 
 ## Cost
 
 One status each way in 6 s for each such peer. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing. No new attack was run.

@@ -18,7 +18,7 @@ The hosts of one group draw lots for its booking. Once seated, some victims stil
 
 **What is guaranteed.** With *n* groups asking for *s* seats, a node waits at most 14*n*/*s* seconds for each stay: 29 s in the first case. While *n* is at most *s*, it loses its seat only for a moment every two minutes.
 With *k* hostile hosts in its own group it wins one draw in *k*+1. The queue holds 16,384 groups; beyond that, and against an attacker at the node's own IP address, it is [a draw among all who call](B275-left-out-of-the-queue.md).
-All this holds for a listener that is the node's bootstrap. Liars can make it keep its appointments with any other [only now and then](B276-hostile-appointments.md).
+All this holds for a listener that is the node's bootstrap. Liars can make it miss its appointments with one that has not yet supplied it, which is [B310](B310-appointments-with-a-stranger.md).
 
 **Why no more is possible.** The listener sees only addresses and messages, and liars can send just what a starved node sends. Whatever its rule, some of *n* such askers are then connected for at most *s*/*n* of the time, and the honest one may be among them.
 It reaches the tip in each stay if that share of its link is above the chain's rate. Otherwise it keeps advancing, as promise 5 says of a node whose honest peers cannot deliver that rate. A pin is the way to tell the listener who is honest.
@@ -61,5 +61,8 @@ Seeds 1, 3, 6 and 9, which had failed, now pass, as do 21 to 24, which had not b
 The two rewritten tests ask for less in one way: the old ones fail, since their honest caller does not say that it is starved. That hid two cases of B275. A listener that is itself eclipsed no longer seats callers that are content; it has to dial out.
 The lab's attackers are stricter for claiming seats. The random sequences of `FuzzSequences` now send both new fields, and lose nothing by it. The vectors lacked the fields, and now have them.
 The helper of `guests_test.go` now also counts a stay that has lasted 10 s and is not over, since stays have become longer.
+A second reviewer found that as strict. No stay or gap that it listed before is left out, a stay that ends too soon still fails, and the one that is added has already lasted as long as is asked. Neither form counts a wait that is not over; the least number of stays covers that.
+
+That reviewer also read the rule for near peers that withhold. Any answer from a near peer clears its count, and a peer that has once sent one is never counted. So liars that answer now and then get round it, and the node has only its patience with a false leader. No such attack was run.
 
 On a real node with `--memory` of 256 MiB, 330 hostile callers that said that they were starved made at most 288 inbound peers and 278 descriptors, at the end of each of four attacks. Memory peaked at 209 MiB when they read nothing, and at 465 MiB, against a limit of 512, when they left messages unfinished.

@@ -357,7 +357,7 @@
   new: '_ = now'
   test: TestAStarvedNodeComesBackWhenItIsTold
 - name: Liars' appointments do not push out a bootstrap's
-  always: '!as.list[i].configured'
+  always: 'a.credence() >= as.list[i].credence()'
   test: TestAStarvedNodeComesBackWhenItIsTold
 - name: A listener that breaks an appointment is not given another
   never: 'broken'
@@ -388,8 +388,11 @@
   never: 'float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit)'
   test: TestLiarsAppointmentsDoNotMakeANodeMissItsFriends
 - name: Liars that answer together do not end a bootstrap's trial
-  never: 'len(others) > 0'
+  never: 'c.dial.credence() > least'
   test: TestLiarsThatAnswerTogetherDoNotEndABootstrapsTrial
+- name: Liars that have delivered nothing do not keep a node from its main supplier
+  never: 'supplier'
+  test: TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers
 - name: Attackers that free a slot do not move a guest out of its seat
   always: '!in.queue.next.After(now)'
   test: TestAGuestKeepsItsSeatThoughAttackersFreeASlot
@@ -415,6 +418,9 @@
 - name: Requests for headers and old blocks do not keep recent ones from a peer
   never: 'c.arrears.due()'
   test: TestPeersThatKeepAnUplinkFullWithOldBlocksLeaveOthersAShare
+- name: Reads of old blocks do not make an idle uplink look full
+  always: 'j.recent'
+  test: TestPeersThatKeepOldBlocksBeingReadDoNotKeepARecentOneFromAnother
 - name: New identities do not keep blocks from a senior peer
   never: 'c.peer.Senior'
   test: TestASeniorPeerIsNotRationedUntilItHasHadItsShare

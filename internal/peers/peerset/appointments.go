@@ -32,12 +32,29 @@ type appointment struct {
 	at         time.Time
 	configured bool // see dial
 	patrols    bool // likewise
+	supplier   bool // likewise
 	history    bool // it holds what the download has asked for
 	needed     bool // the node goes back though its tip is fresh
 }
 
+// credence is higher for a listener that is less likely to be a liar. One that
+// has only named a time has none, since that costs nothing.
+func credence(configured, supplier bool) int {
+	switch {
+	case configured:
+		return 2
+	// Defence: liars that have delivered nothing do not keep a node from its main supplier.
+	case supplier:
+		return 1
+	}
+	return 0
+}
+
+func (a *appointment) credence() int { return credence(a.configured, a.supplier) }
+func (d *dial) credence() int        { return credence(d.configured, d.supplier) }
+
 func (a *appointment) dial() *dial {
-	d := &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured, patrols: a.patrols}
+	d := &dial{to: a.Address, purpose: wire.ForFeeler, appointed: true, configured: a.configured, patrols: a.patrols, supplier: a.supplier}
 	if a.history {
 		d.purpose = wire.ForHistory
 	}
@@ -83,7 +100,7 @@ func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 	if broken {
 		wait = max(wait, leastSecondWait)
 	}
-	a, as := appointment{Address: c.dial.to, at: now.Add(wait), configured: c.dial.configured}, &dl.appointments
+	a, as := appointment{Address: c.dial.to, at: now.Add(wait), configured: c.dial.configured, supplier: supplier}, &dl.appointments
 	// A patrol goes on until the node has come back, and found that the two heads are no longer far apart.
 	a.patrols = c.dial.patrols && (!c.dial.appointed || c.phase != joined || c.holds(wire.ForRandom))
 	a.history = c.holds(wire.ForHistory) && (c.phase != joined || dl.judge.servedLately(now, c))
@@ -92,6 +109,7 @@ func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 		old := as.list[i]
 		a.configured, a.patrols = a.configured || old.configured, a.patrols || old.patrols
 		a.history, a.needed = a.history || old.history, a.needed || old.needed
+		a.supplier = a.supplier || old.supplier
 		as.list[i] = a
 		return
 	}
@@ -100,7 +118,7 @@ func (dl *dialer) crowdedOut(now time.Time, c *conn, m *wire.Goodbye) {
 		return
 	}
 	// Defence: liars' appointments do not push out a bootstrap's.
-	if i := dl.env.Rand().IntN(len(as.list)); a.configured || !as.list[i].configured {
+	if i := dl.env.Rand().IntN(len(as.list)); a.credence() >= as.list[i].credence() {
 		as.list[i] = a
 	}
 }
@@ -116,6 +134,7 @@ func (dl *dialer) keepAppointments(now time.Time) {
 	// Defence: liars that name the same time as a friend have no better chance than it.
 	if float64(due) > as.rate.Available(tokenbucket.At(now), appointmentLimit) {
 		dl.env.Rand().Shuffle(len(as.list), func(i, j int) { as.list[i], as.list[j] = as.list[j], as.list[i] })
+		slices.SortStableFunc(as.list, func(a, b appointment) int { return b.credence() - a.credence() })
 	}
 	as.list = slices.DeleteFunc(as.list, func(a appointment) bool {
 		if now.Before(a.at) {

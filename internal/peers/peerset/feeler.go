@@ -176,10 +176,9 @@ func (f *feelers) claim(now time.Time, c *conn, m *wire.Hello) bool {
 		return false
 	}
 	if holders := f.table.holders(wire.ForFeeler); len(holders) >= f.slots.feelers {
+		least := slices.MinFunc(holders, func(a, b *conn) int { return a.dial.credence() - b.dial.credence() }).dial.credence()
 		// Defence: liars that answer together do not end a bootstrap's trial.
-		if others := slices.DeleteFunc(slices.Clone(holders), func(c *conn) bool { return c.dial.configured }); len(others) > 0 {
-			holders = others
-		}
+		holders = slices.DeleteFunc(slices.Clone(holders), func(c *conn) bool { return c.dial.credence() > least })
 		f.table.drop(f.judge.worst(holders), wire.ByeDone)
 	}
 	return true

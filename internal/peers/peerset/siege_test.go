@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -247,5 +248,73 @@ func TestAGuestKeepsItsSeatThoughAttackersFreeASlot(t *testing.T) {
 	})
 	if !r.has(callers[0]) || !connOf(callers[0].peer).guest {
 		t.Error("it lost it")
+	}
+}
+
+// keptAmongLiars counts how many of so many appointments a node keeps with friends that are no bootstraps,
+// if twice as many liars as it can remember then name the same time. Each friend has evicted it.
+func keptAmongLiars(t *testing.T, rounds int, supplied bool) (kept int) {
+	const wait = 10 * time.Second
+	r := newRig(t)
+	liars := r.crowd(2*maxAppointments, 2*maxAppointments, near)
+	goodbye := &wire.Goodbye{Reason: wire.ByeFull, RetryMs: uint32(wait.Milliseconds())}
+	r.halted = true
+	r.boot(Config{}, liars[0])
+	r.run(10 * time.Minute) // in which they fill its book
+	for _, friend := range r.crowd(rounds, rounds, far) {
+		friend.weight = 100
+		r.dialer.start(r.now, &dial{to: friend.Address, purpose: wire.ForFeeler})
+		if r.run(4 * far); !r.has(friend) {
+			t.Fatal("a friend had no trial")
+		}
+		if supplied {
+			r.Served(friend.peer, 1<<20)
+		}
+		r.Received(friend.peer, goodbye)
+		friend.full, friend.retryAt = true, r.now.Add(wait)
+		for _, x := range liars {
+			x.full = true
+			r.dialer.crowdedOut(r.now, &conn{Peer: new(machine.Peer), dial: &dial{to: x.Address}}, goodbye)
+		}
+		kept += min(r.visitsBetween(friend, friend.retryAt, friend.retryAt.Add(bookingGrace)), 1)
+		friend.silent = true
+		r.run(time.Minute)
+	}
+	return kept
+}
+
+func TestLiarsAppointmentsDoNotMakeANodeMissItsMainSuppliers(t *testing.T) {
+	if kept := keptAmongLiars(t, 10, true); kept < 10 {
+		t.Errorf("it kept %d of 10", kept)
+	}
+}
+
+func TestBugLiarsAppointmentsKeepANodeFromAFriendThatHasNotYetSupplied(t *testing.T) {
+	testmark.KnownBug(t, "B310")
+	if kept := keptAmongLiars(t, 10, false); kept < 10 {
+		t.Errorf("it kept %d of 10", kept)
+	}
+}
+
+// The node has gone back to a supplier that had evicted it. Liars then send the hellos that they have held back.
+func TestLiarsThatAnswerTogetherDoNotEndAMainSuppliersTrial(t *testing.T) {
+	r := newRig(t)
+	liars, friend := r.crowd(2*feelerSlots, 2*feelerSlots, near), r.crowd(1, 1, far)[0]
+	r.halted, friend.weight, r.link = true, 100, machine.Link{Up: 1e8, Down: 1e8}
+	r.boot(Config{})
+	r.run(time.Minute)
+	r.dialer.start(r.now, &dial{to: friend.Address, purpose: wire.ForFeeler})
+	r.run(4 * far)
+	r.Served(friend.peer, 1<<20)
+	r.Received(friend.peer, &wire.Goodbye{Reason: wire.ByeFull, RetryMs: 1})
+	if r.run(time.Second); !r.has(friend) {
+		t.Fatal("it did not go back")
+	}
+	for _, x := range liars {
+		x.weight = 100
+		r.dialer.start(r.now, &dial{to: x.Address, purpose: wire.ForFeeler})
+	}
+	if r.run(far); !r.has(friend) {
+		t.Error("they ended it")
 	}
 }

@@ -112,3 +112,28 @@ func TestPeersThatKeepAnUplinkFullWithOldBlocksLeaveOthersAShare(t *testing.T) {
 		}
 	}
 }
+
+// One of their reads is always under way, and what it yields leaves no backlog, as if the blocks were empty.
+func TestPeersThatKeepOldBlocksBeingReadDoNotKeepARecentOneFromAnother(t *testing.T) {
+	b := newBench(Config{})
+	b.up = 20e6 / 8
+	var crowd []*machine.Peer
+	for i := range 10 {
+		crowd = append(crowd, &machine.Peer{Group: uint64(1 + i)})
+	}
+	honest := new(machine.Peer)
+	for i := range 100 {
+		for _, p := range crowd {
+			for range 8 {
+				b.ask(p, 1, true)
+			}
+		}
+		if i == 1 {
+			b.ask(honest, topHeight, false)
+		}
+		b.run(10 * time.Millisecond)
+	}
+	if b.answers(honest) != 1 {
+		t.Errorf("it got %v, while the others had %d answers", b.replies[honest], b.answers(crowd...))
+	}
+}

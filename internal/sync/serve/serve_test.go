@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -34,6 +35,7 @@ type bench struct {
 	replies    map[*machine.Peer][]wire.Message
 	lastID     uint64
 	backlog    time.Duration // of the uplink
+	up         float64       // its rate, if not 1 GB a second
 	expected   uint64        // the height of a block that is on its way
 }
 
@@ -83,7 +85,9 @@ func (b *bench) answers(peers ...*machine.Peer) (n int) {
 	return n
 }
 
-func (b *bench) Link() machine.Link { return machine.Link{Up: 1e9, BulkBacklog: b.backlog} }
+func (b *bench) Link() machine.Link {
+	return machine.Link{Up: cmp.Or(b.up, 1e9), BulkBacklog: b.backlog}
+}
 
 func (b *bench) Now() time.Time { return b.now }
 

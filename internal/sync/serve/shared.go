@@ -46,5 +46,5 @@ func (s *Server) sparesSharedLink(c *client, j *job) bool {
 // sharedLinkFull reports that it is not the node's turn to send an answer across.
 func (s *Server) sharedLinkFull() bool {
 	link := s.env.Link()
-	return link.SharedQueue > 0 && s.backlog()+link.ExportWait > fullBacklog
+	return link.SharedQueue > 0 && s.backlog(func(*job) bool { return true })+link.ExportWait > fullBacklog
 }
