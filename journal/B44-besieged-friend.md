@@ -43,7 +43,7 @@ The two tests of the earlier rule were rewritten for this one. The honest node n
 `Hello` has the new field `starved`, and `Goodbye` has `retry_ms`. A node that ignores them has only the lottery.
 Under siege, or where listeners are scarce, a node has up to three times as many inbound peers, and a thin one a third more.
 On 200 simulated nodes, with one seed, p99 went from 343 to 339 ms in `sybil-30`, from 381 to 342 in `sybil-90`, and from 371 to 368 in `sybil-nat`, with the fixes of B45 and B166 too. Real processes were not measured.
-`attacks/drip` on 100 nodes has a p99 of about 340 ms in most runs, and of 590 to 810 in the others. Those were two of six seeds before and three of eight after, which is too few to tell a cost. Later that was five of eight more seeds (691 to 838 ms), so there may be one.
+`attacks/drip` on 100 nodes has a p99 of about 340 ms in most runs, and of 590 to 810 in the others. Those were two of six seeds before and three of eight after, which is too few to tell a cost. Later that was five of eight more seeds (691 to 838 ms), but on [twelve paired seeds](B45-drained-friend.md#cost) it was five both before and after.
 
 ## Review
 

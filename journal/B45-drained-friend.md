@@ -45,6 +45,15 @@ Each rule is a defence that `lab/defences` takes out, and its own test then fail
 No format changes. While many of a node's peers are new, as after a herd has come, its old peers' answers can delay chunks by up to half of the uplink.
 An attacker that stays, and brings a churning crowd, takes the seniors' share with fewer connections than before. For the attack scenarios see [B44](B44-besieged-friend.md#cost).
 
+`attacks/drip --nodes 100 --blocks 20` was run on the same twelve fresh seeds before and after these fixes, with many other changes between the two. This is p99 in ms (simulated):
+
+| Seed | 7101 | 7102 | 7103 | 7104 | 7105 | 7106 | 7107 | 7108 | 7109 | 7110 | 7111 | 7112 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `5180b6f1`, before | 339 | 736 | 351 | 345 | 822 | 348 | 357 | 328 | 796 | 674 | 336 | 787 |
+| `31719bd1`, after | 335 | 783 | 839 | 740 | 741 | 345 | 793 | 323 | 402 | 398 | 393 | 464 |
+
+Five runs of each are slow, and one of each misses the scenario's limit of 800. The means are 518 and 546, so no cost was shown, though a small one is possible. Why some runs are slow was not traced.
+
 ## Review
 
 Someone who did not write the fix had a victim start 39 blocks behind, at a peer that had had 1 to 60 older peers, leeches in some runs, for a minute, with and without a churning crowd. In eleven such runs it was within three blocks of that peer after about a minute at most, and stayed so (simulated, one seed each).
