@@ -29,3 +29,6 @@ Someone who did not write the fix tried to break it, and did so twice. Both are 
 
 Only missing or short files are now counted, and a copy loses in any case if none of its files has its salt or is listed by the other copy.
 A stale copy of the node's own can still win over a sound one that has lost more files than it has. That costs replay from the older block, or a salvage there.
+
+A third person broke that change. The checkpoint of a node that began with the same backup shares the old files, and its later ones have the same names and sizes, so it replaced the sound spare unreported.
+A file now also counts as missing if it has the different salt that the other copy lists for it (`TestTheCheckpointOfANodeFromTheSameBackupNeverReplacesTheSoundOne`, which failed before).

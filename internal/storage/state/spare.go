@@ -74,7 +74,7 @@ type checkedFile struct {
 
 // bestFirst orders two sound files. The second gets an error if it fits the segments worse, unless it is empty, as in a Reset.
 func bestFirst(fs vfs.FS, dir string, a, b checkedFile) (better, worse checkedFile) {
-	x, y := a.misfit(fs, dir, b.tree), b.misfit(fs, dir, a.tree)
+	x, y := a.misfit(fs, dir, b.checkpoint), b.misfit(fs, dir, a.checkpoint)
 	if y < x || (y == x && b.treeEnd+b.undoEnd > a.treeEnd+a.undoEnd) {
 		a, b = b, a
 	}
@@ -84,15 +84,15 @@ func bestFirst(fs vfs.FS, dir string, a, b checkedFile) (better, worse checkedFi
 	return a, b
 }
 
-// misfit counts the listed segments that are missing or short. It is far higher if none has the listed salt,
+// misfit counts the listed segments that are lacking. It is far higher if none has the listed salt,
 // or the checkpoint of a new node, which lists few, would replace that of a damaged state. One is enough,
 // or one that the other copy lists too, because files that are shared with a damaged state may begin with damage.
-func (c *checkpoint) misfit(fs vfs.FS, dir string, others []segmentRef) int {
+func (c *checkpoint) misfit(fs vfs.FS, dir string, other *checkpoint) int {
 	const noneFits = 1 << 30
-	treeLacks, treeFits := lookFor(fs, dir, treeSuffix, c.tree)
-	undoLacks, undoFits := lookFor(fs, dir, undoSuffix, c.undo)
+	treeLacks, treeFits := lookFor(fs, dir, treeSuffix, c.tree, other.tree)
+	undoLacks, undoFits := lookFor(fs, dir, undoSuffix, c.undo, other.undo)
 	inBoth := func(r segmentRef) bool {
-		return slices.ContainsFunc(others, func(other segmentRef) bool { return other.salt == r.salt })
+		return slices.ContainsFunc(other.tree, func(o segmentRef) bool { return o.salt == r.salt })
 	}
 	if treeFits || undoFits || slices.ContainsFunc(c.tree, inBoth) {
 		return treeLacks + undoLacks
@@ -100,19 +100,35 @@ func (c *checkpoint) misfit(fs vfs.FS, dir string, others []segmentRef) int {
 	return noneFits + treeLacks + undoLacks
 }
 
-// lookFor counts the listed segments that are missing or short, and reports whether any begins with a record of its salt.
-func lookFor(fs vfs.FS, dir, suffix string, listed []segmentRef) (lacking int, anyFits bool) {
+// lookFor counts the listed segments that are missing or short, or whose file has the different salt
+// that the other copy lists for it. It reports whether any begins with a record of its own salt.
+func lookFor(fs vfs.FS, dir, suffix string, listed, others []segmentRef) (lacking int, anyFits bool) {
 	for _, r := range listed {
-		l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0)
-		if err != nil {
-			lacking++
-			continue
+		found, fits := probe(fs, dir, suffix, r)
+		isTheirs := func(other segmentRef) bool {
+			if other.start != r.start || other.salt == r.salt {
+				return false
+			}
+			_, fits := probe(fs, dir, suffix, other)
+			return fits
 		}
-		_, err = l.read(addressOf(r.start, frameBytes), new(scratch))
-		anyFits = anyFits || err == nil
-		_ = l.close() // it was only read
+		if !found || (!fits && slices.ContainsFunc(others, isTheirs)) {
+			lacking++
+		}
+		anyFits = anyFits || fits
 	}
 	return lacking, anyFits
+}
+
+// probe reports whether a segment's file is there in full, and whether it begins with a record of its salt.
+func probe(fs vfs.FS, dir, suffix string, r segmentRef) (found, fits bool) {
+	l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0)
+	if err != nil {
+		return false, false
+	}
+	_, err = l.read(addressOf(r.start, frameBytes), new(scratch))
+	_ = l.close() // it was only read
+	return true, err == nil
 }
 
 func checkCheckpoint(fs vfs.FS, dir, name string) checkedFile {

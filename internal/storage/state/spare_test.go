@@ -85,3 +85,28 @@ func TestACopyOfTheCheckpointThatFitsNoFileNeverReplacesThatOfADamagedState(t *t
 		}
 	}
 }
+
+// Both nodes began with one backup. Their later files have the same names and sizes, but other salts.
+func TestTheCheckpointOfANodeFromTheSameBackupNeverReplacesTheSoundOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 6))
+	tip := modelGenesis.grow(random, 4, 10, 0)
+	apply := func(fs vfs.FS, blocks []Block) {
+		s, err := Open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true})
+		must(t, err)
+		must(t, errors.Join(s.Apply(t.Context(), Each(blocks...)), s.Close()))
+	}
+	backup := vfs.NewCrashableMem()
+	apply(backup, tip.after(0)[:2])
+	for _, file := range []string{checkpointName, spareName} {
+		ours, theirs := backup.CrashClone(vfs.CrashCloneCfg{}), backup.CrashClone(vfs.CrashCloneCfg{})
+		apply(ours, tip.after(2))
+		apply(theirs, tip.after(2))
+		_, sound := headerOf(ours, "state")
+		writeFile(t, ours, "state/"+file, readFile(t, theirs, "state/"+checkpointName))
+		damage, err := MendCheckpoint(ours, "state", func(bool) error { return nil })
+		must(t, err)
+		if _, kept := headerOf(ours, "state"); kept != sound || damage == nil {
+			t.Errorf("%s: it has kept the sound one: %t; the damage is %v", file, kept == sound, damage)
+		}
+	}
+}
