@@ -20,3 +20,7 @@ Asking that of every node was tried first, and stalled a new one whose checkpoin
 ## Cost
 
 If the checkpoint is raised in the middle of any snapshot on such a node, its next chunk waits until the checkpoint has been linked. Not measured.
+
+## Review
+
+Someone who did not write the fix read it and aimed tests at it. No way to a lower base was found, but the fix had caused [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md).

@@ -19,3 +19,7 @@ A base of block 0 stays if the snapshot ends at a block up to which the node has
 ## Cost
 
 None known. A pruned node that has replayed from block 0 may now keep that base through a repair under a checkpoint.
+
+## Review
+
+Someone who did not write the fix read it and aimed tests at it. Everything that raises the record of checked blocks was read, and no way was found to keep block 0 over an unchecked state root. It could be kept over a block that a new rule had not judged: [B320](B320-lost-block-passes-a-new-rule.md).

@@ -19,3 +19,7 @@ That record is dropped if the rule cannot be applied to a block up to it, as it 
 ## Cost
 
 In that case a replay, or with a checkpoint a higher base.
+
+## Review
+
+Someone who did not write the fix read it and aimed tests at it. It missed blocks that were no longer listed ([B320](B320-lost-block-passes-a-new-rule.md)), and under a checkpoint one that broke the rule was passed over ([B321](B321-snapshot-over-an-invalid-block.md)).

@@ -100,3 +100,5 @@ A third person read those, and tested what had only been read.
   In a model of 16 GiB the cost is only the losses up to one bucket in 8. At one in 4 it gives up 90% of the state, by design, as that would otherwise be a request for each 16 KiB.
 
 The ordeals of harmed files and states are clean on seeds 3,050,001 to 3,050,100 after those fixes.
+
+A fourth person read those fixes, and found [B320](B320-lost-block-passes-a-new-rule.md) to [B323](B323-kept-remains-fill-the-disk.md). By reading, the test of 256 GiB has the same model, seed and limit as before it also bounded the list, and so is stricter.

@@ -217,6 +217,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B305](B305-base-below-the-checkpoint-after-a-salvage.md) | After a restart in a salvage, a peer could put the base below the checkpoint | fixed |
 | [B306](B306-archive-moves-its-base.md) | A power cut in a salvage could move an archive's base, even to below its checkpoint | fixed |
 | [B307](B307-salvage-past-a-new-rule.md) | A resumed salvage passed a block that a new rule could not judge | fixed |
+| [B320](B320-lost-block-passes-a-new-rule.md) | A block that was lost without a trace passed a new rule, under a base of block 0 | fixed |
+| [B321](B321-snapshot-over-an-invalid-block.md) | A resumed snapshot passed over a final block that the node had marked invalid | fixed |
+| [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md) | A snapshot that lacked only blocks was fetched again if the checkpoint was raised | fixed |
+| [B323](B323-kept-remains-fill-the-disk.md) | Chunks from peers could fill the disk beside a damaged state that was kept | fixed |
 | [B300](B300-losing-block-inside-a-run.md) | A certificate below the tip of a rival that was being recovered could make a losing block final | fixed |
 | [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |
 | [B302](B302-answers-taken-back-on-a-trunk.md) | In a very long stall of finality, a rebuild or a start could end below the former head | fixed |

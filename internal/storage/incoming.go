@@ -66,7 +66,7 @@ func (d *OnDisk) DropIncoming() error {
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunks ...*proof.Chunk) error {
-	if d.remains != nil && d.Remains() == nil { // peers' chunks need their room
+	if d.remainsBytes > 0 && d.remainsCrowd() { // open or kept, they give way to peers' chunks
 		if err := d.DropRemains(); err != nil {
 			return d.noteDamage(err)
 		}

@@ -69,11 +69,14 @@ func (d *OnDisk) Remains() *state.Remains {
 		return nil
 	}
 	d.remainsBytes = d.remains.LiveBytes()
-	if !d.hasRoom(min(salvageReserveBytes, d.remainsBytes)) {
+	if d.remainsCrowd() {
 		return nil
 	}
 	return d.remains
 }
+
+// remainsCrowd reports that the disk has too little room to import any more beside the remains.
+func (d *OnDisk) remainsCrowd() bool { return !d.hasRoom(min(salvageReserveBytes, d.remainsBytes)) }
 
 // ImportRemains implements State.
 func (d *OnDisk) ImportRemains(chunks ...*proof.Chunk) error {

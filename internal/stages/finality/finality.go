@@ -163,12 +163,12 @@ func (t *Tracker) finalize(c claim) (inside bool) {
 }
 
 // HaltOnInvalid halts the node because a final block is dead.
-func (t *Tracker) HaltOnInvalid(n *blocktree.Node) {
+func (t *Tracker) HaltOnInvalid(block chain.Ref) {
 	if t.checkpoint.Height > t.head.Height() {
-		t.haltWith(fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", n.Ref(), t.checkpoint))
+		t.haltWith(fmt.Sprintf("block %s is final, but is invalid or not on one chain with the checkpoint %s; check --checkpoint", block, t.checkpoint))
 		return
 	}
-	t.haltWith(fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", n.Ref()))
+	t.haltWith(fmt.Sprintf("block %s is final, but is invalid or follows a block that is ruled out; the chain cannot go on without its operators", block))
 }
 
 func (t *Tracker) haltOnContradiction(below, above blockstore.Run) {

@@ -63,7 +63,7 @@ func (t *Tracker) Load() {
 	}
 	for n := range t.tree.At(first) {
 		if n.Notes.Final() {
-			t.HaltOnInvalid(n) // were it alive, it would be on the best chain
+			t.HaltOnInvalid(n.Ref()) // were it alive, it would be on the best chain
 			return
 		}
 	}

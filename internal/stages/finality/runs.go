@@ -123,7 +123,7 @@ func (t *Tracker) descend(run *blockstore.Run) bool {
 	}
 	n.Notes.MarkFinal()
 	if n.Dead() {
-		t.HaltOnInvalid(n)
+		t.HaltOnInvalid(n.Ref())
 	}
 	if !n.Notes.Held().Has(blockstore.Final) {
 		t.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Final})

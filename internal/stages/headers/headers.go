@@ -152,7 +152,7 @@ func (s *Stage) Reject(n *blocktree.Node, why error) {
 	s.markInvalid(n, n.Header, why)
 	s.tree.Kill(n)
 	if n.Notes.Final() {
-		s.finality.HaltOnInvalid(n)
+		s.finality.HaltOnInvalid(n.Ref())
 	}
 }
 

@@ -28,7 +28,7 @@ type Terms struct {
 	Checkpoint chain.Ref
 
 	vouched bool // it has done so, which counts only once it is known to be on their chain
-	// unjudged says that the rule could not be applied to a block that only a lost state had passed.
+	// unjudged says that the rule could not be applied to a block between Applied and the last checked head.
 	unjudged bool
 }
 
@@ -155,10 +155,17 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 	if applied >= first {
 		log.Info("checking the blocks that were applied without this node's rule", "from", first, "to", applied)
 	}
+	judged := map[chain.Hash]chain.Hash{} // above Applied, with their parents
 	for _, span := range spansToJudge(store, p, first) {
 		entries, err := store.Entries(span.First, span.Last)
 		if err != nil {
 			return nil, err
+		}
+		if height, lost := lastLost(p, span, entries, applied); lost {
+			if height > t.Checkpoint.Height {
+				return nil, cannotJudge(p, height)
+			}
+			t.vouched = true
 		}
 		for _, e := range entries {
 			h := e.Header
@@ -167,14 +174,14 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 			}
 			broken, err := t.breaksRule(store, h)
 			_, gone := errors.AsType[*storage.LostPayload](err)
+			if err == nil && p.Applied < h.Height && h.Height <= p.Checked.Height {
+				judged[h.Hash()] = h.Parent
+			}
 			switch {
 			case gone && h.Height > t.Checkpoint.Height && wasApplied(p, e, applied):
-				return nil, fmt.Errorf("%w: block %s was applied without this node's rule, and has been pruned or damaged since; "+
-					"give a checkpoint that is known to meet the rule, at or above block %d, or sync again into an empty directory",
-					blockstore.ErrIncompatible, h.Ref(), max(h.Height, p.Applied))
+				return nil, cannotJudge(p, h.Height)
 			case gone:
 				t.vouched = t.vouched || wasApplied(p, e, applied)
-				t.unjudged = t.unjudged || (h.Height > applied && wasApplied(p, e, p.Checked.Height))
 			case err != nil:
 				return nil, err
 			case broken == nil:
@@ -186,7 +193,41 @@ func (t *Terms) applyRule(store storage.Store, applied uint64, log *slog.Logger)
 			}
 		}
 	}
+	t.unjudged = !descends(p.Checked, max(p.Applied, first-1), judged)
 	return marks, nil
+}
+
+func cannotJudge(p blockstore.Progress, height uint64) error {
+	return fmt.Errorf("%w: block %d was applied without this node's rule, and has been pruned or damaged since; "+
+		"give a checkpoint that is known to meet the rule, at or above block %d, or sync again into an empty directory",
+		blockstore.ErrIncompatible, height, max(height, p.Applied))
+}
+
+// lastLost is the highest block of a span that is final and was applied, and of which not even the header is left.
+func lastLost(p blockstore.Progress, span blockstore.Span, entries []blockstore.Entry, applied uint64) (height uint64, lost bool) {
+	run, final := storage.RunAt(slices.Concat(p.Earlier, p.Final), span.First)
+	if !final || len(p.Keys) == 0 { // as for wasApplied
+		return 0, false
+	}
+	height = min(span.Last, run.Last, applied)
+	for _, e := range slices.Backward(entries) {
+		if e.Header.Height == height {
+			height--
+		}
+	}
+	return height, height >= span.First
+}
+
+// descends reports whether a block, and each of its ancestors above a height, is listed with its parent.
+func descends(from chain.Ref, above uint64, parents map[chain.Hash]chain.Hash) bool {
+	for ; from.Height > above; from.Height-- {
+		parent, listed := parents[from.Hash]
+		if !listed {
+			return false
+		}
+		from.Hash = parent
+	}
+	return true
 }
 
 // spansToJudge covers the heights that are not final, and the final ones from first on.

@@ -238,6 +238,9 @@ func (r *Recovery) resumeFrom(p point) {
 	if p.snapshot != nil {
 		r.awaited = 0
 		r.snapshot.Begin(*p.snapshot)
+		if p.invalid.Height > 0 {
+			r.finality.HaltOnInvalid(p.invalid)
+		}
 		return
 	}
 	at := r.tree.Root()

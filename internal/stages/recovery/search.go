@@ -46,6 +46,7 @@ type point struct {
 	fromStart bool            // there is no state, and the node could replay its own blocks from block 1
 	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
 	snapshot  *snapshot.Start // if replay cannot go on from there
+	invalid   chain.Ref       // a final block that is marked so, and that the snapshot might pass over
 	ahead     bool            // the state cannot go back, and finality has not reached it
 	// lacksFrom, if set, is the lowest block that the state has passed and the store never saved.
 	lacksFrom  uint64
@@ -96,7 +97,26 @@ func (s *search) run() (p point, err error) {
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom
 	}
-	return p, s.useRemains(&p)
+	if err := s.useRemains(&p); err != nil || p.snapshot == nil {
+		return p, err
+	}
+	p.invalid, err = s.invalidAhead()
+	return p, err
+}
+
+// invalidAhead is the final block at which replay would have halted, if it is above the checkpoint, or zero.
+func (s *search) invalidAhead() (chain.Ref, error) {
+	height, err := s.firstWithout(s.progress.Final[0].Last, isValid)
+	if err != nil || height <= s.progress.Checkpoint.Height {
+		return chain.Ref{}, err
+	}
+	entries, err := s.store.Entries(height, height)
+	for _, e := range entries {
+		if e.Parts.Has(blockstore.Final | blockstore.Invalid) {
+			return e.Header.Ref(), nil
+		}
+	}
+	return chain.Ref{}, err
 }
 
 func (s *search) undoLastBlock() (point, error) {

@@ -20,7 +20,7 @@ const pageHeaders = 4096
 // forward with, once there are so many. Their headers leave memory, and make room for the next.
 func (s *Syncer) Advance(blocks uint64) {
 	d := s.download
-	if d == nil || !d.anchored || d.Highest == 0 || s.loop.StateBusy() {
+	if d == nil || (!d.anchored && !s.awaitsOnlyBlocks()) || d.Highest == 0 || s.loop.StateBusy() {
 		return
 	}
 	height := min(s.saver.WholeHeight(), s.saver.FinalRun().Last, d.Highest-1)
@@ -29,11 +29,16 @@ func (s *Syncer) Advance(blocks uint64) {
 	}
 }
 
+// awaitsOnlyBlocks reports whether every chunk is imported.
+func (s *Syncer) awaitsOnlyBlocks() bool {
+	d := s.download
+	return d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
+}
+
 // complete reports whether every chunk is imported, and the diffs that roll them forward are saved.
 func (s *Syncer) complete() bool {
 	d := s.download
-	imported := d != nil && len(d.Missing) == 0 && len(d.importing) == 0 && d.salvage == nil
-	return imported && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
+	return s.awaitsOnlyBlocks() && s.saver.FinalRun().Last >= d.Highest && s.saver.WholeHeight() >= d.Highest
 }
 
 // Finish rolls a complete snapshot forward to the block of its highest chunk.
