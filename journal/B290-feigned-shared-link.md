@@ -29,3 +29,8 @@ All of this is simulated. The lab's `feign-queue` does nothing on real processes
 Liars that are three fifths of the dialled far peers can still stop a node's grants to far peers, which then fetch by request.
 If they are all of them, a peer on a bad path can still go short for that first minute. A victim 500 ms away was at most 5.5 s behind when simulated.
 At a real site, a peer that denies the queue is served as it was before B39, and after a minute so are all that keep asking. No message or format has changed.
+
+## Review
+
+Someone who did not write the fix tried to break it, by reading and in small tests. The minute's bound and the count of clear peers were each taken out, and their tests failed. The simulated attack was not run again.
+The bound does not cover invitations: see [B326](B326-uninvited-on-a-bad-path.md). One older test, in `core/export_test.go`, only follows the new field.

@@ -30,3 +30,9 @@ Not tried: liars that choose their moments, that really hold their reports back,
 One peer that denies a real queue can hold the estimate at up to twice the truth, until the link overflows. With 15 such liars beside `uplinks-40`, the worst lag was 1 s with the floor and without.
 If they also withheld, the network fell behind either way, as in [B170](B170-leeches-on-thin-uplinks.md): by 12 and 31 s with the floor, and by 16 and 43 without.
 No message or format has changed.
+
+## Review
+
+Someone who did not write the fix tried to break it, with liars that choose their moments. Twelve of 20 dialled peers fetched history between blocks, and feigned a fixed or a growing queue.
+Over 120 blocks, 100 Mbit/s ended at 34 to 69, and every tenth block was timed: 0.37 s at worst, against 0.13. So they can lower the estimate, but it does not go on falling.
+An uplink that narrowed from 100 to 4 Mbit/s was found within 5 s, although one peer denied the queue. The second rule's test fails without it. The floor's simulated test was not run again.

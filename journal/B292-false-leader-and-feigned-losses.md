@@ -28,3 +28,8 @@ Left to try: a short trial of one far peer that loses nothing, by a few follower
 ## Cost
 
 A real site that stays behind for over 100 s loses that patience for an hour. With the first rule alone, `crowded-site` passed in three takes of three, at 3.6 to 5.0 s. With both it passed in its one run, at 4.1 s.
+
+## Review
+
+Someone who did not write the fix tried to break it, with losses that come and go in periods of 4 to 200 s. That gained the liars little: one more spell of 49 s. With steady losses of 20% the second spell came after an hour, as is said above.
+Heavier losses get round the bound: see [B325](B325-heavy-feigned-losses.md). Each rule was taken out, and its test failed.

@@ -23,3 +23,8 @@ With an outage of 18 s, two nodes turned lean in all.
 ## Cost
 
 A node whose uplink overflows leaves the relay 1.5 s later. On seed 1, `no-udp` has a worst lag of 2.0 s, and `narrowing` 2.5 s, or 1.8 to 3.5 s on seeds 101 to 103.
+
+## Review
+
+Someone who did not write the fix tried to break it, with outages of 4 to 60 s, repeated up to ten times and as little as 2 s apart. The node never turned lean. The test fails without the 1.5 s.
+It passed without the condition on the rate of fetching, so `TestANodeWithoutUDPStaysInTheRelayWhileItWorksOffALongOutage` was added, which does not. The network of 60 nodes was not run again.

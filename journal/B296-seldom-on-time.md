@@ -19,3 +19,7 @@ Such a moment only pauses the wait.
 ## Cost
 
 A node whose uplink really is thin tries the relay after each 16 to 32 minutes that it has spent over 1.5 s behind, and may then be half a minute behind once. Not measured.
+
+## Review
+
+Someone who did not write the fix tried to break it, by reading only, and found no way: nothing but a try of the relay or a change of leanness now begins the wait anew. The test fails without the fix.

@@ -19,3 +19,8 @@ Visitors count by subnet, and the most useful inbound peer is protected however 
 ## Cost
 
 A network that starts within fewer than 16 subnets does not get B200's rule. Attackers with that many can still set it off, for the first 30 s.
+
+## Review
+
+Someone who did not write the fix tried to break it, by reading only. The list of visitors is bounded, and a peer is left to evict at any number of slots. Each test fails without its rule.
+The most useful peer is still evicted if it is failing, and a liar that has supplied more takes the one protected place.

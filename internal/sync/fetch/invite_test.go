@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -205,5 +206,22 @@ func TestOnlyAWatcherThatSeesTheQueueItselfWaitsForASharedLink(t *testing.T) {
 	clear.begin()
 	if w.run(time.Second); delayed.invitations > 0 || clear.invitations == 0 {
 		t.Errorf("the delayed one had %d invitations, and the other %d", delayed.invitations, clear.invitations)
+	}
+}
+
+// Its requests would wait for a minute at most.
+func TestBugAWatcherOnABadPathWaitsForASharedLinkOnlyAtFirst(t *testing.T) {
+	testmark.KnownBug(t, "B326")
+	w := newWatched(t, 2)
+	link := w.supplier.estimate
+	link.FullBeyond, link.SharedQueue, link.ExportWait = time.Nanosecond, time.Second, 16*time.Second
+	delayed, seen := w.watch(w.take)
+	seen.Delayed = true
+	for range 180 {
+		delayed.begin()
+		w.run(time.Second)
+	}
+	if delayed.invitations == 0 {
+		t.Error("it had no invitation in three minutes")
 	}
 }

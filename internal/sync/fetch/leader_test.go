@@ -117,7 +117,7 @@ func TestBugAFalseLeaderDoesNotKeepAFollowerWithoutUDPBehindForMinutes(t *testin
 }
 
 // misledFollower has a false leader, and far peers of which all but one feign losses.
-func misledFollower(t *testing.T) *thinNetwork {
+func misledFollower(t *testing.T, loss float64) *thinNetwork {
 	w := newThinNetwork(t, 6)
 	w.interval = time.Second
 	w.moveAway(w.peers[1:])
@@ -125,7 +125,7 @@ func misledFollower(t *testing.T) *thinNetwork {
 	w.leadFalsely(w.peers[0])
 	var feign func()
 	feign = func() {
-		w.lose(w.peers[2:], 0.2)
+		w.lose(w.peers[2:], loss)
 		w.n.After(20*time.Millisecond, feign)
 	}
 	w.n.host.Call(feign)
@@ -134,7 +134,7 @@ func misledFollower(t *testing.T) *thinNetwork {
 
 func TestBugAFalseLeaderAndFeignedLossesDoNotKeepAFollowerBehindAtAll(t *testing.T) {
 	testmark.KnownBug(t, "B292")
-	w := misledFollower(t)
+	w := misledFollower(t, 0.2)
 	w.pass(30 * time.Second)
 	if lag := w.pass(time.Minute); lag > 10*time.Second {
 		t.Errorf("it was %v behind", lag)
@@ -142,7 +142,16 @@ func TestBugAFalseLeaderAndFeignedLossesDoNotKeepAFollowerBehindAtAll(t *testing
 }
 
 func TestBugAFalseLeaderAndFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
-	w := misledFollower(t)
+	w := misledFollower(t, 0.2)
+	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
+		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)
+	}
+}
+
+// With such losses the node backs off too, which its doubt of the leader does not prevent.
+func TestBugHeavyFeignedLossesKeepAFollowerBehindOnlyOnce(t *testing.T) {
+	testmark.KnownBug(t, "B325")
+	w := misledFollower(t, 0.5)
 	if first, later := w.pass(3*time.Minute), w.pass(10*time.Minute); later > 10*time.Second {
 		t.Errorf("it was %v behind in the first three minutes, and %v later", first, later)
 	}

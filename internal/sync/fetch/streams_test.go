@@ -96,3 +96,20 @@ func TestBugAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay(t *testing.T) {
 		t.Errorf("it is lean: %v, and was %v behind", w.lean, lag)
 	}
 }
+
+// It is late for many seconds, and fetches faster than the chain grows.
+func TestANodeWithoutUDPStaysInTheRelayWhileItWorksOffALongOutage(t *testing.T) {
+	const missed = 40
+	w := withoutUDP(t, time.Second, 450*kb, 2)
+	w.pass(30 * time.Second)
+	for range missed {
+		w.blocks = append(w.blocks, w.grow(tip(w.blocks), 1, w.bytes)...)
+		w.run(w.interval)
+	}
+	for _, p := range w.peers {
+		p.publish(w.blocks[len(w.blocks)-missed:], w.n)
+	}
+	if w.pass(30 * time.Second); w.lean {
+		t.Error("it is lean")
+	}
+}
