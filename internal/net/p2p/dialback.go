@@ -142,6 +142,7 @@ func (g grantedOnly) CanDial(id peer.ID, address ma.Multiaddr) (granted bool) {
 		return false
 	}
 	n, at := g.node, endpointOf(address)
+	n.dialGuard.handIn(id, address) // the swarm asked the gater, but dials nothing
 	// Defence: the transport dials back nothing outside `--allow-net`.
 	if n.maySendTo(at) != nil {
 		return false

@@ -94,7 +94,8 @@ func (n *Network) newSwarm(key crypto.PrivKey, bus event.Bus, resources network.
 		return nil, err
 	}
 	// Peers choose what is dialled, so they could make UDP or IPv6 look blocked.
-	return swarm.NewSwarm(id, store, bus, swarm.WithResourceManager(resources),
+	return swarm.NewSwarm(id, guardedStore{store, store, &n.dialGuard}, bus,
+		swarm.WithResourceManager(resources), swarm.WithConnectionGater(&n.dialGuard),
 		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 }
 
@@ -130,6 +131,7 @@ func (n *Network) addTransport(connections *swarm.Swarm, t libp2ptransport.Trans
 func (n *Network) onClose(c io.Closer) { n.closers = append(n.closers, c) }
 
 func (n *Network) closeHost() {
+	n.dialGuard.close()
 	if n.host != nil {
 		n.host.Close() // first, so that peers are told
 	}

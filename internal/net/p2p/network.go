@@ -66,6 +66,7 @@ type Network struct {
 	self      wire.Address
 	host      *basichost.BasicHost
 	closers   []io.Closer    // what the host was built from, closed after it
+	dialGuard dialGuard      // of both swarms
 	quic      *quicPorts     // nil without UDP
 	tcp       *gatedUpgrader // nil without TCP
 	dials     dials
