@@ -231,3 +231,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B315](B315-closed-for-a-call.md) | A subscriber that made a small call could be closed as stalled | fixed |
 | [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
+| [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |

@@ -3,7 +3,10 @@ package stages_test
 // A start that finds a loss also removes what showed it. These tests cut such starts short, and repeat them.
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -148,6 +151,32 @@ func TestAnOlderSpareCheckpointDoesNotHideAStateOnAShorterBranchThatIsHeavier(t 
 			n.announce(long)
 			n.announce(n.world.grow(short, 1, signedAt(time.Second)))
 			n.wantMode(stages.Live)
+		})
+	}
+}
+
+func TestAStartThatCannotNoteALossMendsNothing(t *testing.T) {
+	for name, harm := range map[string]func(n *node){
+		"the store's identity": func(n *node) { n.lose("blocks/FORMAT") },
+		"a log's name":         func(n *node) { _ = n.fs.Rename(n.newestLog(), "blocks/#12") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, tip, _ := withOlderBlocks(t)
+			harm(n)
+			disk := n.fs
+			n.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "blocks/damage-found") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			if err := n.boot(); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("the start gave %v", err)
+			}
+			n.fs = disk
+			n.mustBoot()
+			n.mustNotAnswerBelow(tip)
+			n.announce(tip.at(4))
 		})
 	}
 }

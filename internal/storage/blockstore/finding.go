@@ -27,7 +27,6 @@ type findingFile struct {
 	finding
 	earlier finding // of a recovery that was cut short
 	exists  bool
-	err     error // of the first write that failed
 }
 
 func (f *findingFile) load(names []string) error {
@@ -45,21 +44,26 @@ func (f *findingFile) load(names []string) error {
 }
 
 func (f *findingFile) save() error {
-	if f.err != nil {
-		return f.err
-	}
 	data, _ := json.Marshal(f.finding) // it has only numbers
 	f.exists = true
-	f.err = inOrder(func() error { return f.replaceChecked(findingName, data) }, f.sync)
-	return f.err
+	return inOrder(func() error { return f.replaceChecked(findingName, data) }, f.sync)
 }
 
-// noteDamage is called before anything is mended. If it fails, so does the recovery.
-func (f *findingFile) noteDamage() {
-	if !f.Damaged || f.SavedIn != 0 {
-		f.Damaged, f.SavedIn = true, 0
-		_ = f.save() // kept in f.err
+func (f *findingFile) noteDamage() error {
+	if f.Damaged && f.SavedIn == 0 {
+		return nil
 	}
+	f.Damaged, f.SavedIn = true, 0
+	return f.save()
+}
+
+// reportAndNote is report for damage that a recovery is about to mend. If it fails, nothing may be mended.
+func (s *Store) reportAndNote(damage error) error {
+	s.report(damage)
+	if s.onDamage == nil {
+		return nil
+	}
+	return s.onDamage()
 }
 
 // noteIndexed takes where the index ends, before a replay writes its pages again.

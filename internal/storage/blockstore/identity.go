@@ -93,7 +93,9 @@ func (s *Store) identify(genesis chain.Hash, segments []segment) (identity, erro
 		return chosen, err
 	}
 	if len(segments) > 0 {
-		s.report(fmt.Errorf("%s is missing or %w, and is being written again", s.logs.join(identityName), ErrDamaged))
+		if err := s.reportAndNote(fmt.Errorf("%s is missing or %w, and is being written again", s.logs.join(identityName), ErrDamaged)); err != nil {
+			return identity{}, err
+		}
 	}
 	return chosen, inOrder(func() error { return s.logs.replace(identityName, want) }, s.logs.sync)
 }

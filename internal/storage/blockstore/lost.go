@@ -28,7 +28,9 @@ func (s *Store) forgetLost() (lost Spans, err error) {
 		if size >= needed[seg] {
 			continue
 		}
-		s.report(fmt.Errorf("%s is missing or cut short, at %d of %d bytes: %w", s.logs.join(seg.name()), size, needed[seg], ErrDamaged))
+		if err := s.reportAndNote(fmt.Errorf("%s is missing or cut short, at %d of %d bytes: %w", s.logs.join(seg.name()), size, needed[seg], ErrDamaged)); err != nil {
+			return nil, err
+		}
 		left := map[place]bool{}
 		err = s.logs.scan(seg, func(r record, _ bool) error {
 			left[r.place] = r.place.end() <= size

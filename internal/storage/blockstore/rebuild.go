@@ -39,7 +39,9 @@ func (p pageSet) lacks(number uint64) bool {
 
 // lose reports a page as damaged.
 func (x *index) lose(number uint64, why error) error {
-	x.report(why)
+	if err := x.report(why); err != nil {
+		return err
+	}
 	x.lost[number] = new(lostPage)
 	return errPageLost
 }

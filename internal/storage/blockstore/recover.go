@@ -141,7 +141,9 @@ func (s *Store) recover(genesis chain.Hash) error {
 	s.adopt(m)
 	s.last = max(s.last, s.ownEnd(tail).segment, indexed.segment)
 	if m.Active && m.Next != s.ownEnd(tail).segment && !slices.Contains(segments, m.Next) {
-		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
+		if err := s.reportAndNote(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged)); err != nil {
+			return err
+		}
 	}
 	for _, seg := range segments {
 		s.last = max(s.last, seg&^keptBit)
@@ -225,7 +227,7 @@ func (s *Store) readManifest(names []string) (m manifest, err error) {
 	data, err := s.logs.readChecked(manifestName)
 	if errors.Is(err, ErrDamaged) {
 		if slices.ContainsFunc(names, func(name string) bool { return name == manifestName || strings.HasSuffix(name, ".page") }) {
-			s.report(err)
+			return m, s.reportAndNote(err)
 		}
 		return m, nil
 	} else if err != nil {
@@ -291,7 +293,9 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 		if n := len(batch); n > 0 && batch[n-1].kind == kindCommit {
 			count.add(batch)
 			if torn {
-				s.report(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged))
+				if err := s.reportAndNote(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged)); err != nil {
+					return err
+				}
 			}
 			if err := errors.Join(s.index.note(batch), s.readProgress(batch[n-1])); err != nil {
 				return err
@@ -340,8 +344,7 @@ func (s *Store) readProgress(commit record) error {
 	}
 	data, err := s.logs.data(commit)
 	if errors.Is(err, ErrDamaged) {
-		s.report(err)
-		return nil
+		return s.reportAndNote(err)
 	} else if err != nil {
 		return err
 	}

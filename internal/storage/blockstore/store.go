@@ -78,7 +78,7 @@ type Store struct {
 	keptPages    sync.Map                  // the pageSet of each file of kept records that no longer grows
 	stopping     <-chan struct{}
 	isNew        bool
-	onDamage     func() // set only while a recovery may mend files
+	onDamage     func() error // set only while a recovery may mend files
 	damaged      atomic.Uint64
 	suspects     sync.Map // the segments in which a read has found damage since the last write
 
@@ -127,7 +127,7 @@ func Open(o Options) (*Store, error) {
 		index:        index{dir: d, pages: map[uint64]*page{}, lost: map[uint64]*lostPage{}, prints: map[uint64][]uint32{}},
 		segmentBytes: uint32(min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)),
 	}
-	s.index.report, s.index.rebuild = s.report, s.rebuildPage
+	s.index.report, s.index.rebuild = s.reportAndNote, s.rebuildPage
 	if err := s.recover(o.Genesis); err != nil {
 		_ = s.release()
 		return nil, fmt.Errorf("opening %s: %w", o.Dir, err)
@@ -328,7 +328,9 @@ func (s *Store) read(height uint64, block id, k kind) ([]byte, error) {
 			return nil, indexErr
 		} else if current {
 			s.suspects.Store(r.place.segment, true)
-			s.report(err)
+			if err := s.reportAndNote(err); err != nil {
+				return nil, err
+			}
 			s.lostMu.Lock()
 			s.lost = s.lost.With(height, height)
 			s.lostMu.Unlock()
@@ -350,9 +352,6 @@ func (s *Store) TakeLost() Spans {
 // report counts and logs damage. After the first few cases it logs only when the count has doubled.
 func (s *Store) report(err error) {
 	const alwaysLogged = 16
-	if s.onDamage != nil {
-		s.onDamage()
-	}
 	if n := s.damaged.Add(1); n <= alwaysLogged || n&(n-1) == 0 {
 		s.log.Error("the block store is damaged; check the disk", "err", err, "times", n)
 	}
