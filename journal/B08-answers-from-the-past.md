@@ -1,5 +1,9 @@
 # B08. With `--allow-stale-start` a node answered from below its former head
 
+**Partly open.** A node that has found a loss can still answer below its former head if `blocks.tail` was lost or put back from an older copy as well, and no peer that it hears stands by a later block.
+With an older tail that takes `--allow-stale-start`, or a clock that is behind. With a lost tail it takes such a clock, and a liar as the only peer for 16 s.
+Never restore single files of a data directory, and after damage start with a right clock and without the flag. [What is left to try](#third-review) is below.
+
 ## How it showed
 
 A node that had answered at block 100 lost the end of its newest log, said so, and answered at 71 with `stale: false`.
@@ -31,10 +35,10 @@ A liar who comes first and serves just up to the old tip gains nothing, unless n
 signed and no honest peer can supply or rule out. It then keeps a damaged node refusing until the chain outweighs that header or finality rules it out, and never gets a wrong answer.
 
 One node stops at block 8 and loses its newest log. Another goes on to 10, loses that log, and is given its tail from block 8. If no peer mentions block 9, the two have the same bytes on disk and get the same messages.
-The first must answer at 8, so the second does: it is simply an old disk. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` shows that, and that one header more tells them apart.
+The first answers at 8, so the second does. `TestANodeAnswersBelowItsFormerHeadOnlyWhereAnOldDiskMustAnswer` shows that, and that one header more tells them apart.
 
 Two things were not kept. Writing the tip in one more file only makes one more file to put back. Wanting a new block after every loss holds both nodes back, but on a stopped chain no node would then come back
-by regaining its former head, which promise 2 asks for, and the outside check's `stale-start` too.
+by regaining its former head, which the outside check's `stale-start` asks for.
 
 ### A node that does not know its former head
 
@@ -118,7 +122,7 @@ No way was found to have a sound disk, or a whole older copy, taken for a damage
 
 Afterwards two audits with `--damage` passed, seeds 28502 and 28503. So did the outside check's `stale-start`, `deleted-log`, `lost-blocks` and `restore`, just before the change to the bootstraps.
 
-**What no rule can mend.** With the tail lost or older, a node still answers too low in two cases. In each, another node that has regained its former head, and so must answer, has the same bytes on disk and gets the same messages.
+**What is left.** With the tail lost or older, a node still answers too low in two cases. In each, another node that has regained its former head, and answers, has the same bytes on disk and gets the same messages.
 
 - No honest peer is heard for 16 s, and either nothing shows a later block, or the clock is behind and a liar replays lost blocks as their times come. The other node simply stopped earlier, and has a right clock.
 - It knows of the later header, but has heard every node that it knows of, and none stands by that. The other node never got the block (B246).
@@ -126,3 +130,19 @@ Afterwards two audits with `--damage` passed, seeds 28502 and 28503. So did the 
 **The changed tests.** The new block must rightly outweigh the bait: the node cannot tell the bait from its former head until it has the block, and the old case had it answer below. The test is as strict for safety, and
 `TestAfterALossANewHeadNeedNotBeatNewerHeaders` holds the other side. The hearing went from 20 s to 16 s so that a node is live within the audit's 20 s. That changed the node, and the audit's limit stayed.
 The test's constant only follows it. It does give an honest peer 4 s less, but the node now dials its bootstraps twice or more in that time.
+
+## Third review
+
+Someone who wrote none of this read the second review's repairs. A start that could not write its note of a loss mended the files all the same, which is [B335](B335-loss-mended-unnoted.md), and is fixed.
+`LostStates` is a list wherever it is read or written.
+
+They also judged the two cases that are left. The two nodes of each cannot be told apart. But both have found a loss, and promise 2 says that such a node may refuse, and never that it must answer.
+Only a whole older copy, in which nothing is found, is an old disk. So the wrong answers are a choice, and the bug is open again. Three tests in `unwitnessed_loss_bug_test.go` show them, and are expected to fail.
+
+| The node answers too low when | What is left to try | What that costs |
+|---|---|---|
+| No peer stands by a later header that it knows of | Drop `nobodyIsAhead`. In a trial that made the test pass | All of B246 is back, for which `audit --bad-signer --damage` failed |
+| No peer that it hears shows a later block | Want a new block after every loss. In a trial, with the change above, that made the test pass | On a stopped chain every loss needs `tessel db unwind`. `TestAStaleStartRefusesAfterALossUntilItIsBackAtItsFormerHead` fails, and the outside check's `stale-start` would |
+| Its clock is behind, and only a liar is heard, who replays the lost blocks | Wait for a pin or a bootstrap, or for the operator's word. Not tried | The first only narrows the case. With the second no damaged node comes back by itself |
+
+Neither trial was kept, as each fails tests that hold a damaged node to come back, and those must first be replaced.

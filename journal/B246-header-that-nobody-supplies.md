@@ -1,8 +1,9 @@
-# B246. On a stopped chain, a header that nobody supplies keeps a damaged node refusing
+# B246. A header that nobody supplies keeps a damaged node refusing
 
-**Partly open.** A node with `--allow-stale-start` that has found any damage, and knows of a heavier signed header whose blocks nobody supplies, refuses queries for as long as the chain stands still,
-if some node that it knows of is not its peer, or a liar claims the blocks. In a large network the first is always so. Its head may be right, and no answer is wrong.
-`tessel db unwind` at its head ends that, and so does a chain that outweighs the header, or finality that rules it out.
+**Partly open.** A node that has found any damage at its start, and knows of a heavier signed header whose blocks nobody supplies, refuses queries
+if some node that it knows of is not its peer, or a liar claims the blocks. In a large network the first is always so. The header must be from before the start, or be shown in the first 16 s of listening; on a stopped chain any will do.
+It needs neither a stopped chain nor `--allow-stale-start`: the node follows each new block, and refuses all the while. Its head may be right, and no answer is wrong.
+That lasts until the chain outweighs the header or finality rules it out, so a very heavy header holds the node for a whole stall of finality. On a stopped chain, `tessel db unwind` at its head ends it.
 
 ## How it showed
 
@@ -31,7 +32,7 @@ and get the same messages while the peer that holds block 9 is away. Any timeout
 ## Tests
 
 `TestAfterALossAHeaderThatNobodyStandsByHoldsNoNodeBack`, those in `fetch/standing_test.go` and the last two in `peerset/everyone_test.go` hold the part that is fixed. All but the first were seen to fail without their part of it.
-`TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` shows the two nodes. `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` is expected to fail.
+`TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt` shows the two nodes. `TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain` and `…OnARunningChain` are expected to fail. A sound node passes the second.
 The audit then passed on seed 24504 six times of six, on 24505 twice, and on 24502 and three new seeds once each. No damaged node took over 5 s to be live.
 
 ## Cost
@@ -41,4 +42,10 @@ A node that a loss holds back dials each bootstrap that is not its peer about ev
 
 ## Review
 
-Someone who did not write the first fix broke it as described, and wrote the second. Nobody else has checked that yet.
+Someone who did not write the first fix broke it as described, and wrote the second. A third person read the second, and ran the stages' harness on a running chain, without the flag:
+a node that had lost only `state/checkpoint` followed 60 new blocks, and still refused. That is the second marked test.
+
+The fix has a price that is B08's: a node that did answer at the header, and whose tail was put back, answers below it once no peer stands by it.
+
+The rest was only read. No fault was found in `stalledAt`. A sound node never joins its bootstraps in this way, so an ordinary network adds no load. But the dials do not slow down:
+4,000 nodes that a loss held back at once would make about 530 a second at each bootstrap, which is half as many again as 16,000 lonely nodes make at each of three. That was reckoned, and not run.

@@ -91,7 +91,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B05](B05-deleted-log.md) | Blocks were reported as saved into a deleted log | fixed |
 | [B06](B06-unsaved-head.md) | A stop or power cut left a head that was never saved | fixed |
 | [B07](B07-unchecked-checkpoint.md) | A node was live on a chain without its configured checkpoint | fixed |
-| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | fixed |
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open |
 | [B09](B09-removed-checkpoint.md) | A removed checkpoint came back at the next start | fixed |
 | [B10](B10-cut-in-recovery.md) | A power cut during a recovery that spills lowered `head` and `finalized` | fixed |
 | [B11](B11-foreign-snapshot.md) | An unfinished snapshot of another chain had a valid final block judged invalid | fixed |
@@ -190,7 +190,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B237](B237-restarted-publisher.md) | Among 90% Sybils, nodes slip from the tip after the publisher restarts | **open** |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | **open** |
 | [B245](B245-no-floor-after-a-snapshot.md) | A node that had just fetched its state kept no record of its head | fixed |
-| [B246](B246-header-that-nobody-supplies.md) | On a stopped chain, a header that nobody supplies keeps a damaged node refusing | partly open |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open |
 | [B250](B250-keys-that-share-a-prefix.md) | A crowded server could not export two large values whose paths share 64 bits | fixed |
 | [B251](B251-copies-of-an-answer.md) | A crowd can have a slow client of plain streams ended for the copies of its answer | **partly open** |
 | [B255](B255-stale-checkpoint-over-its-spare.md) | A stale or foreign checkpoint was written over its sound spare | fixed |

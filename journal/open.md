@@ -6,6 +6,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 
 | | What | State | Promise |
 |---|---|---|---|
+| [B08](B08-answers-from-the-past.md) | With `--allow-stale-start` a node answered from below its former head | partly open | 2 |
 | [B38](B38-thin-uplinks.md) | With small blocks on thin uplinks, a network that had fallen behind stayed there | partly open | 5 |
 | [B39](B39-sites.md) | Nodes that share one narrow link fell behind together, and stayed there | partly open | 5 |
 | [B292](B292-false-leader-and-feigned-losses.md) | A false leader and feigned losses keep a lean node behind for minutes | partly open | 5 |
@@ -24,7 +25,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open | 2 |
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | open | 5 |
-| [B246](B246-header-that-nobody-supplies.md) | On a stopped chain, a header that nobody supplies keeps a damaged node refusing | partly open | 5 |
+| [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
 
 ## Not yet settled
 

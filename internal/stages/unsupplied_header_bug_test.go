@@ -25,7 +25,37 @@ func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnAStoppedChain(t 
 	n.wantMode(stages.Live)
 }
 
-// This is why that node refuses. One that did get the block, from a peer that is now away, can have the same bytes on disk.
+// The node needs no stale start for that, and follows every new block meanwhile.
+func TestBugAHeaderThatNobodySuppliesKeepsADamagedNodeRefusingOnARunningChain(t *testing.T) {
+	testmark.KnownBug(t, "B246")
+	runningBesideAHeavyHeader(t, "state/checkpoint").wantMode(stages.Live)
+}
+
+func TestAHeaderThatNobodySuppliesHoldsNoSoundNodeBackOnARunningChain(t *testing.T) {
+	runningBesideAHeavyHeader(t).wantMode(stages.Live)
+}
+
+// runningBesideAHeavyHeader is a node that has restarted without some files, and then had a new block every 2 s for two minutes.
+func runningBesideAHeavyHeader(t *testing.T, lost ...string) *node {
+	n, tip, _ := stopped(t, 3, 8)
+	heavy := n.world.grow(tip.parent, 1, heavier(1000), signedAt(-time.Second))
+	n.withheld[heavy.ref()] = true
+	n.announce(heavy)
+	n.wantMode(stages.Live)
+	n.config.AllowStaleStart, n.config.KnowsPeers = false, hasBootstraps
+	n.cutPowerAndLose(lost...)
+	n.mustBoot()
+	n.Heard()
+	for range 60 {
+		n.pass(2 * time.Second)
+		tip = n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
+		n.push(tip)
+		n.wantHead(tip)
+	}
+	return n
+}
+
+// This is why those nodes refuse. One that did get the block, from a peer that is now away, can have the same bytes on disk.
 func TestANodeThatNeverGotABlockCanHaveTheDiskOfOneThatAnsweredAtIt(t *testing.T) {
 	further, tip, _ := stopped(t, 3, 8)
 	next := further.world.grow(tip, 1, signedAt(-time.Second))

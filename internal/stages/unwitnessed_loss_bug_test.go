@@ -1,0 +1,67 @@
+package stages_test
+
+// In these tests a node has found a loss, and the record of its former head was lost or put back with it.
+// It may always refuse then, so that another node has the same disk does not excuse an answer.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// losesItsLastBlocks has a node answer at a later block than its head, and lose those blocks along with the tail that names them.
+func (n *node) losesItsLastBlocks(head, former *block) {
+	log, older := n.newestLog(), n.snapshotOfDisk()
+	n.push(former.after(head.Header.Height)...)
+	n.wantHead(former)
+	n.cutPowerAndLose(tailFile, log)
+	n.putBack(older, tailFile)
+}
+
+func TestBugAnOlderTailTakesAnswersBackIfNoPeerShowsALaterBlock(t *testing.T) {
+	testmark.KnownBug(t, "B08")
+	n, tip, _ := stopped(t, 3, 8)
+	former := n.world.grow(tip, 2, signedAt(-time.Second))
+	n.losesItsLastBlocks(tip, former)
+	n.config.KnowsPeers = hasBootstraps
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	n.announce(tip)
+	n.pass(time.Minute)
+}
+
+func TestBugAnOlderTailTakesAnswersBackIfNoPeerStandsByTheLaterHeader(t *testing.T) {
+	testmark.KnownBug(t, "B08")
+	n, tip, _ := stopped(t, 3, 8)
+	former := n.world.grow(tip, 1, signedAt(-time.Second))
+	n.losesItsLastBlocks(tip, former)
+	n.withheld[former.ref()] = true
+	n.config.KnowsPeers, n.config.HeardEveryone = hasBootstraps, func() bool { return true }
+	n.config.SomePeerIsAhead = func(*chain.Header) bool { return false }
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	n.announce(tip)
+	n.OfferHeaders(former.Header)
+	n.pass(time.Minute)
+}
+
+func TestBugAClockThatIsBehindTakesAnswersBackIfOnlyALiarIsHeard(t *testing.T) {
+	testmark.KnownBug(t, "B08")
+	w := newWorld()
+	old := w.grow(w.genesis, 2, signedAt(-time.Second))
+	former := w.grow(old, 20, everyTwoSeconds) // by the next start's clock, 6 to 44 s after it
+	n := start(t, w, stages.Config{KnowsPeers: hasBootstraps})
+	n.announce(old)
+	n.push(former.after(2)...)
+	n.wantMode(stages.Live)
+	n.cutPowerAndLose(tailFile, n.newestLog())
+	n.mustBoot()
+	n.mustNotAnswerBelow(former)
+	for _, b := range former.after(2) {
+		n.pass(b.sinceEpoch() - n.now.Sub(epoch))
+		n.announce(b)
+	}
+}
