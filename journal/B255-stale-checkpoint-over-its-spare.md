@@ -32,3 +32,5 @@ A stale copy of the node's own can still win over a sound one that has lost more
 
 A third person broke that change. The checkpoint of a node that began with the same backup shares the old files, and its later ones have the same names and sizes, so it replaced the sound spare unreported.
 A file now also counts as missing if it has the different salt that the other copy lists for it (`TestTheCheckpointOfANodeFromTheSameBackupNeverReplacesTheSoundOne`, which failed before).
+
+A fourth person read that change, and saw its test fail without it. It held when the other node had applied fewer or more blocks since the backup (`TestTheCheckpointOfANodeFromTheSameBackupLosesAtAnyHeight`). Such a copy was not tried together with damage to the later files.

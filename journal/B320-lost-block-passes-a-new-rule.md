@@ -22,3 +22,9 @@ That record stands only if the rule has been applied to every block between the 
 ## Cost
 
 The first start with a new rule holds two hashes for each block that is not final. It is refused in one more case. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and saw its tests fail without it. They looked for needless refusals. A lost header refuses no start without a rule, pruned or not, or under a rule that is on record (`TestALostHeaderRefusesNoStartWithoutANewRule`), nor if it is below the base (`TestANewRuleAsksForNoBlockBelowTheBase`). `descends` was only read.
+
+One refusal is stricter than it need be. A node's first rule is recorded only with its next progress. If it stops before that and then loses an applied final block, it is refused although it had judged that block.

@@ -19,3 +19,7 @@ A snapshot is begun or resumed only halted, if replay of the saved blocks would 
 ## Cost
 
 Before a snapshot, the entries of the whole final blocks that have not been applied are read. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail without it. They broke it with a lost block below the invalid one: see [B340](B340-invalid-block-beyond-a-gap.md), which is open.

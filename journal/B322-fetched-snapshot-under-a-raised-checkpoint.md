@@ -19,3 +19,7 @@ The root also moves up once every chunk is imported. The base is then below the 
 ## Cost
 
 None known.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail without it. They tried nothing else.

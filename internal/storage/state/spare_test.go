@@ -110,3 +110,30 @@ func TestTheCheckpointOfANodeFromTheSameBackupNeverReplacesTheSoundOne(t *testin
 		}
 	}
 }
+
+// The other node has applied fewer or more blocks since the backup.
+func TestTheCheckpointOfANodeFromTheSameBackupLosesAtAnyHeight(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 7))
+	blocks := modelGenesis.grow(random, 6, 10, 0).after(0)
+	apply := func(fs vfs.FS, blocks []Block) {
+		s, err := Open(Options{FS: fs, Dir: "state", Genesis: modelGenesis.Ref, Workers: 1, Inline: true})
+		must(t, err)
+		must(t, errors.Join(s.Apply(t.Context(), Each(blocks...)), s.Close()))
+	}
+	backup := vfs.NewCrashableMem()
+	apply(backup, blocks[:2])
+	for height := 3; height <= len(blocks); height++ {
+		for _, file := range []string{checkpointName, spareName} {
+			ours, theirs := backup.CrashClone(vfs.CrashCloneCfg{}), backup.CrashClone(vfs.CrashCloneCfg{})
+			apply(ours, blocks[2:4])
+			apply(theirs, blocks[2:height])
+			_, sound := headerOf(ours, "state")
+			writeFile(t, ours, "state/"+file, readFile(t, theirs, "state/"+checkpointName))
+			damage, err := MendCheckpoint(ours, "state", func(bool) error { return nil })
+			must(t, err)
+			if _, kept := headerOf(ours, "state"); kept != sound || damage == nil {
+				t.Errorf("%s of block %d: it has kept the sound one: %t; the damage is %v", file, height, kept == sound, damage)
+			}
+		}
+	}
+}
