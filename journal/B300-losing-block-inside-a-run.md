@@ -21,3 +21,8 @@ The first case is in `TestStoriesOfADeepReorgThatOnceWentWrong`, and `TestACerti
 ## Cost
 
 One more search in that case. No format has changed.
+
+## Review
+
+Someone who did not write the fix read `overtaken`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). No losing block became final.
+The fix was not undone to see its own tests fail.

@@ -27,3 +27,8 @@ The first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`. With `TestACh
 ## Cost
 
 None while finality keeps up. No format has changed.
+
+## Review
+
+Someone who did not write the fix read `candidates` and `outgrown`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). The node always reached the best chain. A refutation could be forgotten, which is [B330](B330-refuted-head-comes-back.md).
+The fix was not undone to see its own tests fail.

@@ -22,3 +22,8 @@ The three first cases are in `TestStoriesOfADeepReorgThatOnceWentWrong`, and eac
 ## Cost
 
 After a long stall some pages of headers are read twice; that was not measured. No format has changed.
+
+## Review
+
+Someone who did not write the fix read `headers.Load` and `trunkIsRuledOut`, and told about 9,000 random stories with checkpoints, skips and snapshots, with and without a trunk (`internal/stages/trunk_skips_test.go`). No saved block was asked for again. By reading, the change to `Load` does nothing unless some heights are unread. A sibling is open as [B331](B331-checkpoint-replaced-amid-a-reorg.md).
+The fix was not undone to see its own tests fail.

@@ -271,15 +271,18 @@ func (m *Monitor) outranks(former, other *chain.Header) bool {
 	return former != nil && former.Beats(other) && !m.isRuledOut(former)
 }
 
-// isRuledOut reports whether a former block is dead, or finality has passed its height.
+// isRuledOut reports whether a former block is refuted or dead, or finality has passed its height.
 func (m *Monitor) isRuledOut(former *chain.Header) bool {
 	if former == nil {
 		return false
 	}
+	if slices.Contains(m.floor.refuted[:], former.Ref()) { // its header may have come into the tree since
+		return true
+	}
 	if n := m.tree.Get(former.Ref()); n != nil {
 		return n.Dead()
 	}
-	return former.Height <= m.head.Final().Height || slices.Contains(m.floor.refuted[:], former.Ref())
+	return former.Height <= m.head.Final().Height
 }
 
 // Former is the Tip from before the start, if the node has yet to go live. It may be nil.
