@@ -1,23 +1,21 @@
-# B340. A resumed snapshot passes an invalid final block that lies beyond a gap
-
-**Open.** A node with a `--checkpoint` that resumes a repair of its state can go live above a final block that it has marked invalid, where it should halt, if it also lacks a block below that one. Finishing a repair before the `Rule` is changed avoids the known case.
+# B340. A resumed snapshot passed an invalid final block that lay beyond a gap
 
 ## How it showed
 
-In a review of [B321](B321-snapshot-over-an-invalid-block.md), the power was cut while a node copied its damaged state at block 60. It lost block 52, and was started with a checkpoint at block 10 and a new `Rule`. It marked the final block 53 as breaking that, and went live with block 60 as its base. Six or seven of about 53 cuts end so.
+In a review of [B321](B321-snapshot-over-an-invalid-block.md), the power was cut while a node copied its damaged state at block 60. It lost block 52, and was started with a checkpoint at block 10 and a new `Rule`. It marked the final block 53 as breaking that, and went live with block 60 as its base. Six or seven of about 53 cuts ended so.
 
 ## Cause
 
-`invalidAhead` in `recovery/search.go` looks only at the first final block that is not whole and valid. By reading, a gap or a mark at or below the checkpoint hides a later mark too.
+`invalidAhead` in `recovery/search.go` looked only at the first final block that is not whole and valid. By reading, a gap or a mark at or below the checkpoint hid a later mark too.
 
 ## Fix
 
-None is in the code. A trial read every final entry above both `Applied` and the checkpoint, and halted at the first mark. This bug's test and those of B320 to B323 passed with it. No others were run, and its cost on a long chain was not measured.
+It now looks for a mark at every final height above both the checkpoint and the last applied block, and the node halts at the first. Only the index is read for that (`Store.Marked`), since there may be millions of headers.
 
 ## Tests
 
-`stages.TestBugASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap` shows it.
+`stages.TestBugASalvageThatIsResumedDoesNotPassAnInvalidBlockBeyondAGap` is the first case. It failed, and passes.
 
 ## Cost
 
-None, since nothing has changed.
+A start with an unfinished snapshot reads the index from the checkpoint up: at most about 500 MB for 9 million blocks. That was calculated, and not timed.

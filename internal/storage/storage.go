@@ -25,6 +25,8 @@ type Store interface {
 	// Entries lists the saved headers from one height to another, both
 	// included, lowest first. It leaves out any that are damaged.
 	Entries(first, last uint64) ([]blockstore.Entry, error)
+	// Marked lists the heights between two at which a block has all of some marks, and reads no header.
+	Marked(first, last uint64, marks blockstore.Parts) ([]uint64, error)
 	// Stretches lists, lowest first, stretches of a few thousand heights outside of which nothing is saved.
 	Stretches() []blockstore.Span
 	// Headless lists the payloads between two heights whose headers Entries has left out.

@@ -104,6 +104,17 @@ func (s *Store) Entries(first, last uint64) ([]blockstore.Entry, error) {
 	return entries, nil
 }
 
+// Marked implements storage.Store.
+func (s *Store) Marked(first, last uint64, marks blockstore.Parts) (heights []uint64, err error) {
+	entries, err := s.Entries(first, last)
+	for _, e := range entries {
+		if e.Parts.Has(marks) {
+			heights = append(heights, e.Header.Height)
+		}
+	}
+	return heights, err
+}
+
 // Stretches is one span, as all of a modelled chain is in memory anyway.
 func (s *Store) Stretches() []blockstore.Span { return []blockstore.Span{{First: 1, Last: s.top}} }
 

@@ -40,6 +40,7 @@ type floor struct {
 	states  []chain.Ref   // see blockstore.Progress.LostStates
 	found   []chain.Ref   // given to FoundState while no loss was known
 	shown   *chain.Header // the best header that was known when the hearing ended; may be nil
+	fresh   chain.Ref     // the last head that was seen to be fresh after the loss was found
 
 	heard, heardEnough bool // a peer has spoken, and the hearing has ended
 }
@@ -151,6 +152,9 @@ func (m *Monitor) Heard() {
 func (m *Monitor) listen(a Activity) {
 	f, best := &m.floor, m.BestKnown(m.heaviest(a))
 	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
+	if f.damaged && m.headIsFresh() {
+		f.fresh = m.head.Node().Ref()
+	}
 	if f.damaged && m.headIsNew() {
 		m.Heard() // a node that is handed its blocks may have no peer
 	}

@@ -160,11 +160,12 @@ func (m *Monitor) heaviest(a Activity) *chain.Header { return cmp.Or(a.Heaviest,
 func (m *Monitor) SetStuck(why string) { m.stuck = why }
 
 // headIsFresh reports whether the head is recent, and was signed after the start.
+// The waits that follow a loss do not age it, or a chain that stopped during them would never end the start.
 func (m *Monitor) headIsFresh() bool {
 	head := m.head.Node()
 	signed := time.UnixMilli(int64(head.TimeMs))
 	sinceStart := head.Height > 0 && !signed.Before(m.startByClock().Truncate(time.Millisecond))
-	return sinceStart && !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge)
+	return sinceStart && (head.Ref() == m.floor.fresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
 }
 
 // startByClock is when the node started, by the clock as it is now set. That may have been

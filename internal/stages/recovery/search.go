@@ -104,19 +104,31 @@ func (s *search) run() (p point, err error) {
 	return p, err
 }
 
-// invalidAhead is the final block at which replay would have halted, if it is above the checkpoint, or zero.
+// invalidAhead is the lowest final block above the checkpoint that is marked invalid and was never applied, or zero.
+// Blocks below it may be missing.
 func (s *search) invalidAhead() (chain.Ref, error) {
-	height, err := s.firstWithout(s.progress.Final[0].Last, isValid)
-	if err != nil || height <= s.progress.Checkpoint.Height {
+	const marks = blockstore.Final | blockstore.Invalid
+	run := s.progress.Final[0]
+	first := max(s.progress.Applied+1, run.First, s.progress.Checkpoint.Height+1)
+	if first > run.Last {
+		return chain.Ref{}, nil
+	}
+	heights, err := s.store.Marked(first, run.Last, marks)
+	if err != nil {
 		return chain.Ref{}, err
 	}
-	entries, err := s.store.Entries(height, height)
-	for _, e := range entries {
-		if e.Parts.Has(blockstore.Final | blockstore.Invalid) {
-			return e.Header.Ref(), nil
+	for _, height := range heights {
+		entries, err := s.store.Entries(height, height)
+		if err != nil {
+			return chain.Ref{}, err
+		}
+		for _, e := range entries {
+			if e.Parts.Has(marks) {
+				return e.Header.Ref(), nil
+			}
 		}
 	}
-	return chain.Ref{}, err
+	return chain.Ref{}, nil
 }
 
 func (s *search) undoLastBlock() (point, error) {

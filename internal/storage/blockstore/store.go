@@ -357,6 +357,23 @@ func (s *Store) report(err error) {
 	}
 }
 
+// Marked lists the heights from one to another at which a block has all of some marks, lowest first.
+// It reads only the index.
+func (s *Store) Marked(first, last uint64, marks Parts) (heights []uint64, err error) {
+	for _, number := range s.index.between(first, last) {
+		slots, err := s.index.slots(number, first, last)
+		if err != nil {
+			return nil, err
+		}
+		for _, slot := range slots {
+			if slot.marks.Has(marks) {
+				heights = append(heights, number*pageHeights+uint64(slot.offset))
+			}
+		}
+	}
+	return heights, nil
+}
+
 // Entries lists the saved headers from one height to another, both included,
 // lowest first. It leaves out any that are damaged.
 func (s *Store) Entries(first, last uint64) ([]Entry, error) {

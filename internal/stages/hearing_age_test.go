@@ -1,0 +1,36 @@
+package stages_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// damagedWithAShortHeadAge has found a loss, and its heads grow stale before it has heard its peers out.
+func damagedWithAShortHeadAge(t *testing.T) (*node, *block) {
+	n, tip, _ := stopped(t, 3, 8)
+	n.config.KnowsPeers, n.config.AllowStaleStart, n.config.MaxHeadAge = hasBootstraps, false, 3*time.Second
+	n.cutPowerAndLose("state/checkpoint")
+	n.mustBoot()
+	return n, tip
+}
+
+func TestAHeadThatAgesWhileADamagedNodeHearsItsPeersStillEndsTheStart(t *testing.T) {
+	n, tip := damagedWithAShortHeadAge(t)
+	n.pass(time.Second)
+	n.announce(n.world.grow(tip, 1, signedAt(n.now.Sub(epoch))))
+	n.wantMode(stages.Syncing)
+	n.pass(hearingTime)
+	n.wantMode(stages.Live)
+}
+
+func TestAHeadThatWasAlreadyOldWhenADamagedNodeAdoptedItDoesNotEndTheStart(t *testing.T) {
+	n, tip := damagedWithAShortHeadAge(t)
+	n.pass(time.Second)
+	next := n.world.grow(tip, 1, signedAt(n.now.Sub(epoch)))
+	n.pass(4 * time.Second)
+	n.announce(next)
+	n.pass(2 * hearingTime)
+	n.wantMode(stages.Syncing)
+}

@@ -1,0 +1,22 @@
+# B345. A damaged node never went live if its head aged while it heard its peers out
+
+## How it showed
+
+In four storms of the outside check at `f61aee7a`, a node with `--max-head-age 3s` that had found damage reached the tip just before the chain stopped. It then waited for "a block signed since this node started", although its head was one.
+
+## Cause
+
+The fix of [B08](B08-answers-from-the-past.md) has such a node listen to its peers for 4 to 16 s. The head's age was judged only afterwards, where promise 3 judges it when the head is adopted.
+
+## Fix
+
+A damaged node remembers the last head that it saw to be fresh. While that is its head, its age no longer holds the start back. Whether it was signed since the start is still judged anew, as the clock may be set.
+The node then answers with `stale: true`.
+
+## Tests
+
+`TestAHeadThatAgesWhileADamagedNodeHearsItsPeersStillEndsTheStart` fails without the fix. `TestAHeadThatWasAlreadyOldWhenADamagedNodeAdoptedItDoesNotEndTheStart` holds the other side.
+
+## Cost
+
+None.
