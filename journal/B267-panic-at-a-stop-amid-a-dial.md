@@ -23,3 +23,7 @@ The outside check's `saved-heights` was run again with the same seed, and had no
 ## Cost
 
 A stop just after a hole punch may take up to 2 s longer (by reading; not measured). No format or protocol has changed.
+
+## Review
+
+Someone who did not write the fix read it, but not the library, and saw its test panic without the wait for the guard. They found nothing, and aimed no new test at it.

@@ -20,3 +20,7 @@ New logs are numbered above any that the page lists.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix only read it, and found nothing.

@@ -20,3 +20,7 @@ It must only beat the best that still stands (`liveness/clock.go`).
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix only read it, and found nothing.

@@ -33,3 +33,7 @@ Not tried: turning down a time that many have already named, and asking again; a
 ## Cost
 
 None is expected. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and saw the tests of cases 1 and 2 fail when a supplier ranks as a stranger. They found nothing more, and aimed no new test at it.

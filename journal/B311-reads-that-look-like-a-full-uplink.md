@@ -19,3 +19,7 @@ Reads of old blocks do not count until they are sent. A shared link still counts
 ## Cost
 
 An answer with recent blocks may begin just before some old ones fill the uplink. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail without it. They found nothing, and aimed no new test at it. The tests' bench has only gained a rate for its uplink, whose default is as before.

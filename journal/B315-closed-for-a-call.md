@@ -21,3 +21,7 @@ A larger one counts as stalled at once, as before: uploads take no turns for mem
 ## Cost
 
 Callers that fill every connection with small unfinished calls can keep 2 KiB each for a second at a time, which is at most a quarter of the budget. That was reckoned, not measured.
+
+## Review
+
+Someone who did not write the fix read it, and saw `TestASmallCallOnAWebSocketIsNotStalledAsSoonAsItBegins` fail without the grace. They found nothing, and aimed no new test at it.

@@ -22,4 +22,4 @@ Before a snapshot, the entries of the whole final blocks that have not been appl
 
 ## Review
 
-Someone who did not write the fix read it, and saw its test fail without it. They broke it with a lost block below the invalid one: see [B340](B340-invalid-block-beyond-a-gap.md), which is open.
+Someone who did not write the fix read it, and saw its test fail without it. They broke it with a lost block below the invalid one: see [B340](B340-invalid-block-beyond-a-gap.md).

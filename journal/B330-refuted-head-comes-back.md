@@ -20,3 +20,7 @@ A refutation counts wherever the header is.
 ## Cost
 
 None. No format has changed.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail without it. They found nothing, and aimed no new test at it.

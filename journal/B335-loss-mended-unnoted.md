@@ -20,3 +20,8 @@ Wherever a recovery is about to mend something, it now stops at once if the note
 ## Cost
 
 None: such a start failed before too.
+
+## Review
+
+Someone who did not write the fix read it, and failed each write of the store's recovery in turn, after each of four kinds of loss (`TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss`). No start that failed made the next forget the loss.
+A damaged page of the index was not tried, and the fix was not undone.

@@ -19,3 +19,8 @@ It now looks for a mark at every final height above both the checkpoint and the 
 ## Cost
 
 A start with an unfinished snapshot reads the index from the checkpoint up: at most about 500 MB for 9 million blocks. That was calculated, and not timed.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail with `invalidAhead` switched off. With block 11 or 51 lost instead, and a second start, it held at every cut.
+With block 54 lost, or none, the second start passed the invalid block: see [B350](B350-halt-forgotten-beside-a-damaged-state.md), which is older than this fix.

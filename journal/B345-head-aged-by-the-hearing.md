@@ -20,3 +20,8 @@ The node then answers with `stale: true`.
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read it, and saw its test fail without it. An aged head does not end the start while a better header that a peer showed is unsupplied (`TestAHeadThatAgedWhileADamagedNodeHeardItsPeersDoesNotOutweighWhatTheyShowed`).
+They broke it with a late block after the fresh one: see [B351](B351-late-block-during-the-hearing.md).
