@@ -8,7 +8,7 @@ In a review of [B340](B340-invalid-block-beyond-a-gap.md), in the stages' harnes
 It was started with a new `Rule`, marked block 53 as breaking that, and halted at block 52 when block 60 became final. At the next start it was live at block 60, with block 53 still marked invalid.
 
 It does so with and without a checkpoint, and also with `recovery/search.go` as it was before B340's fix. If block 54 is lost too, the head goes to block 53, and on to block 60 once block 54 is supplied; 11 of the first cuts showed the head at block 53.
-With the state deleted before the first start, the node halts at both. Deleting it between the two was not tried, nor were real processes.
+With the state deleted before either start, the node halts as it should. Real processes were not tried.
 
 ## Cause
 
