@@ -6,7 +6,7 @@ In a review of [B321](B321-snapshot-over-an-invalid-block.md), the power was cut
 
 ## Cause
 
-`invalidAhead` in `recovery/search.go` looked only at the first final block that is not whole and valid. By reading, a gap or a mark at or below the checkpoint hid a later mark too.
+`firstInvalid` in `recovery/search.go` looked only at the first final block that is not whole and valid. By reading, a gap or a mark at or below the checkpoint hid a later mark too.
 
 ## Fix
 
@@ -22,5 +22,5 @@ A start with an unfinished snapshot reads the index from the checkpoint up: at m
 
 ## Review
 
-Someone who did not write the fix read it, and saw its test fail with `invalidAhead` switched off. With block 11 or 51 lost instead, and a second start, it held at every cut.
+Someone who did not write the fix read it, and saw its test fail with `firstInvalid` switched off. With block 11 or 51 lost instead, and a second start, it held at every cut.
 With block 54 lost, or none, the second start passed the invalid block: see [B350](B350-halt-forgotten-beside-a-damaged-state.md), which is older than this fix.

@@ -1,6 +1,4 @@
-# B351. A late block undoes the fresh head of a damaged node that is hearing its peers out
-
-**Open.** A node that has found damage keeps refusing queries if its fresh head is followed, while it listens to its peers, by a last block that is already older than `--max-head-age`. That takes a short `--max-head-age` and a chain that then stops. The next fresh block ends it; or use `--allow-stale-start`.
+# B351. A late block undid the fresh head of a damaged node that was hearing its peers out
 
 ## How it showed
 
@@ -9,12 +7,16 @@ A minute later it still waited for "a block signed since this node started". A s
 
 ## Cause
 
-`floor.fresh` excuses the age of only the very head that was seen to be fresh, and not of a better one that follows it.
+`floor.fresh` excused the age of only the very head that was seen to be fresh, and not of a better one that follows it.
 
 ## Fix
 
-None has been tried yet. To try: keep that head's header, and excuse any head that it does not beat.
+The age of any head that is at least as good is excused too. It must still have been signed since the start.
 
 ## Tests
 
-`TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode` is expected to fail. `TestALateBlockAfterAFreshHeadDoesNotUndoTheStartOfASoundNode` is the comparison, and passes.
+`TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode` is the first case. It failed, and passes. `TestALateBlockAfterAFreshHeadDoesNotUndoTheStartOfASoundNode` is the comparison.
+
+## Cost
+
+None.

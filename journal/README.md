@@ -237,5 +237,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B310](B310-appointments-with-a-stranger.md) | Liars can keep a node from its seat at a besieged honest peer that is no bootstrap | partly open |
 | [B311](B311-reads-that-look-like-a-full-uplink.md) | Peers that kept old blocks being read kept recent ones from the others | fixed |
 | [B335](B335-loss-mended-unnoted.md) | A start that could not note a loss mended it all the same, and the next forgot it | fixed |
-| [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block goes live beyond it after a restart | **open** |
-| [B351](B351-late-block-during-the-hearing.md) | A late block undoes the fresh head of a damaged node that is hearing its peers out | **open** |
+| [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block went live beyond it after a restart | fixed |
+| [B351](B351-late-block-during-the-hearing.md) | A late block undid the fresh head of a damaged node that was hearing its peers out | fixed |

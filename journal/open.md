@@ -27,9 +27,7 @@ Each has a page, a test that is expected to fail, and a line in [the README](../
 | [B240](B240-drippers-on-a-thin-link.md) | Drippers can keep a thin node behind for two minutes after its start | open | 5 |
 | [B266](B266-relay-starves-history.md) | On a very slow downlink the relay's chunks keep a node from a large block for good | open | 5 |
 | [B331](B331-checkpoint-replaced-amid-a-reorg.md) | A checkpoint that is replaced amid a deep reorg can leave a sound disk looking as if it had lost data | open | 2 |
-| [B350](B350-halt-forgotten-beside-a-damaged-state.md) | A node with a damaged state that halted at an invalid final block goes live beyond it after a restart | open | 3 |
 | [B246](B246-header-that-nobody-supplies.md) | A header that nobody supplies keeps a damaged node refusing | partly open | 5 |
-| [B351](B351-late-block-during-the-hearing.md) | A late block undoes the fresh head of a damaged node that is hearing its peers out | open | 5 |
 
 ## Not yet settled
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func TestOneFailedWriteAmidTheStoresRecoveryForgetsNoLoss(t *testing.T) {
@@ -87,7 +86,6 @@ func TestALateBlockAfterAFreshHeadDoesNotUndoTheStartOfASoundNode(t *testing.T) 
 }
 
 func TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode(t *testing.T) {
-	testmark.KnownBug(t, "B351")
 	n, tip := damagedWithAShortHeadAge(t)
 	freshThenLate(n, tip)
 	n.wantMode(stages.Live)
@@ -95,7 +93,6 @@ func TestBugALateBlockAfterAFreshHeadDoesNotUndoTheStartOfADamagedNode(t *testin
 
 // The state was damaged at block 60. Block 53 breaks a new rule, and then becomes final.
 func TestBugARestartDoesNotPassAnInvalidFinalBlockBesideADamagedState(t *testing.T) {
-	testmark.KnownBug(t, "B350")
 	first, tip := archive(t, 150)
 	first.remove(slices.Max(repairBugFiles(first, "state", ".undo")))
 	var cuts []cut

@@ -40,7 +40,7 @@ type floor struct {
 	states  []chain.Ref   // see blockstore.Progress.LostStates
 	found   []chain.Ref   // given to FoundState while no loss was known
 	shown   *chain.Header // the best header that was known when the hearing ended; may be nil
-	fresh   chain.Ref     // the last head that was seen to be fresh after the loss was found
+	fresh   *chain.Header // the last head that was seen to be fresh after the loss was found; may be nil
 
 	heard, heardEnough bool // a peer has spoken, and the hearing has ended
 }
@@ -153,7 +153,7 @@ func (m *Monitor) listen(a Activity) {
 	f, best := &m.floor, m.BestKnown(m.heaviest(a))
 	m.chainStart.saw(best, m.loop.Now().Sub(m.start))
 	if f.damaged && m.headIsFresh() {
-		f.fresh = m.head.Node().Ref()
+		f.fresh = m.head.Node().Header
 	}
 	if f.damaged && m.headIsNew() {
 		m.Heard() // a node that is handed its blocks may have no peer

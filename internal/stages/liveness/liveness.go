@@ -165,7 +165,8 @@ func (m *Monitor) headIsFresh() bool {
 	head := m.head.Node()
 	signed := time.UnixMilli(int64(head.TimeMs))
 	sinceStart := head.Height > 0 && !signed.Before(m.startByClock().Truncate(time.Millisecond))
-	return sinceStart && (head.Ref() == m.floor.fresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
+	wasFresh := m.floor.fresh != nil && !m.floor.fresh.Beats(head.Header)
+	return sinceStart && (wasFresh || !IsStale(head.Header, m.loop.Now(), m.config.MaxHeadAge))
 }
 
 // startByClock is when the node started, by the clock as it is now set. That may have been

@@ -218,6 +218,11 @@ func (r *Recovery) resumeFrom(p point) {
 		r.awaitRemains(p)
 		return
 	}
+	if p.snapshot == nil && p.invalid.Height > 0 { // the state had left that block only in memory
+		r.unvouched = true
+		r.applier.NoteUnwind(p.at.Height, p.at.Height-1)
+		return
+	}
 	r.remains.kept, r.remains.keptFrom = p.kept, p.at.Height
 	r.window.Resume(p.plan, p.amidSpills)
 	if p.unwoundFrom > 0 {

@@ -46,7 +46,7 @@ type point struct {
 	fromStart bool            // there is no state, and the node could replay its own blocks from block 1
 	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
 	snapshot  *snapshot.Start // if replay cannot go on from there
-	invalid   chain.Ref       // a final block that is marked so, and that the snapshot might pass over
+	invalid   chain.Ref       // a final block that is marked so, and that the state has passed or the snapshot might
 	ahead     bool            // the state cannot go back, and finality has not reached it
 	// lacksFrom, if set, is the lowest block that the state has passed and the store never saved.
 	lacksFrom  uint64
@@ -97,23 +97,26 @@ func (s *search) run() (p point, err error) {
 	if p.snapshot != nil && s.skippedFrom != nil {
 		p.snapshot.Above = *s.skippedFrom
 	}
-	if err := s.useRemains(&p); err != nil || p.snapshot == nil {
+	if err := s.useRemains(&p); err != nil {
 		return p, err
 	}
-	p.invalid, err = s.invalidAhead()
+	passed := s.progress.Final[0].Last
+	if p.snapshot == nil {
+		passed = min(passed, p.at.Height) // replay judges the rest
+	}
+	p.invalid, err = s.firstInvalid(passed)
 	return p, err
 }
 
-// invalidAhead is the lowest final block above the checkpoint that is marked invalid and was never applied, or zero.
+// firstInvalid is the lowest final block, above the checkpoint and up to a height, that is marked invalid and was never applied, or zero.
 // Blocks below it may be missing.
-func (s *search) invalidAhead() (chain.Ref, error) {
+func (s *search) firstInvalid(last uint64) (chain.Ref, error) {
 	const marks = blockstore.Final | blockstore.Invalid
-	run := s.progress.Final[0]
-	first := max(s.progress.Applied+1, run.First, s.progress.Checkpoint.Height+1)
-	if first > run.Last {
+	first := max(s.progress.Applied+1, s.progress.Final[0].First, s.progress.Checkpoint.Height+1)
+	if first > last {
 		return chain.Ref{}, nil
 	}
-	heights, err := s.store.Marked(first, run.Last, marks)
+	heights, err := s.store.Marked(first, last, marks)
 	if err != nil {
 		return chain.Ref{}, err
 	}
