@@ -67,16 +67,28 @@ func main() {
 	flag.DurationVar(&o.catchUp, "catch-up", catchUpMs*time.Millisecond, "how long a node has to reach the tip, for a long --history; clients go on for that long after the faults")
 	flag.IntVar(&o.floods, "floods", 0, "further clients, which send batches and pipelined queries as fast as they can")
 	flag.IntVar(&o.followers, "followers", 0, "further clients, which move between nodes, resume a subscription to changes and query with minHeight")
+	// Each switch below adds a kind of fault or load, and so finds bugs that a plain run cannot;
+	// how many was not measured. --damage is off because a damaged node may refuse and fetch
+	// again, which weakens other checks. Turn it on after a change to storage or recovery. See
+	// journal/damaged-files.md.
 	flag.BoolVar(&o.damages, "damage", false, "also delete, cut short, corrupt and replace the files of nodes, both stopped and running")
+	// Off because it needs root. Turn it on after a change to peers or liveness. See
+	// journal/liveness.md.
 	flag.BoolVar(&o.cutOffs, "cut-offs", false, "also cut nodes off from their peers, one way or both (needs Linux, root and unshare -n)")
+	// Off because it needs root. Turn it on after a change to what is synced, or when. See
+	// journal/block-store.md.
 	flag.BoolVar(&o.powerCuts, "power-cuts", false, "put nodes on disks that lose power, fail and fill (needs Linux and root)")
 	flag.StringVar(&o.spillAt, "spill-at", "", "give nodes this --memory, and aim faults at the windows that they spill to disk; needs a long --history")
 	flag.DurationVar(&o.interval, "interval", 500*time.Millisecond, "the time between blocks")
 	flag.DurationVar(&o.gap, "gap", 20*time.Millisecond, "a client's mean wait between queries")
+	// These two are off because they replace the devnet. Turn them on after a change to validity,
+	// fork choice or finality. See journal/moving-the-head.md.
 	flag.BoolVar(&o.badSigner, "bad-signer", false, "in place of a devnet, sign forks, invalid blocks and conflicting finality")
 	flag.BoolVar(&o.amid, "amid", false, "with --bad-signer, also trickle and falsify chunks, and strike amid blocks and backlogs")
+	// Off, as in a sequencer. Turn it on after a change to segments. See journal/streaming.md.
 	flag.BoolVar(&o.stream, "stream", false, "have the sequencer stream its blocks, and with --bad-signer misbehave in doing so; a devnet's are applied early only from about --block-bytes 100000")
 	flag.StringVar(&o.saved, "check", "", "check this record instead of making one")
+	// Off to spare the disk. Turn it on to study a run that passed. It has no journal entry.
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs of a clean run too")
 	flag.Parse()
 

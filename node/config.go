@@ -41,8 +41,14 @@ type Config struct {
 	Listen string
 	// Advertise is the multiaddr at which others can dial the node, if that is
 	// not the port of Listen at the address from which the node dials.
+	// It lets a node behind a router or balancer that changes its port be dialled; that was not
+	// measured, nor tried on a real router. It is empty because most nodes need none and only the
+	// operator knows it. Set it for such a node. See journal/open.md.
 	Advertise string
 	// MaxPeers bounds the peers other than pinned ones. Zero leaves that to the node.
+	// A bound saves connections and their upkeep; neither that nor its cost in lag was measured.
+	// It is off because the node sizes its peer set to its link. Set it if a router or a quota
+	// limits connections. See journal/upkeep.md and journal/open.md.
 	MaxPeers int
 	// Bootstrap are multiaddrs, ending in /p2p/ID, of nodes to ask for others.
 	// They may have DNS names, which are looked up for as long as the node runs.
@@ -52,30 +58,69 @@ type Config struct {
 	Pinned []string
 	// Hidden makes the node talk to its pinned peers only, and ask them not to
 	// pass its address on. It is meant for a sequencer's node.
+	// Strangers then cannot reach it: in a simulated attack they made an open one upload 49 copies
+	// of each block. The gain itself was not measured. It is off because the node is cut off once
+	// its pins are. Turn it on for a sequencer with several pins that you run. See
+	// journal/relay-attacks.md and journal/peers.md.
 	Hidden bool
 	// AllowNet, unless empty, is the only addresses that the node dials.
+	// Peers then cannot point the node anywhere else; there is no gain to measure. It is empty
+	// because a public network's nodes can be anywhere. Set it on a private or test network. See
+	// journal/host.md.
 	AllowNet []netip.Prefix
 	// GroupFile names a file that maps prefixes to network groups.
+	// It makes an owner of many subnets count once among the peers; the gain was not measured. It
+	// is empty because only the operator knows such owners. Set it if you do, or on a private
+	// network within one /16. See journal/peers.md.
 	GroupFile string
 	// ASMap names a file that maps addresses to autonomous systems, in Bitcoin
 	// Core's format. Each system is then one network group. GroupFile goes first.
+	// It makes it harder for one provider to surround the node; the gain was not measured. It is
+	// off because a map must be fetched and kept up to date. Set it on a public node. See
+	// journal/hole-punching.md and journal/open.md.
 	ASMap string
 	// PortMapping asks the router, by UPnP or NAT-PMP, to forward the port.
+	// Others can then dial a node behind NAT; the gain was not measured, as it has never met a
+	// real router. It is off because it changes the router's settings, and a node takes full part
+	// without it. Turn it on behind a router of your own whose port you cannot forward by hand.
+	// See journal/peers.md.
 	PortMapping bool
 	// NoUDP uses TCP alone, and NoTCP QUIC alone.
+	// Either spares attempts over a transport that is blocked; that gain was not measured. Both
+	// are off because a node falls back from QUIC to TCP by itself, and needs both to reach every
+	// peer. TCP took half the CPU for a block's chunks (10 to 11 ms against 20 to 23), but without
+	// BBR delivered them in 266 ms against QUIC's 149 (real sockets, the former on a busier
+	// machine, and before chunks went in datagrams). Turn one on if the firewall blocks that
+	// transport. See journal/transport.md and journal/B41-no-udp.md.
 	NoUDP, NoTCP bool
 	// NoDatagrams sends everything on QUIC's own streams, which is slower on long or lossy paths.
+	// It spares attempts on a network that drops UDP which is not QUIC; that gain was not
+	// measured. It is off because streams alone gave 28 Mbit/s where the first version of the
+	// datagrams gave 877 (real sockets, 90 ms, 0.1% loss). Turn it on if the metrics show steady
+	// fallbacks. See journal/history-in-datagrams.md and journal/datagram.md.
 	NoDatagrams bool
 	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
+	// In a simulated attack a cap of 4 Mbit/s cut a sequencer's upload from 49 copies of each
+	// block to 13.5, with the same lag. It is off because a node whose only honest peer is this
+	// one needs a whole copy to keep up. Set it if you pay for upload. See
+	// journal/relay-attacks.md.
 	UploadBytesPerSecond int
 
 	// Checkpoint is a block that the operator declares final.
+	// A new node then fetches the state and skips the replay: an estimated 50 minutes for 300 GB,
+	// against 3 to 4 hours or a little more. It is off because no root below it is checked, so it
+	// must come from someone you trust. Set it if you have one and cannot wait, or no peer has the
+	// old blocks. See journal/returning-nodes.md and journal/catch-up.md.
 	Checkpoint *chain.Ref
 	// History is how many recent blocks to keep, or AllHistory.
 	History uint64
 	// MaxHeadAge is the age at which the head counts as stale.
 	MaxHeadAge time.Duration
 	// AllowStaleStart lets the node go live on a chain that has stopped.
+	// Without it such a node refuses queries until the next block; there is no gain to measure. It
+	// is off because only a new block shows that the head is recent, so an old disk or a lying
+	// peer could have the node answer from the past. Turn it on only while you know that the chain
+	// has stopped. See journal/liveness.md and journal/B08-answers-from-the-past.md.
 	AllowStaleStart bool
 	// MemoryBytes is the budget for caches and for catching up.
 	MemoryBytes int
@@ -94,11 +139,20 @@ type Config struct {
 	RPC string
 	// Submit is the HOST:PORT of a second port that serves the same, and also
 	// accepts blocks and certificates from a signer. Empty serves none.
+	// It lets a signer on another machine publish; there is no gain to measure. It is off because
+	// other nodes have no signer, and strangers' uploads could crowd out a real one. Set it on the
+	// sequencer's node, open to the signer alone. See journal/callers.md.
 	Submit string
 	// Metrics is the HOST:PORT of a port for metrics and health alone. Empty
 	// serves none.
+	// Load on the RPC port then does not delay probes; the gain was not measured. It is off
+	// because the RPC port serves the same. Set it if that port is busy, or closed to your
+	// monitoring. See journal/B18-descriptors.md.
 	Metrics string
 	// RPCOrigins are the web origins that may call the RPC, besides its own.
+	// There is no gain to measure. It is empty so that no web page can call the node through a
+	// visitor's browser. Set it behind a proxy, or for a web application. See
+	// journal/operators.md.
 	RPCOrigins []string
 	// AdminSocket is the path of the Unix socket for admin methods. Empty
 	// serves none.

@@ -41,6 +41,10 @@ const tipThreads = 2
 
 // TuneRuntime sets up Go's collector and scheduler for a process that is only
 // this node. It leaves alone what GOGC, GOMEMLIMIT and GOMAXPROCS have set.
+// It holds the process to its memory bound, and keeps threads free to read sockets; the gain
+// of the call as a whole was not measured. An embedded node does without, since these settings
+// belong to the whole program. Call it if the node is all that the program runs, as `tessel
+// node` does. See journal/one-node.md.
 func (c *Config) TuneRuntime() {
 	c.ownsRuntime = true
 	// Under a CPU quota more threads would only use it up sooner.

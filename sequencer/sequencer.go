@@ -73,15 +73,26 @@ type Config struct {
 	FS      vfs.FS // of both directories; nil means the operating system's
 	// NoJournal does without one. After a crash, a block that the node had published but
 	// not saved may then get a rival, and one that the node loses cannot be handed over again.
+	// It saves two fsyncs in each block's lag, which were not measured. It is off because of those
+	// risks. Turn it on only for a chain that you can throw away. See
+	// journal/B02-sequencer-signs-rivals.md.
 	NoJournal bool
 	// AllowRivals builds on the node's head even if the node is isolated, or knows of a better
 	// header. It is for development, and for a chain whose last blocks are lost for good, or
 	// are in the journal but invalid: Open leaves behind those that the node refuses.
+	// There is no gain to measure. It is off because the sequencer may then sign rivals of its own
+	// blocks, so turn it off again once the chain moves. See
+	// journal/B02-sequencer-signs-rivals.md.
 	AllowRivals bool
 	// Replayed, if set, hears of each block that Open takes from the node or the journal.
 	Replayed func(*chain.Block)
 
 	// Stream publishes each block's contents while it is being built.
+	// With full blocks on 100 real machines it cut the lag at p99 from 345 ms to 161 (at dd8decb).
+	// It is off because it costs more: 1.27 copies against 1.21, and about 265 ms of a node's CPU
+	// for each block against 223 to 241. Small blocks took 1.7 to 1.8 copies against 1.5, to save
+	// 35 ms (simulated). Turn it on if blocks are large and fill up during their interval. See
+	// journal/streaming.md.
 	Stream bool
 	Pace   segment.Pace // zero means segment.DefaultPace
 }

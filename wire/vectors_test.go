@@ -16,6 +16,8 @@ import (
 
 const vectorsPath = "../docs/protocol/vectors.json"
 
+// update is off so that the test notices a change of format. Turn it on after one that is
+// meant. No gain was measured, and it has no journal entry.
 var update = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 // vectorChain is a genesis, one block with its segments, and its certificate.

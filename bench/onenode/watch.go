@@ -31,8 +31,12 @@ type runCommand struct {
 	Loaded     int      `default:"30" help:"Blocks with queries."`
 	Rate       int      `default:"30000" help:"Queries a second."`
 
-	Cold       bool          `help:"Start with none of the data in the page cache, and report the use of the disk. Put limited.sh in the command."`
-	Profile    string        `help:"Write a CPU profile of each phase to this path, followed by the phase's name."`
+	// Cold stands in for a state larger than memory, and is off because it needs a memory limit.
+	// Turn it on to measure the disk. It is no gain. See journal/cold-state.md.
+	Cold    bool   `help:"Start with none of the data in the page cache, and report the use of the disk. Put limited.sh in the command."`
+	Profile string `help:"Write a CPU profile of each phase to this path, followed by the phase's name."`
+	// Bursts spares the benchmark a core; the gain was not measured. It is off because bursts
+	// flatter the node's CPU. Turn it on if cores are short. See journal/one-node.md.
 	Bursts     bool          `help:"Let packets reach the node in bursts, which spares a core."`
 	LoadPrefix string        `help:"What starts a load's process, such as: taskset -c 8-15"`
 	Offset     time.Duration `help:"Of the blocks from even seconds, so that two runs can share a machine."`

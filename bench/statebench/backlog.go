@@ -13,7 +13,9 @@ type backlogCommand struct {
 	storeFlags
 	Seed   uint64 `default:"1" help:"The seed of the history that the state holds."`
 	Blocks int    `default:"900"`
-	Full   bool   `help:"Full blocks, in place of the history's."`
+	// Full is another workload and no gain. It is off because history's blocks are the usual case.
+	// Turn it on for the worst. See journal/backlog.md.
+	Full bool `help:"Full blocks, in place of the history's."`
 }
 
 // Run also times undoing the last block, which must not cost the whole backlog.

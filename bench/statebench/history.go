@@ -19,10 +19,13 @@ import (
 
 type historyCommand struct {
 	storeFlags
-	File      string `arg:""`
-	Blocks    int    `default:"90000"`
-	Seed      uint64 `default:"1"`
-	NearEmpty bool   `help:"One write a block, in place of 400."`
+	File   string `arg:""`
+	Blocks int    `default:"90000"`
+	Seed   uint64 `default:"1"`
+	// NearEmpty is another workload and no gain. It is off because the reference history has 400
+	// writes a block. Turn it on to measure the cost of a block itself. See
+	// journal/state-storage.md.
+	NearEmpty bool `help:"One write a block, in place of 400."`
 }
 
 func (c *historyCommand) Run() (err error) {

@@ -19,7 +19,9 @@ const megabyte = 1e6
 type storeFlags struct {
 	Dir      string `required:"" help:"The state's directory."`
 	MemoryMB int    `default:"192" help:"The state's memory budget."`
-	Cold     bool   `help:"Keep dropping the state's files from the page cache, as if it were far larger than memory."`
+	// Cold is no gain, and is off because a small state fits in memory. Turn it on to estimate a
+	// large one. See journal/cold-state.md.
+	Cold bool `help:"Keep dropping the state's files from the page cache, as if it were far larger than memory."`
 }
 
 // open returns the store and a function that closes it.

@@ -12,11 +12,15 @@ import (
 
 type replayCommand struct {
 	storeFlags
-	File    string `arg:""`
-	Blocks  uint64 `required:"" help:"How many of the file's blocks."`
-	Lag     uint64 `help:"So many more blocks follow, which are not final."`
-	NoSpill bool   `help:"Keep every window in memory."`
-	Windows bool   `help:"Report after each spilled window."`
+	File   string `arg:""`
+	Blocks uint64 `required:"" help:"How many of the file's blocks."`
+	Lag    uint64 `help:"So many more blocks follow, which are not final."`
+	// NoSpill gains nothing: a replay took 359 s with it and 82 without. So it is off, and only
+	// for that comparison. See journal/spilled-replay.md.
+	NoSpill bool `help:"Keep every window in memory."`
+	// Windows is off for a short report. Turn it on to see a replay slow down as the state grows.
+	// No gain was measured. See journal/spilled-replay.md.
+	Windows bool `help:"Report after each spilled window."`
 }
 
 func (c *replayCommand) Run() error {

@@ -13,9 +13,11 @@ import (
 )
 
 type calibrateCommand struct {
-	Seed      uint64 `default:"1" help:"Decides which packets are lost."`
-	Rounds    int    `default:"30" help:"How many two-second rounds to measure."`
-	Downloads bool   `help:"Compare the rates of bulk data instead."`
+	Seed   uint64 `default:"1" help:"Decides which packets are lost."`
+	Rounds int    `default:"30" help:"How many two-second rounds to measure."`
+	// Downloads is off because the usual comparison is of new blocks. Turn it on after a change to
+	// bulk transfer. No gain was measured. See journal/simulator.md.
+	Downloads bool `help:"Compare the rates of bulk data instead."`
 }
 
 // stagger keeps the patterns' bursts from competing for cores.

@@ -18,11 +18,14 @@ import (
 
 // realFlags are for the local backend.
 type realFlags struct {
-	Dir          string `group:"Real processes" type:"path" help:"Keep the nodes' data and logs in this empty directory."`
-	NodeProgram  string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Take the nodes from another build of tessel-lab, such as an older commit's."`
-	LimitMemory  string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Make a group's memory include the page cache, with a program such as bench/limited.sh."`
-	ProfileNodes bool   `group:"Real processes" help:"Write each node's CPU profile into --dir."`
-	Verbose      bool   `group:"Real processes" help:"Have the nodes log at debug level."`
+	Dir         string `group:"Real processes" type:"path" help:"Keep the nodes' data and logs in this empty directory."`
+	NodeProgram string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Take the nodes from another build of tessel-lab, such as an older commit's."`
+	LimitMemory string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Make a group's memory include the page cache, with a program such as bench/limited.sh."`
+	// These two show where a node's time goes and what it decides. They are off because they cost
+	// CPU and disk, which disturbs a run. Turn them on to study a failure. No gain was measured.
+	// See journal/real-processes.md.
+	ProfileNodes bool `group:"Real processes" help:"Write each node's CPU profile into --dir."`
+	Verbose      bool `group:"Real processes" help:"Have the nodes log at debug level."`
 
 	Hosts      []string  `group:"Many hosts" placeholder:"HOST:PORT" help:"Every host of the run. Each takes that UDP port and one after it for each of its nodes."`
 	HostIndex  int       `group:"Many hosts" help:"Which of them this is."`

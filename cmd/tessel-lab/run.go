@@ -48,7 +48,9 @@ type planFlags struct {
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
 	Degree int           `group:"Variations" help:"On real processes, give GossipSub's mesh this degree."`
-	Stream bool          `group:"Variations" help:"Have the sequencer stream its blocks."`
+	// Stream took the p99 of 4,000 simulated nodes from 353 ms to 171 (at dd8decb). It is off so
+	// that the scenario decides. Turn it on to compare the two. See journal/streaming.md.
+	Stream bool `group:"Variations" help:"Have the sequencer stream its blocks."`
 
 	RoundTrips string        `group:"Variations" type:"existingfile" placeholder:"FILE.csv" help:"Place the nodes evenly on this matrix of round trips."`
 	Machines   string        `group:"Variations" placeholder:"COUNTxCORES" help:"In the simulator, have the nodes share the cores of so many machines."`

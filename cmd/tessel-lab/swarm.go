@@ -17,7 +17,9 @@ type swarmCommand struct {
 	Seed    uint64 `default:"1" help:"The first seed."`
 	Seeds   uint64 `default:"1" help:"How many seeds to run. With one, its scenario and report are printed."`
 	Workers int    `help:"Seeds to run at once; by default one for each core."`
-	Stream  bool   `help:"Have the sequencer stream its blocks, and misbehave in doing so."`
+	// Stream also tests segments; no gain was measured. It is off, as in a sequencer. Turn it on
+	// after a change to streaming. See journal/swarm.md and journal/streaming.md.
+	Stream bool `help:"Have the sequencer stream its blocks, and misbehave in doing so."`
 	logFlags
 }
 

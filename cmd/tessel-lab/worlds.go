@@ -29,8 +29,10 @@ type worldsCommand struct {
 	Report  string   `placeholder:"FILE.json" help:"Write the scores here, also if the run is interrupted, and a plot of lag against floor beside them."`
 	Merge   []string `type:"existingfile" placeholder:"FILE.json" help:"Take the scores from these reports, and run nothing."`
 	Workers int      `help:"Worlds to run at once; by default one for each core."`
-	List    bool     `help:"Describe each world in a line, and run nothing."`
-	Print   bool     `help:"Print the first world as a scenario file, for 'run' with the same seed, and run nothing."`
+	// These two show what a seed draws, and are off because they run nothing. Turn one on to study
+	// a world that failed. No gain was measured. See journal/worlds.md.
+	List  bool `help:"Describe each world in a line, and run nothing."`
+	Print bool `help:"Print the first world as a scenario file, for 'run' with the same seed, and run nothing."`
 }
 
 // worldsReport is the file that --report writes.

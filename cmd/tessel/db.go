@@ -91,6 +91,8 @@ func refuseDamagedState(data *offline.Data) error {
 
 type dbStatsCommand struct {
 	dataDir
+	// JSON is for scripts, and off because people read text. No gain was measured, and it has no
+	// journal entry.
 	JSON bool `help:"Print JSON."`
 }
 
@@ -122,8 +124,13 @@ func (c *dbStatsCommand) Run(out io.Writer) error {
 
 type dbCheckCommand struct {
 	dataDir
+	// Repair has damage mended without a resync; the gain was not measured. It is off so that a
+	// check changes nothing. Turn it on once a check has found damage. See
+	// journal/damaged-files.md.
 	Repair bool `help:"Have the node fetch or build again whatever is damaged, when it next runs."`
-	JSON   bool `help:"Print JSON."`
+	// JSON is for scripts, and off because people read text. No gain was measured, and it has no
+	// journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {

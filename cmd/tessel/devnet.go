@@ -14,15 +14,20 @@ import (
 )
 
 type devnetCommand struct {
-	Nodes       int           `default:"8" help:"How many node processes to start. The first is an archive."`
-	Dir         string        `default:"devnet" help:"Where to keep the network. One that is there already carries on."`
-	Fresh       bool          `help:"Discard the network that is in the directory."`
-	History     uint64        `placeholder:"BLOCKS" help:"First generate this many blocks of history, of about 76 kB each."`
-	BlockBytes  int           `default:"65536" help:"The size of each new block, up to 1048576."`
-	Interval    time.Duration `default:"2s" help:"The time between blocks."`
-	Stream      bool          `help:"Publish each block in segments while it is being built."`
-	FinalityLag uint64        `default:"900" help:"How many blocks finality trails the tip by."`
-	Seed        uint64        `default:"1" help:"Decides the keys and the contents of the blocks."`
+	Nodes int    `default:"8" help:"How many node processes to start. The first is an archive."`
+	Dir   string `default:"devnet" help:"Where to keep the network. One that is there already carries on."`
+	// Fresh is for starting over, and off because it deletes data. No gain was measured, and it
+	// has no journal entry.
+	Fresh      bool          `help:"Discard the network that is in the directory."`
+	History    uint64        `placeholder:"BLOCKS" help:"First generate this many blocks of history, of about 76 kB each."`
+	BlockBytes int           `default:"65536" help:"The size of each new block, up to 1048576."`
+	Interval   time.Duration `default:"2s" help:"The time between blocks."`
+	// Stream cut the lag of full blocks at p99 from 345 ms to 161, on 100 real machines. It is off
+	// because it costs copies and CPU, and gains little with the devnet's small blocks. Turn it on
+	// to try what a streaming sequencer does. See journal/streaming.md.
+	Stream      bool   `help:"Publish each block in segments while it is being built."`
+	FinalityLag uint64 `default:"900" help:"How many blocks finality trails the tip by."`
+	Seed        uint64 `default:"1" help:"Decides the keys and the contents of the blocks."`
 }
 
 func (*devnetCommand) Help() string {

@@ -16,7 +16,9 @@ import (
 
 type keygenCommand struct {
 	File string `arg:"" help:"Where to write the secret key."`
-	Show bool   `help:"Make nothing, and print the public key of a file that exists."`
+	// Show is for reading a key again, and off because the command is for making one. No gain was
+	// measured, and it has no journal entry.
+	Show bool `help:"Make nothing, and print the public key of a file that exists."`
 }
 
 func (*keygenCommand) Help() string {

@@ -38,34 +38,51 @@ type settingsFile struct {
 }
 
 // settings are all that an operator can tell a node.
+// For each switch that is off by default, the field of node.Config that is named above it says
+// what it gains, why it is off and when to turn it on.
 type settings struct {
 	settingsFile
 
-	Genesis         string        `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
-	Datadir         string        `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
-	Checkpoint      checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
-	History         history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
-	MaxHeadAge      time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
-	AllowStaleStart bool          `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
-	Memory          byteSize      `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
+	Genesis string `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
+	Datadir string `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
+	// Off by default: see node.Config.Checkpoint and journal/returning-nodes.md.
+	Checkpoint checkpoint    `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
+	History    history       `group:"Chain" default:"${history}" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive (default ${default}, a day)."`
+	MaxHeadAge time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
+	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
+	AllowStaleStart bool     `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
+	Memory          byteSize `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
 
-	Listen      string   `group:"Peers" default:"${listen}" placeholder:"MULTIADDR" help:"Where to accept peers, on both UDP and TCP (default ${default})."`
-	Advertise   string   `group:"Peers" placeholder:"MULTIADDR" help:"Where others can dial this node, if a router or balancer changes its address or port."`
-	MaxPeers    int      `group:"Peers" placeholder:"N" help:"Keep at most so many peers, besides pinned ones. At least 8."`
-	Bootstrap   []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to ask for others, by IP address, /dns or /dnsaddr. Repeat the flag, or use commas."`
-	Pin         []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to stay connected to at all times."`
-	Hidden      bool     `group:"Peers" help:"Talk to pinned nodes only, and ask them to keep this address to themselves."`
-	AllowNet    []cidr   `group:"Peers" placeholder:"CIDR" help:"Dial nothing outside these ranges."`
-	GroupFile   string   `group:"Peers" type:"path" placeholder:"FILE" help:"Lines of 'PREFIX GROUP' that say which addresses belong together."`
-	ASMap       string   `group:"Peers" name:"asmap" type:"path" placeholder:"FILE" help:"A map of addresses to autonomous systems, in Bitcoin Core's format. Each system counts as one group."`
-	PortMapping bool     `group:"Peers" help:"Ask the router to forward the port, by UPnP or NAT-PMP."`
-	NoUDP       bool     `group:"Peers" name:"no-udp" help:"Use TCP alone."`
-	NoDatagrams bool     `group:"Peers" help:"Send everything on QUIC's own streams, for networks that drop other UDP. It is slower on long or lossy paths."`
+	Listen string `group:"Peers" default:"${listen}" placeholder:"MULTIADDR" help:"Where to accept peers, on both UDP and TCP (default ${default})."`
+	// Off by default: see node.Config.Advertise and journal/open.md.
+	Advertise string `group:"Peers" placeholder:"MULTIADDR" help:"Where others can dial this node, if a router or balancer changes its address or port."`
+	// Off by default: see node.Config.MaxPeers and journal/upkeep.md.
+	MaxPeers  int      `group:"Peers" placeholder:"N" help:"Keep at most so many peers, besides pinned ones. At least 8."`
+	Bootstrap []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to ask for others, by IP address, /dns or /dnsaddr. Repeat the flag, or use commas."`
+	Pin       []string `group:"Peers" placeholder:"MULTIADDR" help:"Nodes to stay connected to at all times."`
+	// Off by default: see node.Config.Hidden and journal/relay-attacks.md.
+	Hidden bool `group:"Peers" help:"Talk to pinned nodes only, and ask them to keep this address to themselves."`
+	// Off by default: see node.Config.AllowNet and journal/host.md.
+	AllowNet []cidr `group:"Peers" placeholder:"CIDR" help:"Dial nothing outside these ranges."`
+	// Off by default: see node.Config.GroupFile and journal/peers.md.
+	GroupFile string `group:"Peers" type:"path" placeholder:"FILE" help:"Lines of 'PREFIX GROUP' that say which addresses belong together."`
+	// Off by default: see node.Config.ASMap and journal/hole-punching.md.
+	ASMap string `group:"Peers" name:"asmap" type:"path" placeholder:"FILE" help:"A map of addresses to autonomous systems, in Bitcoin Core's format. Each system counts as one group."`
+	// Off by default: see node.Config.PortMapping and journal/peers.md.
+	PortMapping bool `group:"Peers" help:"Ask the router to forward the port, by UPnP or NAT-PMP."`
+	// Off by default: see node.Config.NoUDP and journal/transport.md.
+	NoUDP bool `group:"Peers" name:"no-udp" help:"Use TCP alone."`
+	// Off by default: see node.Config.NoDatagrams and journal/history-in-datagrams.md.
+	NoDatagrams bool `group:"Peers" help:"Send everything on QUIC's own streams, for networks that drop other UDP. It is slower on long or lossy paths."`
+	// Off by default: see node.Config.UploadBytesPerSecond and journal/relay-attacks.md.
 	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
 
-	RPC         string   `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
-	Submit      string   `group:"Serving" placeholder:"HOST:PORT" help:"A second RPC port that also accepts blocks and certificates. Open it to your signer alone."`
-	Metrics     string   `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
+	RPC string `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
+	// Off by default: see node.Config.Submit and journal/callers.md.
+	Submit string `group:"Serving" placeholder:"HOST:PORT" help:"A second RPC port that also accepts blocks and certificates. Open it to your signer alone."`
+	// Off by default: see node.Config.Metrics and journal/B18-descriptors.md.
+	Metrics string `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
+	// Off by default: see node.Config.RPCOrigins and journal/operators.md.
 	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
 

@@ -13,6 +13,8 @@ import (
 
 type statusCommand struct {
 	target
+	// Watch is for following a node by eye, and off so that the command ends. No gain was
+	// measured, and it has no journal entry.
 	Watch bool `short:"w" help:"Keep it up to date, until Ctrl-C."`
 }
 

@@ -26,7 +26,9 @@ type target struct {
 	Datadir     string `type:"path" placeholder:"DIR" help:"Ask the node that runs in this directory, by its admin socket (default ${datadir})."`
 	AdminSocket string `type:"path" placeholder:"PATH" help:"Ask the node at this admin socket."`
 	RPC         string `placeholder:"HOST:PORT" help:"Ask the node at this RPC address, which keeps its peers' names to itself (default ${rpc})."`
-	JSON        bool   `help:"Print JSON."`
+	// JSON is for scripts, and off because people read text. No gain was measured, and it has no
+	// journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (t *target) datadir() string {

@@ -23,10 +23,16 @@ import (
 const settlement = 5
 
 var (
-	submit       = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
-	genesisFile  = flag.String("genesis", "genesis.json", "the chain's genesis file")
-	stream       = flag.Bool("stream", false, "publish transactions while their block is being built")
-	journal      = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival")
+	submit      = flag.String("submit", "127.0.0.1:7342", "the --submit port of the sequencer's own node")
+	genesisFile = flag.String("genesis", "genesis.json", "the chain's genesis file")
+	// Streaming cut the lag of full blocks at p99 from 345 ms to 161, on 100 real machines. It is
+	// off because it costs copies and CPU. Turn it on for large blocks. See
+	// sequencer.Config.Stream and journal/streaming.md.
+	stream  = flag.Bool("stream", false, "publish transactions while their block is being built")
+	journal = flag.String("journal", "sequencer-journal", "a directory that keeps signed blocks, so that none is lost or gets a rival")
+	// This lets a chain go on whose last blocks are lost, or that has one node; there is no gain
+	// to measure. It is off because it can sign rivals of the sequencer's own blocks. Turn it on
+	// only in those cases. See journal/B02-sequencer-signs-rivals.md.
 	allowRivals  = flag.Bool("allow-rivals", false, "start even if the node has no peer, or knows of a block that it cannot get")
 	sequencerKey = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	finalityKey  = flag.String("finality", "finality.key", "the key that signs finality")

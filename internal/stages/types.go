@@ -25,8 +25,9 @@ type Config struct {
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
 	// Slice is the older history that is kept as well; see SliceFor.
-	Slice           blockstore.Slice
-	MaxHeadAge      time.Duration // default 60 s
+	Slice      blockstore.Slice
+	MaxHeadAge time.Duration // default 60 s
+	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
 	// KnowsPeers reports whether the node has anyone to dial, whom a stale start waits for
 	// after a loss on disk. It is nil if there is no network.

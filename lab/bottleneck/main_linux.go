@@ -38,8 +38,10 @@ type options struct {
 	Warmup      time.Duration `default:"6s"`
 	For         time.Duration `default:"20s"`
 	Seed        uint64        `default:"1"`
-	Upload      bool          `help:"Turn it round: the hub sends, and the rate is its uplink."`
-	Inside      bool          `hidden:""`
+	// Upload is off because the usual case is a shared downlink. Turn it on to study an uplink. No
+	// gain was measured. See journal/datagram.md.
+	Upload bool `help:"Turn it round: the hub sends, and the rate is its uplink."`
+	Inside bool `hidden:""`
 }
 
 const (

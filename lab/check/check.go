@@ -39,6 +39,8 @@ type Config struct {
 	// NoReplay is for chains whose state is only modelled, or too large to
 	// hold. Roots are then believed unless the block is announced with
 	// Defective, and values are checked only against their proofs.
+	// It is off because it checks less. Its gain in time was not measured. See
+	// journal/real-processes.md.
 	NoReplay bool
 	// Slack is added to every deadline of the promises, for the time that an
 	// observation takes. Zero means one second.

@@ -23,6 +23,8 @@ const coresPerTest = 6
 func main() {
 	only := flag.String("run", "", "run only the tests whose folder or name matches this regular expression")
 	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/coresPerTest), "how many tests run at once")
+	// Off because expected failures are long. Turn it on to see how one fails. No gain was
+	// measured, and it has no journal entry.
 	verbose := flag.Bool("v", false, "also print the output of the tests that ended as expected")
 	flag.Parse()
 	log.SetFlags(0)

@@ -37,8 +37,12 @@ type Options struct {
 	Workers int   // default: GOMAXPROCS
 	Costs   Costs // default: Measured
 	// Reencode passes every message through its encoding, which is slow.
+	// It finds faults of the encoding, and is off for speed; neither was measured. Turn it on
+	// after a change to package wire. The swarm does on even seeds. See journal/swarm.md.
 	Reencode bool
 	// NoDatagrams leaves every connection to its streams.
+	// It is off, as in a node. Turn it on to compare the transports. See node.Config.NoDatagrams
+	// and journal/datagram.md.
 	NoDatagrams bool
 	// Take varies the losses, and every choice that a machine leaves to chance.
 	Take uint64

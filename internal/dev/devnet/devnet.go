@@ -30,12 +30,13 @@ const loopback = "127.0.0.0/8"
 
 // Config is the flags of `tessel devnet`.
 type Config struct {
-	Nodes       int
-	Dir         string
-	Fresh       bool
-	History     uint64
-	BlockBytes  int
-	Interval    time.Duration
+	Nodes      int
+	Dir        string
+	Fresh      bool
+	History    uint64
+	BlockBytes int
+	Interval   time.Duration
+	// Off by default: see sequencer.Config.Stream and journal/streaming.md.
 	Stream      bool
 	FinalityLag uint64
 	Seed        uint64

@@ -33,6 +33,7 @@ type Config struct {
 	Interval    time.Duration
 	FinalityLag uint64
 	// Stream has Run publish each block while it builds it, through the interval.
+	// Off by default: see sequencer.Config.Stream and journal/streaming.md.
 	Stream bool
 	// FS and Dir are scratch space for the state, emptied by Open.
 	FS  vfs.FS

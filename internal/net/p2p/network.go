@@ -43,7 +43,9 @@ type Config struct {
 	// Advertise, if valid, is another endpoint that identify announces.
 	Advertise netip.AddrPort
 	// Allow, unless empty, is the only addresses that may be dialled.
-	Allow        []netip.Prefix
+	Allow []netip.Prefix
+	// These four switches are off by default. The fields of node.Config with the same names say
+	// why, what each gains and when to turn it on.
 	NoUDP, NoTCP bool
 	// NoDatagrams leaves every connection to its streams.
 	NoDatagrams bool

@@ -29,7 +29,8 @@ const (
 
 // Config is what an operator decides.
 type Config struct {
-	MaxHeadAge      time.Duration
+	MaxHeadAge time.Duration
+	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
 	AllowStaleStart bool
 	// KnowsPeers reports whether there is anyone to dial. It is nil if there is no network.
 	KnowsPeers func() bool

@@ -52,6 +52,8 @@ type Options struct {
 	Log *slog.Logger
 	// Inline does cleaning and checkpoints within the call that makes them
 	// due. With one worker the store then has no goroutines, and is repeatable.
+	// It is off because a block would wait for that work. Turn it on in simulations and tests. No
+	// gain was measured. See journal/simulator.md.
 	Inline bool
 }
 
