@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 After a kill, a full disk or a clean stop just after a reply, the node lacked the block. Every later submission succeeded, and no head moved.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A sequencer that was started before its node had caught up signed a dead branch for ever without an error, or finalized it and halted nodes. Two sequencers could share one journal.
 
 ## Cause

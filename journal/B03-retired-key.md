@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node that was late to take the new genesis had followed whoever held the old key. Restarted with the new file, it answered from that block and offered it to its peers, which banned it.
 
 ## Cause

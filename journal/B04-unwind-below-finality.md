@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node with block 90 final was killed. `db unwind --to 5` then removed the blocks and the certificate, and `finalized` fell to 5.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 The newest log was deleted under a running node. It reported `saved 120`, exited with 0, and came back with 0. A hundred of those blocks had come after the deletion.
 
 ## Cause

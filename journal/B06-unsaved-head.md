@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 After a restart the node answered at a final block that it could not serve, and then blamed a sound disk.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A directory that was begun at block 100 went live with a `--checkpoint` at 50 on another branch. A peer that replayed six old certificates could have any checkpoint dropped,
 and a peer could put the base up to 64 blocks below it. With the flag removed, or with another node's `state/`, the base was above 0 with no checkpoint at all.
 

@@ -6,6 +6,8 @@ Never restore single files of a data directory, and after damage start with a ri
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node that had answered at block 100 lost the end of its newest log, said so, and answered at 71 with `stale: false`.
 Also, a head that a certificate had ruled out came back after a power cut.
 

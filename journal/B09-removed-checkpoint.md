@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node was started with a mistyped checkpoint, and then without one. It replayed from block 0. At its next start the head was 0, and it waited for the mistyped block for ever.
 
 ## Cause

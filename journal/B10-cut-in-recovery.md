@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node had been live at 70. It lost power, and again while it replayed a spilled window, and then opened its RPC port at 45.
 
 ## Cause

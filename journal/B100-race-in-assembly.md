@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a test that failed now and then under `-race`.
+
 `sequencer.TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain` failed now and then under `-race`.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B13.
+
 Its holder signs a header at a height that was the key's own, with any root and the present time. `tessel get` and `client.Verifier` took that for the latest block, though their genesis listed the rotation.
 The review of [B13](B13-clients-and-tools.md) found it by reading.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B13.
+
 Started with a stricter `Rule`, a node answered from blocks that broke it. With a looser one, it still refused the blocks that the former had. The review of [B13](B13-clients-and-tools.md) found it by reading.
 
 ## Cause

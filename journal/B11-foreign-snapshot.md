@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node finished a snapshot that it had begun under a wrong checkpoint, or in an earlier launch. The root was wrong, so it marked the final block invalid and halted.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the work on B20, whose fix brought it in.
+
 If no certificate came for about twelve days at the default `--memory`, or three at 256 MiB, the head stopped until one did. That broke promise 5, and was the price of [B20](B20-headers-in-memory.md).
 A start in such a stall read every saved header above finality, and so could pass a budget that had been lowered.
 

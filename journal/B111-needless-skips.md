@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B51.
+
 After [B51](B51-stuck-past-the-checkpoint.md), a node with a checkpoint that was over 64 blocks behind fetched the whole state again if its own disk stalled for 30 s, though it had the block.
 So did one on a link that needs 30 s for a block, or whose honest peers were crowded out for that long. It could happen again after each snapshot.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 The outside check's `restore` put back an older `blocks/`, or removed it, and kept `state/`. The node went live and listed no gaps, but `tessel db check` found up to 398 blocks missing.
 The node offered those to its peers, and found each loss only when the block was read. In `lost-blocks`, a node with a checkpoint never fetched the checkpoint's own header again. No wrong answer was seen.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 The outside check's `slow-start` freezes the file system of `blocks/` as a node starts. A probe of `/livez` was refused until the disk moved.
 
 ## Cause

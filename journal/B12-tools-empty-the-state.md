@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With a file of the state lost, the first command emptied it, and the next check said "0 keys. Nothing is damaged."
 
 ## Cause

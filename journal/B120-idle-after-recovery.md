@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the author of the fix of B62.
+
 While B62 was being fixed, a restarted node whose peers had nothing new began its wait of 30 s for the next block a minute late.
 
 ## Cause

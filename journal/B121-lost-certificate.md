@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B08.
+
 In the review of [B08](B08-answers-from-the-past.md). A certificate had moved a node from a heavy branch to a light one. The node lost its newest log, said so, and with `--allow-stale-start` answered from the heavy branch.
 In the same way `finalized` fell from 8 to 0, and a halted node was live again.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 - A liar proved every key absent to `tessel get`, by giving block 0 as the latest.
 - `SubmitCertificate` reported success on a proxy's 401.
 - Blocks that broke an embedder's `Rule` became its head through `tessel db import`.

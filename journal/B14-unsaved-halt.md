@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Of 120 nodes that were stopped as soon as they said `halted`, 14 were not halted at their next start.
 
 ## Cause

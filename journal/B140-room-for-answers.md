@@ -5,6 +5,8 @@ makes them, or over 150 ms among 250 askers. So it does not catch up if it has n
 
 ## How it showed
 
+Found by a reviewer of the fix of B37.
+
 The review of [B37](B37-herd.md) found it, with a stand-in for the transport. On the real one, beside 100 peers that each took 128 kbit/s, two quick peers got no block in 20 s.
 A peer that took under 100 kbit/s was dropped before each full block had arrived.
 

@@ -5,6 +5,8 @@ A node with no other supplier falls behind meanwhile, even if that peer is quick
 
 ## How it showed
 
+Found by the author of the fix of B17.
+
 The author of the fix for [B17](B17-phantom-frame.md) named it as a limit, and its review wrote a test on the budget alone. If hostile peers filled the budget for peers, and over 32 of them
 (24 at the least budget) held unfinished answers, a slow honest peer that had dialled this node was dropped in the middle of its own.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A subscriber heard from one node that block 20 was final, and resumed on another that had the block but not its certificate. A heavier rival reached that node, which sent `undo` for block 20.
 
 ## Cause

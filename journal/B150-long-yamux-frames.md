@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by CI's second client.
+
 `.ci/second-client` failed after [B17](B17-phantom-frame.md) was fixed: the node closed the JavaScript client's connection at its first message of over 64 KiB.
 
 ## Cause

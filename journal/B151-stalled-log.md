@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B36.
+
 With `tessel node 2>&1 | less`, or Ctrl-S on its terminal, the pipe fills. A real node whose pipe was full never answered a call.
 
 ## Cause

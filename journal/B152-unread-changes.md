@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 In the outside check's `hostile-callers`, with `--memory 256MiB` and 200 such subscribers at other addresses, an honest `getBlock` was refused for 12.3 s on a loaded machine; the limit is 12 s.
 The error blamed the caller's own address. A crowd of unread requests did the same.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 After a heavier header whose block never came, a node stayed `live` while it fetched a reorg of 20 blocks.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B42.
+
 In review of the rota of [B42](B42-slow-refusals.md), by simulation. Each time, twenty liars that refuse slowly and dial again hid one honest peer, and the node was nowhere near the tip when the test ended, after two or three minutes.
 
 1. A liar answered at once with slivers of state, and rested in between. It kept its turn.

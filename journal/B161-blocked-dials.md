@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B29.
+
 In review of [B29](B29-surrounded-publisher.md), among scripted peers. A liar named the honest bootstrap's id at 200 dead addresses. Two minutes after the bootstrap came back, the starved node had not visited it.
 
 ## Cause

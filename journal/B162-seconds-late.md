@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B29.
+
 In review of [B29](B29-surrounded-publisher.md) and [B47](B47-late-chain.md), among scripted peers. A node whose peers played it the chain 12 s late left its honest bootstrap after each visit, and gave no trial to any other node that was ahead.
 A publisher likewise left a bootstrap that was 12 s behind it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the swarm.
+
 In streamed swarm seed 33000488, a node on 1 Mbit/s with an fsync of 200 ms withdrew about eight half-received blocks every 20 s, and kept 62 KB/s (simulated).
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the swarm.
+
 In `tessel-lab swarm --stream --seed 33000488 --seeds 1`, a newcomer on 1 Mbit/s with an fsync of 200 ms must fetch 18 MB after a reorg at block 0. It kept 80 KB/s, was paused for two fifths of the time, and was not live when the run ended (simulated).
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B175.
+
 In review of [B175](B175-thin-askers.md), whose fix brought it in, in a simulated transport. A node on 1.4 Mbit/s served eight honest peers. A liar asked beside them on twelve connections, each for one round, and reported no queue.
 Five minutes after the last, the estimate was still 25 Mbit/s. With two connections, or with that fix turned off, it was right. The effect on whole nodes was not measured.
 

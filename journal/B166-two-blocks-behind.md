@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the work on B162.
+
 [B162](B162-seconds-late.md) names this limit. Among scripted peers, a node left a bootstrap that was two blocks ahead after every visit, for an hour.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Two connections that never said hello each sent the header of a frame of 64 MiB. The node dropped the honest peer that was in the middle of an answer, and so stayed at block 0.
 Ninety-six admitted peers that each began an answer did the same.
 

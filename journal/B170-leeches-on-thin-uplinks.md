@@ -5,6 +5,8 @@ If the liars also take up every invitation, that is 8 to 12 s, and in a third of
 
 ## How it showed
 
+Found by the work on thin networks (B38), in simulation.
+
 `scenarios/thin/leeches.yaml` adds 15 liars to `uplinks-40`. They claim wide uplinks, take all that they can, and pass nothing on. Hardly any of the 39 honest nodes was ever live in the last minute, and they were 66 to 83 s behind (simulated).
 
 ## Cause

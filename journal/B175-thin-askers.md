@@ -4,6 +4,8 @@ The fix of [B38](B38-thin-uplinks.md) brought this in.
 
 ## How it showed
 
+Found by a reviewer of the fix of B38, and the outside check.
+
 In the outside check's `herd` on 36 real nodes, an unshaped source sent at most 35 to 38 Mbit/s where it had sent 62, and the herd came back later ([B37](B37-herd.md)).
 In a simulated transport, six askers on 0.5 to 1 Mbit/s left a node on 200 Mbit/s with an estimate of 4.3. That estimate also paces its chunks, and decides when it is "busy".
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B38.
+
 Twelve identities in one group watched one after another. Each asked for nothing of a large block, which booked the uplink for 3 s, and then ended its watch or hung up. An honest watcher got one invitation in 30 s, where there was room for 120.
 
 ## Cause

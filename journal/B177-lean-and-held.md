@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by reviewers of the fixes of B38 and B39.
+
 Both were simulated.
 
 - Feeders offered each block 4 s late. After 35 minutes the node was still lean and 4 s behind, beside a relay that worked.

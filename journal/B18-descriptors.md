@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With `--rpc` and `--metrics` both reachable, idle WebSockets took every descriptor, and the next file that the node opened failed.
 
 ## Cause

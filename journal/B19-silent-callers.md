@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Ten padded batches of waiting queries behind a proxy, 200 from as many addresses, or 1,000 connections of idle subscriptions held all the memory that callers may have. Everybody else got `-32005`.
 A batch could wait for 50 minutes, even after its caller had gone.
 

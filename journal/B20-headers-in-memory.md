@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A snapshot whose first chunk was old took a real node to 2,477 MiB of the 1,280 allowed. So did adding `--checkpoint` to a node that was still linking, and importing an export without a certificate.
 A peer that withheld all certificates did the same as that export. The index's fingerprints grew by four bytes a block.
 

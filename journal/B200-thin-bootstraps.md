@@ -5,6 +5,8 @@ One bootstrap with a wide uplink should avoid it, and so should starting the nod
 
 ## How it showed
 
+Found by the work on B38, in simulation.
+
 In world 9186, 38 to 48 of 262 nodes were not yet at the tip 40 s after the start. In world 9171 a few had no peer for 36 s. Both are simulated, and were first put down to [B38](B38-thin-uplinks.md).
 
 ## Cause

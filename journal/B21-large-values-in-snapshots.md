@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node with one slow honest peer never finished a state of large values. With one lying peer and one large value, it imported 3.9 GB for a state of 4 MB.
 
 ## Cause

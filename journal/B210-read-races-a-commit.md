@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a developer, by reading.
+
 It was suspected by reading, and then staged. A peer asks for a block of which only the header is saved, and the block arrives before the stages hear that the read found nothing.
 The node logged damage, took the block for lost, and asked for it again. So it did for a rival that finality deleted during the read, and a second time for a block that was repaired during it.
 

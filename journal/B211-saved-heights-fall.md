@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a developer who followed up an unexplained fall of `saved.diffs`.
+
 A fall of `saved.diffs` after a restart had been seen and never explained. Random power cuts in a catch-up, in which bodies and diffs come apart and the window of headers is small, show one in about a seventh of their seeds.
 Nothing was lost or asked for again. Whether this is the fall that was seen, we do not know.
 

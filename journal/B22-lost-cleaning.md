@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 When the sequencer streamed an attempt after each block and then superseded it, a state of 32 MB took 832 MB after 25 blocks.
 
 ## Cause

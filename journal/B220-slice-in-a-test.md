@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a test that failed once.
+
 `TestASubscriptionResumesAfterTheFirstBlockThatIsCanonicalAndRetained` failed once: `tessel_getBlock` gave a block that the test expected to be pruned.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 The last step of a snapshot took five to nine times the state in disk, against a documented two. If the disk filled, every start failed in the same way.
 
 ## Cause

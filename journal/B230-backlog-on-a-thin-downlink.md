@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 The outside check's `herd` broke P42 with 36 real nodes, though none was dropped ([B37](B37-herd.md)). Those on 1 Mbit/s return to a quiet chain and lack 12 full blocks. With the rest of the chain that takes
 their link about 145 s, and they must be at the tip by 200. The last came at 215 s. Its link was full throughout, but the first of them took 110 s.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the author of the fix of B44.
+
 In the first case of [B44](B44-besieged-friend.md). A victim had a seat at its honest peer, which had just answered it, and still waited 25 to 40 s for 67 headers (simulated).
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a developer, by reading, after B166.
+
 By reading, after [B166](B166-two-blocks-behind.md), and then among scripted peers. Liars that had seen two visits kept a node 12 s late for two hours, but for 40 s around each later one.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+Found by a developer who followed up an unexplained note.
+
 An earlier note spoke of nodes left stuck when 90% Sybils attack a restarting publisher. `scenarios/attacks/restarted-publisher.yaml` tries that with 20 honest nodes and 180 Sybils (simulated).
 
 No node was stuck in any of some thirty runs, before or after the fixes of [B44](B44-besieged-friend.md) and [B45](B45-drained-friend.md): each had every measured block in the end.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Thirteen blocks with 68 kB of diffs left 404 MB of undo beside a state of 33 MB. Each added one small key beside each large value, a level deeper than the block before.
 
 ## Cause

@@ -5,6 +5,8 @@ In the runs that were traced it was gaining, and reached the tip within 150 s. I
 
 ## How it showed
 
+Found by a developer who tried a test on further seeds.
+
 The case "tiny segments among drippers" of `fetch.TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip` passes on its own seed. It missed its limit of 6 s on 3 of the seeds 201 to 244, by up to 6 s, and on 6 of the seeds 1 to 130 in a slightly older build, by up to 12 s (simulated).
 
 ## Cause

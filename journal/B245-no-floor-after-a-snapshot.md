@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B08.
+
 In the review of [B08](B08-answers-from-the-past.md), in the stages' harness. A node fetched its state under a checkpoint and answered at block 30, on a chain that had stopped.
 One header on its disk was then damaged. With `--allow-stale-start` it answered at 29.
 

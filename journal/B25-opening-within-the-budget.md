@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A state that had been saved under a large budget loaded all of its saved pages under a small one. The operator's guide advises just that: catch up with much memory, then run with less.
 
 ## Cause

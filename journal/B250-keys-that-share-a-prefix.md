@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B140.
+
 The review of [B140](B140-room-for-answers.md) found it by reading, and then found two such keys in a few minutes on three cores. Any user of the chain could write them.
 A server whose pool was full would refuse that part of the state each time, so a node with no other supplier could never finish its snapshot.
 

@@ -5,6 +5,8 @@ Nodes of this version take answers in datagrams where they can. Another client a
 
 ## How it showed
 
+Found by a reviewer of the fix of B140.
+
 The review of [B140](B140-room-for-answers.md) tested what its author had suspected. A peer over TCP that could not empty its socket's buffer was ended as soon as a crowd passed the budget.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B58.
+
 In the review of [B58](B58-repairs-of-the-state.md), `state/checkpoint` was replaced by an earlier copy of itself, or by another node's. The start copied it over `checkpoint.spare` without a word, and the state was then found damaged, with nothing left that described its files. No answer was wrong.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node with 2 GB of state and 100 MB free could follow the tip. After a pause it planned a window of 12 MB, ran out of disk in it, and did so again at every start.
 
 ## Cause

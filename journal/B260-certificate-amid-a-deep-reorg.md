@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B110.
+
 In a review of [B110](B110-head-stops-without-finality.md), with 20 headers in memory. At the default it takes a stall of finality of over 65,536 blocks, a reorg that forks that far down, and a certificate for the old chain while that is carried out.
 
 - If the rival was short and heavy, and the certificate came during the recovery that ends the reorg, the node reported the rival's tip as finalized and answered at it.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B110.
+
 In a review of [B110](B110-head-stops-without-finality.md). A node at block 80 had lost the header of block 20, and followed a heavier chain that forked at block 40. No peer sent the lost header, and the node then answered at block 19.
 
 ## Cause

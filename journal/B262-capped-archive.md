@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the work that followed the fix of B51.
+
 A node with a checkpoint came back beside a peer that had pruned its next blocks, and an archive with a low `--upload-limit`. Its next block took over 30 s, so it gave up its state, although the archive was sending all that it may.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 In the outside check's `slow-link`, with real processes and a proxy that throttles. At 16, 24 and 32 kbit/s a new node dropped its only peer about every 21 s, while a block was arriving at the link's full rate, and so never had block 1. At 48 kbit/s it dropped it once.
 Promise 5 holds however slow the peer is.
 

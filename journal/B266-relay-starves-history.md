@@ -5,6 +5,8 @@ With tiny blocks every 2 s the relay takes about 24 kbit/s, which is over ten ti
 
 ## How it showed
 
+Found by the outside check.
+
 In the outside check's `slow-relay`, with real processes, TCP alone, one peer and a proxy that throttles, once [B265](B265-slow-tcp-peer.md) was fixed. At 16 and 24 kbit/s the answer with a full block stood at under 180 KB after seven minutes,
 and all that came were chunks of blocks that the node could not yet apply. At 48 kbit/s they took half of the link. The simulator shows it too, with UDP and without.
 

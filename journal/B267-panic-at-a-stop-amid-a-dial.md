@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 In the outside check's `saved-heights`, once in 309 starts, a node panicked just after its start with a nil dereference in go-libp2p's `Swarm.nonProxyAddr`.
 
 ## Cause

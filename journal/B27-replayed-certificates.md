@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Liars sent a new node true certificates in rising order, each with its header. Each began a run of final headers, and all runs are written with every commit.
 
 ## Cause

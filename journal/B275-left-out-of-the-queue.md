@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B44.
+
 By reading the fix of [B44](B44-besieged-friend.md), and then among scripted peers.
 
 1. A publisher was never told when to come back, and if it came it did not stay. Yet a bootstrap that lacks its blocks holds up the whole network.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B44.
+
 By reading the fix of [B44](B44-besieged-friend.md), and then among scripted peers. Liars that fill a listener's queue can tell when the victim is due there.
 
 1. They named the same time in 384 goodbyes, and left the hellos unanswered. With a peer that is no bootstrap, the node kept none of 100 appointments.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B44.
+
 Among scripted peers, a node with a limit of 8 had 9.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B45.
+
 In a new attack on the fix of [B45](B45-drained-friend.md). Thirty peers that kept their identities asked a node with 4 Mbit/s for headers and blocks, with 16 kbit/s each. Its victim, which had no other honest peer, was told "busy" at every request except while it happened to be senior. It got 7 blocks in three minutes (simulated).
 
 ## Cause

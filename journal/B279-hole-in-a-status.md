@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B44.
+
 In `scenarios/attacks/besieged-friend.yaml`, on seed 6. A victim stayed at block 82 for the last minute of the run, while its honest peer was connected and idle (simulated).
 
 ## Cause

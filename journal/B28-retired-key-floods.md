@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In the simulator, every honest node passed on what the holder of a retired key signed: rivals of an old block with ever greater weights, or segments whose parent had the height 2⁶⁴ − 1.
 
 ## Cause

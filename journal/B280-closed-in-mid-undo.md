@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B57.
+
 With `--memory 256MiB`, 16 subscribers to every key met a reorg of two full blocks. In two runs of three, some were closed with `-32005`, "others needed the memory that it held". The fix of [B57](B57-no-undo.md) had brought this in.
 
 ## Cause

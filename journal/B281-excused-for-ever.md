@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B164.
+
 A node whose commits take over half a second had 20 MB left to fetch, which its one honest peer could send in 21 s. One liar made that take 67 to 327 s, and four 163 to 525 s (simulated, three seeds). The fix of [B61](B61-unsaved-chunks.md) had brought this in.
 
 ## Cause

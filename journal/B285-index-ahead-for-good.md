@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B08.
+
 In the second review of [B08](B08-answers-from-the-past.md), by reading, and then in the stages' harness. All of `blocks/` was an older copy but for one later page. The node rightly waited for a new block, and answered.
 At its next start it said again that it had lost its former head. On a stopped chain it then refused queries.
 

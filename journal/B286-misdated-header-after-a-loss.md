@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B08.
+
 In the second review of [B08](B08-answers-from-the-past.md), in the stages' harness. A node that had lost the record of its head was shown a heavy, invalid block that was dated an hour ahead.
 It then refused on a running chain, and blamed its own clock, which was right.
 

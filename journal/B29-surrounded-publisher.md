@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 The sequencer's node could not be dialled, and its honest bootstrap was down for its first 30 s. Sixteen Sybils took its slots and passed nothing on. The chain stopped for everyone else, for good.
 
 ## Cause

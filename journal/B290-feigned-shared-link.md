@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B39.
+
 In a review of the fix of [B39](B39-sites.md), which caused it. In `scenarios/attacks/misled-friend.yaml` a node's honest peers have dialled liars, who add a second to every delay that they report.
 On seed 1 the node, which no liar can reach, got no block for a minute and refused 57% of its queries. That broke promise 5.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B39.
+
 In the attack on [B290](B290-feigned-shared-link.md). With `scenarios/attacks/feigned-queue.yaml --nodes 100`, where 30% of the nodes add a second to the delays that they report, the sequencer took its 1 Gbit/s for 0.2 Mbit/s within 20 s.
 No node got another block in the 80 s that were left. It depends on the draw: on 30 nodes, with half or four fifths lying, it happened in two runs of three. The rules at fault are older than B39.
 

@@ -5,6 +5,8 @@ The node cannot tell that from a crowded site, whose link only clears if its fol
 
 ## How it showed
 
+Found by a reviewer of the fix of B39.
+
 In a review of the fix of [B39](B39-sites.md), which made it worse. The leader says that it is late too, and gives a block every 5 s. An honest far peer has every block.
 A node without UDP was up to 125 s behind for over five minutes, with no feigned losses at all. With them, a node with UDP was up to 120 s behind, in 14 minutes of 30.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fixes for thin networks.
+
 In a simulated network of 60 nodes with ordinary links, no UDP and blocks of 450 KB, the sequencer was cut off for 7 s. All 60 turned lean.
 From 18 to 98 s later the p99 of the lag was 4.1 s and the worst 6.1 s, where it had been 0.4 and 0.5 s before lean nodes existed.
 

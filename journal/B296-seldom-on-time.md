@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fixes for thin networks.
+
 In a test, feeders kept such a node two blocks behind, and let it catch up once in five minutes. After 40 minutes it had not tried the relay.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fixes for thin networks.
+
 In a test, visits from one subnet left a node that had just started 5 of its 20 inbound peers. In another, with visits from many, it dropped the only one that supplied it.
 
 ## Cause

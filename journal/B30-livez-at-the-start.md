@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node that had lost its state replayed its blocks before it served anything. A supervisor that probed `/livez`, as the guide says to, restarted it for ever.
 
 ## Cause

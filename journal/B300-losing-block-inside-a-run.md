@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B260.
+
 In a review of the fix of [B260](B260-certificate-amid-a-deep-reorg.md), with 8 headers in memory. A node had validated a rival of its trunk, from block 15 to 19, and a certificate for the old chain's block 16 came during the recovery.
 It then called its sound disk damaged, and reported the rival's block 15 as finalized. At the default it takes a stall of finality of over 65,536 blocks.
 

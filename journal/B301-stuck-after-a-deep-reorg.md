@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B260, in random stories.
+
 In the random stories of [B300](B300-losing-block-inside-a-run.md), with an honest peer that had everything. Each case takes a stall, or a losing branch, of over 65,536 blocks at the default.
 
 - A short, heavy chain had won. A heavier one then came, with its tip more than a window above the head, and was never fetched.

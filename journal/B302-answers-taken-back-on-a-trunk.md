@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B260, in random stories.
+
 In the random stories of [B300](B300-losing-block-inside-a-run.md), which looked for siblings of [B261](B261-deep-reorg-on-a-damaged-trunk.md). After damage a node answered at a worse block than before. After a power cut it did not regain its head without a peer.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B260, in random stories.
+
 In the random stories of [B300](B300-losing-block-inside-a-run.md). After a power cut a node said that it had lost data, and waited for a new block in spite of `--allow-stale-start`. In others it asked for blocks that it had saved. Both break promise 2.
 
 ## Cause

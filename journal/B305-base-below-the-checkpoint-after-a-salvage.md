@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B58.
+
 In a review of [B58](B58-repairs-of-the-state.md), a pruned node with a damaged state at block 40 was given a checkpoint at block 70. It copied the sound parts, and was restarted. A peer then supplied the rest as of block 40, and that became the base. No value was wrong.
 
 ## Cause

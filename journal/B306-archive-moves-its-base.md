@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B58.
+
 In a review of [B58](B58-repairs-of-the-state.md), a node with all its blocks and a checkpoint at block 70 mended its state at block 60. The power was cut before the copy was finished, and `state/damaged/` was gone, as it is by then on a small disk. The node came back with block 60 as its base. No value was wrong.
 
 ## Cause

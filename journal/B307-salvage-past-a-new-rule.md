@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B58.
+
 In a review of [B58](B58-repairs-of-the-state.md), the power was cut while a node copied its damaged state at block 60. It was started with a new `Rule`, which block 53 breaks, and that block had been damaged on disk. The node went live at block 60.
 
 ## Cause

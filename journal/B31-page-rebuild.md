@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With one page lost, no block was saved until half of the logs had been read, and SIGTERM had not ended that after 130 s. Each further page cost a scan of its own.
 
 ## Cause

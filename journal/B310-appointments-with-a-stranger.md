@@ -5,6 +5,8 @@ It holds until that peer has once been the node's main supplier. A node that has
 
 ## How it showed
 
+Found by a reviewer of the fix of B276.
+
 By reading the fix of [B276](B276-hostile-appointments.md), and then among scripted peers.
 
 1. With 2,048 liars that named the same time, a node kept none of ten appointments with a peer that had been its main supplier. So a stay did not make the next one any likelier.

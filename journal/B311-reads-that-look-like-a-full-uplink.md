@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B278.
+
 By reading the fix of [B278](B278-uplink-kept-full.md), and then among scripted peers. Ten peers kept asking a server with 20 Mbit/s for final blocks, whose answers left no backlog. Another peer's request for the newest block got no reply at all while they had 3,000 answers.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B280.
+
 In a test aimed at the fix of [B280](B280-closed-in-mid-undo.md). Four connections took turns for memory, read at once, and now and then subscribed or unsubscribed.
 In five runs of five, some were closed with `-32005`, "others needed the memory that it held", within a third of a second.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 2,000 connections that each sent 10 KB of `[` took 800 MB, and none of it was charged to a caller.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B307.
+
 In a review of [B307](B307-salvage-past-a-new-rule.md), a node was started with a new `Rule`, which a block that it had applied breaks.
 
 - Block 75 was not final, and had lost its payload or its header too. The state was lost as well. The node fetched the state at block 80 and reported block 0 as its base.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B307.
+
 In a review of [B307](B307-salvage-past-a-new-rule.md), the power was cut while a node with a checkpoint at block 10 copied its damaged state at block 60. It was started with a new `Rule`, and marked the final block 53 as breaking it. It then went live with block 60 as its base, where it should have halted.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B305.
+
 In a review of [B305](B305-base-below-the-checkpoint-after-a-salvage.md), a node that had lost its state had every chunk of a snapshot, from block 30 to block 180, and room for 12 headers. It was restarted with a checkpoint at block 190. It stalled, gave the snapshot up, and fetched it again. No answer was wrong.
 
 ## Cause

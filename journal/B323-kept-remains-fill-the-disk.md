@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B58.
+
 By reading, in a review of [B58](B58-repairs-of-the-state.md), and then in a test with a simulated disk. A node without a checkpoint keeps `state/damaged/` while peers supply what it has lost. It went on importing beside it with 1 KiB free.
 
 ## Cause

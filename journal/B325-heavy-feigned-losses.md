@@ -4,6 +4,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B292.
+
 In a review of [B292](B292-false-leader-and-feigned-losses.md), with its case and losses of 35% or 50% in place of 20%. The worst lag in each of the first eight minutes was 66, 109, 53, 41, 67, 10, 46 and 50 s.
 In the next 67 minutes there were four more spells, of 59 to 73 s. An honest far peer had every block throughout. All of this is simulated.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B290.
+
 In a review of [B290](B290-feigned-shared-link.md). A node that believed in a full shared link gave a watcher that saw a queue no invitation in three minutes.
 In a second test, a lean node that no peer invited was up to 15 s behind in its first minute and 10.5 s in its second. It stopped being lean, and was on time after that.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A third party sent a copy of a packet to the node's other UDP port, and the reply to the packet's sender, which then ended the connection.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B301.
+
 In a review of [B301](B301-stuck-after-a-deep-reorg.md), in random stories of a skip on a trunk, with 8 headers in memory. A checkpoint ruled out the node's chain, and it fetched the state of a shorter one.
 On a sound disk, and at the best block, it then went on "regaining" its former head. At the default it takes a stall of finality of over 65,536 blocks.
 

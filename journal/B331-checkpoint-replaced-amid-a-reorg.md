@@ -5,6 +5,8 @@ until a new block is signed, in spite of `--allow-stale-start`. No answer is wro
 
 ## How it showed
 
+Found by a reviewer of the fix of B303.
+
 In a review of [B303](B303-start-amid-linking-a-trunk.md), in one of about 9,000 random stories with checkpoints. It needs no trunk.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B08.
+
 In the third review of [B08](B08-answers-from-the-past.md), by reading, and then in the stages' harness. A node that had answered at block 12 had older copies of its blocks and tail, and had lost `blocks/FORMAT` or a log's name.
 Its start could not create `blocks/damage-found`, as on a full disk, and failed. The next start saw a sound disk, and answered at block 2.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A well-formed answer of a megabyte, made of Zstandard blocks of 19 bytes, took hundreds of times as long to decode as a plain one.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B321.
+
 In a review of [B321](B321-snapshot-over-an-invalid-block.md), the power was cut while a node copied its damaged state at block 60. It lost block 52, and was started with a checkpoint at block 10 and a new `Rule`. It marked the final block 53 as breaking that, and went live with block 60 as its base. Six or seven of about 53 cuts ended so.
 
 ## Cause

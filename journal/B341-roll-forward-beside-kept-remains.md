@@ -4,6 +4,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B323.
+
 In a review of [B323](B323-kept-remains-fill-the-disk.md), a simulated disk reported 1 KiB free after the last chunk. The node rolled its state from block 70 to block 80 before it deleted the remains. The test's disk refuses no write, so what a full one does was not seen.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the outside check.
+
 In four storms of the outside check at `f61aee7a`, a node with `--max-head-age 3s` that had found damage reached the tip just before the chain stopped. It then waited for "a block signed since this node started", although its head was one.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B340.
+
 In a review of [B340](B340-invalid-block-beyond-a-gap.md), in the stages' harness. An archive's state was damaged at block 60, with block 50 final, and the power was cut as the repair began.
 It was started with a new `Rule`, marked block 53 as breaking that, and halted at block 52 when block 60 became final. At the next start it was live at block 60, with block 53 still marked invalid.
 

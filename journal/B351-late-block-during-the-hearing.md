@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a reviewer of the fix of B345.
+
 In a review of [B345](B345-head-aged-by-the-hearing.md), in the stages' harness, with a `MaxHeadAge` of 3 s. A damaged node adopted a fresh head, and 5 s later its child, which was by then 4 s old.
 A minute later it still waited for "a block signed since this node started". A sound node that is given the same blocks is live.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 1. `tessel node 2>&1 | tee log` died at its next line of log once `tee` had gone.
 2. SIGTERM gave exit code 1 if the scrub had found damage.
 3. A program that imported `node` served `/debug/pprof/` on its default mux.

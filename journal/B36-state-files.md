@@ -4,6 +4,8 @@ These are the state's two parts of B36.
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 - A node whose `window.spill` was overwritten while it replayed stopped with the exit code 1.
 - Once 2^52 bytes had ever been written to the tree's log, a sound state looked damaged. A cold state gets there in under seven years of full blocks.
 

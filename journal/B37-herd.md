@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With over about 65 slow askers, a server dropped those that had waited longest, and they dialled again. Of 270 blocks that the downlinks could carry in 30 s, none arrived.
 
 ## Cause

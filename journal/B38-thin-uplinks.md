@@ -5,6 +5,8 @@ and refuse queries for a moment now and then. Uplinks of over three times what t
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In `scenarios/thin/uplinks-40.yaml` every uplink has 2.7 times the chain's rate, and 39 of 40 nodes were up to 51 s behind for good. So were nearly all in worlds 9171 and 20031, and on real processes.
 
 ## Cause

@@ -5,6 +5,8 @@ If the sequencer shares a narrow link with other nodes and the whole network fal
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In `scenarios/thin/large-site.yaml` 50 nodes share a link with room for 5.9 copies of the chain, and all were up to 36 s behind. In `small-site.yaml` 6 of 7 were. World 20081, with 103 such nodes, stayed a minute behind for good.
 With the sequencer inside a site, in world 610008 and `sequencer-site.yaml`, the whole network did.
 

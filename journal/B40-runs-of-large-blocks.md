@@ -5,6 +5,8 @@ some nodes lose blocks from the relay and are 30 to 50 s behind for minutes, abo
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In `scenarios/thin/bursts.yaml` the links have 2.4 times the chain's mean rate, which runs of large blocks exceed for 7 s in every 22. There 49 of 50 nodes were up to 23 s behind. Worlds 9018 and 610018 are alike.
 
 ## Cause

@@ -5,6 +5,8 @@ With full blocks and 0.3 Mbit/s up, it takes up to two minutes to reach the tip 
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In `scenarios/thin/no-udp.yaml` four nodes have 3.7 times the chain's rate down, and 0.3 Mbit/s up. They were up to 37 s behind. So were some in world 9041.
 
 ## Cause

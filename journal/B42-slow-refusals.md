@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Near peers claimed the data, and refused each request just before it would have timed out. Some dialled again after each refusal. After ten minutes the node had not moved, and no honest peer had been asked.
 Headers, blocks and snapshots were all open to this.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A peer sent every other header of a branch that had lost, and left. The node probed below each of them for as long as they were above finality, fetched 368 MB of headers that it had saved, and fell behind.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 In `scenarios/attacks/besieged-friend.yaml`, 400 liars churn the 96 slots of the victims' only honest peer. A victim could stay at its first block for the whole run.
 
 ## Cause

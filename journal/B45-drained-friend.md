@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 `scenarios/attacks/drained-friend.yaml`: Sybils in 60 subnets keep changing identity, and fetch from the victim's one honest peer, which has 100 Mbit/s. On seeds 1 to 3 the victim answered 33%, 100% and 54% of queries in the second half of the run, and was up to 110, 5.9 and 60 s behind (simulated).
 
 ## Cause

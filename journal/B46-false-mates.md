@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Three near liars said that they were behind too, so the node took its site for jammed and asked only them. They served the chain at its own pace, and one block more in 28 s. After half an hour no honest peer had been asked.
 
 ## Cause

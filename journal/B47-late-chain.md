@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 All of a node's peers played it the true chain, ten minutes late and a little slower than it was signed. In half an hour it never dialled its honest bootstrap again.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A liar sent one useful chunk of each block every 1.5 s. The node, whose honest peer had every block but no chunks, was up to eight blocks behind, and answered queries a twentieth of the time.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Six peers kept a server's uplink full, and a seventh named a victim's next blocks in requests for no parts. The victim, which had no other peer, was told "busy" for 30 s at each block.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Finality ruled out a node's heavy head while the chain stood still. The node stayed below its peer's tip until another block was signed. In a second form, liars passed on headers ever later, and the node never asked its honest peer for the newest.
 
 ## Cause

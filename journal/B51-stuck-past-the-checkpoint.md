@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node came back after its only peer had pruned its next block, and stayed there. A liar could cause the same by serving an old snapshot first, or hold a snapshot up with one old block every 25 s.
 
 After the first fix, a liar that sent one old block every 25 s still kept a node at an old state for as long as it liked. With 16 blocks in each wait, which may be 64 minutes long, it prolonged an old snapshot.

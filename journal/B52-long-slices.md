@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 On a long chain, some old blocks were on pruned nodes' disks, but no status listed them. Without an archive, a new node could not sync from genesis.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 - A node whose clock was two hours off had no peer.
 - One whose clock was stepped back after its start refused queries for as long as the step.
 - A former publisher stayed off the tip for as long as its signer's clock had been ahead.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node that caught up on 60,000 empty blocks ended the connection to its only peer again and again, for "did not read what it was sent".
 
 ## Cause

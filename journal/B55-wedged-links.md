@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 - If only the way back lost datagrams, history stopped for good on a connection that stayed open.
 - After a spell of loss and a pause of the receiver, it froze for minutes.
 - Found by reading: behind a firewall that drops a QUIC flow after its handshake, TCP was never tried.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With 262,144 blocks above finality, a node kept only headers that extended one that it had. If it missed the first header of a reorg, it dropped the later ones, and never asked for that one.
 
 ## Cause

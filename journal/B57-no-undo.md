@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 1. Two subscribers to every key blocked each other in a reorg of 20 full blocks, and a lone one got nothing at 40.
 2. A waiting subscriber was cut off when a certificate forced the reorg.
 3. So was any subscriber, after 15 s, if one removed block had overwritten more than about 12 MiB of its values.

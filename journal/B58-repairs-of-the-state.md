@@ -11,6 +11,8 @@ To avoid a long repair, restore the data directory from a backup.
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A lost `checkpoint` or undo file cost the whole tree, and a lost `.tree` file 25 times its size. An archive replayed everything for one bad bit. Nothing was salvaged with under 1 GiB free, or without hard links.
 One damaged value, or one block that came 35 s late, cost a whole unfinished snapshot, and a damaged `incoming/` was deleted unreported.
 A pruned node without a checkpoint dropped a state that was 99.95% sound, so that a checkpoint given later had to fetch all of it.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A node with a checkpoint lost `blocks/`, and 30 s later gave up its sound state and fetched all of it again.
 A damaged header above finality had its sound payload fetched again. Two swapped logs of exactly one length were dropped, and fetched again.
 

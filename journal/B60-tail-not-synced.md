@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Half of the newest log was removed after a power cut, with blocks that had been reported as saved, and the node said nothing.
 
 ## Cause

@@ -5,6 +5,8 @@ On 1 Mbit/s with blocks of 90 KB that was 2.2 s in all with fsyncs of 200 ms, an
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 With fsyncs of 700 ms, a power cut would have cost a node that fetched the state 6.2 s of its download. The promise is 2 s.
 For blocks it was 3.8 s, and 2.4 s after a first fix, when a peer had just fallen from 100 to 20 Mbit/s.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Headers of a withheld branch, each a little ahead of the real chain, kept a node `syncing` for six minutes of six.
 
 ## Cause

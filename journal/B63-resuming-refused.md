@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 An archive that had skipped to a checkpoint and then filled its gap served every block, but answered `-32004` to a subscriber who resumed below its new base.
 And on 9 million blocks, an `after` that began with 900 unknown hashes ran out of time.
 

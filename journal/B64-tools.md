@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 - `db check` failed on a sound directory in the middle of a snapshot.
 - `db import` of older history into a node with a checkpoint exited with 0, and did nothing.
 - A node far below its checkpoint skipped ahead without having asked for its next block.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 The server reached the node at its IPv6 address, and the node took the request for unanswered.
 
 ## Cause

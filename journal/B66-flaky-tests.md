@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 `p2p.TestAPlainHostCanIdentifyAndPingANode` failed in some runs of its package. Under `-race` on busy cores, `e2e.TestANodeAmongHostilePeers`
 and `p2p.TestADownloadLeavesNextToNothingCharged` each ran out of time.
 

@@ -4,6 +4,8 @@ The state's seeded test had a hole too, which has [a page of its own](B67-state-
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 Records that had been doctored to break a promise passed, and an outside check found B07 and B08 where the audit had excused them.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 `TestHostileChainsAndDamagedFiles` passed a call that held up to twice the budget if the store had two workers. With the true budget of 16 MiB, one of the seeds that were already kept as tests held 21 MB.
 With two workers throughout, 3 seeds of 170 failed, holding up to 22 MB.
 

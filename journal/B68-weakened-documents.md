@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
+
 A list of everything that the project promises found six places where a page promised less than the five promises do.
 
 ## Cause
