@@ -24,7 +24,8 @@ type Draft struct {
 	// Time is for a block of an imported history. Zero means the moment of signing.
 	Time time.Time
 	// Uncoded makes no segments, for a block that will only ever be fetched,
-	// such as generated history. It is valid, but spreads slowly at the tip.
+	// such as generated history. It is valid, but spreads slowly at the tip, which is why it is off.
+	// The time that it saves was not measured, and it has no journal entry.
 	Uncoded bool
 }
 
