@@ -24,4 +24,4 @@ After a salvage, each import asks how much of the disk is free. Not measured.
 
 ## Review
 
-Someone who did not write the fix read it, and saw its test fail without it. Rolling forward still has no check for room: see [B341](B341-roll-forward-beside-kept-remains.md), which is open.
+Someone who did not write the fix read it, and saw its test fail without it. Rolling forward still had no check for room: see [B341](B341-roll-forward-beside-kept-remains.md).

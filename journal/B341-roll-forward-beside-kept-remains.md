@@ -1,6 +1,4 @@
-# B341. Rolling a repaired state forward can fill the disk beside the damaged one
-
-**Open.** A node without a `--checkpoint` keeps `state/damaged/` while it rolls a repaired state forward, however little of the disk is free, and so may fill it. Room for a second state avoids it.
+# B341. Rolling a repaired state forward could fill the disk beside the damaged one
 
 ## How it showed
 
@@ -10,16 +8,16 @@ In a review of [B323](B323-kept-remains-fill-the-disk.md), a simulated disk repo
 
 ## Cause
 
-`OnDisk.Import` checks for room, and `OnDisk.FinishImport` does not.
+`OnDisk.Import` checked for room, and `OnDisk.FinishImport` did not.
 
 ## Fix
 
-None is in the code. A trial made the same check at the start of `FinishImport`. This bug's test and those of B320 to B323 passed with it, and no others were run. A long roll can need more than the reserve, so the check should also be made between its blocks.
+The room is checked before every block of the roll. The reserve is that of a replay, which also writes whole windows of blocks: 1 GiB or the damaged state's size if that is less, and at least a quarter of that size. With less free, the remains are deleted.
 
 ## Tests
 
-`stages.TestBugRollingForwardTakesTheRoomOfADamagedStateThatWasKept` shows it.
+`stages.TestBugRollingForwardTakesTheRoomOfADamagedStateThatWasKept` is the first case, and in `storage.TestRemainsGiveWayWhenTheDiskRunsShortAmidARollForward` the disk runs short at the third block. Both failed before the fix, and pass. No real disk was filled.
 
 ## Cost
 
-None, since nothing has changed.
+While remains are kept, each block of a roll asks how much of the disk is free. Not measured.

@@ -225,7 +225,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 | [B322](B322-fetched-snapshot-under-a-raised-checkpoint.md) | A snapshot that lacked only blocks was fetched again if the checkpoint was raised | fixed |
 | [B323](B323-kept-remains-fill-the-disk.md) | Chunks from peers could fill the disk beside a damaged state that was kept | fixed |
 | [B340](B340-invalid-block-beyond-a-gap.md) | A resumed snapshot passed an invalid final block that lay beyond a gap | fixed |
-| [B341](B341-roll-forward-beside-kept-remains.md) | Rolling a repaired state forward can fill the disk beside the damaged one | **open** |
+| [B341](B341-roll-forward-beside-kept-remains.md) | Rolling a repaired state forward could fill the disk beside the damaged one | fixed |
 | [B345](B345-head-aged-by-the-hearing.md) | A damaged node never went live if its head aged while it heard its peers out | fixed |
 | [B300](B300-losing-block-inside-a-run.md) | A certificate below the tip of a rival that was being recovered could make a losing block final | fixed |
 | [B301](B301-stuck-after-a-deep-reorg.md) | After a very long stall of finality a node could stay off the heaviest chain, or refuse for a head that was ruled out | fixed |

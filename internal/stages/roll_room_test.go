@@ -8,12 +8,10 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/state"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // The disk runs short after the last chunk, when the state has yet to go from block 70 to block 80.
 func TestBugRollingForwardTakesTheRoomOfADamagedStateThatWasKept(t *testing.T) {
-	testmark.KnownBug(t, "B341")
 	n, from, tip := prunedFromGenesis(t, func(_ *world, head *block) *block { return head })
 	keys, disk := n.spoilValues(tip, 1), n.fs
 	short, rolledBeside := false, false

@@ -97,7 +97,7 @@ func (d *OnDisk) SaveImport() error {
 
 // FinishImport implements State.
 func (d *OnDisk) FinishImport(ctx context.Context, blocks state.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error {
-	if err := d.Store().FinishImport(ctx, blocks, end, root, base); err != nil || !d.incoming {
+	if err := d.Store().FinishImport(ctx, d.makingRoom(blocks), end, root, base); err != nil || !d.incoming {
 		return d.noteDamage(err)
 	}
 	d.swap.Lock()

@@ -100,6 +100,21 @@ func (d *OnDisk) KeepRemains() (bool, error) {
 	return false, d.DropRemains()
 }
 
+// makingRoom has any remains give way before each block of a roll forward, as they do in a replay.
+func (d *OnDisk) makingRoom(blocks state.Blocks) state.Blocks {
+	return func(yield func(state.Block, error) bool) {
+		kept := d.remainsBytes > 0
+		for b, err := range blocks {
+			if kept && err == nil {
+				kept, err = d.KeepRemains()
+			}
+			if !yield(b, err) {
+				return
+			}
+		}
+	}
+}
+
 // DropRemains implements State.
 func (d *OnDisk) DropRemains() error {
 	d.closeRemains()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -42,5 +43,37 @@ func TestRemainsAreReadWithLessFreeThanTheirSize(t *testing.T) {
 	}
 	if err := d.Reset(); err != nil || d.Remains() == nil {
 		t.Fatal("there are no remains:", err)
+	}
+}
+
+func TestRemainsGiveWayWhenTheDiskRunsShortAmidARollForward(t *testing.T) {
+	disk := &smallDisk{vfs.NewMem(), 1 << 30}
+	d, err := OpenState(state.Options{FS: disk, Dir: "state", Inline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	chunk := &proof.Chunk{Height: 1, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
+	root := proof.Root(map[string][]byte{"key": []byte("value")})
+	at := func(height uint64) chain.Ref { return chain.Ref{Height: height, Hash: chain.Hash{byte(height)}} }
+	if err := errors.Join(d.Import(chunk), d.FinishImport(t.Context(), state.Each(), at(1), root, at(1)), d.Reset()); err != nil || d.Remains() == nil {
+		t.Fatal("there are no remains:", err)
+	}
+	const shortFrom = 4
+	blocks := func(yield func(state.Block, error) bool) {
+		for height := uint64(2); height <= 6; height++ {
+			if height == shortFrom {
+				disk.freeBytes = 1
+			}
+			if !yield(state.Block{Ref: at(height), Diff: chain.NewDiff(nil)}, nil) {
+				return
+			}
+			if _, err := disk.Stat("state/damaged"); (err == nil) != (height < shortFrom) {
+				t.Errorf("after block %d, looking for the remains gives %v", height, err)
+			}
+		}
+	}
+	if err := errors.Join(d.Import(chunk), d.FinishImport(t.Context(), blocks, at(6), root, at(6))); err != nil {
+		t.Fatal(err)
 	}
 }
