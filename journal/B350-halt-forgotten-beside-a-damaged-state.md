@@ -25,3 +25,8 @@ Every start looks for an invalid mark among the final blocks that the state has 
 ## Cost
 
 A start reads the index of those blocks, which are usually few. Not measured.
+
+## Review
+
+Someone who did not write the fix read it, and cut the power at every durable write of a start with the new rule, with two more starts after each cut. The state was sound, or had lost an undo file or a tree file; or block 52, 53 or 54 was lost; or block 54 and the undo file were.
+Each was tried with and without a checkpoint, and with block 53, 56 or 60 final. No start left the head at or above block 53. The node halted every time, except while nobody supplied the lost block 53, when it refused queries at block 52.

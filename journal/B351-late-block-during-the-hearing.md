@@ -22,3 +22,7 @@ The age of any head that is at least as good is excused too. It must still have 
 ## Cost
 
 None.
+
+## Review
+
+Someone who did not write the fix read it. It excuses no head that a sound node would refuse. But it does not excuse a lighter head after finality has ruled the fresh one out: see [B370](B370-fresh-head-ruled-out.md).
