@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""Runs one scenario, which aims one kind of fault at real nodes. See README.md."""
+import argparse, os, random, signal, sys
+
+import callers, liars, recovery, signing  # each adds its scenarios
+from rig import Net, counts, isolate, say, violations
+from scenarios import SCENARIOS
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
+                                     epilog="\n".join(f"{name}: {f.__doc__}" for name, f in SCENARIOS.items()))
+    parser.add_argument("program", help="the tessel binary")
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("dir", help="a new folder, where the logs stay")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the chain and the faults, as far as the order of threads does")
+    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--history", type=int, default=3000, help="blocks to sign first")
+    parser.add_argument("--size", type=int, help="what the scenario scales by")
+    parser.add_argument("--spare", nargs="*", default=[], help="names of files not to damage")
+    args = parser.parse_args()
+    isolate()
+    random.seed(args.seed)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+    net = Net(os.path.abspath(args.program), os.path.abspath(args.dir))
+    try:
+        SCENARIOS[args.scenario](net, args)
+    finally:
+        net.close()
+        say("ran", dict(sorted(counts.items())), "\nviolations", dict(violations))
+    sys.exit(bool(violations))

@@ -1,0 +1,160 @@
+"""The storm's clients. They only ask and write down; judge.py decides."""
+import collections, contextlib, http.client, json, random, time
+
+from record import short
+from rig import GONE, RPC_PORT, background, hexed, request, subscription
+
+HOT, KEYS, LARGE = [b"h%d" % i for i in range(12)], [b"k%d" % i for i in range(12000)], [b"L%d" % i for i in range(100)]
+FILTERS = [{}, {"prefixes": [hexed(b"h"), hexed(b"k1")]}, {"keys": [hexed(k) for k in HOT[:3] + KEYS[:200] + LARGE[:5]]}]
+PATIENCE = 25  # seconds for a reply
+
+
+def shorten(result):
+    for name in ("addresses", "peers", "signature"):
+        result.pop(name, None)
+    if "values" in result:
+        result["values"] = [short(v) for v in result["values"]]
+    for write in result.get("changes") or result.get("diff") or []:
+        write["value"] = short(write["value"])
+    return result
+
+
+class Caller:
+    """One kept connection to a node. Each call goes in a batch between two statuses, which tell the judge what the node owed."""
+
+    def __init__(self, record, name, ip):
+        self.record, self.name, self.http = record, name, http.client.HTTPConnection(ip, RPC_PORT, timeout=PATIENCE)
+
+    def send(self, verb, path, body=None):
+        began = time.time()
+        try:
+            self.http.request(verb, path, body and json.dumps(body), {"Content-Type": "application/json"})
+            response = self.http.getresponse()
+            return response.status, response.read()
+        except GONE as e:
+            self.http.close()
+            if isinstance(e, TimeoutError):
+                self.record("timeout", node=self.name, t0=began, sent=body)
+            raise
+
+    def status(self):
+        return shorten(json.loads(self.send("POST", "/", request("status", {}))[1]).get("result", {}))
+
+    def call(self, method, **params):
+        began = time.time()
+        code, body = self.send("POST", "/", [request("status", {}, 0), request(method, params, 1), request("status", {}, 2)])
+        try:
+            before, reply, after = replies = sorted(json.loads(body), key=lambda r: r["id"])
+            assert [r["id"] for r in replies] == [0, 1, 2]
+        except (ValueError, TypeError, KeyError, AssertionError):
+            self.record("garbled", node=self.name, t0=began, code=code, body=body[:300].decode(errors="replace"))
+            raise ConnectionError("garbled")
+        for r in replies:
+            if isinstance(r.get("result"), dict):
+                shorten(r["result"])
+        self.record("call", node=self.name, t0=began, method=method, params=params, before=before.get("result"), after=after.get("result"),
+                    **{k: reply[k] for k in ("result", "error") if k in reply})
+        return reply.get("result"), after.get("result")
+
+    def ready(self):
+        began, before = time.time(), self.status()
+        ready, live = self.send("GET", "/readyz")[0], self.send("GET", "/livez")[0]
+        self.record("ready", node=self.name, t0=began, before=before, ready=ready, live=live, after=self.status())
+
+
+def some_keys(rand, count):
+    return [hexed(rand.choice(rand.choices([HOT, KEYS[:300], KEYS, LARGE, [b"never"]], [45, 25, 26, 1, 3])[0])) for _ in range(count)]
+
+
+def ask(caller, rand, pause):
+    """A steady mix of queries at one node."""
+    low, high, seen = 0, 0, collections.deque(maxlen=60)
+    while True:
+        time.sleep(pause)
+        near = rand.choice([low, low + 1, high, max(0, high - 1), high + 1, max(0, low - 1), rand.randint(low, high), rand.randint(low, high)])
+        at = rand.choice(["latest", "latest", "finalized", near, near, near, rand.choice(seen or ["latest"])])
+        anywhere, dice, status = rand.choice([at, rand.randint(0, high), max(0, high - rand.randint(0, 60))]), rand.random(), None
+        try:
+            if dice < 0.02:
+                caller.ready()
+            elif dice < 0.10:
+                _, status = caller.call(rand.choice(["getHeader", "getBlock"]), block=anywhere)
+            elif dice < 0.101:
+                _, status = caller.call(rand.choice(["submitBlock", "submitSegment", "submitCertificate"]))
+            else:
+                more = rand.choice([{}, {}, {}, {"proof": True}, {"maxAgeMs": rand.choice([50, 500, 5000])}])
+                _, status = caller.call("getState", keys=some_keys(rand, rand.choice([1, 2] if "proof" in more else [1, 4, 12])), block=at, **more)
+        except GONE:
+            time.sleep(0.005)
+        if status:
+            low, high = status["finalized"]["height"], status["head"]["height"]
+            if status["head"]["hash"] not in seen:
+                seen.append(status["head"]["hash"])
+
+
+def roam(callers, rand):
+    """A client behind a balancer, which passes the greatest height that it has seen."""
+    seen = {"latest": 0, "finalized": 0}
+    while True:
+        time.sleep(0.02)
+        at = rand.choice(["latest"] * 3 + ["finalized"])
+        with contextlib.suppress(*GONE):
+            answer, _ = rand.choice(callers).call("getState", keys=some_keys(rand, 3), block=at, minHeight=seen[at] + (rand.random() < 0.2), waitMs=300)
+            seen[at] = answer["height"] if answer else seen[at] - (seen[at] > 0 and rand.random() < 0.2)  # a reorg may shorten the chain
+
+
+def hear_heads(record, name, ip):
+    while True:
+        with contextlib.suppress(OSError):
+            began = time.time()
+            for n in subscription(ip, {"topic": "heads"}):
+                if "subscription" in n:
+                    record("heads", node=name, t0=began, **{k: shorten(n[k]) for k in ("result", "error") if k in n})
+                elif "error" in n:  # the node is still starting
+                    break
+        time.sleep(0.01)
+
+
+def follow(record, id, callers, genesis, rand):
+    """Follows the changes from block 0, on one node after another, as docs/rpc.md says to."""
+    applied, final, selected = [genesis], {"height": 0, "hash": genesis}, FILTERS[id % len(FILTERS)]
+    while True:
+        caller, slow = rand.choice(callers), rand.random() < 0.2
+        began, leave, after = time.time(), time.time() + 6 * rand.random(), applied[::-1][:4095] + applied[:len(applied) > 4095]
+        with contextlib.suppress(*GONE):
+            before = caller.status()
+            with contextlib.closing(subscription(caller.http.host, {"topic": "changes", "after": after, "finalized": final} | selected, 3)) as events:
+                error = next(events).get("error")
+                record("resume", node=caller.name, t0=began, follower=id, filter=selected, after=after, error=error, before=before, status=error and caller.status())
+                for n in () if error else events:
+                    if "error" in n:
+                        record("change", node=caller.name, t0=began, follower=id, error=n["error"])
+                        break
+                    record("change", node=caller.name, t0=began, follower=id, result=(c := shorten(n["result"])))
+                    if c["parent"] not in applied or c["finalized"]["hash"] not in applied + [c["hash"]]:
+                        break
+                    applied[applied.index(c["parent"]) + 1:] = [c["hash"]] * (c["type"] == "apply")
+                    if c["finalized"]["hash"] in applied:
+                        final = c["finalized"]
+                        del applied[:applied.index(c["finalized"]["hash"])]
+                    if time.time() > leave:
+                        break
+                    time.sleep(0.3 * slow)
+        time.sleep(0.05)
+
+
+def run(record, share, shares, nodes, genesis, args, stop):
+    """One of several processes. Nodes maps names to addresses."""
+    def seeded(*words):
+        return random.Random(repr((args.seed, *words)))
+
+    def everywhere():
+        return [Caller(record, *node) for node in nodes.items()]
+    for name, ip in list(nodes.items())[share::shares]:
+        background(ask, Caller(record, name, ip), seeded(name), 1 / args.rate)
+        background(hear_heads, record, name, ip)
+    for id in range(share, 6, shares):
+        background(follow, record, id, everywhere(), genesis, seeded("follower", id))
+    background(roam, everywhere(), seeded("roamer", share))
+    stop.wait()
+    record.lock.acquire()

@@ -1,0 +1,493 @@
+#!/usr/bin/env python3
+"""Judges a storm's record against PROMISES.md: python3 judge.py RECORD. It needs nothing but the record."""
+import bisect, collections, copy, re, sys
+
+import model, record
+from rig import NOT_LIVE, PRUNED, UNKNOWN, hexed, unhex
+
+TOO_OLD, OVER_LIMIT, NO_METHOD = -32003, -32005, -32601
+
+# What a node has shown on one disk, and so must not fall below. Live is the best head at which it has been live.
+Floor = collections.namedtuple("Floor", "t head final saved live")
+
+
+def descends(b, ancestor):
+    return b.ancestor(ancestor.height) is ancestor
+
+
+def compatible(a, b):
+    return descends(a, b) or descends(b, a)
+
+
+def reaches(head, goal, final):
+    return compatible(head, final) and (not goal.beats(head) or not compatible(goal, final) and descends(head, final))
+
+
+def serving(s, head, flags, began, chain_is_still):
+    """The node is live, or else has had no fresh block and cannot have one."""
+    excused = chain_is_still and not flags["allow_stale_start"] and (head.time < began * 1000 + 2000 or s["stale"])
+    return s["state"] == "live" or s["state"] == "syncing" and excused
+
+
+def lost_its_record(s):
+    """A node that cannot know its former head can keep P72 only by waiting for a new block, and must say so (P80)."""
+    return s["state"] == "syncing" and bool(re.search("lost data and the record of its former head; if the chain has stopped.*db unwind", s.get("reason", "")))
+
+
+def awaits_a_header(s):
+    return s["state"] == "syncing" and "which it may have reached before it lost data" in s.get("reason", "")
+
+
+def fork_of(a, b):
+    a, b = a.ancestor(b.height), b.ancestor(a.height)
+    while a is not b:
+        a, b = a.parent, b.parent
+    return a
+
+
+def latest(timed, before):
+    i = bisect.bisect_left(timed, before, key=lambda pair: pair[0])
+    return timed[i - 1][1] if i else None
+
+
+class Disk:
+    def __init__(self):
+        self.damage, self.checkpoints, self.floors = [], [], []
+
+    def floor(self, before):
+        i = bisect.bisect_left(self.floors, before, key=lambda f: f.t)
+        return self.floors[i - 1] if i else None
+
+
+class Life:
+    def __init__(self, event, disk):
+        self.began, self.flags, self.disk, self.signals = event["t"], event["flags"], disk, []
+        self.powerless, self.fresh, self.heads, self.answered = False, None, {}, None
+        self.max_age, self.history = int(self.flags["max_head_age"][:-1]), self.flags["history"]
+
+
+class Judge:
+    def __init__(self, events):
+        self.events, self.counts, self.checks, self.broken = events, collections.Counter(), collections.Counter(), {}
+        self.genesis = self.final = model.Signer().genesis
+        self.blocks, self.children, self.diffs = {hexed(self.genesis.hash): self.genesis}, collections.Counter(), {self.genesis: {}}
+        self.lives, self.disks, self.copies = collections.defaultdict(list), collections.defaultdict(Disk), {}
+        self.heads, self.followers, self.ended, self.calm = {}, {}, False, False
+        self.offered, self.confirmed, self.certified = self.genesis, [], []  # what the signer's node was sent as final, and (time, block) of what it confirmed
+        self.bases = {(e["node"], e["after"]["base"]["hash"]) for e in events if e["e"] == "call" and e["after"]}
+
+    def run(self):
+        for self.event in self.events:
+            try:
+                getattr(self, "on_" + self.event["e"].replace("-", "_"), lambda e: None)(self.event)
+            except Unsigned as e:
+                self.expect(False, "P1 unsigned", e)
+        self.expect(self.ended, "rig unfinished", "the record has no end")
+        return self
+
+    def expect(self, holds, rule, *detail):
+        """A rule is a promise's number and a name. The details are formatted only if it is broken."""
+        self.checks[rule] += 1
+        if not holds:
+            e = self.event
+            self.broken.setdefault(rule, []).append(f"{e['t'] - self.events[0]['t']:.2f} s (t={e['t']:.3f}) {e.get('node', '')}: " + " ".join(str(d)[:450] for d in detail))
+        return holds
+
+    def block(self, ref):
+        b = self.blocks.get(ref if isinstance(ref, str) else ref["hash"])
+        if not b or not isinstance(ref, str) and ref["height"] != b.height:
+            raise Unsigned(ref)
+        return b
+
+    def life(self, e):
+        """The process that a reply came from, or None if the node was started again meanwhile."""
+        lives = self.lives[e["node"]]
+        return lives[-1] if lives and lives[-1].began <= e.get("t0", e["t"]) else None
+
+    # The signer.
+
+    def on_block(self, e):
+        raw, b = bytes.fromhex(e["header"]), model.Block()
+        _, _, _, b.height, parent, b.time, b.weight, _, _, _, _, b.root, _, _ = model.HEADER.unpack(raw)
+        b.hash, b.parent, writes = model.H(raw), self.blocks[hexed(parent)], dict(model.decode_diff(bytes.fromhex(e["diff"])))
+        b.tree = model.updated(b.parent.tree, writes)
+        b.valid = b.parent.valid and not e["flaw"] and b.root == model.root_of(b.tree)
+        self.blocks[hexed(b.hash)], self.diffs[b] = b, writes
+        self.children[b.parent] += 1 + (not b.valid)
+        self.counts["blocks signed" if b.valid else "invalid blocks signed"] += 1
+
+    def on_certificate(self, e):
+        self.final = self.block(e["hash"])
+
+    def on_move(self, e):
+        self.counts["signer: " + e["move"]] += 1
+
+    def on_certifying(self, e):
+        self.offered = max(self.offered, self.block(e["hash"]), key=lambda b: b.height)
+
+    def on_certified(self, e):
+        b = self.block(e["hash"])
+        if self.expect('"result"' in e["reply"] or self.lives["source"][-1].powerless, "P57 certificate refused", e["reply"]) and '"result"' in e["reply"]:
+            self.certified.append((e["t"], max([b, latest(self.certified, e["t"]) or b], key=lambda b: b.height)))
+
+    def on_submitted(self, e):
+        b = self.block(e["hash"])
+        if e["reply"]:
+            self.expect(not b.valid or not compatible(b, self.offered), "P57 submission refused", e["reply"])
+            return
+        self.expect(compatible(b, latest(self.certified, e["t0"]) or b), "P57 ruled-out block accepted", b)
+        best = latest(self.confirmed, e["t"])
+        if b.valid and compatible(b, self.final) and (not best or b.beats(best) or not compatible(best, self.final)):
+            self.confirmed.append((e["t"], b))
+
+    def on_unready(self, e):
+        life = self.life(e)
+        ending = not life or life.powerless or any(name in ("TERM", "KILL") for name, _ in life.signals)
+        self.expect(ending or not life.answered or life.answered > e["t0"], "P57 P74 submission put off by a running node", e["reply"])
+
+    # Processes and disks.
+
+    def on_start(self, e):
+        disk = self.disks[e["node"]]
+        self.lives[e["node"]].append(life := Life(e, disk))
+        life.checkpoint = e["flags"]["checkpoint"] and self.block(e["flags"]["checkpoint"].split(":")[1])
+        disk.checkpoints = disk.checkpoints + [life.checkpoint]
+        self.counts["starts"] += 1
+
+    def on_disk(self, e):
+        node, how = e["node"], e["how"]
+        self.counts["disk: " + how + " while running" * e.get("running", False)] += 1
+        if how == "damage":
+            self.disks[node].damage = self.disks[node].damage + [f"{e['way']} {e['file']}"]
+        elif how == "copy":
+            self.copies[node] = copy.copy(self.disks[node])
+            self.copies[node].floors = self.disks[node].floors[-1:]
+        elif how == "torn":
+            self.disks[node] = disk = copy.copy(self.disks[node])
+            disk.damage, disk.floors = disk.damage + ["torn copy"], []
+        else:
+            self.disks[node] = self.copies.pop(node) if how == "old" else Disk()
+
+    def on_signal(self, e):
+        self.life(e).signals.append((e["signal"], e["t"]))
+        self.counts["SIG" + e["signal"]] += 1
+
+    def on_cut(self, e):
+        self.counts["cut: " + e["how"]] += 1
+        self.life(e).powerless |= e["how"] == "power"  # it may see its disk fail before it is killed
+
+    def on_exit(self, e):
+        life = self.life(e)
+        sent = dict(life.signals)
+        if "KILL" in sent and e["code"] == -9 or "QUIT" in sent or life.powerless and e["code"] == 74:
+            return
+        if self.expect("TERM" in sent, "P48 stopped by itself", e["code"], e["last"], life.disk.damage[-3:]):
+            too_soon = e["code"] == -15 and not e["last"]  # before the program could have set its handler
+            self.expect(e["code"] == 0 or too_soon, "P48 exit code after SIGTERM", e["code"], e["last"], life.disk.damage[-3:])
+
+    def on_hang(self, e):
+        self.expect(False, "P48 hang", e["doing"], "; its stacks are in its log")
+
+    def on_timeout(self, e):
+        signals = [signal for life in self.lives[e["node"]] for signal in life.signals] + [(None, e["t"])]
+        paused = any(name == "STOP" and until > e["t0"] for (name, _), (_, until) in zip(signals, signals[1:]))
+        self.expect(paused, "P48 no reply", e["sent"])
+
+    def on_garbled(self, e):
+        self.expect(False, "P30 garbled reply", e["code"], e["body"])
+
+    def on_rig_failed(self, e):
+        self.expect(False, "rig failed", e["why"])
+
+    def on_log(self, e):
+        line, disk = e["line"], self.life(e).disk
+        self.expect(not re.match("panic:|fatal error:|WARNING: DATA RACE", line), "P48 crash", line)
+        liar = self.events[0].get("liars") and re.search(r"address=127\.\d\d\.|finding=peers-banned", line)  # honest nodes are from 127.100 up
+        self.expect("banned" not in line or liar, "P55 honest ban", line)
+        damage = "damaged" in line and "finding=history-gap" not in line  # a skip leaves a gap too
+        self.counts["reports of damage"] += damage
+        self.counts["skips ahead"] += "no peer has sent the next block" in line
+        self.expect(not damage or disk.damage, "P16 sound disk called damaged", line)
+        if m := re.search(r"signed an invalid block.* block=(\d+):(?:0x)?([0-9a-f]+)", line):
+            named = [b for h, b in self.blocks.items() if b.height == int(m[1]) and h[2:].startswith(m[2])]
+            self.expect(named and not named[0].valid, "P12 valid block called invalid", line)
+
+    def on_memory(self, e):
+        size, unit = re.match(r"(\d+)(.)", self.life(e).flags["memory"]).groups()
+        self.expect(e["peak"] <= (int(size) << {"M": 20, "G": 30}[unit]) + (256 << 20), "P50 memory", e["peak"] >> 20, "MiB with", self.life(e).flags)
+
+    def on_db(self, e):
+        self.expect(e["code"] == 0 or self.disks[e["node"]].damage and e["code"] == 1, "P16 db check", e["output"])
+
+    def on_calm(self, e):
+        self.calm = True
+        self.counts["rounds"] += 1
+
+    def on_wind(self, e):
+        self.calm = False
+
+    def on_reach(self, e):
+        s, goal, life = e["status"], self.block(e["goal"]), self.lives[e["node"]][-1]
+        head = s and self.block(s["head"])
+        excused = s and self.calm and life.disk.damage and lost_its_record(s)
+        there = s and reaches(head, goal, self.final) and (excused or serving(s, head, life.flags, life.began, self.calm))
+        self.counts["waits for a block after a loss"] += bool(excused)
+        story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]
+        self.counts["longest recovery, s"] = max(self.counts["longest recovery, s"], round(e["t"] - e["t0"]))
+        if not there and s and reaches(head, goal, self.final) and life.disk.damage and awaits_a_header(s):
+            self.expect(False, "P25 P26 refuses at the tip for a header that nobody supplies", *story)
+        elif not e["still"]:
+            self.expect(there, "P41 live at the tip after a fault", *story)
+        elif self.expect(there and head is goal, "P39 P41 at the best tip of a still chain", *story):
+            self.expect(self.block(s["finalized"]) is self.final, "P36 finality reaches every node", *story)
+            self.expect(not s.get("gaps"), "P14 gaps are filled", *story)
+
+    def on_end(self, e):
+        tip, self.ended = self.block(e["tip"]), True
+        self.expect(not e["forbidden"], "P58 dial outside --allow-net", e["forbidden"], "packets")
+        for id, f in self.followers.items():
+            self.expect(f["at"] is tip, "P33 follower at the tip in the end", id, f["at"])
+        for node, lives in self.lives.items():
+            since, last = max(((t0, b) for (n, t0), b in self.heads.items() if n == node), default=(0, None), key=lambda h: h[0])
+            self.expect(last is tip or since < lives[-1].began - 1, "P31 subscriber at the tip in the end", node, last)
+
+    # Statuses.
+
+    def may_fall(self, old, old_final, new):
+        """Finality has ruled out the old head, or a better one to which the node may have moved unseen."""
+        if not compatible(old, self.final):
+            return True
+        forks = (fork_of(b, old) for b in self.blocks.values() if b.valid and b.beats(old) and b.height > old_final.height and not compatible(b, self.final))
+        return any(f is not old and f.height >= old_final.height and descends(new, f) for f in forks)
+
+    def status(self, e, s):
+        head, final, base, live, life = self.block(s["head"]), self.block(s["finalized"]), self.block(s["base"]), s["state"] == "live", self.life(e)
+        self.counts["statuses"] += 1
+        self.expect(head.valid, "P1 invalid head", s)
+        self.expect(descends(self.final, final), "P36 finalized is final", s)
+        self.expect(descends(head, final), "P35 head contains finalized", s)
+        self.expect(descends(final, base), "P7 base is final", s)
+        self.expect(min(s["saved"].values()) >= head.height, "P9 saved below head", s)
+        if e["node"] == "source":
+            if (b := latest(self.confirmed, e["t0"])) and compatible(b, self.final):
+                self.expect(s["best"]["weight"] >= b.weight, "P67 confirmed block lost", b, s)
+            if b := latest(self.certified, e["t0"]):
+                self.expect(s["certified"]["height"] >= b.height, "P67 confirmed certificate lost", b, s)
+        if not life:
+            return
+        life.answered = life.answered or e["t"]
+        self.expect(s["state"] != "halted" or life.powerless, "P38 halted without cause", s)
+        disk, floor = life.disk, life.disk.floor(e["t0"])
+        self.expect(base is self.genesis or any(disk.checkpoints), "P7 base without a checkpoint", s)
+        if all(disk.checkpoints) and head.height and not disk.damage:
+            self.expect(base.height >= min(c.height for c in disk.checkpoints), "P7 base below the checkpoint", s)
+        if live and life.checkpoint:
+            self.expect(descends(head, life.checkpoint), "P2 live below the checkpoint", s, life.flags)
+        if head.height:
+            late, early = e["t0"] - head.time / 1000 > life.max_age + 0.002, e["t"] - head.time / 1000 < life.max_age - 0.002
+            self.expect(not (early if s["stale"] else late), "P27 stale", s)
+            self.counts["stale and live"] += s["stale"] and live
+        if live and not life.flags["allow_stale_start"] and life.fresh is None:
+            life.fresh = any(b.valid and b.time >= int(life.began * 1000) and (not b.beats(head) or not compatible(b, self.final)) for b in self.blocks.values())
+            self.expect(life.fresh, "P24 live without a fresh head", s)
+        life.heads.setdefault(s["head"]["hash"], e["t"])
+        if live and (ahead := s["saved"]["diffs"] - head.height) > 3:
+            span = min(b.time for b in self.blocks.values() if b.height == s["saved"]["diffs"]) - head.time
+            self.expect(ahead <= 64 and span <= 6000, "P25 live while far behind", span, "ms", s)
+        if floor and not disk.damage:
+            restarted = floor.t < life.began
+            self.expect(not floor.head.beats(head) or self.may_fall(floor.head, floor.final, head), "P8 head fell at a restart" if restarted else "P40 head fell", floor.head, s)
+            self.expect(final.height >= floor.final.height, "P8 finalized fell at a restart" if restarted else "P36 finalized fell", floor.final, s)
+            replaced = floor.head is self.genesis and len(set(disk.checkpoints)) > 1  # nothing is built on a checkpoint yet, and the operator has changed it
+            for stage, was in () if replaced else floor.saved.items():
+                now = s["saved"][stage]
+                forked = now < was and any(n > 1 and floor.final.height <= b.height <= now for b, n in self.children.items())
+                self.expect(now >= was or forked, "P9 saved fell", stage, "was", was, "restarted" * restarted, s)
+        elif floor and floor.live and live:
+            self.expect(not floor.live.beats(head) or self.may_fall(floor.live, floor.final, head), "P40 P72 live below its former head after damage",
+                        floor.live, s, life.flags, disk.damage[-3:])
+        last = disk.floors[-1] if disk.floors else None
+        if not last or last.t <= e["t0"] or s is e.get("after") and last.t == e["t"]:  # of replies that overlap, nobody knows which is newer
+            disk.floors.append(Floor(e["t"], head, final, s["saved"], head if live else last and last.live))
+
+    def steady(self, e, before, after):
+        """The two statuses around a call, if they agree."""
+        same = before and after and all(before.get(k) == after.get(k) for k in ("state", "reason", "head", "finalized", "base", "saved", "gaps"))
+        return after if same and self.life(e) else None
+
+    def on_ready(self, e):
+        self.expect(e["live"] == 200, "P27 livez", e["live"])
+        if (s := self.steady(e, e["before"], e["after"])) and e["before"]["stale"] == s["stale"]:
+            self.expect((e["ready"] == 200) == (s["state"] == "live" and not s["stale"]), "P27 readyz", e["ready"], s)
+
+    # Calls.
+
+    def on_call(self, e):
+        if (life := self.life(e)) and life.answered and life.answered < e["t0"]:
+            ending = life.powerless or any(name == "TERM" for name, _ in life.signals)
+            self.expect(e["before"] and e["after"] or ending, "P74 status refused", e.get("error"))
+        for s in filter(None, (e["before"], e["after"])):
+            self.status(e, s)
+        code, s = e.get("error", {}).get("code"), self.steady(e, e["before"], e["after"])
+        if e["method"].startswith("submit"):
+            self.expect(code == NO_METHOD or code == NOT_LIVE and not e["before"], "P56 submission on the public port", e)
+        elif code:
+            self.counts[f"refusals {code}"] += 1
+            if self.expect(code in (NOT_LIVE, UNKNOWN, TOO_OLD, PRUNED, OVER_LIMIT), "P30 error code", e["method"], e["params"], e["error"]) and s and code != OVER_LIMIT:
+                self.refusal(e, code, s)
+        elif e["method"] == "getState":
+            self.answer(e, e["result"], s)
+        elif e["method"] != "status":
+            self.served(e, e["result"], s)
+
+    def meant(self, at, s):
+        """The block on the head's chain that a parameter names, if there is one."""
+        head = self.block(s["head"])
+        if at in ("latest", "finalized"):
+            return head if at == "latest" else self.block(s["finalized"])
+        if isinstance(at, int):
+            return head.ancestor(at) if at <= head.height else None
+        return self.block(at) if descends(head, self.block(at)) else None
+
+    def asked(self, e, b, s, rule):
+        at = e["params"].get("block", "latest")
+        self.expect(b.valid, "P1 invalid block served", b)
+        self.expect(at in ("latest", b.height, hexed(b.hash)) or at == "finalized" and descends(self.final, b), rule, at, b)
+        if s and "minHeight" not in e["params"] and not (e["method"] != "getState" and at == hexed(b.hash)):
+            self.expect(b is self.meant(at, s), rule, at, b, s)
+
+    def answer(self, e, a, s):
+        b, p = self.block(a), e["params"]
+        self.asked(e, b, s, "P21 block asked for")
+        self.expect(a["stateRoot"] == hexed(b.root) and len(a["values"]) == len(p["keys"]), "P21 root", a)
+        self.expect(not s or s["state"] == "live" or "minHeight" in p, "P23 answer while not live", s)
+        self.counts["answers"] += 1
+        self.counts["answers below the head"] += bool(s) and b.height < s["head"]["height"]
+        self.counts["answers from damaged disks"] += bool(self.disks[e["node"]].damage)
+        if "minHeight" in p:
+            self.expect(b.height >= p["minHeight"], "P28 minHeight", p, b)
+        if "maxAgeMs" in p:
+            self.expect(e["t0"] * 1000 - b.time <= p["maxAgeMs"] + 2, "P27 maxAgeMs", p, b)
+        for i, (key, value) in enumerate(zip(map(unhex, p["keys"]), a["values"])):
+            right = record.short(hexed(model.get(b.tree, key)))
+            self.expect(value == right, "P21 P34 value", key, "at", b, "is", right, "but was answered", value)
+            if p.get("proof"):
+                self.expect(proves(b.tree, key, a.get("proofs") or [], i), "P22 proof", key, "at", b)
+
+    def served(self, e, r, s):
+        header = r.get("header", r)
+        b = self.block(header)
+        self.asked(e, b, s, "P29 block asked for")
+        fields = b.time, b.weight, hexed(b.root), hexed(b.hash)
+        self.expect((header["time"], header["weight"], header["stateRoot"], hexed(model.H(unhex(header["raw"])))) == fields, "P29 header", header)
+        if "header" in r:
+            self.expect(written(r["diff"]) == shown(self.diffs[b].items()), "P29 diff", b)
+
+    def retained(self, life, s, height):
+        lowest = s["base"]["height"] + 1 if life.history == "all" else max(s["base"]["height"], s["head"]["height"] - life.history) + 1
+        if life.history != "all":  # a reorg to a shorter chain does not bring pruned blocks back
+            highest = max((f.head.height for f in life.disk.floors[-3000:]), default=0) + 100
+            lowest = min(max(lowest, highest - life.history), s["finalized"]["height"] + 1)
+        return height >= lowest and not life.disk.damage and not any(g["first"] <= height <= g["last"] for g in s.get("gaps", []))
+
+    def refusal(self, e, code, s):
+        life, p = self.life(e), e["params"]
+        b = self.meant(p.get("block", "latest"), s)
+        if e["method"] != "getState":
+            if not b and life.heads.get(p["block"], e["t"]) < e["t0"] and not life.disk.damage:
+                removed = self.block(p["block"])
+                self.expect(not descends(removed, self.final) or removed.height <= s["finalized"]["height"], "P29 removed block refused", e["method"], removed, e["error"], s)
+            self.expect(not (b and self.retained(life, s, b.height)), "P17 P29 retained block refused", e["method"], p, e["error"], s)
+        elif s["state"] != "live":
+            self.expect(code == NOT_LIVE or "minHeight" in p, "P30 code while not live", e["error"], s)
+        elif code == TOO_OLD:
+            self.expect(not b or e["t"] * 1000 - b.time >= p.get("maxAgeMs", 1 << 60) - 2, "P27 maxAgeMs", p, b)
+        elif not life.disk.damage:
+            owed = b and b.height >= max(s["finalized"]["height"], p.get("minHeight", 0))
+            self.expect(not owed, "P26 live node refused", p.get("block"), e["error"], s)
+
+    # Subscriptions.
+
+    def on_heads(self, e):
+        if "error" in e:
+            return
+        n, key = e["result"], (e["node"], e["t0"])
+        b, last = self.block(n), self.heads.get(key)
+        self.heads[key] = b
+        self.expect(b.valid, "P1 invalid head", b)
+        if not last:
+            return
+        anew = lambda first: (e["node"], hexed(first.hash)) in self.bases or self.disks[e["node"]].damage or any(self.disks[e["node"]].checkpoints) and descends(self.final, first)
+        if n["type"] == "reorg":
+            removed, added = ([self.block(r) for r in n.get(side) or []] for side in ("removed", "added"))
+            linked = removed and all(y.parent is x for line in (removed, added) for x, y in zip(line, line[1:]))
+            fork = linked and removed[0].parent
+            joined = linked and (added[-1] is b and (added[0].parent is fork or anew(added[0]) and descends(b, fork)) if added else fork is b)
+            self.expect(joined and removed[-1] is last and not descends(b, removed[0]), "P31 reorg", "after", last, "came", b, "removed", removed[:1], removed[-1:], "added", added[:1], added[-1:])
+        else:
+            self.expect(b.parent is last or b is not last and descends(b, last) and (b.height > last.height + 64 or anew(b)), "P31 head", "after", last, "came", b)
+        self.expect(b.beats(last) or not compatible(last, self.final), "P31 P40 subscriber went backwards", last, b)
+
+    def on_resume(self, e):
+        f = self.followers.setdefault(e["follower"], {"at": self.genesis, "final": self.genesis})
+        f["filter"], f["after"] = e["filter"], [self.block(h) for h in e["after"]]
+        code = e["error"] and e["error"]["code"]
+        self.counts["resumptions" + f" refused with {code}" * bool(code)] += 1
+        self.expect(code in (None, NOT_LIVE, PRUNED, OVER_LIMIT), "P30 error code", e["error"])
+        if code and code != OVER_LIMIT and (s := self.steady(e, e["before"], e["status"])):
+            fits = [b for b in f["after"] if descends(self.block(s["head"]), b) and self.retained(self.life(e), s, b.height + 1)]
+            self.expect(not fits, "P33 resumption refused", fits[:1], e["error"], s)
+
+    def on_change(self, e):
+        f = self.followers[e["follower"]]
+        if "error" in e:
+            self.counts[f"followers cut off with {e['error']['code']}"] += 1
+            return
+        c = e["result"]
+        b, final, undo = self.block(c), self.block(c["finalized"]), c["type"] == "undo"
+        was, after = b if undo else b.parent, f.pop("after", None)
+        self.counts["changes: " + c["type"]] += 1
+        self.counts["followers taken back"] += was is not f["at"]
+        self.expect(was in after if after else was is f["at"], "P33 resumed with nothing missed" if after else "P32 in order", "at", f["at"], "came", c["type"], b)
+        f["at"] = b.parent if undo else b
+        keys, prefixes = set(map(unhex, f["filter"].get("keys", []))), tuple(map(unhex, f["filter"].get("prefixes", [])))
+        right = shown((k, model.get(f["at"].tree, k)) for k in self.diffs[b] if not f["filter"] or k in keys or k.startswith(prefixes))
+        self.expect(b.valid and c["parent"] == hexed(b.parent.hash) and written(c["changes"]) == right, "P32 changes", c["type"], b)
+        self.expect(descends(self.final, final) and descends(f["at"], final), "P32 finalized", final, "with", c["type"], b)
+        self.expect(descends(f["at"], f["final"]), "P32 final block undone", f["final"], "by", c["type"], b)
+        self.expect(final.height >= f["final"].height, "P73 a lower block named as final", f["final"], "and then", final)
+        f["final"] = max(f["final"], final, key=lambda b: b.height)
+
+
+class Unsigned(Exception):
+    """A node has named a block that the signer never made."""
+
+
+def written(writes):
+    return sorted((w["key"], w["value"] or "") for w in writes or [])
+
+
+def shown(pairs):
+    return sorted((hexed(k), record.short(hexed(v)) or "") for k, v in pairs)
+
+
+def proves(tree, key, proofs, i):
+    try:
+        return model.proves(tree, key, unhex(proofs[i]) or b"")
+    except (LookupError, TypeError):
+        return False
+
+
+def main(path):
+    judge = Judge(record.read(path)).run()
+    print("seen:", ", ".join(f"{what} {n:,}" for what, n in sorted(judge.counts.items())))
+    by_number = lambda rule: [int(n) for n in re.findall(r"P(\d+)", rule)]
+    print("held:", ", ".join(f"{rule} ({judge.checks[rule]:,})" for rule in sorted(judge.checks, key=by_number) if rule not in judge.broken))
+    for rule in sorted(judge.broken, key=by_number):
+        print(f"BROKEN {rule}, {len(judge.broken[rule]):,} of {judge.checks[rule]:,} times:", *judge.broken[rule][:3], sep="\n    ")
+    print("broken:", ", ".join(sorted(judge.broken, key=by_number)) or "nothing")
+    return bool(judge.broken)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))

@@ -1,0 +1,377 @@
+"""Scenarios about lost files, slow starts, long stalls of finality and subscribers amid reorgs."""
+import contextlib, glob, http.client, itertools, os, random, re, shutil, signal, time
+
+import model
+from rig import GONE, NOT_LIVE, RPC_PORT, Node, Refused, background, counts, hexed, say, shell, spoil, subscription, unhex, violation
+from scenarios import ALONE, answer, at, balance, copy_of, expect, files, history, mixed, newest_log, only, received, scenario, tick
+
+
+def feed(net, node, parent, make, blocks):
+    """Signs blocks for one node alone, and returns the last."""
+    for _ in range(blocks):
+        parent = net.signer.seal(parent, make(), coded=False)
+        expect(not (reply := node.submit("/block", parent.bytes)), "P57 submission refused", reply)
+    return parent
+
+
+def largest(node, pattern):
+    return max(glob.glob(f"{node.dir}/{pattern}"), key=os.path.getsize)
+
+
+@scenario
+def db_after_crash(net, args):
+    """After a kill, the tools that read change nothing, unwind keeps to finality, and an altered export is refused (P3, P19, P75)."""
+    history(net, mixed(10, 3000), 100)
+    node = Node(net, "n0", allow_stale_start=True).start()
+    node.expect_tip("first")
+    net.finalize(90)
+    node.until(20, lambda s: s["finalized"]["height"] == 90)
+    node.stop()
+    for pattern in (None, "state/*.tree", "state/checkpoint", "blocks/*.log", "blocks/MANIFEST"):
+        twin = copy_of(node, f"twin{len(net.nodes)}")
+        if pattern and glob.glob(f"{twin.dir}/{pattern}"):
+            spoil(largest(twin, pattern), "flips")
+        before = files(twin)
+        for command in ("stats", "check", "check"):
+            code, output = twin.db(command)
+            changed = [path for path, _ in files(twin).items() ^ before.items()]
+            expect(not changed, "P75 db " + command + " changed the directory", pattern, sorted(set(changed)))
+            before = files(twin)
+        expect(code == 0 if not pattern else code or pattern != "blocks/*.log", "P16 P19 db check", pattern, output)
+    expect(node.db("unwind", "--to", 89)[0], "P19 unwound below finality")
+    expect(not node.db("export", export := net.dir + "/export")[0] and not node.db("unwind", "--to", 95)[0], "P19 export or unwind failed")
+    expect((s := node.start(**ALONE).until(20, bool))["finalized"]["height"] == 90 and s["head"]["height"] == 95, "P19 after an unwind", s)
+    data = open(export, "rb").read()
+    for place in [None] + [random.randrange(low, high) for low, high in [(16, 48), (64, 224), (224, 31224), (31224, len(data))] for _ in range(4)]:
+        with open(export, "wb") as f:
+            f.write(data if place is None else data[:place] + bytes([data[place] ^ 1]) + data[place + 1:])
+        twin = Node(net, f"twin{len(net.nodes)}", allow_stale_start=True, **ALONE)
+        expect(bool((result := twin.db("import", export))[0]) == (place is not None), "P3 import", place, result)
+        twin.start().until(20, bool)
+        twin.judge_status()
+        answer(twin, net.keys[:50])
+        twin.wipe()
+
+
+@scenario
+def state_files(net, args):
+    """An archive that has never had a peer loses one file of its state. It must mend that alone, and never answer from below its head (P13, P72, P79)."""
+    node = Node(net, "n0", history="all", allow_stale_start=True, bootstrap=None).start()
+    node.until(20, bool)
+    tip = feed(net, node, net.tip, lambda: balance() | {b"k%d" % random.randrange(20000): random.randbytes(60) for _ in range(300)}, 80)
+    node.certify(tip.ancestor(60))
+    at(node, tip)
+    node.stop(signal.SIGTERM)
+    keys = [k for k, _ in model.entries(tip.tree)]
+    for pattern, how in itertools.product(["checkpoint", "checkpoint.spare", "*.tree", "*.undo"], ["delete", "truncate", "flips"]):
+        twin, what, head = copy_of(node, f"twin{len(net.nodes)}"), f"{how} {pattern}", tip
+        spoil(path := largest(twin, "state/" + pattern), how)
+        twin.start().until(30, bool)
+        for _ in range(120):
+            answers = [answer(twin, keys[i:i + 1000]) for i in range(0, len(keys), 1000)]
+            expect(all(a["height"] >= 80 for a in answers if a), "P72 answered below its former head", what)
+            if all(answers):
+                break
+            if "checkpoint" not in pattern:
+                head = feed(net, twin, head, tick, 1)
+            time.sleep(0.5)
+        expect(all(answers) and twin.status()["base"]["height"] == 0, "P79 did not mend its state alone", what, twin.brief())
+        twin.stop(signal.SIGTERM)
+        if "checkpoint" in pattern or how != "flips":  # a flipped bit may be in a record that is no longer needed
+            expect(os.path.basename(path) in (log := twin.news()), "P13 the file was not named", what, log[-600:])
+            expect(not (result := twin.db("check"))[0], "P13 P79 still damaged", what, result)
+        twin.wipe()
+
+
+@scenario
+def both_checkpoints(net, args):
+    """A pruned node loses state/checkpoint and its spare. It must recover, and not by fetching its sound state again. This is a part of B58 (P13, P18)."""
+    history(net, lambda: {b"k%d" % random.randrange(1 << 30): random.randbytes(500) for _ in range(400)}, 100)
+    history(net, tick, 100)
+    net.finalize()
+    net.run(tick, 0.3)
+    node = Node(net, "n0", checkpoint=net.final).start()
+    node.expect_tip("first")
+    node.stop(signal.SIGTERM)
+    shell(f"rm {node.dir}/state/checkpoint {node.dir}/state/checkpoint.spare")
+    if node.start().expect_tip("P18 without either"):
+        answer(node, net.keys[:500])
+        expect(received(node) < 5e6, "P13 a sound state of 20 MB was fetched again", received(node))
+
+
+@scenario
+def unmendable(net, args):
+    """A pruned node without a checkpoint loses a file of its state, and no peer has the old blocks. It must name a checkpoint that mends it (P7, P71)."""
+    make = lambda: {b"k%d" % random.randrange(1 << 30): random.randbytes(2000) for _ in range(150)}
+    node, peer, net.lag = Node(net, "n0", history=10).start(), Node(net, "peer", history=150).start(), 10
+    for _ in range(4):  # enough for both to prune
+        history(net, make, 100)
+        for n in (node, peer):
+            n.caught_up(live=False)
+    node.stop(signal.SIGTERM)
+    os.remove(min(glob.glob(node.dir + "/state/*.tree"), key=lambda path: (os.path.getsize(path) < 1e6, path)))
+    history(net, tick, 50)
+    net.run(tick, 0.5)
+    named = lambda s: re.search(r"--checkpoint (\d+:0x[0-9a-f]{64})", s.get("reason", ""))
+    s = node.start(**only(peer)).until(90, lambda s: named(s) or s["state"] == "live")
+    say(node.brief())
+    if expect(s and s["base"]["height"] == 0, "P7 P71 names no checkpoint", node.brief()) and named(s):
+        node.stop()
+        expect(node.start(checkpoint=named(s)[1], **only(peer)).caught_up(90) and answer(node, net.keys[:1000]), "P71 its checkpoint does not mend it", node.brief())
+        expect(received(node) < 100e6, "P71 nothing of a state of 120 MB was kept", received(node))
+
+
+def stopped_at_100(net, node):
+    """Leaves a node that has answered at block 100, and beside its directory its blocks.tail from block 60 and the length of its log then."""
+    history(net, balance, 60)
+    net.finalize(50)
+    at(node.start(), net.tip)
+    node.stop(signal.SIGTERM)
+    shutil.copy(node.dir + "/blocks.tail", node.dir + ".tail")
+    logs = {os.path.basename(p): os.path.getsize(p) for p in glob.glob(node.dir + "/blocks/*.log")}
+    node.start()
+    history(net, balance, 40)
+    expect(at(node, net.tip) and answer(node), "rig: not at block 100")
+    node.stop(signal.SIGTERM)
+    return logs
+
+
+def lose_the_last_blocks(node, logs):
+    for path in glob.glob(node.dir + "/blocks/*.log"):
+        os.truncate(path, logs[name]) if (name := os.path.basename(path)) in logs else os.remove(path)
+
+
+@scenario
+def older_tail(net, args):
+    """A node loses its last 40 blocks, and blocks.tail is kept, lost or older. It must refuse and say why, until a block or db unwind ends that (P72, P80)."""
+    node = Node(net, "n0", allow_stale_start=True)
+    logs, twins = stopped_at_100(net, node), []
+    for tail, state, way_out in itertools.product(["kept", "lost", "older"], ["kept", "lost"], ["block", "unwind"]):
+        twins.append((twin := copy_of(node, f"twin{len(twins)}"), f"tail {tail}, state {state}", way_out))
+        lose_the_last_blocks(twin, logs)
+        if tail != "kept":
+            os.remove(twin.dir + "/blocks.tail") if tail == "lost" else shutil.copy(node.dir + ".tail", twin.dir + "/blocks.tail")
+        if state == "lost":
+            shutil.rmtree(twin.dir + "/state")
+        twin.start(**ALONE)
+    time.sleep(20)
+    for twin, what, way_out in twins:
+        expect(not (a := answer(twin)), "P72 answered below its former head", what, a)
+        expect(re.search("lost|damage", twin.brief().get("reason", "") + twin.news()), "P13 P80 does not say what is wrong", what, twin.brief())
+        twin.stop()
+        if way_out == "unwind":
+            result = twin.db("unwind", "--to", 55)
+            expect(twin.start(**ALONE).until(20, lambda s: s["state"] == "live") and answer(twin), "P80 db unwind did not end the wait", what, result, twin.brief())
+        else:
+            twin.start().until(20, bool)
+    time.sleep(2)
+    net.add(balance())
+    for twin, what, way_out in twins:
+        expect(way_out == "unwind" or at(twin, net.tip, 40), "P80 a block did not end the wait", what, twin.brief())
+
+
+@scenario
+def older_tail_alone(net, args):
+    """The same, but the index is lost too, and the only peer stands at the older tail. This is the open part of B08 (P72)."""
+    node, peer = Node(net, "n0", allow_stale_start=True), Node(net, "peer", bootstrap=None, allow_stale_start=True).start()
+    net.keep = True
+    logs = stopped_at_100(net, node)
+    for height in range(1, 61):
+        peer.submit("/block", net.tip.ancestor(height).bytes)
+    lose_the_last_blocks(node, logs)
+    shell(f"cp {node.dir}.tail {node.dir}/blocks.tail && rm -rf {node.dir}/state/checkpoint* {node.dir}/blocks/MANIFEST {node.dir}/blocks/*.page")
+    node.news()
+    node.start(**only(peer)).until(25, lambda s: s["state"] == "live")
+    expect(not (a := answer(node)), "P72 answered below its former head", a, re.findall("damaged.*", node.news())[:1])
+
+
+@scenario
+def unsupplied_header(net, args):
+    """A node at the tip of a running chain loses a file, and knows a heavier header that nobody supplies. Its refusal must lapse. This is B246 (P25, P26)."""
+    history(net, tick, 20)
+    net.lag = 0
+    net.run(tick, 0.3)
+    node, gone = Node(net, "n0").start(), Node(net, "gone").start()
+    node.expect_tip("first")
+    node.until(30, lambda s: sum(s["peers"].values()) == 2)
+    gone.stop()
+    node.submit("/block", net.signer.seal(net.signer.seal(net.tip, tick()), tick(), weight=10000, coded=False).bytes)
+    node.stop(signal.SIGTERM)
+    expect(node.start().caught_up(40), "P25 a sound node refuses for a header alone", node.brief())
+    node.stop(signal.SIGTERM)
+    os.remove(node.dir + "/state/checkpoint")
+    expect(node.start().caught_up(45), "P25 P26 refuses at the tip for a header that nobody supplies", node.brief())
+
+
+@scenario
+def lost_blocks(net, args):
+    """A node loses blocks/, or gets another directory's. It must keep its base, and list as gaps all that it lacks (P7, P14, P18, P81)."""
+    history(net, balance, 300)
+    net.finalize()
+    net.run(balance, 0.2)
+    donors = [Node(net, f"donor{i}", history="all", checkpoint=c).start() for i, c in enumerate([None, net.final])]
+    bases = [donor.expect_tip("first")["base"] for donor in donors]
+    time.sleep(3)
+    for donor in donors:
+        donor.stop(signal.SIGTERM)
+
+    def work(own, blocks):
+        twin, what = twins[own, blocks], f"state of donor{own}, blocks of {blocks}"
+        shutil.rmtree(twin.dir + "/blocks")
+        if blocks is not None:
+            shutil.copytree(donors[blocks].dir + "/blocks", twin.dir + "/blocks")
+        if s := twin.start().expect_tip(what):
+            expect(s["base"] == bases[own] or own == 1, "P7 P81 base", what, s)
+            expect(twin.until(90, lambda s: not s.get("gaps")), "P14 gaps stay", what, twin.brief())
+            answer(twin, net.keys[:200])
+            twin.stop()
+            expect(not (result := twin.db("check"))[0], "P14 blocks are missing but not listed", what, result)
+    twins = {case: copy_of(donors[case[0]], f"twin{i}") for i, case in enumerate([(0, None), (1, None), (0, 1), (1, 0)])}
+    for thread in [background(work, *case) for case in twins]:
+        thread.join()
+
+
+def get(node, path):
+    with contextlib.suppress(*GONE), contextlib.closing(http.client.HTTPConnection(node.ip, RPC_PORT, timeout=3)) as c:
+        c.request("GET", path)
+        return c.getresponse().status
+
+
+@scenario
+def slow_start(net, args):
+    """A node starts while the disk of blocks/, or of state/, is frozen. /livez must answer, and a call must end within about 10 s (P74)."""
+    history(net, balance, 50)
+    net.run(balance, 0.3)
+    for folder in ("blocks", "state"):
+        node = Node(net, folder + "-frozen")
+        disk = net.disk(f"{net.dir}/{folder}")
+        node.start().expect_tip("first")
+        node.stop()
+        shell(f"mv {node.dir}/{folder} {disk.path}/ && ln -s {disk.path}/{folder} {node.dir}/{folder} && fsfreeze -f {disk.path}")
+        try:
+            node.start()
+            time.sleep(3)
+            expect((get(node, "/livez"), get(node, "/readyz")) == (200, 503), "P74 /livez and /readyz at a slow start", folder)
+            began = time.time()
+            try:
+                node.call("getState", keys=["0x01"])
+                violation("P24 answered at a slow start")
+            except (Refused, *GONE) as e:
+                expect(getattr(e, "code", None) == NOT_LIVE and time.time() - began < 12, "P74 a call at a slow start", folder, e, time.time() - began)
+        finally:
+            shell(f"fsfreeze -u {disk.path}")
+        node.expect_tip("thawed")
+
+
+@scenario
+def long_stall(net, args):
+    """Finality stalls for --size blocks, more than a node keeps in memory. Every height is answered, over a kill, a reorg and certificates there (P77)."""
+    net.lag, size, node = 0, args.size or 70000, Node(net, "n0", memory="64MiB", history=10)
+    net.source.stop()
+    blocks = [net.tip]
+    for i in range(size):
+        blocks.append(net.signer.seal(blocks[-1], {b"k%d" % (i % 3000): b"%d" % i}, coded=False))
+    with open(export := net.dir + "/export", "wb") as f:
+        f.write(b"tessel/archive\0\3" + net.tip.hash + (1).to_bytes(8, "big") + size.to_bytes(8, "big") + bytes(160))
+        f.writelines([b.bytes[:310] for b in blocks[1:]] + [b.bytes[310:] for b in blocks[1:]])
+    expect(not (result := net.source.db("import", export))[0], "P19 import", result)
+    net.tip = blocks[-1]
+    net.source.start().expect_tip("imported", 120)
+    net.run(tick, 0.5)
+
+    def every_height(what):
+        if node.expect_tip(what, 180):
+            for height in [net.final.height, net.final.height + 1, net.tip.height - 3] + [random.randint(net.final.height, net.tip.height - 3) for _ in range(10)]:
+                try:
+                    node.until(10, lambda s: s["state"] == "live")
+                    node.judge_state([b"k%d" % random.randrange(3000)], height, proof=True)
+                except Refused as e:
+                    violation("P26 P77 refused", what, height, e)
+            expect(node.peak() <= 64 + 256, "P50 memory", what, node.peak())
+        say(what, "done")
+    node.start()
+    every_height("a stall")
+    node.stop()
+    node.start()
+    every_height("a kill")
+    net.finalize(500)
+    node.until(30, lambda s: s["finalized"]["height"] == 500)
+    every_height("a certificate far below")
+    with net.lock:
+        net.add(tick(), blocks[1000], weight=2 * size)
+    history(net, tick, 10)
+    every_height("a reorg far below")
+
+
+class Mirror:
+    """A subscriber to every change, which must hold the signed state after each event, and never be cut off."""
+
+    def __init__(self, net, node):
+        self.net, self.at, self.events = net, net.signer.genesis, subscription(node.ip, {"topic": "changes", "after": [hexed(net.signer.genesis.hash)]})
+        expect("result" in (reply := next(self.events)), "P33 subscription refused", reply)
+        background(self.follow)
+
+    def follow(self):
+        with contextlib.suppress(OSError):
+            for n in self.events:
+                if not expect("result" in n, "P78 a subscriber that keeps up was cut off", n):
+                    return
+                b, undo = self.net.block(c := n["result"]), c["type"] == "undo"
+                expect(self.at is (b if undo else b.parent), "P32 in order", self.at, c["type"], b)
+                to = b.parent if undo else b
+                expect({unhex(w["key"]): unhex(w["value"]) for w in c["changes"] or []} == {k: model.get(to.tree, k) for k in b.keys}, "P32 changes", c["type"], b)
+                self.at = to
+                counts[c["type"]] += 1
+
+    def reaches(self, block, seconds=60):
+        deadline = time.time() + seconds
+        while self.at is not block and time.time() < deadline:
+            time.sleep(0.02)
+        return expect(self.at is block, "P32 P78 a subscriber did not reach the tip", self.at, block)
+
+
+@scenario
+def forced_undo(net, args):
+    """Certificates force reorgs to lighter branches, one past a block that deleted 50 MB. Subscribers must get every undo (P37, P78)."""
+    net.lag = 0
+    history(net, balance, 5)
+    node = Node(net, "n0", allow_stale_start=True, history=10, memory="256MiB").start()
+    node.expect_tip("first")
+    mirrors, large = [Mirror(net, n) for n in (node, node, net.source)], [b"L%d" % i for i in range(750)]
+    for round in range(12):
+        if round == 11:
+            for i in range(0, len(large), 15):
+                net.add({k: random.randbytes(65536) for k in large[i:i + 15]}, coded=False)
+                all(m.reaches(net.tip) for m in mirrors)
+        light = net.tip
+        for _ in range(random.choice([1, 3, 20])):
+            net.add(balance() | dict.fromkeys(large), weight=100)
+        if not all(m.reaches(net.tip) for m in mirrors):
+            return
+        for _ in range(random.choice([1, 5, 40])):
+            light = net.add(balance(), light)
+        net.tip = light
+        net.finalize(light.height)
+        if not all(m.reaches(light) for m in mirrors):
+            return
+
+
+@scenario
+def paused(net, args):
+    """A certificate for a block that a node lacks rules its head out. It must refuse and send no event until it has that branch (P23, P32, P37)."""
+    history(net, balance, 20)
+    node = Node(net, "n0", allow_stale_start=True).start()
+    node.expect_tip("first")
+    mirror, branch = Mirror(net, node), [net.tip.ancestor(10)]
+    mirror.reaches(net.tip)
+    for _ in range(5):
+        branch.append(net.signer.seal(branch[-1], balance(), coded=False))
+    node.certify(branch[-1])
+    for _ in range(30):
+        expect(not answer(node), "P23 P37 answered at a head that finality rules out")
+        expect(mirror.at is net.tip, "P32 an event while not live", mirror.at)
+        time.sleep(0.1)
+    for b in branch[:0:-1]:
+        net.source.submit("/block", b.bytes)
+    expect(at(node, branch[-1]), "P37 not on the lighter, final branch", node.brief())
+    mirror.reaches(branch[-1])
