@@ -67,7 +67,7 @@ func TestAnArchiveMendsALossThatTakesManyRounds(t *testing.T) {
 }
 
 func TestBugAnArchiveMendsALossOfMoreThanItsMemory(t *testing.T) {
-	testmark.KnownBug(t, "B58")
+	testmark.Long(t)
 	if applied := replayedAfterLosing(t, 290); applied > 0 {
 		t.Errorf("it replayed %d blocks", applied)
 	}

@@ -241,13 +241,13 @@ func TestAPowerCutAnywhereInTheMendingOfAnArchiveCausesNoReplay(t *testing.T) {
 	}
 }
 
-func TestAnArchiveReplaysIfItsDiffsCannotMendItsState(t *testing.T) {
+func TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo(t *testing.T) {
 	t.Parallel()
 	n, tip := archive(t, 10)
 	n.config.Checkpoint = tip.at(10).ref()
 	n.spoil("blocks", tip.state[string(n.spoilValues(tip, 1)[0])])
 	n.mendAlone(tip, 55)
-	if c := n.Status().Counters; c.BlocksApplied < 60 || c.BlocksInvalid > 0 {
+	if c := n.Status().Counters; c.BlocksApplied > 10 || c.BlocksInvalid > 0 {
 		t.Errorf("%+v", c)
 	}
 }

@@ -126,7 +126,7 @@ func TestManyLostPartsAreFetchedIntoAStateThatSharesItsFiles(t *testing.T) {
 }
 
 // It asks no peer for chunks, so it must not wait for any.
-func TestAnArchiveThatCannotMendManyPartsReplays(t *testing.T) {
+func TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks(t *testing.T) {
 	testmark.Long(t)
 	n, tip := archive(t, 2500)
 	n.config.LostParts = 256
@@ -135,8 +135,8 @@ func TestAnArchiveThatCannotMendManyPartsReplays(t *testing.T) {
 		n.spoil("blocks", b.Diff.Bytes()[100:200])
 	}
 	n.mendAlone(tip, 55)
-	if applied := n.Status().Counters.BlocksApplied; applied < 60 {
-		t.Errorf("it applied only %d blocks", applied)
+	if applied := n.Status().Counters.BlocksApplied; applied > 10 {
+		t.Errorf("it applied %d blocks", applied)
 	}
 }
 

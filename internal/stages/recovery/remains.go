@@ -17,7 +17,7 @@ import (
 // If they have lost their undo they can be read only at their head. The node then waits for that
 // to become final, for about as long as a download would take.
 //
-// A node that has all its blocks copies the remains too, and replays only if that leaves a part missing.
+// A node that has all its blocks copies the remains too, and replays only if no part of them is sound.
 //
 // A node without a checkpoint may have to replay instead. It keeps the remains until replay
 // has passed them, so that a checkpoint which is given meanwhile finishes the repair from them.

@@ -57,11 +57,15 @@ func (s *Syncer) Finish() {
 		return // a restart must find the gap or the start that goes with the new base
 	}
 	r, cost := s.newRoll(d.Lowest, top)
+	blocks := state.Blocks(r.blocks)
+	if d.refill != nil {
+		blocks = d.refill.narrow(blocks)
+	}
 	var progress state.Progress
 	var importing bool
 	var err error
 	s.loop.DoState(cost, func() {
-		err = s.state.FinishImport(s.loop.Context(), r.blocks, end.Ref(), end.StateRoot, base)
+		err = s.state.FinishImport(s.loop.Context(), blocks, end.Ref(), end.StateRoot, base)
 		progress, importing = s.state.Importing()
 		if err == nil {
 			err = s.state.DropRemains()

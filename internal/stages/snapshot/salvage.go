@@ -171,11 +171,15 @@ func (s *Syncer) Salvage() {
 	}
 	v := d.salvage
 	switch {
+	case v.waits() && s.mayRefill():
+		s.leaveToDiffs(d, v.lost)
 	case v.waits():
 	case len(v.untried)+len(v.queue) > 0:
 		s.copyChunks(d)
 	case len(v.unread) > 0:
 		s.mend(v)
+	case len(d.Missing) > 0 && s.mayRefill():
+		s.leaveToDiffs(d, d.Missing)
 	default:
 		s.endSalvage(d)
 	}

@@ -79,6 +79,7 @@ type download struct {
 	anchored   bool           // a peer has supplied a chunk near the certificate
 	replayable bool           // see Start
 	salvage    *salvage       // nil once the remains have had their turn
+	refill     *refill        // nil unless the saved diffs are to supply some parts
 	importing  []proof.Prefix // verified, and on their way into the state
 	unsaved    unsaved
 }
@@ -104,7 +105,7 @@ type Start struct {
 	// SalvageSnapshot is set if that state was an unfinished snapshot. SalvageAt is then its lowest block.
 	SalvageSnapshot *state.Progress
 	// Replayable says that the node had checked every root up to SalvageAt, and could replay its
-	// own blocks. It does so if the remains, with those blocks, do not give the whole state.
+	// own blocks. Those supply what the remains lack; see refill.go. It replays if nothing is sound.
 	Replayable bool
 	// Above is a height whose next block nobody has sent. A first chunk up to there is of no use.
 	Above uint64
@@ -147,7 +148,7 @@ func (s *Syncer) Futile() bool {
 	// Defence: a node without a checkpoint never passes over a root that it has not checked.
 	case d == nil || len(d.importing) > 0 || s.movesBase():
 		return false
-	case d.salvage != nil && !d.salvage.waits():
+	case d.salvage != nil && (!d.salvage.waits() || s.mayRefill()):
 		return false
 	case d.replayable:
 		return len(d.Missing) > 0
@@ -199,7 +200,7 @@ func (s *Syncer) Describe() string {
 		return "rolling the fetched state forward"
 	case d.salvage != nil && d.salvage.mending != nil:
 		return "working out the lost parts of the damaged state from its older records and the saved blocks"
-	case d.salvage != nil && d.salvage.waits():
+	case d.salvage != nil && d.salvage.waits() && !d.replayable:
 		return "fetching the lost parts of the damaged state"
 	case d.salvage != nil:
 		return "copying the sound parts of the damaged state"

@@ -1,0 +1,55 @@
+package stages_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// unmendable is an archive that has lost a value from both its state and its blocks.
+func unmendable(t *testing.T) (*node, *block) {
+	n, tip := archive(t, 10)
+	n.spoil("blocks", tip.state[string(n.spoilValues(tip, 1)[0])])
+	return n, tip
+}
+
+func TestAPowerCutAnywhereWhileAnArchiveBuildsLostPartsFromItsBlocksCausesNoReplay(t *testing.T) {
+	t.Parallel()
+	for _, checkpoint := range []bool{false, true} {
+		t.Run(fmt.Sprint("checkpoint ", checkpoint), func(t *testing.T) {
+			t.Parallel()
+			first, tip := unmendable(t)
+			if checkpoint {
+				first.config.Checkpoint = tip.at(10).ref()
+			}
+			var cuts []cut
+			cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+			first.mendAlone(tip, 55)
+			for i, c := range cuts {
+				n := newNode(t, first.world, c.fs, first.config)
+				n.promises = c.promises
+				n.mendAlone(tip, 56)
+				if c := n.Status().Counters; c.BlocksApplied > 20 || c.BlocksInvalid > 0 {
+					t.Fatalf("after cut %d: %+v", i, c)
+				}
+			}
+		})
+	}
+}
+
+func TestAnArchiveThatLosesItsRemainsWhileItBuildsLostPartsKeepsItsBase(t *testing.T) {
+	t.Parallel()
+	first, tip := unmendable(t)
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	first.mendAlone(tip, 55)
+	for _, c := range cuts {
+		if err := c.fs.RemoveAll("state/damaged"); err != nil {
+			t.Fatal(err)
+		}
+		n := newNode(t, first.world, c.fs, first.config)
+		n.promises = c.promises
+		n.mendAlone(tip, 60)
+	}
+}
