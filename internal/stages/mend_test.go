@@ -339,7 +339,7 @@ func TestAStateIsSalvagedWithoutRoomForACopy(t *testing.T) {
 }
 
 func TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks(t *testing.T) {
-	testmark.KnownBug(t, "B58")
+	t.Parallel()
 	salvageOnAFullDisk(t, func(fs vfs.FS) vfs.FS { return withoutLinks{fs} })
 }
 

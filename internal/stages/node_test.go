@@ -49,6 +49,7 @@ type node struct {
 	spills   []uint64     // the size of each spilled window
 	size     int64        // if set, in place of the state's own
 	free     func() int64 // if set, the bytes of disk that the state finds free
+	noLinks  bool         // the state cannot make hard links
 	log      bytes.Buffer
 	changes  []stages.HeadChange
 	fatal    error
@@ -70,6 +71,13 @@ func (d sizedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		return d.FS.GetDiskUsage(path)
 	}
 	return vfs.DiskUsage{AvailBytes: uint64(max(d.n.free(), 0))}, nil
+}
+
+func (d sizedDisk) Link(from, to string) error {
+	if d.n.noLinks {
+		return errors.ErrUnsupported
+	}
+	return d.FS.Link(from, to)
 }
 
 func newNode(t testing.TB, w *world, fs vfs.FS, config stages.Config) *node {

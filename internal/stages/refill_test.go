@@ -44,12 +44,13 @@ func TestAnArchiveThatLosesItsRemainsWhileItBuildsLostPartsKeepsItsBase(t *testi
 	var cuts []cut
 	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
 	first.mendAlone(tip, 55)
+	tip = first.world.grow(tip, 20, everyTwoSeconds) // so that it does not wait for chunks of its former head
 	for _, c := range cuts {
 		if err := c.fs.RemoveAll("state/damaged"); err != nil {
 			t.Fatal(err)
 		}
 		n := newNode(t, first.world, c.fs, first.config)
 		n.promises = c.promises
-		n.mendAlone(tip, 60)
+		n.mendAlone(tip, 75)
 	}
 }

@@ -259,6 +259,10 @@ func TestHarmedStatesShareTheirFilesOnASmallDisk(t *testing.T) {
 func littleRoom() int64 { return 50 << 20 }
 
 func harmStates(t *testing.T, free func() int64, configure func(r *rand.Rand, final chain.Ref) stages.Config) {
+	harmStatesOn(t, func(n *node) { n.free = free }, configure)
+}
+
+func harmStatesOn(t *testing.T, setDisk func(*node), configure func(r *rand.Rand, final chain.Ref) stages.Config) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -270,7 +274,7 @@ func harmStates(t *testing.T, free func() int64, configure func(r *rand.Rand, fi
 			config := configure(r, p.final.ref())
 			config.MemoryBytes, config.ScrubBytesPerSecond, config.AllowStaleStart = 8<<10, 1<<20, true
 			p.node = start(t, w, config)
-			p.node.free = free
+			setDisk(p.node)
 			o := &ordeal{play: p, r: r, excused: map[*block]bool{}}
 			o.vandal.Dirs, o.sound = [][]string{{"state"}, {"state"}, {"blocks", "state"}}[r.IntN(3)], o.isSound
 			defer func() {

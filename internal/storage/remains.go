@@ -11,9 +11,9 @@ import (
 
 const (
 	// remainsDir is inside the directory of the state, or of an incoming one. It holds its files,
-	// if they were damaged, until their sound parts have been copied. Nothing depends on it, so a
-	// crash may leave any part of it.
-	remainsDir = "damaged"
+	// if they were damaged, until their sound parts have been copied. Nothing depends on it once it
+	// is being deleted, so a crash may leave any part of it.
+	remainsDir = state.RemainsDir
 	// salvageReserveBytes of disk, or the state's size if that is less, must be free
 	// for a salvage to go on. That is several times what is written between two checks, so
 	// the remains are deleted before they can fill a disk that has room for one state.
@@ -132,7 +132,7 @@ func (d *OnDisk) removeRemains(path string) error {
 		return nil
 	}
 	if _, importing := d.Importing(); importing {
-		if err := d.Flush(); err != nil {
+		if err := errors.Join(d.Store().TakeBorrowed(), d.Flush()); err != nil {
 			return err
 		}
 	}

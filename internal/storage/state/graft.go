@@ -13,6 +13,21 @@ import (
 // has been written to since the block that is being imported gets a patch that takes it back, and only
 // those that were mended or have split are written again. The damaged records are then garbage like any other,
 // and go when the cleaner reaches their file.
+//
+// Without hard links it borrows the segments: it reads them where they lie, and moves them
+// over only when the import ends or the remains are to be deleted.
+
+// RemainsDir is where, within a state's directory, it can borrow from.
+const RemainsDir = "damaged"
+
+// TakeBorrowed must come before RemainsDir is deleted.
+func (s *Store) TakeBorrowed() error {
+	s.checkpointer.saving.Lock()
+	defer s.checkpointer.saving.Unlock()
+	err := s.tree.takeBorrowed()
+	s.versions.fail(err)
+	return err
+}
 
 // Graft is Import for chunks that have come from some remains, and writes as little as it
 // can. The result is checked against the chunks, which are imported as usual if that fails.

@@ -49,6 +49,8 @@ type segment struct {
 	file   vfs.File
 	size   atomic.Uint64
 	synced uint64 // belongs to whoever calls sync
+	// borrowed says that the file's only name is in RemainsDir; see graft.go.
+	borrowed atomic.Bool
 }
 
 // segmentRef is what a checkpoint knows of a segment.
@@ -58,12 +60,13 @@ type segmentRef struct {
 }
 
 // openLog opens the segments that a checkpoint lists. It changes nothing on disk.
-func openLog(fs vfs.FS, dir, suffix string, listed []segmentRef, end, minSegmentBytes uint64) (*log, error) {
+// Only the checkpoint of an import may list borrowed ones.
+func openLog(fs vfs.FS, dir, suffix string, listed []segmentRef, end, minSegmentBytes uint64, mayBorrow bool) (*log, error) {
 	l := &log{fs: fs, dir: dir, suffix: suffix, minSegmentBytes: minSegmentBytes}
 	l.segments.Store(new([]*segment))
 	l.end.Store(max(end, 1))
 	for _, r := range listed {
-		if err := l.reopen(r); err != nil {
+		if err := l.reopen(r, mayBorrow); err != nil {
 			return nil, errors.Join(err, l.close())
 		}
 	}
@@ -114,10 +117,25 @@ func (l *log) path(start uint64) string {
 	return l.fs.PathJoin(l.dir, segmentName(start, l.suffix))
 }
 
+func (l *log) borrowedPath(start uint64) string {
+	return l.fs.PathJoin(l.dir, RemainsDir, segmentName(start, l.suffix))
+}
+
+func (l *log) pathOf(s *segment) string {
+	if s.borrowed.Load() {
+		return l.borrowedPath(s.start)
+	}
+	return l.path(s.start)
+}
+
 func segmentName(start uint64, suffix string) string { return fmt.Sprintf("%016x%s", start, suffix) }
 
-func (l *log) reopen(r segmentRef) error {
+func (l *log) reopen(r segmentRef, mayBorrow bool) error {
 	file, err := l.fs.Open(l.path(r.start))
+	borrowed := mayBorrow && errors.Is(err, os.ErrNotExist)
+	if borrowed {
+		file, err = l.fs.Open(l.borrowedPath(r.start))
+	}
 	if errors.Is(err, os.ErrNotExist) {
 		return corrupt("%s is missing", l.path(r.start))
 	}
@@ -125,12 +143,13 @@ func (l *log) reopen(r segmentRef) error {
 		return err
 	}
 	s := l.add(r.start, r.salt, file)
+	s.borrowed.Store(borrowed)
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	if uint64(info.Size()) < r.size {
-		return corrupt("%s has %d bytes of the %d that were saved", l.path(r.start), info.Size(), r.size)
+		return corrupt("%s has %d bytes of the %d that were saved", l.pathOf(s), info.Size(), r.size)
 	}
 	// Whatever follows was written after the checkpoint, and is never read.
 	s.synced = r.size
@@ -180,12 +199,18 @@ func (l *log) adopt(other *log, end uint64) error {
 	return nil
 }
 
-// link opens another log's segment under a name in this one. A file that was cut short counts as that long.
+// link opens another log's segment under a name in this one, or else borrows it. A file that was cut short counts as that long.
 func (l *log) link(other *log, r segmentRef) (*segment, error) {
-	if err := l.fs.Link(other.path(r.start), l.path(r.start)); err != nil {
-		return nil, err
+	path := l.path(r.start)
+	err := l.fs.Link(other.path(r.start), path)
+	borrowed := err != nil
+	if borrowed {
+		path = l.borrowedPath(r.start)
+		if path != other.path(r.start) {
+			return nil, err
+		}
 	}
-	file, err := l.fs.Open(l.path(r.start))
+	file, err := l.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -194,9 +219,31 @@ func (l *log) link(other *log, r segmentRef) (*segment, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	s := newSegment(r.start, r.salt, file)
+	s.borrowed.Store(borrowed)
 	s.synced = min(r.size, uint64(info.Size()))
 	s.size.Store(s.synced)
 	return s, nil
+}
+
+// takeBorrowed durably moves the borrowed segments into the log's own directory.
+// It must not overlap with restoreNames or trim.
+func (l *log) takeBorrowed() error {
+	moved := false
+	for _, s := range *l.segments.Load() {
+		if !s.borrowed.Load() {
+			continue
+		}
+		// One that has been deleted meanwhile is left to restoreNames.
+		if err := l.fs.Rename(l.borrowedPath(s.start), l.path(s.start)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return writeFailed(err)
+		}
+		s.borrowed.Store(false)
+		moved = true
+	}
+	if !moved {
+		return nil
+	}
+	return durable.SyncDir(l.fs, l.dir)
 }
 
 // skipTo has the next segment begin beyond an offset.
@@ -286,7 +333,7 @@ func (l *log) badRecord(offset uint64) error {
 	if s == nil {
 		return corrupt("no %s file in %s holds offset %016x", l.suffix, l.dir, offset)
 	}
-	return badRecordAt(l.path(s.start), offset-s.start)
+	return badRecordAt(l.pathOf(s), offset-s.start)
 }
 
 // readBytes fills as much of b as one segment can, and returns that segment's salt.
@@ -378,7 +425,7 @@ func (l *log) sync() error {
 func (l *log) restoreNames() (restored []string, _ error) {
 	for _, s := range *l.segments.Load() {
 		path := l.path(s.start)
-		info, err := l.fs.Stat(path)
+		info, err := l.fs.Stat(l.pathOf(s))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return restored, err
 		}
@@ -396,6 +443,7 @@ func (l *log) restoreNames() (restored []string, _ error) {
 		} else if err != nil {
 			return restored, err
 		}
+		s.borrowed.Store(false)
 		restored = append(restored, path)
 		if err := file.Close(); err != nil {
 			return restored, err

@@ -176,6 +176,9 @@ func (s *Store) FinishImport(ctx context.Context, blocks Blocks, end chain.Ref, 
 	err := s.writer.inWindows(ctx, Above(p.Lowest, blocks), end.Height, func(window []Block, diffBytes int) error {
 		return s.rollForward(window, diffBytes, end.Height)
 	})
+	if err == nil {
+		err = s.TakeBorrowed()
+	}
 	if err != nil {
 		return err
 	}

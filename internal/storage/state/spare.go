@@ -122,7 +122,7 @@ func lookFor(fs vfs.FS, dir, suffix string, listed, others []segmentRef) (lackin
 
 // probe reports whether a segment's file is there in full, and whether it begins with a record of its salt.
 func probe(fs vfs.FS, dir, suffix string, r segmentRef) (found, fits bool) {
-	l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0)
+	l, err := openLog(fs, dir, suffix, []segmentRef{r}, 0, 0, true)
 	if err != nil {
 		return false, false
 	}

@@ -177,11 +177,11 @@ func createIfNew(fs vfs.FS, dir string) error {
 }
 
 func (d *disk) openLogs(c *checkpoint) (err error) {
-	d.tree, err = openLog(d.fs, d.dir, treeSuffix, c.tree, c.treeEnd, d.limits.segmentBytes)
+	d.tree, err = openLog(d.fs, d.dir, treeSuffix, c.tree, c.treeEnd, d.limits.segmentBytes, c.importing != nil)
 	if err != nil {
 		return err
 	}
-	d.undo, err = openLog(d.fs, d.dir, undoSuffix, c.undo, c.undoEnd, d.limits.segmentBytes)
+	d.undo, err = openLog(d.fs, d.dir, undoSuffix, c.undo, c.undoEnd, d.limits.segmentBytes, false)
 	if err != nil {
 		return errors.Join(err, d.tree.close())
 	}
