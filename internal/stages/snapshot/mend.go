@@ -15,7 +15,8 @@ import (
 
 const (
 	// maxMendings bounds how often the damaged state and the diffs are read for that.
-	// Each mending takes on holes of about an eighth of the state's memory budget.
+	// Each mending takes on holes of about an eighth of the state's memory budget. A node that
+	// has no other way to the lost parts goes on for as long as it has mended them all.
 	maxMendings = 16
 	// A node that may take any peer's chunks fetches up to fewHoles, of a chunk's size together.
 	// That is quicker than reading all its files again.
@@ -56,6 +57,7 @@ func (s *Syncer) mend(v *salvage) {
 		v.mending = &mending{store: s.store, run: s.saver.FinalRun(), height: v.at.Height, kept: s.history.Kept().From,
 			mayFetch: s.movesBase(), unsurveyed: v.unread}
 		v.mendings++
+		v.onlyMends = !s.movesBase() && !s.mayRefill()
 	}
 	m := v.mending
 	var err error
@@ -68,7 +70,7 @@ func (s *Syncer) mend(v *salvage) {
 
 func (v *salvage) endMending(surveyed, unsurveyed []proof.Prefix) {
 	v.queue, v.unread, v.mending = surveyed, unsurveyed, nil
-	if v.mendings == maxMendings {
+	if v.mendings >= maxMendings && (!v.onlyMends || v.losses > 0) {
 		v.queue, v.unread = append(v.queue, v.unread...), nil
 	}
 }

@@ -61,6 +61,8 @@ type salvage struct {
 	unread   []proof.Prefix
 	mending  *mending // nil unless one is under way
 	mendings int
+	// onlyMends says that a part which is not mended may cost the whole state.
+	onlyMends bool
 }
 
 func newSalvage(from Start, mayMoveBase bool, mostLost int) *salvage {

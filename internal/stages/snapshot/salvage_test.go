@@ -88,3 +88,17 @@ func TestBugScatteredLossesInAStateOf256GiBCostOnlyThemselves(t *testing.T) {
 		t.Errorf("%.3f of the state is given up, and %d parts were open at once", c.share, c.mostOpen)
 	}
 }
+
+func TestANodeThatCanOnlyMendGoesOnUntilItLosesAPart(t *testing.T) {
+	for _, onlyMends := range []bool{false, true} {
+		v := salvage{mendings: maxMendings + 1, onlyMends: onlyMends, mostLost: maxLostParts}
+		rest := []proof.Prefix{{Bits: 1 << 63, Len: 1}}
+		if v.endMending(nil, rest); (len(v.unread) > 0) != onlyMends {
+			t.Errorf("%+v", v)
+		}
+		v.lose(proof.Prefix{Len: 2})
+		if v.endMending(nil, rest); len(v.unread) > 0 {
+			t.Errorf("after a loss: %+v", v)
+		}
+	}
+}
