@@ -1,13 +1,7 @@
 # B58. Repairs of the state discarded what was sound
 
-**Partly open.** No answer is wrong and nothing is lost, but in three cases a repair still fetches or replays most of the state:
-
-- **A node that takes no chunks loses more than it can mend**, which is about 1.25 times `--memory`. That is a node with all its blocks, or one without a checkpoint, and it then replays. With the default memory, one `.tree` file of a state above about 80 GiB is that much.
-  Each further round of mending would read the state and perhaps every diff again, so more rounds would soon cost more than the replay. A larger `--memory` for the repair avoids it. `stages.TestBugAnArchiveMendsALossOfMoreThanItsMemory` shows it with 270 MiB under the smallest budget, where the limit is 128 to 256 MiB. That test takes 35 s and 2.5 GB.
-- **Both `checkpoint` and `checkpoint.spare` are lost** (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`). A scan could guess the buckets if each file began with its salt, but only peers would have the hashes to test them by. Not tried.
-- **The disk has neither hard links nor room for a second state** (`stages.TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks`). As much is copied as fits. Even with links, the buckets that are mended need room, and the salvage ends once under 64 MiB is free.
-
-To avoid a long repair, restore the data directory from a backup.
+**Partly open.** No answer is wrong and nothing is lost, but a repair still fetches or replays the whole state if both `checkpoint` and `checkpoint.spare` are lost (`stages.TestBugAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets`).
+[What was tried and what is left](#what-is-left) has that, and two limits of the other fixes. To avoid a long repair, restore the data directory from a backup.
 
 ## How it showed
 
@@ -28,8 +22,11 @@ A snapshot waited 30 s for a block, however much it had to lose.
 
 - The checkpoint is kept twice, and either is written again from the other.
 - What cannot be read is mended from older records and saved diffs. Its hash, and then the signed root, must prove it. Giving up only the lost buckets was tried first, and still cost 5.6 MB for a file of 0.4.
-- A node with all its blocks copies and mends too, if the damaged state had itself been replayed from block 0. Its base stays, with or without a checkpoint. If a part is left, it replays.
-- Without room for a copy, the new state shares the old files. Without hard links, the old files are renamed.
+- A node with all its blocks copies and mends too, if the damaged state had itself been replayed from block 0. Its base stays, with or without a checkpoint. It replays only if nothing is sound.
+- Such a node imports the parts that it could not mend as they were at block 0, which is empty. Rolling forward then fills them from the saved diffs, in one pass and with no bound on their size, and the last root proves them (`snapshot/refill.go`).
+  The sound parts are spared those writes, except after a restart in that pass. It used to replay after 16 rounds of mending, about 1.25 times `--memory`.
+- A node that has pruned its blocks and has no checkpoint goes on beyond 16 rounds, for as long as it has mended every part.
+- Without room for a copy, the new state shares the old files. Without hard links, the old files are renamed. With neither, an import reads them in `damaged/`, and moves them over before it ends or that directory is deleted.
 - Lost parts are asked for one by one: 65,536 where 256 were, and one more for each 32 KiB that is kept. Once 65,536 are waiting, peers supply them while the salvage goes on, so the list is bounded for a state of any size.
   A fixed 65,536, fetched at the end, was tried first, and gave up 92% of a model of 256 GiB that had lost one bucket in 64. Asking peers from the 256th on was tried too: on a small disk their chunks took the room of the salvage, and doubled the download.
 - A state that can be read only at its head waits for that to become final, for about as long as fetching it would take and at least 30 s.
@@ -38,6 +35,24 @@ A snapshot waited 30 s for a block, however much it had to lose.
 - A snapshot waits for a block at least as long as it would take to fetch again, and twice as long if it lacks at most four blocks between others.
   Ten minutes was tried first, and was too long where the peer had pruned just those blocks (seed 810003 of `TestHarmedFilesNeverGiveAWrongAnswerAndAreRepaired`).
 - A node without a checkpoint that must replay keeps the damaged state until replay has passed it or needs its room. Its status and its log name the `--checkpoint` that would finish the repair from it.
+
+## What is left
+
+**Both copies of the checkpoint.** They hold the salts of the files and the top of the tree, so without them no record has a checksum and no part has a hash. Only the root of a whole state can test a guess.
+A trial took the newest record of each bucket from a scan of the log, in a model of 300 keys and 21 blocks, on 100 seeds each:
+
+| History | Guesses that were exact |
+|---|---|
+| One chain, or with a reorg of the head | 100 |
+| One rival block that was applied aside and lost | 30 |
+| One speculation that was given up | 30 |
+
+The records of discarded work look like any others, and a running node leaves such records. Only one key in a hundred was wrong, but one wrong key costs the whole state, so this was not kept.
+A fix is possible: find the wrong parts by comparing hashes with peers' proofs, from the root down, while their finalized block moves. That is a new way to fetch a state, and has not been tried. A third copy would only move the limit.
+
+**A part that a pruned node without a checkpoint cannot mend.** Once finality has passed its former head, no peer has that part at a block whose root it has checked, so it must replay ([why](state-salvage.md#the-base)).
+
+**Room.** Buckets that are mended need room, and a salvage ends once under 64 MiB is free. Without hard links, a snapshot in `incoming/` cannot borrow from `state/damaged/`, and copies what fits.
 
 ## Tests
 
@@ -61,6 +76,12 @@ An archive without one received under 0.2 MB in every case, and kept block 0 as 
 | An old `.tree` file deleted | 8.5 MB, for a file of 8.2 | 0.8 MB, for a file of 1.1 |
 | The newest deleted | 0.1 MB, for a file of 2.4 | 47 MB, for a file of 4.9: the mended buckets did not fit |
 
+`TestBugAnArchiveMendsALossOfMoreThanItsMemory` and `TestBugAStateIsSalvagedWithNeitherRoomForACopyNorHardLinks` failed, and pass. `refill_test.go` and `borrow_test.go` cut the power at every durable write of those two repairs, and `TestHarmedStatesBorrowTheirFilesWithoutHardLinks` is one more ordeal.
+`snapshot.TestANodeThatCanOnlyMendGoesOnUntilItLosesAPart` holds the further rounds. In one run of the stages, a pruned node without a checkpoint that had lost 290 MB stood still without them, and with them reached its head with no block applied.
+
+Two tests had demanded the replay, and now demand that at most ten blocks are applied. Their harm and their checks of the state are as before: `TestAnArchiveKeepsWhatIsSoundThoughADiffThatItNeedsIsDamagedToo` and `TestAnArchiveThatCannotMendManyPartsBuildsThemFromItsBlocks`.
+Nobody else has yet reviewed these three fixes or those two tests. Real processes were not made to use them.
+
 ## Cost
 
 The format of `state/` is 6. Each checkpoint is written twice, with one more fsync. By arithmetic that is up to a fifth more writing of the state, and the checkpoint's size again on disk; its effect on tip lag was not measured. A start reads both files once more. A bucket's record has 6 more bytes.
@@ -68,6 +89,9 @@ The format of `state/` is 6. Each checkpoint is written twice, with one more fsy
 Mending reads the damaged state again, and may read every saved diff. It holds half of the state's share of `--memory`, and at least 32 MiB. A state that shares its files goes on using those that have failed, until cleaning reaches them.
 After a lost undo file the node may refuse queries for the length of its wait before it asks any peer or replays. A snapshot whose blocks really are pruned may be begun again later: by about the time that it took, and at most two hours.
 `damaged/` takes disk during a replay. A node that has replayed no block yet copies it again at each start.
+
+Filling lost parts from the diffs reads and checks every saved block once. Each further round of mending reads the damaged state and the saved diffs again, which on a large state may take days; neither was measured.
+While files are borrowed, deleting `damaged/` by hand costs the unfinished repair.
 
 ## Review
 

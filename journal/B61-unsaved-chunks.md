@@ -40,6 +40,12 @@ The rest is not impossible: on a thin link, one peer at a time would keep nearer
 
 The last takes slow peers for a thin link, as the transport does. Telling them apart is left to try. Withdrawing answers that had grown too long for their peer, on any disk, lost bytes and bounded nothing more.
 
+A later attempt asked for a block only if all that was unsaved or asked for would then be within 1.8 s of the pace, for 10 s after any slow commit. With fsyncs of 700 ms it left 2.2 to 3.7 s unsaved, and used 0.36 to 0.38 of the link.
+With 200 ms it left up to 2.2 s, as before, and used as little as 0.68 where 0.93 had been. Eight slow peers supplied 124 blocks of 400 in the time allowed, and peers that withhold held up the download, since what they are asked for counts. It was not kept: falling behind for good is worse than fetching two more seconds again.
+
+On the slower disk no rule can keep both promises, if a block that has partly arrived counts as unsaved. A commit takes 1.4 s and a block 0.74 s of the link, so at most two blocks fit the bound. Commits of one block use at most 0.74 / 1.4 = 0.53 of the link.
+During a commit of two, only 0.53 s more may arrive, so the next two are whole 0.95 s after it ends, and that uses 1.47 / 2.35 = 0.63. A node with 1.5 times the chain's rate needs 0.67. This does not hold for fsyncs of 200 ms, where a rule may exist.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.

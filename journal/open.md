@@ -110,7 +110,7 @@ The rest of this page lists limits and missed goals. Its figures are from before
 - Salvage holds an index of the damaged state's saved pages, a tenth of their size or less, whatever `--memory` is.
 - Salvage reads the whole state, and copies it if there is room. It has been run on 150 MB at most. A mending holds up to 128 MiB, whatever `--memory` is.
 - If the damage is in one of the few undo records that lead back to the final block, or that belong to the top pages of the tree, the state is salvaged only if its head becomes final in time.
-- A loss of more than 1.25 times `--memory` on a node that takes no chunks, the loss of both checkpoint files, and a disk with neither room nor hard links still cost most of the state ([B58](B58-repairs-of-the-state.md)).
+- The loss of both checkpoint files still costs the whole state ([B58](B58-repairs-of-the-state.md)).
 - A node that is damaged and has also been away for longer than peers keep blocks copies its state first, and only then finds that it cannot use it.
 - Undoing 20 ordinary blocks takes about twice as long as it did, and the median block at the tip perhaps 4 ms more ([figures](state-integrity.md#what-it-costs)). Undo takes 1.5 MB a full block, not 0.8.
 - A task of the state is reckoned from its writes, and [nothing but the seeded test](B67-state-memory-budget.md) holds it to that. The test does not count a window's diffs, which are the model's.

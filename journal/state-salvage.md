@@ -24,7 +24,7 @@ Nothing depends on the old files, so any part of them may be lost at any time. S
   for its next block for ever, where an emptied one went to the tip. A peer's chunk puts the base near the tip, and the rule that gives up a hopeless snapshot does the rest.
   `TestADamagedNodeThatHasAlsoBeenAwayTooLongStillReachesTheTip` fails without it.
 - **The old files go before the disk fills**, and the rest is fetched.
-- **A node with all its blocks asks no peer**, and keeps block 0 as its base. It mends what is missing, and replays if that fails.
+- **A node with all its blocks asks no peer**, and keeps block 0 as its base. It mends what is missing, and builds the rest from its diffs ([B58](B58-repairs-of-the-state.md#fix)).
 
 ## A damaged checkpoint
 
@@ -44,7 +44,7 @@ For that a record now says how deep its bucket lies and which block wrote it, an
 |---|---|
 | Parity across the files | Would mend in place at any size. But the newest file is always growing, and cleaning removes the oldest, so parity would be rewritten all the time |
 | Import the guesses, and roll them forward like a snapshot | Needs no memory, but one wrong guess shows only in the last root, and costs everything |
-| **Guess in memory, and test each part by its hash** | Reads the log and the diffs once for each memory's worth of holes, so it stops after 16 rounds |
+| **Guess in memory, and test each part by its hash** | Reads the log and the diffs once for each memory's worth of holes, so it stops after 16 rounds, unless nothing else can supply the parts |
 
 ## Without room
 
